@@ -1,0 +1,22 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0">
+  <modelVersion>4.0.0</modelVersion>
+  <parent>
+    <groupId>dev.fdrepair</groupId>
+    <artifactId>fdrepair-parent</artifactId>
+    <version>0.1.0</version>
+  </parent>
+  <artifactId>fdrepair-bench</artifactId>
+  <description>Benchmarks and the demo.</description>
+
+  <dependencies>
+    <dependency>
+      <groupId>dev.fdrepair</groupId>
+      <artifactId>fdrepair-testkit</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>org.hdrhistogram</groupId>
+      <artifactId>HdrHistogram</artifactId>
+    </dependency>
+  </dependencies>
+</project>

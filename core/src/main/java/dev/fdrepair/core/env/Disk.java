@@ -1,0 +1,73 @@
+package dev.fdrepair.core.env;
+
+import java.lang.foreign.MemorySegment;
+import java.nio.ByteBuffer;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Objects;
+
+/**
+ * A file system. Written bytes are durable after {@link OutputFile#sync}, and a creation, rename or
+ * deletion after {@link #syncDirectory}. Methods block and throw UncheckedIOException.
+ */
+public interface Disk {
+  /** Durably creates {@code directory} and its missing parents. */
+  void createDirectories(Path directory);
+
+  /** Opens {@code file} for appending after truncating it to {@code size}; creates it if absent. */
+  OutputFile openForAppend(Path file, long size);
+
+  /**
+   * Maps an immutable file for reading by any thread. The mapping survives the file's deletion and
+   * is released when the segment becomes unreachable.
+   */
+  MemorySegment mapFile(Path file);
+
+  byte[] readFile(Path file);
+
+  long getFileSize(Path file);
+
+  boolean exists(Path path);
+
+  /** Returns the sorted names of the entries of {@code directory}, or none if it is absent. */
+  List<String> listDirectory(Path directory);
+
+  /** Atomically renames a file, replacing {@code target}. */
+  void renameFile(Path source, Path target);
+
+  /** Deletes a file or a directory tree, if it exists. */
+  void deleteRecursively(Path path);
+
+  void syncDirectory(Path directory);
+
+  /** Returns the free space of the file system that holds {@code directory}. */
+  long getUsableBytes(Path directory);
+
+  /** Opens {@code file} as an empty file. */
+  default OutputFile createFile(Path file) {
+    return openForAppend(file, 0);
+  }
+
+  /** Durably replaces {@code file}. A crash leaves either the old or the new content. */
+  default void writeFileAtomically(Path file, byte[] content) {
+    Path temporaryFile = file.resolveSibling(file.getFileName() + ".tmp");
+    try (OutputFile output = createFile(temporaryFile)) {
+      output.append(ByteBuffer.wrap(content));
+      output.sync();
+    }
+    renameFile(temporaryFile, file);
+    syncDirectory(Objects.requireNonNull(file.toAbsolutePath().getParent()));
+  }
+
+  /** An append-only file. {@link #sync} may run concurrently with {@link #append}. */
+  interface OutputFile extends AutoCloseable {
+    /** Appends all remaining bytes of {@code buffer}. */
+    void append(ByteBuffer buffer);
+
+    /** Makes every append that has returned durable. */
+    void sync();
+
+    @Override
+    void close();
+  }
+}

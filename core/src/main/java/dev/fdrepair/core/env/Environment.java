@@ -1,0 +1,30 @@
+package dev.fdrepair.core.env;
+
+import java.security.SecureRandom;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.random.RandomGenerator;
+
+/**
+ * Everything nondeterministic that protocol code may use, apart from the network. The simulator
+ * substitutes all of it.
+ *
+ * @param random safe for use by any thread
+ */
+public record Environment(Scheduler scheduler, Disk disk, RandomGenerator random)
+    implements AutoCloseable {
+  /** Returns the operating system's clock, threads and file system. */
+  public static Environment createReal() {
+    RandomGenerator random = () -> ThreadLocalRandom.current().nextLong() ^ RandomSalt.VALUE;
+    return new Environment(new ThreadScheduler(), new FileSystemDisk(), random);
+  }
+
+  @Override
+  public void close() {
+    scheduler.close();
+  }
+
+  /** ThreadLocalRandom is seeded from the clock, which processes that start together can share. */
+  private static final class RandomSalt {
+    static final long VALUE = new SecureRandom().nextLong();
+  }
+}

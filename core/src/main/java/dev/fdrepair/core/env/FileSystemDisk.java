@@ -1,0 +1,150 @@
+package dev.fdrepair.core.env;
+
+import com.google.common.io.MoreFiles;
+import com.google.common.io.RecursiveDeleteOption;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.lang.foreign.Arena;
+import java.lang.foreign.MemorySegment;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
+import java.util.List;
+import java.util.stream.Stream;
+
+/** The {@link Disk} of a real process. */
+public final class FileSystemDisk implements Disk {
+  /** The JDK copies a heap buffer into a cached direct buffer of the same size on every write. */
+  private static final int MAX_WRITE_BYTES = 1 << 20;
+
+  @Override
+  public void createDirectories(Path directory) {
+    Path parent = directory.toAbsolutePath().getParent();
+    if (parent != null && !Files.isDirectory(directory)) {
+      createDirectories(parent);
+      runUnchecked(() -> Files.createDirectories(directory));
+      syncDirectory(parent);
+    }
+  }
+
+  @Override
+  public OutputFile openForAppend(Path file, long size) {
+    return callUnchecked(() -> {
+      FileChannel channel =
+          FileChannel.open(file, StandardOpenOption.CREATE, StandardOpenOption.WRITE);
+      return new ChannelOutputFile(channel.truncate(size).position(size));
+    });
+  }
+
+  @Override
+  public MemorySegment mapFile(Path file) {
+    return callUnchecked(() -> {
+      try (FileChannel channel = FileChannel.open(file)) {
+        return channel.map(FileChannel.MapMode.READ_ONLY, 0, channel.size(), Arena.ofAuto());
+      }
+    });
+  }
+
+  @Override
+  public byte[] readFile(Path file) {
+    return callUnchecked(() -> Files.readAllBytes(file));
+  }
+
+  @Override
+  public long getFileSize(Path file) {
+    return callUnchecked(() -> Files.size(file));
+  }
+
+  @Override
+  public boolean exists(Path path) {
+    return Files.exists(path);
+  }
+
+  @Override
+  public List<String> listDirectory(Path directory) {
+    return callUnchecked(() -> {
+      try (Stream<Path> entries = Files.list(directory)) {
+        return entries.map(entry -> entry.getFileName().toString()).sorted().toList();
+      } catch (NoSuchFileException _) {
+        return List.of();
+      }
+    });
+  }
+
+  @Override
+  public void renameFile(Path source, Path target) {
+    runUnchecked(() -> Files.move(source, target, StandardCopyOption.ATOMIC_MOVE));
+  }
+
+  @Override
+  public void deleteRecursively(Path path) {
+    if (Files.isDirectory(path)) {
+      runUnchecked(() -> MoreFiles.deleteRecursively(path, RecursiveDeleteOption.ALLOW_INSECURE));
+    } else {
+      runUnchecked(() -> Files.deleteIfExists(path));
+    }
+  }
+
+  @Override
+  public void syncDirectory(Path directory) {
+    runUnchecked(() -> {
+      try (FileChannel channel = FileChannel.open(directory)) {
+        channel.force(true);
+      }
+    });
+  }
+
+  @Override
+  public long getUsableBytes(Path directory) {
+    return directory.toFile().getUsableSpace();
+  }
+
+  private static <T> T callUnchecked(IoSupplier<T> supplier) {
+    try {
+      return supplier.get();
+    } catch (IOException failure) {
+      throw new UncheckedIOException(failure);
+    }
+  }
+
+  private static void runUnchecked(IoAction action) {
+    try {
+      action.run();
+    } catch (IOException failure) {
+      throw new UncheckedIOException(failure);
+    }
+  }
+
+  private interface IoSupplier<T> {
+    T get() throws IOException;
+  }
+
+  private interface IoAction {
+    void run() throws IOException;
+  }
+
+  private record ChannelOutputFile(FileChannel channel) implements OutputFile {
+    @Override
+    public void append(ByteBuffer buffer) {
+      while (buffer.hasRemaining()) {
+        ByteBuffer slice =
+            buffer.slice(buffer.position(), Math.min(buffer.remaining(), MAX_WRITE_BYTES));
+        buffer.position(buffer.position() + callUnchecked(() -> channel.write(slice)));
+      }
+    }
+
+    @Override
+    public void sync() {
+      runUnchecked(() -> channel.force(false));
+    }
+
+    @Override
+    public void close() {
+      runUnchecked(channel::close);
+    }
+  }
+}

@@ -1,0 +1,114 @@
+package dev.fdrepair.core.env;
+
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import dev.fdrepair.core.ErrorCode;
+import dev.fdrepair.core.FdRepairException;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.IntConsumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The clock and the threads of one process.
+ *
+ * <p>A <em>callback</em> (a timer action, a serial executor's action, an RPC handler) never waits
+ * for a future. A <em>task</em> may wait, but only through {@link #await} and never while it holds
+ * a lock. The simulator relies on both rules to run one callback or task at a time.
+ */
+public interface Scheduler extends AutoCloseable {
+  /** Returns monotonic time, which is comparable only within this process. */
+  long getNanoTime();
+
+  /** Returns wall-clock time, which may be skewed between nodes. */
+  long getCurrentTimeMillis();
+
+  /** Runs a short {@code action} once, after {@code delay}, on the timer thread. */
+  @CanIgnoreReturnValue
+  Timer schedule(Duration delay, Runnable action);
+
+  /** Returns an executor whose actions run one at a time, in order. They may block on the disk. */
+  Executor createSerialExecutor(String name);
+
+  /** Runs {@code task} on a thread of its own. Cancelling the future does not stop the task. */
+  <T extends @Nullable Object> CompletableFuture<T> startTask(String name, Callable<T> task);
+
+  /** Like {@link #startTask}, for CPU-bound work that must yield to client requests. */
+  <T extends @Nullable Object> CompletableFuture<T> startBackgroundTask(
+      String name, Callable<T> task);
+
+  /** Blocks the calling task until {@code future} completes; a failure is an FdRepairException. */
+  @CanIgnoreReturnValue
+  <T extends @Nullable Object> T await(CompletableFuture<T> future);
+
+  /** Returns the number of background tasks that can make progress simultaneously. */
+  int getParallelism();
+
+  /** Stops the timers and executors, and interrupts the tasks. */
+  @Override
+  void close();
+
+  /** Starts a task whose result nobody awaits. Its failure is logged. */
+  default void startDetachedTask(String name, Runnable task) {
+    Futures.logFailure(name, startTask(name, Executors.callable(task)));
+  }
+
+  /** Blocks the calling task for {@code duration}. */
+  default void sleep(Duration duration) {
+    var elapsed = new CompletableFuture<Boolean>();
+    schedule(duration, () -> elapsed.complete(true));
+    await(elapsed);
+  }
+
+  /** Returns a copy of {@code future} that fails with TIMEOUT after {@code timeout}. */
+  default <T extends @Nullable Object> CompletableFuture<T> withTimeout(
+      CompletableFuture<T> future, Duration timeout, String operation) {
+    CompletableFuture<T> result = future.copy();
+    Timer timer =
+        schedule(
+            timeout,
+            () ->
+                result.completeExceptionally(
+                    new FdRepairException(
+                        ErrorCode.TIMEOUT,
+                        operation + " timed out after " + timeout.toMillis() + " ms")));
+    Futures.onCompletion(result, (_, _) -> timer.cancel());
+    return result;
+  }
+
+  /**
+   * Calls {@code action} for every index in {@code [0, count)}, on the calling task and on
+   * background tasks. Returns, or throws one of the failures, only after every call has ended.
+   */
+  default void runInParallel(int count, IntConsumer action) {
+    var nextIndex = new AtomicInteger();
+    Runnable loop =
+        () -> {
+          try {
+            for (int i = nextIndex.getAndIncrement(); i < count; i = nextIndex.getAndIncrement()) {
+              action.accept(i);
+            }
+          } finally {
+            nextIndex.set(count);
+          }
+        };
+    var tasks = new CompletableFuture<?>[Math.max(0, Math.min(count, getParallelism()) - 1)];
+    Arrays.setAll(tasks, _ -> startBackgroundTask("parallel", Executors.callable(loop)));
+    try {
+      loop.run();
+    } finally {
+      await(CompletableFuture.allOf(tasks));
+    }
+  }
+
+  /** A scheduled action. */
+  @FunctionalInterface
+  interface Timer {
+    /** Prevents the action from running, unless it has already started. */
+    void cancel();
+  }
+}

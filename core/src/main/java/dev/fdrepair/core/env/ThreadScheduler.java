@@ -1,0 +1,139 @@
+package dev.fdrepair.core.env;
+
+import com.google.common.util.concurrent.MoreExecutors;
+import dev.fdrepair.core.FdRepairException;
+import java.time.Duration;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CancellationException;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Executor;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.ScheduledThreadPoolExecutor;
+import java.util.concurrent.ThreadFactory;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The {@link Scheduler} of a real process. All of its threads are daemon threads. */
+final class ThreadScheduler implements Scheduler {
+  private static final Logger LOGGER = LoggerFactory.getLogger(ThreadScheduler.class);
+
+  private final ScheduledThreadPoolExecutor timerExecutor =
+      new ScheduledThreadPoolExecutor(
+          1, createThreadFactory("timer"), new ThreadPoolExecutor.DiscardPolicy());
+  private final ExecutorService foregroundPool =
+      Executors.newCachedThreadPool(createThreadFactory("foreground"));
+  private final ExecutorService backgroundPool =
+      Executors.newCachedThreadPool(createThreadFactory("background"));
+
+  ThreadScheduler() {
+    timerExecutor.setRemoveOnCancelPolicy(true);
+  }
+
+  @Override
+  public long getNanoTime() {
+    return System.nanoTime();
+  }
+
+  @Override
+  public long getCurrentTimeMillis() {
+    return System.currentTimeMillis();
+  }
+
+  @Override
+  public Timer schedule(Duration delay, Runnable action) {
+    Future<?> future =
+        timerExecutor.schedule(() -> runTimerAction(action), delay.toNanos(), TimeUnit.NANOSECONDS);
+    return () -> future.cancel(false);
+  }
+
+  @Override
+  public Executor createSerialExecutor(String name) {
+    return MoreExecutors.newSequentialExecutor(action -> {
+      try {
+        foregroundPool.execute(action);
+      } catch (RejectedExecutionException closed) {
+        LOGGER.debug("Executor {} dropped an action after shutdown", name, closed);
+      }
+    });
+  }
+
+  @Override
+  public <T extends @Nullable Object> CompletableFuture<T> startTask(
+      String name, Callable<T> task) {
+    return submitTask(foregroundPool, name, task);
+  }
+
+  @Override
+  public <T extends @Nullable Object> CompletableFuture<T> startBackgroundTask(
+      String name, Callable<T> task) {
+    return submitTask(backgroundPool, name, task);
+  }
+
+  @Override
+  public <T extends @Nullable Object> T await(CompletableFuture<T> future) {
+    try {
+      return future.get();
+    } catch (InterruptedException interrupted) {
+      Thread.currentThread().interrupt();
+      throw FdRepairException.from(interrupted);
+    } catch (ExecutionException | CancellationException failure) {
+      throw FdRepairException.from(failure);
+    }
+  }
+
+  @Override
+  public int getParallelism() {
+    return Runtime.getRuntime().availableProcessors();
+  }
+
+  @Override
+  public void close() {
+    timerExecutor.shutdownNow();
+    foregroundPool.shutdownNow();
+    backgroundPool.shutdownNow();
+  }
+
+  private static <T extends @Nullable Object> CompletableFuture<T> submitTask(
+      Executor pool, String name, Callable<T> task) {
+    var result = new CompletableFuture<T>();
+    try {
+      pool.execute(() -> runTask(name, task, result));
+    } catch (RejectedExecutionException _) {
+      result.cancel(false);
+    }
+    return result;
+  }
+
+  private static <T extends @Nullable Object> void runTask(
+      String name, Callable<T> task, CompletableFuture<T> result) {
+    Thread thread = Thread.currentThread();
+    String poolThreadName = thread.getName();
+    thread.setName(name);
+    try {
+      result.complete(task.call());
+    } catch (Throwable failure) {
+      result.completeExceptionally(failure);
+    } finally {
+      thread.setName(poolThreadName);
+    }
+  }
+
+  private static void runTimerAction(Runnable action) {
+    try {
+      action.run();
+    } catch (RuntimeException | Error failure) {
+      LOGGER.error("A timer action failed", failure);
+    }
+  }
+
+  private static ThreadFactory createThreadFactory(String name) {
+    return Thread.ofPlatform().daemon().name(name + "-", 0).factory();
+  }
+}

@@ -1,0 +1,60 @@
+package dev.fdrepair.core.exchange;
+
+import java.nio.ByteBuffer;
+import java.util.function.BinaryOperator;
+import java.util.function.LongBinaryOperator;
+
+/**
+ * Collective communication among the workers of one job attempt. Every worker must make the same
+ * sequence of calls, from one task. A call blocks until its result is complete, and throws
+ * FdRepairException if the attempt is cancelled or a peer fails. Arrays that are passed in or
+ * returned may be shared between workers, so nobody modifies them.
+ */
+public interface Exchange {
+  int getWorkerIndex();
+
+  int getWorkerCount();
+
+  /**
+   * Sends {@code outgoing[i]} to worker i, and returns at index i what worker i sent to this one. A
+   * round's data is held on the heap, so the caller splits large transfers into several rounds.
+   */
+  byte[][] exchangeAll(byte[][] outgoing);
+
+  /**
+   * Combines every worker's {@code contribution}, in worker order, and returns the result on all of
+   * them. It costs a worker far fewer messages than {@link #exchangeAll}.
+   *
+   * @param combiner an associative function that does not modify its arguments
+   */
+  byte[] reduceAll(byte[] contribution, BinaryOperator<byte[]> combiner);
+
+  /** Returns the number of {@link #exchangeAll} and {@link #reduceAll} calls so far. */
+  int getRoundCount();
+
+  /** Combines the workers' equally long arrays element by element. */
+  default long[] reduceLongs(long[] values, LongBinaryOperator operator) {
+    ByteBuffer contribution = ByteBuffer.allocate(values.length * Long.BYTES);
+    contribution.asLongBuffer().put(values);
+    byte[] reduced =
+        reduceAll(contribution.array(), (left, right) -> combineLongs(left, right, operator));
+    long[] result = new long[values.length];
+    ByteBuffer.wrap(reduced).asLongBuffer().get(result);
+    return result;
+  }
+
+  /** Returns the element-wise sums of the workers' equally long arrays. */
+  default long[] sumLongs(long... values) {
+    return reduceLongs(values, Long::sum);
+  }
+
+  private static byte[] combineLongs(byte[] left, byte[] right, LongBinaryOperator operator) {
+    ByteBuffer leftBuffer = ByteBuffer.wrap(left);
+    ByteBuffer rightBuffer = ByteBuffer.wrap(right);
+    ByteBuffer combined = ByteBuffer.allocate(left.length);
+    while (combined.hasRemaining()) {
+      combined.putLong(operator.applyAsLong(leftBuffer.getLong(), rightBuffer.getLong()));
+    }
+    return combined.array();
+  }
+}

@@ -1,0 +1,202 @@
+package dev.fdrepair.rpc;
+
+import com.google.common.base.Splitter;
+import dev.fdrepair.core.ErrorCode;
+import dev.fdrepair.core.FdRepairException;
+import dev.fdrepair.core.env.Disk;
+import dev.fdrepair.core.env.FileSystemDisk;
+import dev.fdrepair.rpc.ClusterConfig.NodeConfig;
+import java.io.IOException;
+import java.io.StringReader;
+import java.io.StringWriter;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.security.SecureRandom;
+import java.util.ArrayList;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Properties;
+
+/**
+ * The directory that holds a cluster's addresses and credentials. Every file has mode 0600.
+ *
+ * <ul>
+ *   <li>{@code cluster.properties}: the format version and the {@link ClusterConfig}
+ *   <li>{@code ROLE.password}: one random password per {@link Role}
+ *   <li>{@code pgpass}: the client roles' passwords in PostgreSQL's format
+ *   <li>{@code cluster.crt}, {@code cluster.key}: the nodes' TLS certificate and private key
+ * </ul>
+ *
+ * <p>A client needs only the configuration, the certificate and the password of its role.
+ */
+public record ClusterDirectory(Path path) {
+  private static final String FORMAT_VERSION = "1";
+  private static final int PASSWORD_BYTES = 24;
+  private static final int CLUSTER_ID_BYTES = 8;
+  private static final SecureRandom RANDOM = new SecureRandom();
+  private static final Disk DISK = new FileSystemDisk();
+
+  public ClusterDirectory {
+    path = path.toAbsolutePath().normalize();
+  }
+
+  /** Creates a cluster with new credentials in {@code path}, which must not already hold one. */
+  public static ClusterDirectory create(Path path, List<NodeConfig> nodes) {
+    var directory = new ClusterDirectory(path);
+    if (directory.exists()) {
+      throw new FdRepairException(ErrorCode.INVALID_INPUT, path + " already holds a cluster");
+    }
+    var config = ClusterConfig.of(generateHex(CLUSTER_ID_BYTES), nodes);
+    DISK.createDirectories(path);
+    directory.writePasswords();
+    TlsIdentity identity =
+        TlsIdentity.generate(nodes.stream().map(node -> node.address().host()).distinct().toList());
+    directory.writePrivateFile(directory.getCertificateFile(), identity.certificatePem());
+    directory.writePrivateFile(directory.getPrivateKeyFile(), identity.privateKeyPem());
+    directory.writeConfig(config);
+    return directory;
+  }
+
+  /** Whether a cluster has been completely created here. */
+  public boolean exists() {
+    return Files.exists(getConfigFile());
+  }
+
+  public ClusterConfig readConfig() {
+    var properties = new Properties();
+    try {
+      properties.load(new StringReader(readFile(getConfigFile())));
+      String version = getProperty(properties, "format_version");
+      if (!version.equals(FORMAT_VERSION)) {
+        throw new IllegalArgumentException(
+            "expected format_version " + FORMAT_VERSION + ", but got " + version);
+      }
+      List<NodeConfig> nodes = new ArrayList<>();
+      int nodeCount = Integer.parseInt(getProperty(properties, "node_count"));
+      for (int nodeId = 0; nodeId < nodeCount; nodeId++) {
+        List<String> fields =
+            Splitter.on(' ').limit(2).splitToList(getProperty(properties, "node." + nodeId));
+        nodes.add(
+            new NodeConfig(
+                NodeAddress.parse(fields.getFirst()), fields.size() > 1 ? fields.get(1) : ""));
+      }
+      return new ClusterConfig(
+          getProperty(properties, "cluster_id"),
+          Integer.parseInt(getProperty(properties, "shard_count")),
+          nodes);
+    } catch (IOException | IllegalArgumentException failure) {
+      throw new FdRepairException(
+          ErrorCode.INVALID_INPUT, getConfigFile() + ": " + failure.getMessage(), failure);
+    }
+  }
+
+  /** Atomically replaces the configuration. Only addresses may change after creation. */
+  public void writeConfig(ClusterConfig config) {
+    var properties = new Properties();
+    properties.setProperty("format_version", FORMAT_VERSION);
+    properties.setProperty("cluster_id", config.clusterId());
+    properties.setProperty("shard_count", Integer.toString(config.shardCount()));
+    properties.setProperty("node_count", Integer.toString(config.getNodeCount()));
+    for (int nodeId = 0; nodeId < config.getNodeCount(); nodeId++) {
+      NodeConfig node = config.getNode(nodeId);
+      properties.setProperty("node." + nodeId, (node.address() + " " + node.zone()).strip());
+    }
+    var text = new StringWriter();
+    try {
+      properties.store(text, "fdrepair cluster");
+    } catch (IOException failure) {
+      throw new UncheckedIOException(failure);
+    }
+    writePrivateFile(getConfigFile(), text.toString());
+  }
+
+  public boolean hasPassword(Role role) {
+    return Files.isReadable(getPasswordFile(role));
+  }
+
+  public String readPassword(Role role) {
+    String password = readFile(getPasswordFile(role)).strip();
+    if (password.isEmpty()) {
+      throw new FdRepairException(ErrorCode.INVALID_INPUT, getPasswordFile(role) + " is empty");
+    }
+    return password;
+  }
+
+  public Path getCertificateFile() {
+    return path.resolve("cluster.crt");
+  }
+
+  public Path getPrivateKeyFile() {
+    return path.resolve("cluster.key");
+  }
+
+  private Path getConfigFile() {
+    return path.resolve("cluster.properties");
+  }
+
+  private Path getPasswordFile(Role role) {
+    return path.resolve(role.getUserName() + ".password");
+  }
+
+  private void writePasswords() {
+    var pgpass = new StringBuilder();
+    for (Role role : Role.values()) {
+      String password = generateHex(PASSWORD_BYTES);
+      writePrivateFile(getPasswordFile(role), password + "\n");
+      if (role != Role.NODE) {
+        pgpass
+            .append("*:*:*:")
+            .append(role.getUserName())
+            .append(':')
+            .append(password)
+            .append('\n');
+      }
+    }
+    writePrivateFile(path.resolve("pgpass"), pgpass.toString());
+  }
+
+  private void writePrivateFile(Path file, String content) {
+    try {
+      Path temporaryFile =
+          Files.createTempFile(
+              path,
+              null,
+              null,
+              PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------")));
+      Files.writeString(temporaryFile, content, StandardOpenOption.SYNC);
+      DISK.renameFile(temporaryFile, file);
+      DISK.syncDirectory(path);
+    } catch (IOException failure) {
+      throw new UncheckedIOException(failure);
+    }
+  }
+
+  private String readFile(Path file) {
+    try {
+      return Files.readString(file);
+    } catch (IOException failure) {
+      throw new FdRepairException(
+          ErrorCode.INVALID_INPUT,
+          "cannot read %s; expected a directory that `cluster start` or `cluster init` created"
+              .formatted(file),
+          failure);
+    }
+  }
+
+  private static String getProperty(Properties properties, String name) {
+    String value = properties.getProperty(name);
+    if (value == null) {
+      throw new IllegalArgumentException("the property " + name + " is missing");
+    }
+    return value;
+  }
+
+  private static String generateHex(int byteCount) {
+    byte[] bytes = new byte[byteCount];
+    RANDOM.nextBytes(bytes);
+    return HexFormat.of().formatHex(bytes);
+  }
+}

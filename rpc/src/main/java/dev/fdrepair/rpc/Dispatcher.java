@@ -1,0 +1,66 @@
+package dev.fdrepair.rpc;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.MessageLite;
+import dev.fdrepair.core.ErrorCode;
+import dev.fdrepair.core.FdRepairException;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Function;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** A node's table of request handlers. It checks the caller's role, and is thread-safe. */
+public final class Dispatcher {
+  private static final Logger LOGGER = LoggerFactory.getLogger(Dispatcher.class);
+
+  private final Map<Integer, Registration<?, ?>> registrations = new ConcurrentHashMap<>();
+
+  /**
+   * Registers the handler of {@code method}. It runs on a network thread and must not block. An
+   * exception that it throws, or with which its future fails, is returned to the caller.
+   */
+  public <Q extends MessageLite, R extends MessageLite> void register(
+      Method<Q, R> method, Function<Q, CompletableFuture<R>> handler) {
+    Registration<?, ?> previous =
+        registrations.putIfAbsent(method.id(), new Registration<>(method, handler));
+    if (previous != null) {
+      throw new IllegalStateException(
+          "methods " + method.name() + " and " + previous.method().name() + " have the same id");
+    }
+  }
+
+  /** Parses and handles one request. Every failure is reported through the future. */
+  public CompletableFuture<? extends MessageLite> dispatch(
+      int methodId, Role role, ByteString payload) {
+    Registration<?, ?> registration = registrations.get(methodId);
+    if (registration == null) {
+      // A starting node accepts connections before all of its services are registered.
+      return CompletableFuture.failedFuture(
+          new FdRepairException(
+              ErrorCode.UNAVAILABLE, "the node has no handler for method id " + methodId));
+    }
+    try {
+      return registration.handleRequest(role, payload);
+    } catch (FdRepairException failure) {
+      return CompletableFuture.failedFuture(failure);
+    } catch (RuntimeException failure) {
+      LOGGER.error("The handler of {} failed", registration.method().name(), failure);
+      return CompletableFuture.failedFuture(failure);
+    }
+  }
+
+  private record Registration<Q extends MessageLite, R extends MessageLite>(
+      Method<Q, R> method, Function<Q, CompletableFuture<R>> handler) {
+    CompletableFuture<R> handleRequest(Role role, ByteString payload) {
+      if (!role.includes(method.requiredRole())) {
+        throw new FdRepairException(
+            ErrorCode.PERMISSION_DENIED,
+            "%s requires the role %s, but the connection has the role %s"
+                .formatted(method.name(), method.requiredRole().getUserName(), role.getUserName()));
+      }
+      return handler.apply(Messages.parseMessage(method.requestParser(), payload));
+    }
+  }
+}

@@ -1,0 +1,67 @@
+package dev.fdrepair.rpc;
+
+import com.google.common.net.HostAndPort;
+import com.google.common.net.InetAddresses;
+import dev.fdrepair.core.ErrorCode;
+import dev.fdrepair.core.FdRepairException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+
+/** Where a node listens: RPC on {@code port}, SQL on the next port and HTTP on the one after. */
+public record NodeAddress(String host, int port) {
+  /** The number of consecutive ports that a node uses. */
+  public static final int PORT_COUNT = 3;
+
+  private static final int MAX_PORT = 65_536 - PORT_COUNT;
+
+  public NodeAddress {
+    if (host.isEmpty() || port < 1 || port > MAX_PORT) {
+      throw new FdRepairException(
+          ErrorCode.INVALID_INPUT,
+          "expected a host and a port from 1 to %d, but got \"%s:%d\""
+              .formatted(MAX_PORT, host, port));
+    }
+  }
+
+  /** Parses {@code host:port}. */
+  public static NodeAddress parse(String text) {
+    try {
+      HostAndPort address = HostAndPort.fromString(text);
+      return new NodeAddress(address.getHost(), address.getPort());
+    } catch (IllegalArgumentException | IllegalStateException failure) {
+      throw new FdRepairException(
+          ErrorCode.INVALID_INPUT, "expected host:port, but got \"" + text + "\"", failure);
+    }
+  }
+
+  public int getSqlPort() {
+    return port + 1;
+  }
+
+  public int getHttpPort() {
+    return port + 2;
+  }
+
+  /** Whether connections to this address use TLS. Only a literal loopback address is exempt. */
+  public boolean requiresTls() {
+    boolean isLoopbackLiteral =
+        InetAddresses.isInetAddress(host) && InetAddresses.forString(host).isLoopbackAddress();
+    return !isLoopbackLiteral && !host.equals("localhost");
+  }
+
+  /** Returns where to bind {@code listenPort}: this loopback address, or else every interface. */
+  public InetSocketAddress getBindAddress(int listenPort) {
+    return requiresTls()
+        ? new InetSocketAddress(listenPort)
+        : new InetSocketAddress(
+            InetAddresses.isInetAddress(host)
+                ? InetAddresses.forString(host)
+                : InetAddress.getLoopbackAddress(),
+            listenPort);
+  }
+
+  @Override
+  public String toString() {
+    return HostAndPort.fromParts(host, port).toString();
+  }
+}

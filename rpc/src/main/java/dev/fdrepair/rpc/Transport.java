@@ -1,0 +1,39 @@
+package dev.fdrepair.rpc;
+
+import com.google.protobuf.MessageLite;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Sends requests to nodes. All methods are thread-safe and return at once. Messages can be lost or
+ * reordered. Futures complete on a network thread, so their callbacks must not block.
+ */
+public interface Transport extends AutoCloseable {
+  /** The largest serialized request or response. A larger one fails with LIMIT_EXCEEDED. */
+  int MAX_MESSAGE_BYTES = 64 << 20;
+
+  /**
+   * Calls {@code method} on a node, which may be the caller's own. The future fails with the
+   * handler's FdRepairException, or with UNAVAILABLE, OVERLOADED, CONNECTION_LOST or TIMEOUT.
+   */
+  <Q extends MessageLite, R extends MessageLite> CompletableFuture<R> call(
+      int nodeId, Method<Q, R> method, Q request, Duration timeout);
+
+  /** Sends a request without a response. It is dropped if the node is unreachable or congested. */
+  <Q extends MessageLite> void send(int nodeId, Method<Q, ?> method, Q request);
+
+  /** Directs later requests for {@code nodeId} to {@code address}. */
+  void setAddress(int nodeId, NodeAddress address);
+
+  /** Returns the bytes of {@code trafficClass} that have crossed this transport's sockets. */
+  TrafficCount getTrafficCount(TrafficClass trafficClass);
+
+  /** Returns the number of open inbound and outbound connections. */
+  int getConnectionCount();
+
+  @Override
+  void close();
+
+  /** Cumulative socket bytes, including framing and TLS. */
+  record TrafficCount(long sentBytes, long receivedBytes) {}
+}
