@@ -1,0 +1,36 @@
+package dev.fdrepair.core;
+
+import java.util.Arrays;
+
+/** The Levenshtein distance of byte strings, in time proportional to length times limit. */
+public final class EditDistance {
+  private EditDistance() {}
+
+  /** Returns the distance of the two strings, or {@code limit + 1} if it exceeds {@code limit}. */
+  public static int computeDistance(byte[] left, byte[] right, int limit) {
+    int exceeded = limit + 1;
+    if (Math.abs(left.length - right.length) > limit) {
+      return exceeded;
+    }
+    // band[k] is the distance between the first i bytes of left and i + k - limit - 1 of right.
+    int[] band = new int[2 * limit + 3];
+    Arrays.setAll(band, k -> k > limit ? k - limit - 1 : exceeded);
+    for (int i = 1; i <= left.length; i++) {
+      int minimum = exceeded;
+      for (int k = 1; k < band.length - 1; k++) {
+        int j = i + k - limit - 1;
+        if (j < 0 || j > right.length) {
+          band[k] = exceeded;
+        } else {
+          int substitution = band[k] + (j > 0 && left[i - 1] == right[j - 1] ? 0 : 1);
+          band[k] = Math.min(substitution, Math.min(band[k - 1], band[k + 1]) + 1);
+          minimum = Math.min(minimum, band[k]);
+        }
+      }
+      if (minimum > limit) {
+        return exceeded;
+      }
+    }
+    return Math.min(exceeded, band[right.length - left.length + limit + 1]);
+  }
+}

@@ -1,0 +1,83 @@
+package dev.fdrepair.core.rules;
+
+import static java.util.stream.Collectors.joining;
+
+import dev.fdrepair.core.Schema;
+import dev.fdrepair.core.rules.RuleSet.PreferEdits;
+import dev.fdrepair.core.rules.RuleSet.PreferLatest;
+import dev.fdrepair.core.rules.RuleSet.Preference;
+import dev.fdrepair.core.rules.RuleSet.Trust;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.regex.Pattern;
+
+/** Writes rules in the canonical syntax, which {@link RulesParser} reads back unchanged. */
+public final class RulesFormatter {
+  private static final Pattern UNQUOTED_NAME = Pattern.compile("[\\p{L}\\p{N}_]+");
+
+  private RulesFormatter() {}
+
+  /**
+   * Returns one line per statement. Equivalent statements get equal lines, so the difference of two
+   * rule sets is the difference of their lines.
+   */
+  public static List<String> formatStatements(RuleSet ruleSet, Schema schema) {
+    List<String> lines = new ArrayList<>();
+    ruleSet.rules().forEach(rule -> lines.add(rule.text()));
+    ruleSet.ignoredValues().forEach(ignored -> lines.add(formatIgnore(schema, ignored)));
+    ruleSet
+        .protectedColumns()
+        .forEach(column -> lines.add("protect " + formatColumn(schema, column)));
+    for (Trust trust : ruleSet.trusts()) {
+      lines.add(
+          "trust " + formatCondition(schema, trust.condition()) + " weight " + trust.weight());
+    }
+    ruleSet.preferences().forEach(preference -> lines.add(formatPreference(schema, preference)));
+    return lines;
+  }
+
+  /** Returns the statement that declares {@code placeholder} an ignored value. */
+  public static String formatIgnore(Schema schema, Condition placeholder) {
+    return "ignore " + formatCondition(schema, placeholder);
+  }
+
+  static String formatRule(
+      Schema schema, List<Integer> determinant, int dependent, List<Condition> conditions) {
+    var text = new StringBuilder();
+    text.append(
+        determinant.stream().map(column -> formatColumn(schema, column)).collect(joining(", ")));
+    text.append(" -> ").append(formatColumn(schema, dependent));
+    for (int index = 0; index < conditions.size(); index++) {
+      text.append(index == 0 ? " where " : " and ")
+          .append(formatCondition(schema, conditions.get(index)));
+    }
+    return text.toString();
+  }
+
+  static String formatName(String name) {
+    return UNQUOTED_NAME.matcher(name).matches() ? name : quoteText(name, "\"");
+  }
+
+  private static String formatPreference(Schema schema, Preference preference) {
+    String criterion =
+        switch (preference) {
+          case PreferEdits _ -> "edits";
+          case PreferLatest latest -> "latest " + formatColumn(schema, latest.timestampColumn());
+        };
+    return "prefer " + criterion + " for " + formatColumn(schema, preference.column());
+  }
+
+  private static String formatCondition(Schema schema, Condition condition) {
+    return formatColumn(schema, condition.column())
+        + " = "
+        + quoteText(condition.value().toString(), "'");
+  }
+
+  private static String formatColumn(Schema schema, int column) {
+    return formatName(schema.getColumnName(column));
+  }
+
+  private static String quoteText(String text, String quote) {
+    return quote + text.replace(quote, quote + quote) + quote;
+  }
+}

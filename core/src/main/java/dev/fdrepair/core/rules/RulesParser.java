@@ -1,0 +1,197 @@
+package dev.fdrepair.core.rules;
+
+import com.google.common.primitives.Ints;
+import dev.fdrepair.core.ErrorCode;
+import dev.fdrepair.core.FdRepairException;
+import dev.fdrepair.core.Schema;
+import dev.fdrepair.core.Value;
+import dev.fdrepair.core.rules.RuleSet.PreferEdits;
+import dev.fdrepair.core.rules.RuleSet.PreferLatest;
+import dev.fdrepair.core.rules.RuleSet.Preference;
+import dev.fdrepair.core.rules.RuleSet.Trust;
+import dev.fdrepair.core.rules.Token.Kind;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.function.IntFunction;
+import java.util.regex.Pattern;
+
+/**
+ * Parses a rules file against a schema. The package documentation has the grammar.
+ *
+ * <p>A rule with several dependents becomes one {@link Rule} per dependent, in file order. Repeated
+ * statements count once, and statements that contradict each other are errors.
+ */
+public final class RulesParser {
+  /** The largest rules file, in characters. */
+  public static final int MAX_TEXT_LENGTH = 256 * 1024;
+
+  /** The largest number of single-dependent rules. */
+  public static final int MAX_RULE_COUNT = 2_000;
+
+  public static final int MAX_DETERMINANT_SIZE = 32;
+  public static final int MAX_TRUST_WEIGHT = 1_000_000;
+
+  private static final String BYTE_ORDER_MARK = "\uFEFF";
+  private static final Pattern NUMBER = Pattern.compile("-?[0-9]+(\\.[0-9]+)?");
+
+  private final Schema schema;
+  private final ColumnResolver resolver;
+  private final Map<String, Rule> rulesByText = new LinkedHashMap<>();
+  private final Set<Condition> ignoredValues = new LinkedHashSet<>();
+  private final Set<Integer> protectedColumns = new TreeSet<>();
+  private final Map<Condition, Trust> trusts = new LinkedHashMap<>();
+  private final Map<Integer, Preference> preferences = new LinkedHashMap<>();
+
+  private RulesParser(Schema schema) {
+    this.schema = schema;
+    this.resolver = new ColumnResolver(schema);
+  }
+
+  /**
+   * Parses {@code text}.
+   *
+   * @param sourceName the file name that error messages begin with
+   * @throws FdRepairException INVALID_RULES with the message {@code sourceName:line:column: cause},
+   *     or LIMIT_EXCEEDED if {@code text} is longer than {@link #MAX_TEXT_LENGTH}
+   */
+  public static RuleSet parseRules(String sourceName, String text, Schema schema) {
+    if (text.length() > MAX_TEXT_LENGTH) {
+      throw new FdRepairException(
+          ErrorCode.LIMIT_EXCEEDED,
+          sourceName + " has " + text.length() + " characters; the limit is " + MAX_TEXT_LENGTH);
+    }
+    var parser = new RulesParser(schema);
+    List<String> lines = text.substring(text.startsWith(BYTE_ORDER_MARK) ? 1 : 0).lines().toList();
+    for (int index = 0; index < lines.size(); index++) {
+      parser.parseStatement(new LineScanner(sourceName, index + 1, lines.get(index)));
+    }
+    return new RuleSet(
+        List.copyOf(parser.rulesByText.values()),
+        List.copyOf(parser.ignoredValues),
+        List.copyOf(parser.protectedColumns),
+        List.copyOf(parser.trusts.values()),
+        List.copyOf(parser.preferences.values()));
+  }
+
+  private void parseStatement(LineScanner line) {
+    if (line.acceptToken(Kind.END)) {
+      return;
+    }
+    // A keyword that no name follows is a column name, as in "trust -> grade".
+    boolean isDirective = line.peekToken(1).isName();
+    if (isDirective && line.acceptKeyword("ignore")) {
+      ignoredValues.add(parseCondition(line));
+    } else if (isDirective && line.acceptKeyword("protect")) {
+      protectedColumns.addAll(parseColumns(line).keySet());
+    } else if (isDirective && line.acceptKeyword("trust")) {
+      parseTrust(line);
+    } else if (isDirective && line.acceptKeyword("prefer")) {
+      parsePreference(line);
+    } else {
+      parseRule(line);
+    }
+    line.expectToken(Kind.END, "the end of the line");
+  }
+
+  private void parseRule(LineScanner line) {
+    List<Integer> determinant = parseColumns(line).keySet().stream().sorted().toList();
+    if (determinant.size() > MAX_DETERMINANT_SIZE) {
+      throw line.createError(
+          0, "the determinant has more than " + MAX_DETERMINANT_SIZE + " columns");
+    }
+    line.expectToken(Kind.ARROW, "\",\" or \"->\"");
+    Map<Integer, Token> dependents = parseColumns(line);
+    List<Condition> conditions = line.acceptKeyword("where") ? parseConditions(line) : List.of();
+    dependents.forEach((dependent, token) -> {
+      if (determinant.contains(dependent)) {
+        throw createColumnError(line, token, "is on both sides of the rule");
+      }
+      String text = RulesFormatter.formatRule(schema, determinant, dependent, conditions);
+      rulesByText.putIfAbsent(
+          text, new Rule(rulesByText.size(), determinant, dependent, conditions, text));
+      if (rulesByText.size() > MAX_RULE_COUNT) {
+        throw line.createError(token.offset(), "more than " + MAX_RULE_COUNT + " rules");
+      }
+    });
+  }
+
+  private void parseTrust(LineScanner line) {
+    Condition condition = parseCondition(line);
+    line.expectKeyword("weight");
+    Token token = line.readToken();
+    Integer weight = Ints.tryParse(token.text());
+    if (weight == null || weight < 1 || weight > MAX_TRUST_WEIGHT) {
+      throw line.createSyntaxError(token, "an integer weight from 1 to " + MAX_TRUST_WEIGHT);
+    }
+    Trust previous = trusts.putIfAbsent(condition, new Trust(condition, weight));
+    if (previous != null && previous.weight() != weight) {
+      throw line.createError(token.offset(), "these rows already have weight " + previous.weight());
+    }
+  }
+
+  private void parsePreference(LineScanner line) {
+    if (line.acceptKeyword("edits")) {
+      parsePreferredColumns(line, PreferEdits::new);
+    } else if (line.acceptKeyword("latest")) {
+      int timestampColumn = resolver.readColumn(line);
+      parsePreferredColumns(line, column -> new PreferLatest(column, timestampColumn));
+    } else {
+      throw line.createSyntaxError(line.peekToken(0), "\"latest\" or \"edits\"");
+    }
+  }
+
+  private void parsePreferredColumns(LineScanner line, IntFunction<Preference> factory) {
+    line.expectKeyword("for");
+    parseColumns(line)
+        .forEach((column, token) -> {
+          Preference preference = factory.apply(column);
+          Preference previous = preferences.putIfAbsent(column, preference);
+          if (previous != null && !previous.equals(preference)) {
+            throw createColumnError(line, token, "already has a different preference");
+          }
+        });
+  }
+
+  /** Returns the distinct columns of a list in their order, each with the token that names it. */
+  private Map<Integer, Token> parseColumns(LineScanner line) {
+    Map<Integer, Token> columns = new LinkedHashMap<>();
+    do {
+      Token token = line.peekToken(0);
+      columns.putIfAbsent(resolver.readColumn(line), token);
+    } while (line.acceptToken(Kind.COMMA));
+    return columns;
+  }
+
+  private List<Condition> parseConditions(LineScanner line) {
+    Map<Integer, Condition> conditionsByColumn = new TreeMap<>();
+    do {
+      Token token = line.peekToken(0);
+      Condition condition = parseCondition(line);
+      if (conditionsByColumn.put(condition.column(), condition) != null) {
+        throw createColumnError(line, token, "has more than one condition");
+      }
+    } while (line.acceptKeyword("and"));
+    return List.copyOf(conditionsByColumn.values());
+  }
+
+  private Condition parseCondition(LineScanner line) {
+    int column = resolver.readColumn(line);
+    line.expectToken(Kind.EQUALS, "\"=\"");
+    Token token = line.readToken();
+    boolean isNumber = token.kind() == Kind.WORD && NUMBER.matcher(token.text()).matches();
+    if (token.kind() != Kind.STRING && !isNumber) {
+      throw line.createSyntaxError(token, "a value in single quotes");
+    }
+    return new Condition(column, Value.of(token.text()));
+  }
+
+  private static FdRepairException createColumnError(LineScanner line, Token name, String cause) {
+    return line.createError(
+        name.offset(), "column " + LineScanner.describeToken(name) + " " + cause);
+  }
+}

@@ -1,0 +1,45 @@
+package dev.fdrepair.workload;
+
+import com.google.common.collect.ImmutableMap;
+import dev.fdrepair.core.ErrorCode;
+import dev.fdrepair.core.FdRepairException;
+import dev.fdrepair.workload.insurer.InsurerWorkload;
+import dev.fdrepair.workload.random.RandomWorkload;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Function;
+
+/** Creates workloads by name. */
+public final class Workloads {
+  private static final ImmutableMap<String, Function<WorkloadParameters, Workload>> FACTORIES =
+      ImmutableMap.<String, Function<WorkloadParameters, Workload>>builder()
+          .put("insurer", InsurerWorkload::new)
+          .put("random", RandomWorkload::new)
+          .buildOrThrow();
+
+  private Workloads() {}
+
+  public static List<String> getNames() {
+    return FACTORIES.keySet().asList();
+  }
+
+  /**
+   * Creates the workload {@code name}. Each workload's class documents its {@code parameters}.
+   *
+   * @throws FdRepairException INVALID_INPUT for an unknown name or parameter, or a value that is
+   *     out of range
+   */
+  public static Workload createWorkload(
+      String name, long rowCount, long seed, Map<String, String> parameters) {
+    Function<WorkloadParameters, Workload> factory = FACTORIES.get(name);
+    if (factory == null) {
+      throw new FdRepairException(
+          ErrorCode.INVALID_INPUT,
+          "unknown workload \"" + name + "\"; the workloads are " + getNames());
+    }
+    var workloadParameters = new WorkloadParameters(rowCount, seed, parameters);
+    Workload workload = factory.apply(workloadParameters);
+    workloadParameters.rejectUnreadParameters();
+    return workload;
+  }
+}
