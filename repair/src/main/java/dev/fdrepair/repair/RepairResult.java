@@ -1,0 +1,20 @@
+package dev.fdrepair.repair;
+
+import dev.fdrepair.core.rules.Condition;
+import dev.fdrepair.core.table.Rewrite;
+import java.util.List;
+
+/**
+ * One worker's output of a pass.
+ *
+ * @param rewritesByBatch for each of the worker's batches, its rewrites ordered by row and column
+ * @param rowCount the number of this worker's rows
+ * @param limitBreaches a message for each rule that exceeds the rewrite limit, equal on all
+ *     workers; the pass must not commit unless the list is empty
+ * @param placeholders values that the pass set to NULL as placeholders, equal on all workers
+ */
+public record RepairResult(
+    List<List<Rewrite>> rewritesByBatch,
+    long rowCount,
+    List<String> limitBreaches,
+    List<Condition> placeholders) {}

@@ -1,0 +1,25 @@
+package dev.fdrepair.repair;
+
+import dev.fdrepair.core.Schema;
+import dev.fdrepair.core.env.Scheduler;
+import dev.fdrepair.core.exchange.Exchange;
+import dev.fdrepair.core.rules.RuleSet;
+import dev.fdrepair.core.table.RowBatch;
+import java.util.List;
+import java.util.function.Consumer;
+
+/**
+ * One worker's input to a pass, a verification or a check.
+ *
+ * @param batches this worker's part of the snapshot
+ * @param memoryBudgetBytes the heap that the job's messages and hash tables may occupy
+ * @param phaseListener receives the name of each phase when it starts, on the calling task
+ */
+public record WorkerContext(
+    Schema schema,
+    RuleSet rules,
+    List<RowBatch> batches,
+    Exchange exchange,
+    Scheduler scheduler,
+    long memoryBudgetBytes,
+    Consumer<String> phaseListener) {}
