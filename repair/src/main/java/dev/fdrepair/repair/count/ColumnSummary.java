@@ -1,0 +1,55 @@
+package dev.fdrepair.repair.count;
+
+import dev.fdrepair.core.Value;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The exact value counts of one column in one group.
+ *
+ * @param distinctCount the number of distinct non-NULL values
+ * @param topValues the first {@link #TOP_VALUE_COUNT} non-NULL values in {@link
+ *     ValueTally#RANK_ORDER}
+ * @param preferred null unless a {@code prefer} directive selects a value
+ */
+public record ColumnSummary(
+    int column,
+    long nullRowCount,
+    long nullWeight,
+    long distinctCount,
+    List<ValueTally> topValues,
+    @Nullable PreferredValue preferred) {
+  public static final int TOP_VALUE_COUNT = 3;
+
+  /** NULL wins a vote only with at least this multiple of the weight of all non-NULL values. */
+  public static final int NULL_MAJORITY_FACTOR = 4;
+
+  public ColumnSummary {
+    topValues = List.copyOf(topValues);
+  }
+
+  /** Whether the cells are not all identical. NULL beside a value is a violation. */
+  public boolean isViolated() {
+    return distinctCount + Long.signum(nullRowCount) > 1;
+  }
+
+  /**
+   * Whether {@code value} outweighs every alternative, NULL included, and also wins the vote.
+   *
+   * @param groupWeight the weight of all rows of the group
+   */
+  public boolean isUndisputed(@Nullable Value value, long groupWeight) {
+    if (preferred != null && !Objects.equals(preferred.value(), value)) {
+      return false;
+    }
+    if (value == null) {
+      return nullWeight >= NULL_MAJORITY_FACTOR * (groupWeight - nullWeight);
+    }
+    if (topValues.isEmpty() || !topValues.getFirst().value().equals(value)) {
+      return false;
+    }
+    long runnerUpWeight = topValues.size() > 1 ? topValues.get(1).weight() : 0;
+    return topValues.getFirst().weight() > Math.max(runnerUpWeight, nullWeight);
+  }
+}

@@ -1,0 +1,53 @@
+package dev.fdrepair.repair.count;
+
+import dev.fdrepair.core.env.Scheduler;
+import dev.fdrepair.core.exchange.Exchange;
+import dev.fdrepair.repair.table.WorkingTable;
+import java.util.Collection;
+import java.util.List;
+
+/**
+ * Counts values by key over the working tables of all workers.
+ *
+ * <p>Every method but {@link #getDeterminants} is collective: all workers call it in the same
+ * order, each from its pass task, also those that have no rows or keys. A call sees every rewrite
+ * made before it on any worker. Results never depend on worker count, placement or options.
+ *
+ * <p>The first call screens the snapshot. Later calls cost in proportion to the rewrites since the
+ * previous call and to the size of their result.
+ */
+public interface GroupCounter {
+  /** Creates the only counter of {@code table}. Does not communicate. */
+  static GroupCounter create(
+      WorkingTable table, Exchange exchange, Scheduler scheduler, CountOptions options) {
+    return new GatheringGroupCounter(table, exchange);
+  }
+
+  /** Returns {@link Determinant#listDeterminants} of the table's rules. */
+  List<Determinant> getDeterminants();
+
+  /**
+   * Finds every group that now violates a rule whose dependent is in {@code columns}.
+   *
+   * @param columns equal on all workers, like {@code selection}
+   */
+  Violations findViolations(Collection<Integer> columns, RowSelection selection);
+
+  /**
+   * Returns the summary of each of this worker's {@code keys}, in order. Keys may repeat, and the
+   * groups may be uniform, absent or held by other workers only.
+   *
+   * <p>A grouping is <em>indexed</em> if it is a determinant's, or that one {@link
+   * Grouping#withValueColumns with fewer value columns}. Its keys cost a few messages each. Any
+   * other grouping costs a scan of its key columns on every worker, and its keys are broadcast.
+   */
+  List<GroupSummary> lookUpGroups(List<GroupKey> keys);
+
+  /**
+   * Returns all of this worker's rows of every group that <em>any</em> worker names, ordered by
+   * determinant and first row.
+   *
+   * @param keys keys whose grouping is a determinant's
+   */
+  List<GroupRows> findGroupRows(Collection<GroupKey> keys);
+}

@@ -1,0 +1,75 @@
+package dev.fdrepair.repair.count;
+
+import dev.fdrepair.core.rules.Condition;
+import dev.fdrepair.core.rules.RuleSet.Trust;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The shape of a count: {@code SELECT valueColumns WHERE conditions GROUP BY keyColumns}, with rows
+ * weighted by {@code trusts}. A row with NULL or an ignored value in a key column is in no group.
+ *
+ * <p>This is an immutable value. It is not a record because every {@link GroupKey} hashes it.
+ */
+public final class Grouping {
+  private final List<Integer> keyColumns;
+  private final List<Condition> conditions;
+  private final List<Integer> valueColumns;
+  private final List<Trust> trusts;
+  private final int hashCode;
+
+  public Grouping(
+      List<Integer> keyColumns,
+      List<Condition> conditions,
+      List<Integer> valueColumns,
+      List<Trust> trusts) {
+    this.keyColumns = List.copyOf(keyColumns);
+    this.conditions = List.copyOf(conditions);
+    this.valueColumns = List.copyOf(valueColumns);
+    this.trusts = List.copyOf(trusts);
+    this.hashCode = Objects.hash(keyColumns, conditions, valueColumns, trusts);
+  }
+
+  public List<Integer> getKeyColumns() {
+    return keyColumns;
+  }
+
+  public List<Condition> getConditions() {
+    return conditions;
+  }
+
+  public List<Integer> getValueColumns() {
+    return valueColumns;
+  }
+
+  public List<Trust> getTrusts() {
+    return trusts;
+  }
+
+  /** Returns the same groups with other value columns. With none, only group sizes are counted. */
+  public Grouping withValueColumns(List<Integer> columns) {
+    return new Grouping(keyColumns, conditions, columns, trusts);
+  }
+
+  @Override
+  public boolean equals(@Nullable Object other) {
+    return this == other
+        || (other instanceof Grouping grouping
+            && hashCode == grouping.hashCode
+            && keyColumns.equals(grouping.keyColumns)
+            && conditions.equals(grouping.conditions)
+            && valueColumns.equals(grouping.valueColumns)
+            && trusts.equals(grouping.trusts));
+  }
+
+  @Override
+  public int hashCode() {
+    return hashCode;
+  }
+
+  @Override
+  public String toString() {
+    return keyColumns + " -> " + valueColumns;
+  }
+}

@@ -1,0 +1,19 @@
+package dev.fdrepair.repair.count;
+
+import java.util.Arrays;
+import java.util.List;
+
+/**
+ * The result of {@link GroupCounter#findViolations} on one worker.
+ *
+ * @param groupCountsByRule the number of violating groups in the whole table for each rule index,
+ *     identical on all workers; 0 for a rule whose dependent was not requested
+ * @param localGroups the violating groups with selected rows on this worker, ordered by determinant
+ *     and first row
+ */
+public record Violations(long[] groupCountsByRule, List<GroupRows> localGroups) {
+  /** Whether the whole table satisfies the rules of the requested columns. */
+  public boolean isTableConsistent() {
+    return Arrays.stream(groupCountsByRule).allMatch(groupCount -> groupCount == 0);
+  }
+}

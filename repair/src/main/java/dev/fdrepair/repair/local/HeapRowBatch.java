@@ -1,0 +1,119 @@
+package dev.fdrepair.repair.local;
+
+import com.dynatrace.hash4j.hashing.Hasher64;
+import dev.fdrepair.core.Hashes;
+import dev.fdrepair.core.Value;
+import dev.fdrepair.core.table.ColumnVector;
+import dev.fdrepair.core.table.RowBatch;
+import it.unimi.dsi.fastutil.objects.Object2IntOpenHashMap;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** A {@link RowBatch} that is built from rows on the heap. */
+public final class HeapRowBatch implements RowBatch {
+  private final int rowCount;
+  private final ColumnVector[] columns;
+  private final BitSet deletedRows;
+  private final EditTimes editTimes;
+
+  /** Supplies {@link RowBatch#getEditTimeMillis}. */
+  @FunctionalInterface
+  public interface EditTimes {
+    long getEditTimeMillis(int row, int column);
+  }
+
+  private HeapRowBatch(
+      int rowCount, ColumnVector[] columns, BitSet deletedRows, EditTimes editTimes) {
+    this.rowCount = rowCount;
+    this.columns = columns;
+    this.deletedRows = deletedRows;
+    this.editTimes = editTimes;
+  }
+
+  /** Encodes rows of {@code columnCount} cells, none of them deleted or edited by a client. */
+  public static HeapRowBatch of(int columnCount, List<@Nullable Value[]> rows) {
+    var columns = new ColumnVector[columnCount];
+    Arrays.setAll(columns, column -> HeapColumn.encodeColumn(rows, column));
+    return new HeapRowBatch(rows.size(), columns, new BitSet(), (_, _) -> 0);
+  }
+
+  public HeapRowBatch withDeletedRows(BitSet rows) {
+    return new HeapRowBatch(rowCount, columns, rows, editTimes);
+  }
+
+  public HeapRowBatch withEditTimes(EditTimes times) {
+    return new HeapRowBatch(rowCount, columns, deletedRows, times);
+  }
+
+  @Override
+  public int getRowCount() {
+    return rowCount;
+  }
+
+  @Override
+  public BitSet getDeletedRows() {
+    return deletedRows;
+  }
+
+  @Override
+  public ColumnVector getColumn(int column) {
+    return columns[column];
+  }
+
+  @Override
+  public long getEditTimeMillis(int row, int column) {
+    return editTimes.getEditTimeMillis(row, column);
+  }
+
+  /** The value with code c is at index c - 1 of {@code dictionary}. */
+  private record HeapColumn(int[] codes, List<Value> dictionary) implements ColumnVector {
+    static HeapColumn encodeColumn(List<@Nullable Value[]> rows, int column) {
+      var codesByValue = new Object2IntOpenHashMap<Value>();
+      List<Value> dictionary = new ArrayList<>();
+      int[] codes = new int[rows.size()];
+      for (int row = 0; row < codes.length; row++) {
+        Value value = rows.get(row)[column];
+        if (value != null) {
+          if (!codesByValue.containsKey(value)) {
+            dictionary.add(value);
+            codesByValue.put(value, dictionary.size());
+          }
+          codes[row] = codesByValue.getInt(value);
+        }
+      }
+      return new HeapColumn(codes, dictionary);
+    }
+
+    @Override
+    public int getDictionarySize() {
+      return dictionary.size() + 1;
+    }
+
+    @Override
+    public int getCode(int row) {
+      return codes[row];
+    }
+
+    @Override
+    public void readCodes(int firstRow, int rowCount, int[] destination) {
+      System.arraycopy(codes, firstRow, destination, 0, rowCount);
+    }
+
+    @Override
+    public @Nullable Value decodeValue(int code) {
+      return code == NULL_CODE ? null : dictionary.get(code - 1);
+    }
+
+    @Override
+    public void hashDictionary(long seed, long[] hashes) {
+      Hasher64 hasher = Hashes.createHasher(seed);
+      hashes[NULL_CODE] = 0;
+      for (int code = 1; code <= dictionary.size(); code++) {
+        hashes[code] = hasher.hashBytesToLong(dictionary.get(code - 1).getBytes());
+      }
+    }
+  }
+}

@@ -1,0 +1,167 @@
+package dev.fdrepair.repair.local;
+
+import dev.fdrepair.core.FdRepairException;
+import dev.fdrepair.core.env.Scheduler;
+import dev.fdrepair.core.exchange.Exchange;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BinaryOperator;
+import java.util.function.Function;
+import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Runs one job on several workers of one process, each in a task of its own, and counts the bytes
+ * and rounds that their {@link Exchange} would put on a network. An instance runs one job.
+ */
+public final class InMemoryCluster {
+  private final Scheduler scheduler;
+  private final int workerCount;
+  private final long[] receivedByteCounts;
+  private Round round;
+  private int roundCount;
+  private @Nullable Throwable firstFailure;
+
+  public InMemoryCluster(Scheduler scheduler, int workerCount) {
+    this.scheduler = scheduler;
+    this.workerCount = workerCount;
+    this.receivedByteCounts = new long[workerCount];
+    this.round = new Round(workerCount);
+  }
+
+  /**
+   * Returns the result of {@code job} on each worker. If one worker fails, or returns while another
+   * enters a round, the others' rounds fail and this method throws the first failure.
+   */
+  public <T> List<T> runJob(Function<Exchange, T> job) {
+    List<CompletableFuture<T>> tasks = new ArrayList<>();
+    for (int i = 0; i < workerCount; i++) {
+      var exchange = new WorkerExchange(i);
+      tasks.add(scheduler.startTask("worker-" + i, () -> runWorker(job, exchange)));
+    }
+    var allTasks = CompletableFuture.allOf(tasks.toArray(CompletableFuture<?>[]::new));
+    scheduler.await(allTasks.handle((_, _) -> true));
+    throwFirstFailure();
+    return tasks.stream().map(CompletableFuture::join).toList();
+  }
+
+  /** Returns the payload bytes that each worker has received from the others. */
+  public long[] getReceivedByteCounts() {
+    return receivedByteCounts.clone();
+  }
+
+  public long getTotalByteCount() {
+    return Arrays.stream(receivedByteCounts).sum();
+  }
+
+  public synchronized int getRoundCount() {
+    return roundCount;
+  }
+
+  private <T> T runWorker(Function<Exchange, T> job, WorkerExchange exchange) {
+    try {
+      return job.apply(exchange);
+    } catch (RuntimeException | Error failure) {
+      recordFailure(failure);
+      throw failure;
+    } finally {
+      failOpenRound(exchange.workerIndex);
+    }
+  }
+
+  private synchronized void recordFailure(Throwable failure) {
+    if (firstFailure == null) {
+      firstFailure = failure;
+    }
+  }
+
+  private synchronized void throwFirstFailure() {
+    if (firstFailure != null) {
+      throw FdRepairException.from(firstFailure);
+    }
+  }
+
+  private synchronized void failOpenRound(int workerIndex) {
+    round.result.completeExceptionally(
+        new IllegalStateException("worker " + workerIndex + " ended before round " + roundCount));
+  }
+
+  /** The last worker to arrive applies {@code finisher} to the messages of all workers. */
+  private synchronized CompletableFuture<byte[][][]> enterRound(
+      int workerIndex, byte[][] outgoing, UnaryOperator<byte[][][]> finisher) {
+    Round entered = round;
+    entered.messagesBySender[workerIndex] = outgoing;
+    if (++entered.arrivalCount == workerCount) {
+      byte[][][] result = finisher.apply(entered.messagesBySender);
+      round = new Round(workerCount);
+      roundCount++;
+      entered.result.complete(result);
+    }
+    return entered.result;
+  }
+
+  private static final class Round {
+    final byte[][][] messagesBySender;
+    final CompletableFuture<byte[][][]> result = new CompletableFuture<>();
+    int arrivalCount;
+
+    Round(int workerCount) {
+      messagesBySender = new byte[workerCount][][];
+    }
+  }
+
+  private final class WorkerExchange implements Exchange {
+    private final int workerIndex;
+
+    WorkerExchange(int workerIndex) {
+      this.workerIndex = workerIndex;
+    }
+
+    @Override
+    public int getWorkerIndex() {
+      return workerIndex;
+    }
+
+    @Override
+    public int getWorkerCount() {
+      return workerCount;
+    }
+
+    @Override
+    public byte[][] exchangeAll(byte[][] outgoing) {
+      byte[][][] messagesBySender =
+          scheduler.await(enterRound(workerIndex, outgoing, UnaryOperator.identity()));
+      var incoming = new byte[workerCount][];
+      for (int sender = 0; sender < workerCount; sender++) {
+        incoming[sender] = messagesBySender[sender][workerIndex];
+        if (sender != workerIndex) {
+          receivedByteCounts[workerIndex] += incoming[sender].length;
+        }
+      }
+      return incoming;
+    }
+
+    /** Counts the two messages per worker of a reduction tree. */
+    @Override
+    public byte[] reduceAll(byte[] contribution, BinaryOperator<byte[]> combiner) {
+      UnaryOperator<byte[][][]> reducer =
+          messages ->
+              new byte[][][] {
+                {Arrays.stream(messages).map(sent -> sent[0]).reduce(combiner).orElseThrow()}
+              };
+      byte[] result =
+          scheduler.await(enterRound(workerIndex, new byte[][] {contribution}, reducer))[0][0];
+      if (workerIndex > 0) {
+        receivedByteCounts[workerIndex] += (long) contribution.length + result.length;
+      }
+      return result;
+    }
+
+    @Override
+    public int getRoundCount() {
+      return InMemoryCluster.this.getRoundCount();
+    }
+  }
+}

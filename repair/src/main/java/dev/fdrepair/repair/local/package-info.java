@@ -1,0 +1,2 @@
+/** Runs the distributed repair code inside one process, for tests and benchmarks. */
+package dev.fdrepair.repair.local;

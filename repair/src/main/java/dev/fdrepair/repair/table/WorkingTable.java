@@ -1,0 +1,247 @@
+package dev.fdrepair.repair.table;
+
+import dev.fdrepair.core.Hashes;
+import dev.fdrepair.core.Schema;
+import dev.fdrepair.core.Value;
+import dev.fdrepair.core.rules.Condition;
+import dev.fdrepair.core.rules.RuleSet;
+import dev.fdrepair.core.rules.RuleSet.PreferEdits;
+import dev.fdrepair.core.rules.RuleSet.PreferLatest;
+import dev.fdrepair.core.rules.RuleSet.Preference;
+import dev.fdrepair.core.rules.RuleSet.Trust;
+import dev.fdrepair.core.table.Rewrite;
+import dev.fdrepair.core.table.RowBatch;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One worker's part of the snapshot, read through the pass's patch. A row is an int index, and only
+ * rewritten cells have an object.
+ *
+ * <p>The pass task owns it. Other threads may read it while that task makes no change.
+ */
+public final class WorkingTable {
+  private final Schema schema;
+  private final RuleSet ruleSet;
+  private final Snapshot snapshot;
+  private final @Nullable TouchedCells touchedCells;
+  private final Set<Condition> ignoredValues;
+  private final BitSet patchedRows = new BitSet();
+  private final Long2ObjectOpenHashMap<PatchedCell> patch = new Long2ObjectOpenHashMap<>();
+  private List<CellChange> changes = new ArrayList<>();
+
+  private record PatchedCell(@Nullable Value value, RewriteCause cause) {}
+
+  /** Creates the table of a full pass. */
+  public WorkingTable(Schema schema, RuleSet ruleSet, List<? extends RowBatch> batches) {
+    this(schema, ruleSet, batches, null);
+  }
+
+  /**
+   * Creates the table of a full or an incremental pass.
+   *
+   * @param touchedCells null for a full pass; either null on all workers or on none
+   */
+  public WorkingTable(
+      Schema schema,
+      RuleSet ruleSet,
+      List<? extends RowBatch> batches,
+      @Nullable TouchedCells touchedCells) {
+    this.schema = schema;
+    this.ruleSet = ruleSet;
+    this.snapshot = new Snapshot(batches);
+    this.touchedCells = touchedCells;
+    this.ignoredValues = Set.copyOf(ruleSet.ignoredValues());
+  }
+
+  public Schema getSchema() {
+    return schema;
+  }
+
+  public RuleSet getRuleSet() {
+    return ruleSet;
+  }
+
+  /** Returns the rows without the patch. */
+  public Snapshot getSnapshot() {
+    return snapshot;
+  }
+
+  /** Returns null in a full pass. */
+  public @Nullable TouchedCells getTouchedCells() {
+    return touchedCells;
+  }
+
+  /** Returns the cell's current value. */
+  public @Nullable Value getValue(int row, int column) {
+    PatchedCell cell = findPatchedCell(row, column);
+    return cell == null ? snapshot.getValue(row, column) : cell.value();
+  }
+
+  /** Returns why the cell differs from its snapshot value, or null if it does not. */
+  public @Nullable RewriteCause getCause(int row, int column) {
+    PatchedCell cell = findPatchedCell(row, column);
+    return cell == null ? null : cell.cause();
+  }
+
+  /**
+   * Rewrites a cell of a live row. Setting its current value does nothing, and setting its snapshot
+   * value removes it from the patch.
+   */
+  public void setValue(int row, int column, @Nullable Value value, RewriteCause cause) {
+    Value snapshotValue = snapshot.getValue(row, column);
+    PatchedCell cell = findPatchedCell(row, column);
+    Value previousValue = cell == null ? snapshotValue : cell.value();
+    if (Objects.equals(value, previousValue)) {
+      return;
+    }
+    changes.add(new CellChange(row, column, previousValue));
+    if (Objects.equals(value, snapshotValue)) {
+      patch.remove(packCell(row, column));
+    } else {
+      patchedRows.set(row);
+      patch.put(packCell(row, column), new PatchedCell(value, cause));
+    }
+  }
+
+  /** Returns the changes since the previous call, oldest first. Only the group counter calls it. */
+  public List<CellChange> drainChanges() {
+    List<CellChange> drained = changes;
+    changes = new ArrayList<>();
+    return drained;
+  }
+
+  public int getRewriteCount() {
+    return patch.size();
+  }
+
+  /** Returns the patch as one list per batch, each ordered by row and column. */
+  public List<List<Rewrite>> getRewrites() {
+    List<List<Rewrite>> rewritesByBatch = new ArrayList<>();
+    for (int i = 0; i < snapshot.getBatchCount(); i++) {
+      rewritesByBatch.add(new ArrayList<>());
+    }
+    long[] cells = patch.keySet().toLongArray();
+    Arrays.sort(cells);
+    for (long packedCell : cells) {
+      int row = (int) (packedCell >>> Integer.SIZE);
+      int batchIndex = snapshot.findBatchIndex(row);
+      PatchedCell cell = patch.get(packedCell);
+      RewriteCause cause = cell.cause();
+      rewritesByBatch
+          .get(batchIndex)
+          .add(
+              new Rewrite(
+                  row - snapshot.getFirstRow(batchIndex),
+                  (int) packedCell,
+                  cell.value(),
+                  cause.classId(),
+                  cause.ruleIndex(),
+                  cause.reason(),
+                  cause.explanation()));
+    }
+    return rewritesByBatch;
+  }
+
+  /** Whether an {@code ignore} directive names {@code value} in {@code column}. */
+  public boolean isIgnored(int column, Value value) {
+    return !ignoredValues.isEmpty() && ignoredValues.contains(new Condition(column, value));
+  }
+
+  /**
+   * Returns the current cells of {@code keyColumns}, or null if the row is in no group: a cell is
+   * NULL or ignored, or the row fails one of {@code conditions}.
+   */
+  public @Nullable List<Value> getKey(
+      int row, List<Integer> keyColumns, List<Condition> conditions) {
+    return getKey(column -> getValue(row, column), keyColumns, conditions);
+  }
+
+  /** Like {@link #getKey(int, List, List)}, for any version of a row. */
+  public @Nullable List<Value> getKey(
+      RowCells cells, List<Integer> keyColumns, List<Condition> conditions) {
+    for (Condition condition : conditions) {
+      if (!condition.value().equals(cells.getValue(condition.column()))) {
+        return null;
+      }
+    }
+    var key = new Value[keyColumns.size()];
+    for (int i = 0; i < key.length; i++) {
+      int column = keyColumns.get(i);
+      Value value = cells.getValue(column);
+      if (value == null || isIgnored(column, value)) {
+        return null;
+      }
+      key[i] = value;
+    }
+    return List.of(key);
+  }
+
+  /** Returns the weight of the row's votes under the rules' {@code trust} directives. */
+  public int getWeight(int row) {
+    return getWeight(row, ruleSet.trusts());
+  }
+
+  /** Returns the largest weight among the {@code trusts} that the snapshot row matches, or 1. */
+  public int getWeight(int row, List<Trust> trusts) {
+    int weight = -1;
+    for (Trust trust : trusts) {
+      Condition condition = trust.condition();
+      if (condition.value().equals(snapshot.getValue(row, condition.column()))) {
+        weight = Math.max(weight, trust.weight());
+      }
+    }
+    return weight < 0 ? 1 : weight;
+  }
+
+  /**
+   * Returns the {@link Recency} of the cell's snapshot value. A client's edit to NULL has one, but
+   * {@code prefer latest} never selects NULL.
+   */
+  public long getRecency(int row, int column) {
+    long recency = Recency.NONE;
+    for (Preference preference : ruleSet.preferences()) {
+      if (preference.column() == column) {
+        recency = Math.max(recency, getRecency(row, preference));
+      }
+    }
+    return recency;
+  }
+
+  private long getRecency(int row, Preference preference) {
+    return switch (preference) {
+      case PreferEdits(int column) -> {
+        long editTimeMillis = snapshot.getEditTimeMillis(row, column);
+        yield editTimeMillis == 0 ? Recency.NONE : Recency.fromEditTime(editTimeMillis);
+      }
+      case PreferLatest(int column, int timestampColumn) ->
+          snapshot.getValue(row, column) == null
+              ? Recency.NONE
+              : Recency.parseTimestamp(snapshot.getValue(row, timestampColumn));
+    };
+  }
+
+  /** Returns a hash of the row's primary key that depends on no seed and no placement. */
+  public long hashPrimaryKey(int row) {
+    long hash = 0;
+    for (int column : schema.keyColumns()) {
+      byte[] bytes = Objects.requireNonNull(snapshot.getValue(row, column)).getBytes();
+      hash = Hashes.combineHashes(hash, Hashes.hashStable(bytes, 0, bytes.length));
+    }
+    return hash;
+  }
+
+  private @Nullable PatchedCell findPatchedCell(int row, int column) {
+    return patchedRows.get(row) ? patch.get(packCell(row, column)) : null;
+  }
+
+  private static long packCell(int row, int column) {
+    return ((long) row << Integer.SIZE) | column;
+  }
+}

@@ -1,0 +1,99 @@
+package dev.fdrepair.repair.wire;
+
+import dev.fdrepair.core.Value;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Appends numbers and values to a growing byte array. Not thread-safe. */
+public final class MessageWriter {
+  static final VarHandle LONG_VIEW =
+      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
+  private static final byte[] EMPTY = {};
+  private static final int MAX_VARINT_LENGTH = 10;
+  private static final int MIN_CAPACITY = 64;
+
+  private byte[] buffer = EMPTY;
+  private int size;
+
+  /** Writes a varint, which is short for a small non-negative {@code number}. */
+  public void writeVarint(long number) {
+    reserveBytes(MAX_VARINT_LENGTH);
+    long rest = number;
+    while ((rest & ~0x7FL) != 0) {
+      buffer[size++] = (byte) (rest | 0x80);
+      rest >>>= 7;
+    }
+    buffer[size++] = (byte) rest;
+  }
+
+  public void writeSignedVarint(long number) {
+    writeVarint((number << 1) ^ (number >> 63));
+  }
+
+  public void writeBoolean(boolean flag) {
+    writeVarint(flag ? 1 : 0);
+  }
+
+  /** Writes 8 bytes, which is shorter than a varint for a hash. */
+  public void writeFixedLong(long number) {
+    reserveBytes(Long.BYTES);
+    LONG_VIEW.set(buffer, size, number);
+    size += Long.BYTES;
+  }
+
+  public void writeValue(@Nullable Value value) {
+    if (value == null) {
+      writeVarint(0);
+    } else {
+      writeVarint(value.getLength() + 1L);
+      writeRawBytes(value.getBytes(), 0, value.getLength());
+    }
+  }
+
+  public void writeByteString(byte[] bytes) {
+    writeVarint(bytes.length);
+    writeRawBytes(bytes, 0, bytes.length);
+  }
+
+  /** Writes bytes without their length. */
+  public void writeRawBytes(byte[] bytes, int offset, int length) {
+    reserveBytes(length);
+    System.arraycopy(bytes, offset, buffer, size, length);
+    size += length;
+  }
+
+  /** Writes the number of {@code elements}, then calls {@code elementWriter} for each. */
+  public <T> void writeList(Collection<T> elements, Consumer<T> elementWriter) {
+    writeVarint(elements.size());
+    for (T element : elements) {
+      elementWriter.accept(element);
+    }
+  }
+
+  public int getSize() {
+    return size;
+  }
+
+  public byte[] toByteArray() {
+    return size == 0 ? EMPTY : Arrays.copyOf(buffer, size);
+  }
+
+  /** Returns the bytes written so far and starts a new message in the same buffer. */
+  public byte[] drainBytes() {
+    byte[] bytes = toByteArray();
+    size = 0;
+    return bytes;
+  }
+
+  private void reserveBytes(int byteCount) {
+    if (byteCount > buffer.length - size) {
+      int requiredSize = Math.addExact(size, byteCount);
+      buffer = Arrays.copyOf(buffer, Math.max(requiredSize, Math.max(MIN_CAPACITY, 2 * size)));
+    }
+  }
+}
