@@ -1,0 +1,75 @@
+package dev.fdrepair.rpc.exchange;
+
+import dev.fdrepair.core.env.Scheduler;
+import dev.fdrepair.rpc.Dispatcher;
+import dev.fdrepair.rpc.Method;
+import dev.fdrepair.rpc.Role;
+import dev.fdrepair.rpc.TrafficClass;
+import dev.fdrepair.rpc.Transport;
+import dev.fdrepair.rpc.proto.ExchangeAcknowledgement;
+import dev.fdrepair.rpc.proto.ExchangeChunk;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+
+/** A node's end of all exchanges. It routes received chunks to their mailboxes. Thread-safe. */
+public final class ExchangeService {
+  static final Method<ExchangeChunk, ExchangeAcknowledgement> DELIVER =
+      Method.of(
+              "exchange.deliver",
+              Role.NODE,
+              ExchangeChunk.parser(),
+              ExchangeAcknowledgement.parser())
+          .withTrafficClass(TrafficClass.PASS);
+
+  /** How long chunks from faster peers are kept for an exchange that this node has not opened. */
+  private static final Duration OPEN_TIMEOUT = Duration.ofMinutes(10);
+
+  /** How long late chunks of a closed exchange are recognized and discarded. */
+  private static final Duration CLOSED_RETENTION = Duration.ofMinutes(10);
+
+  private final Scheduler scheduler;
+  private final Transport transport;
+  private final Map<Long, Mailbox> mailboxes = new ConcurrentHashMap<>();
+
+  public ExchangeService(Scheduler scheduler, Transport transport, Dispatcher dispatcher) {
+    this.scheduler = scheduler;
+    this.transport = transport;
+    dispatcher.register(DELIVER, this::deliverChunk);
+  }
+
+  /**
+   * Opens this node's end of an exchange.
+   *
+   * @param exchangeId the same on every worker, and never reused by another attempt
+   * @param workerNodeIds the node of each worker; a node has at most one worker
+   */
+  public NetworkExchange openExchange(
+      long exchangeId, List<Integer> workerNodeIds, int workerIndex) {
+    Mailbox mailbox = getMailbox(exchangeId);
+    mailbox.markOpened();
+    var workers = new WorkerGroup(exchangeId, List.copyOf(workerNodeIds), workerIndex);
+    return new NetworkExchange(
+        workers, new MessageSender(scheduler, transport, workers, mailbox), mailbox);
+  }
+
+  private CompletableFuture<ExchangeAcknowledgement> deliverChunk(ExchangeChunk chunk) {
+    getMailbox(chunk.getExchangeId()).addChunk(chunk);
+    return CompletableFuture.completedFuture(ExchangeAcknowledgement.getDefaultInstance());
+  }
+
+  private Mailbox getMailbox(long exchangeId) {
+    return mailboxes.computeIfAbsent(
+        exchangeId,
+        _ -> {
+          var mailbox =
+              new Mailbox(
+                  scheduler,
+                  () -> scheduler.schedule(CLOSED_RETENTION, () -> mailboxes.remove(exchangeId)));
+          scheduler.schedule(OPEN_TIMEOUT, mailbox::closeIfUnopened);
+          return mailbox;
+        });
+  }
+}

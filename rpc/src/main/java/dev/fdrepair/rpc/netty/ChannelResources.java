@@ -1,0 +1,122 @@
+package dev.fdrepair.rpc.netty;
+
+import com.google.common.base.Suppliers;
+import dev.fdrepair.core.ErrorCode;
+import dev.fdrepair.core.FdRepairException;
+import dev.fdrepair.rpc.ClusterDirectory;
+import dev.fdrepair.rpc.NodeAddress;
+import dev.fdrepair.rpc.TrafficClass;
+import io.netty.channel.Channel;
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.nio.NioIoHandler;
+import io.netty.handler.flush.FlushConsolidationHandler;
+import io.netty.handler.ssl.SslContext;
+import io.netty.handler.ssl.SslContextBuilder;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import java.time.Duration;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+import javax.net.ssl.SSLException;
+import org.jspecify.annotations.Nullable;
+
+/** The threads, TLS contexts and counters that the connections of one transport share. */
+final class ChannelResources implements AutoCloseable {
+  private static final int PROCESSORS_PER_THREAD = 2;
+  private static final int MAX_THREADS_PER_GROUP = 4;
+  private static final int MAX_CONSOLIDATED_FLUSHES = 64;
+  private static final Duration SHUTDOWN_TIMEOUT = Duration.ofSeconds(2);
+
+  private final EventLoopGroup interactiveGroup = createGroup("rpc-interactive");
+  private final EventLoopGroup bulkGroup = createGroup("rpc-bulk");
+  private final Map<TrafficClass, TrafficCounter> counters = new ConcurrentHashMap<>();
+  private final AtomicInteger connectionCount = new AtomicInteger();
+  private final Supplier<SslContext> clientTlsContext;
+  private final Supplier<SslContext> serverTlsContext;
+
+  ChannelResources(ClusterDirectory directory) {
+    // Only the cluster's own certificate is trusted, and the handshake identifies the node, so host
+    // names are not checked. A replacement node can therefore have any address.
+    clientTlsContext =
+        Suppliers.memoize(() ->
+            buildTlsContext(
+                SslContextBuilder.forClient()
+                    .trustManager(directory.getCertificateFile().toFile())
+                    .endpointIdentificationAlgorithm(null)));
+    serverTlsContext =
+        Suppliers.memoize(() ->
+            buildTlsContext(
+                SslContextBuilder.forServer(
+                    directory.getCertificateFile().toFile(),
+                    directory.getPrivateKeyFile().toFile())));
+  }
+
+  /** Large transfers have their own threads, so that they never delay interactive messages. */
+  EventLoopGroup getGroup(TrafficClass trafficClass) {
+    return trafficClass == TrafficClass.INTERACTIVE ? interactiveGroup : bulkGroup;
+  }
+
+  TrafficCounter getCounter(TrafficClass trafficClass) {
+    return counters.computeIfAbsent(trafficClass, _ -> new TrafficCounter());
+  }
+
+  int getConnectionCount() {
+    return connectionCount.get();
+  }
+
+  @Nullable SslContext getClientTlsContext(NodeAddress address) {
+    return address.requiresTls() ? clientTlsContext.get() : null;
+  }
+
+  @Nullable SslContext getServerTlsContext(NodeAddress address) {
+    return address.requiresTls() ? serverTlsContext.get() : null;
+  }
+
+  /** Adds the handlers between the socket and the handler of decoded frames. */
+  void initializePipeline(
+      Channel channel, TrafficCounter counter, @Nullable SslContext tlsContext) {
+    connectionCount.incrementAndGet();
+    channel.closeFuture().addListener(_ -> connectionCount.decrementAndGet());
+    channel.pipeline().addLast(counter);
+    if (tlsContext != null) {
+      channel.pipeline().addLast(tlsContext.newHandler(channel.alloc()));
+    }
+    channel
+        .pipeline()
+        .addLast(new FlushConsolidationHandler(MAX_CONSOLIDATED_FLUSHES, true), new FrameDecoder());
+  }
+
+  @Override
+  public void close() {
+    long timeoutMillis = SHUTDOWN_TIMEOUT.toMillis();
+    Stream.of(interactiveGroup, bulkGroup)
+        .map(group -> group.shutdownGracefully(0, timeoutMillis, TimeUnit.MILLISECONDS))
+        .toList()
+        .forEach(termination -> termination.awaitUninterruptibly(timeoutMillis));
+  }
+
+  private static SslContext buildTlsContext(SslContextBuilder builder) {
+    try {
+      return builder.protocols("TLSv1.3").build();
+    } catch (SSLException failure) {
+      throw new FdRepairException(
+          ErrorCode.INVALID_INPUT,
+          "invalid TLS certificate or key: " + failure.getMessage(),
+          failure);
+    }
+  }
+
+  private static EventLoopGroup createGroup(String name) {
+    int threadCount =
+        Math.clamp(
+            Runtime.getRuntime().availableProcessors() / PROCESSORS_PER_THREAD,
+            1,
+            MAX_THREADS_PER_GROUP);
+    return new MultiThreadIoEventLoopGroup(
+        threadCount, new DefaultThreadFactory(name, true), NioIoHandler.newFactory());
+  }
+}

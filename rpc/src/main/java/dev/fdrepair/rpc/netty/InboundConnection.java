@@ -1,0 +1,115 @@
+package dev.fdrepair.rpc.netty;
+
+import dev.fdrepair.core.ErrorCode;
+import dev.fdrepair.core.FdRepairException;
+import dev.fdrepair.rpc.Dispatcher;
+import dev.fdrepair.rpc.Role;
+import dev.fdrepair.rpc.TrafficClass;
+import dev.fdrepair.rpc.proto.Challenge;
+import dev.fdrepair.rpc.proto.Hello;
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.SimpleChannelInboundHandler;
+import java.time.Duration;
+import java.util.Objects;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The node's side of one connection: authenticates the caller, then dispatches its requests. */
+@SuppressWarnings("FutureReturnValueIgnored") // A failed write closes the channel.
+final class InboundConnection extends SimpleChannelInboundHandler<Frame> {
+  private static final Logger LOGGER = LoggerFactory.getLogger(InboundConnection.class);
+  private static final Duration HANDSHAKE_TIMEOUT = Duration.ofSeconds(20);
+
+  private final ChannelResources resources;
+  private final Authenticator authenticator;
+  private final Dispatcher dispatcher;
+  private final Challenge challenge;
+  private @Nullable Future<?> handshakeTimer;
+  private @Nullable Role role;
+
+  InboundConnection(
+      ChannelResources resources, Authenticator authenticator, Dispatcher dispatcher, int nodeId) {
+    this.resources = resources;
+    this.authenticator = authenticator;
+    this.dispatcher = dispatcher;
+    this.challenge = authenticator.createChallenge(nodeId);
+  }
+
+  @Override
+  public void channelActive(ChannelHandlerContext context) {
+    handshakeTimer =
+        context
+            .executor()
+            .schedule(() -> context.close(), HANDSHAKE_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS);
+    context.writeAndFlush(Frame.encodeHandshake(challenge));
+  }
+
+  @Override
+  protected void channelRead0(ChannelHandlerContext context, Frame frame) {
+    if (role == null) {
+      authenticateCaller(context.channel(), frame.parsePayload(Hello.parser()));
+    } else if (frame.kind() == Frame.Kind.PING) {
+      context.writeAndFlush(Frame.encodePing());
+    } else {
+      int callId = frame.callId();
+      var response = dispatcher.dispatch(frame.methodId(), role, frame.payload());
+      if (callId != Frame.NO_CALL_ID) {
+        response
+            .thenApply(message -> Frame.encodeResponse(callId, message))
+            .exceptionally(failure -> Frame.encodeError(callId, logInternalFailure(failure)))
+            .thenAccept(context::writeAndFlush);
+      }
+    }
+  }
+
+  /** Stops reading requests from a caller that does not read its responses. */
+  @Override
+  public void channelWritabilityChanged(ChannelHandlerContext context) {
+    context.channel().config().setAutoRead(context.channel().isWritable());
+  }
+
+  @Override
+  public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+    if (cause instanceof FdRepairException failure) {
+      LOGGER.warn(
+          "Refused the connection from {}: {}",
+          context.channel().remoteAddress(),
+          failure.getMessage());
+      context.writeAndFlush(Frame.encodeError(Frame.NO_CALL_ID, failure));
+    } else {
+      LOGGER.debug("Closing the connection from {}", context.channel().remoteAddress(), cause);
+    }
+    context.close();
+  }
+
+  private void authenticateCaller(Channel channel, Hello hello) {
+    ByteBuf acceptance = Frame.encodeHandshake(authenticator.acceptHello(challenge, hello));
+    TrafficClass trafficClass = TrafficClass.valueOf(hello.getTrafficClass());
+    role = Role.valueOf(hello.getRole());
+    Objects.requireNonNull(handshakeTimer).cancel(false);
+    channel.pipeline().get(FrameDecoder.class).allowLargeFrames();
+    TrafficCounter counter = resources.getCounter(trafficClass);
+    counter.addCount(channel.pipeline().replace(TrafficCounter.class, null, counter));
+    // The caller sends nothing until it is accepted, so the channel can change its thread now.
+    channel
+        .deregister()
+        .addListener(_ ->
+            resources
+                .getGroup(trafficClass)
+                .register(channel)
+                .addListener(_ -> channel.writeAndFlush(acceptance)));
+  }
+
+  private static FdRepairException logInternalFailure(Throwable cause) {
+    FdRepairException failure = FdRepairException.from(cause);
+    if (failure.getCode() == ErrorCode.INTERNAL) {
+      LOGGER.error("A request failed", failure);
+    }
+    return failure;
+  }
+}

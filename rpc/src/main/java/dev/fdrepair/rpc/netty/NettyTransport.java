@@ -1,0 +1,223 @@
+package dev.fdrepair.rpc.netty;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.MessageLite;
+import dev.fdrepair.core.ErrorCode;
+import dev.fdrepair.core.FdRepairException;
+import dev.fdrepair.core.env.Futures;
+import dev.fdrepair.rpc.ClusterConfig;
+import dev.fdrepair.rpc.ClusterDirectory;
+import dev.fdrepair.rpc.Dispatcher;
+import dev.fdrepair.rpc.Messages;
+import dev.fdrepair.rpc.Method;
+import dev.fdrepair.rpc.NodeAddress;
+import dev.fdrepair.rpc.Role;
+import dev.fdrepair.rpc.TrafficClass;
+import dev.fdrepair.rpc.Transport;
+import io.netty.bootstrap.ServerBootstrap;
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelInitializer;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.EventLoop;
+import io.netty.channel.WriteBufferWaterMark;
+import io.netty.channel.socket.nio.NioServerSocketChannel;
+import io.netty.handler.ssl.SslContext;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The transport of a real process. It opens one connection per node and traffic class on demand.
+ */
+public final class NettyTransport implements Transport {
+  private static final WriteBufferWaterMark RESPONSE_BUFFER_LIMITS =
+      new WriteBufferWaterMark(4 << 20, 8 << 20);
+
+  private final ChannelResources resources;
+  private final Authenticator authenticator;
+  private final Role role;
+  private final @Nullable LocalNode localNode;
+  private final Map<Integer, NodeAddress> addresses = new ConcurrentHashMap<>();
+  private final Map<Route, OutboundConnection> connections = new ConcurrentHashMap<>();
+  private final AtomicInteger callCount = new AtomicInteger();
+
+  private record LocalNode(int nodeId, Dispatcher dispatcher) {}
+
+  private NettyTransport(ClusterDirectory directory, Role role, @Nullable LocalNode localNode) {
+    ClusterConfig config = directory.readConfig();
+    this.authenticator =
+        new Authenticator(
+            directory,
+            config.clusterId(),
+            localNode == null ? List.of(role) : List.of(Role.values()));
+    this.resources = new ChannelResources(directory);
+    this.role = role;
+    this.localNode = localNode;
+    for (int nodeId = 0; nodeId < config.getNodeCount(); nodeId++) {
+      addresses.put(nodeId, config.getNode(nodeId).address());
+    }
+  }
+
+  /** Returns a client's transport, which authenticates as {@code role}. */
+  public static NettyTransport connect(ClusterDirectory directory, Role role) {
+    return new NettyTransport(directory, role, null);
+  }
+
+  /** Returns the transport of node {@code nodeId}, which passes requests to {@code dispatcher}. */
+  public static NettyTransport startNode(
+      ClusterDirectory directory, int nodeId, Dispatcher dispatcher) {
+    var transport = new NettyTransport(directory, Role.NODE, new LocalNode(nodeId, dispatcher));
+    try {
+      transport.startListening(nodeId, dispatcher);
+    } catch (RuntimeException failure) {
+      transport.close();
+      throw failure;
+    }
+    return transport;
+  }
+
+  @Override
+  public <Q extends MessageLite, R extends MessageLite> CompletableFuture<R> call(
+      int nodeId, Method<Q, R> method, Q request, Duration timeout) {
+    // Odd ids never equal Frame.NO_CALL_ID, even after the counter wraps around.
+    var call =
+        new PendingCall<R>(2 * callCount.getAndIncrement() + 1, method, new CompletableFuture<>());
+    try {
+      if (localNode != null && localNode.nodeId() == nodeId) {
+        callLocalNode(localNode, call, request, timeout);
+      } else {
+        ByteBuf frame = Frame.encodeRequest(call.id(), method.id(), request);
+        OutboundConnection connection = getConnection(new Route(nodeId, method.trafficClass()));
+        connection.getEventLoop().execute(() -> connection.sendCall(frame, call, timeout));
+      }
+    } catch (FdRepairException failure) {
+      call.response().completeExceptionally(failure);
+    } catch (RejectedExecutionException failure) {
+      call.response()
+          .completeExceptionally(
+              new FdRepairException(ErrorCode.UNAVAILABLE, "the transport is closed", failure));
+    }
+    return call.response();
+  }
+
+  @Override
+  public <Q extends MessageLite> void send(int nodeId, Method<Q, ?> method, Q request) {
+    ByteBuf frame = Frame.encodeRequest(Frame.NO_CALL_ID, method.id(), request);
+    try {
+      OutboundConnection connection = getConnection(new Route(nodeId, method.trafficClass()));
+      connection.getEventLoop().execute(() -> connection.sendFrame(frame));
+    } catch (RejectedExecutionException _) {
+      frame.release();
+    }
+  }
+
+  @Override
+  public void setAddress(int nodeId, NodeAddress address) {
+    if (address.equals(addresses.put(nodeId, address))) {
+      return;
+    }
+    for (TrafficClass trafficClass : TrafficClass.values()) {
+      OutboundConnection connection = connections.remove(new Route(nodeId, trafficClass));
+      if (connection != null) {
+        connection.getEventLoop().execute(() -> connection.close("the node moved to " + address));
+      }
+    }
+  }
+
+  @Override
+  public TrafficCount getTrafficCount(TrafficClass trafficClass) {
+    return resources.getCounter(trafficClass).getCount();
+  }
+
+  @Override
+  public int getConnectionCount() {
+    return resources.getConnectionCount();
+  }
+
+  @Override
+  public void close() {
+    resources.close();
+  }
+
+  private void startListening(int nodeId, Dispatcher dispatcher) {
+    NodeAddress address = getAddress(nodeId);
+    SslContext tlsContext = resources.getServerTlsContext(address);
+    var initializer =
+        new ChannelInitializer<Channel>() {
+          @Override
+          protected void initChannel(Channel channel) {
+            resources.initializePipeline(channel, new TrafficCounter(), tlsContext);
+            channel
+                .pipeline()
+                .addLast(new InboundConnection(resources, authenticator, dispatcher, nodeId));
+          }
+        };
+    ChannelFuture bound =
+        new ServerBootstrap()
+            .group(resources.getGroup(TrafficClass.BULK))
+            .channel(NioServerSocketChannel.class)
+            .option(ChannelOption.SO_REUSEADDR, true)
+            .childOption(ChannelOption.WRITE_BUFFER_WATER_MARK, RESPONSE_BUFFER_LIMITS)
+            .childHandler(initializer)
+            .bind(address.getBindAddress(address.port()))
+            .awaitUninterruptibly();
+    if (!bound.isSuccess()) {
+      throw new FdRepairException(
+          ErrorCode.INVALID_INPUT,
+          "node %d cannot listen on %s: %s".formatted(nodeId, address, bound.cause().getMessage()),
+          bound.cause());
+    }
+  }
+
+  @SuppressWarnings("unchecked") // The handler of a method returns the method's response type.
+  private <R extends MessageLite> void callLocalNode(
+      LocalNode node, PendingCall<R> call, MessageLite request, Duration timeout) {
+    Messages.checkSize(request);
+    ByteString payload = request.toByteString();
+    EventLoop eventLoop = resources.getGroup(call.method().trafficClass()).next();
+    eventLoop.execute(() -> {
+      call.scheduleTimeout(eventLoop, node.nodeId(), timeout);
+      Futures.onCompletion(
+          (CompletableFuture<R>) node.dispatcher().dispatch(call.method().id(), role, payload),
+          (response, failure) -> {
+            if (failure == null) {
+              call.response().complete(response);
+            } else {
+              call.response().completeExceptionally(failure);
+            }
+          });
+    });
+  }
+
+  private OutboundConnection getConnection(Route route) {
+    OutboundConnection connection = connections.get(route);
+    if (connection != null && !connection.isClosed()) {
+      return connection;
+    }
+    return connections.compute(
+        route,
+        (_, current) -> current == null || current.isClosed() ? openConnection(route) : current);
+  }
+
+  private OutboundConnection openConnection(Route route) {
+    EventLoop eventLoop = resources.getGroup(route.trafficClass()).next();
+    var connection = new OutboundConnection(route, getAddress(route.nodeId()), eventLoop);
+    eventLoop.execute(() -> connection.connect(resources, authenticator, role));
+    return connection;
+  }
+
+  private NodeAddress getAddress(int nodeId) {
+    NodeAddress address = addresses.get(nodeId);
+    if (address == null) {
+      throw new FdRepairException(ErrorCode.NOT_FOUND, "the cluster has no node " + nodeId);
+    }
+    return address;
+  }
+}

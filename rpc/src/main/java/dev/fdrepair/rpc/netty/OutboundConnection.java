@@ -1,0 +1,216 @@
+package dev.fdrepair.rpc.netty;
+
+import dev.fdrepair.core.ErrorCode;
+import dev.fdrepair.core.FdRepairException;
+import dev.fdrepair.core.env.Futures;
+import dev.fdrepair.rpc.NodeAddress;
+import dev.fdrepair.rpc.Role;
+import dev.fdrepair.rpc.Transport;
+import io.netty.bootstrap.Bootstrap;
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInitializer;
+import io.netty.channel.EventLoop;
+import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.channel.socket.nio.NioSocketChannel;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The caller's side of one connection. It queues requests until the handshake completes, and is
+ * never reopened. Only {@link #isClosed} may be called outside its event loop.
+ */
+@SuppressWarnings("FutureReturnValueIgnored") // A failed write or close ends in channelInactive.
+final class OutboundConnection extends SimpleChannelInboundHandler<Frame> {
+  private static final long MAX_UNSENT_BYTES = Transport.MAX_MESSAGE_BYTES;
+  private static final Duration PROBE_INTERVAL = Duration.ofSeconds(1);
+
+  /** TCP takes minutes to detect a partition, and to resume after one. */
+  private static final int MAX_UNANSWERED_PROBES = 10;
+
+  private final Route route;
+  private final NodeAddress address;
+  private final EventLoop eventLoop;
+  private final Map<Integer, PendingCall<?>> pendingCalls = new ConcurrentHashMap<>();
+  private final List<ByteBuf> queuedFrames = new ArrayList<>();
+  private @Nullable Channel channel;
+  private volatile State state = State.CONNECTING;
+  private long unsentBytes;
+  private boolean isProbeScheduled;
+  private boolean hasUnansweredWrite;
+  private int unansweredProbeCount;
+
+  private enum State {
+    CONNECTING,
+    OPEN,
+    CLOSED
+  }
+
+  OutboundConnection(Route route, NodeAddress address, EventLoop eventLoop) {
+    this.route = route;
+    this.address = address;
+    this.eventLoop = eventLoop;
+  }
+
+  EventLoop getEventLoop() {
+    return eventLoop;
+  }
+
+  boolean isClosed() {
+    return state == State.CLOSED;
+  }
+
+  void connect(ChannelResources resources, Authenticator authenticator, Role role) {
+    var initializer =
+        new ChannelInitializer<Channel>() {
+          @Override
+          protected void initChannel(Channel newChannel) {
+            resources.initializePipeline(
+                newChannel,
+                resources.getCounter(route.trafficClass()),
+                resources.getClientTlsContext(address));
+            newChannel
+                .pipeline()
+                .addLast(
+                    new CallerHandshake(authenticator, route, role, () -> open()),
+                    OutboundConnection.this);
+          }
+        };
+    ChannelFuture connected =
+        new Bootstrap()
+            .group(eventLoop)
+            .channel(NioSocketChannel.class)
+            .handler(initializer)
+            .connect(address.host(), address.port());
+    channel = connected.channel();
+    connected.addListener(result -> {
+      if (!result.isSuccess()) {
+        close(String.valueOf(result.cause().getMessage()));
+      }
+    });
+  }
+
+  void sendCall(ByteBuf frame, PendingCall<?> call, Duration timeout) {
+    if (isClosed()) {
+      call.response()
+          .completeExceptionally(createFailure(ErrorCode.UNAVAILABLE, "the connection is closed"));
+    } else if (unsentBytes > MAX_UNSENT_BYTES) {
+      call.response()
+          .completeExceptionally(
+              createFailure(ErrorCode.OVERLOADED, unsentBytes + " bytes are waiting to be sent"));
+    } else {
+      pendingCalls.put(call.id(), call);
+      call.scheduleTimeout(eventLoop, route.nodeId(), timeout);
+      Futures.onCompletion(call.response(), (_, _) -> pendingCalls.remove(call.id()));
+      sendFrame(frame);
+    }
+  }
+
+  /** Sends {@code frame}, unless the connection is closed or congested. */
+  void sendFrame(ByteBuf frame) {
+    if (isClosed() || unsentBytes > MAX_UNSENT_BYTES) {
+      return;
+    }
+    unsentBytes += frame.readableBytes();
+    hasUnansweredWrite = true;
+    scheduleProbe();
+    if (state == State.OPEN) {
+      writeFrame(frame);
+    } else {
+      queuedFrames.add(frame);
+    }
+  }
+
+  /** Fails the pending calls. They cannot have been executed if the handshake did not complete. */
+  void close(String reason) {
+    close(
+        createFailure(
+            state == State.OPEN ? ErrorCode.CONNECTION_LOST : ErrorCode.UNAVAILABLE, reason));
+  }
+
+  private void close(FdRepairException failure) {
+    state = State.CLOSED;
+    queuedFrames.clear();
+    pendingCalls.values().forEach(call -> call.response().completeExceptionally(failure));
+    if (channel != null) {
+      channel.close();
+    }
+  }
+
+  @Override
+  protected void channelRead0(ChannelHandlerContext context, Frame frame) {
+    PendingCall<?> call = pendingCalls.get(frame.callId());
+    if (call != null) {
+      call.completeFrom(frame);
+    }
+  }
+
+  @Override
+  public void channelReadComplete(ChannelHandlerContext context) {
+    hasUnansweredWrite = false;
+    unansweredProbeCount = 0;
+  }
+
+  @Override
+  public void channelInactive(ChannelHandlerContext context) {
+    close("the connection closed");
+  }
+
+  @Override
+  public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+    if (cause instanceof FdRepairException handshakeFailure) {
+      close(handshakeFailure);
+    } else {
+      close(cause.toString());
+    }
+  }
+
+  private void open() {
+    if (state == State.CONNECTING) {
+      state = State.OPEN;
+      queuedFrames.forEach(this::writeFrame);
+      queuedFrames.clear();
+    }
+  }
+
+  private void writeFrame(ByteBuf frame) {
+    int frameBytes = frame.readableBytes();
+    Objects.requireNonNull(channel)
+        .writeAndFlush(frame)
+        .addListener(_ -> unsentBytes -= frameBytes);
+  }
+
+  private void scheduleProbe() {
+    if (!isProbeScheduled) {
+      isProbeScheduled = true;
+      eventLoop.schedule(this::probePeer, PROBE_INTERVAL.toMillis(), TimeUnit.MILLISECONDS);
+    }
+  }
+
+  /** Closes the connection if the peer stays silent. An idle connection is not probed. */
+  private void probePeer() {
+    isProbeScheduled = false;
+    if (isClosed() || (state == State.OPEN && !hasUnansweredWrite && pendingCalls.isEmpty())) {
+      return;
+    }
+    if (unansweredProbeCount >= MAX_UNANSWERED_PROBES) {
+      close(
+          "no answer for " + PROBE_INTERVAL.multipliedBy(MAX_UNANSWERED_PROBES).toSeconds() + " s");
+    } else if (unansweredProbeCount++ > 0) {
+      sendFrame(Frame.encodePing());
+    }
+    scheduleProbe();
+  }
+
+  private FdRepairException createFailure(ErrorCode code, String reason) {
+    return new FdRepairException(code, "node " + route.nodeId() + " at " + address + ": " + reason);
+  }
+}

@@ -1,0 +1,39 @@
+package dev.fdrepair.rpc.netty;
+
+import dev.fdrepair.rpc.Transport;
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.ChannelDuplexHandler;
+import io.netty.channel.ChannelHandler.Sharable;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelPromise;
+import java.util.concurrent.atomic.LongAdder;
+
+/** Counts the socket bytes of all connections of one traffic class. It precedes TLS. */
+@Sharable
+final class TrafficCounter extends ChannelDuplexHandler {
+  private final LongAdder sentBytes = new LongAdder();
+  private final LongAdder receivedBytes = new LongAdder();
+
+  Transport.TrafficCount getCount() {
+    return new Transport.TrafficCount(sentBytes.sum(), receivedBytes.sum());
+  }
+
+  /** Adds the bytes that {@code other} has counted. */
+  void addCount(TrafficCounter other) {
+    sentBytes.add(other.sentBytes.sum());
+    receivedBytes.add(other.receivedBytes.sum());
+  }
+
+  @Override
+  public void channelRead(ChannelHandlerContext context, Object message) throws Exception {
+    receivedBytes.add(((ByteBuf) message).readableBytes());
+    super.channelRead(context, message);
+  }
+
+  @Override
+  public void write(ChannelHandlerContext context, Object message, ChannelPromise promise)
+      throws Exception {
+    sentBytes.add(((ByteBuf) message).readableBytes());
+    super.write(context, message, promise);
+  }
+}

@@ -1,0 +1,93 @@
+package dev.fdrepair.rpc;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.common.primitives.Bytes;
+import dev.fdrepair.core.env.Scheduler;
+import dev.fdrepair.core.exchange.Exchange;
+import dev.fdrepair.rpc.exchange.ExchangeService;
+import dev.fdrepair.rpc.exchange.NetworkExchange;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
+import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class NetworkExchangeTest {
+  private static final int ROUND_COUNT = 3;
+
+  @TempDir Path temporaryDirectory;
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 3, 25, 27})
+  void everyWorkerReceivesItsPayloadsAndTheOrderedReduction(int workerCount) throws IOException {
+    try (var cluster = new LoopbackCluster(temporaryDirectory, "127.0.0.1", workerCount)) {
+      Scheduler scheduler = cluster.environment.scheduler();
+      openExchanges(cluster).stream()
+          .map(exchange ->
+              scheduler.startTask("worker", Executors.callable(() -> checkRounds(exchange))))
+          .toList()
+          .forEach(scheduler::await);
+    }
+  }
+
+  @Test
+  void closeAbortsAWorkerThatWaitsForItsPeer() throws IOException {
+    try (var cluster = new LoopbackCluster(temporaryDirectory, "127.0.0.1", 2)) {
+      Scheduler scheduler = cluster.environment.scheduler();
+      NetworkExchange exchange = openExchanges(cluster).getFirst();
+      CompletableFuture<long[]> sums = scheduler.startTask("worker", () -> exchange.sumLongs(1));
+
+      exchange.close();
+
+      assertThatThrownBy(() -> scheduler.await(sums)).hasMessage("the exchange was closed");
+    }
+  }
+
+  private static List<NetworkExchange> openExchanges(LoopbackCluster cluster) {
+    List<Integer> nodeIds = IntStream.range(0, cluster.transports.size()).boxed().toList();
+    return nodeIds.stream()
+        .map(id ->
+            new ExchangeService(
+                    cluster.environment.scheduler(),
+                    cluster.transports.get(id),
+                    cluster.dispatchers.get(id))
+                .openExchange(7, nodeIds, id))
+        .toList();
+  }
+
+  private static void checkRounds(Exchange exchange) {
+    int worker = exchange.getWorkerIndex();
+    int workerCount = exchange.getWorkerCount();
+    for (int round = 0; round < ROUND_COUNT; round++) {
+      byte[][] outgoing = new byte[workerCount][];
+      byte[][] expected = new byte[workerCount][];
+      for (int peer = 0; peer < workerCount; peer++) {
+        outgoing[peer] = createPayload(round, worker, peer);
+        expected[peer] = createPayload(round, peer, worker);
+      }
+      assertThat(Arrays.deepEquals(exchange.exchangeAll(outgoing), expected)).isTrue();
+      assertThat(exchange.reduceAll(new byte[] {(byte) worker}, Bytes::concat))
+          .containsExactly(IntStream.range(0, workerCount).toArray());
+    }
+    assertThat(exchange.getRoundCount()).isEqualTo(2 * ROUND_COUNT);
+  }
+
+  /** Returns an empty, a relayed, a direct or a multi-chunk payload. */
+  private static byte[] createPayload(int round, int sender, int receiver) {
+    var random = new SplittableRandom(Objects.hash(round, sender, receiver));
+    int[] maxLengths = {1, 100, 100, 5_000, 700_000};
+    byte[] payload = new byte[random.nextInt(maxLengths[random.nextInt(maxLengths.length)])];
+    random.nextBytes(payload);
+    return payload;
+  }
+}

@@ -1,0 +1,23 @@
+#!/usr/bin/env bash
+# Runs the format checks, the linters, the static checks and all tests. Arguments go to Maven.
+set -euo pipefail
+
+cd "$(dirname "$(readlink -f "${BASH_SOURCE[0]}")")"
+source distribution/src/main/sh/find-java.sh
+find_java_home
+
+# Runs a checker that is not on Maven Central. Only CI requires it to be installed.
+run_checker() {
+  if [[ -n ${CI:-} ]] || command -v "$1" >/dev/null; then
+    "$@"
+  else
+    echo "Skipping $1, which is not installed." >&2
+  fi
+}
+
+shell_scripts=(fdrepair test.sh .ci/run distribution/src/main/sh/*)
+run_checker shfmt --indent 2 --diff "${shell_scripts[@]}"
+run_checker shellcheck "${shell_scripts[@]}"
+
+# Without clean, classes that ./fdrepair compiled would escape the static checks.
+./mvnw -B --no-transfer-progress clean spotless:check verify "$@"

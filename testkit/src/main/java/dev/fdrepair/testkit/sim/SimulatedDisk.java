@@ -1,0 +1,142 @@
+package dev.fdrepair.testkit.sim;
+
+import dev.fdrepair.core.env.Disk;
+import java.io.UncheckedIOException;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** The files of one simulated machine, and the faults that a test can inject into them. */
+public final class SimulatedDisk {
+  private final SplittableRandom random;
+  private final Map<Path, SimulatedFile> files = new TreeMap<>();
+  private final Map<Path, SimulatedFile> durableFiles = new TreeMap<>();
+  private final Set<Path> directories = new TreeSet<>();
+  private final List<DirectoryChange> unsyncedChanges = new ArrayList<>();
+  private long capacityBytes = 1L << 40;
+
+  /**
+   * Atomically removes the entries at and below {@code removedPath}, and adds {@code additions}.
+   */
+  private record DirectoryChange(
+      @Nullable Path directory, Path removedPath, Map<Path, SimulatedFile> additions) {
+    void applyTo(Map<Path, SimulatedFile> entries) {
+      if (entries.remove(removedPath) == null && additions.isEmpty()) {
+        entries.keySet().removeIf(path -> path.startsWith(removedPath));
+      }
+      entries.putAll(additions);
+    }
+  }
+
+  SimulatedDisk(SplittableRandom random) {
+    this.random = random;
+  }
+
+  /**
+   * Returns a {@link Disk} that belongs to no process, with which a test inspects or edits files.
+   */
+  public Disk mount() {
+    return new MountedDisk(this, () -> {});
+  }
+
+  /** Returns an independent disk with this disk's current files, all of them durable. */
+  public SimulatedDisk copy() {
+    var copy = new SimulatedDisk(random.split());
+    files.forEach((path, file) -> copy.files.put(path, new SimulatedFile(file.copyContent())));
+    copy.durableFiles.putAll(copy.files);
+    copy.directories.addAll(directories);
+    return copy;
+  }
+
+  /** Returns the paths of all files, sorted. */
+  public List<Path> listFiles() {
+    return List.copyOf(files.keySet());
+  }
+
+  /** Makes appends fail once the files hold {@code byteCount} bytes. */
+  public void setCapacityBytes(long byteCount) {
+    capacityBytes = byteCount;
+  }
+
+  public long getUsedBytes() {
+    return files.values().stream().mapToLong(SimulatedFile::getLength).sum();
+  }
+
+  /** Keeps a random prefix of the unsynced directory changes, and of each file's unsynced bytes. */
+  public void losePower() {
+    unsyncedChanges
+        .subList(0, random.nextInt(unsyncedChanges.size() + 1))
+        .forEach(change -> change.applyTo(durableFiles));
+    unsyncedChanges.clear();
+    files.clear();
+    files.putAll(durableFiles);
+    files.forEach((path, file) -> {
+      addDirectories(path.getParent());
+      file.losePower(random);
+    });
+  }
+
+  long getUsableBytes() {
+    return Math.max(0, capacityBytes - getUsedBytes());
+  }
+
+  boolean exists(@Nullable Path path) {
+    return path == null || files.containsKey(path) || directories.contains(path);
+  }
+
+  SimulatedFile getFile(Path path) {
+    SimulatedFile file = files.get(path);
+    if (file == null) {
+      throw new UncheckedIOException(new NoSuchFileException(path.toString()));
+    }
+    return file;
+  }
+
+  Stream<Path> streamPaths() {
+    return Stream.concat(directories.stream(), files.keySet().stream());
+  }
+
+  void addDirectories(@Nullable Path directory) {
+    if (directory != null && directories.add(directory)) {
+      addDirectories(directory.getParent());
+    }
+  }
+
+  /** Moves {@code file} from {@code source} to {@code target}. Equal paths create it. */
+  void linkFile(Path source, Path target, SimulatedFile file) {
+    if (!exists(target.getParent())) {
+      throw new UncheckedIOException(new NoSuchFileException(target.toString()));
+    }
+    applyChange(new DirectoryChange(target.getParent(), source, Map.of(target, file)));
+  }
+
+  void removeTree(Path root) {
+    directories.removeIf(directory -> directory.startsWith(root));
+    applyChange(new DirectoryChange(root.getParent(), root, Map.of()));
+  }
+
+  /** Also makes an earlier deletion of the directory, or of one of its parents, durable. */
+  void syncDirectory(Path directory) {
+    Predicate<DirectoryChange> isSynced =
+        change ->
+            directory.equals(change.directory()) || directory.startsWith(change.removedPath());
+    unsyncedChanges.stream()
+        .filter(isSynced)
+        .forEachOrdered(change -> change.applyTo(durableFiles));
+    unsyncedChanges.removeIf(isSynced.or(change -> !exists(change.directory())));
+  }
+
+  private void applyChange(DirectoryChange change) {
+    change.applyTo(files);
+    unsyncedChanges.add(change);
+  }
+}

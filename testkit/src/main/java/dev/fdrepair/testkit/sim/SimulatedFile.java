@@ -1,0 +1,71 @@
+package dev.fdrepair.testkit.sim;
+
+import java.lang.foreign.MemorySegment;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.random.RandomGenerator;
+
+/**
+ * The content of one simulated file. Bytes below the length never change, so mappings are stable.
+ */
+final class SimulatedFile {
+  private byte[] bytes;
+  private int length;
+  private byte[] syncedBytes;
+  private int syncedLength;
+
+  /** The length of the prefix that the current and the synced content share. */
+  private int stableLength;
+
+  SimulatedFile(byte[] content) {
+    bytes = content;
+    syncedBytes = content;
+    length = content.length;
+    syncedLength = length;
+    stableLength = length;
+  }
+
+  int getLength() {
+    return length;
+  }
+
+  MemorySegment getContent() {
+    return MemorySegment.ofArray(bytes).asSlice(0, length).asReadOnly();
+  }
+
+  byte[] copyContent() {
+    return Arrays.copyOf(bytes, length);
+  }
+
+  void append(ByteBuffer buffer, int byteCount) {
+    if (length + byteCount > bytes.length) {
+      bytes = Arrays.copyOf(bytes, Math.max(2 * bytes.length, length + byteCount));
+    }
+    buffer.get(bytes, length, byteCount);
+    length += byteCount;
+  }
+
+  void truncate(int newLength) {
+    bytes = Arrays.copyOf(copyContent(), newLength);
+    length = newLength;
+    stableLength = Math.min(stableLength, newLength);
+  }
+
+  void sync() {
+    syncedBytes = bytes;
+    syncedLength = length;
+    stableLength = length;
+  }
+
+  /** Reverts to the synced content, or keeps a random prefix of the unsynced bytes. */
+  void losePower(RandomGenerator random) {
+    if (random.nextBoolean()) {
+      bytes = syncedBytes;
+      length = syncedLength;
+    } else {
+      length = random.nextInt(stableLength, length + 1);
+    }
+    truncate(length);
+    sync();
+  }
+}

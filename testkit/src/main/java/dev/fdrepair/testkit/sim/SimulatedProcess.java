@@ -1,0 +1,79 @@
+package dev.fdrepair.testkit.sim;
+
+import dev.fdrepair.core.env.Environment;
+import dev.fdrepair.rpc.Dispatcher;
+
+/** One run of a node or a client, from its start until it is killed. */
+public final class SimulatedProcess {
+  private final int endpointId;
+  private final SimulatedScheduler scheduler;
+  private final SimulatedDisk disk;
+  private final SimulatedTransport transport;
+  private final Dispatcher dispatcher = new Dispatcher();
+  private final Environment environment;
+  private long diskWritesUntilPowerLoss = Long.MAX_VALUE;
+
+  SimulatedProcess(Simulation simulation, int endpointId, SimulatedDisk disk) {
+    this.endpointId = endpointId;
+    this.disk = disk;
+    this.scheduler = new SimulatedScheduler(simulation);
+    this.transport =
+        new SimulatedTransport(simulation.getNetwork(), endpointId, scheduler, dispatcher);
+    this.environment =
+        new Environment(
+            scheduler, new MountedDisk(disk, this::checkDiskWrite), simulation.splitRandom());
+  }
+
+  public int getEndpointId() {
+    return endpointId;
+  }
+
+  public Environment getEnvironment() {
+    return environment;
+  }
+
+  /** Returns the scheduler, which also pauses the process and skews its clock. */
+  public SimulatedScheduler getScheduler() {
+    return scheduler;
+  }
+
+  public SimulatedTransport getTransport() {
+    return transport;
+  }
+
+  public Dispatcher getDispatcher() {
+    return dispatcher;
+  }
+
+  public boolean isAlive() {
+    return !scheduler.isClosed();
+  }
+
+  /** Ends the process like {@code kill -9}: its unsynced writes survive. */
+  public void kill() {
+    scheduler.close();
+    transport.close();
+  }
+
+  /** Ends the process, and discards a random part of its disk's unsynced changes. */
+  public void losePower() {
+    kill();
+    disk.losePower();
+  }
+
+  /**
+   * Loses power in the middle of a callback or task, after {@code writeCount} more disk changes.
+   */
+  public void losePowerAfterDiskWrites(int writeCount) {
+    diskWritesUntilPowerLoss = writeCount;
+  }
+
+  private void checkDiskWrite() {
+    if (isAlive() && diskWritesUntilPowerLoss-- == 0) {
+      losePower();
+    }
+    if (!isAlive()) {
+      throw new ProcessKilledError();
+    }
+  }
+}
