@@ -1,0 +1,47 @@
+package dev.fdrepair.client.admin;
+
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import com.google.protobuf.MessageLite;
+import dev.fdrepair.client.admin.proto.OperationStatus;
+import dev.fdrepair.client.controller.ControllerClient;
+import dev.fdrepair.client.controller.proto.OperationId;
+import dev.fdrepair.client.controller.proto.Outcome;
+import dev.fdrepair.client.controller.proto.TableDescriptor;
+import dev.fdrepair.core.ErrorCode;
+import dev.fdrepair.core.FdRepairException;
+import dev.fdrepair.core.env.Environment;
+import dev.fdrepair.rpc.Method;
+import java.util.function.Predicate;
+
+/** Blocking calls to the controller's leader. */
+record AdminCalls(Environment environment, ControllerClient controller) {
+  long createRequestId() {
+    return environment.random().nextLong();
+  }
+
+  @CanIgnoreReturnValue
+  <Q extends MessageLite, R extends MessageLite> R callLeader(Method<Q, R> method, Q request) {
+    return environment.scheduler().await(controller.callLeader(method, request));
+  }
+
+  /** Repeats a long poll until a response satisfies {@code isFinal}, and returns that response. */
+  <Q extends MessageLite, R extends MessageLite> R pollUntil(
+      Method<Q, R> method, Q request, Predicate<R> isFinal) {
+    R response;
+    do {
+      response = callLeader(method, request);
+    } while (!isFinal.test(response));
+    return response;
+  }
+
+  /** Awaits the operation's decision. Returns the table after a commit, or throws ABORTED. */
+  @CanIgnoreReturnValue
+  TableDescriptor awaitCommit(OperationId operation) {
+    OperationStatus status =
+        pollUntil(AdminMethods.AWAIT_OPERATION, operation, OperationStatus::hasDecision);
+    if (status.getDecision().getOutcome() != Outcome.COMMITTED) {
+      throw new FdRepairException(ErrorCode.ABORTED, status.getAbortReason());
+    }
+    return status.getTable().toBuilder().setVersion(status.getDecision().getTableVersion()).build();
+  }
+}

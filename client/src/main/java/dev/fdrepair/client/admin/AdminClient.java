@@ -1,0 +1,156 @@
+package dev.fdrepair.client.admin;
+
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import com.google.protobuf.Empty;
+import dev.fdrepair.client.admin.proto.BeginLoadRequest;
+import dev.fdrepair.client.admin.proto.ClusterStatus;
+import dev.fdrepair.client.admin.proto.CreateTableRequest;
+import dev.fdrepair.client.admin.proto.DropTableRequest;
+import dev.fdrepair.client.admin.proto.GetRulesRequest;
+import dev.fdrepair.client.admin.proto.NodeStatus;
+import dev.fdrepair.client.admin.proto.RulesVersion;
+import dev.fdrepair.client.admin.proto.SetRulesRequest;
+import dev.fdrepair.client.admin.proto.SetRulesResponse;
+import dev.fdrepair.client.controller.ControllerClient;
+import dev.fdrepair.client.controller.ControllerMethods;
+import dev.fdrepair.client.controller.Schemas;
+import dev.fdrepair.client.controller.ShardMap;
+import dev.fdrepair.client.controller.proto.TableDescriptor;
+import dev.fdrepair.core.FdRepairException;
+import dev.fdrepair.core.Schema;
+import dev.fdrepair.core.env.Environment;
+import dev.fdrepair.core.env.Scheduler;
+import dev.fdrepair.rpc.Transport;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+
+/**
+ * Cluster status, tables, rules and loads. Methods block and throw FdRepairException. A request
+ * that needs a table's lock waits for it briefly, then fails with TABLE_LOCKED. Thread-safe.
+ */
+public final class AdminClient {
+  private static final Duration STATUS_TIMEOUT = Duration.ofSeconds(2);
+
+  private final Scheduler scheduler;
+  private final Transport transport;
+  private final ControllerClient controller;
+  private final AdminCalls calls;
+
+  public AdminClient(Environment environment, Transport transport, ControllerClient controller) {
+    this.scheduler = environment.scheduler();
+    this.transport = transport;
+    this.controller = controller;
+    this.calls = new AdminCalls(environment, controller);
+  }
+
+  /** Returns the client for repair, undo, verify, check and schedules. */
+  public PassClient getPassClient() {
+    return new PassClient(calls);
+  }
+
+  /** Returns the controller's view. If the controller is unavailable, asks each node instead. */
+  public ClusterStatus getClusterStatus() {
+    try {
+      return scheduler.await(
+          controller.callLeader(
+              AdminMethods.GET_CLUSTER_STATUS, Empty.getDefaultInstance(), STATUS_TIMEOUT));
+    } catch (FdRepairException failure) {
+      if (!failure.getCode().isRetryable()) {
+        throw failure;
+      }
+      return collectNodeStatuses();
+    }
+  }
+
+  /** Returns the tables in order of name. */
+  public List<TableDescriptor> listTables() {
+    return calls
+        .callLeader(ControllerMethods.LIST_TABLES, Empty.getDefaultInstance())
+        .getTablesList();
+  }
+
+  /** Returns the table, or throws TABLE_NOT_FOUND. */
+  public TableDescriptor getTable(String table) {
+    return scheduler.await(controller.getTable(table));
+  }
+
+  public Optional<TableDescriptor> findTable(String table) {
+    return listTables().stream().filter(candidate -> candidate.getName().equals(table)).findFirst();
+  }
+
+  /** Creates an empty table, or throws TABLE_EXISTS. */
+  @CanIgnoreReturnValue
+  public TableDescriptor createTable(String table, Schema schema) {
+    var request =
+        CreateTableRequest.newBuilder()
+            .setRequestId(calls.createRequestId())
+            .setTable(table)
+            .setSchema(Schemas.toMessage(schema));
+    return calls.awaitCommit(calls.callLeader(AdminMethods.CREATE_TABLE, request.build()));
+  }
+
+  /** Deletes the table with its rules, passes and rewrite logs. */
+  public void dropTable(String table) {
+    var request =
+        DropTableRequest.newBuilder().setRequestId(calls.createRequestId()).setTable(table);
+    calls.awaitCommit(calls.callLeader(AdminMethods.DROP_TABLE, request.build()));
+  }
+
+  /** Locks an existing table for a load, and returns once every shard accepts staged files. */
+  public LoadOperation beginLoad(String table) {
+    return LoadOperation.begin(calls, AdminMethods.BEGIN_LOAD, createLoadRequest(table).build());
+  }
+
+  /**
+   * Like {@link #beginLoad}, but creates the table with {@code schema} if it does not exist. A new
+   * table becomes visible only if the load commits.
+   */
+  public LoadOperation beginFirstLoad(String table, Schema schema) {
+    BeginLoadRequest request =
+        createLoadRequest(table).setSchema(Schemas.toMessage(schema)).build();
+    return LoadOperation.begin(calls, AdminMethods.BEGIN_FIRST_LOAD, request);
+  }
+
+  /** Validates {@code text}, stores it as a new rules version and turns the schedule off. */
+  @CanIgnoreReturnValue
+  public SetRulesResponse setRules(String table, String text) {
+    var request =
+        SetRulesRequest.newBuilder()
+            .setRequestId(calls.createRequestId())
+            .setTable(table)
+            .setText(text);
+    return calls.callLeader(AdminMethods.SET_RULES, request.build());
+  }
+
+  /** Returns the current rules, or version 0 with empty text if there are none. */
+  public RulesVersion getRules(String table) {
+    return getRules(table, 0);
+  }
+
+  /** Returns the rules that pass number {@code pass} used, or the current rules if it is 0. */
+  public RulesVersion getRules(String table, int pass) {
+    return calls.callLeader(
+        AdminMethods.GET_RULES, GetRulesRequest.newBuilder().setTable(table).setPass(pass).build());
+  }
+
+  private BeginLoadRequest.Builder createLoadRequest(String table) {
+    return BeginLoadRequest.newBuilder().setRequestId(calls.createRequestId()).setTable(table);
+  }
+
+  private ClusterStatus collectNodeStatuses() {
+    ShardMap shardMap = controller.getShardMap();
+    List<CompletableFuture<NodeStatus>> statuses =
+        IntStream.range(0, shardMap.getNodeCount()).mapToObj(this::fetchNodeStatus).toList();
+    return ClusterStatuses.assembleStatus(
+        shardMap, statuses.stream().map(scheduler::await).toList());
+  }
+
+  private CompletableFuture<NodeStatus> fetchNodeStatus(int nodeId) {
+    return transport
+        .call(nodeId, AdminMethods.GET_NODE_STATUS, Empty.getDefaultInstance(), STATUS_TIMEOUT)
+        .exceptionally(_ -> ClusterStatuses.createDownStatus(nodeId));
+  }
+}

@@ -1,0 +1,47 @@
+package dev.fdrepair.client.admin;
+
+import dev.fdrepair.client.admin.proto.ClusterStatus;
+import dev.fdrepair.client.admin.proto.NodeStatus;
+import dev.fdrepair.client.admin.proto.ReplicaStatus;
+import dev.fdrepair.client.controller.ShardMap;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+
+/** Derives a cluster's status from what each node reports about itself. */
+public final class ClusterStatuses {
+  private static final int NO_LEADER = -1;
+
+  private ClusterStatuses() {}
+
+  public static NodeStatus createDownStatus(int nodeId) {
+    return NodeStatus.newBuilder().setId(nodeId).setState(NodeStatus.State.DOWN).build();
+  }
+
+  /** Combines {@code nodes}, which has one status per node in order of id. */
+  public static ClusterStatus assembleStatus(ShardMap shardMap, List<NodeStatus> nodes) {
+    ClusterStatus.Builder cluster = ClusterStatus.newBuilder();
+    Map<Integer, Integer> leaderByGroup = new HashMap<>();
+    for (NodeStatus node : nodes) {
+      cluster.addNodes(
+          node.toBuilder()
+              .setAddress(shardMap.getAddress(node.getId()).toString())
+              .setZone(shardMap.getZone(node.getId())));
+      node.getReplicasList().stream()
+          .filter(ReplicaStatus::getLeader)
+          .forEach(replica -> leaderByGroup.put(replica.getGroup(), node.getId()));
+    }
+    IntStream.range(0, shardMap.getShardCount())
+        .filter(shard -> !leaderByGroup.containsKey(shard))
+        .forEach(cluster::addLeaderlessShards);
+    return cluster
+        .setShardCount(shardMap.getShardCount())
+        .setControllerLeader(leaderByGroup.getOrDefault(ShardMap.CONTROLLER_GROUP, NO_LEADER))
+        .setReady(
+            leaderByGroup.containsKey(ShardMap.CONTROLLER_GROUP)
+                && cluster.getLeaderlessShardsCount() == 0
+                && nodes.stream().allMatch(node -> node.getState() == NodeStatus.State.UP))
+        .build();
+  }
+}

@@ -1,0 +1,108 @@
+package dev.fdrepair.client.admin;
+
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import dev.fdrepair.client.admin.proto.AbortLoadRequest;
+import dev.fdrepair.client.admin.proto.BeginLoadRequest;
+import dev.fdrepair.client.admin.proto.OperationStatus;
+import dev.fdrepair.client.controller.proto.OperationId;
+import dev.fdrepair.client.controller.proto.TableDescriptor;
+import dev.fdrepair.core.ErrorCode;
+import dev.fdrepair.core.FdRepairException;
+import dev.fdrepair.core.env.Futures;
+import dev.fdrepair.rpc.Method;
+import java.time.Duration;
+
+/**
+ * An open load, which holds its table's lock. The caller stages files on the shards under {@link
+ * #getOperationId}, then commits. A timer renews the load's lease, so the controller aborts the
+ * load if this process disappears. One task owns the object.
+ */
+public final class LoadOperation implements AutoCloseable {
+  /** The time after the last renewal at which the controller aborts a load. */
+  public static final Duration LEASE_DURATION = Duration.ofSeconds(15);
+
+  private static final Duration RENEWAL_INTERVAL = Duration.ofSeconds(2);
+
+  private final AdminCalls calls;
+  private final OperationId id;
+  private final TableDescriptor table;
+  private volatile boolean isOpen = true;
+
+  private LoadOperation(AdminCalls calls, OperationId id, TableDescriptor table) {
+    this.calls = calls;
+    this.id = id;
+    this.table = table;
+  }
+
+  static LoadOperation begin(
+      AdminCalls calls, Method<BeginLoadRequest, OperationId> method, BeginLoadRequest request) {
+    OperationId id = calls.callLeader(method, request);
+    OperationStatus status =
+        calls.pollUntil(
+            AdminMethods.AWAIT_LOAD_BEGIN, id, polled -> polled.getBegun() || polled.hasDecision());
+    if (status.hasDecision()) {
+      throw new FdRepairException(ErrorCode.ABORTED, status.getAbortReason());
+    }
+    var load = new LoadOperation(calls, id, status.getTable());
+    load.scheduleRenewal();
+    return load;
+  }
+
+  public long getOperationId() {
+    return id.getId();
+  }
+
+  /** Returns the table as it was when the load began. Its version is 0 if the load creates it. */
+  public TableDescriptor getTable() {
+    return table;
+  }
+
+  /**
+   * Commits the files whose staging the shards have acknowledged, and returns the new table
+   * version. Throws ABORTED if the load changed nothing, or OUTCOME_UNKNOWN if the controller is
+   * unreachable.
+   */
+  @CanIgnoreReturnValue
+  public TableDescriptor commit() {
+    isOpen = false;
+    try {
+      calls.callLeader(AdminMethods.COMMIT_LOAD, id);
+      return calls.awaitCommit(id);
+    } catch (FdRepairException failure) {
+      if (!failure.getCode().isRetryable()) {
+        throw failure;
+      }
+      throw new FdRepairException(
+          ErrorCode.OUTCOME_UNKNOWN,
+          "the load may or may not commit: " + failure.getMessage(),
+          failure);
+    }
+  }
+
+  /** Aborts the load, unless {@link #commit} or this method has already been called. */
+  public void abort(String reason) {
+    if (isOpen) {
+      isOpen = false;
+      calls.callLeader(
+          AdminMethods.ABORT_LOAD,
+          AbortLoadRequest.newBuilder().setOperationId(id.getId()).setReason(reason).build());
+    }
+  }
+
+  @Override
+  public void close() {
+    abort("the client closed the load without committing it");
+  }
+
+  private void scheduleRenewal() {
+    calls.environment().scheduler().schedule(RENEWAL_INTERVAL, this::renewLease);
+  }
+
+  private void renewLease() {
+    if (isOpen) {
+      // An expired lease is reported by the next staging call or by commit().
+      Futures.onCompletion(
+          calls.controller().callLeader(AdminMethods.RENEW_LOAD, id), (_, _) -> scheduleRenewal());
+    }
+  }
+}

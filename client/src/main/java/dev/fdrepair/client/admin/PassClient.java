@@ -1,0 +1,133 @@
+package dev.fdrepair.client.admin;
+
+import dev.fdrepair.client.admin.proto.InspectRequest;
+import dev.fdrepair.client.admin.proto.InspectResponse;
+import dev.fdrepair.client.admin.proto.Pass;
+import dev.fdrepair.client.admin.proto.PassList;
+import dev.fdrepair.client.admin.proto.PassOptions;
+import dev.fdrepair.client.admin.proto.PassRequest;
+import dev.fdrepair.client.admin.proto.ScheduleRequest;
+import dev.fdrepair.client.admin.proto.StartPassRequest;
+import dev.fdrepair.client.admin.proto.ViolationReport;
+import dev.fdrepair.client.controller.proto.TableName;
+import java.time.Duration;
+import java.util.Optional;
+import java.util.function.Consumer;
+
+/**
+ * Repair passes, undo, schedules, verify and check. Methods block and throw FdRepairException; an
+ * aborted pass is a result, not an exception. A pass continues if its client exits. Thread-safe.
+ */
+public final class PassClient {
+  private final AdminCalls calls;
+
+  PassClient(AdminCalls calls) {
+    this.calls = calls;
+  }
+
+  /** Starts a repair pass or a dry run, and returns its number. */
+  public int startRepair(String table, PassOptions options) {
+    return startPass(table, StartPassRequest.newBuilder().setRepair(options));
+  }
+
+  /** Starts to commit dry run number {@code pass}, and returns that same number. */
+  public int startApply(String table, int pass) {
+    return startPass(table, StartPassRequest.newBuilder().setApplyPass(pass));
+  }
+
+  /** Starts to undo pass number {@code pass}, and returns the undo's own pass number. */
+  public int startUndo(String table, int pass) {
+    return startPass(table, StartPassRequest.newBuilder().setUndoPass(pass));
+  }
+
+  /** Returns the pass once it has ended. Until then, reports it to {@code progressListener}. */
+  public Pass awaitPass(String table, int pass, Consumer<Pass> progressListener) {
+    while (true) {
+      Pass current = calls.callLeader(AdminMethods.AWAIT_PASS, createPassRequest(table, pass));
+      if (current.getState() != Pass.State.RUNNING) {
+        return current;
+      }
+      progressListener.accept(current);
+    }
+  }
+
+  /** Starts a repair pass and returns it once it has ended. */
+  public Pass repairTable(String table, PassOptions options) {
+    return awaitPass(table, startRepair(table, options), _ -> {});
+  }
+
+  /**
+   * Cancels the running pass and returns it once it has ended, or nothing if none was running. The
+   * result is a committed pass if the commit came first.
+   */
+  public Optional<Pass> abortPass(String table) {
+    for (Pass pass : listPasses(table).getPassesList()) {
+      if (pass.getState() == Pass.State.RUNNING) {
+        calls.callLeader(AdminMethods.ABORT_PASS, createPassRequest(table, pass.getNumber()));
+        return Optional.of(awaitPass(table, pass.getNumber(), _ -> {}));
+      }
+    }
+    return Optional.empty();
+  }
+
+  /** Returns pass number {@code pass}, or throws NOT_FOUND. */
+  public Pass getPass(String table, int pass) {
+    return calls.callLeader(AdminMethods.GET_PASS, createPassRequest(table, pass));
+  }
+
+  /** Returns the table's passes and its schedule. */
+  public PassList listPasses(String table) {
+    return calls.callLeader(
+        AdminMethods.LIST_PASSES, TableName.newBuilder().setName(table).build());
+  }
+
+  /** Deletes the records, snapshots and rewrite logs of the passes before number {@code pass}. */
+  public void deletePassesBefore(String table, int pass) {
+    calls.callLeader(AdminMethods.DELETE_PASSES, createPassRequest(table, pass));
+  }
+
+  /** Starts a pass with default options every {@code interval}; zero turns the schedule off. */
+  public void setSchedule(String table, Duration interval) {
+    calls.callLeader(
+        AdminMethods.SET_SCHEDULE,
+        ScheduleRequest.newBuilder()
+            .setTable(table)
+            .setIntervalMillis(interval.toMillis())
+            .build());
+  }
+
+  /**
+   * Counts the violating groups of pass {@code pass}'s repaired snapshot, or with 0 the table's.
+   */
+  public ViolationReport verifyTable(String table, int pass, Consumer<String> phaseListener) {
+    var request = InspectRequest.newBuilder().setKind(InspectRequest.Kind.VERIFY).setPass(pass);
+    return inspectTable(request.setTable(table), phaseListener);
+  }
+
+  /** Describes the live table's violations, with samples. */
+  public ViolationReport checkTable(String table, Consumer<String> phaseListener) {
+    var request = InspectRequest.newBuilder().setKind(InspectRequest.Kind.CHECK);
+    return inspectTable(request.setTable(table), phaseListener);
+  }
+
+  private int startPass(String table, StartPassRequest.Builder request) {
+    request.setRequestId(calls.createRequestId()).setTable(table);
+    return calls.callLeader(AdminMethods.START_PASS, request.build()).getPass();
+  }
+
+  private ViolationReport inspectTable(
+      InspectRequest.Builder builder, Consumer<String> phaseListener) {
+    InspectRequest request = builder.setRequestId(calls.createRequestId()).build();
+    while (true) {
+      InspectResponse response = calls.callLeader(AdminMethods.INSPECT_TABLE, request);
+      if (response.hasReport()) {
+        return response.getReport();
+      }
+      phaseListener.accept(response.getPhase());
+    }
+  }
+
+  private static PassRequest createPassRequest(String table, int pass) {
+    return PassRequest.newBuilder().setTable(table).setPass(pass).build();
+  }
+}

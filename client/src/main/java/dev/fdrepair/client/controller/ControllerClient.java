@@ -1,0 +1,109 @@
+package dev.fdrepair.client.controller;
+
+import com.google.protobuf.Empty;
+import com.google.protobuf.MessageLite;
+import dev.fdrepair.client.controller.proto.AddressChange;
+import dev.fdrepair.client.controller.proto.OperationDecision;
+import dev.fdrepair.client.controller.proto.OperationId;
+import dev.fdrepair.client.controller.proto.ShardMapChanges;
+import dev.fdrepair.client.controller.proto.TableDescriptor;
+import dev.fdrepair.client.controller.proto.TableName;
+import dev.fdrepair.client.controller.proto.VersionPin;
+import dev.fdrepair.core.env.Environment;
+import dev.fdrepair.rpc.ClusterConfig;
+import dev.fdrepair.rpc.Method;
+import dev.fdrepair.rpc.NodeAddress;
+import dev.fdrepair.rpc.Transport;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Calls the controller's leader, with failover, and caches the shard map. Reads are linearizable.
+ * Methods are thread-safe and do not block.
+ */
+public final class ControllerClient {
+  /** How long a table version stays readable after it was pinned or its pin was renewed. */
+  public static final Duration PIN_LEASE_DURATION = Duration.ofSeconds(30);
+
+  private static final Duration DEFAULT_TIMEOUT = Duration.ofSeconds(30);
+  private static final Duration SHARD_MAP_TIMEOUT = Duration.ofSeconds(1);
+
+  private final Environment environment;
+  private final Transport transport;
+  private volatile ShardMap shardMap;
+
+  public ControllerClient(Environment environment, Transport transport, ClusterConfig config) {
+    this.environment = environment;
+    this.transport = transport;
+    this.shardMap = ShardMap.createInitial(config);
+  }
+
+  /** Returns the cached shard map, which may be outdated. */
+  public ShardMap getShardMap() {
+    return shardMap;
+  }
+
+  /**
+   * Asks a random node for a newer shard map. Yields the cached map if that node is unreachable.
+   */
+  public CompletableFuture<ShardMap> refreshShardMap() {
+    int nodeId = environment.random().nextInt(shardMap.getNodeCount());
+    return transport
+        .call(
+            nodeId, ControllerMethods.GET_SHARD_MAP, Empty.getDefaultInstance(), SHARD_MAP_TIMEOUT)
+        .thenAccept(this::updateShardMap)
+        .handle((_, _) -> shardMap);
+  }
+
+  /** Caches the map with {@code changes}, and redirects the transport, if their epoch is newer. */
+  public synchronized void updateShardMap(ShardMapChanges changes) {
+    if (changes.getEpoch() > shardMap.getEpoch()) {
+      for (AddressChange change : changes.getAddressesList()) {
+        NodeAddress address = NodeAddress.parse(change.getAddress());
+        if (!address.equals(shardMap.getAddress(change.getNodeId()))) {
+          transport.setAddress(change.getNodeId(), address);
+        }
+      }
+      shardMap = shardMap.withChanges(changes);
+    }
+  }
+
+  /** Yields the table with its current version, or fails with TABLE_NOT_FOUND. */
+  public CompletableFuture<TableDescriptor> getTable(String table) {
+    return callLeader(ControllerMethods.GET_TABLE, TableName.newBuilder().setName(table).build());
+  }
+
+  /** Like {@link #getTable}, and keeps that version readable for {@link #PIN_LEASE_DURATION}. */
+  public CompletableFuture<TableDescriptor> pinVersion(String table) {
+    return callLeader(ControllerMethods.PIN_VERSION, TableName.newBuilder().setName(table).build());
+  }
+
+  /** Extends a pin's lease. If the version has already been released, the shards report that. */
+  public CompletableFuture<Empty> renewPin(long tableId, long version) {
+    return callLeader(
+        ControllerMethods.RENEW_PIN,
+        VersionPin.newBuilder().setTableId(tableId).setVersion(version).build());
+  }
+
+  /**
+   * Yields the operation's decision, whose outcome may be UNDECIDED. Fails with NOT_FOUND only long
+   * after every shard has applied the decision.
+   */
+  public CompletableFuture<OperationDecision> getDecision(long operationId) {
+    return callLeader(
+        ControllerMethods.GET_DECISION, OperationId.newBuilder().setId(operationId).build());
+  }
+
+  /** Calls an idempotent {@code method} on the leader, and retries for up to 30 seconds. */
+  public <Q extends MessageLite, R extends MessageLite> CompletableFuture<R> callLeader(
+      Method<Q, R> method, Q request) {
+    return callLeader(method, request, DEFAULT_TIMEOUT);
+  }
+
+  /** Calls an idempotent {@code method} on the leader, and retries until {@code timeout}. */
+  public <Q extends MessageLite, R extends MessageLite> CompletableFuture<R> callLeader(
+      Method<Q, R> method, Q request, Duration timeout) {
+    return transport.call(
+        shardMap.getReplicas(ShardMap.CONTROLLER_GROUP).getFirst(), method, request, timeout);
+  }
+}

@@ -1,0 +1,97 @@
+package dev.fdrepair.client.controller;
+
+import dev.fdrepair.client.controller.proto.GroupPlacement;
+import dev.fdrepair.client.controller.proto.ReplicaPlacement;
+import dev.fdrepair.client.controller.proto.ShardMapChanges;
+import dev.fdrepair.rpc.ClusterConfig;
+import dev.fdrepair.rpc.NodeAddress;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * Which nodes hold each Raft group: the initial placement plus the changes that the controller has
+ * recorded. Only the changes cross the network. Immutable.
+ */
+public final class ShardMap {
+  /** The controller's group number. A shard's group number is its shard number. */
+  public static final int CONTROLLER_GROUP = -1;
+
+  private final ClusterConfig config;
+  private final InitialPlacement initialPlacement;
+  private final ShardMapChanges changes;
+
+  /** Indexed by group number plus 1. */
+  private final List<List<Integer>> replicasByGroup = new ArrayList<>();
+
+  private ShardMap(
+      ClusterConfig config, InitialPlacement initialPlacement, ShardMapChanges changes) {
+    this.config = config;
+    this.initialPlacement = initialPlacement;
+    this.changes = changes;
+    replicasByGroup.add(initialPlacement.placeController());
+    for (int shard = 0; shard < config.shardCount(); shard++) {
+      replicasByGroup.add(initialPlacement.placeShard(shard));
+    }
+    for (GroupPlacement placement : changes.getPlacementsList()) {
+      replicasByGroup.set(
+          placement.getGroup() + 1,
+          placement.getReplicasList().stream().map(ReplicaPlacement::getNodeId).toList());
+    }
+  }
+
+  /** Returns the map of a new cluster. {@code config} must be the one it was created with. */
+  public static ShardMap createInitial(ClusterConfig config) {
+    return new ShardMap(config, new InitialPlacement(config), ShardMapChanges.getDefaultInstance());
+  }
+
+  /** Returns the map that differs from the initial one by {@code newChanges}. */
+  public ShardMap withChanges(ShardMapChanges newChanges) {
+    return new ShardMap(config, initialPlacement, newChanges);
+  }
+
+  public ShardMapChanges getChanges() {
+    return changes;
+  }
+
+  public long getEpoch() {
+    return changes.getEpoch();
+  }
+
+  public int getShardCount() {
+    return config.shardCount();
+  }
+
+  public int getNodeCount() {
+    return config.getNodeCount();
+  }
+
+  /** Returns the nodes of {@code group}: the preferred leader, its successor, then the others. */
+  public List<Integer> getReplicas(int group) {
+    return replicasByGroup.get(group + 1);
+  }
+
+  /** Like {@link #getReplicas}, with each replica's generation. */
+  public GroupPlacement getPlacement(int group) {
+    for (GroupPlacement placement : changes.getPlacementsList()) {
+      if (placement.getGroup() == group) {
+        return placement;
+      }
+    }
+    GroupPlacement.Builder placement = GroupPlacement.newBuilder().setGroup(group);
+    getReplicas(group).forEach(node -> placement.addReplicasBuilder().setNodeId(node));
+    return placement.build();
+  }
+
+  /** Returns the node's current address, which differs from the initial one after a replacement. */
+  public NodeAddress getAddress(int nodeId) {
+    return changes.getAddressesList().stream()
+        .filter(change -> change.getNodeId() == nodeId)
+        .map(change -> NodeAddress.parse(change.getAddress()))
+        .findFirst()
+        .orElse(config.getNode(nodeId).address());
+  }
+
+  public String getZone(int nodeId) {
+    return config.getNode(nodeId).zone();
+  }
+}
