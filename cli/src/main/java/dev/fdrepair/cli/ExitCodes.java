@@ -1,0 +1,45 @@
+package dev.fdrepair.cli;
+
+import dev.fdrepair.core.ErrorCode;
+
+/** The process exit codes of all commands. */
+public final class ExitCodes {
+  public static final int SUCCESS = 0;
+  public static final int VIOLATIONS_FOUND = 1;
+  public static final int BAD_INPUT = 2;
+  public static final int ABORTED_OR_UNAVAILABLE = 3;
+
+  private ExitCodes() {}
+
+  static int getExitCode(ErrorCode code) {
+    return switch (code) {
+      case INVALID_INPUT,
+          INVALID_RULES,
+          UNKNOWN_COLUMN,
+          DUPLICATE_KEY,
+          TABLE_NOT_FOUND,
+          TABLE_EXISTS,
+          NOT_FOUND,
+          LIMIT_EXCEEDED,
+          UNSUPPORTED,
+          FAILED_PRECONDITION,
+          VERSION_EXPIRED,
+          UNAUTHENTICATED,
+          PERMISSION_DENIED ->
+          BAD_INPUT;
+      case ABORTED,
+          FENCED,
+          TABLE_LOCKED,
+          NOT_LEADER,
+          OVERLOADED,
+          UNAVAILABLE,
+          CONNECTION_LOST,
+          TIMEOUT,
+          OUTCOME_UNKNOWN,
+          CORRUPT_DATA,
+          IO_ERROR,
+          INTERNAL ->
+          ABORTED_OR_UNAVAILABLE;
+    };
+  }
+}

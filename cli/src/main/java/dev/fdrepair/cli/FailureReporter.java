@@ -1,0 +1,41 @@
+package dev.fdrepair.cli;
+
+import dev.fdrepair.cli.terminal.Json;
+import dev.fdrepair.cli.terminal.TerminalText;
+import dev.fdrepair.core.ErrorCode;
+import dev.fdrepair.core.FdRepairException;
+import java.io.PrintWriter;
+import picocli.CommandLine;
+import picocli.CommandLine.ParameterException;
+
+/** Prints a command's failure on stderr, and with {@code --json} also as an object on stdout. */
+record FailureReporter(PrintWriter stdout, PrintWriter stderr, boolean isJson) {
+  int reportUsageError(ParameterException failure) {
+    printError(
+        ErrorCode.INVALID_INPUT, String.valueOf(failure.getMessage()).replaceFirst("^Error: ", ""));
+    CommandLine.UnmatchedArgumentException.printSuggestions(failure, stderr);
+    stderr.println(
+        "Run `"
+            + failure.getCommandLine().getCommandSpec().qualifiedName()
+            + " --help` for usage.");
+    return ExitCodes.BAD_INPUT;
+  }
+
+  int reportFailure(Exception cause) {
+    FdRepairException failure = FdRepairException.from(cause);
+    printError(failure.getCode(), failure.getMessage());
+    if (failure.getCode() == ErrorCode.INTERNAL) {
+      cause.printStackTrace(stderr);
+    }
+    return ExitCodes.getExitCode(failure.getCode());
+  }
+
+  private void printError(ErrorCode code, String message) {
+    stderr.println("fdrepair: " + TerminalText.escapeControls(message));
+    if (isJson) {
+      stdout.println(Json.formatObject(new ErrorJson(message, code.name(), code.isRetryable())));
+    }
+  }
+
+  record ErrorJson(String error, String errorCode, boolean retryable) {}
+}

@@ -1,0 +1,86 @@
+package dev.fdrepair.cli;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
+
+import dev.fdrepair.cli.terminal.Quantities;
+import java.io.PrintWriter;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.ServiceLoader;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+
+/** The entry point: selects a command, runs it, and turns its failure into an exit code. */
+@Command(
+    name = "fdrepair",
+    description = "A replicated table store that repairs functional-dependency violations.",
+    synopsisSubcommandLabel = "COMMAND",
+    mixinStandardHelpOptions = true,
+    versionProvider = Main.VersionProvider.class,
+    footer = {
+      "%nRepair a file:",
+      "  fdrepair run --input in.csv --rules rules.fd --output out.csv",
+      "%nRepair a table in a cluster:",
+      "  export FDREPAIR_CLUSTER=./cluster",
+      "  fdrepair cluster start",
+      "  fdrepair load contacts feeds/ --key id",
+      "  fdrepair rules set contacts rules.fd",
+      "  fdrepair repair contacts",
+      "%nExit codes: 0 success, 1 violations found, 2 bad input or usage, 3 pass aborted or cluster unavailable."
+    })
+public final class Main {
+  private static final int HELP_WIDTH = 100;
+  private static final List<Class<?>> BUILT_IN_COMMANDS = List.of();
+
+  private Main() {}
+
+  public static void main(String[] arguments) {
+    System.exit(
+        runCommand(
+            new PrintWriter(System.out, true, UTF_8),
+            new PrintWriter(System.err, true, UTF_8),
+            arguments));
+  }
+
+  /** Runs one command in this process and returns its exit code. */
+  public static int runCommand(PrintWriter stdout, PrintWriter stderr, String... arguments) {
+    var commandLine = new CommandLine(new Main());
+    selectCommands(arguments.length == 0 ? "" : arguments[0]).forEach(commandLine::addSubcommand);
+    var reporter = new FailureReporter(stdout, stderr, List.of(arguments).contains("--json"));
+    return commandLine
+        .setOut(stdout)
+        .setErr(stderr)
+        .setExpandAtFiles(false)
+        .setCaseInsensitiveEnumValuesAllowed(true)
+        .setUsageHelpWidth(HELP_WIDTH)
+        .registerConverter(Duration.class, Quantities::parseDuration)
+        .setParameterExceptionHandler((failure, _) -> reporter.reportUsageError(failure))
+        .setExecutionExceptionHandler((failure, _, _) -> reporter.reportFailure(failure))
+        .execute(arguments);
+  }
+
+  /** Returns only the named command if it exists, because picocli's reflection slows start-up. */
+  private static List<Class<?>> selectCommands(String name) {
+    List<Class<?>> commands = new ArrayList<>(BUILT_IN_COMMANDS);
+    ServiceLoader.load(PluginCommand.class).stream().forEach(plugin -> commands.add(plugin.type()));
+    for (Class<?> command : commands) {
+      if (requireNonNull(command.getAnnotation(Command.class)).name().equals(name)) {
+        return List.of(command);
+      }
+    }
+    commands.add(CommandLine.HelpCommand.class);
+    return commands;
+  }
+
+  /** Reads the version from the jar's manifest. */
+  static final class VersionProvider implements CommandLine.IVersionProvider {
+    @Override
+    public String[] getVersion() {
+      String version = Main.class.getPackage().getImplementationVersion();
+      return new String[] {"fdrepair " + Objects.requireNonNullElse(version, "(unpackaged)")};
+    }
+  }
+}

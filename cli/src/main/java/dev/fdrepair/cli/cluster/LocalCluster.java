@@ -1,0 +1,113 @@
+package dev.fdrepair.cli.cluster;
+
+import dev.fdrepair.core.ErrorCode;
+import dev.fdrepair.core.FdRepairException;
+import dev.fdrepair.rpc.ClusterConfig;
+import dev.fdrepair.rpc.ClusterConfig.NodeConfig;
+import dev.fdrepair.rpc.ClusterDirectory;
+import dev.fdrepair.rpc.NodeAddress;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.OptionalInt;
+import java.util.stream.IntStream;
+
+/**
+ * Starts and stops a cluster on this machine, with one process per node on loopback ports. All of
+ * its state is in the cluster directory.
+ *
+ * {@snippet :
+ * try (var cluster = LocalCluster.create(path, 3, OptionalInt.empty())) {
+ *   cluster.start(NodeOptions.TEMPORARY);
+ *   cluster.getNode(1).kill();
+ *   cluster.startNode(1, NodeOptions.TEMPORARY);
+ * }
+ * }
+ */
+public final class LocalCluster implements AutoCloseable {
+  private static final int MAX_NODE_COUNT = 1_000;
+  private static final Duration SHUTDOWN_TIMEOUT = Duration.ofSeconds(10);
+
+  private final ClusterDirectory directory;
+  private final ClusterConfig config;
+
+  private LocalCluster(ClusterDirectory directory, ClusterConfig config) {
+    this.directory = directory;
+    this.config = config;
+  }
+
+  /** Creates a cluster without starting it. An empty {@code basePort} selects free ports. */
+  public static LocalCluster create(Path path, int nodeCount, OptionalInt basePort) {
+    if (nodeCount < 1 || nodeCount > MAX_NODE_COUNT) {
+      throw new FdRepairException(
+          ErrorCode.INVALID_INPUT,
+          "expected --nodes from 1 to %d, but got %d".formatted(MAX_NODE_COUNT, nodeCount));
+    }
+    List<NodeAddress> addresses =
+        basePort.isPresent()
+            ? Ports.getConsecutiveAddresses(nodeCount, basePort.getAsInt())
+            : Ports.findFreeAddresses(nodeCount);
+    List<NodeConfig> nodes =
+        addresses.stream().map(address -> new NodeConfig(address, "")).toList();
+    return open(ClusterDirectory.create(path, nodes).path());
+  }
+
+  /** Opens an existing cluster, whose nodes may or may not be running. */
+  public static LocalCluster open(Path path) {
+    ClusterConfig config = new ClusterDirectory(path).readConfig();
+    try {
+      return new LocalCluster(new ClusterDirectory(path.toRealPath()), config);
+    } catch (IOException failure) {
+      throw new UncheckedIOException(failure);
+    }
+  }
+
+  public ClusterDirectory getDirectory() {
+    return directory;
+  }
+
+  public LocalNode getNode(int nodeId) {
+    return new LocalNode(directory, nodeId);
+  }
+
+  public List<LocalNode> getNodes() {
+    return IntStream.range(0, config.getNodeCount()).mapToObj(this::getNode).toList();
+  }
+
+  /** Starts the nodes that are down, and returns when the cluster is ready. */
+  public void start(NodeOptions options) {
+    getNodes().forEach(node -> startNode(node.nodeId(), options));
+  }
+
+  /** Starts one node unless it is running, without waiting until it is ready. */
+  public void startNode(int nodeId, NodeOptions options) {
+    LocalNode node = getNode(nodeId);
+    if (!node.isRunning()) {
+      node.start(config, options);
+    }
+  }
+
+  /** Sends SIGTERM to all nodes, and SIGKILL to those that remain. The data stays. */
+  public void stop() {
+    List<LocalNode> nodes = getNodes();
+    nodes.forEach(node -> node.findProcess().ifPresent(ProcessHandle::destroy));
+    if (!Polling.waitUntil(
+        () -> nodes.stream().noneMatch(LocalNode::isRunning), SHUTDOWN_TIMEOUT)) {
+      kill();
+    }
+  }
+
+  /** Sends SIGKILL to all nodes at once, and returns when they have ended. */
+  public void kill() {
+    getNodes().forEach(node -> node.findProcess().ifPresent(ProcessHandle::destroyForcibly));
+    getNodes().forEach(LocalNode::kill);
+  }
+
+  /** Calls {@link #stop}. */
+  @Override
+  public void close() {
+    stop();
+  }
+}

@@ -1,0 +1,123 @@
+package dev.fdrepair.cli.cluster;
+
+import com.google.common.base.Splitter;
+import com.google.common.base.Strings;
+import com.sun.management.OperatingSystemMXBean;
+import dev.fdrepair.cli.LogConfigurator;
+import dev.fdrepair.core.ErrorCode;
+import dev.fdrepair.core.FdRepairException;
+import java.lang.management.ManagementFactory;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+
+/** The JVM command line of a node. Every way of starting a node takes its options from here. */
+public final class NodeJvm {
+  /** The environment variable whose space-separated JVM options override all others. */
+  private static final String OPTIONS_VARIABLE = "FDREPAIR_NODE_JAVA_OPTS";
+
+  private static final String MAIN_CLASS = "dev.fdrepair.cli.Main";
+  private static final String NODE_JVM_PROPERTY = "fdrepair.node.jvm";
+
+  /** The rest of the memory holds mapped segments, network buffers and the JVM itself. */
+  private static final double HEAP_SHARE_OF_MEMORY = 0.45;
+
+  private static final long MIN_HEAP_BYTES = 128L << 20;
+  private static final long MIN_DEFAULT_HEAP_BYTES = 192L << 20;
+
+  /** Below the size at which object references stop being compressed. */
+  private static final long MAX_DEFAULT_HEAP_BYTES = 30L << 30;
+
+  private static final long MAX_INITIAL_HEAP_BYTES = 1L << 30;
+
+  /** A smaller heap has short pauses under the serial collector, which needs no threads. */
+  private static final long MIN_G1_HEAP_BYTES = 768L << 20;
+
+  private static final int MIN_PROCESSOR_COUNT = 2;
+
+  /** With more nodes per core, each node's optimizing compiler costs more than it gains. */
+  private static final int MAX_OPTIMIZED_NODES_PER_CORE = 4;
+
+  private NodeJvm() {}
+
+  /** Whether this JVM was started with the options of {@link #buildCommand}. */
+  public static boolean isCurrentProcess() {
+    return Boolean.getBoolean(NODE_JVM_PROPERTY);
+  }
+
+  /**
+   * Returns the command that runs {@code fdrepair arguments} as one of {@code localNodeCount} nodes
+   * on this machine. It expects {@link #getEnvironment} in its environment.
+   */
+  public static List<String> buildCommand(
+      NodeOptions options, int localNodeCount, List<String> arguments) {
+    List<String> command = new ArrayList<>();
+    command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
+    command.addAll(
+        getMemoryOptions(options.heapBytes().orElseGet(() -> getDefaultHeapBytes(localNodeCount))));
+    command.addAll(getProcessorOptions(localNodeCount));
+    command.add("--enable-native-access=ALL-UNNAMED");
+    command.add("--sun-misc-unsafe-memory-access=allow");
+    command.add("-D" + NODE_JVM_PROPERTY + "=true");
+    command.add("-D" + LogConfigurator.LEVEL_PROPERTY + "=INFO");
+    command.addAll(options.jvmOptions());
+    Splitter.on(' ')
+        .omitEmptyStrings()
+        .split(Strings.nullToEmpty(System.getenv(OPTIONS_VARIABLE)))
+        .forEach(command::add);
+    command.add(MAIN_CLASS);
+    command.addAll(arguments);
+    return command;
+  }
+
+  /** The class path is not an argument, so that the node's id stays visible in a process list. */
+  public static Map<String, String> getEnvironment() {
+    return Map.of("CLASSPATH", System.getProperty("java.class.path"));
+  }
+
+  static List<String> getMemoryOptions(long heapBytes) {
+    if (heapBytes < MIN_HEAP_BYTES) {
+      throw new FdRepairException(
+          ErrorCode.INVALID_INPUT,
+          "expected --memory of at least %dm, but got %dm"
+              .formatted(MIN_HEAP_BYTES >> 20, heapBytes >> 20));
+    }
+    List<String> options = new ArrayList<>();
+    options.add("-Xmx" + (heapBytes >> 20) + "m");
+    options.add("-Xms" + (Math.min(heapBytes / 4, MAX_INITIAL_HEAP_BYTES) >> 20) + "m");
+    options.add("-XX:+UseCompactObjectHeaders");
+    options.add("-XX:+ExitOnOutOfMemoryError");
+    // A collection would otherwise write to a mapped statistics file, and stall on a busy disk.
+    options.add("-XX:+PerfDisableSharedMem");
+    if (heapBytes < MIN_G1_HEAP_BYTES) {
+      options.add("-XX:+UseSerialGC");
+    } else {
+      Collections.addAll(options, "-XX:+UseG1GC", "-XX:MaxGCPauseMillis=15");
+      if (System.getProperty("os.name").equals("Linux")) {
+        options.add("-XX:+UseTransparentHugePages");
+      }
+    }
+    return options;
+  }
+
+  private static List<String> getProcessorOptions(int localNodeCount) {
+    int coreCount = Runtime.getRuntime().availableProcessors();
+    String processorCount =
+        "-XX:ActiveProcessorCount="
+            + Math.max(MIN_PROCESSOR_COUNT, Math.ceilDiv(coreCount, localNodeCount));
+    return localNodeCount > MAX_OPTIMIZED_NODES_PER_CORE * coreCount
+        ? List.of(processorCount, "-XX:TieredStopAtLevel=1")
+        : List.of(processorCount);
+  }
+
+  private static long getDefaultHeapBytes(int localNodeCount) {
+    long memoryBytes =
+        ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize();
+    return Math.clamp(
+        (long) (HEAP_SHARE_OF_MEMORY * memoryBytes / localNodeCount),
+        MIN_DEFAULT_HEAP_BYTES,
+        MAX_DEFAULT_HEAP_BYTES);
+  }
+}

@@ -1,0 +1,61 @@
+package dev.fdrepair.cli.cluster;
+
+import dev.fdrepair.core.ErrorCode;
+import dev.fdrepair.core.FdRepairException;
+import dev.fdrepair.rpc.NodeAddress;
+import java.io.IOException;
+import java.net.ServerSocket;
+import java.util.List;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.stream.IntStream;
+
+/** Chooses the loopback ports of a local cluster. */
+final class Ports {
+  private static final String LOOPBACK_HOST = "127.0.0.1";
+  private static final int FIRST_PORT = 10_000;
+
+  /**
+   * The start of Linux's ephemeral range, in which any connection may take a stopped node's port.
+   */
+  private static final int PORT_LIMIT = 32_768;
+
+  private Ports() {}
+
+  static List<NodeAddress> getConsecutiveAddresses(int nodeCount, int basePort) {
+    return IntStream.range(0, nodeCount).mapToObj(nodeId -> getAddress(basePort, nodeId)).toList();
+  }
+
+  /** Searches from a random port, so that clusters that start together rarely collide. */
+  static List<NodeAddress> findFreeAddresses(int nodeCount) {
+    int slotCount = (PORT_LIMIT - FIRST_PORT) / NodeAddress.PORT_COUNT;
+    int firstSlot = ThreadLocalRandom.current().nextInt(slotCount);
+    List<NodeAddress> addresses =
+        IntStream.range(firstSlot, firstSlot + slotCount)
+            .mapToObj(slot -> getAddress(FIRST_PORT, slot % slotCount))
+            .filter(Ports::isFree)
+            .limit(nodeCount)
+            .toList();
+    if (addresses.size() < nodeCount) {
+      throw new FdRepairException(
+          ErrorCode.INVALID_INPUT,
+          "found free ports for only %d of %d nodes".formatted(addresses.size(), nodeCount));
+    }
+    return addresses;
+  }
+
+  /** Whether a node could bind all ports of {@code address}. */
+  static boolean isFree(NodeAddress address) {
+    for (int offset = 0; offset < NodeAddress.PORT_COUNT; offset++) {
+      try (var socket = new ServerSocket()) {
+        socket.bind(address.getBindAddress(address.port() + offset));
+      } catch (IOException _) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  private static NodeAddress getAddress(int basePort, int index) {
+    return new NodeAddress(LOOPBACK_HOST, basePort + index * NodeAddress.PORT_COUNT);
+  }
+}

@@ -1,0 +1,56 @@
+package dev.fdrepair.cli.terminal;
+
+import java.util.HexFormat;
+import java.util.Locale;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/** Formats cells and numbers for a terminal. */
+public final class TerminalText {
+  /** Control characters, line separators and the bidirectional overrides that reorder a line. */
+  private static final Pattern CONTROL_CHARACTER =
+      Pattern.compile("[\\p{Cc}\\p{Zl}\\p{Zp}\\x{202A}-\\x{202E}\\x{2066}-\\x{2069}]");
+
+  private TerminalText() {}
+
+  /** Replaces each character that a terminal would interpret with a visible escape sequence. */
+  public static String escapeControls(String text) {
+    return CONTROL_CHARACTER
+        .matcher(text)
+        .replaceAll(match -> Matcher.quoteReplacement(escapeCharacter(match.group().charAt(0))));
+  }
+
+  /** Formats a cell as an SQL literal, so that NULL, 'NULL' and '' are distinct. */
+  public static String quoteCell(@Nullable String cell) {
+    return cell == null ? "NULL" : "'" + escapeControls(cell.replace("'", "''")) + "'";
+  }
+
+  /** Formats a number with thousands separators. */
+  public static String formatCount(long count) {
+    return String.format(Locale.ROOT, "%,d", count);
+  }
+
+  /** Formats a number and a noun with a regular plural, such as "1 row" or "2,000 rows". */
+  public static String formatCount(long count, String noun) {
+    return formatCount(count) + " " + noun + (count == 1 ? "" : "s");
+  }
+
+  public static String formatSeconds(double seconds) {
+    return String.format(Locale.ROOT, "%.2f s", seconds);
+  }
+
+  /** Formats a share from 0 to 1 as a percentage. */
+  public static String formatShare(double share) {
+    return String.format(Locale.ROOT, "%.1f%%", 100 * share);
+  }
+
+  private static String escapeCharacter(char character) {
+    return switch (character) {
+      case '\n' -> "\\n";
+      case '\r' -> "\\r";
+      case '\t' -> "\\t";
+      default -> "\\u" + HexFormat.of().toHexDigits(character);
+    };
+  }
+}

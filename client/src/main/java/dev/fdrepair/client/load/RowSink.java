@@ -1,0 +1,16 @@
+package dev.fdrepair.client.load;
+
+/** Receives the rows of one split of a {@link RowSource}, on one thread. */
+@FunctionalInterface
+public interface RowSink {
+  /** The length that marks a NULL cell. */
+  int NULL_LENGTH = -1;
+
+  /**
+   * Adds the row whose cell {@code i} is {@code lengths[i]} bytes of UTF-8 at {@code offsets[i]}.
+   * The caller may reuse the arrays afterwards.
+   *
+   * @param position the row's line or row number; increases within a split and is below 2^32
+   */
+  void addRow(byte[] buffer, int[] offsets, int[] lengths, long position);
+}

@@ -1,0 +1,27 @@
+package dev.fdrepair.client.load;
+
+import java.util.List;
+
+/**
+ * The rows of a load, divided into splits that different threads read. After a node failure a split
+ * is read again, and must then yield the same rows.
+ */
+public interface RowSource {
+  /** Returns the column names, in the order of every row's cells. */
+  List<String> getColumnNames();
+
+  int getSplitCount();
+
+  /** Passes every row of {@code split} to {@code sink}, which blocks to apply backpressure. */
+  void readSplit(int split, RowSink sink);
+
+  /** Names a row in an error message, for example {@code feed.csv:17}. */
+  default String describePosition(int split, long position) {
+    return "split " + split + ", row " + position;
+  }
+
+  /** Names the origin of the column names in an error message. */
+  default String describeHeader() {
+    return "the header";
+  }
+}
