@@ -1,0 +1,34 @@
+package dev.fdrepair.server.files;
+
+import dev.fdrepair.core.ErrorCode;
+import dev.fdrepair.core.FdRepairException;
+import dev.fdrepair.core.env.Disk;
+import dev.fdrepair.core.env.Environment;
+import dev.fdrepair.core.env.Scheduler;
+import dev.fdrepair.rpc.Transport;
+import java.nio.file.Path;
+import java.util.regex.Pattern;
+
+/** What the parts of one {@link FileStore} share. */
+record FileContext(
+    Environment environment, Transport transport, int localNode, int group, Path directory) {
+  private static final Pattern VALID_NAME = Pattern.compile("[\\w-][\\w.-]{0,199}");
+
+  Scheduler scheduler() {
+    return environment.scheduler();
+  }
+
+  Disk disk() {
+    return environment.disk();
+  }
+
+  /** Returns the path of a complete file. Rejects a name that could leave the directory. */
+  Path resolveName(String name) {
+    if (!VALID_NAME.matcher(name).matches()) {
+      throw new FdRepairException(
+          ErrorCode.INVALID_INPUT,
+          "expected a file name that matches %s, but got \"%s\"".formatted(VALID_NAME, name));
+    }
+    return directory.resolve(name);
+  }
+}

@@ -1,0 +1,162 @@
+package dev.fdrepair.server.files;
+
+import dev.fdrepair.core.ErrorCode;
+import dev.fdrepair.core.FdRepairException;
+import dev.fdrepair.core.env.Futures;
+import dev.fdrepair.server.files.proto.Chunk;
+import dev.fdrepair.server.files.proto.FileList;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Collection;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+
+/** The files of one replica, with the operations that only the Raft adapter uses. Thread-safe. */
+public final class FileStore implements ReplicatedFiles {
+  private static final String CORRUPT_SUFFIX = "~corrupt";
+  private static final int NAME_RANDOM_BYTES = 12;
+  private static final Duration FETCH_TIMEOUT = FileMethods.FETCH_POLL_INTERVAL.plusSeconds(3);
+  private static final Duration FETCH_RETRY_DELAY = Duration.ofMillis(200);
+  private static final int MAX_FETCH_FAILURES = 5;
+
+  private final FileContext context;
+  private final FileOwner owner;
+  private final GarbageCollector garbageCollector;
+  private final ChunkReader chunkReader;
+  private final DownloadQueue downloads;
+
+  FileStore(FileContext context, FileOwner owner) {
+    this.context = context;
+    this.owner = owner;
+    this.garbageCollector = new GarbageCollector(context);
+    this.chunkReader = new ChunkReader(context, owner);
+    this.downloads = new DownloadQueue(context);
+  }
+
+  /** Creates the directory, and makes the renames of a killed process durable. */
+  public void prepareDirectory() {
+    context.disk().createDirectories(context.directory());
+    context.disk().syncDirectory(context.directory());
+    garbageCollector.shortenLeases(listFiles());
+  }
+
+  @Override
+  public Path getDirectory() {
+    return context.directory();
+  }
+
+  @Override
+  public String createName(String extension) {
+    byte[] randomBytes = new byte[NAME_RANDOM_BYTES];
+    context.environment().random().nextBytes(randomBytes);
+    return HexFormat.of().formatHex(randomBytes) + "." + extension;
+  }
+
+  @Override
+  public CompletableFuture<Void> replicate(List<String> names) {
+    FileList request = createFileList(names);
+    // A new leader may be outside the majority to which its predecessor sent the files.
+    return fetchFiles(names, getOtherVoters())
+        .thenCompose(_ ->
+            Quorums.awaitMajority(
+                owner.getVoterNodes(), context.localNode(), node -> pushFiles(node, request)));
+  }
+
+  @Override
+  public void release(List<String> names) {
+    releaseLocally(names);
+    for (int node : getOtherVoters()) {
+      context.transport().send(node, FileMethods.RELEASE, createFileList(names));
+    }
+  }
+
+  /** Returns those of {@code names} that are not durable in the local directory. */
+  public List<String> findMissingFiles(Collection<String> names) {
+    return names.stream().filter(name -> !downloads.isDurable(name)).toList();
+  }
+
+  /** Downloads each missing file from the first of {@code sourceNodes} that can deliver it. */
+  public CompletableFuture<Void> fetchFiles(Collection<String> names, List<Integer> sourceNodes) {
+    names.forEach(garbageCollector::renewLease);
+    return CompletableFuture.allOf(
+        names.stream()
+            .map(name -> downloads.fetchFile(name, sourceNodes))
+            .toArray(CompletableFuture<?>[]::new));
+  }
+
+  /** Renames a corrupt file, so that it counts as missing and is no longer served. */
+  public void quarantineFile(String name) {
+    Path file = context.resolveName(name);
+    if (context.disk().exists(file)) {
+      context.disk().renameFile(file, context.directory().resolve(name + CORRUPT_SUFFIX));
+    }
+    chunkReader.closeFile(name);
+  }
+
+  /**
+   * Deletes the files that are neither in {@code referencedNames} nor leased. The caller must not
+   * add a reference concurrently.
+   */
+  public void collectGarbage(Set<String> referencedNames) {
+    chunkReader.closeIdleFiles();
+    garbageCollector.deleteExpiredFiles(listFiles(), referencedNames);
+  }
+
+  CompletableFuture<Chunk> readChunk(String name, long offset) {
+    garbageCollector.renewLease(name);
+    return chunkReader.readChunk(name, offset);
+  }
+
+  void releaseLocally(List<String> names) {
+    garbageCollector.shortenLeases(names);
+  }
+
+  private CompletableFuture<Boolean> pushFiles(int node, FileList request) {
+    var result = new CompletableFuture<Boolean>();
+    pollFetch(node, request, 0, result);
+    return result;
+  }
+
+  /** Repeats the fetch request for as long as {@code node} answers that it is still downloading. */
+  private void pollFetch(
+      int node, FileList request, int failureCount, CompletableFuture<Boolean> result) {
+    Futures.onCompletion(
+        context.transport().call(node, FileMethods.FETCH, request, FETCH_TIMEOUT),
+        (progress, failure) -> {
+          if (failure == null && progress.getIsComplete()) {
+            result.complete(true);
+          } else if (failure == null) {
+            pollFetch(node, request, failureCount, result);
+          } else if (failureCount + 1 < MAX_FETCH_FAILURES) {
+            context
+                .scheduler()
+                .schedule(
+                    FETCH_RETRY_DELAY, () -> pollFetch(node, request, failureCount + 1, result));
+          } else {
+            result.completeExceptionally(
+                new FdRepairException(
+                    ErrorCode.UNAVAILABLE,
+                    "cannot replicate files to node %d: %s".formatted(node, failure.getMessage()),
+                    failure));
+          }
+        });
+  }
+
+  private List<String> listFiles() {
+    return context.disk().listDirectory(context.directory());
+  }
+
+  private List<Integer> getOtherVoters() {
+    return owner.getVoterNodes().stream().filter(node -> node != context.localNode()).toList();
+  }
+
+  private FileList createFileList(List<String> names) {
+    return FileList.newBuilder()
+        .setGroup(context.group())
+        .setSenderNode(context.localNode())
+        .addAllNames(names)
+        .build();
+  }
+}

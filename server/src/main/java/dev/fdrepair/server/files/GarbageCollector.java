@@ -1,0 +1,67 @@
+package dev.fdrepair.server.files;
+
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/**
+ * Deletes the files whose leases have expired. Thread-safe.
+ *
+ * <p>A new file gets a long lease, in which a command or a checkpoint can come to name it. From
+ * then on its lease is short, and is renewed while it is referenced or being transferred.
+ */
+final class GarbageCollector {
+  private static final Duration NEW_FILE_LEASE = Duration.ofHours(1);
+  private static final Duration SHORT_LEASE = Duration.ofSeconds(20);
+  private static final String DELETED_SUFFIX = "~deleted";
+
+  private final FileContext context;
+  private final Map<String, Long> expiryNanosByName = new HashMap<>();
+
+  GarbageCollector(FileContext context) {
+    this.context = context;
+  }
+
+  /** Keeps {@code name} for at least the short lease. */
+  synchronized void renewLease(String name) {
+    long expiryNanos = getExpiryNanos(SHORT_LEASE);
+    expiryNanosByName.computeIfPresent(name, (_, previous) -> Math.max(previous, expiryNanos));
+  }
+
+  /** Gives {@code names} the short lease, whatever lease they had. */
+  synchronized void shortenLeases(List<String> names) {
+    long expiryNanos = getExpiryNanos(SHORT_LEASE);
+    names.forEach(name -> expiryNanosByName.put(name, expiryNanos));
+  }
+
+  synchronized void deleteExpiredFiles(List<String> existingNames, Set<String> referencedNames) {
+    expiryNanosByName.keySet().retainAll(new HashSet<>(existingNames));
+    long nowNanos = context.scheduler().getNanoTime();
+    for (String name : existingNames) {
+      if (referencedNames.contains(name)) {
+        expiryNanosByName.put(name, getExpiryNanos(SHORT_LEASE));
+      } else if (expiryNanosByName.computeIfAbsent(name, _ -> getExpiryNanos(NEW_FILE_LEASE))
+          <= nowNanos) {
+        deleteFile(name);
+      }
+    }
+  }
+
+  /** Renames the file at once and unlinks it in a task, because unlinking gigabytes is slow. */
+  private void deleteFile(String name) {
+    Path deletedFile = context.directory().resolve(name + DELETED_SUFFIX);
+    context.disk().renameFile(context.directory().resolve(name), deletedFile);
+    expiryNanosByName.remove(name);
+    context
+        .scheduler()
+        .startDetachedTask("delete-file", () -> context.disk().deleteRecursively(deletedFile));
+  }
+
+  private long getExpiryNanos(Duration lease) {
+    return context.scheduler().getNanoTime() + lease.toNanos();
+  }
+}

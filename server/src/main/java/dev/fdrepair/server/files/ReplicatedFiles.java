@@ -1,0 +1,35 @@
+package dev.fdrepair.server.files;
+
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * A Raft group's flat directory of immutable files. All methods are thread-safe.
+ *
+ * <p>A name identifies the same bytes on every node for ever, so a file that one replica writes by
+ * itself needs a name from {@link #createName}. The writer fsyncs the file and the directory before
+ * it names the file in a command or a checkpoint.
+ *
+ * <p>Only the garbage collector deletes files. It keeps those that the log, the Raft snapshot or
+ * the state machine references, and gives a new file an hour to become referenced.
+ */
+public interface ReplicatedFiles {
+  /** The transfer of a file with this extension counts as pass traffic. */
+  String PATCH_EXTENSION = "patch";
+
+  Path getDirectory();
+
+  /** Returns a name that is unique in the cluster and ends with {@code "." + extension}. */
+  String createName(String extension);
+
+  /**
+   * Starts to copy local files to all other replicas, and completes once a majority of the group
+   * has fsynced them. Proposing a command does this too; calling it earlier overlaps the transfer
+   * with other work.
+   */
+  CompletableFuture<Void> replicate(List<String> names);
+
+  /** Lets all replicas delete these files as soon as nothing references them. */
+  void release(List<String> names);
+}

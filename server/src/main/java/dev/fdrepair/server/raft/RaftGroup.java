@@ -1,0 +1,58 @@
+package dev.fdrepair.server.raft;
+
+import com.google.protobuf.ByteString;
+import dev.fdrepair.server.files.ReplicatedFiles;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+
+/**
+ * The local replica of a Raft group. All methods are thread-safe and none blocks.
+ *
+ * <p>Futures complete on {@link #getExecutor()}. They fail with the error code {@code NOT_LEADER}
+ * or {@code OVERLOADED} if nothing was appended, and with {@code OUTCOME_UNKNOWN} if the command
+ * may still commit. A leader without a majority steps down, so no future stays incomplete.
+ *
+ * @param <R> the result type of the group's {@link StateMachine}
+ */
+public interface RaftGroup<R> {
+  /** The largest command. Larger data travels in files. */
+  int MAX_COMMAND_BYTES = 4 << 20;
+
+  GroupId getId();
+
+  /** Returns the serial executor that owns the state machine. */
+  Executor getExecutor();
+
+  /** Returns the group's directory of immutable files. */
+  ReplicatedFiles getFiles();
+
+  GroupStatus getStatus();
+
+  /** Proposes a command that names no files. */
+  default CompletableFuture<R> propose(ByteString command) {
+    return propose(command, List.of());
+  }
+
+  /**
+   * Appends a command to the log, and completes with its result once a majority has fsynced it and
+   * the local replica has applied it. Commands without files are appended in call order.
+   *
+   * @param files fsynced local files that the command needs. They are first replicated to a
+   *     majority, and no replica accepts the command before it has them.
+   */
+  CompletableFuture<R> propose(ByteString command, List<String> files);
+
+  /**
+   * Completes once the local state machine includes every command that was acknowledged before the
+   * call, which makes a subsequent read linearizable. Succeeds only on the leader. Concurrent calls
+   * share one round trip.
+   */
+  CompletableFuture<Void> awaitReadBarrier();
+
+  /**
+   * Stops the replica because a file failed its checksum. The replica fetches the file again, or
+   * the leader's whole state if no other replica has that file, and restarts.
+   */
+  void reportCorruptFile(String name);
+}

@@ -1,0 +1,15 @@
+package dev.fdrepair.server.raft;
+
+/** The life cycle of a local replica. */
+public enum ReplicaState {
+  /** Drops Raft traffic until all other voters have reported their terms and log ends. */
+  AWAITING_REPORTS,
+  /** Accepts entries, but cannot lead because its log may lack committed entries. */
+  CATCHING_UP,
+  /** A full member. */
+  ACTIVE,
+  /** Stopped by a disk error, a corrupt file or a state machine exception; restarts by itself. */
+  FAILED,
+  /** Shut down, or moved to another node. This state is final. */
+  CLOSED
+}
