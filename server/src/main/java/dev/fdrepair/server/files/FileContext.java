@@ -14,6 +14,10 @@ record FileContext(
     Environment environment, Transport transport, int localNode, int group, Path directory) {
   private static final Pattern VALID_NAME = Pattern.compile("[\\w-][\\w.-]{0,199}");
 
+  static boolean isValidName(String name) {
+    return VALID_NAME.matcher(name).matches();
+  }
+
   Scheduler scheduler() {
     return environment.scheduler();
   }
@@ -24,7 +28,7 @@ record FileContext(
 
   /** Returns the path of a complete file. Rejects a name that could leave the directory. */
   Path resolveName(String name) {
-    if (!VALID_NAME.matcher(name).matches()) {
+    if (!isValidName(name)) {
       throw new FdRepairException(
           ErrorCode.INVALID_INPUT,
           "expected a file name that matches %s, but got \"%s\"".formatted(VALID_NAME, name));

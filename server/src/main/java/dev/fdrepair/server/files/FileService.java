@@ -38,16 +38,19 @@ public final class FileService {
     dispatcher.register(FileMethods.RELEASE, this::handleRelease);
   }
 
-  /** Creates the store of {@code group} and serves its files. Does not access the disk. */
-  public FileStore addStore(int group, Path directory, FileOwner owner) {
-    var store =
-        new FileStore(new FileContext(environment, transport, localNode, group, directory), owner);
-    storesByGroup.put(group, store);
-    return store;
+  /** Creates the store of {@code group} without accessing the disk. */
+  public FileStore createStore(int group, Path directory, FileOwner owner) {
+    return new FileStore(
+        new FileContext(environment, transport, localNode, group, directory), owner);
   }
 
-  public void removeStore(int group) {
-    storesByGroup.remove(group);
+  /** Lets other nodes use {@code store}. */
+  public void addStore(FileStore store) {
+    storesByGroup.put(store.getGroup(), store);
+  }
+
+  public void removeStore(FileStore store) {
+    storesByGroup.remove(store.getGroup());
   }
 
   private CompletableFuture<Chunk> handleReadChunk(ChunkRequest request) {

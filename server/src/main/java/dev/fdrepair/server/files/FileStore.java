@@ -72,9 +72,9 @@ public final class FileStore implements ReplicatedFiles {
     }
   }
 
-  /** Returns those of {@code names} that are not durable in the local directory. */
-  public List<String> findMissingFiles(Collection<String> names) {
-    return names.stream().filter(name -> !downloads.isDurable(name)).toList();
+  /** Whether all of {@code names} are durable in the local directory. */
+  public boolean hasFiles(Collection<String> names) {
+    return names.stream().allMatch(downloads::isDurable);
   }
 
   /** Downloads each missing file from the first of {@code sourceNodes} that can deliver it. */
@@ -84,6 +84,10 @@ public final class FileStore implements ReplicatedFiles {
         names.stream()
             .map(name -> downloads.fetchFile(name, sourceNodes))
             .toArray(CompletableFuture<?>[]::new));
+  }
+
+  public List<String> listCompleteFiles() {
+    return listFiles().stream().filter(FileContext::isValidName).toList();
   }
 
   /** Renames a corrupt file, so that it counts as missing and is no longer served. */
@@ -102,6 +106,10 @@ public final class FileStore implements ReplicatedFiles {
   public void collectGarbage(Set<String> referencedNames) {
     chunkReader.closeIdleFiles();
     garbageCollector.deleteExpiredFiles(listFiles(), referencedNames);
+  }
+
+  int getGroup() {
+    return context.group();
   }
 
   CompletableFuture<Chunk> readChunk(String name, long offset) {

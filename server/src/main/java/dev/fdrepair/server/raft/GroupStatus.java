@@ -19,4 +19,10 @@ public record GroupStatus(
     OptionalInt leader,
     boolean isLeader,
     List<Integer> voters,
-    String detail) {}
+    String detail) {
+
+  /** Returns the status of a replica that exchanges no Raft messages. */
+  static GroupStatus ofStopped(ReplicaState state, Placement placement, String detail) {
+    return new GroupStatus(state, 0, OptionalInt.empty(), false, placement.getNodes(), detail);
+  }
+}

@@ -1,0 +1,57 @@
+package dev.fdrepair.server.raft;
+
+import dev.fdrepair.core.ErrorCode;
+import dev.fdrepair.core.FdRepairException;
+import dev.fdrepair.core.env.Disk;
+import dev.fdrepair.core.env.Environment;
+import dev.fdrepair.core.env.Futures;
+import dev.fdrepair.rpc.Transport;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.function.BiConsumer;
+import org.jspecify.annotations.Nullable;
+
+/** What the parts of one group share on one node. */
+record GroupContext(
+    Environment environment,
+    Transport transport,
+    RaftOptions options,
+    GroupId group,
+    Placement initialPlacement,
+    Executor executor) {
+
+  int localNode() {
+    return options.nodeId();
+  }
+
+  Disk disk() {
+    return environment.disk();
+  }
+
+  long getNanoTime() {
+    return environment.scheduler().getNanoTime();
+  }
+
+  /** Whether {@code duration} has passed since {@code startNanos}. */
+  boolean hasElapsed(long startNanos, Duration duration) {
+    return getNanoTime() - startNanos >= duration.toNanos();
+  }
+
+  /** Runs {@code action} on the group's executor after {@code delay}. */
+  void schedule(Duration delay, Runnable action) {
+    environment.scheduler().schedule(delay, () -> executor.execute(action));
+  }
+
+  /** Runs {@code callback} on the group's executor once {@code future} has completed. */
+  <T extends @Nullable Object> void onCompletion(
+      CompletableFuture<T> future, BiConsumer<T, @Nullable FdRepairException> callback) {
+    Futures.onCompletion(
+        future, (result, failure) -> executor.execute(() -> callback.accept(result, failure)));
+  }
+
+  FdRepairException createNotLeaderError() {
+    return new FdRepairException(
+        ErrorCode.NOT_LEADER, "node " + localNode() + " does not lead " + group);
+  }
+}

@@ -1,0 +1,67 @@
+package dev.fdrepair.server.raft;
+
+import dev.fdrepair.core.FdRepairException;
+import io.microraft.exception.RaftNodeFatalException;
+import io.microraft.executor.RaftNodeExecutor;
+import java.util.Objects;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+
+/**
+ * Runs a MicroRaft node's tasks on the group's executor, and records the node's first failure.
+ * MicroRaft would log most failures and continue.
+ */
+final class InstanceExecutor implements RaftNodeExecutor {
+  private final GroupContext context;
+  private final Consumer<FdRepairException> failureListener;
+  private volatile boolean isStopped;
+
+  InstanceExecutor(GroupContext context, Consumer<FdRepairException> failureListener) {
+    this.context = context;
+    this.failureListener = failureListener;
+  }
+
+  /** Whether the node must no longer send, receive or apply anything. Thread-safe. */
+  boolean isStopped() {
+    return isStopped;
+  }
+
+  void stop() {
+    isStopped = true;
+  }
+
+  /** Stops the node at once, and notifies the listener after the current action. */
+  void reportFailure(Throwable failure) {
+    if (!isStopped) {
+      stop();
+      context.executor().execute(() -> failureListener.accept(FdRepairException.from(failure)));
+    }
+  }
+
+  /** Runs {@code task} inline: the adapter calls MicroRaft only from the group's executor. */
+  @Override
+  public void execute(Runnable task) {
+    try {
+      task.run();
+    } catch (RaftNodeFatalException failure) {
+      reportFailure(Objects.requireNonNullElse(failure.getCause(), failure));
+    }
+  }
+
+  @Override
+  public void submit(Runnable task) {
+    context.executor().execute(() -> executeUnlessStopped(task));
+  }
+
+  @Override
+  public void schedule(Runnable task, long delay, TimeUnit unit) {
+    context.schedule(
+        RaftTiming.fromRaftMillis(unit.toMillis(delay)), () -> executeUnlessStopped(task));
+  }
+
+  private void executeUnlessStopped(Runnable task) {
+    if (!isStopped) {
+      execute(task);
+    }
+  }
+}

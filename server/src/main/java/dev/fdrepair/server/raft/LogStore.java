@@ -1,0 +1,229 @@
+package dev.fdrepair.server.raft;
+
+import dev.fdrepair.core.env.Disk;
+import dev.fdrepair.server.files.ReplicatedFiles;
+import dev.fdrepair.server.raft.proto.Entry;
+import dev.fdrepair.server.raft.proto.EntryId;
+import dev.fdrepair.server.raft.proto.LogMetadata;
+import dev.fdrepair.server.raft.proto.Member;
+import dev.fdrepair.server.raft.proto.MemberList;
+import dev.fdrepair.server.raft.proto.Report;
+import dev.fdrepair.server.raft.proto.SealedLog;
+import dev.fdrepair.server.raft.proto.Snapshot;
+import io.microraft.RaftEndpoint;
+import io.microraft.model.log.LogEntry;
+import io.microraft.model.log.RaftGroupMembersView;
+import io.microraft.model.log.SnapshotChunk;
+import io.microraft.model.persistence.RaftEndpointPersistentState;
+import io.microraft.model.persistence.RaftTermPersistentState;
+import io.microraft.persistence.RaftStore;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A replica's durable Raft state: the term, the vote, the snapshot and the log. Replacing the
+ * metadata file is the commit point of a new term and of a new snapshot.
+ */
+final class LogStore implements RaftStore, AutoCloseable {
+  private static final String METADATA_FILE = "metadata";
+  private static final long MAX_LOG_BYTES = 16 << 20;
+
+  private final Disk disk;
+  private final ReplicatedFiles files;
+  private final FrameFile metadataFile;
+
+  /** Includes the entries before the snapshot that MicroRaft may still send to a follower. */
+  private final NavigableMap<Long, List<String>> entryFilesByPosition = new TreeMap<>();
+
+  private LogMetadata metadata = LogMetadata.getDefaultInstance();
+  private LogFile log;
+
+  /** Opens the store in {@code directory}, or creates one that has {@code initialMembers}. */
+  LogStore(Disk disk, Path directory, ReplicatedFiles files, MemberList initialMembers) {
+    this.disk = disk;
+    this.files = files;
+    this.metadataFile = new FrameFile(disk, directory.resolve(METADATA_FILE));
+    if (disk.exists(directory.resolve(METADATA_FILE))) {
+      metadata = metadataFile.readCompleteFile(LogMetadata.parser()).getFirst();
+      log = LogFile.open(disk, files.getDirectory().resolve(metadata.getLogFile()));
+      log.getEntries().forEach(this::recordEntryFiles);
+    } else {
+      log = createLogFile(Snapshot.newBuilder().setMemberList(initialMembers).build(), List.of());
+    }
+  }
+
+  /** Makes the store in {@code directory} open as an empty one. Its files become garbage. */
+  static void discard(Disk disk, Path directory) {
+    disk.deleteRecursively(directory.resolve(METADATA_FILE));
+  }
+
+  LogMetadata getMetadata() {
+    return metadata;
+  }
+
+  /** Returns the newest snapshot. Before the first, it has position 0 and the initial members. */
+  Snapshot getSnapshot() {
+    return log.getSnapshot();
+  }
+
+  /** Returns the entries after the snapshot. */
+  List<Entry> getEntries() {
+    return log.getEntries();
+  }
+
+  EntryId getLogEnd() {
+    List<Entry> entries = getEntries();
+    return entries.isEmpty()
+        ? EntryIds.of(getSnapshot().getTerm(), getSnapshot().getPosition())
+        : EntryIds.of(entries.getLast().getTerm(), entries.getLast().getPosition());
+  }
+
+  /** Whether the log needs a snapshot. It is on the heap, and MicroRaft bounds only its length. */
+  boolean isOversized() {
+    return log.getWrittenBytes() > MAX_LOG_BYTES;
+  }
+
+  /** Returns what the stale-disk guard of another replica needs to know about this log. */
+  Report.Builder createReport() {
+    return Report.newBuilder()
+        .setTerm(metadata.getTerm())
+        .setLogEnd(getLogEnd())
+        .setMemberListPosition(getSnapshot().getMemberList().getPosition())
+        .addAllVoterNodes(getPossibleVoterNodes());
+  }
+
+  /** Returns the nodes that vote under the snapshot's member list or under a later one. */
+  private List<Integer> getPossibleVoterNodes() {
+    Stream<MemberList> laterLists =
+        getEntries().stream()
+            .filter(Entry::hasMemberChange)
+            .map(entry -> entry.getMemberChange().getNewList());
+    return Stream.concat(Stream.of(getSnapshot().getMemberList()), laterLists)
+        .flatMap(list -> list.getVotersList().stream())
+        .map(Member::getNode)
+        .distinct()
+        .toList();
+  }
+
+  /** Returns the files that a restart or a lagging follower can need. */
+  Set<String> getReferencedFiles() {
+    Set<String> names = new TreeSet<>(EntryCodec.listFiles(getSnapshot()));
+    names.add(metadata.getLogFile());
+    entryFilesByPosition.values().forEach(names::addAll);
+    return names;
+  }
+
+  /** Describes the active log file as a snapshot at {@code lastPosition} will seal it. */
+  SealedLog describeActiveFile(long checkpointPosition, long lastPosition) {
+    SealedLog.Builder sealedLog =
+        SealedLog.newBuilder().setName(metadata.getLogFile()).setLastPosition(lastPosition);
+    entryFilesByPosition
+        .subMap(checkpointPosition + 1, lastPosition + 1)
+        .values()
+        .forEach(sealedLog::addAllFiles);
+    return sealedLog.build();
+  }
+
+  /** Durably enters {@code term}, having voted for {@code votedFor}. */
+  void writeTerm(int term, @Nullable RaftEndpoint votedFor) {
+    LogMetadata.Builder newMetadata = metadata.toBuilder().setTerm(term).clearVotedFor();
+    if (votedFor != null) {
+      newMetadata.setVotedFor(Endpoint.getReplica(votedFor).toMessage());
+    }
+    writeMetadata(newMetadata.build());
+  }
+
+  @Override
+  public void persistAndFlushTerm(RaftTermPersistentState state) {
+    writeTerm(state.getTerm(), state.getVotedFor());
+  }
+
+  @Override
+  public void persistLogEntries(List<LogEntry> logEntries) {
+    for (LogEntry logEntry : logEntries) {
+      Entry entry = EntryCodec.encodeEntry(logEntry);
+      log.appendEntry(entry);
+      recordEntryFiles(entry);
+    }
+  }
+
+  /** Starts a new log file. The later entries survive only if the log contains the snapshot's. */
+  @Override
+  public void persistSnapshotChunk(SnapshotChunk chunk) {
+    Snapshot snapshot = EntryCodec.encodeSnapshot(chunk);
+    List<Entry> entries = getEntries();
+    long coveredCount = snapshot.getPosition() - getSnapshot().getPosition();
+    boolean isPrefix =
+        coveredCount <= entries.size()
+            && entries.get((int) coveredCount - 1).getTerm() == snapshot.getTerm();
+    log.flush();
+    log.close();
+    log =
+        createLogFile(
+            snapshot, isPrefix ? entries.subList((int) coveredCount, entries.size()) : List.of());
+  }
+
+  @Override
+  public void truncateLogEntriesFrom(long position) {
+    log.truncateFrom(position);
+    entryFilesByPosition.tailMap(position).clear();
+  }
+
+  @Override
+  public void truncateLogEntriesUntil(long position) {
+    entryFilesByPosition.headMap(position + 1).clear();
+  }
+
+  @Override
+  public void flush() {
+    log.flush();
+  }
+
+  /** Stores nothing: the directory's name identifies the replica, and the log gives its role. */
+  @Override
+  public void persistAndFlushLocalEndpoint(RaftEndpointPersistentState state) {}
+
+  /** Stores nothing: the initial members follow from the cluster's configuration. */
+  @Override
+  public void persistAndFlushInitialGroupMembers(RaftGroupMembersView members) {}
+
+  /** Deletes nothing: a snapshot has one chunk, so none is ever partially stored. */
+  @Override
+  public void deleteSnapshotChunks(long position, int chunkCount) {}
+
+  /** Closes the log file. The getters keep working. */
+  @Override
+  public void close() {
+    log.close();
+  }
+
+  private LogFile createLogFile(Snapshot snapshot, List<Entry> entries) {
+    String name = files.createName(LogFile.EXTENSION);
+    LogFile newLog = LogFile.create(disk, files.getDirectory().resolve(name), snapshot, entries);
+    try {
+      disk.syncDirectory(files.getDirectory());
+      writeMetadata(metadata.toBuilder().setLogFile(name).build());
+      return newLog;
+    } catch (RuntimeException failure) {
+      newLog.close();
+      throw failure;
+    }
+  }
+
+  private void writeMetadata(LogMetadata newMetadata) {
+    metadataFile.writeMessage(newMetadata);
+    metadata = newMetadata;
+  }
+
+  private void recordEntryFiles(Entry entry) {
+    if (entry.getFilesCount() > 0) {
+      entryFilesByPosition.put(entry.getPosition(), entry.getFilesList());
+    }
+  }
+}

@@ -1,0 +1,152 @@
+package dev.fdrepair.server.raft;
+
+import io.microraft.MembershipChangeMode;
+import io.microraft.RaftEndpoint;
+import io.microraft.impl.RaftNodeImpl;
+import io.microraft.impl.state.FollowerState;
+import io.microraft.impl.state.RaftState;
+import java.time.Duration;
+import java.util.Collection;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+
+/**
+ * Moves a group's Raft membership and leadership towards its placement, one step at a time. It runs
+ * on the leader and keeps no durable state, so any later leader can continue.
+ *
+ * <p>A new replica joins as a learner and votes once it has caught up. The replica that it replaces
+ * leaves after that, or at once if it is down, because a restarted replica waits for every voter.
+ */
+final class MembershipReconciler {
+  private static final Duration RESPONSE_TIMEOUT =
+      RaftTiming.HEARTBEAT_PERIOD.multipliedBy(RaftTiming.FAILURE_TIMEOUT_PERIODS);
+
+  /** Each attempt delays writes, so a preferred leader that keeps failing must not cause many. */
+  private static final Duration MIN_TRANSFER_INTERVAL = Duration.ofSeconds(5);
+
+  private final ReplicaParts<?> parts;
+  private final RaftNodeImpl node;
+  private final LeadershipTransfer leadershipTransfer;
+
+  /** A follower has caught up if it has what was committed at the previous reconciliation. */
+  private long catchUpPosition = Long.MAX_VALUE;
+
+  private long lastTransferNanos;
+
+  MembershipReconciler(
+      ReplicaParts<?> parts, RaftNodeImpl node, LeadershipTransfer leadershipTransfer) {
+    this.parts = parts;
+    this.node = node;
+    this.leadershipTransfer = leadershipTransfer;
+    this.lastTransferNanos = parts.context().getNanoTime() - MIN_TRANSFER_INTERVAL.toNanos();
+  }
+
+  boolean isPlacementReached() {
+    List<RaftEndpoint> placed = getPlacedMembers();
+    return !isChangeUncommitted()
+        && node.state().memberCount() == placed.size()
+        && node.state().votingMembers().containsAll(placed);
+  }
+
+  void reconcileMembers() {
+    List<RaftEndpoint> placed = getPlacedMembers();
+    int generation = parts.peers().getPlacement().getGeneration();
+    boolean isPlacementStale =
+        node.state().members().stream()
+            .anyMatch(member -> Endpoint.getReplica(member).generation() > generation);
+    // A probe gives the placement to a node with an empty disk, and brings back a newer one.
+    Stream.concat(placed.stream(), node.state().remoteMembers().stream())
+        .distinct()
+        .filter(member -> isPlacementStale || !isResponsive(member))
+        .forEach(member -> parts.peers().probeNode(Endpoint.getReplica(member).node(), _ -> {}));
+    if (!isPlacementStale && !isChangeUncommitted() && !leadershipTransfer.isRunning()) {
+      takeNextStep(placed);
+    }
+    catchUpPosition = node.state().commitIndex();
+  }
+
+  private void takeNextStep(List<RaftEndpoint> placed) {
+    RaftState state = node.state();
+    Optional<RaftEndpoint> removable =
+        state.remoteMembers().stream().filter(member -> canRemove(member, placed)).findFirst();
+    Optional<RaftEndpoint> addable =
+        placed.stream().filter(member -> !sharesNode(member, state.members())).findFirst();
+    Optional<RaftEndpoint> promotable =
+        placed.stream()
+            .filter(member -> !state.isVotingMember(member) && isCaughtUp(member))
+            .findFirst();
+    if (removable.isPresent()) {
+      changeMembership(removable.get(), MembershipChangeMode.REMOVE_MEMBER);
+    } else if (promotable.isPresent()) {
+      changeMembership(promotable.get(), MembershipChangeMode.ADD_OR_PROMOTE_TO_FOLLOWER);
+    } else if (addable.isPresent()) {
+      changeMembership(addable.get(), MembershipChangeMode.ADD_LEARNER);
+    } else {
+      // A leader that is not placed hands over to any placed voter, which then removes it.
+      balanceLeadership(placed.contains(node.getLocalEndpoint()) ? placed.subList(0, 1) : placed);
+    }
+  }
+
+  private boolean canRemove(RaftEndpoint member, List<RaftEndpoint> placed) {
+    Collection<RaftEndpoint> voters = node.state().votingMembers();
+    if (placed.contains(member)) {
+      return false;
+    }
+    if (!voters.contains(member)) {
+      return true;
+    }
+    boolean isObsolete =
+        voters.containsAll(placed) || !isResponsive(member) || sharesNode(member, placed);
+    long remainingCount =
+        voters.stream().filter(voter -> !voter.equals(member) && isCaughtUp(voter)).count();
+    return isObsolete && remainingCount > Math.max(placed.size(), voters.size() - 1) / 2;
+  }
+
+  private void balanceLeadership(List<RaftEndpoint> candidates) {
+    Optional<RaftEndpoint> target = candidates.stream().filter(this::isCaughtUp).findFirst();
+    if (target.isPresent()
+        && !target.get().equals(node.getLocalEndpoint())
+        && parts.context().hasElapsed(lastTransferNanos, MIN_TRANSFER_INTERVAL)
+        && parts.stateMachine().canTransferLeadership()) {
+      lastTransferNanos = parts.context().getNanoTime();
+      leadershipTransfer.start(target.get());
+    }
+  }
+
+  /** A change that fails is attempted again by a later reconciliation. */
+  private void changeMembership(RaftEndpoint member, MembershipChangeMode mode) {
+    var _ = node.changeMembership(member, mode, node.getCommittedMembers().getLogIndex());
+  }
+
+  private boolean isCaughtUp(RaftEndpoint member) {
+    return isResponsive(member)
+        && isLocalOr(member, follower -> follower.matchIndex() >= catchUpPosition);
+  }
+
+  private boolean isResponsive(RaftEndpoint member) {
+    long oldestRaftMillis = node.getClock().millis() - RaftTiming.toRaftMillis(RESPONSE_TIMEOUT);
+    return isLocalOr(member, follower -> follower.responseTimestamp() > oldestRaftMillis);
+  }
+
+  private boolean isLocalOr(RaftEndpoint member, Predicate<FollowerState> condition) {
+    FollowerState follower = node.state().leaderState().getFollowerStateOrNull(member);
+    return member.equals(node.getLocalEndpoint()) || (follower != null && condition.test(follower));
+  }
+
+  private boolean isChangeUncommitted() {
+    return node.getCommittedMembers().getLogIndex() != node.getEffectiveMembers().getLogIndex();
+  }
+
+  private List<RaftEndpoint> getPlacedMembers() {
+    return parts.peers().getPlacement().replicas().stream()
+        .<RaftEndpoint>map(Endpoint::new)
+        .toList();
+  }
+
+  private static boolean sharesNode(RaftEndpoint member, Collection<RaftEndpoint> others) {
+    int node = Endpoint.getReplica(member).node();
+    return others.stream().anyMatch(other -> Endpoint.getReplica(other).node() == node);
+  }
+}

@@ -1,0 +1,104 @@
+package dev.fdrepair.server.raft;
+
+import dev.fdrepair.core.ErrorCode;
+import dev.fdrepair.core.FdRepairException;
+import dev.fdrepair.server.raft.proto.Probe;
+import dev.fdrepair.server.raft.proto.Report;
+import dev.fdrepair.server.raft.proto.StoredPlacement;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * A group's newest known placement, and the probes through which it spreads.
+ *
+ * <p>The placement is durable, and stays on a node that has lost its replica. That node therefore
+ * never starts the initial replica again, and can direct others to the current members.
+ */
+final class Peers {
+  private static final Logger LOGGER = LoggerFactory.getLogger(Peers.class);
+  private static final String PLACEMENT_FILE = "placement";
+  private static final Duration PROBE_TIMEOUT = Duration.ofSeconds(5);
+
+  private final GroupContext context;
+  private final Path groupDirectory;
+  private volatile Placement placement;
+
+  Peers(GroupContext context, Path groupDirectory) {
+    this.context = context;
+    this.groupDirectory = groupDirectory;
+    this.placement = readPlacement();
+  }
+
+  /** Thread-safe. */
+  Placement getPlacement() {
+    return placement;
+  }
+
+  /** Returns the placement's nodes, except the local one. */
+  List<Integer> getOtherNodes() {
+    return placement.getNodes().stream().filter(node -> node != context.localNode()).toList();
+  }
+
+  /** Durably replaces the placement if {@code candidate} is newer. */
+  void adoptPlacement(Placement candidate) {
+    if (candidate.getGeneration() > placement.getGeneration()) {
+      context.disk().createDirectories(groupDirectory);
+      getPlacementFile()
+          .writeMessage(
+              StoredPlacement.newBuilder().addAllPlacement(candidate.toMessages()).build());
+      placement = candidate;
+      LOGGER.info("{} is now placed on nodes {}", context.group(), candidate.getNodes());
+    }
+  }
+
+  /** Probes {@code node}, and passes its report to {@code listener} if one arrives. */
+  void probeNode(int node, Consumer<Report> listener) {
+    context.onCompletion(
+        sendProbe(node, placement),
+        (report, failure) -> {
+          if (failure == null) {
+            adoptPlacement(Placement.fromMessages(report.getPlacementList()));
+            listener.accept(report);
+          }
+        });
+  }
+
+  /** Offers {@code offeredPlacement} to {@code node}. Thread-safe. */
+  CompletableFuture<Report> sendProbe(int node, Placement offeredPlacement) {
+    Probe probe =
+        Probe.newBuilder()
+            .setGroup(context.group().value())
+            .setSenderNode(context.localNode())
+            .addAllPlacement(offeredPlacement.toMessages())
+            .build();
+    return context.transport().call(node, RaftMethods.PROBE, probe, PROBE_TIMEOUT);
+  }
+
+  private Placement readPlacement() {
+    if (!context.disk().exists(groupDirectory.resolve(PLACEMENT_FILE))) {
+      return context.initialPlacement();
+    }
+    try {
+      return Placement.fromMessages(
+          getPlacementFile()
+              .readCompleteFile(StoredPlacement.parser())
+              .getFirst()
+              .getPlacementList());
+    } catch (FdRepairException failure) {
+      if (failure.getCode() != ErrorCode.CORRUPT_DATA) {
+        throw failure;
+      }
+      LOGGER.warn("{}; the other replicas will supply the placement", failure.getMessage());
+      return context.initialPlacement();
+    }
+  }
+
+  private FrameFile getPlacementFile() {
+    return new FrameFile(context.disk(), groupDirectory.resolve(PLACEMENT_FILE));
+  }
+}

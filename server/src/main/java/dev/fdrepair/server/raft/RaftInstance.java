@@ -1,0 +1,255 @@
+package dev.fdrepair.server.raft;
+
+import dev.fdrepair.core.ErrorCode;
+import dev.fdrepair.core.FdRepairException;
+import dev.fdrepair.core.env.Futures;
+import dev.fdrepair.server.raft.proto.Envelope;
+import dev.fdrepair.server.raft.proto.Report;
+import io.microraft.RaftConfig;
+import io.microraft.RaftEndpoint;
+import io.microraft.RaftNode;
+import io.microraft.RaftNodeStatus;
+import io.microraft.RaftRole;
+import io.microraft.exception.CannotReplicateException;
+import io.microraft.impl.RaftNodeImpl;
+import io.microraft.impl.log.RaftLog;
+import io.microraft.impl.state.RaftState;
+import io.microraft.model.log.BaseLogEntry;
+import io.microraft.report.RaftNodeReport;
+import java.time.Duration;
+import java.util.Collection;
+import java.util.OptionalInt;
+import java.util.Random;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+
+/** One run of a MicroRaft node, from the stale-disk guard's approval to a failure or a shutdown. */
+final class RaftInstance<R> {
+  /** The other replicas wait this long after their start, so that the preferred leader wins. */
+  private static final Duration CAMPAIGN_DELAY = Duration.ofSeconds(1);
+
+  private static final int MAX_UNCOMMITTED_ENTRIES = 10_000;
+
+  /** Periodic reports are unused, and cannot be turned off. */
+  private static final int REPORT_PERIOD_SECONDS = 1_000_000;
+
+  private final ReplicaParts<R> parts;
+  private final LogStore log;
+  private final StaleDiskGuard guard;
+  private final Listener listener;
+  private final long startNanos;
+  private final InstanceExecutor executor;
+  private final RaftNodeImpl node;
+  private final MessageReceiver receiver;
+  private final LeadershipTransfer leadershipTransfer;
+  private final MembershipReconciler reconciler;
+  private boolean isCaughtUp;
+
+  /** Receives an instance's events, each in an executor action of its own. */
+  interface Listener {
+    void onStatusChange();
+
+    void onFailure(RaftInstance<?> instance, FdRepairException failure);
+  }
+
+  RaftInstance(ReplicaParts<R> parts, LogStore log, StaleDiskGuard guard, Listener listener) {
+    this.parts = parts;
+    this.log = log;
+    this.guard = guard;
+    this.listener = listener;
+    this.startNanos = parts.context().getNanoTime();
+    this.executor =
+        new InstanceExecutor(parts.context(), failure -> listener.onFailure(this, failure));
+    this.node = createNode();
+    this.receiver = new MessageReceiver(parts, node, guard, this::receiveMessage);
+    this.leadershipTransfer = new LeadershipTransfer(parts.context(), node);
+    this.reconciler = new MembershipReconciler(parts, node, leadershipTransfer);
+  }
+
+  /** Restores the state machine and starts to take part in the group. */
+  void start() {
+    if (log.getSnapshot().getPosition() == 0) {
+      parts.stateMachine().restore(Checkpoint.EMPTY);
+    }
+    checkCatchUp();
+    var _ = node.start();
+  }
+
+  /** Fails the incomplete proposals. The instance does nothing afterwards. */
+  void stop() {
+    executor.stop();
+    var _ = node.terminate();
+  }
+
+  void receiveMessage(Envelope message) {
+    if (!executor.isStopped()) {
+      receiver.receiveMessage(message, isCaughtUp);
+      checkCatchUp();
+    }
+  }
+
+  /** Appends {@code command}, and completes {@code result} as {@link RaftGroup} specifies. */
+  void propose(Command command, CompletableFuture<R> result) {
+    if (!isLeader()) {
+      result.completeExceptionally(parts.context().createNotLeaderError());
+    } else if (leadershipTransfer.isRunning()) {
+      leadershipTransfer.deferAction(() -> propose(command, result));
+    } else {
+      Futures.onCompletion(
+          node.<R>replicate(command),
+          (ordered, failure) -> {
+            if (failure == null) {
+              result.complete(ordered.getResult());
+            } else {
+              result.completeExceptionally(translateProposalFailure(failure));
+            }
+          });
+    }
+  }
+
+  /** Whether this replica has not seen, and so has not voted in, a later term. Thread-safe. */
+  boolean acceptsTerm(int term) {
+    return node.getTerm().getTerm() <= term && !executor.isStopped();
+  }
+
+  GroupStatus getStatus() {
+    RaftEndpoint leader = node.getLeaderEndpoint();
+    Collection<RaftEndpoint> voters = node.state().votingMembers();
+    boolean isActive = isActive();
+    return new GroupStatus(
+        isActive ? ReplicaState.ACTIVE : ReplicaState.CATCHING_UP,
+        node.state().term(),
+        leader == null ? OptionalInt.empty() : OptionalInt.of(Endpoint.getReplica(leader).node()),
+        isLeader(),
+        voters.stream().map(voter -> Endpoint.getReplica(voter).node()).toList(),
+        isActive ? "" : "catching up with the other replicas");
+  }
+
+  boolean isActive() {
+    return isCaughtUp
+        && !executor.isStopped()
+        && node.state().isVotingMember(node.getLocalEndpoint());
+  }
+
+  /** Adds to {@code report} what the log alone does not show. */
+  void completeReport(Report.Builder report) {
+    report.setIsActive(isActive());
+    if (isLeader()) {
+      report.setIsLeader(true).setIsPlacementReached(reconciler.isPlacementReached());
+      Stream.concat(
+              node.getCommittedMembers().getMembers().stream(), node.state().members().stream())
+          .distinct()
+          .forEach(member -> report.addCurrentMembers(Endpoint.getReplica(member).toMessage()));
+    }
+  }
+
+  /** Does the periodic work that MicroRaft's own timers do not. */
+  void runMaintenance() {
+    if (!isCaughtUp) {
+      guard.refreshReports(this::checkCatchUp);
+    } else if (isLeader()) {
+      reconciler.reconcileMembers();
+    }
+    // The guards of other replicas wait for a removed voter until a snapshot shows the removal.
+    if (log.isOversized()
+        || node.getCommittedMembers().getLogIndex() > log.getSnapshot().getPosition()) {
+      takeSnapshot();
+    }
+  }
+
+  /** Takes a snapshot if an entry has been applied since the previous one. */
+  void takeSnapshot() {
+    if (!executor.isStopped()
+        && node.state().role() != RaftRole.CANDIDATE
+        && node.state().lastApplied() > log.getSnapshot().getPosition()) {
+      var _ = node.takeSnapshot();
+    }
+  }
+
+  /** Whether this replica leads and has applied an entry of its own term. */
+  private boolean isLeader() {
+    RaftState state = node.state();
+    if (executor.isStopped() || state.leaderState() == null) {
+      return false;
+    }
+    RaftLog raftLog = state.log();
+    BaseLogEntry lastApplied =
+        state.lastApplied() == raftLog.snapshotIndex()
+            ? raftLog.snapshotEntry()
+            : raftLog.getLogEntry(state.lastApplied());
+    return lastApplied.getTerm() == state.term();
+  }
+
+  private boolean canCampaign() {
+    boolean isPreferredLeader =
+        parts.peers().getPlacement().replicas().getFirst().equals(parts.id());
+    return isCaughtUp
+        && (isPreferredLeader || parts.context().hasElapsed(startNanos, CAMPAIGN_DELAY));
+  }
+
+  private void checkCatchUp() {
+    if (!isCaughtUp && guard.isCompleteLog(log.getLogEnd())) {
+      isCaughtUp = true;
+      notifyStatusChange();
+    }
+  }
+
+  private void onReport(RaftNodeReport report) {
+    if (report.getStatus() != RaftNodeStatus.TERMINATED) {
+      notifyStatusChange();
+      return;
+    }
+    String cause =
+        report.getReason() == RaftNodeReport.RaftNodeReportReason.FATAL_FAILURE
+            ? "the Raft log cannot be written; the disk may be full"
+            : "the replica has been removed from its group";
+    // Deferred, so that an exception on its way out of MicroRaft is reported instead.
+    executor.submit(
+        () -> executor.reportFailure(new FdRepairException(ErrorCode.UNAVAILABLE, cause)));
+  }
+
+  private void notifyStatusChange() {
+    executor.submit(listener::onStatusChange);
+  }
+
+  private FdRepairException translateProposalFailure(FdRepairException failure) {
+    GroupId group = parts.context().group();
+    if (failure.getCause() instanceof CannotReplicateException) {
+      return new FdRepairException(
+          ErrorCode.OVERLOADED,
+          "%s has %d uncommitted entries".formatted(group, MAX_UNCOMMITTED_ENTRIES));
+    }
+    return new FdRepairException(
+        ErrorCode.OUTCOME_UNKNOWN,
+        "the leader of " + group + " stepped down before the command committed",
+        failure);
+  }
+
+  private RaftNodeImpl createNode() {
+    GroupContext context = parts.context();
+    RaftConfig config =
+        RaftConfig.newBuilder()
+            .setLeaderHeartbeatPeriodSecs(1)
+            .setLeaderHeartbeatTimeoutSecs(RaftTiming.FAILURE_TIMEOUT_PERIODS)
+            .setLeaderElectionTimeoutMillis(RaftTiming.toRaftMillis(RaftTiming.ELECTION_TIMEOUT))
+            .setCommitCountToTakeSnapshot(context.options().snapshotInterval())
+            .setMaxPendingLogEntryCount(MAX_UNCOMMITTED_ENTRIES)
+            .setTransferSnapshotsFromFollowersEnabled(false)
+            .setRaftNodeReportPublishPeriodSecs(REPORT_PERIOD_SECONDS)
+            .build();
+    return (RaftNodeImpl)
+        RaftNode.newBuilder()
+            .setGroupId(context.group())
+            .setConfig(config)
+            .setRestoredState(EntryCodec.decodeStore(log, parts.id(), context.initialPlacement()))
+            .setStore(log)
+            .setExecutor(executor)
+            .setClock(RaftTiming.createClock(context))
+            .setRandom(Random.from(context.environment().random()))
+            .setTransport(new MessageSender(parts, log, executor, this::canCampaign))
+            .setStateMachine(
+                new StateMachineAdapter<>(parts, log, executor, this::notifyStatusChange))
+            .setRaftNodeReportListener(this::onReport)
+            .build();
+  }
+}

@@ -1,0 +1,21 @@
+package dev.fdrepair.server.raft;
+
+import com.google.protobuf.Empty;
+import dev.fdrepair.rpc.Method;
+import dev.fdrepair.rpc.Role;
+import dev.fdrepair.server.raft.proto.Envelope;
+import dev.fdrepair.server.raft.proto.Probe;
+import dev.fdrepair.server.raft.proto.Report;
+import dev.fdrepair.server.raft.proto.TermCheck;
+
+/** The remote procedures between the replicas of a group. */
+final class RaftMethods {
+  static final Method<Envelope, Empty> DELIVER =
+      Method.of("raft.deliver", Role.NODE, Envelope.parser(), Empty.parser());
+  static final Method<TermCheck, Empty> CHECK_TERM =
+      Method.of("raft.checkTerm", Role.NODE, TermCheck.parser(), Empty.parser());
+  static final Method<Probe, Report> PROBE =
+      Method.of("raft.probe", Role.NODE, Probe.parser(), Report.parser());
+
+  private RaftMethods() {}
+}

@@ -1,0 +1,129 @@
+package dev.fdrepair.server.raft;
+
+import com.google.protobuf.Empty;
+import dev.fdrepair.core.ErrorCode;
+import dev.fdrepair.core.FdRepairException;
+import dev.fdrepair.core.env.Environment;
+import dev.fdrepair.rpc.Dispatcher;
+import dev.fdrepair.rpc.Transport;
+import dev.fdrepair.server.files.FileService;
+import dev.fdrepair.server.raft.proto.Envelope;
+import dev.fdrepair.server.raft.proto.Report;
+import dev.fdrepair.server.raft.proto.TermCheck;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
+
+/** A node's Raft groups, and the handlers of their messages. Thread-safe. */
+public final class RaftService implements AutoCloseable {
+  private static final CompletableFuture<Empty> EMPTY_RESPONSE =
+      CompletableFuture.completedFuture(Empty.getDefaultInstance());
+
+  private final Environment environment;
+  private final Transport transport;
+  private final RaftOptions options;
+  private final FileService fileService;
+  private final Map<Integer, GroupHost<?>> hostsByGroup = new ConcurrentHashMap<>();
+
+  public RaftService(Environment environment, Transport transport, RaftOptions options) {
+    this.environment = environment;
+    this.transport = transport;
+    this.options = options;
+    this.fileService = new FileService(environment, transport, options.nodeId());
+  }
+
+  public void registerHandlers(Dispatcher dispatcher) {
+    dispatcher.register(RaftMethods.DELIVER, this::handleMessage);
+    dispatcher.register(RaftMethods.CHECK_TERM, this::handleTermCheck);
+    dispatcher.register(RaftMethods.PROBE, probe -> getHost(probe.getGroup()).receiveProbe(probe));
+    fileService.registerHandlers(dispatcher);
+  }
+
+  /**
+   * Declares a group. Every node declares every group of the cluster, because any node can be given
+   * a replica. {@code factory} is called whenever this node gets one: during this call, or later.
+   *
+   * @param initialNodes the nodes of the initial replicas, with the preferred leader first
+   */
+  public <R> void register(
+      GroupId group, List<Integer> initialNodes, StateMachine.Factory<R> factory) {
+    Executor executor = environment.scheduler().createSerialExecutor(group.toString());
+    var context =
+        new GroupContext(
+            environment,
+            transport,
+            options,
+            group,
+            Placement.ofInitialNodes(initialNodes),
+            executor);
+    var host = new GroupHost<>(context, fileService, factory);
+    hostsByGroup.put(group.value(), host);
+    host.startReplica();
+  }
+
+  /** Returns the status of each local replica, ordered by group. */
+  public Map<GroupId, GroupStatus> getStatuses() {
+    Map<GroupId, GroupStatus> statuses = new TreeMap<>(Comparator.comparingInt(GroupId::value));
+    for (GroupHost<?> host : hostsByGroup.values()) {
+      Replica<?> replica = host.getReplica();
+      if (replica != null) {
+        statuses.put(replica.getId(), replica.getStatus());
+      }
+    }
+    return statuses;
+  }
+
+  /**
+   * Offers {@code placement} to its nodes. The caller has made it the only placement of its
+   * generation, and repeats the call until the result is true: all of the placement's replicas are
+   * active, and the group has no other members.
+   */
+  public CompletableFuture<Boolean> announcePlacement(GroupId group, Placement placement) {
+    Peers peers = getHost(group.value()).getPeers();
+    List<CompletableFuture<Report>> responses =
+        placement.getNodes().stream().map(node -> peers.sendProbe(node, placement)).toList();
+    return CompletableFuture.allOf(responses.toArray(CompletableFuture<?>[]::new))
+        .handle((_, failure) ->
+            failure == null
+                && isReached(responses.stream().map(CompletableFuture::resultNow).toList()));
+  }
+
+  @Override
+  public void close() {
+    hostsByGroup.values().forEach(GroupHost::close);
+  }
+
+  private static boolean isReached(List<Report> reports) {
+    return reports.stream().allMatch(Report::getIsActive)
+        && reports.stream().anyMatch(Report::getIsPlacementReached);
+  }
+
+  private CompletableFuture<Empty> handleMessage(Envelope message) {
+    getHost(message.getGroup()).receiveMessage(message);
+    return EMPTY_RESPONSE;
+  }
+
+  private CompletableFuture<Empty> handleTermCheck(TermCheck check) {
+    Replica<?> replica = getHost(check.getGroup()).getReplica();
+    if (replica == null || !replica.getLifecycle().acceptsTerm(check.getTerm())) {
+      throw new FdRepairException(
+          ErrorCode.NOT_LEADER,
+          "node %d does not accept term %d".formatted(options.nodeId(), check.getTerm()));
+    }
+    return EMPTY_RESPONSE;
+  }
+
+  private GroupHost<?> getHost(int group) {
+    GroupHost<?> host = hostsByGroup.get(group);
+    if (host == null) {
+      throw new FdRepairException(
+          ErrorCode.UNAVAILABLE,
+          "node %d has not registered %s".formatted(options.nodeId(), new GroupId(group)));
+    }
+    return host;
+  }
+}

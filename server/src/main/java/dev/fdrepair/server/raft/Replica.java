@@ -1,0 +1,156 @@
+package dev.fdrepair.server.raft;
+
+import com.google.protobuf.ByteString;
+import dev.fdrepair.core.ErrorCode;
+import dev.fdrepair.core.FdRepairException;
+import dev.fdrepair.core.env.Futures;
+import dev.fdrepair.server.files.FileOwner;
+import dev.fdrepair.server.files.FileService;
+import dev.fdrepair.server.files.FileStore;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicLong;
+
+/** The thread-safe handle of a local replica. It passes all work to the group's executor. */
+final class Replica<R> implements RaftGroup<R>, FileOwner {
+  private static final String FILES_DIRECTORY = "files";
+
+  /** Bounds the heap that queued and uncommitted commands occupy. */
+  private static final long MAX_PENDING_BYTES = 32 << 20;
+
+  private static final int COMMAND_OVERHEAD_BYTES = 512;
+
+  private final GroupContext context;
+  private final ReplicaId id;
+  private final FileStore files;
+  private final ReadBarrier readBarrier;
+  private final AtomicLong pendingBytes = new AtomicLong();
+  private final ReplicaLifecycle<R> lifecycle;
+  private volatile GroupStatus status;
+
+  /** Where a replica lives, and what it runs. */
+  record Definition<R>(ReplicaId id, Path directory, StateMachine.Factory<R> factory) {}
+
+  Replica(GroupContext context, Peers peers, FileService fileService, Definition<R> definition) {
+    this.context = context;
+    this.id = definition.id();
+    this.status =
+        GroupStatus.ofStopped(ReplicaState.AWAITING_REPORTS, peers.getPlacement(), "starting");
+    this.readBarrier = new ReadBarrier(context, this::getStatus);
+    this.files =
+        fileService.createStore(
+            context.group().value(), definition.directory().resolve(FILES_DIRECTORY), this);
+    StateMachine<R> stateMachine = definition.factory().create(this);
+    this.lifecycle =
+        new ReplicaLifecycle<>(
+            new ReplicaParts<>(context, id, definition.directory(), peers, files, stateMachine),
+            newStatus -> publishStatus(newStatus, stateMachine));
+  }
+
+  ReplicaId getReplicaId() {
+    return id;
+  }
+
+  ReplicaLifecycle<R> getLifecycle() {
+    return lifecycle;
+  }
+
+  @Override
+  public GroupId getId() {
+    return context.group();
+  }
+
+  @Override
+  public Executor getExecutor() {
+    return context.executor();
+  }
+
+  @Override
+  public FileStore getFiles() {
+    return files;
+  }
+
+  @Override
+  public GroupStatus getStatus() {
+    return status;
+  }
+
+  @Override
+  public CompletableFuture<R> propose(ByteString payload, List<String> names) {
+    var result = new CompletableFuture<R>();
+    long byteCount = (long) payload.size() + COMMAND_OVERHEAD_BYTES;
+    boolean isOverloaded = pendingBytes.addAndGet(byteCount) > MAX_PENDING_BYTES;
+    Futures.onCompletion(result, (_, _) -> pendingBytes.addAndGet(-byteCount));
+    if (payload.size() > MAX_COMMAND_BYTES) {
+      String message =
+          "a command has %d bytes, but the limit is %d"
+              .formatted(payload.size(), MAX_COMMAND_BYTES);
+      rejectProposal(result, new FdRepairException(ErrorCode.LIMIT_EXCEEDED, message));
+    } else if (isOverloaded) {
+      String message =
+          "%s has over %d bytes of uncommitted commands".formatted(getId(), MAX_PENDING_BYTES);
+      rejectProposal(result, new FdRepairException(ErrorCode.OVERLOADED, message));
+    } else if (!status.isLeader()) {
+      rejectProposal(result, context.createNotLeaderError());
+    } else {
+      submitProposal(new Command(payload, List.copyOf(names)), result);
+    }
+    return result;
+  }
+
+  @Override
+  public CompletableFuture<Void> awaitReadBarrier() {
+    return readBarrier.confirmLeadership();
+  }
+
+  @Override
+  public void reportCorruptFile(String name) {
+    context.executor().execute(() -> lifecycle.onCorruptFile(name));
+  }
+
+  @Override
+  public List<Integer> getVoterNodes() {
+    return status.voters();
+  }
+
+  @Override
+  public void verifyFile(String name) {
+    if (lifecycle.isFileCorrupt(name)) {
+      reportCorruptFile(name);
+      throw new FdRepairException(
+          ErrorCode.CORRUPT_DATA, "%s is corrupt on node %d".formatted(name, context.localNode()));
+    }
+  }
+
+  private void submitProposal(Command command, CompletableFuture<R> result) {
+    if (command.files().isEmpty()) {
+      context.executor().execute(() -> lifecycle.propose(command, result));
+      return;
+    }
+    context.onCompletion(
+        files.replicate(command.files()),
+        (_, failure) -> {
+          if (failure != null) {
+            result.completeExceptionally(failure);
+          } else if (files.hasFiles(command.files())) {
+            lifecycle.propose(command, result);
+          } else {
+            // A local file was collected or quarantined during the transfer.
+            submitProposal(command, result);
+          }
+        });
+  }
+
+  private void rejectProposal(CompletableFuture<R> result, FdRepairException failure) {
+    context.executor().execute(() -> result.completeExceptionally(failure));
+  }
+
+  private void publishStatus(GroupStatus newStatus, StateMachine<R> stateMachine) {
+    if (!newStatus.equals(status)) {
+      status = newStatus;
+      stateMachine.onStatusChange(newStatus);
+    }
+  }
+}

@@ -1,0 +1,271 @@
+package dev.fdrepair.server.raft;
+
+import com.google.common.collect.Comparators;
+import dev.fdrepair.core.ErrorCode;
+import dev.fdrepair.core.FdRepairException;
+import dev.fdrepair.server.raft.proto.Envelope;
+import dev.fdrepair.server.raft.proto.MemberList;
+import dev.fdrepair.server.raft.proto.Report;
+import java.time.Duration;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Owns a replica's transitions between the {@link ReplicaState}s.
+ *
+ * <pre>
+ * AWAITING_REPORTS  to CATCHING_UP       all files are present and the stale-disk guard approves
+ * CATCHING_UP       to ACTIVE            the log is complete and the replica is a voter
+ * any               to FAILED            a disk error, a corrupt file or a state machine exception
+ * FAILED            to AWAITING_REPORTS  after a delay that doubles with each failure
+ * any               to CLOSED            a shutdown, or the removal from the group
+ * </pre>
+ *
+ * <p>A replica is <em>damaged</em> if its log is corrupt, or names a file that no peer can supply.
+ * It then reports an empty log, and discards its own only after the others have elected a leader.
+ */
+final class ReplicaLifecycle<R> implements RaftInstance.Listener {
+  private static final Logger LOGGER = LoggerFactory.getLogger(ReplicaLifecycle.class);
+  private static final Duration MIN_RESTART_DELAY = Duration.ofMillis(250);
+  private static final Duration MAX_RESTART_DELAY = Duration.ofSeconds(8);
+
+  private final ReplicaParts<R> parts;
+  private final GroupContext context;
+  private final Consumer<GroupStatus> statusListener;
+  private final FileMaintenance fileMaintenance;
+
+  private volatile Phase<R> phase = new Stopped<>();
+  private Duration restartDelay = MIN_RESTART_DELAY;
+  private long lastStartNanos;
+  private boolean isDamaged;
+  private boolean canDiscardLog;
+
+  /** The most recently opened log. It is closed while the replica is stopped. */
+  private @Nullable LogStore log;
+
+  private sealed interface Phase<R> {}
+
+  private record Stopped<R>() implements Phase<R> {}
+
+  private record FetchingFiles<R>(LogStore log) implements Phase<R> {}
+
+  private record AwaitingReports<R>(LogStore log, StaleDiskGuard guard) implements Phase<R> {}
+
+  private record Running<R>(RaftInstance<R> instance) implements Phase<R> {}
+
+  private record Closed<R>() implements Phase<R> {}
+
+  ReplicaLifecycle(ReplicaParts<R> parts, Consumer<GroupStatus> statusListener) {
+    this.parts = parts;
+    this.context = parts.context();
+    this.statusListener = statusListener;
+    this.fileMaintenance = new FileMaintenance(parts);
+  }
+
+  void start() {
+    if (phase instanceof Stopped) {
+      lastStartNanos = context.getNanoTime();
+      runOrFail(this::openLog);
+    }
+  }
+
+  void close() {
+    if (!(phase instanceof Closed)) {
+      stop(new Closed<>());
+      publishStoppedStatus(ReplicaState.CLOSED, "closed");
+      parts.stateMachine().close();
+    }
+  }
+
+  void receiveMessage(Envelope message) {
+    if (phase instanceof Running<R>(var instance)) {
+      instance.receiveMessage(message);
+    }
+  }
+
+  void propose(Command command, CompletableFuture<R> result) {
+    if (phase instanceof Running<R>(var instance)) {
+      instance.propose(command, result);
+    } else {
+      result.completeExceptionally(context.createNotLeaderError());
+    }
+  }
+
+  /** Thread-safe. */
+  boolean acceptsTerm(int term) {
+    return phase instanceof Running<R>(var instance) && instance.acceptsTerm(term);
+  }
+
+  /** Reads a whole file. Thread-safe. */
+  boolean isFileCorrupt(String name) {
+    return fileMaintenance.isFileCorrupt(name);
+  }
+
+  /** Answers the probe of {@code senderNode}, which shows that it can now report too. */
+  Report.Builder answerProbe(int senderNode) {
+    if (phase instanceof AwaitingReports<R>(_, var guard)
+        && guard.getMissingNodes().contains(senderNode)) {
+      guard.requestReport(senderNode, this::checkReports);
+    }
+    if (isDamaged) {
+      return Report.newBuilder();
+    }
+    if (log == null) {
+      throw new FdRepairException(
+          ErrorCode.UNAVAILABLE, "cannot open the log of " + context.group());
+    }
+    Report.Builder report = log.createReport();
+    if (phase instanceof Running<R>(var instance)) {
+      instance.completeReport(report);
+    }
+    return report;
+  }
+
+  /** Does the periodic work of the current phase. */
+  void runMaintenance() {
+    if (phase instanceof Running<R>(var instance)) {
+      runOrFail(() -> {
+        instance.runMaintenance();
+        fileMaintenance.collectGarbage(instance, Objects.requireNonNull(log));
+      });
+    } else if (phase instanceof AwaitingReports<R>(_, var guard)) {
+      guard.getMissingNodes().forEach(node -> guard.requestReport(node, this::checkReports));
+      checkReports();
+    } else if (isDamaged) {
+      for (int node : parts.peers().getOtherNodes()) {
+        parts.peers().probeNode(node, report -> canDiscardLog |= isDamaged && report.getIsLeader());
+      }
+    }
+  }
+
+  void onCorruptFile(String name) {
+    fail(new FdRepairException(ErrorCode.CORRUPT_DATA, "the file " + name + " is corrupt"));
+  }
+
+  @Override
+  public void onStatusChange() {
+    if (phase instanceof Running<R>(var instance)) {
+      runOrFail(() -> statusListener.accept(instance.getStatus()));
+    }
+  }
+
+  @Override
+  public void onFailure(RaftInstance<?> failedInstance, FdRepairException failure) {
+    if (phase instanceof Running<R>(var instance) && instance.equals(failedInstance)) {
+      fail(failure);
+    }
+  }
+
+  private void openLog() {
+    parts.files().prepareDirectory();
+    if (canDiscardLog) {
+      LOGGER.warn("{} discards its damaged state and copies the leader's", context.group());
+      LogStore.discard(context.disk(), parts.directory());
+    }
+    MemberList initialMembers = EntryCodec.encodeInitialMembers(context.initialPlacement());
+    log = new LogStore(context.disk(), parts.directory(), parts.files(), initialMembers);
+    var fetching = new FetchingFiles<R>(log);
+    phase = fetching;
+    context.onCompletion(
+        parts.files().fetchFiles(log.getReferencedFiles(), parts.peers().getOtherNodes()),
+        (_, failure) -> {
+          if (phase.equals(fetching)) {
+            finishFetch(fetching.log(), failure);
+          }
+        });
+  }
+
+  private void finishFetch(LogStore openLog, @Nullable FdRepairException failure) {
+    isDamaged = failure != null && failure.getCode() != ErrorCode.IO_ERROR;
+    if (failure != null) {
+      fail(failure);
+      return;
+    }
+    canDiscardLog = false;
+    phase =
+        new AwaitingReports<>(
+            openLog, new StaleDiskGuard(context, parts.peers(), openLog.createReport().build()));
+    runMaintenance();
+  }
+
+  private void checkReports() {
+    if (!(phase instanceof AwaitingReports<R>(var openLog, var guard))) {
+      return;
+    }
+    if (guard.canResume()) {
+      runOrFail(() -> startInstance(openLog, guard));
+    } else {
+      publishStoppedStatus(
+          ReplicaState.AWAITING_REPORTS,
+          "waiting for nodes %s to show that this disk is not an old copy; start or replace them, or restart this node with --trust-disk"
+              .formatted(guard.getMissingNodes()));
+    }
+  }
+
+  private void startInstance(LogStore openLog, StaleDiskGuard guard) {
+    openLog.writeTerm(guard.getResumeTerm(), null);
+    var instance = new RaftInstance<>(parts, openLog, guard, this);
+    phase = new Running<>(instance);
+    instance.start();
+  }
+
+  private void runOrFail(Runnable action) {
+    try {
+      action.run();
+    } catch (RuntimeException exception) {
+      FdRepairException failure = FdRepairException.from(exception);
+      if (phase instanceof Stopped) {
+        isDamaged |= failure.getCode() == ErrorCode.CORRUPT_DATA;
+        scheduleRestart(failure);
+      } else {
+        fail(failure);
+      }
+    }
+  }
+
+  private void fail(FdRepairException failure) {
+    if (!(phase instanceof Stopped || phase instanceof Closed)) {
+      stop(new Stopped<>());
+      scheduleRestart(failure);
+    }
+  }
+
+  private void scheduleRestart(FdRepairException failure) {
+    if (context.hasElapsed(lastStartNanos, MAX_RESTART_DELAY)) {
+      restartDelay = MIN_RESTART_DELAY;
+    }
+    Duration delay = restartDelay;
+    restartDelay = Comparators.min(delay.multipliedBy(2), MAX_RESTART_DELAY);
+    LOGGER.warn(
+        "The replica of {} stopped, and restarts in {} ms",
+        context.group(),
+        delay.toMillis(),
+        failure);
+    if (failure.getCode() == ErrorCode.CORRUPT_DATA && log != null) {
+      context.onCompletion(
+          fileMaintenance.quarantineCorruptFiles(log),
+          (_, _) -> context.schedule(delay, this::start));
+    } else {
+      context.schedule(delay, this::start);
+    }
+    publishStoppedStatus(ReplicaState.FAILED, failure.getMessage());
+  }
+
+  private void stop(Phase<R> nextPhase) {
+    if (phase instanceof Running<R>(var instance)) {
+      instance.stop();
+    }
+    phase = nextPhase;
+    if (log != null) {
+      log.close();
+    }
+  }
+
+  private void publishStoppedStatus(ReplicaState state, String detail) {
+    statusListener.accept(GroupStatus.ofStopped(state, parts.peers().getPlacement(), detail));
+  }
+}

@@ -1,0 +1,93 @@
+package dev.fdrepair.server.raft;
+
+import dev.fdrepair.server.raft.proto.EntryId;
+import dev.fdrepair.server.raft.proto.Report;
+import java.time.Duration;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+
+/**
+ * Bounds what a starting replica may have forgotten, because its disk can be old or empty.
+ *
+ * <p>Any vote that it cast went to a candidate that has stored that term, and any entry that it
+ * helped to commit is in another voter's log. So once <em>all</em> other voters have reported, it
+ * is safe in the highest reported term + 1, provided that it votes as if it had the greatest
+ * reported log. A new cluster is the case in which all reports are empty.
+ */
+final class StaleDiskGuard {
+  /** How long {@link RaftOptions#trustDisk} waits for the members that are still reachable. */
+  private static final Duration TRUST_DISK_DELAY = Duration.ofSeconds(3);
+
+  private final GroupContext context;
+  private final Peers peers;
+  private final boolean mayTrustDisk;
+  private final long startNanos;
+  private final Map<Integer, Report> reportsByNode = new TreeMap<>();
+
+  StaleDiskGuard(GroupContext context, Peers peers, Report localReport) {
+    this.context = context;
+    this.peers = peers;
+    // An empty log is no evidence, and two of them could elect a leader that has lost everything.
+    this.mayTrustDisk = context.options().trustDisk() && localReport.getLogEnd().getPosition() > 0;
+    this.startNanos = context.getNanoTime();
+    reportsByNode.put(context.localNode(), localReport);
+  }
+
+  /** Requests the report of {@code node}, and runs {@code listener} once it is recorded. */
+  void requestReport(int node, Runnable listener) {
+    peers.probeNode(
+        node,
+        report -> {
+          reportsByNode.put(node, report);
+          listener.run();
+        });
+  }
+
+  /**
+   * Requests all reports again. The greatest log may have ended in uncommitted entries that a crash
+   * has since removed, and then no candidate could ever reach it.
+   */
+  void refreshReports(Runnable listener) {
+    for (int node : reportsByNode.keySet()) {
+      if (node != context.localNode()) {
+        requestReport(node, listener);
+      }
+    }
+  }
+
+  /** Returns the nodes that may be voters and have not reported. */
+  Set<Integer> getMissingNodes() {
+    long newestListPosition =
+        reportsByNode.values().stream()
+            .mapToLong(Report::getMemberListPosition)
+            .max()
+            .orElseThrow();
+    Set<Integer> nodes = new TreeSet<>(peers.getOtherNodes());
+    for (Report report : reportsByNode.values()) {
+      if (report.getMemberListPosition() == newestListPosition) {
+        nodes.addAll(report.getVoterNodesList());
+      }
+    }
+    nodes.removeAll(reportsByNode.keySet());
+    return nodes;
+  }
+
+  /** Whether the replica may start to exchange Raft messages. */
+  boolean canResume() {
+    return getMissingNodes().isEmpty()
+        || (mayTrustDisk && context.hasElapsed(startNanos, TRUST_DISK_DELAY));
+  }
+
+  /** Returns a term in which the replica has not voted, and no leader has counted its entries. */
+  int getResumeTerm() {
+    return reportsByNode.values().stream().mapToInt(Report::getTerm).max().orElseThrow() + 1;
+  }
+
+  /** Whether a log that ends at {@code logEnd} has every entry that may have been committed. */
+  boolean isCompleteLog(EntryId logEnd) {
+    return reportsByNode.values().stream()
+        .allMatch(report -> EntryIds.ORDER.compare(logEnd, report.getLogEnd()) >= 0);
+  }
+}

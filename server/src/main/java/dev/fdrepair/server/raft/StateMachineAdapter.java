@@ -1,0 +1,111 @@
+package dev.fdrepair.server.raft;
+
+import dev.fdrepair.server.raft.proto.Entry;
+import dev.fdrepair.server.raft.proto.SealedLog;
+import dev.fdrepair.server.raft.proto.Snapshot;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+
+/**
+ * Presents a {@link StateMachine} to MicroRaft. A snapshot needs no I/O from the state machine,
+ * because it is the newest checkpoint plus the log files that hold the later commands.
+ */
+final class StateMachineAdapter<R> implements io.microraft.statemachine.StateMachine {
+  private final ReplicaParts<R> parts;
+  private final LogStore log;
+  private final InstanceExecutor executor;
+  private final Runnable termStartListener;
+
+  StateMachineAdapter(
+      ReplicaParts<R> parts, LogStore log, InstanceExecutor executor, Runnable termStartListener) {
+    this.parts = parts;
+    this.log = log;
+    this.executor = executor;
+    this.termStartListener = termStartListener;
+  }
+
+  @Override
+  public Object runOperation(long position, Object operation) {
+    if (operation instanceof Command command) {
+      return callOrStop(() -> parts.stateMachine().apply(position, command.payload()));
+    }
+    termStartListener.run();
+    return operation;
+  }
+
+  @Override
+  public void takeSnapshot(long position, Consumer<Object> chunkConsumer) {
+    chunkConsumer.accept(callOrStop(() -> createSnapshot(position)));
+  }
+
+  @Override
+  public void installSnapshot(long position, List<Object> chunks) {
+    var _ =
+        callOrStop(() -> {
+          restoreSnapshot((Snapshot) chunks.getFirst());
+          return true;
+        });
+  }
+
+  @Override
+  public Object getNewTermOperation() {
+    return EntryCodec.TERM_START;
+  }
+
+  private Snapshot createSnapshot(long position) {
+    Checkpoint checkpoint = parts.stateMachine().getCheckpoint(position);
+    Snapshot previous = log.getSnapshot();
+    if (checkpoint.position() < previous.getCheckpointPosition()
+        || checkpoint.position() > position) {
+      throw new IllegalStateException(
+          "expected a checkpoint position from %d to %d, but got %d"
+              .formatted(previous.getCheckpointPosition(), position, checkpoint.position()));
+    }
+    List<SealedLog> sealedLogs = new ArrayList<>(previous.getSealedLogsList());
+    sealedLogs.add(log.describeActiveFile(checkpoint.position(), position));
+    sealedLogs.removeIf(sealedLog -> sealedLog.getLastPosition() <= checkpoint.position());
+    return Snapshot.newBuilder()
+        .setCheckpointPosition(checkpoint.position())
+        .setCheckpointManifest(checkpoint.manifest())
+        .addAllCheckpointFiles(checkpoint.files())
+        .addAllSealedLogs(sealedLogs)
+        .build();
+  }
+
+  private void restoreSnapshot(Snapshot snapshot) {
+    long checkpointPosition = snapshot.getCheckpointPosition();
+    StateMachine<R> stateMachine = parts.stateMachine();
+    stateMachine.restore(
+        new Checkpoint(
+            checkpointPosition,
+            snapshot.getCheckpointManifest(),
+            snapshot.getCheckpointFilesList()));
+    for (SealedLog sealedLog : snapshot.getSealedLogsList()) {
+      Path path = parts.files().getDirectory().resolve(sealedLog.getName());
+      for (Entry entry : LogFile.readSealedEntries(parts.context().disk(), path)) {
+        long position = entry.getPosition();
+        if (entry.hasCommand()
+            && position > checkpointPosition
+            && position <= sealedLog.getLastPosition()) {
+          stateMachine.apply(position, entry.getCommand());
+        }
+      }
+    }
+  }
+
+  /** After one exception the state is undefined, so the state machine is not called again. */
+  private <T> T callOrStop(Supplier<T> call) {
+    if (executor.isStopped()) {
+      throw new IllegalStateException("the replica has stopped");
+    }
+    try {
+      return call.get();
+    } catch (RuntimeException | Error failure) {
+      executor.reportFailure(failure);
+      throw failure;
+    }
+  }
+}
