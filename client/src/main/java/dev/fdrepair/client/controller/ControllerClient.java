@@ -9,6 +9,7 @@ import dev.fdrepair.client.controller.proto.ShardMapChanges;
 import dev.fdrepair.client.controller.proto.TableDescriptor;
 import dev.fdrepair.client.controller.proto.TableName;
 import dev.fdrepair.client.controller.proto.VersionPin;
+import dev.fdrepair.client.routing.LeaderRouter;
 import dev.fdrepair.core.env.Environment;
 import dev.fdrepair.rpc.ClusterConfig;
 import dev.fdrepair.rpc.Method;
@@ -30,12 +31,24 @@ public final class ControllerClient {
 
   private final Environment environment;
   private final Transport transport;
+  private final LeaderRouter router;
   private volatile ShardMap shardMap;
 
   public ControllerClient(Environment environment, Transport transport, ClusterConfig config) {
     this.environment = environment;
     this.transport = transport;
     this.shardMap = ShardMap.createInitial(config);
+    this.router =
+        new LeaderRouter(
+            environment.scheduler(),
+            transport,
+            group -> getShardMap().getReplicas(group),
+            this::refreshShardMap);
+  }
+
+  /** Returns the router for all groups of the cached shard map. */
+  public LeaderRouter getRouter() {
+    return router;
   }
 
   /** Returns the cached shard map, which may be outdated. */
@@ -103,7 +116,6 @@ public final class ControllerClient {
   /** Calls an idempotent {@code method} on the leader, and retries until {@code timeout}. */
   public <Q extends MessageLite, R extends MessageLite> CompletableFuture<R> callLeader(
       Method<Q, R> method, Q request, Duration timeout) {
-    return transport.call(
-        shardMap.getReplicas(ShardMap.CONTROLLER_GROUP).getFirst(), method, request, timeout);
+    return router.callLeader(ShardMap.CONTROLLER_GROUP, method, request, timeout);
   }
 }

@@ -1,0 +1,132 @@
+package dev.fdrepair.client.table;
+
+import com.google.common.collect.AbstractIterator;
+import com.google.common.collect.Iterables;
+import com.google.common.collect.Iterators;
+import com.google.common.collect.Lists;
+import dev.fdrepair.client.admin.proto.Pass;
+import dev.fdrepair.client.table.proto.LoggedRewrite;
+import dev.fdrepair.client.table.proto.RewriteLogRequest;
+import dev.fdrepair.client.table.proto.RewritePage;
+import dev.fdrepair.client.table.proto.RowRewritesRequest;
+import dev.fdrepair.client.table.wire.CellWriter;
+import dev.fdrepair.client.table.wire.RowMethods;
+import dev.fdrepair.core.ErrorCode;
+import dev.fdrepair.core.FdRepairException;
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Reads the rewrite logs of one table's committed passes and dry runs. Reads block, and continue on
+ * the new leader after a failover. Thread-safe.
+ */
+public final class RewriteLogReader {
+  private final TableContext table;
+
+  RewriteLogReader(TableContext table) {
+    this.table = table;
+  }
+
+  /** Returns the log of pass number {@code pass}, which is fetched during the iteration. */
+  public Iterable<RewriteEntry> readPass(int pass) {
+    Pass record = table.client().getPasses().getPass(table.descriptor().getName(), pass);
+    return Iterables.concat(
+        IntStream.range(0, table.partitioner().getShardCount())
+            .mapToObj(shard -> readShard(record, shard))
+            .toList());
+  }
+
+  /** Returns one shard's part of the log of {@code pass}, for a parallel export. */
+  public Iterable<RewriteEntry> readShard(Pass pass, int shard) {
+    checkHasResult(pass);
+    return () -> Iterators.concat(new PageIterator(pass, shard));
+  }
+
+  /** Returns the rewrites of one row by all committed passes and undos, in order of pass. */
+  public List<RewriteEntry> findRewrites(Key key) {
+    var request =
+        RowRewritesRequest.newBuilder()
+            .setShard(table.getShard(key))
+            .setTableId(table.getTableId())
+            .setKey(CellWriter.encodeCells(key.values()))
+            .build();
+    List<Pass> passes =
+        table.client().getPasses().listPasses(table.descriptor().getName()).getPassesList();
+    RewritePage page =
+        table.await(
+            table
+                .getRouter()
+                .callLeader(
+                    request.getShard(),
+                    RowMethods.FIND_ROW_REWRITES,
+                    request,
+                    table.getPageTimeout()));
+    Map<Long, List<LoggedRewrite>> rewritesByOperation =
+        page.getRewritesList().stream()
+            .collect(Collectors.groupingBy(LoggedRewrite::getOperationId));
+    List<RewriteEntry> entries = new ArrayList<>();
+    for (Pass pass : passes) {
+      if (pass.getState() == Pass.State.COMMITTED) {
+        entries.addAll(
+            decodeEntries(
+                pass, rewritesByOperation.getOrDefault(pass.getOperationId(), List.of())));
+      }
+    }
+    return entries;
+  }
+
+  /** Throws FAILED_PRECONDITION unless {@code pass} has a rewrite log and a repaired snapshot. */
+  static void checkHasResult(Pass pass) {
+    if (pass.getState() != Pass.State.COMMITTED && pass.getState() != Pass.State.DRY_RUN) {
+      throw new FdRepairException(
+          ErrorCode.FAILED_PRECONDITION,
+          "pass %d has no result, because its state is %s"
+              .formatted(pass.getNumber(), pass.getState().name().toLowerCase(Locale.ROOT)));
+    }
+  }
+
+  private List<RewriteEntry> decodeEntries(Pass pass, List<LoggedRewrite> messages) {
+    return Lists.transform(
+        messages, message -> RewriteEntry.fromMessage(pass.getNumber(), message, table.schema()));
+  }
+
+  private final class PageIterator extends AbstractIterator<Iterator<RewriteEntry>> {
+    private final Pass pass;
+    private final RewriteLogRequest.Builder request;
+    private boolean hasMore = true;
+
+    PageIterator(Pass pass, int shard) {
+      this.pass = pass;
+      this.request =
+          RewriteLogRequest.newBuilder()
+              .setShard(shard)
+              .setTableId(table.getTableId())
+              .setOperationId(pass.getOperationId());
+    }
+
+    @Override
+    protected @Nullable Iterator<RewriteEntry> computeNext() {
+      if (!hasMore) {
+        return endOfData();
+      }
+      RewritePage page =
+          table.await(
+              table
+                  .getRouter()
+                  .callLeader(
+                      request.getShard(),
+                      RowMethods.READ_REWRITE_LOG,
+                      request.build(),
+                      table.getPageTimeout()));
+      hasMore = page.getHasMore();
+      request.setFirstIndex(request.getFirstIndex() + page.getRewritesCount());
+      return decodeEntries(pass, page.getRewritesList()).iterator();
+    }
+  }
+}

@@ -1,0 +1,108 @@
+package dev.fdrepair.client.table;
+
+import static com.google.common.base.Preconditions.checkState;
+
+import com.google.common.collect.AbstractIterator;
+import com.google.common.collect.Lists;
+import com.google.common.collect.Streams;
+import com.google.protobuf.ByteString;
+import dev.fdrepair.client.table.proto.ScanPage;
+import dev.fdrepair.client.table.proto.ScanRequest;
+import dev.fdrepair.client.table.wire.CellReader;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.Iterator;
+import java.util.List;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The rows of a scan, in no particular order. It holds a few pages in memory, can be iterated once,
+ * and must be closed. Iteration blocks and throws FdRepairException. Not thread-safe.
+ */
+public final class RowCursor implements Iterable<Row>, AutoCloseable {
+  /** The shards whose first pages are requested together, which speeds up a selective scan. */
+  private static final int MAX_OPEN_SHARDS = 8;
+
+  private final TableContext table;
+  private final Projection projection;
+  private final Iterator<ScanRequest> requests;
+  private final Deque<ShardScan> openScans = new ArrayDeque<>();
+  private final Iterator<Row> rows = new RowIterator();
+  private Runnable closeAction = () -> {};
+  private CellReader pageReader = new CellReader(ByteString.EMPTY);
+  private long remainingPageRows;
+  private long remainingLimit;
+  private boolean closed;
+
+  RowCursor(TableContext table, Projection projection, List<ScanRequest> requests, long limit) {
+    this.table = table;
+    this.projection = projection;
+    this.requests = requests.iterator();
+    this.remainingLimit = limit;
+  }
+
+  @Override
+  public Iterator<Row> iterator() {
+    return rows;
+  }
+
+  /** Returns the remaining rows. Closing the stream closes the cursor. */
+  public Stream<Row> stream() {
+    return Streams.stream(rows).onClose(this::close);
+  }
+
+  /** Reads the remaining rows into memory and closes the cursor. */
+  public List<Row> toList() {
+    try (this) {
+      return Lists.newArrayList(rows);
+    }
+  }
+
+  @Override
+  public void close() {
+    closed = true;
+    openScans.forEach(ShardScan::close);
+    openScans.clear();
+    closeAction.run();
+  }
+
+  void setCloseAction(Runnable action) {
+    closeAction = action;
+  }
+
+  /** Advances to a page that has unread rows, and returns false if there is none. */
+  private boolean advanceToRow() {
+    while (remainingPageRows == 0) {
+      while (openScans.size() < MAX_OPEN_SHARDS && requests.hasNext()) {
+        openScans.add(
+            new ShardScan(table, requests.next().toBuilder().setLimit(remainingLimit).build()));
+      }
+      if (openScans.isEmpty()) {
+        return false;
+      }
+      ScanPage page = openScans.getFirst().readPage();
+      if (page == null) {
+        openScans.removeFirst().close();
+      } else {
+        pageReader = new CellReader(page.getCells());
+        remainingPageRows = page.getRowCount();
+      }
+    }
+    return true;
+  }
+
+  private final class RowIterator extends AbstractIterator<Row> {
+    @Override
+    protected @Nullable Row computeNext() {
+      checkState(!closed, "the cursor is closed");
+      if (remainingLimit == 0 || !advanceToRow()) {
+        close();
+        return endOfData();
+      }
+      remainingPageRows--;
+      remainingLimit--;
+      return projection.readRow(pageReader);
+    }
+  }
+}

@@ -1,0 +1,208 @@
+package dev.fdrepair.client.table;
+
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import dev.fdrepair.client.admin.proto.Pass;
+import dev.fdrepair.client.controller.proto.TableDescriptor;
+import dev.fdrepair.client.table.proto.ViewSelector;
+import dev.fdrepair.core.ErrorCode;
+import dev.fdrepair.core.FdRepairException;
+import dev.fdrepair.core.Schema;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Reads and writes the rows of one table.
+ *
+ * <p>Single-row reads and all writes are linearizable. Reads of several rows see one table version.
+ * Requests fail over to a new leader until the timeout, and a retried write applies once. A write
+ * that fails with OUTCOME_UNKNOWN may have been applied; after any other error it was not.
+ *
+ * <p>Blocking methods throw FdRepairException. Each {@code Async} method reports every failure
+ * through its future, whose callbacks run on a network thread and must not block. Concurrent writes
+ * have no defined order. Thread-safe.
+ */
+public final class Table {
+  private final TableContext table;
+  private final RowReader liveReader;
+
+  Table(TableContext table) {
+    this.table = table;
+    this.liveReader = new RowReader(table, table.createSelector().build());
+  }
+
+  /** Returns the table's id, name and schema, and its version when the handle was opened. */
+  public TableDescriptor getDescriptor() {
+    return table.descriptor();
+  }
+
+  public Schema getSchema() {
+    return table.schema();
+  }
+
+  public int getShardCount() {
+    return table.partitioner().getShardCount();
+  }
+
+  /** Returns the shard that holds the row with {@code key}. */
+  public int getShard(Key key) {
+    return table.getShard(key);
+  }
+
+  /** Returns a handle whose requests, including their retries, end after {@code timeout}. */
+  public Table withTimeout(Duration timeout) {
+    return new Table(
+        new TableContext(
+            table.client(), table.descriptor(), table.schema(), table.partitioner(), timeout));
+  }
+
+  /** Returns the row's {@code columns}, or all of its columns if none is named. */
+  public Optional<Row> get(Key key, String... columns) {
+    return table.await(getAsync(key, List.of(columns)));
+  }
+
+  public CompletableFuture<Optional<Row>> getAsync(Key key, List<String> columns) {
+    return liveReader.getRow(key, columns);
+  }
+
+  /** Returns the rows that exist, in the order of {@code keys}, from one table version. */
+  public Map<Key, Row> getAll(List<Key> keys, String... columns) {
+    return table.await(getAllAsync(keys, List.of(columns)));
+  }
+
+  public CompletableFuture<Map<Key, Row>> getAllAsync(List<Key> keys, List<String> columns) {
+    return readPinnedVersion(view -> view.getAllAsync(keys, columns));
+  }
+
+  /** Writes the named cells, and creates the row if it does not exist. */
+  public void put(Key key, Map<String, ? extends @Nullable String> cells) {
+    write(Mutation.put(key).setAll(cells));
+  }
+
+  /** Deletes the row, and returns whether it existed. */
+  @CanIgnoreReturnValue
+  public boolean delete(Key key) {
+    return write(Mutation.delete(key));
+  }
+
+  /**
+   * Applies {@code mutation}, and returns false, having written nothing, if its condition fails.
+   */
+  @CanIgnoreReturnValue
+  public boolean write(Mutation mutation) {
+    return table.await(writeAsync(mutation));
+  }
+
+  public CompletableFuture<Boolean> writeAsync(Mutation mutation) {
+    return writeAllAsync(List.of(mutation)).thenApply(result -> result.isMutationApplied(0));
+  }
+
+  /**
+   * Applies {@code mutations} atomically. Each condition sees the earlier mutations. Throws
+   * UNSUPPORTED unless all rows are in one shard, as rows with the same partition key are.
+   */
+  @CanIgnoreReturnValue
+  public WriteResult writeAll(List<Mutation> mutations) {
+    return table.await(writeAllAsync(mutations));
+  }
+
+  public CompletableFuture<WriteResult> writeAllAsync(List<Mutation> mutations) {
+    return RowWriter.writeRows(table, mutations, OptionalLong.empty());
+  }
+
+  /**
+   * Streams the matching rows of the current version, which stays pinned until the cursor closes.
+   */
+  public RowCursor scan(Scan scan) {
+    TableView view = pinVersion();
+    try {
+      RowCursor cursor = view.scan(scan);
+      cursor.setCloseAction(view::close);
+      return cursor;
+    } catch (RuntimeException failure) {
+      view.close();
+      throw failure;
+    }
+  }
+
+  /** Returns the number of matching rows in the current version. */
+  public long count(Filter filter) {
+    return table.await(countAsync(filter));
+  }
+
+  public CompletableFuture<Long> countAsync(Filter filter) {
+    return readPinnedVersion(view -> view.countAsync(filter));
+  }
+
+  /** Pins the current version, which stays readable until the view is closed. */
+  public TableView pinVersion() {
+    return table.await(pinVersionAsync());
+  }
+
+  public CompletableFuture<TableView> pinVersionAsync() {
+    return table
+        .client()
+        .getController()
+        .pinVersion(table.descriptor().getName())
+        .thenApply(this::openPinnedView);
+  }
+
+  /** Returns the snapshot that pass number {@code pass} read. */
+  public TableView openBeforePass(int pass) {
+    return openView(
+        table.createSelector().setBeforeOperationId(getSnapshotOperationId(pass)).build());
+  }
+
+  /** Returns the snapshot of pass number {@code pass} with its rewrites, without later writes. */
+  public TableView openAfterPass(int pass) {
+    return openView(
+        table.createSelector().setAfterOperationId(getSnapshotOperationId(pass)).build());
+  }
+
+  /** Opens a view that another handle, possibly in another process, keeps pinned. */
+  public TableView openView(ViewSelector selector) {
+    checkSameTable(selector.getTableId());
+    return new TableView(table, selector, null);
+  }
+
+  public RewriteLogReader getRewriteLog() {
+    return new RewriteLogReader(table);
+  }
+
+  private TableView openPinnedView(TableDescriptor pinned) {
+    checkSameTable(pinned.getTableId());
+    long version = pinned.getVersion();
+    return new TableView(
+        table, table.createSelector().setVersion(version).build(), PinLease.start(table, version));
+  }
+
+  private <T> CompletableFuture<T> readPinnedVersion(
+      Function<TableView, CompletableFuture<T>> read) {
+    return pinVersionAsync()
+        .thenCompose(view -> read.apply(view).whenComplete((_, _) -> view.close()));
+  }
+
+  private void checkSameTable(long tableId) {
+    if (tableId != table.getTableId()) {
+      throw new FdRepairException(
+          ErrorCode.TABLE_NOT_FOUND,
+          "table " + table.descriptor().getName() + " was dropped and created again; reopen it");
+    }
+  }
+
+  private long getSnapshotOperationId(int passNumber) {
+    Pass pass = table.client().getPasses().getPass(table.descriptor().getName(), passNumber);
+    RewriteLogReader.checkHasResult(pass);
+    if (!pass.getSnapshotRetained()) {
+      throw new FdRepairException(
+          ErrorCode.VERSION_EXPIRED,
+          "the snapshot of pass " + passNumber + " is no longer retained");
+    }
+    return pass.getOperationId();
+  }
+}

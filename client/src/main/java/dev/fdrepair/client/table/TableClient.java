@@ -1,0 +1,64 @@
+package dev.fdrepair.client.table;
+
+import dev.fdrepair.client.admin.PassClient;
+import dev.fdrepair.client.controller.ControllerClient;
+import dev.fdrepair.client.controller.Schemas;
+import dev.fdrepair.client.controller.proto.TableDescriptor;
+import dev.fdrepair.client.routing.Partitioner;
+import dev.fdrepair.core.Schema;
+import dev.fdrepair.core.env.Environment;
+import dev.fdrepair.core.env.Scheduler;
+import dev.fdrepair.rpc.Transport;
+import java.time.Duration;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+
+/** What all table handles of one client share. Thread-safe. */
+public final class TableClient {
+  private static final Duration DEFAULT_TIMEOUT = Duration.ofSeconds(15);
+
+  private final Environment environment;
+  private final Transport transport;
+  private final ControllerClient controller;
+  private final PassClient passes;
+  private final Map<Integer, WriteSession> sessionsByShard = new ConcurrentHashMap<>();
+
+  public TableClient(
+      Environment environment,
+      Transport transport,
+      ControllerClient controller,
+      PassClient passes) {
+    this.environment = environment;
+    this.transport = transport;
+    this.controller = controller;
+    this.passes = passes;
+  }
+
+  /** Returns a handle of {@code table} without contacting the cluster. */
+  public Table openTable(TableDescriptor table) {
+    Schema schema = Schemas.fromTable(table);
+    var partitioner = new Partitioner(schema, controller.getShardMap().getShardCount());
+    return new Table(new TableContext(this, table, schema, partitioner, DEFAULT_TIMEOUT));
+  }
+
+  Scheduler getScheduler() {
+    return environment.scheduler();
+  }
+
+  Transport getTransport() {
+    return transport;
+  }
+
+  ControllerClient getController() {
+    return controller;
+  }
+
+  PassClient getPasses() {
+    return passes;
+  }
+
+  WriteSession getSession(int shard) {
+    return sessionsByShard.computeIfAbsent(
+        shard, _ -> new WriteSession(environment.random().nextLong()));
+  }
+}

@@ -1,0 +1,71 @@
+package dev.fdrepair.client.table;
+
+import com.google.common.collect.Lists;
+import dev.fdrepair.client.controller.proto.TableDescriptor;
+import dev.fdrepair.client.routing.LeaderRouter;
+import dev.fdrepair.client.routing.Partitioner;
+import dev.fdrepair.client.table.proto.ViewSelector;
+import dev.fdrepair.core.ErrorCode;
+import dev.fdrepair.core.FdRepairException;
+import dev.fdrepair.core.Schema;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+
+/**
+ * One table and the means to reach its shards.
+ *
+ * @param timeout the limit for one row request, including its retries
+ */
+record TableContext(
+    TableClient client,
+    TableDescriptor descriptor,
+    Schema schema,
+    Partitioner partitioner,
+    Duration timeout) {
+  /** A page of a selective scan reads a whole shard, so it gets a multiple of the timeout. */
+  private static final int PAGE_TIMEOUT_FACTOR = 4;
+
+  /** Returns the future of {@code operation}, or a failed future if the operation throws. */
+  static <T> CompletableFuture<T> startOperation(Supplier<CompletableFuture<T>> operation) {
+    try {
+      return operation.get();
+    } catch (FdRepairException failure) {
+      return CompletableFuture.failedFuture(failure);
+    }
+  }
+
+  long getTableId() {
+    return descriptor.getTableId();
+  }
+
+  Duration getPageTimeout() {
+    return timeout.multipliedBy(PAGE_TIMEOUT_FACTOR);
+  }
+
+  LeaderRouter getRouter() {
+    return client.getController().getRouter();
+  }
+
+  ViewSelector.Builder createSelector() {
+    return ViewSelector.newBuilder().setTableId(getTableId());
+  }
+
+  /** Returns the shard of {@code key}, or throws INVALID_INPUT if it has the wrong length. */
+  int getShard(Key key) {
+    if (key.values().size() != schema.keyColumns().size()) {
+      throw new FdRepairException(
+          ErrorCode.INVALID_INPUT,
+          "the primary key of table %s has the columns %s, but the key has %d values"
+              .formatted(
+                  descriptor.getName(),
+                  Lists.transform(schema.keyColumns(), schema::getColumnName),
+                  key.values().size()));
+    }
+    return partitioner.getShardOfKey(key.values());
+  }
+
+  <T> T await(CompletableFuture<T> future) {
+    return client.getScheduler().await(future);
+  }
+}

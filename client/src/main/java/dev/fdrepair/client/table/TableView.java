@@ -1,0 +1,142 @@
+package dev.fdrepair.client.table;
+
+import static com.google.common.base.Preconditions.checkState;
+
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import dev.fdrepair.client.table.proto.ScanPage;
+import dev.fdrepair.client.table.proto.ScanRequest;
+import dev.fdrepair.client.table.proto.ViewSelector;
+import dev.fdrepair.client.table.wire.RowMethods;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A table at one pinned version, or the snapshot of one pass.
+ *
+ * <p>All reads of a view lie on the same side of every pass, load and undo. A pass's snapshot is
+ * immutable. A pinned version keeps receiving row writes until the next version is committed. Reads
+ * fail with VERSION_EXPIRED once the shards have released the view. Thread-safe.
+ */
+public final class TableView implements AutoCloseable {
+  private final TableContext table;
+  private final ViewSelector selector;
+  private final RowReader reader;
+  private final @Nullable PinLease lease;
+
+  TableView(TableContext table, ViewSelector selector, @Nullable PinLease lease) {
+    this.table = table;
+    this.selector = selector;
+    this.reader = new RowReader(table, selector);
+    this.lease = lease;
+  }
+
+  /** Returns the message with which {@link Table#openView} opens this view in another process. */
+  public ViewSelector getSelector() {
+    return selector;
+  }
+
+  /** Returns the pinned version. The view must not be the snapshot of a pass. */
+  public long getVersion() {
+    checkState(selector.hasVersion(), "the view is not a pinned version");
+    return selector.getVersion();
+  }
+
+  /** Returns the row's {@code columns}, or all of its columns if none is named. */
+  public Optional<Row> get(Key key, String... columns) {
+    return table.await(getAsync(key, List.of(columns)));
+  }
+
+  public CompletableFuture<Optional<Row>> getAsync(Key key, List<String> columns) {
+    return reader.getRow(key, columns);
+  }
+
+  /** Returns the rows that exist, in the order of {@code keys}. */
+  public Map<Key, Row> getAll(List<Key> keys, String... columns) {
+    return table.await(getAllAsync(keys, List.of(columns)));
+  }
+
+  public CompletableFuture<Map<Key, Row>> getAllAsync(List<Key> keys, List<String> columns) {
+    return reader.getRows(keys, columns);
+  }
+
+  /** Streams the matching rows from the shards that can hold any. */
+  public RowCursor scan(Scan scan) {
+    return scanShards(selectShards(scan.filter()), scan);
+  }
+
+  /** Streams the matching rows of one shard, from 0 to {@link Table#getShardCount} - 1. */
+  public RowCursor scanShard(int shard, Scan scan) {
+    return scanShards(
+        List.of(Objects.checkIndex(shard, table.partitioner().getShardCount())), scan);
+  }
+
+  /** Returns the number of matching rows. The shards count in parallel. */
+  public long count(Filter filter) {
+    return table.await(countAsync(filter));
+  }
+
+  public CompletableFuture<Long> countAsync(Filter filter) {
+    return TableContext.startOperation(() -> {
+      CompletableFuture<Long> total = CompletableFuture.completedFuture(0L);
+      for (ScanRequest request : createRequests(selectShards(filter), filter, List.of())) {
+        CompletableFuture<ScanPage> page =
+            table
+                .getRouter()
+                .callLeader(
+                    request.getShard(), RowMethods.START_SCAN, request, table.getPageTimeout());
+        total = total.thenCombine(page.thenApply(ScanPage::getRowCount), Long::sum);
+      }
+      return total;
+    });
+  }
+
+  /**
+   * Like {@link Table#writeAll}, but fails with VERSION_EXPIRED, and writes nothing, if the pinned
+   * version is no longer the table's current one.
+   */
+  @CanIgnoreReturnValue
+  public WriteResult writeAll(List<Mutation> mutations) {
+    return table.await(writeAllAsync(mutations));
+  }
+
+  public CompletableFuture<WriteResult> writeAllAsync(List<Mutation> mutations) {
+    return RowWriter.writeRows(table, mutations, OptionalLong.of(getVersion()));
+  }
+
+  /** Stops renewing the pin. */
+  @Override
+  public void close() {
+    if (lease != null) {
+      lease.close();
+    }
+  }
+
+  private List<Integer> selectShards(Filter filter) {
+    return ShardPruner.selectShards(table.schema(), table.partitioner(), filter);
+  }
+
+  private RowCursor scanShards(List<Integer> shards, Scan scan) {
+    Projection projection = Projection.resolve(table.schema(), scan.columns());
+    return new RowCursor(
+        table,
+        projection,
+        createRequests(shards, scan.filter(), projection.columns()),
+        scan.limit());
+  }
+
+  private List<ScanRequest> createRequests(
+      List<Integer> shards, Filter filter, List<Integer> columns) {
+    var request =
+        ScanRequest.newBuilder()
+            .setView(selector)
+            .addAllColumns(columns)
+            .setFilter(filter.toMessage(table.schema()))
+            .setLimit(Long.MAX_VALUE);
+    return shards.stream().map(shard -> request.setShard(shard).build()).toList();
+  }
+}

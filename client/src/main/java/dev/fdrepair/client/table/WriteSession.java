@@ -1,0 +1,40 @@
+package dev.fdrepair.client.table;
+
+import dev.fdrepair.client.table.proto.WriteId;
+import dev.fdrepair.client.table.wire.RowLimits;
+import dev.fdrepair.core.ErrorCode;
+import dev.fdrepair.core.FdRepairException;
+import java.util.NavigableSet;
+import java.util.TreeSet;
+
+/** Numbers one client's writes to one shard, so that the shard applies each once. Thread-safe. */
+final class WriteSession {
+  private final long clientId;
+  private final NavigableSet<Long> incompleteSequences = new TreeSet<>();
+  private long nextSequence;
+
+  WriteSession(long clientId) {
+    this.clientId = clientId;
+  }
+
+  /** Returns the id of a new write, or throws OVERLOADED if too many are incomplete. */
+  synchronized WriteId beginWrite() {
+    if (incompleteSequences.size() >= RowLimits.MAX_PENDING_WRITES) {
+      throw new FdRepairException(
+          ErrorCode.OVERLOADED,
+          "the client has " + RowLimits.MAX_PENDING_WRITES + " incomplete writes to one shard");
+    }
+    long sequence = nextSequence++;
+    incompleteSequences.add(sequence);
+    return WriteId.newBuilder()
+        .setClientId(clientId)
+        .setSequence(sequence)
+        .setFirstIncompleteSequence(incompleteSequences.first())
+        .build();
+  }
+
+  /** Records that the write will not be sent again. */
+  synchronized void endWrite(WriteId id) {
+    incompleteSequences.remove(id.getSequence());
+  }
+}

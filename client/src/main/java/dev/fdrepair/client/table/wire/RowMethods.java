@@ -1,0 +1,45 @@
+package dev.fdrepair.client.table.wire;
+
+import com.google.protobuf.Empty;
+import dev.fdrepair.client.table.proto.GetRequest;
+import dev.fdrepair.client.table.proto.GetResponse;
+import dev.fdrepair.client.table.proto.PageToken;
+import dev.fdrepair.client.table.proto.RewriteLogRequest;
+import dev.fdrepair.client.table.proto.RewritePage;
+import dev.fdrepair.client.table.proto.RowRewritesRequest;
+import dev.fdrepair.client.table.proto.ScanPage;
+import dev.fdrepair.client.table.proto.ScanRequest;
+import dev.fdrepair.client.table.proto.WriteRequest;
+import dev.fdrepair.client.table.proto.WriteResponse;
+import dev.fdrepair.rpc.Method;
+import dev.fdrepair.rpc.Role;
+import dev.fdrepair.rpc.TrafficClass;
+
+/** The methods of {@code rows.proto}. */
+public final class RowMethods {
+  public static final Method<GetRequest, GetResponse> GET_ROWS =
+      Method.of("rows.get", Role.READER, GetRequest.parser(), GetResponse.parser());
+  public static final Method<WriteRequest, WriteResponse> WRITE_ROWS =
+      Method.of("rows.write", Role.WRITER, WriteRequest.parser(), WriteResponse.parser());
+  public static final Method<ScanRequest, ScanPage> START_SCAN =
+      Method.of("rows.startScan", Role.READER, ScanRequest.parser(), ScanPage.parser())
+          .withTrafficClass(TrafficClass.BULK);
+
+  /** Served by the node that the token names, even if it no longer leads the shard. */
+  public static final Method<PageToken, ScanPage> CONTINUE_SCAN =
+      Method.of("rows.continueScan", Role.READER, PageToken.parser(), ScanPage.parser())
+          .withTrafficClass(TrafficClass.BULK);
+
+  public static final Method<PageToken, Empty> CLOSE_SCAN =
+      Method.of("rows.closeScan", Role.READER, PageToken.parser(), Empty.parser())
+          .withTrafficClass(TrafficClass.BULK);
+  public static final Method<RewriteLogRequest, RewritePage> READ_REWRITE_LOG =
+      Method.of(
+              "rows.readRewriteLog", Role.READER, RewriteLogRequest.parser(), RewritePage.parser())
+          .withTrafficClass(TrafficClass.BULK);
+  public static final Method<RowRewritesRequest, RewritePage> FIND_ROW_REWRITES =
+      Method.of(
+          "rows.findRowRewrites", Role.READER, RowRewritesRequest.parser(), RewritePage.parser());
+
+  private RowMethods() {}
+}
