@@ -2,20 +2,87 @@ package dev.fdrepair.repair;
 
 import dev.fdrepair.core.ErrorCode;
 import dev.fdrepair.core.FdRepairException;
-import java.util.BitSet;
+import dev.fdrepair.core.exchange.Exchange;
+import dev.fdrepair.core.rules.Condition;
+import dev.fdrepair.core.rules.Rule;
+import dev.fdrepair.core.table.Rewrite;
+import dev.fdrepair.repair.check.RewriteLimit;
+import dev.fdrepair.repair.classes.GuardedRepair;
+import dev.fdrepair.repair.classes.MergeRepair;
+import dev.fdrepair.repair.classes.ProtectedConflicts;
+import dev.fdrepair.repair.count.GroupCounter;
+import dev.fdrepair.repair.count.RowSelection;
+import dev.fdrepair.repair.table.TouchedCells;
+import dev.fdrepair.repair.table.WorkingTable;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
-/** The entry point of a repair pass. Every worker calls the same method, from one task. */
-@SuppressWarnings("DoNotCallSuggester")
+/**
+ * The entry point of a repair pass. Every worker calls the same method, from one task. A pass that
+ * cannot repair the table throws FdRepairException with code ABORTED on every worker; its message
+ * may contain primary keys, so it must not reach a server log.
+ */
 public final class RepairPass {
-  private RepairPass() {}
+  private final WorkerContext context;
+  private final RepairOptions options;
+  private final WorkingTable table;
+  private final GroupCounter counter;
+  private final Exchange exchange;
 
-  public static RepairResult runFullPass(WorkerContext context, RepairOptions options) {
-    throw new FdRepairException(ErrorCode.UNSUPPORTED, "the pass is not implemented yet");
+  private RepairPass(
+      WorkerContext context, RepairOptions options, @Nullable TouchedCells touchedCells) {
+    this.context = context;
+    this.options = options;
+    table = new WorkingTable(context.schema(), context.rules(), context.batches(), touchedCells);
+    counter = context.createCounter(table, options.countOptions());
+    exchange = context.exchange();
   }
 
+  /** Repairs the snapshot and returns this worker's rewrites. */
+  public static RepairResult runFullPass(WorkerContext context, RepairOptions options) {
+    return new RepairPass(context, options, null).runStages();
+  }
+
+  /** Returns the same result as a full pass, but examines only the groups of the touched cells. */
   public static RepairResult runIncrementalPass(
-      WorkerContext context, RepairOptions options, List<BitSet> touchedRowsByBatch) {
-    return runFullPass(context, options);
+      WorkerContext context, RepairOptions options, TouchedCells touchedCells) {
+    return new RepairPass(context, options, touchedCells).runStages();
+  }
+
+  private RepairResult runStages() {
+    context.phaseListener().accept("count");
+    new ProtectedConflicts(table, counter, exchange).checkRepairExists();
+    List<Condition> placeholders = List.of();
+    context.phaseListener().accept("classes");
+    switch (options.policy()) {
+      case GUARDED -> new GuardedRepair(table, counter, exchange).repairTable();
+      case MERGE -> new MergeRepair(table, counter, exchange).repairTable();
+    }
+    context.phaseListener().accept("recheck");
+    recheckGroups();
+    List<List<Rewrite>> rewritesByBatch = table.getRewrites();
+    List<String> breaches =
+        new RewriteLimit(options.maxRewriteShare()).findBreaches(table, rewritesByBatch, exchange);
+    return new RepairResult(
+        rewritesByBatch, table.getSnapshot().getLiveRowCount(), breaches, placeholders);
+  }
+
+  /** Aborts unless the exact counts of every violating or rewritten group are now uniform. */
+  private void recheckGroups() {
+    List<Rule> rules = context.rules().rules();
+    List<Integer> dependents = rules.stream().map(Rule::dependent).distinct().toList();
+    long[] groupCounts =
+        counter.findViolations(dependents, RowSelection.DISSENTING).groupCountsByRule();
+    for (Rule rule : rules) {
+      if (groupCounts[rule.index()] > 0) {
+        throw new FdRepairException(
+            ErrorCode.ABORTED,
+            "the recheck found "
+                + groupCounts[rule.index()]
+                + " groups that violate rule \""
+                + rule.text()
+                + "\"");
+      }
+    }
   }
 }

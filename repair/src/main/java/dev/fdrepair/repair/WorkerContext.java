@@ -5,6 +5,9 @@ import dev.fdrepair.core.env.Scheduler;
 import dev.fdrepair.core.exchange.Exchange;
 import dev.fdrepair.core.rules.RuleSet;
 import dev.fdrepair.core.table.RowBatch;
+import dev.fdrepair.repair.count.CountOptions;
+import dev.fdrepair.repair.count.GroupCounter;
+import dev.fdrepair.repair.table.WorkingTable;
 import java.util.List;
 import java.util.function.Consumer;
 
@@ -22,4 +25,19 @@ public record WorkerContext(
     Exchange exchange,
     Scheduler scheduler,
     long memoryBudgetBytes,
-    Consumer<String> phaseListener) {}
+    Consumer<String> phaseListener) {
+
+  /** Creates the counter of {@code table}, within this worker's memory budget. */
+  public GroupCounter createCounter(WorkingTable table, CountOptions options) {
+    long budget = exchange.reduceLongs(new long[] {memoryBudgetBytes}, Math::min)[0];
+    return GroupCounter.create(
+        table,
+        exchange,
+        scheduler,
+        new CountOptions(
+            options.seed(),
+            options.resolverStrategy(),
+            options.splitsHeavyGroups(),
+            Math.min(budget, options.memoryBudgetBytes())));
+  }
+}

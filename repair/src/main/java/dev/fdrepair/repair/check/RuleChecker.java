@@ -1,17 +1,108 @@
 package dev.fdrepair.repair.check;
 
-import dev.fdrepair.core.ErrorCode;
-import dev.fdrepair.core.FdRepairException;
+import com.google.common.collect.Streams;
+import dev.fdrepair.core.Value;
+import dev.fdrepair.core.exchange.Exchange;
+import dev.fdrepair.core.rules.Rule;
 import dev.fdrepair.repair.WorkerContext;
+import dev.fdrepair.repair.collective.GroupIds;
+import dev.fdrepair.repair.collective.RecordCodec;
+import dev.fdrepair.repair.collective.Reduction;
+import dev.fdrepair.repair.count.ColumnSummary;
+import dev.fdrepair.repair.count.CountOptions;
+import dev.fdrepair.repair.count.Determinant;
+import dev.fdrepair.repair.count.GroupCounter;
+import dev.fdrepair.repair.count.GroupRows;
+import dev.fdrepair.repair.count.RowSelection;
+import dev.fdrepair.repair.count.Violations;
+import dev.fdrepair.repair.table.WorkingTable;
+import dev.fdrepair.repair.wire.MessageReader;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
 
-/** Reports each rule's violations without changing anything. Every worker calls it. */
-@SuppressWarnings("DoNotCallSuggester")
+/**
+ * Reports each rule's violations without changing anything. Every worker calls it, from one task.
+ */
 public final class RuleChecker {
+  private static final Reduction<Integer> LEAST_WORKER =
+      new Reduction<>(
+          new RecordCodec<Integer>(
+              (worker, writer) -> writer.writeVarint(worker), MessageReader::readInt),
+          Math::min);
+  private static final Reduction<List<RuleTally>> TALLY_SUMS =
+      new Reduction<>(
+          RuleTally.CODEC.toListCodec(),
+          (left, right) ->
+              Streams.zip(left.stream(), right.stream(), RuleTally::addTally).toList());
+
   private RuleChecker() {}
 
   /** Returns one report per rule, in rule order, equal on all workers. */
   public static List<RuleReport> checkTable(WorkerContext context, long seed) {
-    throw new FdRepairException(ErrorCode.UNSUPPORTED, "check is not implemented yet");
+    context.phaseListener().accept("check");
+    Exchange exchange = context.exchange();
+    List<Rule> rules = context.rules().rules();
+    var table = new WorkingTable(context.schema(), context.rules(), context.batches());
+    GroupCounter counter = context.createCounter(table, CountOptions.createDefault(seed));
+    List<Integer> dependents = rules.stream().map(Rule::dependent).distinct().toList();
+    Violations violations = counter.findViolations(dependents, RowSelection.DISSENTING);
+
+    List<GroupRows> groups = selectGroupsToReport(violations.localGroups(), exchange);
+    List<RuleTally> tallies = TALLY_SUMS.reduceAll(exchange, tallyGroups(groups, rules.size()));
+    long[] rowCounts =
+        exchange.sumLongs(countApplicableRows(context, table, counter.getDeterminants()));
+    return IntStream.range(0, rules.size())
+        .mapToObj(i -> tallies.get(i).createReport(i, rowCounts[i]))
+        .toList();
+  }
+
+  /** Several workers may hold dissenting rows of a group. The first of them reports it. */
+  private static List<GroupRows> selectGroupsToReport(List<GroupRows> groups, Exchange exchange) {
+    Integer workerIndex = exchange.getWorkerIndex();
+    Map<Value, Integer> reporters = new HashMap<>();
+    groups.forEach(group -> reporters.put(encodeGroup(group), workerIndex));
+    LEAST_WORKER.reduceByKey(exchange, reporters);
+    return groups.stream()
+        .filter(group -> workerIndex.equals(reporters.get(encodeGroup(group))))
+        .toList();
+  }
+
+  private static Value encodeGroup(GroupRows group) {
+    return GroupIds.encodeGroup(
+        group.determinant().rules().getFirst().index(), group.key().values());
+  }
+
+  private static List<RuleTally> tallyGroups(List<GroupRows> groups, int ruleCount) {
+    List<RuleTally> tallies = new ArrayList<>(Collections.nCopies(ruleCount, RuleTally.EMPTY));
+    for (GroupRows group : groups) {
+      for (Rule rule : group.determinant().rules()) {
+        ColumnSummary counts = group.summary().getColumn(rule.dependent());
+        if (counts.isViolated()) {
+          RuleTally tally =
+              RuleTally.ofGroup(group.key().values(), group.summary().rowCount(), counts);
+          tallies.set(rule.index(), tallies.get(rule.index()).addTally(tally));
+        }
+      }
+    }
+    return tallies;
+  }
+
+  private static long[] countApplicableRows(
+      WorkerContext context, WorkingTable table, List<Determinant> determinants) {
+    long[] rowCounts = new long[context.rules().rules().size()];
+    context
+        .scheduler()
+        .runInParallel(
+            determinants.size(),
+            i -> {
+              List<Rule> rules = determinants.get(i).rules();
+              long rowCount = ApplicableRows.countRows(table, rules.getFirst(), Long.MAX_VALUE);
+              rules.forEach(rule -> rowCounts[rule.index()] = rowCount);
+            });
+    return rowCounts;
   }
 }

@@ -1,0 +1,122 @@
+package dev.fdrepair.repair.check;
+
+import com.google.common.collect.Comparators;
+import dev.fdrepair.core.Value;
+import dev.fdrepair.core.table.ValueCount;
+import dev.fdrepair.repair.RepairOptions;
+import dev.fdrepair.repair.collective.RecordCodec;
+import dev.fdrepair.repair.collective.SortedLists;
+import dev.fdrepair.repair.count.ColumnSummary;
+import dev.fdrepair.repair.wire.MessageReader;
+import dev.fdrepair.repair.wire.MessageWriter;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.stream.LongStream;
+
+/** The additive part of a {@link RuleReport}, over some of one rule's violating groups. */
+record RuleTally(
+    long groupCount,
+    long rowCount,
+    long minorityRowCount,
+    List<GroupSample> samples,
+    List<GroupSample> placeholders) {
+  static final RuleTally EMPTY = new RuleTally(0, 0, 0, List.of(), List.of());
+  static final RecordCodec<RuleTally> CODEC =
+      new RecordCodec<>(RuleTally::writeTo, RuleTally::readFrom);
+
+  private static final int SAMPLE_COUNT = 3;
+  private static final int MIN_PLACEHOLDER_ROWS = 50;
+  private static final double MAX_PLACEHOLDER_WINNER_SHARE = 0.1;
+  private static final Comparator<GroupSample> SAMPLE_ORDER =
+      Comparator.comparingLong(RuleTally::countMinorityRows)
+          .reversed()
+          .thenComparing(
+              GroupSample::key, Comparators.lexicographical(Comparator.<Value>naturalOrder()));
+
+  static RuleTally ofGroup(List<Value> key, long rowCount, ColumnSummary counts) {
+    List<ValueCount> topValues = new ArrayList<>();
+    counts
+        .topValues()
+        .forEach(tally -> topValues.add(new ValueCount(tally.value(), tally.rowCount())));
+    if (counts.nullRowCount() > 0) {
+      topValues.add(new ValueCount(null, counts.nullRowCount()));
+    }
+    topValues.sort(Comparator.comparingLong(ValueCount::count).reversed());
+    var sample = new GroupSample(key, rowCount, List.copyOf(topValues));
+    boolean isPlaceholder =
+        rowCount >= MIN_PLACEHOLDER_ROWS
+            && topValues.getFirst().count() < MAX_PLACEHOLDER_WINNER_SHARE * rowCount;
+    return new RuleTally(
+        1,
+        rowCount,
+        countMinorityRows(sample),
+        List.of(sample),
+        isPlaceholder ? List.of(sample) : List.of());
+  }
+
+  RuleTally addTally(RuleTally other) {
+    return new RuleTally(
+        groupCount + other.groupCount,
+        rowCount + other.rowCount,
+        minorityRowCount + other.minorityRowCount,
+        SortedLists.mergeFirst(samples, other.samples, SAMPLE_ORDER, SAMPLE_COUNT),
+        SortedLists.mergeFirst(placeholders, other.placeholders, SAMPLE_ORDER, SAMPLE_COUNT));
+  }
+
+  /** A rule is not false if one placeholder explains its violations, and a false rule has none. */
+  RuleReport createReport(int ruleIndex, long applicableRowCount) {
+    long explainedRowCount =
+        placeholders.isEmpty() ? 0 : countMinorityRows(placeholders.getFirst());
+    boolean likelyFalse =
+        new RewriteLimit(RepairOptions.DEFAULT_MAX_REWRITE_SHARE)
+            .isExceeded(
+                minorityRowCount - explainedRowCount, applicableRowCount - explainedRowCount);
+    return new RuleReport(
+        ruleIndex,
+        applicableRowCount,
+        groupCount,
+        rowCount,
+        minorityRowCount,
+        likelyFalse,
+        samples,
+        likelyFalse ? List.of() : placeholders);
+  }
+
+  private static long countMinorityRows(GroupSample sample) {
+    return sample.rowCount() - sample.topValues().getFirst().count();
+  }
+
+  private static RuleTally readFrom(MessageReader reader) {
+    return new RuleTally(
+        reader.readVarint(),
+        reader.readVarint(),
+        reader.readVarint(),
+        reader.readList(() -> readSample(reader)),
+        reader.readList(() -> readSample(reader)));
+  }
+
+  private void writeTo(MessageWriter writer) {
+    LongStream.of(groupCount, rowCount, minorityRowCount).forEach(writer::writeVarint);
+    writer.writeList(samples, sample -> writeSample(sample, writer));
+    writer.writeList(placeholders, sample -> writeSample(sample, writer));
+  }
+
+  private static GroupSample readSample(MessageReader reader) {
+    return new GroupSample(
+        reader.readList(reader::readNonNullValue),
+        reader.readVarint(),
+        reader.readList(() -> new ValueCount(reader.readValue(), reader.readVarint())));
+  }
+
+  private static void writeSample(GroupSample sample, MessageWriter writer) {
+    writer.writeList(sample.key(), writer::writeValue);
+    writer.writeVarint(sample.rowCount());
+    writer.writeList(
+        sample.topValues(),
+        valueCount -> {
+          writer.writeValue(valueCount.value());
+          writer.writeVarint(valueCount.count());
+        });
+  }
+}

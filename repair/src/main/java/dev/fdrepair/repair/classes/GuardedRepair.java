@@ -1,0 +1,90 @@
+package dev.fdrepair.repair.classes;
+
+import dev.fdrepair.core.exchange.Exchange;
+import dev.fdrepair.core.rules.Rule;
+import dev.fdrepair.repair.count.GroupCounter;
+import dev.fdrepair.repair.count.RowSelection;
+import dev.fdrepair.repair.count.Violations;
+import dev.fdrepair.repair.table.WorkingTable;
+import java.util.Arrays;
+import java.util.List;
+
+/**
+ * Policy {@code guarded}: votes, merges groups where that is cheap, and detaches the other bridge
+ * rows. Every iteration handles all columns in the same rounds and touches only dissenting rows.
+ *
+ * <p>The voting iterations are limited in number. The iterations after them first give each class
+ * of the rigid rules one value and then only set cells to NULL, so the stage terminates.
+ */
+public final class GuardedRepair {
+  /** The voting iterations beyond one for each column that a rewrite can propagate through. */
+  private static final int EXTRA_VOTING_ITERATIONS = 6;
+
+  /** Voting ends after this many iterations that leave every rule's violation count unchanged. */
+  private static final int MAX_STALLED_ITERATIONS = 4;
+
+  private final WorkingTable table;
+  private final GroupCounter counter;
+  private final Exchange exchange;
+  private final Protection protection;
+  private final Election election;
+  private final RowResolver resolver;
+  private final List<Integer> dependents;
+
+  public GuardedRepair(WorkingTable table, GroupCounter counter, Exchange exchange) {
+    this.table = table;
+    this.counter = counter;
+    this.exchange = exchange;
+    protection = new Protection(table.getSchema(), table.getRuleSet());
+    election = new Election(table, protection.getGraph(), counter, exchange);
+    resolver = new RowResolver(table, protection);
+    dependents =
+        table.getRuleSet().rules().stream().map(Rule::dependent).distinct().sorted().toList();
+  }
+
+  /** Removes every violation. {@link ProtectedConflicts#checkRepairExists} must have passed. */
+  public void repairTable() {
+    Violations violations = runVotingIterations();
+    while (!violations.isTableConsistent()) {
+      if (!mergeRigidClasses(violations)) {
+        resolver.detachRows(election.collectVotes(violations, (_, _) -> true));
+      }
+      violations = findViolations();
+    }
+  }
+
+  /** Returns the violations that are left. */
+  private Violations runVotingIterations() {
+    int remainingIterations = dependents.size() + EXTRA_VOTING_ITERATIONS;
+    int stalledIterations = 0;
+    Violations violations = findViolations();
+    while (!violations.isTableConsistent()
+        && remainingIterations-- > 0
+        && stalledIterations < MAX_STALLED_ITERATIONS) {
+      resolver.resolveRows(election.collectVotes(violations, resolver::mayDetach));
+      long[] previousCounts = violations.groupCountsByRule();
+      violations = findViolations();
+      stalledIterations =
+          Arrays.equals(previousCounts, violations.groupCountsByRule()) ? stalledIterations + 1 : 0;
+    }
+    return violations;
+  }
+
+  /** Returns whether a rigid rule was violated. */
+  private boolean mergeRigidClasses(Violations violations) {
+    boolean merged = false;
+    for (int column : dependents) {
+      List<Rule> rules = protection.getRigidRules(column);
+      if (rules.stream().anyMatch(rule -> violations.groupCountsByRule()[rule.index()] > 0)) {
+        new ColumnMerger(table, counter, exchange, rules)
+            .mergeClasses(row -> resolver.isDetached(row, column));
+        merged = true;
+      }
+    }
+    return merged;
+  }
+
+  private Violations findViolations() {
+    return counter.findViolations(dependents, RowSelection.DISSENTING);
+  }
+}

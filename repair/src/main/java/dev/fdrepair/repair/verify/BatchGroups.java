@@ -1,0 +1,151 @@
+package dev.fdrepair.repair.verify;
+
+import dev.fdrepair.core.Hashes;
+import dev.fdrepair.core.Value;
+import dev.fdrepair.core.rules.Condition;
+import dev.fdrepair.core.rules.Rule;
+import dev.fdrepair.core.rules.RuleSet;
+import dev.fdrepair.core.table.ColumnVector;
+import dev.fdrepair.core.table.RowBatch;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
+import java.util.BitSet;
+import java.util.Set;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+
+/**
+ * The groups of one batch under one rule and in one key range, found on dictionary codes. Groups
+ * are numbered in the order of their first rows. One thread owns an instance.
+ */
+final class BatchGroups {
+  private static final long HASH_SEED = 0x5EED;
+  private static final int ABSENT = -1;
+
+  private final RowBatch batch;
+  private final int[] codes;
+  private final long[] keyHashesByRow;
+  private final int[] rows;
+  private final int[] groupsOfRows;
+  private final IntArrayList firstRows = new IntArrayList();
+
+  /**
+   * One column of all groups.
+   *
+   * @param firstCodes the code in each group's first row
+   * @param mixedGroups the groups in which another row has a different code
+   */
+  record GroupColumn(ColumnVector vector, int[] firstCodes, BitSet mixedGroups) {}
+
+  BatchGroups(RowBatch batch, RuleSet ruleSet, Rule rule, KeyRange range) {
+    this.batch = batch;
+    codes = new int[batch.getRowCount()];
+    keyHashesByRow = new long[codes.length];
+    var excludedRows = (BitSet) batch.getDeletedRows().clone();
+    for (Condition condition : rule.conditions()) {
+      ColumnVector vector = readCodes(condition.column());
+      excludeRows(findCodes(vector, value -> !value.equals(condition.value())), excludedRows);
+    }
+    for (int column : rule.determinant()) {
+      ColumnVector vector = readCodes(column);
+      Set<Value> ignoredValues =
+          ruleSet.ignoredValues().stream()
+              .filter(ignored -> ignored.column() == column)
+              .map(Condition::value)
+              .collect(Collectors.toSet());
+      excludeRows(
+          ignoredValues.isEmpty() ? new BitSet() : findCodes(vector, ignoredValues::contains),
+          excludedRows);
+      addToKeyHashes(vector);
+    }
+    rows = selectRows(range, excludedRows);
+    groupsOfRows = new int[rows.length];
+    rule.determinant().forEach(this::splitGroups);
+  }
+
+  long getKeyHash(int group) {
+    return keyHashesByRow[firstRows.getInt(group)];
+  }
+
+  /** Returns the number of rows of each group. */
+  int[] countRows() {
+    int[] rowCounts = new int[firstRows.size()];
+    for (int group : groupsOfRows) {
+      rowCounts[group]++;
+    }
+    return rowCounts;
+  }
+
+  GroupColumn readColumn(int column) {
+    ColumnVector vector = readCodes(column);
+    int[] firstCodes = new int[firstRows.size()];
+    for (int group = 0; group < firstCodes.length; group++) {
+      firstCodes[group] = codes[firstRows.getInt(group)];
+    }
+    var mixedGroups = new BitSet();
+    for (int i = 0; i < rows.length; i++) {
+      if (codes[rows[i]] != firstCodes[groupsOfRows[i]]) {
+        mixedGroups.set(groupsOfRows[i]);
+      }
+    }
+    return new GroupColumn(vector, firstCodes, mixedGroups);
+  }
+
+  private ColumnVector readCodes(int column) {
+    ColumnVector vector = batch.getColumn(column);
+    vector.readCodes(0, codes.length, codes);
+    return vector;
+  }
+
+  private static BitSet findCodes(ColumnVector vector, Predicate<Value> predicate) {
+    var matchingCodes = new BitSet();
+    for (int code = 0; code < vector.getDictionarySize(); code++) {
+      Value value = vector.decodeValue(code);
+      matchingCodes.set(code, value != null && predicate.test(value));
+    }
+    return matchingCodes;
+  }
+
+  /** Excludes the rows whose current code is NULL or one of {@code excludedCodes}. */
+  private void excludeRows(BitSet excludedCodes, BitSet excludedRows) {
+    for (int row = 0; row < codes.length; row++) {
+      if (codes[row] == ColumnVector.NULL_CODE || excludedCodes.get(codes[row])) {
+        excludedRows.set(row);
+      }
+    }
+  }
+
+  private void addToKeyHashes(ColumnVector vector) {
+    long[] valueHashes = new long[vector.getDictionarySize()];
+    vector.hashDictionary(HASH_SEED, valueHashes);
+    for (int row = 0; row < codes.length; row++) {
+      keyHashesByRow[row] = Hashes.combineHashes(keyHashesByRow[row], valueHashes[codes[row]]);
+    }
+  }
+
+  private int[] selectRows(KeyRange range, BitSet excludedRows) {
+    var selectedRows = new IntArrayList();
+    for (int row = 0; row < codes.length; row++) {
+      if (range.containsHash(keyHashesByRow[row]) && !excludedRows.get(row)) {
+        selectedRows.add(row);
+      }
+    }
+    return selectedRows.toIntArray();
+  }
+
+  /** Refines the groups by one more key column. */
+  private void splitGroups(int column) {
+    int dictionarySize = readCodes(column).getDictionarySize();
+    var refinedGroups = new Long2IntOpenHashMap(Math.min(rows.length, dictionarySize));
+    refinedGroups.defaultReturnValue(ABSENT);
+    firstRows.clear();
+    for (int i = 0; i < rows.length; i++) {
+      long groupAndCode = ((long) groupsOfRows[i] << Integer.SIZE) | codes[rows[i]];
+      groupsOfRows[i] = refinedGroups.putIfAbsent(groupAndCode, firstRows.size());
+      if (groupsOfRows[i] == ABSENT) {
+        groupsOfRows[i] = firstRows.size();
+        firstRows.add(rows[i]);
+      }
+    }
+  }
+}
