@@ -1,0 +1,125 @@
+package dev.fdrepair.storage;
+
+import com.google.protobuf.Empty;
+import dev.fdrepair.core.Value;
+import dev.fdrepair.storage.file.FileKind;
+import dev.fdrepair.storage.file.FramedFile;
+import dev.fdrepair.storage.file.LittleEndian;
+import dev.fdrepair.storage.file.SectionBuffer;
+import dev.fdrepair.storage.segment.Segment;
+import dev.fdrepair.storage.segment.SegmentBuilder;
+import it.unimi.dsi.fastutil.ints.Int2IntOpenCustomHashMap;
+import it.unimi.dsi.fastutil.ints.IntHash;
+import it.unimi.dsi.fastutil.longs.LongList;
+import java.lang.foreign.MemorySegment;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+
+/**
+ * Applies a {@link DuplicatePolicy} to all rows of one load by marking the losing rows as deleted.
+ * Earlier segments are searched through their key indexes, and their source tags are in mapped
+ * files, so the heap does not grow with the load. Confined to the thread of its {@link LoadWriter}.
+ */
+final class DuplicateResolver {
+  /** A segment whose deleted-row set still grows. */
+  private record TaggedSegment(TableSegment rows, MemorySegment sourceTags) {
+    long getSourceTag(int row) {
+      return sourceTags.getAtIndex(LittleEndian.LONG, row);
+    }
+  }
+
+  private final TableFiles files;
+  private final DuplicatePolicy policy;
+  private final List<TaggedSegment> segments = new ArrayList<>();
+
+  DuplicateResolver(TableFiles files, DuplicatePolicy policy) {
+    this.files = files;
+    this.policy = policy;
+  }
+
+  List<TableSegment> getSegments() {
+    return segments.stream().map(TaggedSegment::rows).toList();
+  }
+
+  /** Returns the rows of {@code builder} that lose against another of its rows. */
+  BitSet resolveWithinSegment(SegmentBuilder builder, long[] keyHashes, LongList sourceTags) {
+    var winners =
+        new Int2IntOpenCustomHashMap(keyHashes.length, new KeyEquality(builder, keyHashes));
+    winners.defaultReturnValue(Segment.NO_ROW);
+    var losingRows = new BitSet();
+    for (int row = 0; row < keyHashes.length; row++) {
+      int otherRow = winners.putIfAbsent(row, row);
+      if (otherRow == Segment.NO_ROW) {
+        continue;
+      }
+      if (isWinner(
+          builder.getKeyValues(row), sourceTags.getLong(row), sourceTags.getLong(otherRow))) {
+        losingRows.set(winners.put(row, row));
+      } else {
+        losingRows.set(row);
+      }
+    }
+    return losingRows;
+  }
+
+  /** Resolves the live rows of {@code rows} against those of all earlier segments. */
+  void addSegment(TableSegment rows, long[] keyHashes, LongList sourceTags) {
+    var added = new TaggedSegment(rows, spillSourceTags(sourceTags));
+    for (TaggedSegment earlier : segments) {
+      rows.forEachLiveRow(row -> resolveRow(added, row, keyHashes[row], earlier));
+    }
+    segments.add(added);
+  }
+
+  private void resolveRow(TaggedSegment added, int row, long keyHash, TaggedSegment earlier) {
+    Segment addedSegment = added.rows().segment();
+    Segment earlierSegment = earlier.rows().segment();
+    int earlierRow =
+        earlierSegment.findCandidateRow(
+            keyHash, candidate -> earlierSegment.hasKey(candidate, addedSegment.getKey(row)));
+    if (earlierRow == Segment.NO_ROW || earlier.rows().deletedRows().get(earlierRow)) {
+      return;
+    }
+    if (isWinner(
+        addedSegment.getKey(row).values(),
+        added.getSourceTag(row),
+        earlier.getSourceTag(earlierRow))) {
+      earlier.rows().deletedRows().set(earlierRow);
+    } else {
+      added.rows().deletedRows().set(row);
+    }
+  }
+
+  private boolean isWinner(List<Value> key, long sourceTag, long otherSourceTag) {
+    return switch (policy) {
+      case ERROR -> throw new DuplicateKeyException(key, sourceTag, otherSourceTag);
+      case FIRST -> sourceTag < otherSourceTag;
+      case LAST -> sourceTag >= otherSourceTag;
+    };
+  }
+
+  private MemorySegment spillSourceTags(LongList sourceTags) {
+    var section = new SectionBuffer();
+    sourceTags.forEach(section::appendLong);
+    try (FramedFile.Writer writer = files.createFile(FileKind.SOURCE_TAGS)) {
+      writer.appendSection(section.getContent());
+      FramedFile file = writer.finishTemporarily(Empty.getDefaultInstance());
+      return file.openSection(0).readSlice(section.getContent().byteSize());
+    }
+  }
+
+  /** Compares row indexes by the rows' keys. */
+  private record KeyEquality(SegmentBuilder builder, long[] keyHashes) implements IntHash.Strategy {
+    @Override
+    public int hashCode(int row) {
+      return (int) keyHashes[row];
+    }
+
+    @Override
+    public boolean equals(int firstRow, int secondRow) {
+      return keyHashes[firstRow] == keyHashes[secondRow]
+          && builder.haveSameKey(firstRow, secondRow);
+    }
+  }
+}

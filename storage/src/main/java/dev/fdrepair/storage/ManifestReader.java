@@ -1,0 +1,104 @@
+package dev.fdrepair.storage;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
+import dev.fdrepair.core.ErrorCode;
+import dev.fdrepair.core.FdRepairException;
+import dev.fdrepair.storage.file.FileKind;
+import dev.fdrepair.storage.proto.StoredLayer;
+import dev.fdrepair.storage.proto.StoredLayerStack;
+import dev.fdrepair.storage.proto.StoredManifest;
+import dev.fdrepair.storage.proto.StoredOperation;
+import dev.fdrepair.storage.proto.StoredVersion;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/** Rebuilds a {@link TableState} from a manifest. Layers that stacks share are opened once. */
+final class ManifestReader {
+  private final TableFiles files;
+  private final Map<String, Overlay> layersByName = new HashMap<>();
+  private final Map<String, TableSegment> segmentsByName = new HashMap<>();
+
+  private ManifestReader(TableFiles files) {
+    this.files = files;
+  }
+
+  static TableState readState(TableFiles files, ByteString bytes) {
+    StoredManifest manifest = parseManifest(bytes);
+    var reader = new ManifestReader(files);
+    var live = new LiveTable(files, reader.readLayers(manifest.getLive()));
+    var state = new TableState(live, manifest.getTableVersion());
+    for (StoredVersion version : manifest.getRetainedVersionsList()) {
+      state.retainedVersions.put(version.getTableVersion(), reader.readLayers(version.getLayers()));
+    }
+    for (StoredOperation operation : manifest.getOperationsList()) {
+      state.operations.put(operation.getOperationId(), reader.readOperation(operation));
+    }
+    return state;
+  }
+
+  private static StoredManifest parseManifest(ByteString bytes) {
+    StoredManifest manifest;
+    try {
+      manifest = StoredManifest.parseFrom(bytes);
+    } catch (InvalidProtocolBufferException failure) {
+      throw new FdRepairException(
+          ErrorCode.CORRUPT_DATA, "the table manifest is malformed", failure);
+    }
+    if (manifest.getFormatVersion() != ManifestWriter.FORMAT_VERSION) {
+      throw new FdRepairException(
+          ErrorCode.UNSUPPORTED,
+          "the table manifest has format version %d, but this release reads %d"
+              .formatted(manifest.getFormatVersion(), ManifestWriter.FORMAT_VERSION));
+    }
+    return manifest;
+  }
+
+  private OperationState readOperation(StoredOperation stored) {
+    var operation = new OperationState();
+    operation.markerPosition = stored.getMarkerPosition();
+    if (stored.hasSnapshot()) {
+      operation.snapshot = readLayers(stored.getSnapshot());
+    }
+    if (stored.hasLoadFileName()) {
+      operation.stagedLoad = SegmentList.readFile(files, stored.getLoadFileName(), segmentsByName);
+    }
+    if (stored.hasPatchFileName()) {
+      operation.patchFileName = stored.getPatchFileName();
+    }
+    if (stored.hasLayersAtCommit()) {
+      operation.layersAtCommit = readLayers(stored.getLayersAtCommit());
+    }
+    if (stored.hasSupersededFileName()) {
+      operation.supersededFileName = stored.getSupersededFileName();
+    }
+    return operation;
+  }
+
+  private LayerStack readLayers(StoredLayerStack stored) {
+    List<Overlay> overlays = new ArrayList<>();
+    for (StoredLayer layer : stored.getOverlaysList()) {
+      overlays.add(layersByName.computeIfAbsent(layer.getFileName(), _ -> readOverlay(layer)));
+    }
+    return new LayerStack(
+        stored.hasBase() ? readSegmentList(stored.getBase()) : SegmentList.EMPTY, overlays);
+  }
+
+  private Overlay readOverlay(StoredLayer layer) {
+    String fileName = layer.getFileName();
+    if (FileKind.MEMTABLE.matchesName(fileName)) {
+      return Memtable.readFile(files, fileName);
+    }
+    if (FileKind.PATCH.matchesName(fileName)) {
+      return new CommittedPatch(Patch.open(files, fileName), layer.getPosition());
+    }
+    return readSegmentList(layer);
+  }
+
+  private SegmentList readSegmentList(StoredLayer layer) {
+    SegmentList list = SegmentList.readFile(files, layer.getFileName(), segmentsByName);
+    return layer.getPosition() == 0 ? list : list.withCommitPosition(layer.getPosition());
+  }
+}

@@ -1,0 +1,69 @@
+package dev.fdrepair.storage;
+
+import com.google.protobuf.ByteString;
+import dev.fdrepair.storage.proto.StoredLayer;
+import dev.fdrepair.storage.proto.StoredLayerStack;
+import dev.fdrepair.storage.proto.StoredManifest;
+import dev.fdrepair.storage.proto.StoredOperation;
+import dev.fdrepair.storage.proto.StoredVersion;
+
+/** Describes a {@link TableState} in terms of file names, without I/O. */
+final class ManifestWriter {
+  static final int FORMAT_VERSION = 1;
+
+  private ManifestWriter() {}
+
+  /** Encodes {@code state}, whose memtable the caller has sealed. */
+  static ByteString encodeState(TableState state) {
+    StoredManifest.Builder manifest =
+        StoredManifest.newBuilder()
+            .setFormatVersion(FORMAT_VERSION)
+            .setTableVersion(state.version)
+            .setLive(encodeLayers(state.live.getSealedLayers()));
+    state.retainedVersions.forEach((version, layers) ->
+        manifest.addRetainedVersions(
+            StoredVersion.newBuilder().setTableVersion(version).setLayers(encodeLayers(layers))));
+    state.operations.forEach((operationId, operation) ->
+        manifest.addOperations(encodeOperation(operationId, operation)));
+    return manifest.build().toByteString();
+  }
+
+  private static StoredOperation encodeOperation(long operationId, OperationState operation) {
+    StoredOperation.Builder stored =
+        StoredOperation.newBuilder()
+            .setOperationId(operationId)
+            .setMarkerPosition(operation.markerPosition);
+    if (operation.snapshot != null) {
+      stored.setSnapshot(encodeLayers(operation.snapshot));
+    }
+    if (operation.stagedLoad != null) {
+      stored.setLoadFileName(operation.stagedLoad.fileName());
+    }
+    if (operation.patchFileName != null) {
+      stored.setPatchFileName(operation.patchFileName);
+    }
+    if (operation.layersAtCommit != null) {
+      stored.setLayersAtCommit(encodeLayers(operation.layersAtCommit));
+    }
+    if (operation.supersededFileName != null) {
+      stored.setSupersededFileName(operation.supersededFileName);
+    }
+    return stored.build();
+  }
+
+  private static StoredLayerStack encodeLayers(LayerStack layers) {
+    StoredLayerStack.Builder stored = StoredLayerStack.newBuilder();
+    if (!layers.base().isEmpty()) {
+      stored.setBase(encodeLayer(layers.base()));
+    }
+    layers.overlays().forEach(overlay -> stored.addOverlays(encodeLayer(overlay)));
+    return stored.build();
+  }
+
+  private static StoredLayer encodeLayer(Overlay layer) {
+    return StoredLayer.newBuilder()
+        .setFileName(layer.fileName())
+        .setPosition(layer.position())
+        .build();
+  }
+}

@@ -1,0 +1,84 @@
+package dev.fdrepair.storage;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.fdrepair.storage.file.FileKind;
+import dev.fdrepair.storage.file.FramedFile;
+import dev.fdrepair.storage.proto.SupersededMetadata;
+import java.util.BitSet;
+import java.util.Set;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a store holds for one pass, undo or load. Guarded by the store's lock; the objects that the
+ * fields refer to are immutable.
+ */
+final class OperationState {
+  /** 0 for an operation without a marker. */
+  long markerPosition;
+
+  /** The table at the marker, until it is released. */
+  @Nullable LayerStack snapshot;
+
+  @Nullable SegmentList stagedLoad;
+
+  /**
+   * The staged or committed patch. It is mapped only while it is used, as logs are kept for ever.
+   */
+  @Nullable String patchFileName;
+
+  /**
+   * The table just before the patch's commit, until {@link #supersededFileName} is derived from it.
+   */
+  @Nullable LayerStack layersAtCommit;
+
+  @Nullable String supersededFileName;
+
+  boolean isPatchCommitted() {
+    return layersAtCommit != null || supersededFileName != null;
+  }
+
+  CommittedPatch openPatch(TableFiles files) {
+    return new CommittedPatch(Patch.open(files, requireNonNull(patchFileName)), markerPosition);
+  }
+
+  RewriteLog openRewriteLog(TableFiles files) {
+    CommittedPatch patch = openPatch(files);
+    return new RewriteLog(patch.patch(), markerPosition, createFlagReader(files, patch));
+  }
+
+  /** Returns a reader of the superseded flags that may run without the store's lock. */
+  Supplier<BitSet> createFlagReader(TableFiles files, CommittedPatch patch) {
+    LayerStack layers = layersAtCommit;
+    String fileName = supersededFileName;
+    if (layers != null) {
+      return () -> patch.findSupersededEntries(layers);
+    }
+    if (fileName == null) {
+      return BitSet::new;
+    }
+    FramedFile file = files.openFile(fileName, FileKind.SUPERSEDED);
+    return () ->
+        Messages.decodeBitmap(
+            file.parseMetadata(SupersededMetadata.parser()).getSupersededRewrites());
+  }
+
+  Stream<LayerStack> streamLayerStacks() {
+    return Stream.concat(Stream.ofNullable(snapshot), Stream.ofNullable(layersAtCommit));
+  }
+
+  /** Adds the files that the operation needs apart from those of its layer stacks. */
+  void collectFileNames(Set<String> names) {
+    if (stagedLoad != null) {
+      stagedLoad.collectFileNames(names);
+    }
+    if (patchFileName != null) {
+      names.add(patchFileName);
+    }
+    if (supersededFileName != null) {
+      names.add(supersededFileName);
+    }
+  }
+}

@@ -1,0 +1,51 @@
+package dev.fdrepair.storage;
+
+import dev.fdrepair.storage.file.FileKind;
+import dev.fdrepair.storage.file.FramedFile;
+import dev.fdrepair.storage.segment.PrimaryKey;
+import dev.fdrepair.storage.segment.Segment;
+import java.util.ArrayList;
+import java.util.List;
+
+/** A patch file, whose rewrites are numbered in file order. Immutable. */
+record Patch(String fileName, List<Segment> segments) {
+  /** The rewrite with the number {@code index}, which is one row of a segment. */
+  record Entry(int index, Segment segment, int row) {}
+
+  /** Opens a patch without reading its rewrites. */
+  static Patch open(TableFiles files, String fileName) {
+    FramedFile file = files.openFile(fileName, FileKind.PATCH);
+    return new Patch(
+        fileName, Segment.readSegments(file, PatchFormat.createLayout(files.getSchema())));
+  }
+
+  int getEntryCount() {
+    return segments.stream().mapToInt(Segment::getRowCount).sum();
+  }
+
+  Entry getEntry(int index) {
+    int row = index;
+    for (Segment segment : segments) {
+      if (row >= 0 && row < segment.getRowCount()) {
+        return new Entry(index, segment, row);
+      }
+      row -= segment.getRowCount();
+    }
+    throw new IndexOutOfBoundsException(index);
+  }
+
+  List<Entry> findEntries(PrimaryKey key) {
+    List<Entry> entries = new ArrayList<>();
+    int firstIndex = 0;
+    for (Segment segment : segments) {
+      int row = segment.findRow(key);
+      for (;
+          row != Segment.NO_ROW && row < segment.getRowCount() && segment.hasKey(row, key);
+          row++) {
+        entries.add(new Entry(firstIndex + row, segment, row));
+      }
+      firstIndex += segment.getRowCount();
+    }
+    return entries;
+  }
+}

@@ -1,0 +1,121 @@
+package dev.fdrepair.storage;
+
+import com.google.common.primitives.Longs;
+import dev.fdrepair.core.Schema;
+import dev.fdrepair.core.Value;
+import dev.fdrepair.core.table.Explanation;
+import dev.fdrepair.core.table.RewriteReason;
+import dev.fdrepair.core.table.ValueCount;
+import dev.fdrepair.storage.proto.StoredRewriteCause;
+import dev.fdrepair.storage.proto.StoredVote;
+import dev.fdrepair.storage.proto.StoredVotes;
+import dev.fdrepair.storage.segment.Segment;
+import dev.fdrepair.storage.segment.SegmentBuilder;
+import dev.fdrepair.storage.segment.SegmentLayout;
+import java.util.List;
+import java.util.Objects;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** Maps a {@link CellRewrite} to and from one row of a patch segment. */
+final class PatchFormat {
+  private static final int OLD_VALUE_COLUMN = 0;
+  private static final int NEW_VALUE_COLUMN = 1;
+  private static final int CLASS_ID_COLUMN = 2;
+  private static final int CAUSE_COLUMN = 3;
+  private static final int VOTES_COLUMN = 4;
+  private static final int FIRST_KEY_COLUMN = 5;
+  private static final List<RewriteReason> REASONS = List.of(RewriteReason.values());
+
+  private PatchFormat() {}
+
+  static SegmentLayout createLayout(Schema schema) {
+    int columnCount = FIRST_KEY_COLUMN + schema.keyColumns().size();
+    return new SegmentLayout(
+        columnCount, IntStream.range(FIRST_KEY_COLUMN, columnCount).boxed().toList());
+  }
+
+  static void writeRewrite(CellRewrite rewrite, SegmentBuilder builder) {
+    StoredRewriteCause cause =
+        StoredRewriteCause.newBuilder()
+            .setColumn(rewrite.column())
+            .setRuleIndex(rewrite.ruleIndex())
+            .setReason(REASONS.indexOf(rewrite.reason()))
+            .setDecision(rewrite.explanation().decision())
+            .addAllRuleIndexes(rewrite.explanation().ruleIndexes())
+            .build();
+    builder.getColumn(OLD_VALUE_COLUMN).addValue(rewrite.oldValue());
+    builder.getColumn(NEW_VALUE_COLUMN).addValue(rewrite.newValue());
+    builder.getColumn(CLASS_ID_COLUMN).addValue(Value.wrap(Longs.toByteArray(rewrite.classId())));
+    builder.getColumn(CAUSE_COLUMN).addValue(Messages.encodeCell(cause));
+    builder.getColumn(VOTES_COLUMN).addValue(Messages.encodeCell(encodeVotes(rewrite)));
+    for (int i = 0; i < rewrite.key().size(); i++) {
+      builder.getColumn(FIRST_KEY_COLUMN + i).addValue(rewrite.key().get(i));
+    }
+  }
+
+  static CellRewrite readRewrite(Segment segment, int row) {
+    StoredRewriteCause cause = readCause(segment, row);
+    StoredVotes votes = segment.parseCell(row, VOTES_COLUMN, StoredVotes.parser());
+    Value oldValue = segment.getColumn(OLD_VALUE_COLUMN).getValue(row);
+    Value newValue = readNewValue(segment, row);
+    List<ValueCount> topValues =
+        votes.getVotesList().stream().map(vote -> decodeVote(vote, oldValue, newValue)).toList();
+    return new CellRewrite(
+        segment.getKey(row).values(),
+        cause.getColumn(),
+        oldValue,
+        newValue,
+        Longs.fromByteArray(segment.getRequiredValue(row, CLASS_ID_COLUMN).getBytes()),
+        cause.getRuleIndex(),
+        decodeReason(cause),
+        new Explanation(
+            cause.getDecision(),
+            List.copyOf(cause.getRuleIndexesList()),
+            votes.getCellCount(),
+            topValues));
+  }
+
+  static StoredRewriteCause readCause(Segment segment, int row) {
+    return segment.parseCell(row, CAUSE_COLUMN, StoredRewriteCause.parser());
+  }
+
+  static @Nullable Value readNewValue(Segment segment, int row) {
+    return segment.getColumn(NEW_VALUE_COLUMN).getValue(row);
+  }
+
+  static RewriteReason decodeReason(StoredRewriteCause cause) {
+    return REASONS.get(cause.getReason());
+  }
+
+  /** Refers to the old and the new value by a flag, so that most rewrites share their votes. */
+  private static StoredVotes encodeVotes(CellRewrite rewrite) {
+    StoredVotes.Builder votes =
+        StoredVotes.newBuilder().setCellCount(rewrite.explanation().cellCount());
+    for (ValueCount topValue : rewrite.explanation().topValues()) {
+      StoredVote.Builder vote = StoredVote.newBuilder().setCount(topValue.count());
+      Value value = topValue.value();
+      if (Objects.equals(value, rewrite.oldValue())) {
+        vote.setIsOldValue(true);
+      } else if (Objects.equals(value, rewrite.newValue())) {
+        vote.setIsNewValue(true);
+      } else if (value != null) {
+        vote.setLiteral(Messages.encodeValue(value));
+      }
+      votes.addVotes(vote);
+    }
+    return votes.build();
+  }
+
+  private static ValueCount decodeVote(
+      StoredVote vote, @Nullable Value oldValue, @Nullable Value newValue) {
+    Value value =
+        switch (vote.getValueCase()) {
+          case IS_OLD_VALUE -> oldValue;
+          case IS_NEW_VALUE -> newValue;
+          case LITERAL -> Messages.decodeValue(vote.getLiteral());
+          case VALUE_NOT_SET -> null;
+        };
+    return new ValueCount(value, vote.getCount());
+  }
+}

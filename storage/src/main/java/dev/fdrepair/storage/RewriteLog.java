@@ -1,0 +1,54 @@
+package dev.fdrepair.storage;
+
+import com.google.common.base.Suppliers;
+import dev.fdrepair.core.Value;
+import dev.fdrepair.storage.segment.PrimaryKey;
+import java.util.BitSet;
+import java.util.List;
+import java.util.function.Supplier;
+
+/**
+ * One shard's part of the rewrite log of a pass or an undo. It is read from the patch itself, so
+ * the two cannot disagree. Thread-safe; its methods read files, so they belong in a task.
+ */
+public final class RewriteLog {
+  private final Patch patch;
+  private final long markerPosition;
+  private final Supplier<BitSet> supersededEntries;
+
+  RewriteLog(Patch patch, long markerPosition, Supplier<BitSet> supersededEntries) {
+    this.patch = patch;
+    this.markerPosition = markerPosition;
+    this.supersededEntries = Suppliers.memoize(supersededEntries::get);
+  }
+
+  /** Returns the log position of the snapshot that the patch was computed from. */
+  public long getMarkerPosition() {
+    return markerPosition;
+  }
+
+  public int getEntryCount() {
+    return patch.getEntryCount();
+  }
+
+  /** Returns the number of superseded entries, which is 0 if the patch is not committed. */
+  public int getSupersededCount() {
+    return supersededEntries.get().cardinality();
+  }
+
+  /** Returns one entry. Entries have the same indexes on all replicas. */
+  public LogEntry getEntry(int index) {
+    return readEntry(patch.getEntry(index));
+  }
+
+  /** Returns the entries of one row, in column order. */
+  public List<LogEntry> findEntries(List<Value> key) {
+    return patch.findEntries(PrimaryKey.of(key)).stream().map(this::readEntry).toList();
+  }
+
+  private LogEntry readEntry(Patch.Entry entry) {
+    return new LogEntry(
+        PatchFormat.readRewrite(entry.segment(), entry.row()),
+        supersededEntries.get().get(entry.index()));
+  }
+}

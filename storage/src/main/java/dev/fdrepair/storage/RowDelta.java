@@ -1,0 +1,72 @@
+package dev.fdrepair.storage;
+
+import dev.fdrepair.core.Value;
+import dev.fdrepair.storage.proto.StoredCellWrite;
+import dev.fdrepair.storage.proto.StoredRowDelta;
+import dev.fdrepair.storage.segment.PrimaryKey;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+
+/**
+ * The net effect of one memtable's writes on one key. Immutable.
+ *
+ * @param deletesOlderRow whether a delete hides the row of the layers below
+ * @param firstPutPosition the first put after the last delete, or 0 if the delete came last
+ * @param writes the last write of each column after the last delete, in column order
+ */
+record RowDelta(boolean deletesOlderRow, long firstPutPosition, List<CellWrite> writes) {
+  static final RowDelta UNCHANGED = new RowDelta(false, 0, List.of());
+  static final RowDelta DELETED = new RowDelta(true, 0, List.of());
+
+  private static final int CELL_OVERHEAD_BYTES = 96;
+
+  record CellWrite(Cell cell, CellStamp stamp) {}
+
+  static RowDelta decodeDelta(StoredRowDelta stored) {
+    List<CellWrite> writes = new ArrayList<>();
+    for (StoredCellWrite write : stored.getCellsList()) {
+      Value value = write.hasValue() ? Messages.decodeValue(write.getValue()) : null;
+      var stamp = new CellStamp(write.getPosition(), write.getEditTimeMillis());
+      writes.add(new CellWrite(new Cell(write.getColumn(), value), stamp));
+    }
+    return new RowDelta(
+        stored.getDeletesOlderRow(), stored.getFirstPutPosition(), List.copyOf(writes));
+  }
+
+  StoredRowDelta encodeDelta(PrimaryKey key) {
+    StoredRowDelta.Builder stored =
+        StoredRowDelta.newBuilder()
+            .setDeletesOlderRow(deletesOlderRow)
+            .setFirstPutPosition(firstPutPosition);
+    key.values().forEach(value -> stored.addKey(Messages.encodeValue(value)));
+    for (CellWrite write : writes) {
+      StoredCellWrite.Builder cell =
+          StoredCellWrite.newBuilder()
+              .setColumn(write.cell().column())
+              .setPosition(write.stamp().writePosition())
+              .setEditTimeMillis(write.stamp().editTimeMillis());
+      Value value = write.cell().value();
+      stored.addCells(value == null ? cell : cell.setValue(Messages.encodeValue(value)));
+    }
+    return stored.build();
+  }
+
+  RowDelta withPut(List<Cell> cells, CellStamp stamp) {
+    Map<Integer, CellWrite> writesByColumn = new TreeMap<>();
+    writes.forEach(write -> writesByColumn.put(write.cell().column(), write));
+    cells.forEach(cell -> writesByColumn.put(cell.column(), new CellWrite(cell, stamp)));
+    long putPosition = firstPutPosition == 0 ? stamp.writePosition() : firstPutPosition;
+    return new RowDelta(deletesOlderRow, putPosition, List.copyOf(writesByColumn.values()));
+  }
+
+  long estimateHeapBytes() {
+    long byteCount = 0;
+    for (CellWrite write : writes) {
+      Value value = write.cell().value();
+      byteCount += CELL_OVERHEAD_BYTES + (value == null ? 0 : value.getLength());
+    }
+    return byteCount;
+  }
+}

@@ -1,0 +1,28 @@
+package dev.fdrepair.storage;
+
+import dev.fdrepair.storage.segment.SegmentLimits;
+
+/**
+ * The thresholds that bound a store's memory.
+ *
+ * @param loadSegments the size of the segments of a bulk load
+ * @param otherSegments the size of the segments of merges and patches, several of which can be
+ *     built at the same time as a pass runs
+ * @param compactionRowCount the number of overlay rows that starts a compaction; a scan has to
+ *     merge that many rows before it starts
+ * @param compactionHeapBytes the size of the memtables that starts a compaction
+ */
+record StorageLimits(
+    SegmentLimits loadSegments,
+    SegmentLimits otherSegments,
+    int compactionRowCount,
+    long compactionHeapBytes) {
+  private static final long MAX_HEAP_BYTES = Math.min(Runtime.getRuntime().maxMemory(), 4L << 30);
+
+  static final StorageLimits DEFAULT =
+      new StorageLimits(
+          new SegmentLimits(1 << 19, MAX_HEAP_BYTES / 10),
+          new SegmentLimits(1 << 17, MAX_HEAP_BYTES / 50),
+          1 << 13,
+          MAX_HEAP_BYTES / 500);
+}

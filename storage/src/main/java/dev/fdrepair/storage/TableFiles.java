@@ -1,0 +1,96 @@
+package dev.fdrepair.storage;
+
+import com.google.protobuf.MessageLite;
+import dev.fdrepair.core.ErrorCode;
+import dev.fdrepair.core.FdRepairException;
+import dev.fdrepair.core.Schema;
+import dev.fdrepair.core.env.Disk;
+import dev.fdrepair.core.env.Environment;
+import dev.fdrepair.core.env.Scheduler;
+import dev.fdrepair.storage.file.CorruptFileException;
+import dev.fdrepair.storage.file.FileKind;
+import dev.fdrepair.storage.file.FramedFile;
+import dev.fdrepair.storage.segment.SegmentLayout;
+import java.nio.file.Path;
+import java.util.HexFormat;
+import java.util.regex.Pattern;
+
+/**
+ * The directory that holds a table's immutable files on one replica, possibly beside other tables'
+ * files. Its owner deletes unreferenced files. Thread-safe and cheap to create.
+ */
+public final class TableFiles {
+  private static final Pattern FILE_NAME = Pattern.compile("[0-9a-f]{32}\\.[a-z]+");
+
+  private final Environment environment;
+  private final Path directory;
+  private final Schema schema;
+  private final StorageLimits limits;
+
+  public TableFiles(Environment environment, Path directory, Schema schema) {
+    this(environment, directory, schema, StorageLimits.DEFAULT);
+  }
+
+  TableFiles(Environment environment, Path directory, Schema schema, StorageLimits limits) {
+    this.environment = environment;
+    this.directory = directory;
+    this.schema = schema;
+    this.limits = limits;
+  }
+
+  /** Reads a whole storage file and throws a {@code CorruptFileException} if it is damaged. */
+  public static void verifyFile(Disk disk, Path file) {
+    FramedFile.verifyChecksums(disk, file);
+  }
+
+  public Schema getSchema() {
+    return schema;
+  }
+
+  Scheduler getScheduler() {
+    return environment.scheduler();
+  }
+
+  StorageLimits getLimits() {
+    return limits;
+  }
+
+  /** Returns the layout of table segments: the table's columns and the history column. */
+  SegmentLayout getRowLayout() {
+    return new SegmentLayout(schema.getColumnCount() + 1, schema.keyColumns());
+  }
+
+  /** Returns a name that no file on any node has. */
+  String createName(FileKind kind) {
+    return HexFormat.of().toHexDigits(environment.random().nextLong())
+        + HexFormat.of().toHexDigits(environment.random().nextLong())
+        + kind.getSuffix();
+  }
+
+  FramedFile.Writer createFile(FileKind kind) {
+    return createFile(createName(kind), kind);
+  }
+
+  FramedFile.Writer createFile(String name, FileKind kind) {
+    return new FramedFile.Writer(environment.disk(), directory.resolve(name), kind);
+  }
+
+  /** Writes and fsyncs a file that has only metadata, and returns its name. */
+  String writeMetadataFile(FileKind kind, MessageLite metadata) {
+    try (FramedFile.Writer writer = createFile(kind)) {
+      return writer.finishDurably(metadata).getName();
+    }
+  }
+
+  FramedFile openFile(String name, FileKind kind) {
+    if (!FILE_NAME.matcher(name).matches()) {
+      throw new FdRepairException(
+          ErrorCode.CORRUPT_DATA, "a reference to a " + kind + " file has an invalid name");
+    }
+    Path path = directory.resolve(name);
+    if (!environment.disk().exists(path)) {
+      throw new CorruptFileException(path, "it does not exist");
+    }
+    return FramedFile.open(environment.disk(), path, kind);
+  }
+}

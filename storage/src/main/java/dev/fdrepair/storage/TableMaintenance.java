@@ -1,0 +1,140 @@
+package dev.fdrepair.storage;
+
+import dev.fdrepair.core.FdRepairException;
+import dev.fdrepair.core.env.Futures;
+import dev.fdrepair.storage.file.CorruptFileException;
+import dev.fdrepair.storage.file.FileKind;
+import dev.fdrepair.storage.proto.SupersededMetadata;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.Executors;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * A store's background work: compaction, and saving the superseded flags of committed patches.
+ *
+ * <p>Neither changes the result of any read, so replicas run them at different times. One step runs
+ * at a time. It takes its immutable input and installs its output under the store's lock, and does
+ * the work in between without it.
+ */
+final class TableMaintenance {
+  private static final Logger LOGGER = LoggerFactory.getLogger(TableMaintenance.class);
+  private static final Duration RETRY_DELAY = Duration.ofSeconds(5);
+  private static final String TASK_NAME = "table-maintenance";
+
+  private final TableFiles files;
+  private final FileListener listener;
+  private final TableState state;
+  private final Queue<OperationState> unflaggedOperations = new ArrayDeque<>();
+
+  /** Whether a step is running, or a retry is waiting for its timer. */
+  private boolean isBusy;
+
+  private boolean isClosed;
+
+  TableMaintenance(TableFiles files, FileListener listener, TableState state) {
+    this.files = files;
+    this.listener = listener;
+    this.state = state;
+    state.operations.values().forEach(this::enqueueOperation);
+  }
+
+  /** Arranges for the flags of a committed patch to be saved. The caller holds the lock. */
+  void enqueueOperation(OperationState operation) {
+    if (operation.layersAtCommit != null) {
+      unflaggedOperations.add(operation);
+    }
+  }
+
+  /** Starts a step if one is due. The caller holds the lock. */
+  void startIfDue() {
+    if (!isBusy && !isClosed && (!unflaggedOperations.isEmpty() || state.live.needsCompaction())) {
+      isBusy = true;
+      Futures.onCompletion(
+          files.getScheduler().startBackgroundTask(TASK_NAME, Executors.callable(this::runStep)),
+          (_, failure) -> finishStep(failure));
+    }
+  }
+
+  /** Prevents further steps. The caller holds the lock. */
+  void close() {
+    isClosed = true;
+  }
+
+  private void runStep() {
+    List<String> newFileNames = new ArrayList<>();
+    try {
+      compactLiveTable(newFileNames);
+      saveSupersededFlags(newFileNames);
+    } finally {
+      listener.releaseFiles(newFileNames);
+    }
+  }
+
+  private void compactLiveTable(List<String> newFileNames) {
+    LayerStack layers;
+    synchronized (state) {
+      if (isClosed || !state.live.needsCompaction()) {
+        return;
+      }
+      layers = state.live.sealMemtable();
+    }
+    SegmentList base = LayerMerger.compactLayers(files, layers, newFileNames);
+    synchronized (state) {
+      state.live.installBase(layers, base);
+    }
+  }
+
+  private void saveSupersededFlags(List<String> newFileNames) {
+    OperationState operation;
+    Supplier<BitSet> flagReader;
+    synchronized (state) {
+      unflaggedOperations.removeIf(queued -> !state.operations.containsValue(queued));
+      operation = unflaggedOperations.peek();
+      if (isClosed || operation == null) {
+        return;
+      }
+      flagReader = operation.createFlagReader(files, operation.openPatch(files));
+    }
+    SupersededMetadata metadata =
+        SupersededMetadata.newBuilder()
+            .setSupersededRewrites(Messages.encodeBitmap(flagReader.get()))
+            .build();
+    String fileName = files.writeMetadataFile(FileKind.SUPERSEDED, metadata);
+    newFileNames.add(fileName);
+    synchronized (state) {
+      operation.supersededFileName = fileName;
+      operation.layersAtCommit = null;
+      unflaggedOperations.remove();
+    }
+  }
+
+  private void finishStep(@Nullable FdRepairException failure) {
+    synchronized (state) {
+      if (failure == null || isClosed) {
+        resumeSteps();
+        return;
+      }
+    }
+    LOGGER.warn(
+        "Table maintenance failed and will be retried in {} s", RETRY_DELAY.toSeconds(), failure);
+    files.getScheduler().schedule(RETRY_DELAY, this::resumeSteps);
+    if (failure instanceof CorruptFileException corruption) {
+      listener.reportCorruptFile(corruption.getFileName());
+    }
+  }
+
+  private void resumeSteps() {
+    synchronized (state) {
+      isBusy = false;
+      startIfDue();
+    }
+  }
+}

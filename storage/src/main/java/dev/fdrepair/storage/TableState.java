@@ -1,0 +1,41 @@
+package dev.fdrepair.storage;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+
+/**
+ * Everything that a manifest describes. Its monitor is the store's lock, which guards all of it.
+ */
+final class TableState {
+  final LiveTable live;
+
+  /** The last state of each replaced table version that a reader may still have pinned. */
+  final NavigableMap<Long, LayerStack> retainedVersions = new TreeMap<>();
+
+  final NavigableMap<Long, OperationState> operations = new TreeMap<>();
+  long version;
+
+  TableState(LiveTable live, long version) {
+    this.live = live;
+    this.version = version;
+  }
+
+  List<LayerStack> getLayerStacks() {
+    List<LayerStack> stacks = new ArrayList<>(retainedVersions.values());
+    stacks.add(live.getSealedLayers());
+    operations.values().stream().flatMap(OperationState::streamLayerStacks).forEach(stacks::add);
+    return stacks;
+  }
+
+  /** Returns the sorted names of all referenced files, including memtables not flushed yet. */
+  List<String> getFileNames() {
+    Set<String> names = new TreeSet<>();
+    getLayerStacks().forEach(layers -> layers.collectFileNames(names));
+    operations.values().forEach(operation -> operation.collectFileNames(names));
+    return List.copyOf(names);
+  }
+}

@@ -1,0 +1,314 @@
+package dev.fdrepair.storage;
+
+import static com.google.common.base.Preconditions.checkArgument;
+import static com.google.common.base.Preconditions.checkState;
+
+import com.google.protobuf.ByteString;
+import dev.fdrepair.core.ErrorCode;
+import dev.fdrepair.core.FdRepairException;
+import dev.fdrepair.core.Schema;
+import dev.fdrepair.core.Value;
+import dev.fdrepair.storage.segment.PrimaryKey;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One table's rows, snapshots and rewrite logs on one shard replica.
+ *
+ * <p>The shard's state machine calls the mutators in log order, with positive positions that never
+ * decrease; a marker and a commit each have a position of their own. The result of every read is a
+ * function of those calls alone, although replicas compact independently. No mutator does work
+ * proportional to a patch, a load or the table. The store has no log of its own: after a restart
+ * the caller restores a checkpoint and repeats the later calls.
+ *
+ * <p>Thread-safe. A method that reads a damaged file throws a {@code CorruptFileException}.
+ */
+public final class TableStore implements AutoCloseable {
+  private final TableFiles files;
+  private final FileListener listener;
+  private final TableState state;
+  private final TableMaintenance maintenance;
+  private final Executor flushExecutor;
+
+  private TableStore(TableFiles files, FileListener listener, TableState state) {
+    this.files = files;
+    this.listener = listener;
+    this.state = state;
+    this.maintenance = new TableMaintenance(files, listener, state);
+    this.flushExecutor = files.getScheduler().createSerialExecutor("memtable-flush");
+    synchronized (state) {
+      maintenance.startIfDue();
+    }
+  }
+
+  /** Returns an empty table with the table version {@code version}. */
+  public static TableStore create(TableFiles files, FileListener listener, long version) {
+    return new TableStore(
+        files, listener, new TableState(new LiveTable(files, LayerStack.EMPTY), version));
+  }
+
+  /** Returns the state of a {@link TableCheckpoint} of any replica, whose files must be present. */
+  public static TableStore restore(TableFiles files, FileListener listener, ByteString manifest) {
+    return new TableStore(files, listener, ManifestReader.readState(files, manifest));
+  }
+
+  public long getVersion() {
+    synchronized (state) {
+      return state.version;
+    }
+  }
+
+  /** Returns the live row's cells in {@code columns}, or null if no row has {@code key}. */
+  public @Nullable List<@Nullable Value> getRow(List<Value> key, List<Integer> columns) {
+    PrimaryKey primaryKey = createKey(key);
+    MergedRow row;
+    synchronized (state) {
+      row = state.live.findRow(primaryKey);
+    }
+    return row == null ? null : row.getValues(columns);
+  }
+
+  /**
+   * Writes {@code cells}, and inserts the row with NULL in its other cells if it does not exist. A
+   * cell of a key column must equal the key's value.
+   */
+  public void putRow(List<Value> key, List<Cell> cells, long position, long editTimeMillis) {
+    PrimaryKey primaryKey = createKey(key);
+    checkArgument(position > 0, "position %s is not positive", position);
+    cells.forEach(cell -> checkCell(key, cell));
+    synchronized (state) {
+      state.live.putRow(primaryKey, cells, new CellStamp(position, editTimeMillis));
+      maintenance.startIfDue();
+    }
+  }
+
+  /** Deletes the row, if it exists. */
+  public void deleteRow(List<Value> key) {
+    PrimaryKey primaryKey = createKey(key);
+    synchronized (state) {
+      state.live.deleteRow(primaryKey);
+      maintenance.startIfDue();
+    }
+  }
+
+  /** Whether compaction has fallen so far behind that the leader should refuse new writes. */
+  public boolean isWriteBacklogFull() {
+    synchronized (state) {
+      return state.live.isWriteBacklogFull();
+    }
+  }
+
+  /**
+   * Retains the current rows as the operation's snapshot. A repeated call keeps the first marker.
+   */
+  public void addMarker(long operationId, long position) {
+    synchronized (state) {
+      OperationState operation = getUncommittedOperation(operationId);
+      if (operation.markerPosition == 0) {
+        operation.markerPosition = position;
+        operation.snapshot = state.live.sealMemtable();
+        maintenance.startIfDue();
+      }
+    }
+  }
+
+  /** Sets or replaces the patch of an operation that has a marker. */
+  public void stagePatch(long operationId, String fileName) {
+    synchronized (state) {
+      OperationState operation = getUncommittedOperation(operationId);
+      checkState(operation.markerPosition > 0, "operation %s has no marker", operationId);
+      operation.patchFileName = fileName;
+    }
+  }
+
+  /** Sets or replaces the operation's load. */
+  public void stageLoad(long operationId, String fileName) {
+    SegmentList load = SegmentList.readFile(files, fileName, new HashMap<>());
+    synchronized (state) {
+      getUncommittedOperation(operationId).stagedLoad = load;
+    }
+  }
+
+  /**
+   * Atomically applies what the operation has staged, if anything, and starts {@code newVersion}. A
+   * load is ordered at {@code position}. A patch is ordered at its marker, however old, so every
+   * cell written since then keeps its value.
+   */
+  public void commitOperation(long operationId, long newVersion, long position) {
+    synchronized (state) {
+      OperationState operation = getUncommittedOperation(operationId);
+      LayerStack layersBefore = state.live.sealMemtable();
+      if (operation.patchFileName != null) {
+        state.live.addOverlay(operation.openPatch(files));
+        operation.layersAtCommit = layersBefore;
+        maintenance.enqueueOperation(operation);
+      } else {
+        if (operation.stagedLoad != null) {
+          state.live.addOverlay(operation.stagedLoad.withCommitPosition(position));
+        }
+        state.operations.remove(operationId);
+      }
+      state.retainedVersions.put(state.version, layersBefore);
+      state.version = newVersion;
+      maintenance.startIfDue();
+    }
+  }
+
+  /** Removes the operation's snapshot, staged data and rewrite log. Committed changes stay. */
+  public void discardOperation(long operationId) {
+    synchronized (state) {
+      state.operations.remove(operationId);
+    }
+  }
+
+  /**
+   * Stops retaining the operation's snapshot. Its rewrite log stays, and can still be committed.
+   */
+  public void releaseSnapshot(long operationId) {
+    synchronized (state) {
+      findOperation(operationId).ifPresent(operation -> operation.snapshot = null);
+    }
+  }
+
+  /** Stops retaining the table versions below {@code version}. */
+  public void releaseVersionsBefore(long version) {
+    synchronized (state) {
+      state.retainedVersions.headMap(version).clear();
+    }
+  }
+
+  /** Returns the current rows. */
+  public TableSnapshot openLive() {
+    synchronized (state) {
+      return state.live.openSnapshot();
+    }
+  }
+
+  /** Returns the rows just before the commit that ended {@code version}, or the current rows. */
+  public TableSnapshot openVersion(long version) {
+    synchronized (state) {
+      if (version == state.version) {
+        return openLive();
+      }
+      LayerStack layers = state.retainedVersions.get(version);
+      if (layers == null) {
+        throw new FdRepairException(
+            ErrorCode.VERSION_EXPIRED,
+            "table version %d is not retained; the current version is %d"
+                .formatted(version, state.version));
+      }
+      return new TableSnapshot(files, layers);
+    }
+  }
+
+  /** Returns the rows at the operation's marker. */
+  public TableSnapshot openBeforePatch(long operationId) {
+    synchronized (state) {
+      return new TableSnapshot(files, getSnapshotLayers(operationId));
+    }
+  }
+
+  /** Returns the rows at the operation's marker with its patch, whether staged or committed. */
+  public TableSnapshot openAfterPatch(long operationId) {
+    synchronized (state) {
+      LayerStack layers = getSnapshotLayers(operationId);
+      OperationState operation =
+          findOperationWithPatch(operationId)
+              .orElseThrow(() ->
+                  new FdRepairException(
+                      ErrorCode.FAILED_PRECONDITION, "operation " + operationId + " has no patch"));
+      return new TableSnapshot(files, layers.withOverlay(operation.openPatch(files)));
+    }
+  }
+
+  /** Returns the log of the operation's patch, whether staged or committed. */
+  public Optional<RewriteLog> findRewriteLog(long operationId) {
+    synchronized (state) {
+      return findOperationWithPatch(operationId).map(operation -> operation.openRewriteLog(files));
+    }
+  }
+
+  /** Returns the names of the files that the current state references. */
+  public List<String> getLiveFiles() {
+    synchronized (state) {
+      return state.getFileNames();
+    }
+  }
+
+  /** Captures the current state without I/O, and flushes its memtables in the background. */
+  public TableCheckpoint startCheckpoint() {
+    synchronized (state) {
+      state.live.sealMemtable();
+      maintenance.startIfDue();
+      List<Memtable> memtables =
+          state.getLayerStacks().stream()
+              .flatMap(LayerStack::streamMemtables)
+              .filter(memtable -> !memtable.isFlushed())
+              .distinct()
+              .toList();
+      return new TableCheckpoint(
+          ManifestWriter.encodeState(state),
+          state.getFileNames(),
+          CompletableFuture.runAsync(() -> memtables.forEach(this::flushMemtable), flushExecutor));
+    }
+  }
+
+  /** Starts no further background work. Open snapshots stay readable. */
+  @Override
+  public void close() {
+    synchronized (state) {
+      maintenance.close();
+    }
+  }
+
+  private void flushMemtable(Memtable memtable) {
+    memtable.flushToFile(files);
+    listener.releaseFiles(List.of(memtable.fileName()));
+  }
+
+  private PrimaryKey createKey(List<Value> key) {
+    int expectedSize = files.getSchema().keyColumns().size();
+    checkArgument(key.size() == expectedSize, "key has %s cells, not %s", key.size(), expectedSize);
+    return PrimaryKey.of(key);
+  }
+
+  private void checkCell(List<Value> key, Cell cell) {
+    Schema schema = files.getSchema();
+    int keyIndex =
+        schema.keyColumns().indexOf(Objects.checkIndex(cell.column(), schema.getColumnCount()));
+    checkArgument(
+        keyIndex < 0 || key.get(keyIndex).equals(cell.value()),
+        "the cell of key column %s differs from the key",
+        cell.column());
+  }
+
+  private Optional<OperationState> findOperation(long operationId) {
+    return Optional.ofNullable(state.operations.get(operationId));
+  }
+
+  private Optional<OperationState> findOperationWithPatch(long operationId) {
+    return findOperation(operationId).filter(operation -> operation.patchFileName != null);
+  }
+
+  /** Returns the operation, which is created if it is unknown. */
+  private OperationState getUncommittedOperation(long operationId) {
+    OperationState operation =
+        state.operations.computeIfAbsent(operationId, _ -> new OperationState());
+    checkState(!operation.isPatchCommitted(), "operation %s is already committed", operationId);
+    return operation;
+  }
+
+  private LayerStack getSnapshotLayers(long operationId) {
+    return findOperation(operationId)
+        .map(operation -> operation.snapshot)
+        .orElseThrow(() ->
+            new FdRepairException(
+                ErrorCode.VERSION_EXPIRED,
+                "the snapshot of operation " + operationId + " is no longer retained"));
+  }
+}

@@ -1,0 +1,56 @@
+package dev.fdrepair.storage.column;
+
+import dev.fdrepair.core.Hashes;
+import dev.fdrepair.core.Value;
+import dev.fdrepair.core.table.ColumnVector;
+import dev.fdrepair.storage.file.SectionReader;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** A column that is read directly from its encoded section. Immutable and thread-safe. */
+public final class EncodedColumn implements ColumnVector {
+  static final int PACKED_ENCODING = 0;
+  static final int FIRST_OCCURRENCE_ENCODING = 1;
+
+  private final ValueDictionary dictionary;
+  private final RowCodes rowCodes;
+
+  /** Reads what {@link ColumnBuilder#writeColumn} wrote for {@code rowCount} rows. */
+  public EncodedColumn(SectionReader input, int rowCount) {
+    dictionary = new ValueDictionary(input, rowCount);
+    rowCodes =
+        input.readCount(FIRST_OCCURRENCE_ENCODING) == PACKED_ENCODING
+            ? new PackedInts(input)
+            : new FirstOccurrenceCodes(input, rowCount);
+  }
+
+  @Override
+  public int getDictionarySize() {
+    return dictionary.getSize();
+  }
+
+  @Override
+  public int getCode(int row) {
+    return rowCodes.get(row);
+  }
+
+  @Override
+  public void readCodes(int firstRow, int rowCount, int[] codes) {
+    rowCodes.readRange(firstRow, rowCount, codes);
+  }
+
+  @Override
+  public @Nullable Value decodeValue(int code) {
+    return code == NULL_CODE ? null : Value.wrap(dictionary.decodeEntry(code));
+  }
+
+  @Override
+  public void hashDictionary(long seed, long[] hashes) {
+    int[] codes = IntStream.range(0, getDictionarySize()).toArray();
+    hashCodes(seed, codes, codes.length, hashes);
+  }
+
+  public void hashCodes(long seed, int[] codes, int codeCount, long[] hashes) {
+    dictionary.hashEntries(Hashes.createHasher(seed), codes, codeCount, hashes);
+  }
+}

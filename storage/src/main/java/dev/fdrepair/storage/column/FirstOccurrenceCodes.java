@@ -1,0 +1,84 @@
+package dev.fdrepair.storage.column;
+
+import dev.fdrepair.storage.file.LittleEndian;
+import dev.fdrepair.storage.file.SectionBuffer;
+import dev.fdrepair.storage.file.SectionReader;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.lang.foreign.MemorySegment;
+
+/**
+ * The codes of a nearly unique column. A row that holds a value's first occurrence has the next
+ * unused code, which is a rank in a bitmap; only the codes of the other rows, the repeats, are
+ * stored. Immutable.
+ */
+final class FirstOccurrenceCodes implements RowCodes {
+  private final MemorySegment repeatBitmap;
+  private final PackedInts repeatsBeforeWord;
+  private final PackedInts repeatedCodes;
+
+  FirstOccurrenceCodes(SectionReader input, int rowCount) {
+    repeatBitmap = input.readSlice((long) Math.ceilDiv(rowCount, Long.SIZE) * Long.BYTES);
+    repeatsBeforeWord = new PackedInts(input);
+    repeatedCodes = new PackedInts(input);
+  }
+
+  /** Appends {@code codes}, which number the values from 1 in order of first occurrence. */
+  static void writeCodes(int[] codes, int rowCount, SectionBuffer output) {
+    var repeatsBeforeWord = new IntArrayList();
+    var repeatedCodes = new IntArrayList();
+    int nextCode = 1;
+    for (int firstRow = 0; firstRow < rowCount; firstRow += Long.SIZE) {
+      repeatsBeforeWord.add(repeatedCodes.size());
+      long word = 0;
+      for (int row = firstRow; row < Math.min(rowCount, firstRow + Long.SIZE); row++) {
+        if (codes[row] == nextCode) {
+          nextCode++;
+        } else {
+          word |= 1L << row;
+          repeatedCodes.add(codes[row]);
+        }
+      }
+      output.appendLong(word);
+    }
+    PackedInts.writeValues(repeatsBeforeWord.elements(), repeatsBeforeWord.size(), output);
+    PackedInts.writeValues(repeatedCodes.elements(), repeatedCodes.size(), output);
+  }
+
+  @Override
+  public int get(int row) {
+    int repeatCount = countRepeatsBefore(row);
+    boolean isRepeat = (loadWord(row) & (1L << row)) != 0;
+    return isRepeat ? repeatedCodes.get(repeatCount) : row + 1 - repeatCount;
+  }
+
+  @Override
+  public void readRange(int first, int count, int[] output) {
+    int index = 0;
+    while (index < count) {
+      int row = first + index;
+      int end = Math.min(count, index + Long.SIZE - row % Long.SIZE);
+      int repeatCount = countRepeatsBefore(row);
+      long repeats = loadWord(row) >>> row;
+      int nextCode = row + 1 - repeatCount;
+      long firstOccurrences = ~repeats;
+      for (int i = index; i < end; i++) {
+        output[i] = nextCode;
+        nextCode += (int) firstOccurrences & 1;
+        firstOccurrences >>>= 1;
+      }
+      for (; index + Long.numberOfTrailingZeros(repeats) < end; repeats &= repeats - 1) {
+        output[index + Long.numberOfTrailingZeros(repeats)] = repeatedCodes.get(repeatCount++);
+      }
+      index = end;
+    }
+  }
+
+  private int countRepeatsBefore(int row) {
+    return repeatsBeforeWord.get(row / Long.SIZE)
+        + Long.bitCount(loadWord(row) & ((1L << row) - 1));
+  }
+
+  private long loadWord(int row) {
+    return repeatBitmap.getAtIndex(LittleEndian.LONG, row / Long.SIZE);
+  }
+}

@@ -1,0 +1,92 @@
+package dev.fdrepair.storage.column;
+
+import dev.fdrepair.storage.file.LittleEndian;
+import dev.fdrepair.storage.file.SectionBuffer;
+import dev.fdrepair.storage.file.SectionReader;
+import java.lang.foreign.MemorySegment;
+
+/** An immutable array of non-negative integers, each stored in the same number of bits. */
+final class PackedInts implements RowCodes {
+  /** An 8-byte load at a byte boundary yields at least this many bits from any bit offset. */
+  private static final int BITS_PER_LOAD = Long.SIZE - (Byte.SIZE - 1);
+
+  private final int bitWidth;
+  private final int mask;
+  private final MemorySegment words;
+
+  PackedInts(SectionReader input) {
+    int count = input.readCount(Integer.MAX_VALUE);
+    bitWidth = input.readCount(Integer.SIZE - 1);
+    mask = (int) ((1L << bitWidth) - 1);
+    words = input.readSlice(((long) count * bitWidth / Long.SIZE + 2) * Long.BYTES);
+  }
+
+  /** Appends the first {@code count} of {@code values}, in the width that the largest needs. */
+  static void writeValues(int[] values, int count, SectionBuffer output) {
+    int usedBits = 0;
+    for (int i = 0; i < count; i++) {
+      usedBits |= values[i];
+    }
+    int bitWidth = Integer.SIZE - Integer.numberOfLeadingZeros(usedBits);
+    output.appendInt(count);
+    output.appendInt(bitWidth);
+    long word = 0;
+    int wordBitCount = 0;
+    for (int i = 0; i < count; i++) {
+      word |= (long) values[i] << wordBitCount;
+      wordBitCount += bitWidth;
+      if (wordBitCount >= Long.SIZE) {
+        output.appendLong(word);
+        wordBitCount -= Long.SIZE;
+        word = (long) values[i] >>> (bitWidth - wordBitCount);
+      }
+    }
+    output.appendLong(word);
+    output.appendLong(0);
+  }
+
+  @Override
+  public int get(int index) {
+    return (int) loadBits(index) & mask;
+  }
+
+  @Override
+  public void readRange(int first, int count, int[] output) {
+    int readCount = 0;
+    if (4 * bitWidth <= BITS_PER_LOAD) {
+      readCount = readQuadruples(first, count, output);
+    } else if (2 * bitWidth <= BITS_PER_LOAD) {
+      readCount = readPairs(first, count, output);
+    }
+    for (int i = readCount; i < count; i++) {
+      output[i] = get(first + i);
+    }
+  }
+
+  private int readQuadruples(int first, int count, int[] output) {
+    int end = count & -4;
+    for (int i = 0; i < end; i += 4) {
+      long bits = loadBits(first + i);
+      output[i] = (int) bits & mask;
+      output[i + 1] = (int) (bits >>> bitWidth) & mask;
+      output[i + 2] = (int) (bits >>> (2 * bitWidth)) & mask;
+      output[i + 3] = (int) (bits >>> (3 * bitWidth)) & mask;
+    }
+    return end;
+  }
+
+  private int readPairs(int first, int count, int[] output) {
+    int end = count & -2;
+    for (int i = 0; i < end; i += 2) {
+      long bits = loadBits(first + i);
+      output[i] = (int) bits & mask;
+      output[i + 1] = (int) (bits >>> bitWidth) & mask;
+    }
+    return end;
+  }
+
+  private long loadBits(int index) {
+    long bitOffset = (long) index * bitWidth;
+    return words.get(LittleEndian.LONG, bitOffset >>> 3) >>> (bitOffset & 7);
+  }
+}

@@ -1,0 +1,9 @@
+package dev.fdrepair.storage.column;
+
+/** The dictionary code of each row of a column. Immutable. */
+interface RowCodes {
+  int get(int row);
+
+  /** Writes the codes of {@code count} rows from {@code first} to the start of {@code output}. */
+  void readRange(int first, int count, int[] output);
+}

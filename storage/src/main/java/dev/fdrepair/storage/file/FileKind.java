@@ -1,0 +1,39 @@
+package dev.fdrepair.storage.file;
+
+/** The content of a file. */
+public enum FileKind {
+  /** One segment of table rows. */
+  SEGMENT(1, "segment"),
+  /** Names of segment files with their deleted rows: a load, or the output of a compaction. */
+  SEGMENT_LIST(2, "list"),
+  /** The row writes of one sealed memtable. */
+  MEMTABLE(3, "memtable"),
+  /** The rewrites of one pass or undo. */
+  PATCH(4, "patch"),
+  /** The superseded flags of one committed patch. */
+  SUPERSEDED(5, "superseded"),
+  /** The source tags of one segment's rows, which exist only while a load is written. */
+  SOURCE_TAGS(6, "tags");
+
+  private final int code;
+  private final String suffix;
+
+  FileKind(int code, String extension) {
+    this.code = code;
+    this.suffix = "." + extension;
+  }
+
+  /** Returns the number that file headers store. */
+  int getCode() {
+    return code;
+  }
+
+  /** Returns the end of the names of such files, including the dot. */
+  public String getSuffix() {
+    return suffix;
+  }
+
+  public boolean matchesName(String fileName) {
+    return fileName.endsWith(suffix);
+  }
+}

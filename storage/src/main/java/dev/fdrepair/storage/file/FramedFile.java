@@ -1,0 +1,213 @@
+package dev.fdrepair.storage.file;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.protobuf.InvalidProtocolBufferException;
+import com.google.protobuf.MessageLite;
+import com.google.protobuf.Parser;
+import dev.fdrepair.core.env.Disk;
+import java.lang.foreign.MemorySegment;
+import java.lang.foreign.ValueLayout;
+import java.nio.file.Path;
+import java.util.zip.CRC32C;
+
+/**
+ * A memory-mapped file of checksummed sections, and its {@link Writer}.
+ *
+ * <p>Opening verifies only the frame. Each section is verified before its first use, so no
+ * unverified byte reaches a caller and a pass reads only the columns that it needs. Thread-safe.
+ */
+public final class FramedFile {
+  private static final int MAGIC = 0x53524446;
+  private static final int FORMAT_VERSION = 1;
+  private static final int KIND_OFFSET = 4;
+  private static final int VERSION_OFFSET = 6;
+  private static final int HEADER_BYTES = 8;
+  private static final int ENTRY_BYTES = 8;
+  private static final int TRAILER_BYTES = 8;
+
+  /** The checksum intrinsic has no safepoint, so page faults inside one call delay the GC. */
+  private static final int CHECKSUM_CHUNK_BYTES = 1 << 17;
+
+  private final Path path;
+  private final MemorySegment content;
+  private final long[] sectionOffsets;
+  private final int[] sectionChecksums;
+
+  /** Written without synchronization: a lost update only repeats a verification. */
+  private final boolean[] verifiedSections;
+
+  private FramedFile(Path path, MemorySegment content) {
+    this.path = path;
+    this.content = content;
+    int sectionCount = verifyFrame();
+    sectionOffsets = new long[sectionCount + 1];
+    sectionChecksums = new int[sectionCount];
+    verifiedSections = new boolean[sectionCount];
+    sectionOffsets[0] = HEADER_BYTES;
+    var entries = new SectionReader(path, content.asSlice(getEntriesOffset(sectionCount)));
+    for (int i = 0; i < sectionCount; i++) {
+      sectionOffsets[i + 1] = sectionOffsets[i] + entries.readCount(Integer.MAX_VALUE);
+      sectionChecksums[i] = entries.readInt();
+    }
+    checkFormat(
+        sectionOffsets[sectionCount] == getEntriesOffset(sectionCount),
+        "the section lengths do not add up to the file size");
+  }
+
+  /** Maps {@code path} and verifies its frame and its kind. */
+  public static FramedFile open(Disk disk, Path path, FileKind kind) {
+    var file = new FramedFile(path, disk.mapFile(path));
+    file.checkFormat(
+        file.content.get(LittleEndian.SHORT, KIND_OFFSET) == kind.getCode(),
+        "its kind is not " + kind);
+    return file;
+  }
+
+  /** Verifies every byte of {@code path}, whatever its kind. */
+  public static void verifyChecksums(Disk disk, Path path) {
+    var file = new FramedFile(path, disk.mapFile(path));
+    for (int i = 0; i < file.sectionChecksums.length; i++) {
+      file.verifySection(i);
+    }
+  }
+
+  public String getName() {
+    return path.getFileName().toString();
+  }
+
+  /** Returns the number of sections before the metadata. */
+  public int getDataSectionCount() {
+    return sectionChecksums.length - 1;
+  }
+
+  public SectionReader openSection(int index) {
+    verifySection(index);
+    return new SectionReader(path, sliceSection(index));
+  }
+
+  public <T> T parseMetadata(Parser<T> parser) {
+    verifySection(getDataSectionCount());
+    try {
+      return parser.parseFrom(sliceSection(getDataSectionCount()).toArray(ValueLayout.JAVA_BYTE));
+    } catch (InvalidProtocolBufferException failure) {
+      throw new CorruptFileException(path, "malformed message: " + failure.getMessage());
+    }
+  }
+
+  /** Throws a {@link CorruptFileException} with {@code problem} unless {@code isValid}. */
+  public void checkFormat(boolean isValid, String problem) {
+    if (!isValid) {
+      throw new CorruptFileException(path, problem);
+    }
+  }
+
+  /** Returns the section count. */
+  private int verifyFrame() {
+    long size = content.byteSize();
+    checkFormat(size >= HEADER_BYTES + TRAILER_BYTES, "it is shorter than a header and a trailer");
+    checkFormat(content.get(LittleEndian.INT, 0) == MAGIC, "wrong magic number at offset 0");
+    int version = content.get(LittleEndian.SHORT, VERSION_OFFSET);
+    checkFormat(
+        version == FORMAT_VERSION,
+        "its format version is " + version + ", but this release reads " + FORMAT_VERSION);
+    int sectionCount = content.get(LittleEndian.INT, size - TRAILER_BYTES);
+    long entriesOffset = getEntriesOffset(sectionCount);
+    checkFormat(sectionCount > 0 && entriesOffset >= HEADER_BYTES, "invalid section count");
+    long checksumOffset = size - Integer.BYTES;
+    int checksum =
+        computeChecksum(
+            content.asSlice(0, HEADER_BYTES),
+            content.asSlice(entriesOffset, checksumOffset - entriesOffset));
+    checkFormat(
+        checksum == content.get(LittleEndian.INT, checksumOffset),
+        "checksum mismatch in the frame at offset " + entriesOffset);
+    return sectionCount;
+  }
+
+  private long getEntriesOffset(int sectionCount) {
+    return content.byteSize() - TRAILER_BYTES - (long) sectionCount * ENTRY_BYTES;
+  }
+
+  private void verifySection(int index) {
+    if (!verifiedSections[index]) {
+      checkFormat(
+          computeChecksum(sliceSection(index)) == sectionChecksums[index],
+          "checksum mismatch in section " + index + " at offset " + sectionOffsets[index]);
+      verifiedSections[index] = true;
+    }
+  }
+
+  private MemorySegment sliceSection(int index) {
+    return content.asSlice(
+        sectionOffsets[index], sectionOffsets[index + 1] - sectionOffsets[index]);
+  }
+
+  private static int computeChecksum(MemorySegment... parts) {
+    var checksum = new CRC32C();
+    for (MemorySegment part : parts) {
+      for (long offset = 0; offset < part.byteSize(); offset += CHECKSUM_CHUNK_BYTES) {
+        long length = Math.min(CHECKSUM_CHUNK_BYTES, part.byteSize() - offset);
+        checksum.update(part.asSlice(offset, length).asByteBuffer());
+      }
+    }
+    return (int) checksum.getValue();
+  }
+
+  /**
+   * Writes one new file, on one thread at a time. Closing the writer deletes the file unless {@link
+   * #finishDurably} has succeeded.
+   */
+  public static final class Writer implements AutoCloseable {
+    private final Disk disk;
+    private final Path path;
+    private final Disk.OutputFile output;
+    private final SectionBuffer header = new SectionBuffer();
+    private final SectionBuffer footer = new SectionBuffer();
+    private int sectionCount;
+    private boolean isDurable;
+
+    public Writer(Disk disk, Path path, FileKind kind) {
+      this.disk = disk;
+      this.path = path;
+      this.output = disk.createFile(path);
+      header.appendInt(MAGIC);
+      header.appendInt(kind.getCode() | (FORMAT_VERSION << Short.SIZE));
+    }
+
+    public void appendSection(MemorySegment section) {
+      if (sectionCount++ == 0) {
+        output.append(header.getContent().asByteBuffer());
+      }
+      footer.appendInt(Math.toIntExact(section.byteSize()));
+      footer.appendInt(computeChecksum(section));
+      output.append(section.asByteBuffer());
+    }
+
+    /** Completes the file, fsyncs it and its directory, and maps it. */
+    public FramedFile finishDurably(MessageLite metadata) {
+      FramedFile file = finishTemporarily(metadata);
+      output.sync();
+      disk.syncDirectory(requireNonNull(path.getParent()));
+      isDurable = true;
+      return file;
+    }
+
+    /** Completes and maps the file. The mapping outlives the deletion by {@link #close}. */
+    public FramedFile finishTemporarily(MessageLite metadata) {
+      appendSection(MemorySegment.ofArray(metadata.toByteArray()));
+      footer.appendInt(sectionCount);
+      footer.appendInt(computeChecksum(header.getContent(), footer.getContent()));
+      output.append(footer.getContent().asByteBuffer());
+      return new FramedFile(path, disk.mapFile(path));
+    }
+
+    @Override
+    public void close() {
+      output.close();
+      if (!isDurable) {
+        disk.deleteRecursively(path);
+      }
+    }
+  }
+}

@@ -1,0 +1,24 @@
+/**
+ * One table's data on one shard replica. {@link dev.fdrepair.storage.TableStore} is the entry
+ * point.
+ *
+ * <p>The table at any log position is a <em>layer stack</em>: a <em>base</em> of segments in which
+ * each key has at most one live row, below <em>overlays</em> in log order. An overlay is a
+ * memtable, a committed load or a committed patch. Everything but the newest memtable is immutable,
+ * so a snapshot is a reference to a stack and a commit appends one overlay. A point read passes the
+ * base row through each overlay. A scan or a compaction <em>merges</em> the stack: it does that for
+ * every key in an overlay, marks the old rows as deleted, and builds new segments from the results.
+ *
+ * <p>Files have the framing of {@link dev.fdrepair.storage.file}, and their metadata is specified
+ * in {@code storage.proto}. A name is 128 random bits and an extension.
+ *
+ * <ul>
+ *   <li>{@code .segment}: one {@linkplain dev.fdrepair.storage.segment segment} with the table's
+ *       columns and a last column of {@code StoredRowHistory}, which is NULL in loaded rows.
+ *   <li>{@code .patch}: segments with one row per rewrite: old value, new value, class id (8 bytes,
+ *       big-endian), {@code StoredRewriteCause}, {@code StoredVotes} and the key columns. The
+ *       rewrites of one key are adjacent.
+ *   <li>{@code .list}, {@code .memtable} and {@code .superseded}: metadata only.
+ * </ul>
+ */
+package dev.fdrepair.storage;

@@ -1,0 +1,70 @@
+package dev.fdrepair.storage.segment;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import dev.fdrepair.core.Hashes;
+import dev.fdrepair.storage.file.LittleEndian;
+import dev.fdrepair.storage.file.SectionBuffer;
+import dev.fdrepair.storage.file.SectionReader;
+import java.lang.foreign.MemorySegment;
+import java.util.BitSet;
+import java.util.function.IntPredicate;
+
+/** A segment's hash table from key hashes to candidate rows. Immutable. */
+final class KeyIndex {
+  private static final int ROW_BITS = 20;
+  private static final int ROW_MASK = (1 << ROW_BITS) - 1;
+  static final int MAX_ROW_COUNT = ROW_MASK;
+
+  private final int slotCount;
+  private final MemorySegment slots;
+
+  KeyIndex(SectionReader input) {
+    slotCount = input.readCount(getSlotCount(MAX_ROW_COUNT));
+    slots = input.readSlice((long) slotCount * Integer.BYTES);
+  }
+
+  static void writeIndex(long[] keyHashes, BitSet excludedRows, SectionBuffer output) {
+    checkArgument(keyHashes.length <= MAX_ROW_COUNT, "too many rows: %s", keyHashes.length);
+    int[] slots = new int[getSlotCount(keyHashes.length)];
+    for (int row = 0; row < keyHashes.length; row++) {
+      if (!excludedRows.get(row)) {
+        int index = Hashes.getBucket(keyHashes[row], slots.length);
+        while (slots[index] != 0) {
+          index = index + 1 == slots.length ? 0 : index + 1;
+        }
+        slots[index] = getTagBits(keyHashes[row]) | (row + 1);
+      }
+    }
+    output.appendInt(slots.length);
+    for (int slot : slots) {
+      output.appendInt(slot);
+    }
+  }
+
+  /** Returns the lowest candidate row that {@code isMatch} accepts, or {@link Segment#NO_ROW}. */
+  int findRow(long keyHash, IntPredicate isMatch) {
+    int tagBits = getTagBits(keyHash);
+    int index = Hashes.getBucket(keyHash, slotCount);
+    for (int probeCount = 0; probeCount < slotCount; probeCount++) {
+      int slot = slots.getAtIndex(LittleEndian.INT, index);
+      if (slot == 0) {
+        break;
+      }
+      int row = (slot & ROW_MASK) - 1;
+      if ((slot & ~ROW_MASK) == tagBits && isMatch.test(row)) {
+        return row;
+      }
+      index = index + 1 == slotCount ? 0 : index + 1;
+    }
+    return Segment.NO_ROW;
+  }
+
+  private static int getSlotCount(int rowCount) {
+    return rowCount + rowCount / 2 + 1;
+  }
+
+  private static int getTagBits(long keyHash) {
+    return (int) keyHash << ROW_BITS;
+  }
+}

@@ -1,0 +1,112 @@
+package dev.fdrepair.storage.segment;
+
+import com.google.protobuf.InvalidProtocolBufferException;
+import com.google.protobuf.Parser;
+import dev.fdrepair.core.Value;
+import dev.fdrepair.core.table.ColumnVector;
+import dev.fdrepair.storage.column.EncodedColumn;
+import dev.fdrepair.storage.file.FramedFile;
+import dev.fdrepair.storage.file.SectionReader;
+import dev.fdrepair.storage.proto.SegmentFileMetadata;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.IntFunction;
+import java.util.function.IntPredicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * An immutable run of rows. Thread-safe: a column or the index is verified and opened on first use,
+ * and threads that race to do so create equivalent immutable objects.
+ */
+public final class Segment {
+  /** The result of a search that finds no row. */
+  public static final int NO_ROW = -1;
+
+  private final SegmentLayout layout;
+  private final int rowCount;
+  private final IntFunction<SectionReader> sections;
+  private final @Nullable EncodedColumn[] columns;
+  private @Nullable KeyIndex keyIndex;
+
+  Segment(SegmentLayout layout, int rowCount, IntFunction<SectionReader> sections) {
+    this.layout = layout;
+    this.rowCount = rowCount;
+    this.sections = sections;
+    this.columns = new EncodedColumn[layout.columnCount()];
+  }
+
+  /** Returns the segments of {@code file} without reading their rows. */
+  public static List<Segment> readSegments(FramedFile file, SegmentLayout layout) {
+    List<Integer> rowCounts = file.parseMetadata(SegmentFileMetadata.parser()).getRowCountsList();
+    file.checkFormat(
+        file.getDataSectionCount() == (long) rowCounts.size() * layout.getSectionCount(),
+        "its section count does not match the table's column count");
+    List<Segment> segments = new ArrayList<>();
+    for (int rowCount : rowCounts) {
+      file.checkFormat(rowCount > 0 && rowCount <= KeyIndex.MAX_ROW_COUNT, "invalid row count");
+      int firstSection = segments.size() * layout.getSectionCount();
+      segments.add(new Segment(layout, rowCount, index -> file.openSection(firstSection + index)));
+    }
+    return segments;
+  }
+
+  public int getRowCount() {
+    return rowCount;
+  }
+
+  public ColumnVector getColumn(int column) {
+    EncodedColumn vector = columns[column];
+    if (vector == null) {
+      vector = new EncodedColumn(sections.apply(column), rowCount);
+      columns[column] = vector;
+    }
+    return vector;
+  }
+
+  /** Returns a cell of a column that has no NULL. */
+  public Value getRequiredValue(int row, int column) {
+    Value value = getColumn(column).getValue(row);
+    if (value == null) {
+      throw sections.apply(column).createException("column " + column + " contains NULL");
+    }
+    return value;
+  }
+
+  /** Parses a cell of a column that holds messages. */
+  public <T> T parseCell(int row, int column, Parser<T> parser) {
+    try {
+      return parser.parseFrom(getRequiredValue(row, column).getBytes());
+    } catch (InvalidProtocolBufferException _) {
+      throw sections.apply(column).createException("malformed message in column " + column);
+    }
+  }
+
+  public PrimaryKey getKey(int row) {
+    return PrimaryKey.of(
+        layout.keyColumns().stream().map(column -> getRequiredValue(row, column)).toList());
+  }
+
+  public boolean hasKey(int row, PrimaryKey key) {
+    for (int i = 0; i < layout.keyColumns().size(); i++) {
+      if (!key.values().get(i).equals(getColumn(layout.keyColumns().get(i)).getValue(row))) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  /** Returns the lowest indexed row that has {@code key}, or {@link #NO_ROW}. */
+  public int findRow(PrimaryKey key) {
+    return findCandidateRow(key.hash(), row -> hasKey(row, key));
+  }
+
+  /** Returns the lowest indexed row that may have {@code keyHash} and satisfies {@code isMatch}. */
+  public int findCandidateRow(long keyHash, IntPredicate isMatch) {
+    KeyIndex index = keyIndex;
+    if (index == null) {
+      index = new KeyIndex(sections.apply(layout.columnCount()));
+      keyIndex = index;
+    }
+    return index.findRow(keyHash, isMatch);
+  }
+}

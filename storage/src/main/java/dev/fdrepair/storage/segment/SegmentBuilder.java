@@ -1,0 +1,140 @@
+package dev.fdrepair.storage.segment;
+
+import dev.fdrepair.core.Hashes;
+import dev.fdrepair.core.Value;
+import dev.fdrepair.storage.column.ColumnBuilder;
+import dev.fdrepair.storage.column.Compression;
+import dev.fdrepair.storage.file.FramedFile;
+import dev.fdrepair.storage.file.SectionBuffer;
+import dev.fdrepair.storage.file.SectionReader;
+import dev.fdrepair.storage.proto.SegmentFileMetadata;
+import java.lang.foreign.Arena;
+import java.lang.foreign.MemorySegment;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.List;
+import java.util.function.Consumer;
+
+/**
+ * Collects the rows of one segment after another in bounded memory. The caller adds the same number
+ * of cells to every column, in any interleaving. Confined to one thread.
+ */
+public final class SegmentBuilder {
+  private static final Path IN_MEMORY_PATH = Path.of("in-memory-segment");
+
+  /** Adding up the columns' sizes for every row would be a measurable share of a load. */
+  private static final int SIZE_CHECK_INTERVAL_ROWS = 16;
+
+  private final SegmentLayout layout;
+  private final SegmentLimits limits;
+  private final ColumnBuilder[] columns;
+  private final SectionBuffer buffer = new SectionBuffer();
+  private final BitSet unindexedRows = new BitSet();
+
+  public SegmentBuilder(SegmentLayout layout, SegmentLimits limits) {
+    this.layout = layout;
+    this.limits = limits;
+    this.columns = new ColumnBuilder[layout.columnCount()];
+    Arrays.setAll(columns, _ -> new ColumnBuilder());
+  }
+
+  public ColumnBuilder getColumn(int column) {
+    return columns[column];
+  }
+
+  public int getRowCount() {
+    return columns[0].getRowCount();
+  }
+
+  /** Whether the segment has reached a limit. The caller asks after each row. */
+  public boolean isFull() {
+    int rowCount = getRowCount();
+    return rowCount >= limits.maxRowCount()
+        || (rowCount % SIZE_CHECK_INTERVAL_ROWS == 0
+            && estimateHeapBytes() >= limits.maxHeapBytes());
+  }
+
+  /** Whether {@code rowCount} more rows of the size of those added so far would fit. */
+  public boolean hasCapacityFor(int rowCount) {
+    long totalRowCount = (long) getRowCount() + rowCount;
+    long bytesPerRow = estimateHeapBytes() / Math.max(1, getRowCount());
+    return totalRowCount <= limits.maxRowCount()
+        && totalRowCount * bytesPerRow <= limits.maxHeapBytes();
+  }
+
+  /** Returns the {@link PrimaryKey#hash} of every row. */
+  public long[] hashKeys() {
+    long[] hashes = new long[getRowCount()];
+    for (int column : layout.keyColumns()) {
+      for (int row = 0; row < hashes.length; row++) {
+        long cellHash = columns[column].hashCell(row, PrimaryKey.CELL_HASHER);
+        hashes[row] = Hashes.combineHashes(hashes[row], cellHash);
+      }
+    }
+    return hashes;
+  }
+
+  public List<Value> getKeyValues(int row) {
+    return layout.keyColumns().stream().map(column -> columns[column].getValue(row)).toList();
+  }
+
+  public boolean haveSameKey(int firstRow, int secondRow) {
+    for (int column : layout.keyColumns()) {
+      if (columns[column].getCode(firstRow) != columns[column].getCode(secondRow)) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  /** Keeps {@code rows} out of the key index, so that no search finds them. */
+  public void excludeFromIndex(BitSet rows) {
+    unindexedRows.or(rows);
+  }
+
+  /**
+   * Appends the segment to {@code file}, empties the builder and returns the segment's metadata.
+   */
+  public SegmentFileMetadata writeSegment(FramedFile.Writer file) {
+    int rowCount = getRowCount();
+    encodeSections(Compression.SYMBOL_TABLE, file::appendSection);
+    return SegmentFileMetadata.newBuilder().addRowCounts(rowCount).build();
+  }
+
+  /** Returns the segment in memory that the garbage collector frees, and empties the builder. */
+  public Segment buildInMemory() {
+    int rowCount = getRowCount();
+    // Native memory, because one heap segment would slow every access to the mapped ones.
+    Arena arena = Arena.ofAuto();
+    List<MemorySegment> sections = new ArrayList<>();
+    encodeSections(
+        Compression.NONE,
+        section -> sections.add(arena.allocate(section.byteSize()).copyFrom(section)));
+    return new Segment(
+        layout, rowCount, index -> new SectionReader(IN_MEMORY_PATH, sections.get(index)));
+  }
+
+  private long estimateHeapBytes() {
+    long byteCount = 0;
+    for (ColumnBuilder column : columns) {
+      byteCount += column.estimateHeapBytes();
+    }
+    return byteCount;
+  }
+
+  private void encodeSections(Compression compression, Consumer<MemorySegment> output) {
+    long[] keyHashes = hashKeys();
+    for (ColumnBuilder column : columns) {
+      buffer.clear();
+      column.writeColumn(compression, buffer);
+      column.clear();
+      output.accept(buffer.getContent());
+    }
+    buffer.clear();
+    KeyIndex.writeIndex(keyHashes, unindexedRows, buffer);
+    unindexedRows.clear();
+    output.accept(buffer.getContent());
+  }
+}

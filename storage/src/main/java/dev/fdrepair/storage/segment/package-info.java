@@ -1,0 +1,15 @@
+/**
+ * Segments: immutable runs of rows with encoded columns and a primary key index. Both table rows
+ * and the rewrites of a patch are stored in this form.
+ *
+ * <pre>
+ * file     = segment* SegmentFileMetadata        as sections of a framed file
+ * segment  = column* keyIndex                    one section each
+ * keyIndex = slotCount:u32 slot:u32*
+ * slot     = tag:12 bits, above (row + 1):20 bits; 0 if empty
+ * </pre>
+ *
+ * <p>The index is a hash table with linear probing at a load factor of 2/3. The high bits of {@link
+ * dev.fdrepair.storage.segment.PrimaryKey#hash} select the first slot and its low bits are the tag.
+ */
+package dev.fdrepair.storage.segment;
