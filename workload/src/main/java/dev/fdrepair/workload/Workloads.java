@@ -3,6 +3,9 @@ package dev.fdrepair.workload;
 import com.google.common.collect.ImmutableMap;
 import dev.fdrepair.core.ErrorCode;
 import dev.fdrepair.core.FdRepairException;
+import dev.fdrepair.workload.cascade.BridgeWorkload;
+import dev.fdrepair.workload.cascade.ChainWorkload;
+import dev.fdrepair.workload.cascade.PathWorkload;
 import dev.fdrepair.workload.insurer.InsurerWorkload;
 import dev.fdrepair.workload.random.RandomWorkload;
 import java.util.List;
@@ -15,6 +18,10 @@ public final class Workloads {
       ImmutableMap.<String, Function<WorkloadParameters, Workload>>builder()
           .put("insurer", InsurerWorkload::new)
           .put("random", RandomWorkload::new)
+          .put("chain", ChainWorkload::createChain)
+          .put("cycle", ChainWorkload::createCycle)
+          .put("path", PathWorkload::new)
+          .put("bridges", BridgeWorkload::new)
           .buildOrThrow();
 
   private Workloads() {}

@@ -95,7 +95,7 @@ final class ActiveRow {
    * Whether an input of {@code rule} is among {@code unsettledColumns} and must be decided before
    * the dependent. Within a cycle, the cell with less evidence is decided first.
    */
-  boolean hasUnsettledInput(Rule rule, BitSet unsettledColumns) {
+  private boolean hasUnsettledInput(Rule rule, BitSet unsettledColumns) {
     for (int input : graph.getInputs(rule)) {
       if (unsettledColumns.get(input)
           && isDecidedBefore(input, rule.dependent(), unsettledColumns)) {
@@ -103,6 +103,25 @@ final class ActiveRow {
       }
     }
     return false;
+  }
+
+  /** Returns the columns whose cell differs from the winner of one of its groups. */
+  BitSet findLosingColumns() {
+    var losingColumns = new BitSet();
+    for (GroupVote vote : getVotes()) {
+      Rule rule = vote.getRule();
+      if (contradictingRules.get(rule.index()) && !vote.hasWinner(getValue(rule.dependent()))) {
+        losingColumns.set(rule.dependent());
+      }
+    }
+    return losingColumns;
+  }
+
+  /** Whether a losing cell that can reach {@code column} must be decided first. */
+  boolean isDeferred(int column, BitSet losingColumns) {
+    return losingColumns.stream()
+        .anyMatch(
+            other -> graph.hasPath(other, column) && isDecidedBefore(other, column, losingColumns));
   }
 
   /** Whether this row holds one of the tied values of {@code vote}. */

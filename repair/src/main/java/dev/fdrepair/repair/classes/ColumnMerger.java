@@ -152,14 +152,14 @@ final class ColumnMerger {
     }
   }
 
-  /** Names the first rule that applies to {@code row}. */
+  /** Names the first rule that applies to {@code row}, unless the row has left all groups. */
   private RewriteCause attributeToRule(RewriteCause cause, int row) {
     Rule rule =
         rules.stream()
             .filter(candidate ->
                 table.getKey(row, candidate.determinant(), candidate.conditions()) != null)
             .findFirst()
-            .orElseThrow();
+            .orElse(rules.getFirst());
     return rule.index() == cause.ruleIndex()
         ? cause
         : new RewriteCause(cause.classId(), rule.index(), cause.reason(), cause.explanation());

@@ -84,9 +84,12 @@ final class RowResolver {
     List<GroupVote> adoptedVotes = new ArrayList<>();
     var plan = new DetachPlan(protection, row);
     boolean mayWait = idleCount < MAX_IDLE_ITERATIONS;
-    for (int column : findDecidableColumns(row, mayWait)) {
-      List<GroupVote> votes =
-          mayWait ? removeMergingGroups(row.getVotes(column)) : row.getVotes(column);
+    BitSet losingColumns = row.findLosingColumns();
+    for (int column : losingColumns.stream().toArray()) {
+      if (row.isDeferred(column, losingColumns) || (mayWait && losesProvisionalVote(row, column))) {
+        continue;
+      }
+      List<GroupVote> votes = selectBindingVotes(row, column, losingColumns, mayWait);
       Value value = row.getValue(column);
       if (!isFixed(row.getIndex(), column)) {
         GroupVote cheapest = findCheapestVote(row, votes, value);
@@ -104,33 +107,28 @@ final class RowResolver {
     return !adoptedVotes.isEmpty() || !plan.getConflictsByColumn().isEmpty();
   }
 
-  private int[] findDecidableColumns(ActiveRow row, boolean mayWait) {
-    var losingColumns = new BitSet();
-    var waitingColumns = new BitSet();
-    for (int column : row.getDisputedColumns().stream().toArray()) {
-      for (GroupVote vote : row.getVotes(column)) {
-        if (!vote.hasWinner(row.getValue(column))) {
-          losingColumns.set(column);
-          if (mayWait && vote.isProvisional()) {
-            waitingColumns.set(column);
-          }
-        }
-      }
-    }
-    return losingColumns.stream()
-        .filter(column -> !waitingColumns.get(column))
-        .filter(column ->
-            protection.getGraph().getUpstreamRules(column).stream()
-                .noneMatch(rule -> row.hasUnsettledInput(rule, losingColumns)))
-        .toArray();
+  private static boolean losesProvisionalVote(ActiveRow row, int column) {
+    Value value = row.getValue(column);
+    return row.getVotes(column).stream()
+        .anyMatch(vote -> vote.isProvisional() && !vote.hasWinner(value));
   }
 
-  /** A merging group adopts the strongest group's winner once its bridge rows have done so. */
-  private static List<GroupVote> removeMergingGroups(List<GroupVote> votes) {
+  /**
+   * Returns the votes that the cell must agree with. Two wrong cells of a cycle confirm each other,
+   * so a confirmation that rests on a losing input does not bind. Nor does a group that is cheap to
+   * merge: it will adopt the strongest group's winner once its bridge rows have done so.
+   */
+  private List<GroupVote> selectBindingVotes(
+      ActiveRow row, int column, BitSet losingColumns, boolean mayWait) {
+    Value value = row.getValue(column);
+    List<GroupVote> votes = row.getVotes(column);
+    votes.removeIf(vote ->
+        vote.hasWinner(value)
+            && protection.getGraph().getInputs(vote.getRule()).stream()
+                .anyMatch(losingColumns::get));
     Value strongestWinner = votes.getFirst().getWinner();
-    return votes.stream()
-        .filter(vote -> vote.hasWinner(strongestWinner) || !vote.isCheapToMerge())
-        .toList();
+    votes.removeIf(vote -> mayWait && vote.isCheapToMerge() && !vote.hasWinner(strongestWinner));
+    return votes;
   }
 
   /** Returns the strongest of the votes whose winner costs the row the fewest rewrites. */

@@ -1,0 +1,172 @@
+package dev.fdrepair.repair;
+
+import static dev.fdrepair.repair.RepairPolicy.GUARDED;
+import static dev.fdrepair.repair.RepairPolicy.MERGE;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.fdrepair.core.ErrorCode;
+import dev.fdrepair.core.Value;
+import dev.fdrepair.core.table.Rewrite;
+import dev.fdrepair.core.table.ValueCount;
+import java.util.Map;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
+
+class RepairPassTest {
+  @ParameterizedTest
+  @EnumSource
+  void minorityTakesTheMajorityValue(RepairPolicy policy) {
+    var table =
+        new TextTable("phone street zip", "phone -> street, zip")
+            .addRows("555 Elm 10", "555 Elm 10", "555 Oak 20");
+
+    Map<String, Rewrite> rewrites = table.repairRows(policy);
+
+    assertThat(rewrites).containsOnlyKeys("2 street=Elm vote", "2 zip=10 vote");
+    assertThat(rewrites.get("2 street=Elm vote").explanation().topValues())
+        .containsExactly(new ValueCount(Value.of("Elm"), 2), new ValueCount(Value.of("Oak"), 1));
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void nullWinsOnlyFourToOne(RepairPolicy policy) {
+    var table =
+        new TextTable("zip city", "zip -> city")
+            .addRows("1 Rome", "2 Oslo")
+            .addRows(3, _ -> "1 -")
+            .addRows(4, _ -> "2 -");
+
+    assertThat(table.repairRows(policy))
+        .containsOnlyKeys(
+            "1 city=- vote", "2 city=Rome vote", "3 city=Rome vote", "4 city=Rome vote");
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void tiedCellsComeFromOneRow(RepairPolicy policy) {
+    var table =
+        new TextTable("phone street zip", "phone -> street, zip")
+            .addRows(6, i -> "555 street" + i + " zip" + (5 - i));
+
+    Set<String> rewrites = table.repairRows(policy).keySet();
+
+    assertThat(rewrites).hasSize(10);
+    assertThat(rewrites.stream().map(text -> text.charAt(0)).distinct()).hasSize(5);
+  }
+
+  @Test
+  void frequencyInTheTableBreaksATie() {
+    var table =
+        new TextTable("customer name", "customer -> name")
+            .addRows("1 Alan", "1 Alxn", "2 Axan", "2 Alan", "3 Alan");
+
+    assertThat(table.repairRows(GUARDED)).containsOnlyKeys("1 name=Alan vote", "2 name=Alan vote");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "GUARDED, trust feed = 'F7' weight 3",
+    "MERGE, trust feed = 'F7' weight 3",
+    "GUARDED, prefer latest day for price",
+    "MERGE, prefer latest day for price",
+    "GUARDED, prefer edits for price",
+    "MERGE, prefer edits for price"
+  })
+  void directiveOverridesTheMajority(RepairPolicy policy, String directive) {
+    var table =
+        new TextTable("plan price feed day", "plan -> price", directive)
+            .addRows("A 10 F1 2026-01-05", "A 10 F1 2026-02-01")
+            .addEditedRow("A 12 F7 2026-11-30");
+
+    assertThat(table.repairRows(policy)).containsOnlyKeys("0 price=12 vote", "1 price=12 vote");
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void nullIgnoredAndUnmatchedRowsAreInNoGroup(RepairPolicy policy) {
+    var table =
+        new TextTable(
+                "phone zip country", "phone -> zip where country = 'US'", "ignore phone = '000'")
+            .addRows("000 1 US", "000 2 US", "- 3 US", "- 4 US", "555 5 US", "555 6 FR", "555 7 -");
+
+    assertThat(table.repairRows(policy)).isEmpty();
+  }
+
+  @Test
+  void guardedDetachesABridgeRow() {
+    assertThat(createBridgedStates("").repairRows(GUARDED)).containsOnlyKeys("0 zip=- detach");
+  }
+
+  @Test
+  void mergeOverwritesTheSmallerSideOfABridge() {
+    Map<String, Rewrite> rewrites = createBridgedStates("").repairRows(MERGE);
+
+    assertThat(rewrites).containsOnlyKeys("1 state=NY vote", "2 state=NY vote", "3 state=NY vote");
+    assertThat(rewrites.values().stream().map(Rewrite::classId).distinct()).hasSize(1);
+  }
+
+  @Test
+  void guardedMergesWhenNoDeterminantMayBeRewritten() {
+    assertThat(createBridgedStates("protect zip, area").repairRows(GUARDED))
+        .containsOnlyKeys("1 state=NY vote", "2 state=NY vote", "3 state=NY vote");
+  }
+
+  @Test
+  void protectedDependentIsDetachedUnderGuardedAndAbortsMerge() {
+    var table =
+        new TextTable("email customer", "email -> customer", "protect customer")
+            .addRows("a@x C1", "a@x C1", "a@x C2");
+
+    assertThat(table.repairRows(GUARDED)).containsOnlyKeys("2 email=- detach");
+    assertThatThrownBy(() -> table.repairRows(MERGE))
+        .hasMessageContainingAll("email -> customer", "never detaches", "rows (0) and (2)");
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void fullyProtectedConflictAbortsAndNamesRuleAndRows(RepairPolicy policy) {
+    var table =
+        new TextTable("policy customer", "policy -> customer", "protect policy, customer")
+            .addRows("P1 C1", "P2 C2", "P1 C1", "P2 C3");
+
+    assertThatThrownBy(() -> table.repairRows(policy))
+        .hasFieldOrPropertyWithValue("code", ErrorCode.ABORTED)
+        .hasMessageContainingAll("policy -> customer", "rows (1) and (3)");
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void falseRuleExceedsTheRewriteLimit(RepairPolicy policy) {
+    var table =
+        new TextTable("state city", "state -> city")
+            .addRows(600, i -> "S" + i % 2 + " C" + i % 6)
+            .addRows(5000, _ -> "- C0");
+
+    assertThat(table.runPass(policy, 0.1))
+        .allSatisfy(result ->
+            assertThat(result.limitBreaches())
+                .singleElement()
+                .asString()
+                .contains("state -> city", "400 of the 600 rows"));
+    assertThat(table.runPass(policy, 0.7).getFirst().limitBreaches()).isEmpty();
+  }
+
+  @Test
+  void twoHundredRewritesAreAlwaysAllowed() {
+    var table = new TextTable("state city", "state -> city").addRows(400, i -> "S C" + i % 2);
+
+    assertThat(table.runPass(GUARDED, 0.1).getFirst().limitBreaches()).isEmpty();
+    assertThat(table.addRows("S C2").runPass(GUARDED, 0.1).getFirst().limitBreaches()).hasSize(1);
+  }
+
+  private static TextTable createBridgedStates(String directive) {
+    return new TextTable("zip area state", "zip -> state", "area -> state", directive)
+        .addRows("05401 212 NY")
+        .addRows(3, _ -> "05401 802 VT")
+        .addRows(4, _ -> "10027 212 NY");
+  }
+}

@@ -1,0 +1,31 @@
+package dev.fdrepair.testkit.reference;
+
+import dev.fdrepair.core.Schema;
+import dev.fdrepair.core.rules.RuleSet;
+import dev.fdrepair.core.table.Rewrite;
+import dev.fdrepair.core.table.RowBatch;
+import dev.fdrepair.repair.RepairPolicy;
+import dev.fdrepair.repair.table.WorkingTable;
+import java.util.List;
+
+/** Repairs a table that is one batch. */
+public final class ReferenceRepair {
+  private ReferenceRepair() {}
+
+  /**
+   * Returns the rewrites, ordered by row and column. Their explanations may be empty.
+   *
+   * @throws FdRepairException ABORTED if {@code policy} finds no repair
+   */
+  public static List<Rewrite> repairTable(
+      Schema schema, RuleSet rules, RowBatch rows, RepairPolicy policy) {
+    var table = new ReferenceTable(new WorkingTable(schema, rules, List.of(rows)));
+    table.abortIfProtectedDependentIsViolated(
+        rules.rules().stream().filter(table::isRigid).toList());
+    switch (policy) {
+      case GUARDED -> new GuardedReference(table).repairTable();
+      case MERGE -> new MergeReference(table).repairTable();
+    }
+    return table.cells().getRewrites().getFirst();
+  }
+}

@@ -1,0 +1,55 @@
+package dev.fdrepair.testkit.reference;
+
+import com.google.common.collect.Lists;
+import dev.fdrepair.core.Value;
+import dev.fdrepair.core.env.Scheduler;
+import dev.fdrepair.core.rules.RuleSet;
+import dev.fdrepair.core.table.RowBatch;
+import dev.fdrepair.repair.WorkerContext;
+import dev.fdrepair.repair.local.InMemoryCluster;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.function.Function;
+
+/** A table's rows, spread at random over workers and batches, with deleted rows between them. */
+record PlacedTable(RandomTable table, List<List<RowBatch>> batchesByWorker) {
+  private static final long MEMORY_BUDGET_BYTES = 1 << 20;
+
+  static PlacedTable placeRows(RandomTable table, SplittableRandom random) {
+    int workerCount = random.nextInt(1, 8);
+    int batchesPerWorker = random.nextInt(1, 4);
+    int[] batchIndexes =
+        random.ints(table.rows().size(), 0, workerCount * batchesPerWorker).toArray();
+    List<RowBatch> batches = new ArrayList<>();
+    for (int batch = 0; batch < workerCount * batchesPerWorker; batch++) {
+      List<Value[]> rows = new ArrayList<>();
+      var deletedRows = new BitSet();
+      for (int row = 0; row < batchIndexes.length; row++) {
+        if (batchIndexes[row] == batch || random.nextInt(50) == 0) {
+          deletedRows.set(rows.size(), batchIndexes[row] != batch);
+          rows.add(table.rows().get(row));
+        }
+      }
+      batches.add(table.createBatch(rows).withDeletedRows(deletedRows));
+    }
+    return new PlacedTable(table, Lists.partition(batches, batchesPerWorker));
+  }
+
+  /** Returns each worker's result. */
+  <T> List<T> runJob(Scheduler scheduler, Function<WorkerContext, T> job) {
+    RuleSet rules = table.parseRules();
+    return new InMemoryCluster(scheduler, batchesByWorker.size())
+        .runJob(exchange ->
+            job.apply(
+                new WorkerContext(
+                    table.schema(),
+                    rules,
+                    batchesByWorker.get(exchange.getWorkerIndex()),
+                    exchange,
+                    scheduler,
+                    MEMORY_BUDGET_BYTES,
+                    _ -> {})));
+  }
+}

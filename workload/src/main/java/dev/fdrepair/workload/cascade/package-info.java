@@ -1,0 +1,2 @@
+/** Tables on which one rewrite or one merge causes many others. */
+package dev.fdrepair.workload.cascade;
