@@ -33,6 +33,11 @@
       <plugin>
         <groupId>io.github.ascopes</groupId>
         <artifactId>protobuf-maven-plugin</artifactId>
+        <configuration>
+          <importPaths>
+            <importPath>${project.basedir}/../client/src/main/protobuf</importPath>
+          </importPaths>
+        </configuration>
       </plugin>
     </plugins>
   </build>

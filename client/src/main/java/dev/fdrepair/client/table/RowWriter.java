@@ -59,7 +59,7 @@ final class RowWriter {
             request.setId(id).build(),
             RowWriter::markAsRetry,
             table.timeout())
-        .whenComplete((_, _) -> session.endWrite(id))
+        .whenComplete((response, _) -> session.endWrite(id, response))
         .thenApply(RowWriter::decodeResponse);
   }
 

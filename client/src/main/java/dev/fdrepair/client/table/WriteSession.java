@@ -1,17 +1,20 @@
 package dev.fdrepair.client.table;
 
 import dev.fdrepair.client.table.proto.WriteId;
+import dev.fdrepair.client.table.proto.WriteResponse;
 import dev.fdrepair.client.table.wire.RowLimits;
 import dev.fdrepair.core.ErrorCode;
 import dev.fdrepair.core.FdRepairException;
 import java.util.NavigableSet;
 import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
 
 /** Numbers one client's writes to one shard, so that the shard applies each once. Thread-safe. */
 final class WriteSession {
   private final long clientId;
   private final NavigableSet<Long> incompleteSequences = new TreeSet<>();
   private long nextSequence;
+  private long knownPosition;
 
   WriteSession(long clientId) {
     this.clientId = clientId;
@@ -29,12 +32,17 @@ final class WriteSession {
     return WriteId.newBuilder()
         .setClientId(clientId)
         .setSequence(sequence)
+        .setKnownPosition(knownPosition)
         .setFirstIncompleteSequence(incompleteSequences.first())
         .build();
   }
 
-  /** Records that the write will not be sent again. */
-  synchronized void endWrite(WriteId id) {
+  /** Records that the write will not be sent again. {@code response} is null if it failed. */
+  synchronized void endWrite(WriteId id, @Nullable WriteResponse response) {
+    if (response != null) {
+      knownPosition = Math.max(knownPosition, response.getPosition());
+    }
+
     incompleteSequences.remove(id.getSequence());
   }
 }

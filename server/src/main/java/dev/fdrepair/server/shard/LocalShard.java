@@ -1,0 +1,103 @@
+package dev.fdrepair.server.shard;
+
+import dev.fdrepair.client.controller.proto.OperationKind;
+import dev.fdrepair.client.table.proto.ViewSelector;
+import dev.fdrepair.server.files.ReplicatedFiles;
+import dev.fdrepair.server.shard.proto.OperationAttempt;
+import dev.fdrepair.server.shard.proto.OperationCommand;
+import dev.fdrepair.server.shard.proto.ShardCommand;
+import dev.fdrepair.server.shard.proto.StagedFile;
+import dev.fdrepair.storage.RewriteLog;
+import dev.fdrepair.storage.StagedLoad;
+import dev.fdrepair.storage.TableFiles;
+import dev.fdrepair.storage.TableSnapshot;
+import dev.fdrepair.storage.UndoPatch;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * What pass workers and loads do on the node that leads a shard. Futures fail with NOT_LEADER on a
+ * follower, and staging fails with FENCED once the operation has finished or has a later attempt.
+ * Methods are thread-safe and do not block.
+ */
+public final class LocalShard {
+
+  private final ShardReplica replica;
+
+  LocalShard(ShardReplica replica) {
+
+    this.replica = replica;
+  }
+
+  public boolean isLeader() {
+    return replica.getGroup().getStatus().isLeader();
+  }
+
+  public ReplicatedFiles getFiles() {
+    return replica.getGroup().getFiles();
+  }
+
+  /** Yields the handle with which a {@code PatchWriter} or a {@code LoadWriter} is created. */
+  public CompletableFuture<TableFiles> getTableFiles(long tableId) {
+    return replica.readLiveTable(tableId, ShardTable::files);
+  }
+
+  /** Yields the shard's rows in {@code view}. */
+  public CompletableFuture<TableSnapshot> openSnapshot(ViewSelector view) {
+    return replica.readTable(view, table -> table.openSnapshot(view));
+  }
+
+  /** Yields the rewrite log of an operation, which has its marker position, if it is retained. */
+  public CompletableFuture<Optional<RewriteLog>> findRewriteLog(long tableId, long operationId) {
+    return replica.readLiveTable(tableId, table -> table.store().findRewriteLog(operationId));
+  }
+
+  /** Replicates a finished patch file, which may be empty, as the result of {@code operation}. */
+  public CompletableFuture<Void> stagePatch(OperationAttempt operation, String fileName) {
+    return stageFile(operation, StagedFile.newBuilder().setName(fileName), List.of(fileName));
+  }
+
+  /** Replicates the files of a load. They replace those that the operation has staged before. */
+  public CompletableFuture<Void> stageLoad(long tableId, long operationId, StagedLoad load) {
+    var operation =
+        OperationAttempt.newBuilder()
+            .setTableId(tableId)
+            .setOperationId(operationId)
+            .setKind(OperationKind.LOAD);
+    return stageFile(
+        operation.build(), StagedFile.newBuilder().setName(load.fileName()), load.files());
+  }
+
+  /** Computes and stages the patch that reverts the source of {@code undo} at the undo's marker. */
+  CompletableFuture<Void> stageUndo(OperationAttempt undo) {
+    return replica
+        .readInTask(
+            ShardReplica.selectLiveTable(undo.getTableId()), table -> createUndoTask(table, undo))
+        .thenCompose(written ->
+            stageFile(
+                undo,
+                StagedFile.newBuilder()
+                    .setName(written.fileName())
+                    .setRestoredCells(written.restoredCellCount())
+                    .setSkippedCells(written.skippedCellCount()),
+                List.of(written.fileName())));
+  }
+
+  private static Callable<UndoPatch> createUndoTask(ShardTable table, OperationAttempt undo) {
+    TableSnapshot snapshot = table.store().openBeforePatch(undo.getOperationId());
+    RewriteLog log = table.getRewriteLog(undo.getSourceOperationId());
+    return () -> snapshot.writeUndoPatch(log);
+  }
+
+  /** The files are released whatever the outcome, so a retry must write new ones. */
+  private CompletableFuture<Void> stageFile(
+      OperationAttempt operation, StagedFile.Builder file, List<String> allFiles) {
+    var stage = OperationCommand.newBuilder().setOperation(operation).setStage(file);
+    return replica
+        .proposeCommand(ShardCommand.newBuilder().setOperation(stage), allFiles)
+        .whenComplete((_, _) -> getFiles().release(allFiles))
+        .thenAccept(_ -> {});
+  }
+}

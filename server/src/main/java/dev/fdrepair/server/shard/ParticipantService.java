@@ -1,0 +1,83 @@
+package dev.fdrepair.server.shard;
+
+import com.google.protobuf.Empty;
+import dev.fdrepair.client.controller.proto.OperationKind;
+import dev.fdrepair.client.controller.proto.Outcome;
+import dev.fdrepair.core.ErrorCode;
+import dev.fdrepair.core.FdRepairException;
+import dev.fdrepair.rpc.Dispatcher;
+import dev.fdrepair.server.shard.proto.CommandRequest;
+import dev.fdrepair.server.shard.proto.OperationAttempt;
+import dev.fdrepair.server.shard.proto.OperationCommand;
+import dev.fdrepair.server.shard.proto.OperationCounts;
+import dev.fdrepair.server.shard.proto.OperationProgress;
+import dev.fdrepair.server.shard.proto.StageUndoRequest;
+import dev.fdrepair.storage.RewriteLog;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.IntFunction;
+
+/** Serves the calls of {@link ShardOperations}. Handlers run on network threads. */
+final class ParticipantService {
+
+  private final IntFunction<ShardReplica> replicas;
+
+  ParticipantService(IntFunction<ShardReplica> replicas) {
+
+    this.replicas = replicas;
+  }
+
+  void registerHandlers(Dispatcher dispatcher) {
+    dispatcher.register(ShardOperations.APPEND_COMMAND, this::appendCommand);
+    dispatcher.register(ShardOperations.STAGE_UNDO, this::stageUndo);
+  }
+
+  private CompletableFuture<Empty> stageUndo(StageUndoRequest request) {
+    return new LocalShard(replicas.apply(request.getShard()))
+        .stageUndo(request.getOperation())
+        .thenApply(_ -> Empty.getDefaultInstance());
+  }
+
+  private CompletableFuture<OperationCounts> appendCommand(CommandRequest request) {
+    ShardReplica replica = replicas.apply(request.getShard());
+    CompletableFuture<CommandResult> applied =
+        replica.proposeCommand(request.getCommand().toBuilder(), List.of());
+    OperationCommand step = request.getCommand().getOperation();
+    if (!isPatchCommit(step)) {
+      return applied.thenApply(_ -> OperationCounts.getDefaultInstance());
+    }
+    OperationAttempt operation = step.getOperation();
+    return applied.thenCompose(_ ->
+        replica.readInTask(
+            ShardReplica.selectLiveTable(operation.getTableId()),
+            table -> createCountTask(table, operation)));
+  }
+
+  private static boolean isPatchCommit(OperationCommand step) {
+    OperationKind kind = step.getOperation().getKind();
+    return step.getFinish().getDecision().getOutcome() == Outcome.COMMITTED
+        && (kind == OperationKind.REPAIR
+            || kind == OperationKind.APPLY
+            || kind == OperationKind.UNDO);
+  }
+
+  private static Callable<OperationCounts> createCountTask(
+      ShardTable table, OperationAttempt operation) {
+    OperationProgress latest = table.participant().getLatest();
+    if (latest.getOperation().getOperationId() != operation.getOperationId()) {
+      throw new FdRepairException(
+          ErrorCode.FENCED,
+          "another coordinator has completed operation " + operation.getOperationId());
+    }
+    Optional<RewriteLog> log =
+        table.store().findRewriteLog(OperationParticipant.getStagingOperationId(operation));
+    return () ->
+        OperationCounts.newBuilder()
+            .setSupersededRewrites(log.map(RewriteLog::getSupersededCount).orElse(0))
+            .setRestoredCells(latest.getStagedFile().getRestoredCells())
+            .setSkippedCells(latest.getStagedFile().getSkippedCells())
+            .build();
+  }
+}

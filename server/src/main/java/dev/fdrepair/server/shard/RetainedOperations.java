@@ -1,0 +1,71 @@
+package dev.fdrepair.server.shard;
+
+import dev.fdrepair.client.controller.proto.Retention;
+import dev.fdrepair.server.shard.proto.StoredRetention;
+import dev.fdrepair.storage.TableStore;
+import java.util.List;
+import java.util.NavigableSet;
+import java.util.TreeSet;
+
+/**
+ * Releases one table's old versions, snapshots and rewrite logs as the controller directs.
+ *
+ * <p>An operation becomes subject to retention only together with a {@link Retention} that was
+ * computed after its decision, so a delayed older one cannot release it. Runs on the shard's Raft
+ * executor.
+ */
+final class RetainedOperations {
+  private final TableStore store;
+  private final NavigableSet<Long> loggedOperationIds;
+  private final NavigableSet<Long> snapshotOperationIds;
+  private long sequence;
+
+  RetainedOperations(TableStore store, StoredRetention stored) {
+    this.store = store;
+    this.loggedOperationIds = new TreeSet<>(stored.getLoggedOperationIdsList());
+    this.snapshotOperationIds = new TreeSet<>(stored.getSnapshotOperationIdsList());
+    this.sequence = stored.getSequence();
+  }
+
+  List<Long> getLoggedOperationIds() {
+    return List.copyOf(loggedOperationIds);
+  }
+
+  void addOperation(long operationId) {
+    loggedOperationIds.add(operationId);
+    snapshotOperationIds.add(operationId);
+  }
+
+  /**
+   * Applies {@code retention}, except to {@code usedOperationId}, which an open operation reads.
+   */
+  void applyRetention(Retention retention, long usedOperationId) {
+    if (retention.getSequence() < sequence) {
+      return;
+    }
+    sequence = retention.getSequence();
+    store.releaseVersionsBefore(retention.getOldestVersion());
+    for (long operationId : List.copyOf(snapshotOperationIds)) {
+      if (operationId != usedOperationId
+          && !retention.getSnapshotOperationIdsList().contains(operationId)) {
+        store.releaseSnapshot(operationId);
+        snapshotOperationIds.remove(operationId);
+      }
+    }
+    for (long operationId :
+        List.copyOf(loggedOperationIds.headSet(retention.getOldestLoggedOperationId()))) {
+      if (operationId != usedOperationId) {
+        store.discardOperation(operationId);
+        loggedOperationIds.remove(operationId);
+      }
+    }
+  }
+
+  StoredRetention toMessage() {
+    return StoredRetention.newBuilder()
+        .setSequence(sequence)
+        .addAllLoggedOperationIds(loggedOperationIds)
+        .addAllSnapshotOperationIds(snapshotOperationIds)
+        .build();
+  }
+}

@@ -1,0 +1,133 @@
+package dev.fdrepair.server.shard;
+
+import com.google.common.collect.Lists;
+import dev.fdrepair.client.table.proto.LoggedRewrite;
+import dev.fdrepair.client.table.proto.RewriteLogRequest;
+import dev.fdrepair.client.table.proto.RewritePage;
+import dev.fdrepair.client.table.proto.RowRewritesRequest;
+import dev.fdrepair.client.table.wire.CellReader;
+import dev.fdrepair.client.table.wire.CellWriter;
+import dev.fdrepair.client.table.wire.RowMethods;
+import dev.fdrepair.core.ErrorCode;
+import dev.fdrepair.core.FdRepairException;
+import dev.fdrepair.core.Value;
+import dev.fdrepair.core.table.Explanation;
+import dev.fdrepair.core.table.ValueCount;
+import dev.fdrepair.rpc.Dispatcher;
+import dev.fdrepair.storage.CellRewrite;
+import dev.fdrepair.storage.LogEntry;
+import dev.fdrepair.storage.RewriteLog;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.function.IntFunction;
+
+/** Serves rewrite logs. It keeps no state, and decodes the entries in background tasks. */
+final class RewriteLogService {
+  private static final int PAGE_BYTES = 512 << 10;
+  private static final int MAX_PENDING_REQUESTS = 64;
+
+  private final IntFunction<ShardReplica> replicas;
+
+  RewriteLogService(IntFunction<ShardReplica> replicas) {
+
+    this.replicas = replicas;
+  }
+
+  void registerHandlers(Dispatcher dispatcher) {
+    var limiter = new RequestLimiter("rewrite log reads", MAX_PENDING_REQUESTS);
+    dispatcher.register(RowMethods.READ_REWRITE_LOG, limiter.limitHandler(this::readRewriteLog));
+    dispatcher.register(RowMethods.FIND_ROW_REWRITES, limiter.limitHandler(this::findRowRewrites));
+  }
+
+  private CompletableFuture<RewritePage> readRewriteLog(RewriteLogRequest request) {
+    if (request.getFirstIndex() < 0) {
+      throw new FdRepairException(
+          ErrorCode.INVALID_INPUT, "first_index " + request.getFirstIndex() + " is negative");
+    }
+    return readInTask(
+        request.getShard(),
+        request.getTableId(),
+        table -> {
+          RewriteLog log = table.getRewriteLog(request.getOperationId());
+          return () -> readPage(log, request);
+        });
+  }
+
+  private CompletableFuture<RewritePage> findRowRewrites(RowRewritesRequest request) {
+    return readInTask(
+        request.getShard(),
+        request.getTableId(),
+        table -> {
+          List<Value> key =
+              CellReader.decodeKey(request.getKey(), table.getSchema().keyColumns().size());
+          Map<Long, RewriteLog> logs = openAllLogs(table);
+          return () -> findEntries(logs, key);
+        });
+  }
+
+  private CompletableFuture<RewritePage> readInTask(
+      int shard, long tableId, Function<ShardTable, Callable<RewritePage>> taskFactory) {
+    return replicas.apply(shard).readInTask(ShardReplica.selectLiveTable(tableId), taskFactory);
+  }
+
+  private static Map<Long, RewriteLog> openAllLogs(ShardTable table) {
+    Set<Long> operationIds =
+        new TreeSet<>(table.participant().getRetained().getLoggedOperationIds());
+    operationIds.add(table.participant().getLatest().getOperation().getOperationId());
+    Map<Long, RewriteLog> logs = new TreeMap<>();
+    for (long operationId : operationIds) {
+      table.store().findRewriteLog(operationId).ifPresent(log -> logs.put(operationId, log));
+    }
+    return logs;
+  }
+
+  private static RewritePage readPage(RewriteLog log, RewriteLogRequest request) {
+    RewritePage.Builder page = RewritePage.newBuilder();
+    int entryCount = log.getEntryCount();
+    int index = request.getFirstIndex();
+    int byteCount = 0;
+    while (index < entryCount && byteCount < PAGE_BYTES) {
+      LoggedRewrite rewrite = encodeEntry(request.getOperationId(), log.getEntry(index++));
+      page.addRewrites(rewrite);
+      byteCount += rewrite.getSerializedSize();
+    }
+    return page.setHasMore(index < entryCount).build();
+  }
+
+  private static RewritePage findEntries(Map<Long, RewriteLog> logs, List<Value> key) {
+    RewritePage.Builder page = RewritePage.newBuilder();
+    logs.forEach((operationId, log) ->
+        log.findEntries(key).forEach(entry -> page.addRewrites(encodeEntry(operationId, entry))));
+    return page.build();
+  }
+
+  @SuppressWarnings("EnumOrdinal") // RewriteReason keeps its ordinals stable.
+  private static LoggedRewrite encodeEntry(long operationId, LogEntry entry) {
+    CellRewrite rewrite = entry.rewrite();
+    Explanation explanation = rewrite.explanation();
+    var cells = new CellWriter();
+    cells.writeCell(rewrite.oldValue());
+    cells.writeCell(rewrite.newValue());
+    explanation.topValues().forEach(vote -> cells.writeCell(vote.value()));
+    return LoggedRewrite.newBuilder()
+        .setOperationId(operationId)
+        .setKey(CellWriter.encodeCells(rewrite.key()))
+        .setColumn(rewrite.column())
+        .setCells(cells.finish())
+        .setClassId(rewrite.classId())
+        .setRuleIndex(rewrite.ruleIndex())
+        .setReason(rewrite.reason().ordinal())
+        .setSuperseded(entry.superseded())
+        .setDecision(explanation.decision())
+        .addAllClassRuleIndexes(explanation.ruleIndexes())
+        .setClassCellCount(explanation.cellCount())
+        .addAllVoteCounts(Lists.transform(explanation.topValues(), ValueCount::count))
+        .build();
+  }
+}

@@ -1,0 +1,148 @@
+package dev.fdrepair.server.shard;
+
+import com.google.protobuf.Empty;
+import dev.fdrepair.client.table.proto.PageToken;
+import dev.fdrepair.client.table.proto.ScanPage;
+import dev.fdrepair.client.table.proto.ScanRequest;
+import dev.fdrepair.client.table.wire.RowMethods;
+import dev.fdrepair.core.ErrorCode;
+import dev.fdrepair.core.FdRepairException;
+import dev.fdrepair.core.env.Environment;
+import dev.fdrepair.core.env.Scheduler;
+import dev.fdrepair.rpc.Dispatcher;
+import dev.fdrepair.storage.TableSnapshot;
+import java.time.Duration;
+import java.util.LinkedHashMap;
+import java.util.SequencedMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.IntFunction;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Serves scans and counts. A scan opens its snapshot on the leader, and the client pulls one page
+ * at a time, so a slow client holds one page of memory. Pages are computed in background tasks.
+ */
+final class ScanService {
+  private static final int MAX_OPEN_CURSORS = 256;
+  private static final int MAX_PENDING_STARTS = 64;
+  private static final Duration IDLE_TIMEOUT = Duration.ofMinutes(30);
+
+  private final Environment environment;
+  private final int nodeId;
+  private final IntFunction<ShardReplica> replicas;
+
+  /** By id, from the least to the most recently used. Guarded by this service. */
+  private final SequencedMap<Long, Cursor> cursors = new LinkedHashMap<>();
+
+  ScanService(Environment environment, int nodeId, IntFunction<ShardReplica> replicas) {
+    this.environment = environment;
+    this.nodeId = nodeId;
+    this.replicas = replicas;
+  }
+
+  void registerHandlers(Dispatcher dispatcher) {
+    dispatcher.register(
+        RowMethods.START_SCAN,
+        new RequestLimiter("scan starts", MAX_PENDING_STARTS).limitHandler(this::startScan));
+    dispatcher.register(
+        RowMethods.CONTINUE_SCAN,
+        token -> getCursor(token.getCursorId()).getPage(token.getPageIndex()));
+    dispatcher.register(
+        RowMethods.CLOSE_SCAN,
+        token -> {
+          removeCursor(token.getCursorId());
+          return CompletableFuture.completedFuture(Empty.getDefaultInstance());
+        });
+  }
+
+  private CompletableFuture<ScanPage> startScan(ScanRequest request) {
+    ShardReplica replica = replicas.apply(request.getShard());
+    return replica.readInTask(
+        request.getView(),
+        table -> {
+          TableSnapshot snapshot = table.openSnapshot(request.getView());
+          return () ->
+              readFirstPage(
+                  replica, new SnapshotScanner(snapshot.getBatches(), table.getSchema(), request));
+        });
+  }
+
+  private ScanPage readFirstPage(ShardReplica replica, SnapshotScanner scanner) {
+    var cursor = new Cursor(environment.random().nextLong(), replica, scanner);
+    ScanPage page = cursor.readPage(0);
+    if (page.hasNextPage()) {
+      retainCursor(cursor);
+    }
+    return page;
+  }
+
+  /** Restarts the cursor's idle timeout. A full table evicts, so abandoned scans block nobody. */
+  private synchronized void retainCursor(Cursor cursor) {
+    cursors.putLast(cursor.id, cursor);
+    cursor.idleTimer.cancel();
+    cursor.idleTimer =
+        environment.scheduler().schedule(IDLE_TIMEOUT, () -> removeCursor(cursor.id));
+    if (cursors.size() > MAX_OPEN_CURSORS) {
+      removeCursor(cursors.sequencedKeySet().getFirst());
+    }
+  }
+
+  private synchronized Cursor getCursor(long cursorId) {
+    Cursor cursor = cursors.get(cursorId);
+    if (cursor == null) {
+      throw new FdRepairException(
+          ErrorCode.UNAVAILABLE,
+          "the cursor is closed: the node restarted, opened %d newer cursors or saw no request for %d minutes"
+              .formatted(MAX_OPEN_CURSORS, IDLE_TIMEOUT.toMinutes()));
+    }
+    retainCursor(cursor);
+    return cursor;
+  }
+
+  private synchronized void removeCursor(long cursorId) {
+    Cursor cursor = cursors.remove(cursorId);
+    if (cursor != null) {
+      cursor.idleTimer.cancel();
+    }
+  }
+
+  /** An open scan. It keeps its latest page, so that a repeated request gets the same rows. */
+  private final class Cursor {
+    private final long id;
+    private final ShardReplica replica;
+    private final SnapshotScanner scanner;
+    private Scheduler.Timer idleTimer = () -> {};
+    private int latestPageIndex;
+    private @Nullable CompletableFuture<ScanPage> latestPage;
+
+    Cursor(long id, ShardReplica replica, SnapshotScanner scanner) {
+      this.id = id;
+      this.replica = replica;
+      this.scanner = scanner;
+    }
+
+    synchronized CompletableFuture<ScanPage> getPage(int pageIndex) {
+      if (latestPage != null && pageIndex == latestPageIndex) {
+        return latestPage;
+      }
+      if (pageIndex != latestPageIndex + 1 || (latestPage != null && !latestPage.isDone())) {
+        throw new FdRepairException(
+            ErrorCode.INVALID_INPUT,
+            "cannot read page %d of a scan that is at page %d"
+                .formatted(pageIndex, latestPageIndex));
+      }
+      latestPageIndex = pageIndex;
+      latestPage = replica.startReadTask(() -> readPage(pageIndex));
+      return latestPage;
+    }
+
+    ScanPage readPage(int pageIndex) {
+      ScanPage.Builder page = scanner.readPage();
+      if (scanner.advanceToRow()) {
+        page.setNextPage(
+            PageToken.newBuilder().setNodeId(nodeId).setCursorId(id).setPageIndex(pageIndex + 1));
+      }
+      return page.build();
+    }
+  }
+}

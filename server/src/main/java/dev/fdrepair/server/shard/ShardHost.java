@@ -1,0 +1,107 @@
+package dev.fdrepair.server.shard;
+
+import dev.fdrepair.client.controller.ControllerClient;
+import dev.fdrepair.client.controller.ShardMap;
+import dev.fdrepair.client.routing.LeaderRouter;
+import dev.fdrepair.client.routing.proto.LeaderClaim;
+import dev.fdrepair.core.ErrorCode;
+import dev.fdrepair.core.FdRepairException;
+import dev.fdrepair.core.env.Environment;
+import dev.fdrepair.rpc.ClusterConfig;
+import dev.fdrepair.rpc.Dispatcher;
+import dev.fdrepair.server.raft.GroupId;
+import dev.fdrepair.server.raft.GroupStatus;
+import dev.fdrepair.server.raft.RaftGroup;
+import dev.fdrepair.server.raft.RaftService;
+import dev.fdrepair.server.raft.StateMachine;
+import dev.fdrepair.storage.file.CorruptFileException;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+
+/**
+ * A node's shard replicas and the services on them. The Raft service opens and closes replicas as
+ * the placement changes. Thread-safe.
+ */
+public final class ShardHost {
+  private final Environment environment;
+  private final int nodeId;
+  private final DecisionFetcher decisions;
+  private final Map<Integer, ShardReplica> replicasByShard = new ConcurrentHashMap<>();
+
+  public ShardHost(Environment environment, int nodeId, ControllerClient controller) {
+    this.environment = environment;
+    this.nodeId = nodeId;
+    this.decisions = new DecisionFetcher(controller::getDecision);
+  }
+
+  /** Declares all shards of the cluster to {@code raft}, which opens this node's replicas. */
+  public void registerShards(RaftService raft, ClusterConfig config) {
+    ShardMap initialMap = ShardMap.createInitial(config);
+    for (int shard = 0; shard < config.shardCount(); shard++) {
+      raft.register(GroupId.ofShard(shard), initialMap.getReplicas(shard), this::openReplica);
+    }
+  }
+
+  /** Registers the row, scan, rewrite log and operation handlers, and the leader probe. */
+  public void registerHandlers(Dispatcher dispatcher, RaftService raft) {
+    new RowService(environment.scheduler(), this::getReplica).registerHandlers(dispatcher);
+    new ScanService(environment, nodeId, this::getReplica).registerHandlers(dispatcher);
+    new RewriteLogService(this::getReplica).registerHandlers(dispatcher);
+    new ParticipantService(this::getReplica).registerHandlers(dispatcher);
+    dispatcher.register(
+        LeaderRouter.PROBE_LEADER,
+        probe ->
+            CompletableFuture.completedFuture(getLeaderClaim(raft, new GroupId(probe.getGroup()))));
+  }
+
+  /** Returns the local replica of {@code shard}, or throws NOT_LEADER if there is none. */
+  public LocalShard getLocalShard(int shard) {
+    return new LocalShard(getReplica(shard));
+  }
+
+  /**
+   * Has the file replaced if {@code failure}, which the reader of a local snapshot has caught, is
+   * caused by a corrupt file. It accesses the disk.
+   */
+  public void reportReadFailure(Throwable failure) {
+    if (FdRepairException.from(failure) instanceof CorruptFileException corruption) {
+      for (ShardReplica replica : replicasByShard.values()) {
+        RaftGroup<?> group = replica.getGroup();
+        if (environment
+            .disk()
+            .exists(group.getFiles().getDirectory().resolve(corruption.getFileName()))) {
+          group.reportCorruptFile(corruption.getFileName());
+        }
+      }
+    }
+  }
+
+  private StateMachine<CommandResult> openReplica(RaftGroup<CommandResult> group) {
+    int shard = group.getId().value();
+    var stateMachine =
+        new ShardStateMachine(
+            environment,
+            group,
+            () -> replicasByShard.values().removeIf(replica -> replica.getGroup().equals(group)));
+    replicasByShard.put(
+        shard, new ShardReplica(environment.scheduler(), group, stateMachine, decisions));
+    return stateMachine;
+  }
+
+  private ShardReplica getReplica(int shard) {
+    ShardReplica replica = replicasByShard.get(shard);
+    if (replica == null) {
+      throw new FdRepairException(
+          ErrorCode.NOT_LEADER, "node %d has no replica of shard %d".formatted(nodeId, shard));
+    }
+    return replica;
+  }
+
+  private static LeaderClaim getLeaderClaim(RaftService raft, GroupId group) {
+    GroupStatus status = raft.getStatuses().get(group);
+    return status == null
+        ? LeaderClaim.getDefaultInstance()
+        : LeaderClaim.newBuilder().setLeader(status.isLeader()).setTerm(status.term()).build();
+  }
+}

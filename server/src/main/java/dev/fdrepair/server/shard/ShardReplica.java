@@ -1,0 +1,195 @@
+package dev.fdrepair.server.shard;
+
+import com.google.protobuf.ByteString;
+import dev.fdrepair.client.controller.proto.OperationDecision;
+import dev.fdrepair.client.controller.proto.Outcome;
+import dev.fdrepair.client.table.proto.ViewSelector;
+import dev.fdrepair.client.table.proto.WriteRequest;
+import dev.fdrepair.client.table.proto.WriteResponse;
+import dev.fdrepair.core.ErrorCode;
+import dev.fdrepair.core.FdRepairException;
+import dev.fdrepair.core.env.Futures;
+import dev.fdrepair.core.env.Scheduler;
+import dev.fdrepair.server.raft.RaftGroup;
+import dev.fdrepair.server.shard.proto.FinishStep;
+import dev.fdrepair.server.shard.proto.OperationAttempt;
+import dev.fdrepair.server.shard.proto.OperationCommand;
+import dev.fdrepair.server.shard.proto.ShardCommand;
+import dev.fdrepair.server.shard.proto.WriteCommand;
+import dev.fdrepair.storage.file.CorruptFileException;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+
+/**
+ * Linearizable reads and writes on the local replica of a shard, which must be the leader.
+ *
+ * <p>A prepared shard does not know whether its operation has committed, while another shard may
+ * already show the result. Before such a shard reads or writes it asks the controller: it applies a
+ * decision first, and proceeds at the old version if there is none. A write learns that the shard
+ * is prepared when it is applied, so a new leader cannot miss a prepare command.
+ *
+ * <p>Methods are thread-safe and do not block.
+ */
+final class ShardReplica {
+  private static final long NO_OPERATION = 0;
+
+  private final Scheduler scheduler;
+  private final RaftGroup<CommandResult> group;
+  private final ShardStateMachine stateMachine;
+  private final DecisionFetcher decisions;
+
+  ShardReplica(
+      Scheduler scheduler,
+      RaftGroup<CommandResult> group,
+      ShardStateMachine stateMachine,
+      DecisionFetcher decisions) {
+    this.scheduler = scheduler;
+    this.group = group;
+    this.stateMachine = stateMachine;
+    this.decisions = decisions;
+  }
+
+  static ViewSelector selectLiveTable(long tableId) {
+    return ViewSelector.newBuilder().setTableId(tableId).build();
+  }
+
+  RaftGroup<CommandResult> getGroup() {
+    return group;
+  }
+
+  /** Calls {@code reader} on the Raft executor, at a time when {@code view} is up to date. */
+  <T> CompletableFuture<T> readTable(ViewSelector view, Function<ShardTable, T> reader) {
+    return reportCorruption(readAfterBarrier(view, reader, NO_OPERATION));
+  }
+
+  /** Like {@link #readTable}, for the live table. */
+  <T> CompletableFuture<T> readLiveTable(long tableId, Function<ShardTable, T> reader) {
+    return readTable(selectLiveTable(tableId), reader);
+  }
+
+  /** Like {@link #readTable} for a long read: {@code taskFactory} returns a background task. */
+  <T> CompletableFuture<T> readInTask(
+      ViewSelector view, Function<ShardTable, Callable<T>> taskFactory) {
+    return readTable(view, taskFactory).thenCompose(this::startReadTask);
+  }
+
+  /** Runs {@code task}, which reads this replica's files, in the background. */
+  <T> CompletableFuture<T> startReadTask(Callable<T> task) {
+    return reportCorruption(scheduler.startBackgroundTask("shard-read", task));
+  }
+
+  /** Validates, replicates and executes a write. */
+  CompletableFuture<WriteResponse> writeRows(WriteRequest request, long timeMillis) {
+    long tableId = request.getTableId();
+    ShardState state = stateMachine.getState();
+    if (state.isWriteBacklogFull(tableId) && group.getStatus().isLeader()) {
+      throw new FdRepairException(
+          ErrorCode.OVERLOADED, "compaction of " + group.getId() + " is behind its writes");
+    }
+    return state
+        .findSchema(tableId)
+        .map(CompletableFuture::completedFuture)
+        .orElseGet(() -> readLiveTable(tableId, ShardTable::getSchema))
+        .thenCompose(schema -> {
+          var _ = DecodedMutation.decodeAll(request, schema);
+          return proposeWrite(
+              WriteCommand.newBuilder().setRequest(request).setTimeMillis(timeMillis).build());
+        });
+  }
+
+  /** Appends {@code command}. The future fails if the state machine rejects it. */
+  CompletableFuture<CommandResult> proposeCommand(
+      ShardCommand.Builder command, List<String> files) {
+    ByteString entry = command.setFormatVersion(ShardState.FORMAT_VERSION).build().toByteString();
+    return group
+        .propose(entry, files)
+        .thenApply(result -> {
+          if (result instanceof CommandResult.Rejected rejected) {
+            throw rejected.toException();
+          }
+          return result;
+        });
+  }
+
+  /** Returns {@code read}, after arranging that a corrupt file that it finds is replaced. */
+  private <T> CompletableFuture<T> reportCorruption(CompletableFuture<T> read) {
+    Futures.onCompletion(
+        read,
+        (_, failure) -> {
+          if (failure instanceof CorruptFileException corruption) {
+            group.reportCorruptFile(corruption.getFileName());
+          }
+        });
+    return read;
+  }
+
+  /** The read is chained on the executor, so that no restore can run between the barrier and it. */
+  private <T> CompletableFuture<T> readAfterBarrier(
+      ViewSelector view, Function<ShardTable, T> reader, long undecidedOperationId) {
+    return CompletableFuture.completedFuture(view)
+        .thenComposeAsync(
+            _ ->
+                group
+                    .awaitReadBarrier()
+                    .thenCompose(_ -> readOrResolve(view, reader, undecidedOperationId)),
+            group.getExecutor());
+  }
+
+  private <T> CompletableFuture<T> readOrResolve(
+      ViewSelector view, Function<ShardTable, T> reader, long undecidedOperationId) {
+    ShardTable table = stateMachine.getState().getTable(view.getTableId());
+    Optional<OperationAttempt> inDoubt = table.findInDoubtOperation(view, undecidedOperationId);
+    if (inDoubt.isEmpty()) {
+      return CompletableFuture.completedFuture(reader.apply(table));
+    }
+    return resolveOperation(inDoubt.get())
+        .thenCompose(operationId -> readAfterBarrier(view, reader, operationId));
+  }
+
+  private CompletableFuture<WriteResponse> proposeWrite(WriteCommand write) {
+    return proposeCommand(ShardCommand.newBuilder().setWrite(write), List.of())
+        .thenCompose(result -> {
+          if (result instanceof CommandResult.DecisionRequired required) {
+            return resolveOperation(required.operation())
+                .thenCompose(operationId ->
+                    proposeWrite(write.toBuilder().setUndecidedOperationId(operationId).build()));
+          }
+          return CompletableFuture.completedFuture(((CommandResult.Written) result).response());
+        });
+  }
+
+  /** Applies the operation's decision if there is one, and yields the operation's id. */
+  private CompletableFuture<Long> resolveOperation(OperationAttempt operation) {
+    return decisions
+        .fetchDecision(operation.getOperationId())
+        .thenCompose(decision -> applyDecision(operation, decision))
+        .handle((_, failure) -> {
+          if (failure != null) {
+            throw new FdRepairException(
+                ErrorCode.UNAVAILABLE,
+                "%s cannot resolve prepared operation %d: %s"
+                    .formatted(
+                        group.getId(),
+                        operation.getOperationId(),
+                        FdRepairException.from(failure).getMessage()),
+                failure);
+          }
+          return operation.getOperationId();
+        });
+  }
+
+  private CompletableFuture<CommandResult> applyDecision(
+      OperationAttempt operation, OperationDecision decision) {
+    if (decision.getOutcome() == Outcome.UNDECIDED) {
+      return CompletableFuture.completedFuture(CommandResult.ACCEPTED);
+    }
+    var finish =
+        OperationCommand.newBuilder()
+            .setOperation(operation)
+            .setFinish(FinishStep.newBuilder().setDecision(decision));
+    return proposeCommand(ShardCommand.newBuilder().setOperation(finish), List.of());
+  }
+}

@@ -1,0 +1,213 @@
+package dev.fdrepair.server.shard;
+
+import dev.fdrepair.client.controller.proto.OperationKind;
+import dev.fdrepair.client.controller.proto.Outcome;
+import dev.fdrepair.client.table.proto.WriteRequest;
+import dev.fdrepair.client.table.proto.WriteResponse;
+import dev.fdrepair.core.ErrorCode;
+import dev.fdrepair.core.FdRepairException;
+import dev.fdrepair.core.Schema;
+import dev.fdrepair.server.raft.Checkpoint;
+import dev.fdrepair.server.shard.CommandResult.Rejected;
+import dev.fdrepair.server.shard.proto.OperationAttempt;
+import dev.fdrepair.server.shard.proto.OperationCommand;
+import dev.fdrepair.server.shard.proto.RetainCommand;
+import dev.fdrepair.server.shard.proto.ShardCommand;
+import dev.fdrepair.server.shard.proto.ShardManifest;
+import dev.fdrepair.server.shard.proto.StoredTable;
+import dev.fdrepair.server.shard.proto.WriteCommand;
+import dev.fdrepair.storage.TableCheckpoint;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.NavigableSet;
+import java.util.Optional;
+import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.function.Function;
+
+/**
+ * The replicated state of one shard: a deterministic function of its commands. It knows nothing of
+ * Raft. Only {@link #findSchema} and {@link #isWriteBacklogFull} may be called outside the shard's
+ * Raft executor.
+ */
+final class ShardState implements AutoCloseable {
+  /** The version of {@link ShardCommand} and of {@link ShardManifest}. */
+  static final int FORMAT_VERSION = 1;
+
+  static final ShardManifest EMPTY_MANIFEST =
+      ShardManifest.newBuilder().setFormatVersion(FORMAT_VERSION).build();
+
+  private final Function<StoredTable, ShardTable> tableOpener;
+  private final NavigableMap<Long, ShardTable> tables = new ConcurrentSkipListMap<>();
+  private final NavigableSet<Long> droppedTableIds;
+  private final WriteDeduplicator deduplicator;
+
+  /** A checkpoint that may be used once {@code durable} has completed. */
+  record StartedCheckpoint(Checkpoint checkpoint, CompletableFuture<Void> durable) {}
+
+  ShardState(Function<StoredTable, ShardTable> tableOpener, ShardManifest manifest) {
+    checkFormatVersion(manifest.getFormatVersion());
+    this.tableOpener = tableOpener;
+    this.droppedTableIds = new TreeSet<>(manifest.getDroppedTableIdsList());
+    this.deduplicator = new WriteDeduplicator(manifest.getSessions());
+    for (StoredTable table : manifest.getTablesList()) {
+      tables.put(table.getTableId(), tableOpener.apply(table));
+    }
+  }
+
+  CommandResult applyCommand(long position, ShardCommand command) {
+    checkFormatVersion(command.getFormatVersion());
+    return switch (command.getCommandCase()) {
+      case WRITE -> applyWrite(position, command.getWrite());
+      case OPERATION -> applyOperationStep(position, command.getOperation());
+      case RETAIN -> applyRetention(command.getRetain());
+      case COMMAND_NOT_SET -> new Rejected(ErrorCode.INVALID_INPUT, "the shard command is empty");
+    };
+  }
+
+  /** Returns the table, or throws TABLE_NOT_FOUND. */
+  ShardTable getTable(long tableId) {
+    ShardTable table = tables.get(tableId);
+    if (table == null) {
+      throw rejectMissingTable(tableId).toException();
+    }
+    return table;
+  }
+
+  Optional<Schema> findSchema(long tableId) {
+    return Optional.ofNullable(tables.get(tableId)).map(ShardTable::getSchema);
+  }
+
+  boolean isWriteBacklogFull(long tableId) {
+    ShardTable table = tables.get(tableId);
+    return table != null && table.store().isWriteBacklogFull();
+  }
+
+  boolean isAnyOperationOpen() {
+    return tables.values().stream().anyMatch(table -> table.participant().isOperationOpen());
+  }
+
+  List<String> getLiveFiles() {
+    return tables.values().stream()
+        .flatMap(table -> table.store().getLiveFiles().stream())
+        .toList();
+  }
+
+  /** Captures the state, which includes the command at {@code position}, without I/O. */
+  StartedCheckpoint startCheckpoint(long position) {
+    ShardManifest.Builder manifest =
+        EMPTY_MANIFEST.toBuilder()
+            .addAllDroppedTableIds(droppedTableIds)
+            .setSessions(deduplicator.toMessage());
+    List<String> files = new ArrayList<>();
+    List<CompletableFuture<Void>> flushes = new ArrayList<>();
+    tables.forEach((tableId, table) -> {
+      TableCheckpoint checkpoint = table.store().startCheckpoint();
+      manifest.addTables(table.toMessage(tableId, checkpoint.manifest()));
+      files.addAll(checkpoint.files());
+      flushes.add(checkpoint.durable());
+    });
+    return new StartedCheckpoint(
+        new Checkpoint(position, manifest.build().toByteString(), files),
+        CompletableFuture.allOf(flushes.toArray(CompletableFuture<?>[]::new)));
+  }
+
+  @Override
+  public void close() {
+    tables.values().forEach(table -> table.store().close());
+  }
+
+  private CommandResult applyWrite(long position, WriteCommand command) {
+    WriteRequest request = command.getRequest();
+    WriteResponse earlierResponse = deduplicator.findResponse(request.getId());
+    if (earlierResponse != null) {
+      return new CommandResult.Written(earlierResponse);
+    }
+    ShardTable table = tables.get(request.getTableId());
+    if (table == null) {
+      return rejectMissingTable(request.getTableId());
+    }
+    Optional<OperationAttempt> inDoubt =
+        table.participant().findInDoubtOperation(command.getUndecidedOperationId());
+    if (inDoubt.isPresent()) {
+      return new CommandResult.DecisionRequired(inDoubt.get());
+    }
+    if (request.hasRequiredVersion()
+        && request.getRequiredVersion() != table.store().getVersion()) {
+      return new Rejected(
+          ErrorCode.VERSION_EXPIRED,
+          "the write requires table version %d, but the current version is %d"
+              .formatted(request.getRequiredVersion(), table.store().getVersion()));
+    }
+    Schema schema = table.getSchema();
+    WriteResponse response =
+        new AtomicWrite(table.store(), schema, DecodedMutation.decodeAll(request, schema))
+            .execute(position, command.getTimeMillis());
+    deduplicator.recordResponse(request.getId(), response);
+    return new CommandResult.Written(response);
+  }
+
+  private CommandResult applyOperationStep(long position, OperationCommand command) {
+    long tableId = command.getOperation().getTableId();
+    if (isTableRemoval(command)) {
+      dropTable(tableId);
+      return CommandResult.ACCEPTED;
+    }
+    if (droppedTableIds.contains(tableId)) {
+      return command.hasFinish()
+          ? CommandResult.ACCEPTED
+          : new Rejected(ErrorCode.FENCED, "table " + tableId + " has been dropped");
+    }
+    if (command.hasBegin() && !tables.containsKey(tableId)) {
+      tables.put(
+          tableId,
+          tableOpener.apply(StoredTable.newBuilder().setSchema(command.getBegin()).build()));
+    }
+    ShardTable table = tables.get(tableId);
+    return table == null
+        ? rejectMissingTable(tableId)
+        : table.participant().applyStep(command, position);
+  }
+
+  /** Whether the command commits a drop, or aborts the operation that was to create the table. */
+  private boolean isTableRemoval(OperationCommand command) {
+    Outcome outcome = command.getFinish().getDecision().getOutcome();
+    if (outcome == Outcome.COMMITTED) {
+      return command.getOperation().getKind() == OperationKind.DROP;
+    }
+    ShardTable table = tables.get(command.getOperation().getTableId());
+    return outcome == Outcome.ABORTED && (table == null || table.store().getVersion() == 0);
+  }
+
+  private void dropTable(long tableId) {
+    droppedTableIds.add(tableId);
+    ShardTable table = tables.remove(tableId);
+    if (table != null) {
+      table.store().close();
+    }
+  }
+
+  private CommandResult applyRetention(RetainCommand command) {
+    ShardTable table = tables.get(command.getTableId());
+    if (table != null) {
+      table.participant().applyRetention(command.getRetention());
+    }
+    return CommandResult.ACCEPTED;
+  }
+
+  private static Rejected rejectMissingTable(long tableId) {
+    return new Rejected(
+        ErrorCode.TABLE_NOT_FOUND,
+        "the table with id " + tableId + " does not exist; it may have been dropped");
+  }
+
+  private static void checkFormatVersion(int version) {
+    if (version != FORMAT_VERSION) {
+      throw new FdRepairException(
+          ErrorCode.UNSUPPORTED,
+          "expected shard format version %d, but got %d".formatted(FORMAT_VERSION, version));
+    }
+  }
+}

@@ -1,0 +1,136 @@
+package dev.fdrepair.server.shard;
+
+import com.google.protobuf.ByteString;
+import dev.fdrepair.client.controller.Schemas;
+import dev.fdrepair.core.env.Environment;
+import dev.fdrepair.core.env.Futures;
+import dev.fdrepair.rpc.Messages;
+import dev.fdrepair.server.raft.Checkpoint;
+import dev.fdrepair.server.raft.RaftGroup;
+import dev.fdrepair.server.raft.StateMachine;
+import dev.fdrepair.server.shard.ShardState.StartedCheckpoint;
+import dev.fdrepair.server.shard.proto.ShardCommand;
+import dev.fdrepair.server.shard.proto.ShardManifest;
+import dev.fdrepair.server.shard.proto.StoredTable;
+import dev.fdrepair.storage.FileListener;
+import dev.fdrepair.storage.TableFiles;
+import dev.fdrepair.storage.file.CorruptFileException;
+import java.util.Collection;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Connects a {@link ShardState} to its Raft group. A checkpoint is flushed in the background, so
+ * Raft gets the previous one. Only {@link #getState} and {@link #verifyFile} may be called outside
+ * the group's executor.
+ */
+final class ShardStateMachine implements StateMachine<CommandResult> {
+  private final Environment environment;
+  private final RaftGroup<CommandResult> group;
+  private final Runnable closeListener;
+  private volatile ShardState state;
+  private Checkpoint durableCheckpoint = Checkpoint.EMPTY;
+  private @Nullable StartedCheckpoint startedCheckpoint;
+
+  ShardStateMachine(
+      Environment environment, RaftGroup<CommandResult> group, Runnable closeListener) {
+    this.environment = environment;
+    this.group = group;
+    this.closeListener = closeListener;
+    this.state = new ShardState(this::openTable, ShardState.EMPTY_MANIFEST);
+  }
+
+  ShardState getState() {
+    return state;
+  }
+
+  @Override
+  public CommandResult apply(long position, ByteString command) {
+    try {
+      return state.applyCommand(position, Messages.parseMessage(ShardCommand.parser(), command));
+    } catch (CorruptFileException failure) {
+      group.reportCorruptFile(failure.getFileName());
+      throw failure;
+    }
+  }
+
+  @Override
+  public Checkpoint getCheckpoint(long appliedPosition) {
+    if (startedCheckpoint != null && startedCheckpoint.durable().isDone()) {
+      if (!startedCheckpoint.durable().isCompletedExceptionally()) {
+        durableCheckpoint = startedCheckpoint.checkpoint();
+      }
+      startedCheckpoint = null;
+    }
+    if (startedCheckpoint == null && appliedPosition > durableCheckpoint.position()) {
+      startedCheckpoint = state.startCheckpoint(appliedPosition);
+      Futures.logFailure("The checkpoint of " + group.getId(), startedCheckpoint.durable());
+    }
+    return durableCheckpoint;
+  }
+
+  @Override
+  public void restore(Checkpoint checkpoint) {
+    state.close();
+    durableCheckpoint = checkpoint;
+    startedCheckpoint = null;
+    ShardManifest manifest =
+        checkpoint.manifest().isEmpty()
+            ? ShardState.EMPTY_MANIFEST
+            : Messages.parseMessage(ShardManifest.parser(), checkpoint.manifest());
+    try {
+      state = new ShardState(this::openTable, manifest);
+    } catch (CorruptFileException failure) {
+      group.reportCorruptFile(failure.getFileName());
+      throw failure;
+    }
+  }
+
+  @Override
+  public Collection<String> getLiveFiles() {
+    Set<String> files = new TreeSet<>(state.getLiveFiles());
+    files.addAll(durableCheckpoint.files());
+    if (startedCheckpoint != null) {
+      files.addAll(startedCheckpoint.checkpoint().files());
+    }
+    return files;
+  }
+
+  @Override
+  public void verifyFile(String name) {
+    TableFiles.verifyFile(environment.disk(), group.getFiles().getDirectory().resolve(name));
+  }
+
+  /** The leader holds an open operation's unstaged work, which a handover would discard. */
+  @Override
+  public boolean canTransferLeadership() {
+    return !state.isAnyOperationOpen();
+  }
+
+  @Override
+  public void close() {
+    closeListener.run();
+    state.close();
+  }
+
+  private ShardTable openTable(StoredTable stored) {
+    var files =
+        new TableFiles(
+            environment, group.getFiles().getDirectory(), Schemas.fromMessage(stored.getSchema()));
+    return ShardTable.open(files, new GroupFileListener(), stored);
+  }
+
+  private final class GroupFileListener implements FileListener {
+    @Override
+    public void reportCorruptFile(String name) {
+      group.reportCorruptFile(name);
+    }
+
+    @Override
+    public void releaseFiles(List<String> names) {
+      group.getFiles().release(names);
+    }
+  }
+}

@@ -1,0 +1,77 @@
+package dev.fdrepair.server.shard;
+
+import com.google.protobuf.ByteString;
+import dev.fdrepair.client.controller.Schemas;
+import dev.fdrepair.client.table.proto.ViewSelector;
+import dev.fdrepair.core.ErrorCode;
+import dev.fdrepair.core.FdRepairException;
+import dev.fdrepair.core.Schema;
+import dev.fdrepair.server.shard.proto.OperationAttempt;
+import dev.fdrepair.server.shard.proto.StoredTable;
+import dev.fdrepair.storage.FileListener;
+import dev.fdrepair.storage.RewriteLog;
+import dev.fdrepair.storage.TableFiles;
+import dev.fdrepair.storage.TableSnapshot;
+import dev.fdrepair.storage.TableStore;
+import java.util.Optional;
+
+/** One table on one replica. Only the shard's Raft executor may use {@code participant}. */
+record ShardTable(TableFiles files, TableStore store, OperationParticipant participant) {
+  /** Opens a checkpointed table, or an empty one if {@code stored} has no store manifest. */
+  static ShardTable open(TableFiles files, FileListener listener, StoredTable stored) {
+    TableStore store =
+        stored.getStoreManifest().isEmpty()
+            ? TableStore.create(files, listener, 0)
+            : TableStore.restore(files, listener, stored.getStoreManifest());
+    return new ShardTable(
+        files,
+        store,
+        new OperationParticipant(store, stored.getLatestOperation(), stored.getRetention()));
+  }
+
+  Schema getSchema() {
+    return files.getSchema();
+  }
+
+  /** Whether {@code view} selects the rows that {@link TableStore#getRow} reads. */
+  boolean isLive(ViewSelector view) {
+    return view.getStateCase() == ViewSelector.StateCase.STATE_NOT_SET
+        || (view.hasVersion() && view.getVersion() == store.getVersion());
+  }
+
+  /** Returns the operation whose decision could change what a read of {@code view} must see. */
+  Optional<OperationAttempt> findInDoubtOperation(ViewSelector view, long undecidedOperationId) {
+    boolean hasVersion = view.hasVersion() && view.getVersion() <= store.getVersion();
+    return hasVersion || view.hasBeforeOperationId()
+        ? Optional.empty()
+        : participant.findInDoubtOperation(undecidedOperationId);
+  }
+
+  TableSnapshot openSnapshot(ViewSelector view) {
+    return switch (view.getStateCase()) {
+      case STATE_NOT_SET -> store.openLive();
+      case VERSION -> store.openVersion(view.getVersion());
+      case BEFORE_OPERATION_ID -> store.openBeforePatch(view.getBeforeOperationId());
+      case AFTER_OPERATION_ID -> store.openAfterPatch(view.getAfterOperationId());
+    };
+  }
+
+  /** Returns the log of an operation's patch, or throws NOT_FOUND. */
+  RewriteLog getRewriteLog(long operationId) {
+    return store
+        .findRewriteLog(operationId)
+        .orElseThrow(() ->
+            new FdRepairException(
+                ErrorCode.NOT_FOUND, "operation " + operationId + " has no rewrite log"));
+  }
+
+  StoredTable toMessage(long tableId, ByteString storeManifest) {
+    return StoredTable.newBuilder()
+        .setTableId(tableId)
+        .setSchema(Schemas.toMessage(getSchema()))
+        .setStoreManifest(storeManifest)
+        .setLatestOperation(participant.getLatest())
+        .setRetention(participant.getRetained().toMessage())
+        .build();
+  }
+}

@@ -1,0 +1,112 @@
+package dev.fdrepair.server.shard;
+
+import dev.fdrepair.client.table.proto.WriteId;
+import dev.fdrepair.client.table.proto.WriteResponse;
+import dev.fdrepair.server.shard.proto.StoredSession;
+import dev.fdrepair.server.shard.proto.StoredSessions;
+import java.util.LinkedHashMap;
+import java.util.NavigableMap;
+import java.util.SequencedMap;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Remembers the responses of writes that a client may still retry, so that each applies once.
+ *
+ * <p>It is part of the replicated state and uses no clock. Memory is bounded by evicting the least
+ * recently used client. A retry whose first attempt may have been evicted is never executed: the
+ * client is told that its outcome is unknown. Runs on the shard's Raft executor.
+ */
+final class WriteDeduplicator {
+  static final int MAX_SESSIONS = 4_096;
+  static final int MAX_RESPONSES_PER_SESSION = 65_536;
+
+  private static final WriteResponse EVICTED =
+      WriteResponse.newBuilder().setStatus(WriteResponse.Status.RESULT_EVICTED).build();
+
+  /** By client id, from the least to the most recently used. */
+  private final SequencedMap<Long, Session> sessions = new LinkedHashMap<>();
+
+  /** The log position of the last write of any evicted session. */
+  private long evictedPosition;
+
+  WriteDeduplicator(StoredSessions stored) {
+    evictedPosition = stored.getEvictedPosition();
+    for (StoredSession storedSession : stored.getSessionsList()) {
+      var session = new Session(storedSession.getEvictedPosition());
+      session.lastPosition = storedSession.getLastPosition();
+      session.firstRetainedSequence = storedSession.getFirstRetainedSequence();
+      session.responses.putAll(storedSession.getResponsesMap());
+      sessions.put(storedSession.getClientId(), session);
+    }
+  }
+
+  /** Returns the response to a write that must not be executed again, or null for a new write. */
+  @Nullable WriteResponse findResponse(WriteId id) {
+    Session session = sessions.get(id.getClientId());
+    if (session == null) {
+      return mayHaveBeenEvicted(id, evictedPosition) ? EVICTED : null;
+    }
+    WriteResponse response = session.responses.get(id.getSequence());
+    if (response != null) {
+      return response;
+    }
+    boolean isUntracked = mayHaveBeenEvicted(id, session.evictedPosition);
+    return isUntracked || id.getSequence() < session.firstRetainedSequence ? EVICTED : null;
+  }
+
+  void recordResponse(WriteId id, WriteResponse response) {
+    Session session = sessions.get(id.getClientId());
+    if (session == null) {
+      session = new Session(evictedPosition);
+    }
+    session.lastPosition = response.getPosition();
+    sessions.putLast(id.getClientId(), session);
+    session.responses.put(id.getSequence(), response);
+    session.discardResponsesBefore(id.getFirstIncompleteSequence());
+    if (session.responses.size() > MAX_RESPONSES_PER_SESSION) {
+      session.discardResponsesBefore(session.responses.firstKey() + 1);
+    }
+    if (sessions.size() > MAX_SESSIONS) {
+      evictedPosition = sessions.pollFirstEntry().getValue().lastPosition;
+    }
+  }
+
+  StoredSessions toMessage() {
+    StoredSessions.Builder stored = StoredSessions.newBuilder().setEvictedPosition(evictedPosition);
+    sessions.forEach((clientId, session) ->
+        stored.addSessions(
+            StoredSession.newBuilder()
+                .setClientId(clientId)
+                .setFirstRetainedSequence(session.firstRetainedSequence)
+                .setEvictedPosition(session.evictedPosition)
+                .setLastPosition(session.lastPosition)
+                .putAllResponses(session.responses)));
+    return stored.build();
+  }
+
+  private static boolean mayHaveBeenEvicted(WriteId id, long lastEvictedPosition) {
+    return id.getRetry() && id.getKnownPosition() < lastEvictedPosition;
+  }
+
+  private static final class Session {
+    final NavigableMap<Long, WriteResponse> responses = new TreeMap<>();
+
+    /** An earlier session of this client may have executed writes up to this position. */
+    final long evictedPosition;
+
+    long lastPosition;
+
+    /** The responses of writes with a lower sequence have been discarded. */
+    long firstRetainedSequence;
+
+    Session(long evictedPosition) {
+      this.evictedPosition = evictedPosition;
+    }
+
+    void discardResponsesBefore(long sequence) {
+      firstRetainedSequence = Math.max(firstRetainedSequence, sequence);
+      responses.headMap(firstRetainedSequence).clear();
+    }
+  }
+}
