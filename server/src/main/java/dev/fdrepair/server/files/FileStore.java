@@ -58,7 +58,8 @@ public final class FileStore implements ReplicatedFiles {
   public CompletableFuture<Void> replicate(List<String> names) {
     FileList request = createFileList(names);
     // A new leader may be outside the majority to which its predecessor sent the files.
-    return fetchFiles(names, getOtherVoters())
+    return CompletableFuture.completedFuture(getOtherVoters())
+        .thenCompose(sourceNodes -> fetchFiles(names, sourceNodes))
         .thenCompose(_ ->
             Quorums.awaitMajority(
                 owner.getVoterNodes(), context.localNode(), node -> pushFiles(node, request)));

@@ -58,14 +58,15 @@ final class Peers {
 
   /** Probes {@code node}, and passes its report to {@code listener} if one arrives. */
   void probeNode(int node, Consumer<Report> listener) {
-    context.onCompletion(
-        sendProbe(node, placement),
-        (report, failure) -> {
-          if (failure == null) {
-            adoptPlacement(Placement.fromMessages(report.getPlacementList()));
-            listener.accept(report);
-          }
-        });
+    // A failure needs no handling, because every caller probes again periodically.
+    var _ =
+        sendProbe(node, placement)
+            .thenAcceptAsync(
+                report -> {
+                  adoptPlacement(Placement.fromMessages(report.getPlacementList()));
+                  context.executor().execute(() -> listener.accept(report));
+                },
+                context.executor());
   }
 
   /** Offers {@code offeredPlacement} to {@code node}. Thread-safe. */

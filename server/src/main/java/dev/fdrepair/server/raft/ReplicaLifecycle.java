@@ -133,7 +133,7 @@ final class ReplicaLifecycle<R> implements RaftInstance.Listener {
         fileMaintenance.collectGarbage(instance, Objects.requireNonNull(log));
       });
     } else if (phase instanceof AwaitingReports<R>(_, var guard)) {
-      guard.getMissingNodes().forEach(node -> guard.requestReport(node, this::checkReports));
+      guard.refreshReports(this::checkReports);
       checkReports();
     } else if (isDamaged) {
       for (int node : parts.peers().getOtherNodes()) {

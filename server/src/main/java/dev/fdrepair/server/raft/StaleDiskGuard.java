@@ -46,15 +46,15 @@ final class StaleDiskGuard {
   }
 
   /**
-   * Requests all reports again. The greatest log may have ended in uncommitted entries that a crash
-   * has since removed, and then no candidate could ever reach it.
+   * Requests the missing reports, and the others again. A missing voter may have been removed
+   * since, or a crash may have cut uncommitted entries from the greatest log, which no log could
+   * then reach.
    */
   void refreshReports(Runnable listener) {
-    for (int node : reportsByNode.keySet()) {
-      if (node != context.localNode()) {
-        requestReport(node, listener);
-      }
-    }
+    Set<Integer> nodes = getMissingNodes();
+    nodes.addAll(reportsByNode.keySet());
+    nodes.remove(context.localNode());
+    nodes.forEach(node -> requestReport(node, listener));
   }
 
   /** Returns the nodes that may be voters and have not reported. */

@@ -1,0 +1,173 @@
+package dev.fdrepair.testkit.raft;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.fdrepair.core.ErrorCode;
+import dev.fdrepair.server.files.ReplicatedFiles;
+import dev.fdrepair.server.raft.ReplicaState;
+import dev.fdrepair.testkit.sim.SimulatedProcess;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Random;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class FileReplicationTest {
+  private final RaftCluster cluster = new RaftCluster(1, 3);
+  private final byte[] content = new byte[3_000_000];
+
+  @BeforeEach
+  void startGroup() {
+    new Random(1).nextBytes(content);
+    cluster.assertConvergence();
+  }
+
+  @AfterEach
+  void closeCluster() {
+    cluster.close();
+  }
+
+  @Test
+  void fileReachesAllReplicasOverALossyNetwork() {
+    cluster.simulation.getNetwork().setLossRate(0.05);
+    String name = cluster.commitFile(content);
+
+    cluster.assertConvergence();
+    assertThat(cluster.replicas)
+        .allSatisfy(replica -> assertThat(replica.readFile(name)).isEqualTo(content));
+  }
+
+  @Test
+  void followerWithoutSpaceForAFileAcceptsNoLaterEntryUntilItHasTheFile() {
+    cluster.disks[2].setCapacityBytes(content.length / 2);
+    cluster.commitCommands(1);
+    cluster.commitFile(content);
+    cluster.commitCommands(2 * RaftCluster.SNAPSHOT_INTERVAL);
+    int term = cluster.getStatus(0).term();
+    cluster.runForSeconds(20);
+
+    assertThat(cluster.replicas[2].commands).hasSize(1);
+    assertThat(cluster.getStatus(2).leader()).hasValue(0);
+    assertThat(cluster.getStatus(0).term()).isEqualTo(term);
+    cluster.disks[2].setCapacityBytes(Long.MAX_VALUE);
+    cluster.assertConvergence();
+  }
+
+  @Test
+  void commandIsNotAppendedUnlessAMajorityHasItsFile() {
+    cluster.disks[1].setCapacityBytes(content.length / 2);
+    cluster.disks[2].setCapacityBytes(content.length / 2);
+    String name = cluster.replicas[0].writeFile("data", content);
+
+    assertThat(cluster.awaitFailure(cluster.proposeFile(0, name))).isEqualTo(ErrorCode.UNAVAILABLE);
+    cluster.commitCommands(1);
+    assertThat(cluster.replicas[0].commands).hasSize(1).doesNotContain(name);
+  }
+
+  @Test
+  void missingFileAndNameOutsideTheDirectoryAreRefused() {
+    assertThat(cluster.awaitFailure(cluster.proposeFile(0, "absent.data")))
+        .isEqualTo(ErrorCode.NOT_FOUND);
+    assertThat(cluster.awaitFailure(cluster.proposeFile(0, "../metadata")))
+        .isEqualTo(ErrorCode.INVALID_INPUT);
+  }
+
+  @Test
+  void leaderWithAFullDiskStopsAndRejoinsOnceThereIsSpace() {
+    cluster.disks[0].setCapacityBytes(cluster.disks[0].getUsedBytes() + 5);
+
+    assertThat(cluster.awaitFailure(cluster.proposeCommand(0)))
+        .isEqualTo(ErrorCode.OUTCOME_UNKNOWN);
+    cluster.runForSeconds(20);
+    assertThat(cluster.awaitLeader()).isNotZero();
+    cluster.commitCommands(5);
+    cluster.disks[0].setCapacityBytes(Long.MAX_VALUE);
+    cluster.assertConvergence();
+  }
+
+  @Test
+  void corruptFileIsFetchedAgainFromAnotherReplica() {
+    String name = cluster.commitFile(content);
+    cluster.assertConvergence();
+    cluster.corruptFile(1, cluster.replicas[1].getPath(name));
+    cluster.replicas[1].group.reportCorruptFile(name);
+    cluster.runForSeconds(1);
+
+    cluster.assertConvergence();
+    assertThat(cluster.replicas[1].readFile(name)).isEqualTo(content);
+  }
+
+  @Test
+  void leaderDoesNotCopyItsCorruptFileToAFollower() {
+    cluster.simulation.getNetwork().isolateEndpoint(2);
+    String name = cluster.commitFile(content);
+    cluster.runForSeconds(60);
+    cluster.corruptFile(0, cluster.replicas[0].getPath(name));
+    cluster.simulation.getNetwork().healPartition();
+    cluster.runForSeconds(5);
+
+    cluster.assertConvergence();
+    assertThat(cluster.replicas)
+        .allSatisfy(replica -> assertThat(replica.readFile(name)).isEqualTo(content));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {".checkpoint", ".raftlog", "metadata"})
+  void corruptFileThatNoPeerHasIsReplacedByTheLeadersState(String suffix) {
+    for (int i = 0; i < 120; i++) {
+      cluster.commitCommands(1);
+    }
+    Arrays.stream(cluster.processes).forEach(SimulatedProcess::kill);
+    cluster.listFiles(0, suffix).forEach(file -> cluster.corruptFile(0, file));
+    IntStream.range(0, 3).forEach(cluster::startNode);
+
+    cluster.waitUntil(() -> cluster.getStatus(0).state() == ReplicaState.FAILED);
+    cluster.assertConvergence();
+    assertThat(cluster.replicas[0].commands).hasSize(120);
+  }
+
+  @Test
+  void onlyReplicaNeverDiscardsItsCorruptState() {
+    try (var single = new RaftCluster(1, 1)) {
+      single.commitCommands(120);
+      single.processes[0].kill();
+      single.listFiles(0, ".checkpoint").forEach(file -> single.corruptFile(0, file));
+      single.startNode(0);
+      single.runForSeconds(60);
+
+      assertThat(single.getStatus(0).state()).isEqualTo(ReplicaState.FAILED);
+      assertThat(single.listFiles(0, ".checkpoint~corrupt")).hasSize(1);
+    }
+  }
+
+  @Test
+  void garbageCollectorKeepsOnlyReferencedAndNewFiles() {
+    String referencedName = cluster.commitFile(new byte[1]);
+    String newName = cluster.replicas[0].writeFile("data", new byte[1]);
+    String releasedName = cluster.replicas[0].writeFile("data", new byte[1]);
+    ReplicatedFiles files = cluster.replicas[0].group.getFiles();
+    cluster.awaitResult(files.replicate(List.of(newName, releasedName)));
+    cluster.runForSeconds(1);
+    files.release(List.of(releasedName));
+    for (int i = 0; i < 20; i++) {
+      cluster.commitCommands(40);
+      cluster.runForSeconds(12);
+    }
+    cluster.runForSeconds(60);
+
+    for (int node = 0; node < 3; node++) {
+      assertThat(cluster.listFiles(node, ".data"))
+          .map(path -> path.getFileName().toString())
+          .containsExactlyInAnyOrder(referencedName, newName);
+      assertThat(cluster.listFiles(node, ".checkpoint")).hasSize(1);
+      assertThat(cluster.listFiles(node, ".raftlog")).hasSize(2);
+    }
+    cluster.runForSeconds(3600);
+    assertThat(cluster.listFiles(1, ".data"))
+        .containsExactly(cluster.replicas[1].getPath(referencedName));
+  }
+}

@@ -1,0 +1,79 @@
+package dev.fdrepair.testkit.raft;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.fdrepair.server.raft.Placement;
+import dev.fdrepair.server.raft.ReplicaState;
+import dev.fdrepair.testkit.sim.SimulatedProcess;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+class PlacementChangeTest {
+  private final RaftCluster cluster = new RaftCluster(1, 6);
+
+  @BeforeEach
+  void commitInitialCommands() {
+    cluster.assertConvergence();
+    cluster.commitFile(new byte[100]);
+    cluster.commitCommands(120);
+  }
+
+  @AfterEach
+  void closeCluster() {
+    cluster.close();
+  }
+
+  @Test
+  void replicaOfADeadNodeIsRebuiltAndDeletedWhenTheNodeReturns() {
+    cluster.processes[0].kill();
+    Placement placement = cluster.initialPlacement.replaceReplica(0, 3);
+    cluster.assertConvergence(placement);
+    cluster.waitUntil(() -> cluster.getStatus(3).isLeader());
+    cluster.startNode(0);
+    cluster.runForSeconds(10);
+
+    assertThat(cluster.getStatus(3).voters()).containsExactlyInAnyOrder(1, 2, 3);
+    assertThat(cluster.disks[0].listFiles()).containsExactly(Path.of("/groups/shard-0/placement"));
+  }
+
+  @Test
+  void liveLeaderIsMovedAwayAndBack() {
+    Placement away = cluster.initialPlacement.replaceReplica(0, 3);
+    cluster.assertConvergence(away);
+    cluster.assertConvergence(away.replaceReplica(0, 0));
+    cluster.runForSeconds(10);
+
+    assertThat(cluster.streamLeaders()).containsExactly(0);
+    assertThat(cluster.getStatus(3).state()).isEqualTo(ReplicaState.CLOSED);
+  }
+
+  @Test
+  void nodeWithAnEmptyDiskLearnsOfAReplicaOutsideTheInitialPlacement() {
+    cluster.assertConvergence(cluster.initialPlacement.replaceReplica(2, 3));
+    cluster.processes[3].kill();
+    cluster.disks[3] = cluster.simulation.createDisk();
+    cluster.startNode(3);
+    cluster.runForSeconds(15);
+
+    assertThat(cluster.replicas[3].commands).isEqualTo(cluster.acknowledgedCommands);
+  }
+
+  @Test
+  void formerMembersDoNotStartASecondGroup() {
+    Placement placement =
+        cluster.initialPlacement.replaceReplica(0, 3).replaceReplica(1, 4).replaceReplica(2, 5);
+    cluster.assertConvergence(placement);
+    cluster.runForSeconds(10);
+    Arrays.stream(cluster.processes).forEach(SimulatedProcess::losePower);
+    cluster.disks[0] = cluster.simulation.createDisk();
+    cluster.disks[1] = cluster.simulation.createDisk();
+    IntStream.range(0, 3).forEach(cluster::startNode);
+    cluster.runForSeconds(30);
+
+    assertThat(cluster.streamLeaders()).isEmpty();
+  }
+}

@@ -1,0 +1,173 @@
+package dev.fdrepair.testkit.raft;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import dev.fdrepair.core.ErrorCode;
+import dev.fdrepair.server.raft.RaftGroup;
+import dev.fdrepair.server.raft.ReplicaState;
+import dev.fdrepair.testkit.sim.SimulatedProcess;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class ReplicationTest {
+  private final RaftCluster cluster = new RaftCluster(1, 3);
+
+  @AfterEach
+  void closeCluster() {
+    cluster.close();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3})
+  void newGroupElectsItsPreferredLeaderWithinASimulatedSecond(int nodeCount) {
+    for (int seed = 0; seed < 20; seed++) {
+      try (var newCluster = new RaftCluster(seed, nodeCount)) {
+        newCluster.simulation.runUntil(
+            () -> newCluster.getStatus(0).isLeader(), Duration.ofSeconds(1));
+        assertThat(newCluster.streamLeaders()).containsExactly(0);
+      }
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3})
+  void commandsSurviveThePowerLossOfAllNodes(int nodeCount) {
+    try (var small = new RaftCluster(2, nodeCount)) {
+      small.assertConvergence();
+      small.commitFile(new byte[10]);
+      small.commitCommands(205);
+      Arrays.stream(small.processes).forEach(SimulatedProcess::losePower);
+      IntStream.range(0, nodeCount).forEach(small::startNode);
+
+      small.assertConvergence();
+      assertThat(small.replicas[0].commands).isEqualTo(small.acknowledgedCommands);
+    }
+  }
+
+  @Test
+  void groupHasANewLeaderWithinThreeSimulatedSeconds() {
+    for (int seed = 0; seed < 50; seed++) {
+      try (var failing = new RaftCluster(seed, 3)) {
+        failing.simulation.runFor(Duration.ofMillis(2000 + 10 * seed));
+        failing.commitCommands(5);
+        failing.processes[0].losePower();
+
+        failing.simulation.runUntil(
+            () -> failing.streamLeaders().count() == 1, Duration.ofSeconds(3));
+        assertThat(failing.replicas[failing.awaitLeader()].commands).hasSize(5);
+      }
+    }
+  }
+
+  @Test
+  void followerRefusesProposalsAndReads() {
+    cluster.assertConvergence();
+
+    assertThat(cluster.awaitFailure(cluster.proposeCommand(1))).isEqualTo(ErrorCode.NOT_LEADER);
+    assertThat(cluster.awaitFailure(cluster.replicas[1].group.awaitReadBarrier()))
+        .isEqualTo(ErrorCode.NOT_LEADER);
+  }
+
+  @Test
+  void isolatedLeaderServesNoReadAndReportsAnUnknownOutcome() {
+    cluster.assertConvergence();
+    cluster.simulation.getNetwork().isolateEndpoint(0);
+    CompletableFuture<Void> read = cluster.replicas[0].group.awaitReadBarrier();
+    CompletableFuture<Void> write = cluster.proposeCommand(0);
+
+    assertThat(cluster.awaitFailure(read)).isEqualTo(ErrorCode.NOT_LEADER);
+    assertThat(cluster.awaitFailure(write)).isEqualTo(ErrorCode.OUTCOME_UNKNOWN);
+  }
+
+  @Test
+  void oversizedCommandAndFullQueueAreRefused() {
+    cluster.assertConvergence();
+    RaftGroup<Integer> group = cluster.replicas[0].group;
+    ByteString oversized = ByteString.copyFrom(new byte[RaftGroup.MAX_COMMAND_BYTES + 1]);
+    assertThat(cluster.awaitFailure(group.propose(oversized))).isEqualTo(ErrorCode.LIMIT_EXCEEDED);
+
+    cluster.simulation.getNetwork().isolateEndpoint(0);
+    var proposals = Stream.generate(() -> group.propose(oversized.substring(1))).limit(8).toList();
+    assertThat(cluster.awaitFailure(proposals.getLast())).isEqualTo(ErrorCode.OVERLOADED);
+  }
+
+  @Test
+  void stateMachineExceptionStopsTheReplicaInsteadOfSkippingTheCommand() {
+    cluster.assertConvergence();
+    cluster.replicas[2].failsNextCommand = true;
+    cluster.commitCommands(10);
+    cluster.waitUntil(() -> cluster.getStatus(2).state() == ReplicaState.FAILED);
+
+    assertThat(cluster.replicas[2].commands).isEmpty();
+    assertThat(cluster.getStatus(2).detail()).contains("injected failure");
+    cluster.assertConvergence();
+  }
+
+  @Test
+  void newLeaderFindsTheEndOfALaggingLogInOneRoundTrip() {
+    try (var large = new RaftCluster(3, 3, 20_000)) {
+      large.assertConvergence();
+      large.simulation.getNetwork().isolateEndpoint(2);
+      large.commitCommands(8_000);
+      large.processes[0].kill();
+      large.simulation.getNetwork().healPartition();
+      large.simulation.getNetwork().setMaxDelay(Duration.ofMillis(10));
+
+      large.simulation.runUntil(() -> large.getStatus(1).isLeader(), Duration.ofSeconds(3));
+      assertThat(large.replicas[1].commands).hasSize(8_000);
+    }
+  }
+
+  @Test
+  void laggingFollowerInstallsACheckpointAndTheSealedLogsAfterIt() {
+    cluster.assertConvergence();
+    cluster.simulation.getNetwork().isolateEndpoint(2);
+    cluster.commitCommands(190);
+    String name = cluster.commitFile(new byte[] {1, 2, 3});
+    cluster.commitCommands(15);
+    cluster.simulation.getNetwork().healPartition();
+
+    cluster.assertConvergence();
+    assertThat(cluster.replicas[2].commands).isEqualTo(cluster.acknowledgedCommands);
+    assertThat(cluster.replicas[2].readFile(name)).containsExactly(1, 2, 3);
+    assertThat(cluster.listFiles(2, ".checkpoint"))
+        .isNotEmpty()
+        .isSubsetOf(cluster.listFiles(0, ".checkpoint"));
+  }
+
+  @Test
+  void leadershipReturnsToThePreferredLeaderUnderWritesWithoutAnUnknownOutcome() {
+    cluster.assertConvergence();
+    cluster.processes[0].kill();
+    int leader = cluster.awaitLeader();
+    cluster.commitCommands(1);
+    cluster.replicas[leader].allowsTransfer = false;
+    cluster.startNode(0);
+    cluster.runForSeconds(20);
+    assertThat(cluster.streamLeaders()).containsExactly(leader);
+
+    cluster.replicas[leader].allowsTransfer = true;
+    List<CompletableFuture<Void>> writes = new ArrayList<>();
+    while (!cluster.getStatus(0).isLeader() && writes.size() < 5_000) {
+      writes.add(cluster.proposeCommand(leader));
+      cluster.simulation.runFor(Duration.ofNanos(500_000));
+    }
+
+    assertThat(cluster.awaitLeader()).isZero();
+    assertThat(
+            writes.stream()
+                .filter(CompletableFuture::isCompletedExceptionally)
+                .map(cluster::awaitFailure))
+        .containsOnly(ErrorCode.NOT_LEADER);
+  }
+}

@@ -1,0 +1,106 @@
+package dev.fdrepair.testkit.raft;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.fdrepair.server.raft.ReplicaState;
+import dev.fdrepair.testkit.sim.SimulatedDisk;
+import dev.fdrepair.testkit.sim.SimulatedProcess;
+import java.util.Arrays;
+import java.util.List;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class StaleDiskTest {
+  private final RaftCluster cluster = new RaftCluster(1, 3);
+
+  @BeforeEach
+  void commitInitialCommands() {
+    cluster.assertConvergence();
+    cluster.commitCommands(10);
+    cluster.assertConvergence();
+  }
+
+  @AfterEach
+  void closeCluster() {
+    cluster.close();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void staleReplicaDoesNotElectALeaderThatLacksItsForgottenEntries(boolean isDiskEmpty) {
+    SimulatedDisk staleDisk =
+        isDiskEmpty ? cluster.simulation.createDisk() : cluster.disks[1].copy();
+    commitWithoutNode2();
+    cluster.processes[0].kill();
+    restartWithDisk(1, staleDisk);
+    cluster.simulation.getNetwork().healPartition();
+    cluster.runForSeconds(30);
+
+    assertThat(cluster.streamLeaders()).isEmpty();
+    assertThat(cluster.getStatus(1).state()).isEqualTo(ReplicaState.AWAITING_REPORTS);
+    assertThat(cluster.getStatus(1).detail()).contains("nodes [0]");
+    cluster.startNode(0);
+    cluster.assertConvergence();
+  }
+
+  @Test
+  void replicaThatHasAllReportsStillRefusesToVoteForAnIncompleteLog() {
+    SimulatedDisk oldDisk = cluster.disks[1].copy();
+    commitWithoutNode2();
+    cluster.simulation.getNetwork().setPartition((source, target) -> source == 0 && target == 2);
+    restartWithDisk(1, oldDisk);
+    cluster.waitUntil(() -> cluster.getStatus(1).state() == ReplicaState.CATCHING_UP);
+    cluster.processes[0].kill();
+    cluster.simulation.getNetwork().healPartition();
+    cluster.runForSeconds(30);
+
+    assertThat(cluster.streamLeaders()).isEmpty();
+    cluster.startNode(0);
+    cluster.assertConvergence();
+  }
+
+  @Test
+  void runningLeaderCatchesUpAFollowerWhoseLogHasShrunk() {
+    restartWithDisk(1, cluster.simulation.createDisk());
+
+    cluster.assertConvergence();
+    assertThat(cluster.replicas[1].commands).hasSize(10);
+  }
+
+  @Test
+  void twoEmptyDisksDoNotFormANewGroupEvenIfTrusted() {
+    Arrays.stream(cluster.processes).forEach(SimulatedProcess::kill);
+    for (int node : List.of(0, 1)) {
+      cluster.disks[node] = cluster.simulation.createDisk();
+      cluster.startNode(node, true);
+    }
+    cluster.runForSeconds(30);
+
+    assertThat(cluster.streamLeaders()).isEmpty();
+    cluster.startNode(2);
+    cluster.assertConvergence();
+  }
+
+  @Test
+  void trustDiskLetsAReplicaRejoinWhileAnotherMemberIsDown() {
+    cluster.processes[0].kill();
+    cluster.processes[1].kill();
+    cluster.startNode(1, true);
+
+    assertThat(cluster.replicas[cluster.awaitLeader()].commands).hasSize(10);
+  }
+
+  private void commitWithoutNode2() {
+    cluster.simulation.getNetwork().isolateEndpoint(2);
+    cluster.commitCommands(10);
+  }
+
+  private void restartWithDisk(int node, SimulatedDisk disk) {
+    cluster.processes[node].kill();
+    cluster.disks[node] = disk;
+    cluster.startNode(node);
+  }
+}
