@@ -1,5 +1,7 @@
 package dev.fdrepair.cli;
 
+import dev.fdrepair.client.admin.proto.Pass;
+import dev.fdrepair.client.admin.proto.ViolationReport;
 import dev.fdrepair.core.ErrorCode;
 
 /** The process exit codes of all commands. */
@@ -10,6 +12,14 @@ public final class ExitCodes {
   public static final int ABORTED_OR_UNAVAILABLE = 3;
 
   private ExitCodes() {}
+
+  public static int getExitCode(Pass pass) {
+    return pass.getState() == Pass.State.ABORTED ? ABORTED_OR_UNAVAILABLE : SUCCESS;
+  }
+
+  public static int getExitCode(ViolationReport report) {
+    return report.getViolations() > 0 ? VIOLATIONS_FOUND : SUCCESS;
+  }
 
   static int getExitCode(ErrorCode code) {
     return switch (code) {

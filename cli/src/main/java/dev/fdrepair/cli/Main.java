@@ -3,6 +3,7 @@ package dev.fdrepair.cli;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
+import dev.fdrepair.cli.command.Commands;
 import dev.fdrepair.cli.terminal.Quantities;
 import java.io.PrintWriter;
 import java.time.Duration;
@@ -33,7 +34,6 @@ import picocli.CommandLine.Command;
     })
 public final class Main {
   private static final int HELP_WIDTH = 100;
-  private static final List<Class<?>> BUILT_IN_COMMANDS = List.of();
 
   private Main() {}
 
@@ -64,7 +64,7 @@ public final class Main {
 
   /** Returns only the named command if it exists, because picocli's reflection slows start-up. */
   private static List<Class<?>> selectCommands(String name) {
-    List<Class<?>> commands = new ArrayList<>(BUILT_IN_COMMANDS);
+    List<Class<?>> commands = new ArrayList<>(Commands.listCommands());
     ServiceLoader.load(PluginCommand.class).stream().forEach(plugin -> commands.add(plugin.type()));
     for (Class<?> command : commands) {
       if (requireNonNull(command.getAnnotation(Command.class)).name().equals(name)) {

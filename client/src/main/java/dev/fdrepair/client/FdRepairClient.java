@@ -4,6 +4,7 @@ import dev.fdrepair.client.admin.AdminClient;
 import dev.fdrepair.client.admin.PassClient;
 import dev.fdrepair.client.controller.ControllerClient;
 import dev.fdrepair.client.controller.proto.TableDescriptor;
+import dev.fdrepair.client.load.BulkLoader;
 import dev.fdrepair.client.table.Table;
 import dev.fdrepair.client.table.TableClient;
 import dev.fdrepair.core.env.Environment;
@@ -89,6 +90,11 @@ public final class FdRepairClient implements AutoCloseable {
   /** Returns the client for repair, undo, verify, check and schedules. */
   public PassClient getPassClient() {
     return admin.getPassClient();
+  }
+
+  /** Returns the client for atomic bulk loads. */
+  public BulkLoader getLoader() {
+    return new BulkLoader(environment, transport, controller);
   }
 
   public ControllerClient getControllerClient() {

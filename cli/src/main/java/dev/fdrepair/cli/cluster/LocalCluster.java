@@ -1,5 +1,10 @@
 package dev.fdrepair.cli.cluster;
 
+import static java.util.Objects.requireNonNull;
+
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import dev.fdrepair.client.admin.proto.ClusterStatus;
+import dev.fdrepair.client.admin.proto.NodeStatus;
 import dev.fdrepair.core.ErrorCode;
 import dev.fdrepair.core.FdRepairException;
 import dev.fdrepair.rpc.ClusterConfig;
@@ -12,6 +17,9 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.OptionalInt;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 
 /**
@@ -29,6 +37,9 @@ import java.util.stream.IntStream;
 public final class LocalCluster implements AutoCloseable {
   private static final int MAX_NODE_COUNT = 1_000;
   private static final Duration SHUTDOWN_TIMEOUT = Duration.ofSeconds(10);
+
+  /** Long enough for hundreds of nodes on one machine, or for a node to fetch its replicas. */
+  private static final Duration READY_TIMEOUT = Duration.ofMinutes(10);
 
   private final ClusterDirectory directory;
   private final ClusterConfig config;
@@ -78,11 +89,30 @@ public final class LocalCluster implements AutoCloseable {
 
   /** Starts the nodes that are down, and returns when the cluster is ready. */
   public void start(NodeOptions options) {
-    getNodes().forEach(node -> startNode(node.nodeId(), options));
+    start(options, _ -> {});
+  }
+
+  /**
+   * Like {@link #start(NodeOptions)}, and describes to {@code progressListener} what it waits for.
+   */
+  @CanIgnoreReturnValue
+  public ClusterStatus start(NodeOptions options, Consumer<String> progressListener) {
+    for (int nodeId = 0; nodeId < config.getNodeCount(); nodeId++) {
+      progressListener.accept("starting node " + nodeId);
+      startNode(nodeId, options);
+    }
+    return awaitReady(progressListener);
   }
 
   /** Starts one node unless it is running, without waiting until it is ready. */
   public void startNode(int nodeId, NodeOptions options) {
+    NodeAddress address = config.getNode(nodeId).address();
+    if (address.requiresTls()) {
+      throw new FdRepairException(
+          ErrorCode.FAILED_PRECONDITION,
+          "node %d has the address %s; start it on that machine with `fdrepair node`"
+              .formatted(nodeId, address));
+    }
     LocalNode node = getNode(nodeId);
     if (!node.isRunning()) {
       node.start(config, options);
@@ -109,5 +139,39 @@ public final class LocalCluster implements AutoCloseable {
   @Override
   public void close() {
     stop();
+  }
+
+  private ClusterStatus awaitReady(Consumer<String> progressListener) {
+    var status = new AtomicReference<>(ClusterStatus.getDefaultInstance());
+    try (var client = Clients.connect(directory)) {
+      BooleanSupplier isReady =
+          () -> {
+            getNodes().forEach(LocalNode::checkRunning);
+            ClusterStatus current = client.getAdminClient().getClusterStatus();
+            status.set(current);
+            long upNodeCount = current.getNodesList().stream().filter(this::isUp).count();
+            progressListener.accept(
+                "%d of %d nodes are up, and %d shards have no leader"
+                    .formatted(
+                        upNodeCount, config.getNodeCount(), current.getLeaderlessShardsCount()));
+            return current.getReady() && upNodeCount == config.getNodeCount();
+          };
+      if (!Polling.waitUntil(isReady, READY_TIMEOUT)) {
+        throw new FdRepairException(
+            ErrorCode.UNAVAILABLE,
+            "the cluster is not ready after %d minutes; see `cluster status` and the logs in %s"
+                .formatted(READY_TIMEOUT.toMinutes(), directory.path()));
+      }
+    }
+    return requireNonNull(status.get());
+  }
+
+  /** Shortly after a restart, the controller still reports the node's previous process. */
+  private boolean isUp(NodeStatus node) {
+    return node.getState() == NodeStatus.State.UP
+        && getNode(node.getId())
+            .findProcess()
+            .filter(process -> process.pid() == node.getPid())
+            .isPresent();
   }
 }

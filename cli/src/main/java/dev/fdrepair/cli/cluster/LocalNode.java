@@ -14,6 +14,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.Stream;
 
 /**
  * One node of a {@link LocalCluster}. Its data directory {@code node-K}, its log {@code node-K.log}
@@ -48,6 +49,11 @@ public record LocalNode(ClusterDirectory directory, int nodeId) {
     return findProcess().isPresent();
   }
 
+  /** Whether the launcher has started this node, as opposed to a {@code node} command. */
+  public boolean wasEverStarted() {
+    return Files.exists(getPidFile());
+  }
+
   /** Sends SIGKILL and returns when the process has ended. */
   public void kill() {
     findProcess().ifPresent(ProcessHandle::destroyForcibly);
@@ -73,6 +79,22 @@ public record LocalNode(ClusterDirectory directory, int nodeId) {
         throw new FdRepairException(
             ErrorCode.TIMEOUT, "the JVM of node " + nodeId + " did not start");
       }
+    } catch (IOException failure) {
+      throw new UncheckedIOException(failure);
+    }
+  }
+
+  /** Throws UNAVAILABLE, with the node's last message, if its process has ended. */
+  void checkRunning() {
+    if (isRunning()) {
+      return;
+    }
+    try (Stream<String> lines = Files.lines(getLogFile())) {
+      String lastMessage =
+          lines.filter(line -> line.matches("\\S.*")).reduce("", (_, line) -> line);
+      throw new FdRepairException(
+          ErrorCode.UNAVAILABLE,
+          "node %d exited (see %s): %s".formatted(nodeId, getLogFile(), lastMessage));
     } catch (IOException failure) {
       throw new UncheckedIOException(failure);
     }

@@ -38,6 +38,11 @@ public final class Quantities {
         "expected a positive duration such as 30s, 5m or 2h, but got '" + text + "'");
   }
 
+  /** Returns text such as 30s or 1h30m. */
+  public static String formatDuration(Duration duration) {
+    return duration.toString().substring("PT".length()).toLowerCase(Locale.ROOT);
+  }
+
   /** Converts a size such as 512m or 3.5g to bytes. The units are powers of 1,024. */
   public static final class SizeConverter implements ITypeConverter<Long> {
     @Override

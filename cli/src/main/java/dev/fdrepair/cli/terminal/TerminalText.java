@@ -1,6 +1,12 @@
 package dev.fdrepair.cli.terminal;
 
+import static java.util.stream.Collectors.joining;
+
+import com.google.common.base.Splitter;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
 import java.util.HexFormat;
+import java.util.List;
 import java.util.Locale;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -21,6 +27,22 @@ public final class TerminalText {
         .replaceAll(match -> Matcher.quoteReplacement(escapeCharacter(match.group().charAt(0))));
   }
 
+  /** Escapes each line's control characters, and ends each line with a line feed. */
+  public static String joinLines(List<String> lines) {
+    return lines.stream().map(line -> escapeControls(line) + "\n").collect(joining());
+  }
+
+  /** Like {@link #escapeControls}, but keeps line breaks and tabs. */
+  public static String escapeDocument(String text) {
+    return text.lines()
+        .map(line ->
+            Splitter.on('\t')
+                .splitToStream(line)
+                .map(TerminalText::escapeControls)
+                .collect(joining("\t")))
+        .collect(joining("\n"));
+  }
+
   /** Formats a cell as an SQL literal, so that NULL, 'NULL' and '' are distinct. */
   public static String quoteCell(@Nullable String cell) {
     return cell == null ? "NULL" : "'" + escapeControls(cell.replace("'", "''")) + "'";
@@ -38,6 +60,15 @@ public final class TerminalText {
 
   public static String formatSeconds(double seconds) {
     return String.format(Locale.ROOT, "%.2f s", seconds);
+  }
+
+  /** Formats a time as ISO 8601 in UTC, to the second. */
+  public static String formatTime(long epochMillis) {
+    return Instant.ofEpochMilli(epochMillis).truncatedTo(ChronoUnit.SECONDS).toString();
+  }
+
+  public static String formatConstant(Enum<?> constant) {
+    return constant.name().toLowerCase(Locale.ROOT);
   }
 
   /** Formats a share from 0 to 1 as a percentage. */

@@ -1,0 +1,2 @@
+/** Starts, finds and stops node processes on this machine. */
+package dev.fdrepair.cli.cluster;

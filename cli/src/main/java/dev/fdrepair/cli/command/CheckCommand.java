@@ -1,0 +1,76 @@
+package dev.fdrepair.cli.command;
+
+import dev.fdrepair.cli.ExitCodes;
+import dev.fdrepair.cli.cluster.Clients;
+import dev.fdrepair.cli.result.ViolationJson;
+import dev.fdrepair.cli.result.ViolationText;
+import dev.fdrepair.cli.run.KeyedInput;
+import dev.fdrepair.cli.terminal.Terminal;
+import dev.fdrepair.client.FdRepairClient;
+import dev.fdrepair.client.admin.proto.ViolationReport;
+import dev.fdrepair.core.ErrorCode;
+import dev.fdrepair.core.FdRepairException;
+import java.nio.file.Path;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** Describes the violations in a table or in files. */
+@Command(
+    name = "check",
+    description = {
+      "Find violations, rules that look false and placeholder values.",
+      "Changes nothing. Exits with 1 if there are violations."
+    },
+    customSynopsis = {
+      "fdrepair check [OPTIONS] TABLE",
+      "       fdrepair check [OPTIONS] --input PATH --rules FILE"
+    })
+final class CheckCommand implements Callable<Integer> {
+  @Parameters(arity = "0..1", paramLabel = "TABLE", description = "A table of the cluster.")
+  @Nullable String table;
+
+  @Option(
+      names = "--input",
+      paramLabel = "PATH",
+      description = "A CSV or Parquet file, or a directory of them.")
+  @Nullable Path inputPath;
+
+  @Option(names = "--rules", paramLabel = "FILE", description = "The rules for --input.")
+  @Nullable Path rulesPath;
+
+  @Mixin TemporaryTableOptions temporaryTable;
+  @Mixin ClusterOption cluster;
+  @Mixin Terminal terminal;
+
+  @Override
+  public Integer call() {
+    ViolationReport report = createReport();
+    terminal.printResult(ViolationJson.toCheckJson(report), ViolationText.formatCheck(report));
+    return ExitCodes.getExitCode(report);
+  }
+
+  private ViolationReport createReport() {
+    if (table != null && inputPath == null && rulesPath == null) {
+      try (FdRepairClient client = Clients.connect(cluster.getDirectory())) {
+        return checkTable(client, table);
+      }
+    }
+    if (table == null && inputPath != null && rulesPath != null) {
+      KeyedInput input = temporaryTable.openInput(inputPath, terminal);
+      return temporaryTable.runOnTable(
+          input, rulesPath, terminal, client -> checkTable(client, input.getTableName()));
+    }
+    throw new FdRepairException(
+        ErrorCode.INVALID_INPUT, "pass either TABLE, or --input and --rules");
+  }
+
+  private ViolationReport checkTable(FdRepairClient client, String tableName) {
+    return client
+        .getPassClient()
+        .checkTable(tableName, phase -> terminal.printProgress("check: " + phase));
+  }
+}

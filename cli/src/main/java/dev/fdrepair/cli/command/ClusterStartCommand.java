@@ -1,0 +1,88 @@
+package dev.fdrepair.cli.command;
+
+import dev.fdrepair.cli.ExitCodes;
+import dev.fdrepair.cli.cluster.LocalCluster;
+import dev.fdrepair.cli.cluster.NodeOptions;
+import dev.fdrepair.cli.result.ClusterView;
+import dev.fdrepair.cli.terminal.Quantities;
+import dev.fdrepair.cli.terminal.Terminal;
+import dev.fdrepair.core.ErrorCode;
+import dev.fdrepair.core.FdRepairException;
+import dev.fdrepair.rpc.ClusterConfig;
+import dev.fdrepair.rpc.ClusterDirectory;
+import java.util.Objects;
+import java.util.OptionalInt;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** Creates or restarts a local cluster. */
+@Command(
+    name = "start",
+    description = {
+      "Create or restart a local cluster, with one process per node.",
+      "Starts only the nodes that are down, and returns when the cluster is ready."
+    })
+final class ClusterStartCommand implements Callable<Integer> {
+  static final int DEFAULT_NODE_COUNT = 3;
+
+  @Mixin ClusterOption cluster;
+  @Mixin Terminal terminal;
+
+  @Option(
+      names = "--nodes",
+      paramLabel = "N",
+      description = "The node count of a new cluster. Default: 3.")
+  @Nullable Integer nodeCount;
+
+  @Option(
+      names = "--base-port",
+      paramLabel = "P",
+      description =
+          "The first port of a new cluster, which uses three per node. Default: free ports.")
+  @Nullable Integer basePort;
+
+  @Option(
+      names = "--memory",
+      paramLabel = "SIZE",
+      converter = Quantities.SizeConverter.class,
+      description =
+          "Each node's maximum heap, such as 4g. Default: 45%% of the machine's memory, divided among the nodes.")
+  @Nullable Long heapBytes;
+
+  @Override
+  public Integer call() {
+    ClusterDirectory directory = cluster.getDirectory();
+    LocalCluster localCluster =
+        directory.exists() ? openCluster(directory) : createCluster(directory);
+    NodeOptions options =
+        heapBytes == null ? NodeOptions.DETACHED : NodeOptions.DETACHED.withHeapBytes(heapBytes);
+    var view = new ClusterView(directory, localCluster.start(options, terminal::printProgress));
+    terminal.printResult(view.toJson(), view.toText());
+    return ExitCodes.SUCCESS;
+  }
+
+  private LocalCluster createCluster(ClusterDirectory directory) {
+    return LocalCluster.create(
+        directory.path(),
+        Objects.requireNonNullElse(nodeCount, DEFAULT_NODE_COUNT),
+        basePort == null ? OptionalInt.empty() : OptionalInt.of(basePort));
+  }
+
+  private LocalCluster openCluster(ClusterDirectory directory) {
+    ClusterConfig config = directory.readConfig();
+    checkUnchanged("--nodes", nodeCount, config.getNodeCount());
+    checkUnchanged("--base-port", basePort, config.getNode(0).address().port());
+    return LocalCluster.open(directory.path());
+  }
+
+  private static void checkUnchanged(String option, @Nullable Integer value, int existingValue) {
+    if (value != null && value != existingValue) {
+      throw new FdRepairException(
+          ErrorCode.INVALID_INPUT,
+          "%s is %d, but the cluster was created with %d".formatted(option, value, existingValue));
+    }
+  }
+}

@@ -1,0 +1,33 @@
+package dev.fdrepair.cli.command;
+
+import java.util.List;
+
+/** The built-in commands. */
+public final class Commands {
+  private Commands() {}
+
+  /** Returns the command classes in the order of the help page. */
+  public static List<Class<?>> listCommands() {
+    return List.of(
+        RunCommand.class,
+        ClusterCommand.class,
+        LoadCommand.class,
+        RulesCommand.class,
+        TablesCommand.class,
+        DropCommand.class,
+        GetCommand.class,
+        PutCommand.class,
+        DeleteCommand.class,
+        CheckCommand.class,
+        RepairCommand.class,
+        ScheduleCommand.class,
+        PassesCommand.class,
+        AbortCommand.class,
+        VerifyCommand.class,
+        ExportCommand.class,
+        LogCommand.class,
+        ExplainCommand.class,
+        ReportCommand.class,
+        UndoCommand.class);
+  }
+}

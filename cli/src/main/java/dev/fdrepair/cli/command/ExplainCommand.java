@@ -1,0 +1,57 @@
+package dev.fdrepair.cli.command;
+
+import static java.util.stream.Collectors.joining;
+
+import dev.fdrepair.cli.ExitCodes;
+import dev.fdrepair.cli.export.PassLog;
+import dev.fdrepair.cli.result.RewriteView;
+import dev.fdrepair.client.FdRepairClient;
+import dev.fdrepair.client.load.ColumnNames;
+import dev.fdrepair.client.table.Key;
+import dev.fdrepair.client.table.RewriteEntry;
+import dev.fdrepair.client.table.Table;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+
+/** Explains the rewrites of one row. */
+@Command(name = "explain", description = "Show every rewrite of one row, and why its value won.")
+final class ExplainCommand extends RowCommand {
+  @Option(
+      names = "--column",
+      paramLabel = "C",
+      description = "Show only the rewrites of this column.")
+  @Nullable String columnName;
+
+  @Override
+  int runCommand(FdRepairClient client, Table rows, Key key) {
+    Optional<Integer> column =
+        Optional.ofNullable(columnName)
+            .map(name ->
+                ColumnNames.resolveColumns(
+                        rows.getSchema().columnNames(), List.of(name), "--column")
+                    .getFirst());
+    Map<Integer, PassLog> logsByPass = new HashMap<>();
+    List<RewriteView> rewrites = new ArrayList<>();
+    for (RewriteEntry entry : rows.getRewriteLog().findRewrites(key)) {
+      if (column.isEmpty() || column.get() == entry.column()) {
+        rewrites.add(
+            RewriteView.of(
+                logsByPass.computeIfAbsent(
+                    entry.pass(), pass -> PassLog.openLog(client, rows, pass)),
+                entry));
+      }
+    }
+    terminal.printResult(
+        Map.of("rewrites", rewrites),
+        rewrites.isEmpty()
+            ? "No rewrites."
+            : rewrites.stream().map(RewriteView::toText).collect(joining("\n")));
+    return ExitCodes.SUCCESS;
+  }
+}

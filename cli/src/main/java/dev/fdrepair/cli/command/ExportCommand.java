@@ -1,0 +1,137 @@
+package dev.fdrepair.cli.command;
+
+import dev.fdrepair.cli.ExitCodes;
+import dev.fdrepair.cli.export.Exporter;
+import dev.fdrepair.cli.export.NodeExporter;
+import dev.fdrepair.cli.export.ShardedRows;
+import dev.fdrepair.cli.export.proto.ExportShardsRequest;
+import dev.fdrepair.cli.file.CsvOptions;
+import dev.fdrepair.cli.file.FileFormat;
+import dev.fdrepair.cli.file.FileFormats;
+import dev.fdrepair.cli.terminal.TerminalText;
+import dev.fdrepair.client.FdRepairClient;
+import dev.fdrepair.client.table.Table;
+import dev.fdrepair.client.table.TableView;
+import dev.fdrepair.core.ErrorCode;
+import dev.fdrepair.core.FdRepairException;
+import java.nio.file.Path;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** Writes one version of a table to files. */
+@Command(
+    name = "export",
+    description = {
+      "Write one consistent version of a table to CSV or Parquet.",
+      "Rows are in no particular order."
+    })
+final class ExportCommand extends TableCommand {
+  @Option(
+      names = "--output",
+      paramLabel = "PATH",
+      required = true,
+      description =
+          "A file, or without an extension, a new or empty directory that gets one file per shard.")
+  Path output;
+
+  @Option(
+      names = "--format",
+      paramLabel = "csv|parquet",
+      description = "The format, unless PATH's extension names one. Default: csv.")
+  Format format = Format.CSV;
+
+  @Option(
+      names = "--before-pass",
+      paramLabel = "N",
+      converter = PassNumberConverter.class,
+      description = "Export the snapshot that pass N read.")
+  @Nullable Integer beforePass;
+
+  @Option(
+      names = "--after-pass",
+      paramLabel = "N",
+      converter = PassNumberConverter.class,
+      description = "Export pass N's repaired snapshot, without later writes.")
+  @Nullable Integer afterPass;
+
+  @Option(
+      names = "--on-nodes",
+      description =
+          "Each node writes its shards to the directory PATH on its own machine. {node} in PATH stands for the node's id.")
+  boolean isOnNodes;
+
+  @Mixin CsvDialectOptions csv;
+
+  @Override
+  int runCommand(FdRepairClient client) {
+    if (beforePass != null && afterPass != null) {
+      throw new FdRepairException(
+          ErrorCode.INVALID_INPUT, "pass only one of --before-pass and --after-pass");
+    }
+    long startNanos = System.nanoTime();
+    Table rows = client.openTable(table);
+    try (TableView view = openView(rows)) {
+      long rowCount =
+          isOnNodes ? exportOnNodes(client, rows, view) : exportLocally(client, rows, view);
+      var json =
+          new ExportJson(output.toString(), rowCount, (System.nanoTime() - startNanos) / 1e9);
+      terminal.printResult(
+          json,
+          "Wrote %s to %s in %s."
+              .formatted(
+                  TerminalText.formatCount(rowCount, "row"),
+                  output,
+                  TerminalText.formatSeconds(json.seconds())));
+    }
+    return ExitCodes.SUCCESS;
+  }
+
+  private TableView openView(Table rows) {
+    if (beforePass != null) {
+      return rows.openBeforePass(beforePass);
+    }
+    return afterPass != null ? rows.openAfterPass(afterPass) : rows.pinVersion();
+  }
+
+  private long exportLocally(FdRepairClient client, Table rows, TableView view) {
+    CsvOptions options = csv.toCsvOptions();
+    FileFormat requestedFormat =
+        format == Format.PARQUET ? FileFormats.PARQUET : options.getOutputFormat();
+    var exporter =
+        new Exporter(
+            client.getEnvironment().scheduler(),
+            ShardedRows.ofView(rows, view),
+            FileFormats.chooseFormat(output, requestedFormat, options),
+            this::printProgress);
+    if (FileFormats.isDirectoryOutput(output)) {
+      exporter.writeDirectory(output);
+    } else {
+      exporter.writeFile(output);
+    }
+    return exporter.getWrittenRowCount();
+  }
+
+  private long exportOnNodes(FdRepairClient client, Table rows, TableView view) {
+    var request =
+        ExportShardsRequest.newBuilder()
+            .setTable(rows.getDescriptor())
+            .setView(view.getSelector())
+            .setDirectory(output.toAbsolutePath().toString())
+            .setParquet(format == Format.PARQUET || FileFormats.hasParquetExtension(output))
+            .putAllCsvOptions(csv.toCsvOptions().toArguments());
+    return new NodeExporter(client, this::printProgress).exportShards(request.build());
+  }
+
+  private void printProgress(long rowCount) {
+    terminal.printProgress("export: " + TerminalText.formatCount(rowCount, "row") + " written");
+  }
+
+  enum Format {
+    CSV,
+    PARQUET
+  }
+
+  record ExportJson(String output, long rows, double seconds) {}
+}

@@ -1,0 +1,59 @@
+package dev.fdrepair.cli.command;
+
+import dev.fdrepair.cli.ExitCodes;
+import dev.fdrepair.cli.export.Exporter;
+import dev.fdrepair.cli.export.PassLog;
+import dev.fdrepair.cli.export.ShardedRows;
+import dev.fdrepair.cli.file.CsvOptions;
+import dev.fdrepair.cli.file.FileFormats;
+import dev.fdrepair.cli.terminal.TerminalText;
+import dev.fdrepair.client.FdRepairClient;
+import java.nio.file.Path;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** Writes a pass's rewrite log. */
+@Command(
+    name = "log",
+    description = "Write the rewrite log of a pass or dry run, one line per cell.")
+final class LogCommand extends TableCommand {
+  @Option(
+      names = "--pass",
+      paramLabel = "N",
+      required = true,
+      converter = PassNumberConverter.class,
+      description = "The pass.")
+  int passNumber;
+
+  @Option(
+      names = "--output",
+      paramLabel = "FILE",
+      required = true,
+      description = "A CSV or Parquet file.")
+  Path output;
+
+  @Mixin CsvDialectOptions csv;
+
+  @Override
+  int runCommand(FdRepairClient client) {
+    PassLog log = PassLog.openLog(client, client.openTable(table), passNumber);
+    CsvOptions options = csv.toCsvOptions();
+    var exporter =
+        new Exporter(
+            client.getEnvironment().scheduler(),
+            ShardedRows.ofLog(log),
+            FileFormats.chooseFormat(output, options.getOutputFormat(), options),
+            count ->
+                terminal.printProgress(
+                    "log: " + TerminalText.formatCount(count, "rewrite") + " written"));
+    exporter.writeFile(output);
+    var json = new LogJson(passNumber, output.toString(), exporter.getWrittenRowCount());
+    terminal.printResult(
+        json,
+        "Wrote " + TerminalText.formatCount(json.rewrites(), "rewrite") + " to " + output + ".");
+    return ExitCodes.SUCCESS;
+  }
+
+  record LogJson(int pass, String output, long rewrites) {}
+}

@@ -1,0 +1,45 @@
+package dev.fdrepair.cli.command;
+
+import dev.fdrepair.client.FdRepairClient;
+import dev.fdrepair.client.admin.PassClient;
+import dev.fdrepair.client.admin.proto.PassOptions;
+import dev.fdrepair.core.ErrorCode;
+import dev.fdrepair.core.FdRepairException;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** Runs one pass, or commits a dry run. */
+@Command(
+    name = "repair",
+    description = {
+      "Run one repair pass.",
+      "The pass continues if this command exits; `abort` cancels it."
+    })
+final class RepairCommand extends TableCommand {
+  @Mixin RepairOptions options;
+
+  @Option(
+      names = "--apply",
+      paramLabel = "N",
+      order = 30,
+      converter = PassNumberConverter.class,
+      description =
+          "Commit exactly what dry run N showed. Refused if the rules or the table version have changed.")
+  @Nullable Integer dryRunNumber;
+
+  @Override
+  int runCommand(FdRepairClient client) {
+    PassClient passes = client.getPassClient();
+    PassOptions passOptions = options.toPassOptions();
+    if (dryRunNumber == null) {
+      return awaitAndPrintPass(passes, passes.startRepair(table, passOptions));
+    }
+    if (!passOptions.equals(PassOptions.getDefaultInstance())) {
+      throw new FdRepairException(
+          ErrorCode.INVALID_INPUT, "--apply takes no pass options; pass them with --dry-run");
+    }
+    return awaitAndPrintPass(passes, passes.startApply(table, dryRunNumber));
+  }
+}

@@ -1,0 +1,151 @@
+package dev.fdrepair.cli.command;
+
+import dev.fdrepair.cli.ExitCodes;
+import dev.fdrepair.cli.export.PassLog;
+import dev.fdrepair.cli.file.CsvOptions;
+import dev.fdrepair.cli.file.FileFormat;
+import dev.fdrepair.cli.file.FileFormats;
+import dev.fdrepair.cli.file.InputFiles;
+import dev.fdrepair.cli.file.StagedOutput;
+import dev.fdrepair.cli.report.HtmlReport;
+import dev.fdrepair.cli.result.PassJson;
+import dev.fdrepair.cli.result.PassText;
+import dev.fdrepair.cli.run.KeyedInput;
+import dev.fdrepair.cli.run.RepairedFiles;
+import dev.fdrepair.cli.terminal.Terminal;
+import dev.fdrepair.client.FdRepairClient;
+import dev.fdrepair.client.admin.PassClient;
+import dev.fdrepair.client.admin.proto.Pass;
+import dev.fdrepair.client.admin.proto.PassOptions;
+import dev.fdrepair.core.ErrorCode;
+import dev.fdrepair.core.FdRepairException;
+import dev.fdrepair.core.env.Scheduler;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** Repairs files through a temporary cluster. */
+@Command(
+    name = "run",
+    description = {
+      "Repair files through a temporary cluster.",
+      "Keeps the order of rows and columns, and never overwrites the input."
+    },
+    customSynopsis = "fdrepair run --input PATH --rules FILE --output PATH [OPTIONS]")
+final class RunCommand implements Callable<Integer> {
+  @Option(
+      names = "--input",
+      paramLabel = "PATH",
+      required = true,
+      description = "A CSV or Parquet file, or a directory of them.")
+  Path inputPath;
+
+  @Option(
+      names = "--rules",
+      paramLabel = "FILE",
+      required = true,
+      description = "The rules file; see `fdrepair rules set --help`.")
+  Path rulesPath;
+
+  @Option(
+      names = "--output",
+      paramLabel = "PATH",
+      description =
+          "A file, or without an extension, a new or empty directory that gets one file per input file. A dry run does not write it.")
+  @Nullable Path outputPath;
+
+  @Option(names = "--log", paramLabel = "FILE", description = "Also write the rewrite log.")
+  @Nullable Path logPath;
+
+  @Option(names = "--report", paramLabel = "FILE", description = "Also write the HTML report.")
+  @Nullable Path reportPath;
+
+  @Mixin TemporaryTableOptions temporaryTable;
+  @Mixin RepairOptions repairOptions;
+  @Mixin Terminal terminal;
+
+  @Override
+  public Integer call() {
+    PassOptions options = repairOptions.toPassOptions();
+    if (outputPath == null && !options.getDryRun()) {
+      throw new FdRepairException(ErrorCode.INVALID_INPUT, "pass --output PATH or --dry-run");
+    }
+    KeyedInput input = temporaryTable.openInput(inputPath, terminal);
+    checkOutputPaths(input.files());
+    Pass pass =
+        temporaryTable.runOnTable(
+            input, rulesPath, terminal, client -> repairInput(client, input, options));
+    terminal.printResult(PassJson.toJson(pass), PassText.formatPass(pass));
+    return ExitCodes.getExitCode(pass);
+  }
+
+  /** Refuses, before any work is done, an output that is unwritable or is also another argument. */
+  private void checkOutputPaths(InputFiles files) {
+    List<Path> usedPaths = new ArrayList<>(List.of(inputPath, rulesPath));
+    files.getFiles().forEach(file -> usedPaths.add(file.getPath()));
+    if (outputPath != null) {
+      checkOutputPath(outputPath, FileFormats.isDirectoryOutput(outputPath), usedPaths);
+    }
+    if (logPath != null) {
+      checkOutputPath(logPath, false, usedPaths);
+    }
+    if (reportPath != null) {
+      checkOutputPath(reportPath, false, usedPaths);
+    }
+  }
+
+  private static void checkOutputPath(Path path, boolean isDirectory, List<Path> usedPaths) {
+    StagedOutput.checkDistinct(path, usedPaths);
+    (isDirectory ? StagedOutput.createDirectory(path) : StagedOutput.createFile(path)).close();
+    usedPaths.add(path);
+  }
+
+  private Pass repairInput(FdRepairClient client, KeyedInput input, PassOptions options) {
+    PassClient passes = client.getPassClient();
+    String table = input.getTableName();
+    Pass pass =
+        passes.awaitPass(
+            table,
+            passes.startRepair(table, options),
+            running -> terminal.printProgress(PassText.formatProgress(running)));
+    if (pass.getState() != Pass.State.ABORTED) {
+      writeOutputs(
+          client.getEnvironment().scheduler(),
+          input,
+          PassLog.openLog(client, client.openTable(table), pass.getNumber()));
+    }
+    return pass;
+  }
+
+  /** Writes the repaired rows last, so that they never exist without their log. */
+  private void writeOutputs(Scheduler scheduler, KeyedInput input, PassLog log) {
+    var repaired = new RepairedFiles(scheduler, input, log);
+    if (logPath != null) {
+      repaired.writeLog(
+          logPath,
+          FileFormats.chooseFormat(
+              logPath, CsvOptions.DEFAULT.getOutputFormat(), CsvOptions.DEFAULT));
+    }
+    if (reportPath != null) {
+      HtmlReport.writeReport(scheduler, log, reportPath);
+    }
+    if (outputPath != null && log.pass().getState() == Pass.State.COMMITTED) {
+      terminal.printProgress("writing " + outputPath);
+      writeRows(repaired, outputPath, input.files().getFiles().getFirst().getFormat());
+    }
+  }
+
+  private void writeRows(RepairedFiles repaired, Path path, FileFormat inputFormat) {
+    if (FileFormats.isDirectoryOutput(path)) {
+      repaired.writeDirectory(path);
+    } else {
+      repaired.writeFile(
+          path, FileFormats.chooseFormat(path, inputFormat, temporaryTable.csv.toCsvOptions()));
+    }
+  }
+}

@@ -1,0 +1,31 @@
+package dev.fdrepair.cli.command;
+
+import dev.fdrepair.cli.ExitCodes;
+import dev.fdrepair.cli.result.PassJson;
+import dev.fdrepair.cli.result.PassText;
+import dev.fdrepair.client.FdRepairClient;
+import dev.fdrepair.client.admin.PassClient;
+import dev.fdrepair.client.admin.proto.Pass;
+import dev.fdrepair.client.controller.Schemas;
+import dev.fdrepair.core.Schema;
+import picocli.CommandLine.Parameters;
+
+/** A command whose first argument is a table. */
+abstract class TableCommand extends ClientCommand {
+  @Parameters(index = "0", paramLabel = "TABLE", description = "The table's name.")
+  String table;
+
+  Schema fetchSchema(FdRepairClient client) {
+    return Schemas.fromTable(client.getAdminClient().getTable(table));
+  }
+
+  /** Shows a pass's progress until it ends, prints its result and returns its exit code. */
+  int awaitAndPrintPass(PassClient passes, int passNumber) {
+    Pass pass =
+        passes.awaitPass(
+            table, passNumber, running -> terminal.printProgress(PassText.formatProgress(running)));
+    terminal.printResult(
+        PassJson.toJson(pass), PassText.formatPass(pass) + PassText.formatNextSteps(table, pass));
+    return ExitCodes.getExitCode(pass);
+  }
+}

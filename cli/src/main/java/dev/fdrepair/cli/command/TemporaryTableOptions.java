@@ -1,0 +1,77 @@
+package dev.fdrepair.cli.command;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.fdrepair.cli.cluster.Clients;
+import dev.fdrepair.cli.cluster.LocalCluster;
+import dev.fdrepair.cli.cluster.NodeOptions;
+import dev.fdrepair.cli.file.CsvRecords;
+import dev.fdrepair.cli.file.TemporaryDirectory;
+import dev.fdrepair.cli.run.KeyedInput;
+import dev.fdrepair.cli.terminal.Terminal;
+import dev.fdrepair.client.FdRepairClient;
+import java.nio.charset.Charset;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.OptionalInt;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** The options with which {@code run} and {@code check} load files into a temporary cluster. */
+final class TemporaryTableOptions {
+  @Option(
+      names = "--key",
+      paramLabel = "COLUMNS",
+      order = 10,
+      description = "The columns that identify a row. Default: the row number.")
+  @Nullable String keyColumns;
+
+  @Option(
+      names = "--nodes",
+      paramLabel = "N",
+      order = 11,
+      description =
+          "The node count of the temporary cluster, whose data goes in $TMPDIR. Default: 3.")
+  int nodeCount = ClusterStartCommand.DEFAULT_NODE_COUNT;
+
+  @Option(
+      names = "--rules-encoding",
+      paramLabel = "NAME",
+      order = 53,
+      converter = CsvDialectOptions.EncodingConverter.class,
+      description = "The encoding of the rules file. Default: UTF-8.")
+  Charset rulesEncoding = UTF_8;
+
+  @Mixin CsvInputOptions csv;
+
+  KeyedInput openInput(Path path, Terminal terminal) {
+    return KeyedInput.of(
+        csv.openFiles(List.of(path), terminal), CsvRecords.parseColumnNames(keyColumns));
+  }
+
+  /**
+   * Starts a cluster, loads {@code input} and its rules, calls {@code action} and deletes the
+   * cluster.
+   */
+  <T> T runOnTable(
+      KeyedInput input, Path rulesPath, Terminal terminal, Function<FdRepairClient, T> action) {
+    RulesFile rules = RulesFile.readFile(rulesPath, rulesEncoding, "--rules-encoding");
+    rules.checkRules(input.getSchema());
+    try (var directory = new TemporaryDirectory(Path.of(System.getProperty("java.io.tmpdir")))) {
+      LocalCluster cluster =
+          LocalCluster.create(directory.getPath(), nodeCount, OptionalInt.empty());
+      directory.setBeforeDeletion(cluster::kill);
+      cluster.start(NodeOptions.TEMPORARY, terminal::printProgress);
+      try (FdRepairClient client = Clients.connect(cluster.getDirectory())) {
+        client
+            .getLoader()
+            .loadRows(
+                input.loadRequest(), input.rows(), LoadCommand.createProgressListener(terminal));
+        client.getAdminClient().setRules(input.getTableName(), rules.text());
+        return action.apply(client);
+      }
+    }
+  }
+}

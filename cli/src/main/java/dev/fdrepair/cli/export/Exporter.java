@@ -1,0 +1,85 @@
+package dev.fdrepair.cli.export;
+
+import dev.fdrepair.cli.file.FileFormat;
+import dev.fdrepair.cli.file.RowWriter;
+import dev.fdrepair.cli.file.StagedOutput;
+import dev.fdrepair.core.env.Scheduler;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Locale;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongConsumer;
+
+/** Writes {@link ShardedRows} on all cores, to one file or to one file per shard. */
+public final class Exporter {
+  private static final int PROGRESS_ROW_COUNT = 4096;
+
+  private final Scheduler scheduler;
+  private final ShardedRows rows;
+  private final FileFormat format;
+  private final LongConsumer progressListener;
+  private final AtomicLong writtenRowCount = new AtomicLong();
+
+  /** {@code progressListener} receives the number of rows written so far, on any thread. */
+  public Exporter(
+      Scheduler scheduler, ShardedRows rows, FileFormat format, LongConsumer progressListener) {
+    this.scheduler = scheduler;
+    this.rows = rows;
+    this.format = format;
+    this.progressListener = progressListener;
+  }
+
+  public long getWrittenRowCount() {
+    return writtenRowCount.get();
+  }
+
+  public void writeFile(Path file) {
+    try (StagedOutput output = StagedOutput.createFile(file)) {
+      List<Path> parts = output.getPartFiles(rows.shardCount());
+      scheduler.runInParallel(parts.size(), shard -> writeShard(shard, parts.get(shard)));
+      output.commitParts(parts, format, rows.columnNames());
+    }
+  }
+
+  public void writeDirectory(Path directory) {
+    try (StagedOutput output = StagedOutput.createDirectory(directory)) {
+      scheduler.runInParallel(
+          rows.shardCount(),
+          shard -> writeShard(shard, output.getPath().resolve(getPartName(shard))));
+      output.commit();
+    }
+  }
+
+  /** Adds the files of {@code shards} to a directory in which other nodes may write theirs. */
+  void writeShards(Path directory, List<Integer> shards) {
+    scheduler.runInParallel(
+        shards.size(),
+        index -> {
+          int shard = shards.get(index);
+          try (StagedOutput output =
+              StagedOutput.createFile(directory.resolve(getPartName(shard)))) {
+            writeShard(shard, output.getPath());
+            output.commit();
+          }
+        });
+  }
+
+  private void writeShard(int shard, Path file) {
+    try (RowWriter writer = format.createWriter(file, rows.columnNames())) {
+      rows.reader()
+          .readShard(
+              shard,
+              cells -> {
+                writer.writeRow(cells);
+                long rowCount = writtenRowCount.incrementAndGet();
+                if (rowCount % PROGRESS_ROW_COUNT == 0) {
+                  progressListener.accept(rowCount);
+                }
+              });
+    }
+  }
+
+  private String getPartName(int shard) {
+    return String.format(Locale.ROOT, "part-%05d%s", shard, format.getExtension());
+  }
+}

@@ -1,0 +1,82 @@
+package dev.fdrepair.cli.export;
+
+import com.google.common.collect.Comparators;
+import dev.fdrepair.client.FdRepairClient;
+import dev.fdrepair.client.admin.proto.Pass;
+import dev.fdrepair.client.controller.proto.OperationKind;
+import dev.fdrepair.client.table.RewriteEntry;
+import dev.fdrepair.client.table.Table;
+import dev.fdrepair.core.Schema;
+import dev.fdrepair.core.Value;
+import dev.fdrepair.core.rules.Rule;
+import dev.fdrepair.core.rules.RulesParser;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** The rewrite log of one pass, with the rules to which its entries refer. Thread-safe. */
+public record PassLog(Table table, Pass pass, List<Rule> rules) {
+  /** By key, then by column. Shorter key cells come first, which sorts numbers by value. */
+  public static final Comparator<RewriteEntry> ENTRY_ORDER =
+      Comparator.<RewriteEntry, Iterable<Value>>comparing(
+              entry -> entry.key().values(),
+              Comparators.lexicographical(
+                  Comparator.comparingInt(Value::getLength)
+                      .thenComparing(Comparator.naturalOrder())))
+          .thenComparingInt(RewriteEntry::column);
+
+  public static PassLog openLog(FdRepairClient client, Table table, int passNumber) {
+    String tableName = table.getDescriptor().getName();
+    Pass pass = client.getPassClient().getPass(tableName, passNumber);
+    // An undo's entries keep the rule indexes of the repair that they reverse.
+    Pass repair = pass;
+    while (repair.getKind() == OperationKind.UNDO) {
+      repair = client.getPassClient().getPass(tableName, repair.getUndonePass());
+    }
+    String rulesText = client.getAdminClient().getRules(tableName, repair.getNumber()).getText();
+    return new PassLog(
+        table,
+        pass,
+        RulesParser.parseRules(
+                "the rules of pass " + repair.getNumber(), rulesText, table.getSchema())
+            .rules());
+  }
+
+  public Iterable<RewriteEntry> readShard(int shard) {
+    return table.getRewriteLog().readShard(pass, shard);
+  }
+
+  public String getRuleText(int ruleIndex) {
+    return rules.get(ruleIndex).text();
+  }
+
+  /** Returns the header of the log file. */
+  public List<String> getColumnNames() {
+    Schema schema = table.getSchema();
+    return Stream.concat(
+            schema.keyColumns().stream().map(schema::getColumnName),
+            Stream.of(
+                "column", "old_value", "new_value", "class_id", "rule", "reason", "superseded"))
+        .toList();
+  }
+
+  /** Returns the line of the log file for {@code entry}. */
+  public List<@Nullable Value> toRow(RewriteEntry entry) {
+    List<@Nullable Value> cells = new ArrayList<>(entry.key().values());
+    cells.add(Value.of(table.getSchema().getColumnName(entry.column())));
+    cells.add(entry.oldValue());
+    cells.add(entry.newValue());
+    cells.add(Value.of(formatClassId(entry.classId())));
+    cells.add(Value.of(getRuleText(entry.ruleIndex())));
+    cells.add(Value.of(entry.reason().getLabel()));
+    cells.add(Value.of(Boolean.toString(entry.superseded())));
+    return cells;
+  }
+
+  public static String formatClassId(long classId) {
+    return HexFormat.of().toHexDigits(classId);
+  }
+}

@@ -1,0 +1,2 @@
+/** Writes tables and rewrite logs to files. */
+package dev.fdrepair.cli.export;

@@ -1,0 +1,77 @@
+package dev.fdrepair.cli.file;
+
+import static java.util.Objects.requireNonNull;
+
+import de.siegmar.fastcsv.reader.CsvCallbackHandler;
+import de.siegmar.fastcsv.reader.CsvReader;
+import de.siegmar.fastcsv.reader.FieldMismatchStrategy;
+import dev.fdrepair.core.FdRepairException;
+import java.io.BufferedReader;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Iterator;
+import java.util.function.Predicate;
+
+/** The text of a CSV file, after its byte order mark and the lines that the options skip. */
+record CsvInput(Path path, CsvOptions options) {
+  /** Returns a parser that rejects malformed quoting and leaves field counts to its handler. */
+  static CsvReader.CsvReaderBuilder createParser(char delimiter) {
+    return CsvReader.builder()
+        .fieldSeparator(delimiter)
+        .allowUnclosedQuote(false)
+        .extraFieldStrategy(FieldMismatchStrategy.IGNORE)
+        .missingFieldStrategy(FieldMismatchStrategy.IGNORE);
+  }
+
+  /** Parses records for as long as {@code visitor} returns true. */
+  <T> void parseRecords(char delimiter, CsvCallbackHandler<T> handler, Predicate<T> visitor) {
+    try (BufferedReader text = Files.newBufferedReader(path, options.encoding())) {
+      skipByteOrderMark(text);
+      CsvReader<T> reader = createParser(delimiter).build(handler, text);
+      reader.skipLines(options.skippedLineCount().orElse(0));
+      Iterator<T> records = reader.iterator();
+      while (hasNextRecord(records)) {
+        if (!visitor.test(records.next())) {
+          return;
+        }
+      }
+    } catch (IOException failure) {
+      throw createReadError(failure);
+    }
+  }
+
+  boolean hasByteOrderMark() {
+    try (BufferedReader text = Files.newBufferedReader(path, options.encoding())) {
+      return text.read() == TextFiles.BYTE_ORDER_MARK;
+    } catch (IOException failure) {
+      throw createReadError(failure);
+    }
+  }
+
+  String describeLine(long line) {
+    return path + ":" + line;
+  }
+
+  private FdRepairException createReadError(IOException failure) {
+    return TextFiles.createReadError(
+        path, options.encoding(), failure, TextFiles.getEncodingHint("--encoding"));
+  }
+
+  /** Unwraps the parser's I/O failures, to distinguish them from those of the visitor. */
+  private static boolean hasNextRecord(Iterator<?> records) throws IOException {
+    try {
+      return records.hasNext();
+    } catch (UncheckedIOException failure) {
+      throw requireNonNull(failure.getCause());
+    }
+  }
+
+  private static void skipByteOrderMark(BufferedReader text) throws IOException {
+    text.mark(1);
+    if (text.read() != TextFiles.BYTE_ORDER_MARK) {
+      text.reset();
+    }
+  }
+}

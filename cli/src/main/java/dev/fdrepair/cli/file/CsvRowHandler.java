@@ -1,0 +1,67 @@
+package dev.fdrepair.cli.file;
+
+import com.google.common.base.CharMatcher;
+import de.siegmar.fastcsv.reader.AbstractBaseCsvCallbackHandler;
+import dev.fdrepair.client.load.RowBuilder;
+import java.nio.CharBuffer;
+
+/** Copies the parser's current record into a {@link RowBuilder} without creating strings. */
+final class CsvRowHandler extends AbstractBaseCsvCallbackHandler<RowBuilder> {
+  private final int columnCount;
+  private final RowBuilder row;
+  private boolean isBlank;
+  private boolean hasExtraValue;
+
+  CsvRowHandler(int columnCount) {
+    this.columnCount = columnCount;
+    this.row = new RowBuilder(columnCount);
+  }
+
+  @Override
+  public long getStartingLineNumber() {
+    return super.getStartingLineNumber();
+  }
+
+  @Override
+  public int getFieldCount() {
+    return super.getFieldCount();
+  }
+
+  /** Whether the record consists of delimiters and unquoted white space. */
+  boolean isBlank() {
+    return isBlank;
+  }
+
+  /** Whether a field after the last column is not empty. */
+  boolean hasExtraValue() {
+    return hasExtraValue;
+  }
+
+  @Override
+  protected void handleBegin(long startingLineNumber) {
+    row.clear();
+    isBlank = true;
+    hasExtraValue = false;
+  }
+
+  @Override
+  protected void handleField(int index, char[] buffer, int offset, int length, boolean isQuoted) {
+    if (isBlank) {
+      isBlank =
+          !isQuoted
+              && CharMatcher.whitespace().matchesAllOf(CharBuffer.wrap(buffer, offset, length));
+    }
+    if (index >= columnCount) {
+      hasExtraValue |= length > 0;
+    } else if (length == 0 && !isQuoted) {
+      row.addCell(null);
+    } else {
+      row.addCell(buffer, offset, length);
+    }
+  }
+
+  @Override
+  protected RowBuilder buildRecord() {
+    return row;
+  }
+}

@@ -1,0 +1,28 @@
+package dev.fdrepair.cli.file;
+
+import dev.fdrepair.core.ErrorCode;
+import dev.fdrepair.core.FdRepairException;
+import java.io.IOException;
+import java.nio.file.AccessDeniedException;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+
+/** Creates the failures that report a bad file or path, all with the code INVALID_INPUT. */
+public final class FileErrors {
+  private FileErrors() {}
+
+  /** Returns the failure {@code location: cause}. */
+  public static FdRepairException createError(Object location, String cause) {
+    return new FdRepairException(ErrorCode.INVALID_INPUT, location + ": " + cause);
+  }
+
+  public static FdRepairException createAccessError(Path path, IOException failure) {
+    return createError(
+        path,
+        switch (failure) {
+          case NoSuchFileException _ -> "no such file or directory";
+          case AccessDeniedException _ -> "permission denied";
+          default -> String.valueOf(failure.getMessage());
+        });
+  }
+}

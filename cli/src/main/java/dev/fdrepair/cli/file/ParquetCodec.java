@@ -1,0 +1,211 @@
+package dev.fdrepair.cli.file;
+
+import com.google.common.base.Utf8;
+import dev.fdrepair.core.Value;
+import java.math.BigDecimal;
+import java.math.BigInteger;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.time.Duration;
+import java.time.Instant;
+import java.time.LocalDate;
+import java.time.LocalDateTime;
+import java.time.LocalTime;
+import java.time.ZoneOffset;
+import java.time.format.DateTimeFormatter;
+import java.time.temporal.ChronoUnit;
+import java.time.temporal.JulianFields;
+import java.util.Arrays;
+import java.util.HexFormat;
+import java.util.UUID;
+import java.util.function.BiConsumer;
+import java.util.function.Function;
+import java.util.function.LongFunction;
+import java.util.function.ToLongFunction;
+import org.apache.parquet.column.ColumnReader;
+import org.apache.parquet.io.api.Binary;
+import org.apache.parquet.io.api.RecordConsumer;
+import org.apache.parquet.schema.LogicalTypeAnnotation.DateLogicalTypeAnnotation;
+import org.apache.parquet.schema.LogicalTypeAnnotation.DecimalLogicalTypeAnnotation;
+import org.apache.parquet.schema.LogicalTypeAnnotation.EnumLogicalTypeAnnotation;
+import org.apache.parquet.schema.LogicalTypeAnnotation.IntLogicalTypeAnnotation;
+import org.apache.parquet.schema.LogicalTypeAnnotation.JsonLogicalTypeAnnotation;
+import org.apache.parquet.schema.LogicalTypeAnnotation.StringLogicalTypeAnnotation;
+import org.apache.parquet.schema.LogicalTypeAnnotation.TimeLogicalTypeAnnotation;
+import org.apache.parquet.schema.LogicalTypeAnnotation.TimestampLogicalTypeAnnotation;
+import org.apache.parquet.schema.LogicalTypeAnnotation.UUIDLogicalTypeAnnotation;
+import org.apache.parquet.schema.PrimitiveType;
+import org.apache.parquet.schema.PrimitiveType.PrimitiveTypeName;
+
+/**
+ * Converts the values of one Parquet type to text and back. Distinct values have distinct text, so
+ * a value that a repair copies to another row is written back exactly.
+ */
+record ParquetCodec(
+    Function<ColumnReader, Value> reader, BiConsumer<RecordConsumer, Value> writer) {
+  private static final String BINARY_PREFIX = "\\x";
+  private static final int INT96_BYTES = 12;
+
+  /** Returns the codec of {@code type}. An unknown annotation falls to the physical type. */
+  static ParquetCodec of(PrimitiveType type) {
+    return switch (type.getLogicalTypeAnnotation()) {
+      case StringLogicalTypeAnnotation _,
+          EnumLogicalTypeAnnotation _,
+          JsonLogicalTypeAnnotation _ ->
+          new ParquetCodec(
+              ParquetCodec::readString,
+              (output, cell) -> output.addBinary(Binary.fromConstantByteArray(cell.getBytes())));
+      case IntLogicalTypeAnnotation integer when !integer.isSigned() -> createUnsignedCodec(type);
+      case DecimalLogicalTypeAnnotation decimal -> createDecimalCodec(type, decimal.getScale());
+      case DateLogicalTypeAnnotation _ ->
+          createIntegerCodec(
+              type,
+              day -> LocalDate.ofEpochDay(day).toString(),
+              text -> LocalDate.parse(text).toEpochDay());
+      case TimeLogicalTypeAnnotation time ->
+          createTimeCodec(type, ChronoUnit.valueOf(time.getUnit().name()));
+      case TimestampLogicalTypeAnnotation timestamp -> createTimestampCodec(type, timestamp);
+      case UUIDLogicalTypeAnnotation _ ->
+          createBinaryCodec(
+              ParquetCodec::formatUuid, text -> HexFormat.of().parseHex(text.replace("-", "")));
+      case null, default -> createPhysicalCodec(type);
+    };
+  }
+
+  private static ParquetCodec createPhysicalCodec(PrimitiveType type) {
+    return switch (type.getPrimitiveTypeName()) {
+      case BOOLEAN ->
+          createTextCodec(
+              input -> Boolean.toString(input.getBoolean()),
+              (output, text) -> output.addBoolean(Boolean.parseBoolean(text)));
+      case FLOAT ->
+          createTextCodec(
+              input -> Float.toString(input.getFloat()),
+              (output, text) -> output.addFloat(Float.parseFloat(text)));
+      case DOUBLE ->
+          createTextCodec(
+              input -> Double.toString(input.getDouble()),
+              (output, text) -> output.addDouble(Double.parseDouble(text)));
+      case INT32, INT64 -> createIntegerCodec(type, Long::toString, Long::parseLong);
+      case INT96 -> createBinaryCodec(ParquetCodec::formatInt96, ParquetCodec::parseInt96);
+      case BINARY, FIXED_LEN_BYTE_ARRAY ->
+          createBinaryCodec(
+              bytes -> BINARY_PREFIX + HexFormat.of().formatHex(bytes),
+              text -> HexFormat.of().parseHex(text, BINARY_PREFIX.length(), text.length()));
+    };
+  }
+
+  private static ParquetCodec createUnsignedCodec(PrimitiveType type) {
+    return isInt32(type)
+        ? createIntegerCodec(
+            type, bits -> Integer.toUnsignedString((int) bits), Integer::parseUnsignedInt)
+        : createIntegerCodec(type, Long::toUnsignedString, Long::parseUnsignedLong);
+  }
+
+  private static ParquetCodec createDecimalCodec(PrimitiveType type, int scale) {
+    Function<String, BigInteger> parser =
+        text -> new BigDecimal(text).setScale(scale).unscaledValue();
+    if (isInt32(type) || type.getPrimitiveTypeName() == PrimitiveTypeName.INT64) {
+      return createIntegerCodec(
+          type,
+          unscaled -> BigDecimal.valueOf(unscaled, scale).toPlainString(),
+          text -> parser.apply(text).longValueExact());
+    }
+    return createBinaryCodec(
+        bytes -> new BigDecimal(new BigInteger(bytes), scale).toPlainString(),
+        text -> extendSign(parser.apply(text), type.getTypeLength()));
+  }
+
+  private static ParquetCodec createTimeCodec(PrimitiveType type, ChronoUnit unit) {
+    return createIntegerCodec(
+        type,
+        amount -> DateTimeFormatter.ISO_LOCAL_TIME.format(LocalTime.MIDNIGHT.plus(amount, unit)),
+        text -> unit.between(LocalTime.MIDNIGHT, LocalTime.parse(text)));
+  }
+
+  private static ParquetCodec createTimestampCodec(
+      PrimitiveType type, TimestampLogicalTypeAnnotation timestamp) {
+    ChronoUnit unit = ChronoUnit.valueOf(timestamp.getUnit().name());
+    DateTimeFormatter formatter =
+        timestamp.isAdjustedToUTC()
+            ? DateTimeFormatter.ISO_INSTANT
+            : DateTimeFormatter.ISO_LOCAL_DATE_TIME.withZone(ZoneOffset.UTC);
+    return createIntegerCodec(
+        type,
+        amount -> formatter.format(Instant.EPOCH.plus(amount, unit)),
+        text ->
+            Duration.between(Instant.EPOCH, formatter.parse(text, Instant::from))
+                .dividedBy(unit.getDuration()));
+  }
+
+  private static ParquetCodec createIntegerCodec(
+      PrimitiveType type, LongFunction<String> formatter, ToLongFunction<String> parser) {
+    if (isInt32(type)) {
+      return createTextCodec(
+          input -> formatter.apply(input.getInteger()),
+          (output, text) -> output.addInteger(Math.toIntExact(parser.applyAsLong(text))));
+    }
+    return createTextCodec(
+        input -> formatter.apply(input.getLong()),
+        (output, text) -> output.addLong(parser.applyAsLong(text)));
+  }
+
+  private static ParquetCodec createBinaryCodec(
+      Function<byte[], String> formatter, Function<String, byte[]> parser) {
+    return createTextCodec(
+        input -> formatter.apply(input.getBinary().getBytes()),
+        (output, text) -> output.addBinary(Binary.fromConstantByteArray(parser.apply(text))));
+  }
+
+  private static ParquetCodec createTextCodec(
+      Function<ColumnReader, String> reader, BiConsumer<RecordConsumer, String> writer) {
+    return new ParquetCodec(
+        input -> Value.of(reader.apply(input)),
+        (output, cell) -> writer.accept(output, cell.toString()));
+  }
+
+  private static boolean isInt32(PrimitiveType type) {
+    return type.getPrimitiveTypeName() == PrimitiveTypeName.INT32;
+  }
+
+  private static Value readString(ColumnReader input) {
+    byte[] bytes = input.getBinary().getBytesUnsafe();
+    if (!Utf8.isWellFormed(bytes)) {
+      throw new IllegalArgumentException("a string is not valid UTF-8");
+    }
+    return Value.wrap(bytes);
+  }
+
+  /**
+   * Returns the big-endian two's complement of {@code number} in at least {@code minLength} bytes.
+   */
+  private static byte[] extendSign(BigInteger number, int minLength) {
+    byte[] minimal = number.toByteArray();
+    byte[] extended = new byte[Math.max(minLength, minimal.length)];
+    Arrays.fill(extended, (byte) (number.signum() < 0 ? -1 : 0));
+    System.arraycopy(minimal, 0, extended, extended.length - minimal.length, minimal.length);
+    return extended;
+  }
+
+  private static String formatUuid(byte[] bytes) {
+    ByteBuffer buffer = ByteBuffer.wrap(bytes);
+    return new UUID(buffer.getLong(), buffer.getLong()).toString();
+  }
+
+  /** INT96 is the legacy timestamp: little-endian nanosecond of the day, then the Julian day. */
+  private static String formatInt96(byte[] bytes) {
+    ByteBuffer buffer = ByteBuffer.wrap(bytes).order(ByteOrder.LITTLE_ENDIAN);
+    LocalTime time = LocalTime.ofNanoOfDay(buffer.getLong());
+    return DateTimeFormatter.ISO_LOCAL_DATE_TIME.format(
+        LocalDate.EPOCH.with(JulianFields.JULIAN_DAY, buffer.getInt()).atTime(time));
+  }
+
+  private static byte[] parseInt96(String text) {
+    LocalDateTime timestamp = LocalDateTime.parse(text);
+    return ByteBuffer.allocate(INT96_BYTES)
+        .order(ByteOrder.LITTLE_ENDIAN)
+        .putLong(timestamp.toLocalTime().toNanoOfDay())
+        .putInt(Math.toIntExact(timestamp.getLong(JulianFields.JULIAN_DAY)))
+        .array();
+  }
+}

@@ -1,0 +1,146 @@
+package dev.fdrepair.cli.file;
+
+import dev.fdrepair.core.FdRepairException;
+import dev.fdrepair.core.Value;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+import org.apache.hadoop.conf.Configuration;
+import org.apache.parquet.column.ParquetProperties;
+import org.apache.parquet.hadoop.ParquetFileWriter;
+import org.apache.parquet.hadoop.ParquetWriter;
+import org.apache.parquet.hadoop.api.WriteSupport;
+import org.apache.parquet.hadoop.metadata.CompressionCodecName;
+import org.apache.parquet.io.LocalInputFile;
+import org.apache.parquet.io.LocalOutputFile;
+import org.apache.parquet.schema.LogicalTypeAnnotation;
+import org.apache.parquet.schema.MessageType;
+import org.apache.parquet.schema.PrimitiveType;
+import org.apache.parquet.schema.PrimitiveType.PrimitiveTypeName;
+import org.apache.parquet.schema.Type;
+import org.apache.parquet.schema.Types;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Writes Snappy-compressed Parquet. Every column is nullable, because a repair can write NULL.
+ *
+ * @param columnTypes the types by column name; any other column is a string
+ */
+record ParquetFormat(Map<String, Type> columnTypes) implements FileFormat {
+  static final ParquetFormat ALL_STRINGS = new ParquetFormat(Map.of());
+
+  private static final long ROW_GROUP_BYTES = 32L << 20;
+
+  /** Returns the format that keeps the types of {@code schema}. */
+  static ParquetFormat of(MessageType schema) {
+    return new ParquetFormat(
+        schema.getFields().stream()
+            .collect(
+                Collectors.toMap(Type::getName, field -> toNullable(field.asPrimitiveType()))));
+  }
+
+  @Override
+  public String getExtension() {
+    return ".parquet";
+  }
+
+  @Override
+  public RowWriter createWriter(Path file, List<String> columnNames) {
+    try {
+      return new ParquetRowWriter(
+          new WriterBuilder(file, createSchema(columnNames))
+              .withCompressionCodec(CompressionCodecName.SNAPPY)
+              .withRowGroupSize(ROW_GROUP_BYTES)
+              .build());
+    } catch (IOException failure) {
+      throw FileErrors.createAccessError(file, failure);
+    }
+  }
+
+  @Override
+  public void mergeFiles(List<Path> parts, Path target, List<String> columnNames)
+      throws IOException {
+    try (var writer =
+        new ParquetFileWriter(
+            new LocalOutputFile(target),
+            createSchema(columnNames),
+            ParquetFileWriter.Mode.CREATE,
+            ROW_GROUP_BYTES,
+            0,
+            null,
+            ParquetProperties.builder().build())) {
+      writer.start();
+      for (Path part : parts) {
+        writer.appendFile(new LocalInputFile(part));
+        Files.delete(part);
+      }
+      writer.end(Map.of());
+    }
+  }
+
+  private MessageType createSchema(List<String> columnNames) {
+    return new MessageType(
+        "table",
+        columnNames.stream()
+            .map(name -> columnTypes.getOrDefault(name, createStringType(name)))
+            .toList());
+  }
+
+  private static Type createStringType(String name) {
+    return Types.optional(PrimitiveTypeName.BINARY)
+        .as(LogicalTypeAnnotation.stringType())
+        .named(name);
+  }
+
+  private static Type toNullable(PrimitiveType type) {
+    return Types.optional(type.getPrimitiveTypeName())
+        .length(type.getTypeLength())
+        .as(type.getLogicalTypeAnnotation())
+        .named(type.getName());
+  }
+
+  private record ParquetRowWriter(ParquetWriter<List<@Nullable Value>> writer)
+      implements RowWriter {
+    @Override
+    public void writeRow(List<@Nullable Value> cells) {
+      try {
+        writer.write(cells);
+      } catch (IOException failure) {
+        throw FdRepairException.from(failure);
+      }
+    }
+
+    @Override
+    public void close() {
+      try {
+        writer.close();
+      } catch (IOException failure) {
+        throw FdRepairException.from(failure);
+      }
+    }
+  }
+
+  private static final class WriterBuilder
+      extends ParquetWriter.Builder<List<@Nullable Value>, WriterBuilder> {
+    private final MessageType schema;
+
+    WriterBuilder(Path file, MessageType schema) {
+      super(new LocalOutputFile(file));
+      this.schema = schema;
+    }
+
+    @Override
+    protected WriterBuilder self() {
+      return this;
+    }
+
+    @Override
+    @SuppressWarnings("deprecation") // The method is deprecated but abstract.
+    protected WriteSupport<List<@Nullable Value>> getWriteSupport(Configuration configuration) {
+      return new ParquetWriteSupport(schema);
+    }
+  }
+}

@@ -1,0 +1,110 @@
+package dev.fdrepair.cli.file;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.fdrepair.core.env.Disk;
+import dev.fdrepair.core.env.FileSystemDisk;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.util.List;
+import java.util.stream.IntStream;
+
+/**
+ * An output file or directory that appears complete or not at all. It is written in a hidden
+ * directory beside its target, which {@link #close} deletes. A file replaces an existing file, but
+ * a directory must be new or empty.
+ */
+public final class StagedOutput implements AutoCloseable {
+  private static final Disk DISK = new FileSystemDisk();
+
+  private final Path target;
+  private final TemporaryDirectory stagingDirectory;
+
+  private StagedOutput(Path target) {
+    try {
+      this.target = Files.exists(target) ? target.toRealPath() : target.toAbsolutePath();
+      stagingDirectory =
+          new TemporaryDirectory(Files.createDirectories(requireNonNull(this.target.getParent())));
+    } catch (IOException failure) {
+      throw FileErrors.createAccessError(target, failure);
+    }
+  }
+
+  public static StagedOutput createFile(Path target) {
+    if (Files.exists(target) && !Files.isRegularFile(target)) {
+      throw FileErrors.createError(target, "expected the path of a regular file");
+    }
+    return new StagedOutput(target);
+  }
+
+  public static StagedOutput createDirectory(Path target) {
+    checkEmptyDirectory(target);
+    var output = new StagedOutput(target);
+    DISK.createDirectories(output.getPath());
+    return output;
+  }
+
+  /** Throws INVALID_INPUT unless {@code target} is absent or an empty directory. */
+  public static void checkEmptyDirectory(Path target) {
+    if (Files.exists(target)
+        && !(Files.isDirectory(target) && DISK.listDirectory(target).isEmpty())) {
+      throw FileErrors.createError(target, "expected a new or empty directory");
+    }
+  }
+
+  /** Throws INVALID_INPUT if {@code target} is one of {@code otherPaths}, also through a link. */
+  public static void checkDistinct(Path target, List<Path> otherPaths) {
+    try {
+      for (Path other : otherPaths) {
+        boolean bothExist = Files.exists(target) && Files.exists(other);
+        if (bothExist
+            ? Files.isSameFile(target, other)
+            : target.toAbsolutePath().normalize().equals(other.toAbsolutePath().normalize())) {
+          throw FileErrors.createError(
+              target, "this output would overwrite " + other + "; choose another path");
+        }
+      }
+    } catch (IOException failure) {
+      throw FileErrors.createAccessError(target, failure);
+    }
+  }
+
+  /** Returns the file to create, or the directory to fill, before {@link #commit}. */
+  public Path getPath() {
+    return stagingDirectory.getPath().resolve("output");
+  }
+
+  /** Returns paths for files that different threads write and {@link #commitParts} merges. */
+  public List<Path> getPartFiles(int partCount) {
+    return IntStream.range(0, partCount)
+        .mapToObj(part -> stagingDirectory.getPath().resolve("part-" + part))
+        .toList();
+  }
+
+  /** Merges {@code parts} into the output file, and commits it. */
+  public void commitParts(List<Path> parts, FileFormat format, List<String> columnNames) {
+    try {
+      format.mergeFiles(parts, getPath(), columnNames);
+    } catch (IOException failure) {
+      throw new UncheckedIOException(failure);
+    }
+    commit();
+  }
+
+  /** Atomically renames the output to its target. */
+  public void commit() {
+    try {
+      Files.move(getPath(), target, StandardCopyOption.ATOMIC_MOVE);
+    } catch (IOException failure) {
+      throw FileErrors.createAccessError(target, failure);
+    }
+  }
+
+  @Override
+  public void close() {
+    stagingDirectory.close();
+  }
+}

@@ -1,0 +1,178 @@
+package dev.fdrepair.cli.report;
+
+import static dev.fdrepair.cli.terminal.TerminalText.formatCount;
+import static dev.fdrepair.cli.terminal.TerminalText.formatSeconds;
+
+import com.github.mustachejava.DefaultMustacheFactory;
+import dev.fdrepair.cli.export.PassLog;
+import dev.fdrepair.cli.file.StagedOutput;
+import dev.fdrepair.cli.result.PassText;
+import dev.fdrepair.cli.result.RewriteView;
+import dev.fdrepair.cli.terminal.TerminalText;
+import dev.fdrepair.client.admin.proto.NamedCount;
+import dev.fdrepair.client.admin.proto.Pass;
+import dev.fdrepair.client.admin.proto.PassStatistics;
+import dev.fdrepair.client.admin.proto.PhaseTime;
+import dev.fdrepair.client.table.RewriteEntry;
+import dev.fdrepair.core.env.Scheduler;
+import java.io.IOException;
+import java.io.StringWriter;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** Fills the template {@code report.mustache} from a pass's statistics and rewrite log. */
+public final class HtmlReport {
+  private static final String TEMPLATE = "dev/fdrepair/cli/report/report.mustache";
+  private static final int VISIBLE_BAR_COUNT = 8;
+
+  private final PassLog log;
+  private final Pass pass;
+  private final PassStatistics statistics;
+
+  private HtmlReport(PassLog log) {
+    this.log = log;
+    this.pass = log.pass();
+    this.statistics = pass.getStatistics();
+  }
+
+  public static void writeReport(Scheduler scheduler, PassLog log, Path file) {
+    var summary = new LogSummary();
+    scheduler.runInParallel(
+        log.table().getShardCount(), shard -> log.readShard(shard).forEach(summary::addEntry));
+    var page = new StringWriter();
+    new DefaultMustacheFactory()
+        .compile(TEMPLATE)
+        .execute(page, new HtmlReport(log).createModel(summary));
+    try (StagedOutput output = StagedOutput.createFile(file)) {
+      Files.writeString(output.getPath(), page.toString());
+      output.commit();
+    } catch (IOException failure) {
+      throw new UncheckedIOException(failure);
+    }
+  }
+
+  private Map<String, Object> createModel(LogSummary summary) {
+    Map<String, Object> model = new HashMap<>();
+    model.put("table", log.table().getDescriptor().getName());
+    model.put("pass", pass.getNumber());
+    model.put("isDryRun", pass.getState() == Pass.State.DRY_RUN);
+    model.put("kind", PassText.describeKind(pass));
+    model.put("policy", TerminalText.formatConstant(pass.getOptions().getPolicy()));
+    model.put("rulesVersion", pass.getRulesVersion());
+    model.put("startTime", TerminalText.formatTime(pass.getStartTimeMillis()));
+    model.put("limitViolations", List.copyOf(statistics.getLimitViolationsList()));
+    model.put("suggestions", List.copyOf(statistics.getSuggestionsList()));
+    model.put("totals", createTotals());
+    model.put("charts", createCharts());
+    model.put("hasRewrites", statistics.getRewrites() > 0);
+    model.put("samples", summary.getSamples().stream().map(entry -> createRow(entry, 1)).toList());
+    model.put(
+        "classes",
+        summary.getLargestClasses().stream()
+            .map(largest -> createRow(largest.firstEntry(), largest.rewriteCount()))
+            .toList());
+    return model;
+  }
+
+  private List<Total> createTotals() {
+    return List.of(
+        new Total("rows", formatCount(statistics.getRows())),
+        new Total("cells rewritten", formatCount(statistics.getRewrites())),
+        new Total("cells set to NULL", formatCount(statistics.getCellsNulled())),
+        new Total("client edits rewritten", formatCount(statistics.getClientEditsRewritten())),
+        new Total("superseded by later writes", formatCount(statistics.getRewritesSuperseded())),
+        new Total("duration", formatSeconds(pass.getSeconds())));
+  }
+
+  private List<Chart> createCharts() {
+    List<PhaseTime> phases =
+        statistics.getPhasesList().stream()
+            .sorted(Comparator.comparingDouble(PhaseTime::getSeconds).reversed())
+            .toList();
+    List<Bar> phaseBars =
+        phases.stream()
+            .map(phase ->
+                Bar.of(
+                    phase.getName(),
+                    formatSeconds(phase.getSeconds()),
+                    phase.getSeconds() / phases.getFirst().getSeconds()))
+            .toList();
+    return List.of(
+        Chart.of("Rewrites by rule", createBars(statistics.getRewritesByRuleList())),
+        Chart.of("Rewrites by column", createBars(statistics.getRewritesByColumnList())),
+        Chart.of("Rewrites by reason", createBars(statistics.getRewritesByReasonList())),
+        Chart.of("Time per phase", phaseBars));
+  }
+
+  private static List<Bar> createBars(List<NamedCount> descendingCounts) {
+    return descendingCounts.stream()
+        .map(count ->
+            Bar.of(
+                count.getName(),
+                formatCount(count.getCount()),
+                (double) count.getCount() / descendingCounts.getFirst().getCount()))
+        .toList();
+  }
+
+  private RewriteRow createRow(RewriteEntry entry, long rewriteCount) {
+    RewriteView view = RewriteView.of(log, entry);
+    List<Vote> votes =
+        view.values().stream()
+            .map(value -> new Vote(Cell.of(value.value()), formatCount(value.count())))
+            .toList();
+    return new RewriteRow(
+        view,
+        String.join(", ", view.key()),
+        Cell.of(view.oldValue()),
+        Cell.of(view.newValue()),
+        formatCount(view.classCells()),
+        formatCount(rewriteCount),
+        votes);
+  }
+
+  record Total(String label, String amount) {}
+
+  record Chart(String title, List<Bar> bars, List<Bar> collapsedBars, boolean hasCollapsedBars) {
+    static Chart of(String title, List<Bar> bars) {
+      int visibleCount = Math.min(VISIBLE_BAR_COUNT, bars.size());
+      return new Chart(
+          title,
+          bars.subList(0, visibleCount),
+          bars.subList(visibleCount, bars.size()),
+          visibleCount < bars.size());
+    }
+  }
+
+  record Bar(String label, String amount, long widthPercent) {
+    static Bar of(String label, String amount, double shareOfLargest) {
+      return new Bar(label, amount, Math.round(100 * shareOfLargest));
+    }
+  }
+
+  /** A cell's text. NULL and the empty string are shown as keywords, in another style. */
+  record Cell(String text, String style) {
+    static Cell of(@Nullable String text) {
+      if (text == null || text.isEmpty()) {
+        return new Cell(text == null ? "NULL" : "empty string", "keyword");
+      }
+      return new Cell(TerminalText.escapeControls(text), "value");
+    }
+  }
+
+  record Vote(Cell cell, String amount) {}
+
+  record RewriteRow(
+      RewriteView view,
+      String key,
+      Cell before,
+      Cell after,
+      String cellCount,
+      String rewriteCount,
+      List<Vote> votes) {}
+}

@@ -1,0 +1,101 @@
+package dev.fdrepair.cli.result;
+
+import com.google.common.base.Strings;
+import dev.fdrepair.cli.terminal.TerminalText;
+import dev.fdrepair.client.admin.proto.NamedCount;
+import dev.fdrepair.client.admin.proto.Pass;
+import dev.fdrepair.client.admin.proto.PassList;
+import dev.fdrepair.client.admin.proto.PassStatistics;
+import dev.fdrepair.client.controller.proto.OperationKind;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** The JSON form of passes. Scripts depend on these names. */
+public final class PassJson {
+  private PassJson() {}
+
+  /** Returns a mutable map, to which a command may add its own fields. */
+  public static Map<String, @Nullable Object> toJson(Pass pass) {
+    Map<String, @Nullable Object> json = new LinkedHashMap<>();
+    json.put("pass", pass.getNumber());
+    json.put("state", TerminalText.formatConstant(pass.getState()));
+    json.put("abort_reason", Strings.emptyToNull(pass.getAbortReason()));
+    json.put("retryable", pass.getRetryable());
+    json.put("kind", TerminalText.formatConstant(pass.getKind()));
+    json.put("policy", TerminalText.formatConstant(pass.getOptions().getPolicy()));
+    json.put("rules_version", pass.getRulesVersion());
+    json.put("scheduled", pass.getScheduled());
+    json.put("snapshot_retained", pass.getSnapshotRetained());
+    json.put("start_time", TerminalText.formatTime(pass.getStartTimeMillis()));
+    json.put("seconds", pass.getSeconds());
+    json.put("attempts", pass.getAttemptCount());
+    json.put("phase", pass.getState() == Pass.State.RUNNING ? pass.getPhase() : null);
+    if (pass.getKind() == OperationKind.UNDO) {
+      json.put("undone_pass", pass.getUndonePass());
+      json.put("cells_restored", pass.getStatistics().getRewrites());
+      json.put("cells_skipped", pass.getStatistics().getCellsSkipped());
+      json.put("schedule_disabled", pass.getScheduleDisabled());
+    }
+    addRewrites(json, pass.getStatistics());
+    addCosts(json, pass.getStatistics());
+    return json;
+  }
+
+  public static Object toJson(PassList list) {
+    return new HistoryJson(
+        list.getPassesList().stream().<Object>map(PassJson::toJson).toList(),
+        toScheduleJson(list.getScheduleIntervalMillis()));
+  }
+
+  /** Describes a schedule, which is off if {@code intervalMillis} is 0. */
+  public static Object toScheduleJson(long intervalMillis) {
+    return new ScheduleJson(
+        intervalMillis > 0, intervalMillis > 0 ? intervalMillis / 1000.0 : null);
+  }
+
+  private static void addRewrites(Map<String, @Nullable Object> json, PassStatistics statistics) {
+    json.put("rows", statistics.getRows());
+    json.put("rewrites", statistics.getRewrites());
+    json.put("rewrites_by_rule", toMap(statistics.getRewritesByRuleList()));
+    json.put("rewrites_by_column", toMap(statistics.getRewritesByColumnList()));
+    json.put("rewrites_by_reason", toMap(statistics.getRewritesByReasonList()));
+    json.put("rewrites_superseded", statistics.getRewritesSuperseded());
+    json.put("cells_nulled", statistics.getCellsNulled());
+    json.put("client_edits_rewritten", statistics.getClientEditsRewritten());
+    json.put("limit_violations", List.copyOf(statistics.getLimitViolationsList()));
+    json.put("suggestions", List.copyOf(statistics.getSuggestionsList()));
+  }
+
+  private static void addCosts(Map<String, @Nullable Object> json, PassStatistics statistics) {
+    json.put("incremental", statistics.getIncremental());
+    json.put("rounds", statistics.getRounds());
+    json.put("bytes_shipped", statistics.getBytesShipped());
+    json.put("max_node_bytes_received", statistics.getMaxNodeBytesReceived());
+    json.put("mean_node_bytes_received", statistics.getMeanNodeBytesReceived());
+    json.put(
+        "phases",
+        statistics.getPhasesList().stream()
+            .map(phase ->
+                new PhaseJson(
+                    phase.getName(),
+                    phase.getSeconds(),
+                    phase.getRounds(),
+                    phase.getBytesShipped()))
+            .toList());
+    json.put("counters", toMap(statistics.getCountersList()));
+  }
+
+  private static Map<String, Long> toMap(List<NamedCount> counts) {
+    Map<String, Long> map = new LinkedHashMap<>();
+    counts.forEach(count -> map.put(count.getName(), count.getCount()));
+    return map;
+  }
+
+  record PhaseJson(String name, double seconds, int rounds, long bytesShipped) {}
+
+  record HistoryJson(List<Object> passes, Object schedule) {}
+
+  record ScheduleJson(boolean scheduled, @Nullable Double everySeconds) {}
+}

@@ -1,0 +1,64 @@
+package dev.fdrepair.cli.result;
+
+import dev.fdrepair.client.admin.proto.GroupSample;
+import dev.fdrepair.client.admin.proto.RuleViolations;
+import dev.fdrepair.client.admin.proto.ViolationReport;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+
+/** The JSON form of the results of {@code verify} and {@code check}. */
+public final class ViolationJson {
+  private ViolationJson() {}
+
+  public static Object toVerifyJson(ViolationReport report) {
+    Map<String, Long> violationsByRule = new LinkedHashMap<>();
+    report
+        .getRulesList()
+        .forEach(rule -> violationsByRule.put(rule.getRule(), rule.getViolatingGroups()));
+    return new VerifyJson(
+        report.getViolations(), report.getRows(), report.getSeconds(), violationsByRule);
+  }
+
+  public static Object toCheckJson(ViolationReport report) {
+    return new CheckJson(
+        report.getViolations(),
+        report.getRows(),
+        report.getSeconds(),
+        report.getRulesList().stream().map(ViolationJson::toRuleJson).toList(),
+        List.copyOf(report.getSuggestionsList()));
+  }
+
+  private static RuleJson toRuleJson(RuleViolations rule) {
+    return new RuleJson(
+        rule.getRule(),
+        rule.getViolatingGroups(),
+        rule.getApplicableRows(),
+        rule.getRowsInViolatingGroups(),
+        rule.getMinorityCells(),
+        rule.getSuspectedFalse(),
+        rule.getSamplesList().stream().map(ViolationJson::toGroupJson).toList());
+  }
+
+  private static GroupJson toGroupJson(GroupSample group) {
+    return new GroupJson(
+        List.copyOf(group.getKeyList()), group.getRowCount(), CountedValue.listValues(group));
+  }
+
+  record VerifyJson(
+      long violations, long rows, double seconds, Map<String, Long> violationsByRule) {}
+
+  record CheckJson(
+      long violations, long rows, double seconds, List<RuleJson> rules, List<String> suggestions) {}
+
+  record RuleJson(
+      String rule,
+      long violations,
+      long applicableRows,
+      long rowsInViolatingGroups,
+      long minorityCells,
+      boolean suspectedFalse,
+      List<GroupJson> samples) {}
+
+  record GroupJson(List<String> key, long rows, List<CountedValue> values) {}
+}

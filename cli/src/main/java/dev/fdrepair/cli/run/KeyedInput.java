@@ -1,0 +1,31 @@
+package dev.fdrepair.cli.run;
+
+import dev.fdrepair.cli.file.InputFiles;
+import dev.fdrepair.client.load.LoadRequest;
+import dev.fdrepair.client.load.RowSource;
+import dev.fdrepair.core.Schema;
+import java.util.List;
+
+/**
+ * Input files as a table.
+ *
+ * @param rows the files' rows, followed by a row number if the user has named no key
+ */
+public record KeyedInput(InputFiles files, RowSource rows, LoadRequest loadRequest) {
+  private static final String TABLE_NAME = "input";
+
+  /** An empty {@code keyColumns} numbers the rows. */
+  public static KeyedInput of(InputFiles files, List<String> keyColumns) {
+    RowSource rows = keyColumns.isEmpty() ? new NumberedRows(files) : files;
+    List<String> key = keyColumns.isEmpty() ? List.of(rows.getColumnNames().getLast()) : keyColumns;
+    return new KeyedInput(files, rows, LoadRequest.of(TABLE_NAME, key, List.of()));
+  }
+
+  public String getTableName() {
+    return loadRequest.table();
+  }
+
+  public Schema getSchema() {
+    return loadRequest.createSchema(rows.getColumnNames());
+  }
+}

@@ -1,0 +1,130 @@
+package dev.fdrepair.cli.run;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.collect.Lists;
+import dev.fdrepair.cli.export.PassLog;
+import dev.fdrepair.cli.file.FileFormat;
+import dev.fdrepair.cli.file.FileFormats;
+import dev.fdrepair.cli.file.RowWriter;
+import dev.fdrepair.cli.file.StagedOutput;
+import dev.fdrepair.cli.file.TableFile;
+import dev.fdrepair.client.admin.proto.PassStatistics;
+import dev.fdrepair.client.load.RowBuilder;
+import dev.fdrepair.client.table.Key;
+import dev.fdrepair.client.table.RewriteEntry;
+import dev.fdrepair.core.ErrorCode;
+import dev.fdrepair.core.FdRepairException;
+import dev.fdrepair.core.Value;
+import dev.fdrepair.core.env.Scheduler;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.function.IntConsumer;
+import org.jspecify.annotations.Nullable;
+
+/** The input's rows with one pass's rewrites applied. It holds the rewrite log in memory. */
+public final class RepairedFiles {
+  private final Scheduler scheduler;
+  private final KeyedInput input;
+  private final PassLog log;
+  private final List<Integer> keyColumns;
+  private final Map<Key, List<RewriteEntry>> rewritesByKey = new ConcurrentHashMap<>();
+  private final LongAdder writtenRowCount = new LongAdder();
+  private final LongAdder appliedRewriteCount = new LongAdder();
+
+  public RepairedFiles(Scheduler scheduler, KeyedInput input, PassLog log) {
+    this.scheduler = scheduler;
+    this.input = input;
+    this.log = log;
+    this.keyColumns = input.getSchema().keyColumns();
+    // All entries of a key are in one shard, so only one thread modifies each list.
+    scheduler.runInParallel(
+        log.table().getShardCount(),
+        shard ->
+            log.readShard(shard)
+                .forEach(entry ->
+                    rewritesByKey.computeIfAbsent(entry.key(), _ -> new ArrayList<>()).add(entry)));
+  }
+
+  /** Writes all rows to one file, in the first input file's column order. */
+  public void writeFile(Path file, FileFormat format) {
+    List<String> columnNames = input.files().getColumnNames();
+    try (StagedOutput output = StagedOutput.createFile(file)) {
+      List<Path> parts = output.getPartFiles(input.files().getSplitCount());
+      writeSplits(split ->
+          writeSplit(
+              split,
+              format.createWriter(parts.get(split), columnNames),
+              input.files().getColumnMapping(0)));
+      output.commitParts(parts, format, columnNames);
+    }
+  }
+
+  /** Writes one file per input file, with the same name, format and column order. */
+  public void writeDirectory(Path directory) {
+    try (StagedOutput output = StagedOutput.createDirectory(directory)) {
+      writeSplits(split -> {
+        TableFile file = input.files().getFiles().get(split);
+        Path path = output.getPath().resolve(FileFormats.getFileName(file.getPath()));
+        writeSplit(
+            split,
+            file.getFormat().createWriter(path, file.getColumnNames()),
+            input.files().getColumnMapping(split));
+      });
+      output.commit();
+    }
+  }
+
+  /** Writes the rewrite log in order of key and column, which is independent of the node count. */
+  public void writeLog(Path file, FileFormat format) {
+    try (StagedOutput output = StagedOutput.createFile(file)) {
+      try (RowWriter writer = format.createWriter(output.getPath(), log.getColumnNames())) {
+        rewritesByKey.values().stream()
+            .flatMap(List::stream)
+            .sorted(PassLog.ENTRY_ORDER)
+            .forEach(entry -> writer.writeRow(log.toRow(entry)));
+      }
+      output.commit();
+    }
+  }
+
+  private void writeSplits(IntConsumer splitWriter) {
+    scheduler.runInParallel(input.files().getSplitCount(), splitWriter);
+    input.files().checkUnmodified();
+    PassStatistics statistics = log.pass().getStatistics();
+    if (writtenRowCount.sumThenReset() != statistics.getRows()
+        || appliedRewriteCount.sumThenReset() != statistics.getRewrites()) {
+      throw new FdRepairException(ErrorCode.INVALID_INPUT, "the input changed during the repair");
+    }
+  }
+
+  /** Writes the {@code columns} of the split's repaired rows, and closes {@code writer}. */
+  private void writeSplit(int split, RowWriter writer, List<Integer> columns) {
+    try (writer) {
+      input
+          .rows()
+          .readSplit(
+              split,
+              (buffer, offsets, lengths, _) -> {
+                List<@Nullable Value> cells = RowBuilder.copyCells(buffer, offsets, lengths);
+                applyRewrites(cells);
+                writer.writeRow(Lists.<Integer, @Nullable Value>transform(columns, cells::get));
+                writtenRowCount.increment();
+              });
+    }
+  }
+
+  private void applyRewrites(List<@Nullable Value> cells) {
+    var key = new Key(Lists.transform(keyColumns, column -> requireNonNull(cells.get(column))));
+    for (RewriteEntry entry : rewritesByKey.getOrDefault(key, List.of())) {
+      if (Objects.equals(cells.set(entry.column(), entry.newValue()), entry.oldValue())) {
+        appliedRewriteCount.increment();
+      }
+    }
+  }
+}

@@ -1,0 +1,71 @@
+package dev.fdrepair.client.load;
+
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import dev.fdrepair.client.admin.AdminClient;
+import dev.fdrepair.client.admin.LoadOperation;
+import dev.fdrepair.client.controller.ControllerClient;
+import dev.fdrepair.client.controller.Schemas;
+import dev.fdrepair.client.controller.ShardMap;
+import dev.fdrepair.client.controller.proto.TableDescriptor;
+import dev.fdrepair.client.load.proto.FinishShardResponse;
+import dev.fdrepair.client.load.proto.LoadPlan;
+import dev.fdrepair.client.load.proto.SourceDescription;
+import dev.fdrepair.core.env.Environment;
+import dev.fdrepair.rpc.Transport;
+import java.util.Collection;
+import java.util.function.LongConsumer;
+
+/**
+ * Upserts many rows atomically. Methods block, and throw FdRepairException after aborting the load.
+ * Their {@code progressListener} receives the number of rows read so far, on any thread.
+ */
+public final class BulkLoader {
+  private final ControllerClient controller;
+  private final AdminClient admin;
+  private final NodeCalls calls;
+
+  public BulkLoader(Environment environment, Transport transport, ControllerClient controller) {
+    this.controller = controller;
+    this.admin = new AdminClient(environment, transport, controller);
+    this.calls = new NodeCalls(environment.scheduler(), transport);
+  }
+
+  /** Loads rows that this process reads. */
+  @CanIgnoreReturnValue
+  public LoadResult loadRows(LoadRequest request, RowSource source, LongConsumer progressListener) {
+    return loadInput(
+        request, new ClientInput(calls, getShardMap().getShardCount(), source), progressListener);
+  }
+
+  /** Loads rows that the nodes read. This requires the admin role. */
+  @CanIgnoreReturnValue
+  public LoadResult loadRows(
+      LoadRequest request, NodeSource source, LongConsumer progressListener) {
+    return loadInput(request, new NodeInput(calls, getShardMap(), source), progressListener);
+  }
+
+  private LoadResult loadInput(
+      LoadRequest request, LoadInput input, LongConsumer progressListener) {
+
+    boolean tableExists = admin.findTable(request.table()).isPresent();
+    SourceDescription header = input.describeHeader();
+    try (LoadOperation operation =
+        tableExists
+            ? admin.beginLoad(request.table())
+            : admin.beginFirstLoad(
+                request.table(), request.createSchema(header.getColumnNamesList()))) {
+      TableDescriptor table = operation.getTable();
+      LoadPlan.Builder plan = request.createPlan(Schemas.fromTable(table), header);
+      plan.getIdBuilder().setTableId(table.getTableId()).setOperationId(operation.getOperationId());
+      Collection<FinishShardResponse> shards =
+          new ShardStager(calls, controller, input, progressListener).stageAllShards(plan.build());
+      long rowCount = shards.stream().mapToLong(FinishShardResponse::getRowCount).sum();
+      long keyCount = shards.stream().mapToLong(FinishShardResponse::getStagedRowCount).sum();
+      return new LoadResult(operation.commit(), rowCount, rowCount - keyCount);
+    }
+  }
+
+  private ShardMap getShardMap() {
+    return controller.getShardMap();
+  }
+}

@@ -1,0 +1,41 @@
+package dev.fdrepair.client.load;
+
+import com.google.protobuf.Empty;
+import dev.fdrepair.client.load.proto.AppendBlockRequest;
+import dev.fdrepair.client.load.proto.DescribeSourceRequest;
+import dev.fdrepair.client.load.proto.FinishShardRequest;
+import dev.fdrepair.client.load.proto.FinishShardResponse;
+import dev.fdrepair.client.load.proto.OpenShardRequest;
+import dev.fdrepair.client.load.proto.OpenShardResponse;
+import dev.fdrepair.client.load.proto.SendPartRequest;
+import dev.fdrepair.client.load.proto.SendPartResponse;
+import dev.fdrepair.client.load.proto.SourceDescription;
+import dev.fdrepair.rpc.Method;
+import dev.fdrepair.rpc.Role;
+import dev.fdrepair.rpc.TrafficClass;
+
+/** The remote procedures of a bulk load. */
+public final class LoadMethods {
+  public static final Method<DescribeSourceRequest, SourceDescription> DESCRIBE_SOURCE =
+      Method.of(
+          "load.describe_source",
+          Role.ADMIN,
+          DescribeSourceRequest.parser(),
+          SourceDescription.parser());
+  public static final Method<OpenShardRequest, OpenShardResponse> OPEN_SHARD =
+      Method.of(
+          "load.open_shard", Role.WRITER, OpenShardRequest.parser(), OpenShardResponse.parser());
+  public static final Method<AppendBlockRequest, Empty> APPEND_BLOCK =
+      Method.of("load.append_block", Role.WRITER, AppendBlockRequest.parser(), Empty.parser())
+          .withTrafficClass(TrafficClass.BULK);
+  public static final Method<SendPartRequest, SendPartResponse> SEND_PART =
+      Method.of("load.send_part", Role.ADMIN, SendPartRequest.parser(), SendPartResponse.parser());
+  public static final Method<FinishShardRequest, FinishShardResponse> FINISH_SHARD =
+      Method.of(
+          "load.finish_shard",
+          Role.WRITER,
+          FinishShardRequest.parser(),
+          FinishShardResponse.parser());
+
+  private LoadMethods() {}
+}

@@ -1,0 +1,12 @@
+package dev.fdrepair.client.load;
+
+import dev.fdrepair.client.controller.proto.TableDescriptor;
+
+/**
+ * A committed load.
+ *
+ * @param table the table with its new version
+ * @param rowCount the number of rows in the source
+ * @param duplicateRowCount the rows that lost to another row of the source with the same key
+ */
+public record LoadResult(TableDescriptor table, long rowCount, long duplicateRowCount) {}

@@ -1,0 +1,85 @@
+package dev.fdrepair.client.load;
+
+import dev.fdrepair.client.controller.ShardMap;
+import dev.fdrepair.client.load.proto.DescribeSourceRequest;
+import dev.fdrepair.client.load.proto.FinishShardRequest;
+import dev.fdrepair.client.load.proto.LoadPlan;
+import dev.fdrepair.client.load.proto.SendPartRequest;
+import dev.fdrepair.client.load.proto.SendPartResponse;
+import dev.fdrepair.client.load.proto.SourceDescription;
+import dev.fdrepair.client.load.proto.SourcePart;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.IntFunction;
+import java.util.function.LongConsumer;
+
+/** Rows that the nodes read. The client only starts and polls that work. */
+record NodeInput(NodeCalls calls, ShardMap shardMap, NodeSource source) implements LoadInput {
+  @Override
+  public SourceDescription describeHeader() {
+    return describePart(0, DescribeSourceRequest.newBuilder());
+  }
+
+  @Override
+  public String describeRow(long sourceTag) {
+    return describePart(
+            SourceTag.unpackTag(sourceTag).part(),
+            DescribeSourceRequest.newBuilder().setSourceTag(sourceTag))
+        .getLocation();
+  }
+
+  @Override
+  public IntFunction<FinishShardRequest.Builder> sendRows(
+      LoadPlan plan, Map<Integer, Integer> nodeByShard, LongConsumer progressListener) {
+    if (source.isPerShard()) {
+      return shard -> FinishShardRequest.newBuilder().setSource(createPart(shard));
+    }
+    var request = SendPartRequest.newBuilder().setPlan(plan).putAllNodeByShard(nodeByShard);
+    List<CompletableFuture<SendPartResponse>> parts = new ArrayList<>();
+    for (int nodeId = 0; nodeId < shardMap.getNodeCount(); nodeId++) {
+      parts.add(sendPart(nodeId, request.setSource(createPart(nodeId)).build(), progressListener));
+    }
+    List<SendPartResponse> responses = calls.awaitAll(parts);
+    return shard ->
+        FinishShardRequest.newBuilder()
+            .setExpectedRowCount(
+                responses.stream().mapToLong(response -> response.getShardRowCounts(shard)).sum());
+  }
+
+  private CompletableFuture<SendPartResponse> sendPart(
+      int nodeId, SendPartRequest request, LongConsumer progressListener) {
+    var reportedRowCount = new AtomicLong();
+    return NodeCalls.pollUntil(
+        () -> calls.callNode(nodeId, LoadMethods.SEND_PART, request, NodeCalls.NODE_RETRY_TIMEOUT),
+        response -> {
+          progressListener.accept(
+              response.getRowCount() - reportedRowCount.getAndSet(response.getRowCount()));
+          return response.getDone();
+        });
+  }
+
+  private SourceDescription describePart(int part, DescribeSourceRequest.Builder request) {
+    return calls
+        .scheduler()
+        .await(
+            calls.callNode(
+                part % shardMap.getNodeCount(),
+                LoadMethods.DESCRIBE_SOURCE,
+                request.setSource(createPart(part)).build(),
+                NodeCalls.NODE_RETRY_TIMEOUT));
+  }
+
+  private SourcePart createPart(int part) {
+    return SourcePart.newBuilder()
+        .setProvider(source.providerName())
+        .putAllArguments(new TreeMap<>(source.arguments()))
+        .setPerShard(source.isPerShard())
+        .setPart(part)
+        .setPartCount(source.isPerShard() ? shardMap.getShardCount() : shardMap.getNodeCount())
+        .build();
+  }
+}

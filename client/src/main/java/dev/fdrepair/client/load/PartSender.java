@@ -1,0 +1,186 @@
+package dev.fdrepair.client.load;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.Empty;
+import dev.fdrepair.client.load.proto.AppendBlockRequest;
+import dev.fdrepair.client.load.proto.AttemptId;
+import dev.fdrepair.client.load.proto.LoadPlan;
+import dev.fdrepair.core.ErrorCode;
+import dev.fdrepair.core.FdRepairException;
+import java.util.ArrayDeque;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Reads one part of a source on all cores and sends its rows to the shards.
+ *
+ * <p>Each thread buffers about {@link #BUFFER_BYTES}, whatever the shard count, and has at most
+ * {@link #MAX_UNACKNOWLEDGED_BYTES} in flight. After a shard has failed, its rows are counted but
+ * not sent, so that the shard's row count check fails and the next attempt repeats it.
+ */
+public final class PartSender {
+  private static final int BUFFER_BYTES = 32 << 20;
+  private static final int MAX_BLOCK_BYTES = 256 << 10;
+  private static final int MAX_UNACKNOWLEDGED_BYTES = 16 << 20;
+  private static final int PROGRESS_ROW_COUNT = 4096;
+
+  private final NodeCalls calls;
+  private final AttemptId attemptId;
+  private final RowPartitioner partitioner;
+  private final Map<Integer, Integer> nodeByShard;
+  private final int blockBytes;
+  private volatile boolean isCancelled;
+
+  /** {@code nodeByShard} has the shards to load, and the node that takes each one's rows. */
+  public PartSender(
+      NodeCalls calls, LoadPlan plan, int shardCount, Map<Integer, Integer> nodeByShard) {
+    this.calls = calls;
+    this.attemptId = plan.getId();
+    this.partitioner = new RowPartitioner(plan, shardCount);
+    this.nodeByShard = new ConcurrentHashMap<>(nodeByShard);
+    this.blockBytes = Math.min(MAX_BLOCK_BYTES, BUFFER_BYTES / shardCount);
+  }
+
+  /**
+   * Blocks until every row is acknowledged, and returns the number of rows of each shard.
+   *
+   * @param progressListener receives, on any thread, the number of rows read since its last call
+   */
+  public long[] sendRows(RowSource source, int part, LongConsumer progressListener) {
+    long[] rowCounts = new long[partitioner.getShardCount()];
+    var firstFailure = new AtomicReference<@Nullable RuntimeException>();
+    calls
+        .scheduler()
+        .runInParallel(
+            source.getSplitCount(),
+            split -> {
+              try {
+                var sender = new SplitSender(source, part, split, progressListener);
+                sender.sendSplit();
+                synchronized (rowCounts) {
+                  Arrays.setAll(rowCounts, shard -> rowCounts[shard] + sender.rowCounts[shard]);
+                }
+              } catch (RuntimeException failure) {
+                firstFailure.compareAndSet(null, failure);
+                cancel();
+              }
+            });
+    RuntimeException failure = firstFailure.get();
+    if (failure != null) {
+      throw failure;
+    }
+    return rowCounts;
+  }
+
+  /** Makes {@link #sendRows} throw soon. Any thread may call this. */
+  public void cancel() {
+    isCancelled = true;
+  }
+
+  private CompletableFuture<Empty> appendBlock(int nodeId, AppendBlockRequest request) {
+    return calls
+        .callNode(nodeId, LoadMethods.APPEND_BLOCK, request, NodeCalls.SHARD_RETRY_TIMEOUT)
+        .exceptionally(cause -> {
+          NodeCalls.requireRetryable(cause);
+          nodeByShard.remove(request.getShard());
+          return Empty.getDefaultInstance();
+        });
+  }
+
+  private record SentBlock(CompletableFuture<Empty> acknowledgement, int size) {}
+
+  /** The buffers of one split, which one task owns. */
+  private final class SplitSender implements RowSink {
+    private final RowSource source;
+    private final int part;
+    private final int split;
+    private final LongConsumer progressListener;
+    private final long[] rowCounts = new long[partitioner.getShardCount()];
+    private final @Nullable RowBlock[] openBlocks = new RowBlock[partitioner.getShardCount()];
+    private final Queue<SentBlock> sentBlocks = new ArrayDeque<>();
+    private int unacknowledgedBytes;
+    private int unreportedRowCount;
+
+    SplitSender(RowSource source, int part, int split, LongConsumer progressListener) {
+      this.source = source;
+      this.part = part;
+      this.split = split;
+      this.progressListener = progressListener;
+    }
+
+    void sendSplit() {
+      reportProgress();
+      List<Integer> cellIndexes =
+          ColumnNames.resolvePermutation(
+              partitioner.getCellNames(), source.getColumnNames(), source.describeHeader());
+      source.readSplit(split, new ReorderingSink(cellIndexes, this));
+      for (int shard = 0; shard < openBlocks.length; shard++) {
+        sendBlock(shard);
+      }
+      awaitAcknowledgements(0);
+      reportProgress();
+    }
+
+    @Override
+    public void addRow(byte[] buffer, int[] offsets, int[] lengths, long position) {
+      int cellBytes =
+          partitioner.checkRow(
+              buffer, offsets, lengths, () -> source.describePosition(split, position));
+      int shard = partitioner.getShard(buffer, offsets, lengths);
+      long sourceTag = SourceTag.packTag(part, split, position);
+      int maxSize = RowBlock.getMaxEncodedSize(lengths.length, cellBytes);
+      RowBlock block = openBlocks[shard];
+      if (block == null || block.getFreeBytes() < maxSize) {
+        sendBlock(shard);
+        block = new RowBlock(sourceTag, Math.max(blockBytes, maxSize));
+        openBlocks[shard] = block;
+      }
+      block.addRow(buffer, offsets, lengths, sourceTag);
+      rowCounts[shard]++;
+      if (++unreportedRowCount == PROGRESS_ROW_COUNT) {
+        reportProgress();
+      }
+    }
+
+    private void sendBlock(int shard) {
+      RowBlock block = openBlocks[shard];
+      Integer nodeId = nodeByShard.get(shard);
+      if (block == null || nodeId == null) {
+        return;
+      }
+      ByteString rows = block.toByteString();
+      var request =
+          AppendBlockRequest.newBuilder()
+              .setId(attemptId)
+              .setShard(shard)
+              .setBlockId(block.getBlockId())
+              .setRows(rows);
+      sentBlocks.add(new SentBlock(appendBlock(nodeId, request.build()), rows.size()));
+      unacknowledgedBytes += rows.size();
+      awaitAcknowledgements(MAX_UNACKNOWLEDGED_BYTES);
+    }
+
+    private void awaitAcknowledgements(int maxUnacknowledgedBytes) {
+      while (unacknowledgedBytes > maxUnacknowledgedBytes) {
+        SentBlock oldest = sentBlocks.remove();
+        calls.scheduler().await(oldest.acknowledgement());
+        unacknowledgedBytes -= oldest.size();
+      }
+    }
+
+    private void reportProgress() {
+      if (isCancelled) {
+        throw new FdRepairException(ErrorCode.ABORTED, "the load was cancelled");
+      }
+      progressListener.accept(unreportedRowCount);
+      unreportedRowCount = 0;
+    }
+  }
+}

@@ -1,0 +1,80 @@
+package dev.fdrepair.client.load;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.CodedInputStream;
+import com.google.protobuf.CodedOutputStream;
+import com.google.protobuf.UnsafeByteOperations;
+import dev.fdrepair.core.ErrorCode;
+import dev.fdrepair.core.FdRepairException;
+import java.io.IOException;
+
+/** Rows for one shard in the block format of this package. Not thread-safe. */
+public final class RowBlock {
+  private static final int MAX_TAG_BYTES = 10;
+  private static final int MAX_LENGTH_BYTES = 5;
+
+  private final long blockId;
+  private final byte[] bytes;
+  private final CodedOutputStream output;
+
+  RowBlock(long blockId, int capacity) {
+    this.blockId = blockId;
+    this.bytes = new byte[capacity];
+    this.output = CodedOutputStream.newInstance(bytes);
+  }
+
+  /** Passes each row of {@code block} to {@code sink}, with its source tag as its position. */
+  public static void decodeRows(byte[] block, int columnCount, RowSink sink) {
+    CodedInputStream input = CodedInputStream.newInstance(block);
+    int[] offsets = new int[columnCount];
+    int[] lengths = new int[columnCount];
+    try {
+      while (!input.isAtEnd()) {
+        long sourceTag = input.readRawVarint64();
+        for (int cell = 0; cell < columnCount; cell++) {
+          int length = input.readRawVarint32() - 1;
+          lengths[cell] = length;
+          offsets[cell] = input.getTotalBytesRead();
+          if (length != RowSink.NULL_LENGTH) {
+            input.skipRawBytes(length);
+          }
+        }
+        sink.addRow(block, offsets, lengths, sourceTag);
+      }
+    } catch (IOException failure) {
+      throw new FdRepairException(ErrorCode.INVALID_INPUT, "malformed row block", failure);
+    }
+  }
+
+  /** Returns an upper bound on the encoded size of a row whose cells have {@code cellBytes}. */
+  static int getMaxEncodedSize(int columnCount, int cellBytes) {
+    return MAX_TAG_BYTES + MAX_LENGTH_BYTES * columnCount + cellBytes;
+  }
+
+  long getBlockId() {
+    return blockId;
+  }
+
+  int getFreeBytes() {
+    return output.spaceLeft();
+  }
+
+  /** Appends a row, which must fit. */
+  void addRow(byte[] buffer, int[] offsets, int[] lengths, long sourceTag) {
+    try {
+      output.writeUInt64NoTag(sourceTag);
+      for (int cell = 0; cell < lengths.length; cell++) {
+        output.writeUInt32NoTag(lengths[cell] + 1);
+        if (lengths[cell] > 0) {
+          output.writeRawBytes(buffer, offsets[cell], lengths[cell]);
+        }
+      }
+    } catch (IOException failure) {
+      throw new IllegalStateException("the row does not fit in the block", failure);
+    }
+  }
+
+  ByteString toByteString() {
+    return UnsafeByteOperations.unsafeWrap(bytes, 0, output.getTotalBytesWritten());
+  }
+}

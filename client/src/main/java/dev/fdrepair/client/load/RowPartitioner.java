@@ -1,0 +1,98 @@
+package dev.fdrepair.client.load;
+
+import dev.fdrepair.client.controller.Schemas;
+import dev.fdrepair.client.load.proto.LoadPlan;
+import dev.fdrepair.client.routing.Partitioner;
+import dev.fdrepair.client.table.wire.RowLimits;
+import dev.fdrepair.core.ErrorCode;
+import dev.fdrepair.core.FdRepairException;
+import dev.fdrepair.core.Schema;
+import dev.fdrepair.core.Timestamps;
+import dev.fdrepair.core.Value;
+import java.util.Arrays;
+import java.util.List;
+import java.util.OptionalInt;
+import java.util.function.Supplier;
+
+/** Validates the rows of a load and maps them to shards. Immutable. */
+public final class RowPartitioner {
+  private final Partitioner partitioner;
+  private final List<String> cellNames;
+  private final int[] keyCells;
+  private final int[] partitionCells;
+  private final OptionalInt ifNewerCell;
+
+  public RowPartitioner(LoadPlan plan, int shardCount) {
+    Schema schema = Schemas.fromMessage(plan.getSchema());
+    List<Integer> columns = plan.getColumnsList();
+    ifNewerCell =
+        plan.hasIfNewerColumn()
+            ? OptionalInt.of(columns.indexOf(plan.getIfNewerColumn()))
+            : OptionalInt.empty();
+    partitioner = new Partitioner(schema, shardCount);
+    cellNames = columns.stream().map(schema::getColumnName).toList();
+    keyCells = schema.keyColumns().stream().mapToInt(columns::indexOf).toArray();
+    partitionCells = schema.partitionColumns().stream().mapToInt(columns::indexOf).toArray();
+  }
+
+  /** Returns the shard of a row whose key has no NULL. */
+  public int getShard(byte[] buffer, int[] offsets, int[] lengths) {
+    long hash = Partitioner.INITIAL_HASH;
+    for (int cell : partitionCells) {
+      hash = Partitioner.addCell(hash, buffer, offsets[cell], lengths[cell]);
+    }
+    return partitioner.getShardOfHash(hash);
+  }
+
+  int getShardCount() {
+    return partitioner.getShardCount();
+  }
+
+  /** Returns the names of the load's columns, in the order of a row's cells. */
+  List<String> getCellNames() {
+    return cellNames;
+  }
+
+  /**
+   * Returns the total length of the row's cells, or throws an error that begins with its location.
+   */
+  int checkRow(byte[] buffer, int[] offsets, int[] lengths, Supplier<String> location) {
+    for (int cell : keyCells) {
+      if (lengths[cell] == RowSink.NULL_LENGTH) {
+        throw new FdRepairException(
+            ErrorCode.INVALID_INPUT,
+            location.get() + ": the key column \"" + cellNames.get(cell) + "\" has no value");
+      }
+    }
+    if (ifNewerCell.isPresent() && lengths[ifNewerCell.getAsInt()] != RowSink.NULL_LENGTH) {
+      int cell = ifNewerCell.getAsInt();
+      Value time =
+          Value.wrap(Arrays.copyOfRange(buffer, offsets[cell], offsets[cell] + lengths[cell]));
+      if (Timestamps.parseTimestamp(time) == Timestamps.NONE) {
+        throw new FdRepairException(
+            ErrorCode.INVALID_INPUT,
+            "%s: expected an ISO 8601 time or a number in the --if-newer column \"%s\", but got '%s'"
+                .formatted(location.get(), cellNames.get(cell), time));
+      }
+    }
+    return checkSize(lengths, location);
+  }
+
+  private int checkSize(int[] lengths, Supplier<String> location) {
+    long rowBytes = 0;
+    for (int length : lengths) {
+      rowBytes += Math.max(length, 0);
+    }
+    if (rowBytes > RowLimits.MAX_CELL_BYTES) {
+      for (int cell = 0; cell < lengths.length; cell++) {
+        RowLimits.checkLimit(
+            location.get() + ": the byte count of the cell \"" + cellNames.get(cell) + "\"",
+            lengths[cell],
+            RowLimits.MAX_CELL_BYTES);
+      }
+      RowLimits.checkLimit(
+          location.get() + ": the byte count of the row", rowBytes, RowLimits.MAX_WRITE_BYTES);
+    }
+    return (int) rowBytes;
+  }
+}

@@ -1,0 +1,155 @@
+package dev.fdrepair.client.load;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.fdrepair.client.controller.ControllerClient;
+import dev.fdrepair.client.load.proto.DuplicateKey;
+import dev.fdrepair.client.load.proto.FinishShardRequest;
+import dev.fdrepair.client.load.proto.FinishShardResponse;
+import dev.fdrepair.client.load.proto.LoadPlan;
+import dev.fdrepair.client.load.proto.OpenShardRequest;
+import dev.fdrepair.client.load.proto.OpenShardResponse;
+import dev.fdrepair.core.ErrorCode;
+import dev.fdrepair.core.FdRepairException;
+import java.time.Duration;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.IntFunction;
+import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Runs the attempts of one load until every shard has staged its rows. One task owns it. */
+final class ShardStager {
+  private static final Logger LOGGER = LoggerFactory.getLogger(ShardStager.class);
+  private static final int MAX_ATTEMPTS = 8;
+  private static final Duration OPEN_TIMEOUT = Duration.ofSeconds(60);
+
+  private final NodeCalls calls;
+  private final ControllerClient controller;
+  private final LoadInput input;
+  private final LongConsumer progressListener;
+  private final AtomicLong readRowCount = new AtomicLong();
+  private final Map<Integer, FinishShardResponse> stagedShards = new TreeMap<>();
+  private volatile @Nullable FdRepairException lastFailure;
+
+  ShardStager(
+      NodeCalls calls,
+      ControllerClient controller,
+      LoadInput input,
+      LongConsumer progressListener) {
+    this.calls = calls;
+    this.controller = controller;
+    this.input = input;
+    this.progressListener = progressListener;
+  }
+
+  /** Returns the final response of each shard. */
+  Collection<FinishShardResponse> stageAllShards(LoadPlan plan) {
+    for (int attempt = 1; attempt <= MAX_ATTEMPTS; attempt++) {
+      runAttempt(plan.toBuilder().setId(plan.getId().toBuilder().setAttempt(attempt)).build());
+      if (stagedShards.size() == controller.getShardMap().getShardCount()) {
+        return stagedShards.values();
+      }
+    }
+    throw new FdRepairException(
+        ErrorCode.UNAVAILABLE,
+        "the load changed nothing, because it failed %d times: %s"
+            .formatted(MAX_ATTEMPTS, requireNonNull(lastFailure).getMessage()),
+        lastFailure);
+  }
+
+  private void runAttempt(LoadPlan plan) {
+    Map<Integer, Integer> nodeByShard = openShards(plan);
+    readRowCount.set(0);
+    IntFunction<FinishShardRequest.Builder> requests =
+        input.sendRows(plan, nodeByShard, this::addProgress);
+    List<Integer> shards = List.copyOf(nodeByShard.keySet());
+    List<FinishShardResponse> responses =
+        calls.awaitAll(
+            shards.stream()
+                .map(shard ->
+                    finishShard(
+                        requireNonNull(nodeByShard.get(shard)),
+                        requests.apply(shard).setId(plan.getId()).setShard(shard).build()))
+                .toList());
+    checkNoDuplicate(responses);
+    for (int index = 0; index < shards.size(); index++) {
+      if (responses.get(index).hasStagedRowCount()) {
+        stagedShards.put(shards.get(index), responses.get(index));
+      }
+    }
+  }
+
+  /** Opens the shards that have not staged, and returns the node that leads each. */
+  private Map<Integer, Integer> openShards(LoadPlan plan) {
+    Map<Integer, CompletableFuture<OpenShardResponse>> responses = new TreeMap<>();
+    for (int shard = 0; shard < controller.getShardMap().getShardCount(); shard++) {
+      if (!stagedShards.containsKey(shard)) {
+        var request = OpenShardRequest.newBuilder().setPlan(plan).setShard(shard).build();
+        responses.put(
+            shard,
+            controller
+                .getRouter()
+                .callLeader(shard, LoadMethods.OPEN_SHARD, request, OPEN_TIMEOUT));
+      }
+    }
+    Map<Integer, Integer> nodeByShard = new TreeMap<>();
+    responses.forEach(
+        (shard, response) -> nodeByShard.put(shard, calls.scheduler().await(response).getNodeId()));
+    return nodeByShard;
+  }
+
+  /** Yields a response without an outcome if the next attempt has to repeat the shard. */
+  private CompletableFuture<FinishShardResponse> finishShard(
+      int nodeId, FinishShardRequest request) {
+    var reportedRowCount = new AtomicLong();
+    return NodeCalls.pollUntil(
+            () ->
+                calls.callNode(
+                    nodeId, LoadMethods.FINISH_SHARD, request, NodeCalls.SHARD_RETRY_TIMEOUT),
+            response -> {
+              if (request.hasSource()) {
+                addProgress(
+                    response.getRowCount() - reportedRowCount.getAndSet(response.getRowCount()));
+              }
+              return response.hasStagedRowCount() || response.hasDuplicate();
+            })
+        .exceptionally(cause -> {
+          FdRepairException failure = NodeCalls.requireRetryable(cause);
+          LOGGER.info(
+              "Shard {} did not stage its load: {}", request.getShard(), failure.getMessage());
+          lastFailure = failure;
+          return FinishShardResponse.getDefaultInstance();
+        });
+  }
+
+  private void checkNoDuplicate(List<FinishShardResponse> responses) {
+    Optional<DuplicateKey> earliest =
+        responses.stream()
+            .filter(FinishShardResponse::hasDuplicate)
+            .map(FinishShardResponse::getDuplicate)
+            .min(Comparator.comparingLong(DuplicateKey::getSecondSourceTag));
+    if (earliest.isPresent()) {
+      DuplicateKey duplicate = earliest.get();
+      throw new FdRepairException(
+          ErrorCode.DUPLICATE_KEY,
+          "%s: duplicate key '%s', first seen at %s"
+              .formatted(
+                  input.describeRow(duplicate.getSecondSourceTag()),
+                  String.join(",", duplicate.getKeyList()),
+                  input.describeRow(duplicate.getFirstSourceTag())));
+    }
+  }
+
+  private void addProgress(long rowCount) {
+    progressListener.accept(readRowCount.addAndGet(rowCount));
+  }
+}

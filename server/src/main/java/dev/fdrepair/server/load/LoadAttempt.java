@@ -1,0 +1,87 @@
+package dev.fdrepair.server.load;
+
+import dev.fdrepair.client.load.PartSender;
+import dev.fdrepair.client.load.proto.AttemptId;
+import dev.fdrepair.client.load.proto.SendPartRequest;
+import dev.fdrepair.client.load.proto.SendPartResponse;
+import java.util.Arrays;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One node's work for one attempt of a load: its shards, and its part of the source. Thread-safe.
+ */
+final class LoadAttempt {
+  private final LoadContext context;
+  private final AttemptId id;
+  private final Map<Integer, ShardLoad> shardLoads = new TreeMap<>();
+  private final LongAdder sentRowCount = new LongAdder();
+  private @Nullable RunningPart part;
+
+  LoadAttempt(LoadContext context, AttemptId id) {
+    this.context = context;
+    this.id = id;
+  }
+
+  AttemptId getId() {
+    return id;
+  }
+
+  synchronized void openShard(int shard, Supplier<ShardLoad> factory) {
+    shardLoads.computeIfAbsent(shard, _ -> factory.get());
+  }
+
+  synchronized Optional<ShardLoad> findShard(int shard) {
+    return Optional.ofNullable(shardLoads.get(shard));
+  }
+
+  /** Starts to send this node's part of the source unless that has started, and polls it. */
+  synchronized CompletableFuture<SendPartResponse> sendPart(SendPartRequest request) {
+    if (part == null) {
+      part = startPart(request);
+    }
+    return LongPoll.awaitResult(
+        context.getScheduler(), part.result(), () -> createProgress().build());
+  }
+
+  /** Stops the work, and releases the files that have not been staged. */
+  synchronized void cancel() {
+    shardLoads.values().forEach(ShardLoad::cancel);
+    shardLoads.clear();
+    if (part != null) {
+      part.sender().cancel();
+    }
+  }
+
+  private RunningPart startPart(SendPartRequest request) {
+    var sender =
+        new PartSender(
+            context.calls(),
+            request.getPlan(),
+            context.getShardCount(),
+            request.getNodeByShardMap());
+    return new RunningPart(
+        sender,
+        context.readSource(
+            request.getSource(),
+            source -> {
+              long[] rowCounts =
+                  sender.sendRows(source, request.getSource().getPart(), sentRowCount::add);
+              return createProgress()
+                  .setDone(true)
+                  .addAllShardRowCounts(Arrays.stream(rowCounts).boxed().toList())
+                  .build();
+            }));
+  }
+
+  private SendPartResponse.Builder createProgress() {
+    return SendPartResponse.newBuilder().setRowCount(sentRowCount.sum());
+  }
+
+  private record RunningPart(PartSender sender, CompletableFuture<SendPartResponse> result) {}
+}

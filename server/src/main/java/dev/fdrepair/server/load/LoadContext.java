@@ -1,0 +1,53 @@
+package dev.fdrepair.server.load;
+
+import dev.fdrepair.client.controller.ControllerClient;
+import dev.fdrepair.client.load.NodeCalls;
+import dev.fdrepair.client.load.RowSource;
+import dev.fdrepair.client.load.RowSourceProvider;
+import dev.fdrepair.client.load.proto.SourcePart;
+import dev.fdrepair.core.ErrorCode;
+import dev.fdrepair.core.FdRepairException;
+import dev.fdrepair.core.env.Scheduler;
+import dev.fdrepair.server.shard.ShardHost;
+import java.util.ServiceLoader;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+
+/** What the parts of the load service share. */
+record LoadContext(int nodeId, NodeCalls calls, ControllerClient controller, ShardHost shards) {
+  Scheduler getScheduler() {
+    return calls.scheduler();
+  }
+
+  int getShardCount() {
+    return controller.getShardMap().getShardCount();
+  }
+
+  /** Opens {@code part} with the provider that it names. It may access the disk. */
+  static RowSource openSource(SourcePart part) {
+    for (RowSourceProvider provider : ServiceLoader.load(RowSourceProvider.class)) {
+      if (provider.getName().equals(part.getProvider())) {
+        return part.getPerShard()
+            ? provider.openShard(part.getArgumentsMap(), part.getPart(), part.getPartCount())
+            : provider.openPart(part.getArgumentsMap(), part.getPart(), part.getPartCount());
+      }
+    }
+    throw new FdRepairException(
+        ErrorCode.UNSUPPORTED, "no row source is named " + part.getProvider());
+  }
+
+  /** Runs {@code action} on this node's files in a task. A failure's message names the node. */
+  <T> CompletableFuture<T> readSource(SourcePart part, Function<RowSource, T> action) {
+    return getScheduler()
+        .startBackgroundTask(
+            "load-source",
+            () -> {
+              try {
+                return action.apply(openSource(part));
+              } catch (FdRepairException failure) {
+                throw new FdRepairException(
+                    failure.getCode(), "node " + nodeId + ": " + failure.getMessage(), failure);
+              }
+            });
+  }
+}

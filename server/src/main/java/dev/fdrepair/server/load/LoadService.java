@@ -1,0 +1,150 @@
+package dev.fdrepair.server.load;
+
+import dev.fdrepair.client.controller.ControllerClient;
+import dev.fdrepair.client.controller.proto.Outcome;
+import dev.fdrepair.client.load.LoadMethods;
+import dev.fdrepair.client.load.NodeCalls;
+import dev.fdrepair.client.load.RowSource;
+import dev.fdrepair.client.load.SourceTag;
+import dev.fdrepair.client.load.proto.AttemptId;
+import dev.fdrepair.client.load.proto.DescribeSourceRequest;
+import dev.fdrepair.client.load.proto.LoadPlan;
+import dev.fdrepair.client.load.proto.OpenShardRequest;
+import dev.fdrepair.client.load.proto.OpenShardResponse;
+import dev.fdrepair.client.load.proto.SourceDescription;
+import dev.fdrepair.core.ErrorCode;
+import dev.fdrepair.core.FdRepairException;
+import dev.fdrepair.core.env.Environment;
+import dev.fdrepair.core.env.Futures;
+import dev.fdrepair.rpc.Dispatcher;
+import dev.fdrepair.rpc.Transport;
+import dev.fdrepair.server.shard.LocalShard;
+import dev.fdrepair.server.shard.ShardHost;
+import java.time.Duration;
+import java.util.Comparator;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+
+/**
+ * Serves the requests of bulk loads. It keeps the latest attempt of each table's load in memory,
+ * until the controller has decided that load. Thread-safe.
+ */
+public final class LoadService {
+  private static final Duration DECISION_POLL_INTERVAL = Duration.ofSeconds(2);
+  private static final Comparator<AttemptId> ATTEMPT_ORDER =
+      Comparator.comparingLong(AttemptId::getOperationId).thenComparingInt(AttemptId::getAttempt);
+
+  private final LoadContext context;
+  private final Map<Long, LoadAttempt> attemptsByTableId = new ConcurrentHashMap<>();
+
+  public LoadService(
+      Environment environment,
+      Transport transport,
+      int nodeId,
+      ControllerClient controller,
+      ShardHost shards) {
+    context =
+        new LoadContext(
+            nodeId, new NodeCalls(environment.scheduler(), transport), controller, shards);
+  }
+
+  public void registerHandlers(Dispatcher dispatcher) {
+    dispatcher.register(
+        LoadMethods.DESCRIBE_SOURCE,
+        request ->
+            context.readSource(request.getSource(), source -> describeSource(source, request)));
+    dispatcher.register(LoadMethods.OPEN_SHARD, this::openShard);
+    dispatcher.register(
+        LoadMethods.APPEND_BLOCK,
+        request -> getShardLoad(request.getId(), request.getShard()).appendBlock(request));
+    dispatcher.register(
+        LoadMethods.SEND_PART, request -> joinAttempt(request.getPlan()).sendPart(request));
+    dispatcher.register(
+        LoadMethods.FINISH_SHARD,
+        request -> getShardLoad(request.getId(), request.getShard()).finish(request));
+  }
+
+  private SourceDescription describeSource(RowSource source, DescribeSourceRequest request) {
+    SourceTag tag = SourceTag.unpackTag(request.getSourceTag());
+    String location =
+        request.hasSourceTag()
+            ? source.describePosition(tag.split(), tag.position())
+            : source.describeHeader();
+    return SourceDescription.newBuilder()
+        .addAllColumnNames(source.getColumnNames())
+        .setLocation("node " + context.nodeId() + ": " + location)
+        .build();
+  }
+
+  private CompletableFuture<OpenShardResponse> openShard(OpenShardRequest request) {
+    AttemptId id = request.getPlan().getId();
+    LocalShard shard = context.shards().getLocalShard(request.getShard());
+    return fetchIsDecided(id)
+        .thenCompose(isDecided -> {
+          if (isDecided) {
+            throw new FdRepairException(ErrorCode.ABORTED, "the controller has aborted the load");
+          }
+          return shard.getTableFiles(id.getTableId());
+        })
+        .thenApply(files -> {
+          joinAttempt(request.getPlan())
+              .openShard(request.getShard(), () -> new ShardLoad(context, request, shard, files));
+          return OpenShardResponse.newBuilder().setNodeId(context.nodeId()).build();
+        });
+  }
+
+  /** Returns the attempt of {@code plan}, which replaces any earlier attempt on its table. */
+  private synchronized LoadAttempt joinAttempt(LoadPlan plan) {
+    AttemptId id = plan.getId();
+    LoadAttempt current = attemptsByTableId.get(id.getTableId());
+    if (current != null) {
+      if (current.getId().equals(id)) {
+        return current;
+      }
+      if (ATTEMPT_ORDER.compare(current.getId(), id) > 0) {
+        throw new FdRepairException(ErrorCode.FENCED, "a later load attempt has begun");
+      }
+      current.cancel();
+    }
+    var attempt = new LoadAttempt(context, id);
+    attemptsByTableId.put(id.getTableId(), attempt);
+    scheduleDecisionPoll(attempt);
+    return attempt;
+  }
+
+  private ShardLoad getShardLoad(AttemptId id, int shard) {
+    return Optional.ofNullable(attemptsByTableId.get(id.getTableId()))
+        .filter(attempt -> attempt.getId().equals(id))
+        .flatMap(attempt -> attempt.findShard(shard))
+        .orElseThrow(() ->
+            new FdRepairException(
+                ErrorCode.UNAVAILABLE,
+                "node %d has no open load of shard %d".formatted(context.nodeId(), shard)));
+  }
+
+  private void scheduleDecisionPoll(LoadAttempt attempt) {
+    context.getScheduler().schedule(DECISION_POLL_INTERVAL, () -> discardIfDecided(attempt));
+  }
+
+  private void discardIfDecided(LoadAttempt attempt) {
+    Futures.onCompletion(
+        fetchIsDecided(attempt.getId()),
+        (isDecided, failure) -> {
+          if (failure == null ? isDecided : !failure.getCode().isRetryable()) {
+            attemptsByTableId.remove(attempt.getId().getTableId(), attempt);
+            attempt.cancel();
+          } else {
+            scheduleDecisionPoll(attempt);
+          }
+        });
+  }
+
+  private CompletableFuture<Boolean> fetchIsDecided(AttemptId id) {
+    return context
+        .controller()
+        .getDecision(id.getOperationId())
+        .thenApply(decision -> decision.getOutcome() != Outcome.UNDECIDED);
+  }
+}

@@ -1,0 +1,225 @@
+package dev.fdrepair.server.load;
+
+import com.google.protobuf.Empty;
+import dev.fdrepair.client.load.RowBlock;
+import dev.fdrepair.client.load.RowPartitioner;
+import dev.fdrepair.client.load.RowSink;
+import dev.fdrepair.client.load.RowSource;
+import dev.fdrepair.client.load.SourceTag;
+import dev.fdrepair.client.load.proto.AppendBlockRequest;
+import dev.fdrepair.client.load.proto.DuplicateKey;
+import dev.fdrepair.client.load.proto.FinishShardRequest;
+import dev.fdrepair.client.load.proto.FinishShardResponse;
+import dev.fdrepair.client.load.proto.LoadPlan;
+import dev.fdrepair.client.load.proto.OpenShardRequest;
+import dev.fdrepair.client.load.proto.SourcePart;
+import dev.fdrepair.core.ErrorCode;
+import dev.fdrepair.core.FdRepairException;
+import dev.fdrepair.core.Value;
+import dev.fdrepair.core.env.Futures;
+import dev.fdrepair.server.shard.LocalShard;
+import dev.fdrepair.storage.DuplicateKeyException;
+import dev.fdrepair.storage.DuplicatePolicy;
+import dev.fdrepair.storage.LoadOptions;
+import dev.fdrepair.storage.LoadWriter;
+import dev.fdrepair.storage.StagedLoad;
+import dev.fdrepair.storage.TableFiles;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.OptionalInt;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Writes one shard's rows of one load attempt as segments, and stages them.
+ *
+ * <p>Any thread may call the methods. The writer is confined to {@code executor}. Each segment
+ * starts to replicate as soon as it is written. The first failure or duplicate key completes {@code
+ * outcome}; later blocks are discarded, and {@link #finish} reports it.
+ */
+final class ShardLoad {
+  private static final long MAX_QUEUED_BYTES = 48 << 20;
+
+  private final LoadContext context;
+  private final LoadPlan plan;
+  private final int shardNumber;
+  private final LocalShard shard;
+  private final RowPartitioner partitioner;
+  private final Executor executor;
+  private final CompletableFuture<FinishShardResponse> outcome = new CompletableFuture<>();
+  private final AtomicLong queuedBytes = new AtomicLong();
+  private final AtomicLong rowCount = new AtomicLong();
+  private final AtomicBoolean isFinishing = new AtomicBoolean();
+  private final LongSet blockIds = new LongOpenHashSet();
+  private final List<String> unstagedFiles = new ArrayList<>();
+
+  /** Null once the load is staging or has failed, which frees the writer's buffers. */
+  private @Nullable LoadWriter writer;
+
+  ShardLoad(LoadContext context, OpenShardRequest request, LocalShard shard, TableFiles files) {
+    this.context = context;
+    this.plan = request.getPlan();
+    this.shardNumber = request.getShard();
+    this.shard = shard;
+    this.partitioner = new RowPartitioner(plan, context.getShardCount());
+    this.executor = context.getScheduler().createSerialExecutor("load-shard-" + shardNumber);
+    this.writer = new LoadWriter(files, createOptions(plan), this::replicateSegment);
+  }
+
+  /** Completes once the block's rows have been encoded, which gives the sender backpressure. */
+  CompletableFuture<Empty> appendBlock(AppendBlockRequest request) {
+    int size = request.getRows().size();
+    if (queuedBytes.addAndGet(size) > MAX_QUEUED_BYTES) {
+      queuedBytes.addAndGet(-size);
+      throw new FdRepairException(
+          ErrorCode.OVERLOADED, "the load queue of shard " + shardNumber + " is full");
+    }
+    return CompletableFuture.supplyAsync(
+        () -> {
+          if (blockIds.add(request.getBlockId())) {
+            useWriter(openWriter ->
+                RowBlock.decodeRows(
+                    request.getRows().toByteArray(),
+                    plan.getColumnsCount(),
+                    createSink(openWriter)));
+          }
+          queuedBytes.addAndGet(-size);
+          return Empty.getDefaultInstance();
+        },
+        executor);
+  }
+
+  /** Starts to stage the rows unless that has started, and polls it. */
+  CompletableFuture<FinishShardResponse> finish(FinishShardRequest request) {
+    if (isFinishing.compareAndSet(false, true)) {
+      executor.execute(() ->
+          useWriter(openWriter -> {
+            if (request.hasSource()) {
+              readSource(request.getSource(), createSink(openWriter));
+            } else {
+              checkRowCount(request.getExpectedRowCount());
+            }
+            stageFiles(openWriter.finish());
+          }));
+    }
+    return LongPoll.awaitResult(context.getScheduler(), outcome, () -> createProgress().build());
+  }
+
+  void cancel() {
+    outcome.completeExceptionally(createCancellation());
+    executor.execute(this::discardWriter);
+  }
+
+  private void useWriter(Consumer<LoadWriter> action) {
+    if (writer == null) {
+      return;
+    }
+    try {
+      action.accept(writer);
+    } catch (DuplicateKeyException duplicate) {
+      outcome.complete(createProgress().setDuplicate(toMessage(duplicate)).build());
+      discardWriter();
+    } catch (RuntimeException failure) {
+      outcome.completeExceptionally(FdRepairException.from(failure));
+      discardWriter();
+    }
+  }
+
+  /** Returns a sink that takes source tags as positions. */
+  private RowSink createSink(LoadWriter openWriter) {
+    return (buffer, offsets, lengths, sourceTag) -> {
+      if (outcome.isDone()) {
+        throw createCancellation();
+      }
+      openWriter.addRow(buffer, offsets, lengths, sourceTag);
+      if (partitioner.getShard(buffer, offsets, lengths) != shardNumber) {
+        throw new FdRepairException(
+            ErrorCode.INVALID_INPUT, "a row of another shard was passed to shard " + shardNumber);
+      }
+      rowCount.incrementAndGet();
+    };
+  }
+
+  private void readSource(SourcePart part, RowSink sink) {
+    if (!part.getPerShard()) {
+      throw new FdRepairException(ErrorCode.INVALID_INPUT, "expected the source of one shard");
+    }
+    RowSource source = LoadContext.openSource(part);
+    IntStream.range(0, source.getSplitCount())
+        .forEach(split ->
+            source.readSplit(
+                split,
+                (buffer, offsets, lengths, position) ->
+                    sink.addRow(
+                        buffer,
+                        offsets,
+                        lengths,
+                        SourceTag.packTag(part.getPart(), split, position))));
+  }
+
+  private void checkRowCount(long expectedRowCount) {
+    if (rowCount.get() != expectedRowCount) {
+      throw new FdRepairException(
+          ErrorCode.UNAVAILABLE,
+          "shard %d received %d of %d rows"
+              .formatted(shardNumber, rowCount.get(), expectedRowCount));
+    }
+  }
+
+  private void stageFiles(StagedLoad load) {
+    // From here on, the shard releases the files.
+    unstagedFiles.clear();
+    writer = null;
+    Futures.onCompletion(
+        shard.stageLoad(plan.getId().getTableId(), plan.getId().getOperationId(), load),
+        (_, failure) -> {
+          if (failure == null) {
+            outcome.complete(createProgress().setStagedRowCount(load.rowCount()).build());
+          } else {
+            outcome.completeExceptionally(failure);
+          }
+        });
+  }
+
+  private void replicateSegment(String fileName) {
+    unstagedFiles.add(fileName);
+    Futures.logFailure(
+        "Replicating a loaded segment", shard.getFiles().replicate(List.of(fileName)));
+  }
+
+  private void discardWriter() {
+    writer = null;
+    shard.getFiles().release(List.copyOf(unstagedFiles));
+    unstagedFiles.clear();
+  }
+
+  private FinishShardResponse.Builder createProgress() {
+    return FinishShardResponse.newBuilder().setRowCount(rowCount.get());
+  }
+
+  private static FdRepairException createCancellation() {
+    return new FdRepairException(ErrorCode.ABORTED, "the load was aborted");
+  }
+
+  private static LoadOptions createOptions(LoadPlan plan) {
+    return new LoadOptions(
+        plan.getColumnsList(),
+        DuplicatePolicy.valueOf(plan.getOnDuplicate().name()),
+        plan.hasIfNewerColumn() ? OptionalInt.of(plan.getIfNewerColumn()) : OptionalInt.empty());
+  }
+
+  private static DuplicateKey toMessage(DuplicateKeyException duplicate) {
+    return DuplicateKey.newBuilder()
+        .addAllKey(duplicate.getKey().stream().map(Value::toString).toList())
+        .setFirstSourceTag(duplicate.getFirstSourceTag())
+        .setSecondSourceTag(duplicate.getSecondSourceTag())
+        .build();
+  }
+}
