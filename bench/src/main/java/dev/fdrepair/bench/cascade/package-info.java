@@ -1,0 +1,2 @@
+/** In-process measurements of the class stage on chains, cycles, paths and bridge rows. */
+package dev.fdrepair.bench.cascade;
