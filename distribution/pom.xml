@@ -14,6 +14,12 @@
       <groupId>dev.fdrepair</groupId>
       <artifactId>fdrepair-bench</artifactId>
     </dependency>
+    <dependency>
+      <groupId>com.tngtech.archunit</groupId>
+      <artifactId>archunit</artifactId>
+      <version>1.5.1</version>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 
   <build>

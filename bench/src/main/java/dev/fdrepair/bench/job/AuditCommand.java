@@ -1,0 +1,54 @@
+package dev.fdrepair.bench.job;
+
+import dev.fdrepair.cli.ExitCodes;
+import dev.fdrepair.cli.terminal.Terminal;
+import dev.fdrepair.client.FdRepairClient;
+import dev.fdrepair.rpc.Role;
+import java.nio.file.Path;
+import java.util.concurrent.Callable;
+import java.util.stream.IntStream;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** {@code fdrepair bench audit}, with which many machines share the audit of a large table. */
+@Command(
+    name = "audit",
+    description = "Compare some shards of a benchmark's pass with the ground truth and the log.")
+final class AuditCommand implements Callable<Integer> {
+  @Mixin WorkloadOptions workload = new WorkloadOptions();
+  @Mixin Terminal terminal = new Terminal();
+
+  @Option(
+      names = "--cluster",
+      paramLabel = "DIR",
+      required = true,
+      defaultValue = "${env:FDREPAIR_CLUSTER}")
+  Path clusterDirectory = Path.of("");
+
+  @Option(names = "--pass", paramLabel = "N", required = true)
+  int passNumber;
+
+  @Option(
+      names = "--shards",
+      paramLabel = "SHARD",
+      split = ",",
+      required = true,
+      description = "Node K of N prefers to lead the shards K and N + K.")
+  int[] shards = {};
+
+  @Override
+  public Integer call() {
+    try (var client = FdRepairClient.connect(clusterDirectory, Role.ADMIN)) {
+      String table = workload.getTableName();
+      AuditCounts counts =
+          ShardAudit.auditShards(
+              client.openTable(table),
+              WorkloadOptions.createWorkload(workload.toArguments()),
+              client.getPassClient().getPass(table, passNumber),
+              IntStream.of(shards));
+      terminal.printResult(counts, counts.formatSummary());
+      return counts.logMismatches() == 0 ? ExitCodes.SUCCESS : ExitCodes.VIOLATIONS_FOUND;
+    }
+  }
+}

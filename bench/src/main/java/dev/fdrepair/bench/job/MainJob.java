@@ -1,0 +1,144 @@
+package dev.fdrepair.bench.job;
+
+import com.google.common.base.Stopwatch;
+import dev.fdrepair.cli.result.PassText;
+import dev.fdrepair.cli.terminal.Terminal;
+import dev.fdrepair.cli.terminal.TerminalText;
+import dev.fdrepair.client.FdRepairClient;
+import dev.fdrepair.client.admin.PassClient;
+import dev.fdrepair.client.admin.proto.Pass;
+import dev.fdrepair.client.admin.proto.PassOptions;
+import dev.fdrepair.client.admin.proto.ViolationReport;
+import dev.fdrepair.client.load.LoadRequest;
+import dev.fdrepair.client.load.NodeSource;
+import dev.fdrepair.client.table.Table;
+import dev.fdrepair.core.ErrorCode;
+import dev.fdrepair.core.FdRepairException;
+import dev.fdrepair.core.env.Scheduler;
+import dev.fdrepair.workload.Workload;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+
+/** Loads a generated table, repairs it under live traffic, and checks the result. */
+final class MainJob {
+  private final FdRepairClient client;
+  private final Terminal terminal;
+  private final WorkloadOptions workloadOptions;
+  private final JobOptions options;
+  private final Workload workload;
+  private final String tableName;
+
+  MainJob(
+      FdRepairClient client,
+      Terminal terminal,
+      WorkloadOptions workloadOptions,
+      JobOptions options) {
+    this.client = client;
+    this.terminal = terminal;
+    this.workloadOptions = workloadOptions;
+    this.options = options;
+    this.workload = WorkloadOptions.createWorkload(workloadOptions.toArguments());
+    this.tableName = workloadOptions.getTableName();
+  }
+
+  /** Runs the job on a cluster with {@code coreCount} cores, or throws ABORTED if a pass aborts. */
+  JobReport runJob(int coreCount) {
+    var loadTime = Stopwatch.createStarted();
+    if (!options.skipsLoad) {
+      loadTable();
+    }
+    var setup =
+        new JobReport.Setup(
+            workloadOptions.toArguments(),
+            tableName,
+            client.getControllerClient().getShardMap().getNodeCount(),
+            coreCount,
+            loadTime.elapsed().toMillis() / 1e3);
+    Table table = client.openTable(tableName);
+    var traffic = new LiveTraffic(table, workload);
+    JobReport.Measurement measurement = measurePass(traffic);
+    terminal.printNotice(PassText.formatPass(measurement.pass()).lines().findFirst().orElseThrow());
+    return new JobReport(setup, measurement, checkResult(table, traffic, measurement.pass()));
+  }
+
+  private void loadTable() {
+    if (client.getAdminClient().findTable(tableName).isPresent()) {
+      throw new FdRepairException(
+          ErrorCode.TABLE_EXISTS,
+          "the table " + tableName + " exists; drop it, or pass another --table or --skip-load");
+    }
+    terminal.printNotice(
+        "Generating " + TerminalText.formatCount(workload.getRowCount(), "row") + " on the nodes");
+    client
+        .getLoader()
+        .loadRows(
+            LoadRequest.of(tableName, List.of(workload.getSchema().getColumnName(0)), List.of()),
+            new NodeSource(GeneratedRowProvider.NAME, workloadOptions.toArguments(), false),
+            rowCount ->
+                terminal.printProgress("loaded " + TerminalText.formatCount(rowCount, "row")));
+    client.getAdminClient().setRules(tableName, workload.getRulesText());
+  }
+
+  private JobReport.Measurement measurePass(LiveTraffic traffic) {
+    terminal.printNotice(
+        "Sending %d reads/s and %d writes/s".formatted(options.readRate, options.writeRate));
+    Scheduler scheduler = client.getEnvironment().scheduler();
+    var reads = new OpenLoopDriver(scheduler, options.readRate, traffic::sendRead);
+    var writes = new OpenLoopDriver(scheduler, options.writeRate, traffic::sendWrite);
+    try {
+      scheduler.sleep(options.idleTime);
+      Map<String, LatencyWindow> windows = new LinkedHashMap<>();
+      windows.put("idle_reads", reads.startWindow());
+      windows.put("idle_writes", writes.startWindow());
+      scheduler.sleep(options.idleTime);
+      List<Double> warmupSeconds = new ArrayList<>();
+      while (warmupSeconds.size() < options.warmupPassCount) {
+        windows.computeIfAbsent("warmup_reads", _ -> reads.startWindow());
+        windows.computeIfAbsent("warmup_writes", _ -> writes.startWindow());
+        warmupSeconds.add(runPass(options.createPassOptions().setDryRun(true)).getSeconds());
+      }
+      windows.put("pass_reads", reads.startWindow());
+      windows.put("pass_writes", writes.startWindow());
+      var passTime = Stopwatch.createStarted();
+      Pass pass = runPass(options.createPassOptions());
+      return new JobReport.Measurement(
+          pass, passTime.elapsed().toMillis() / 1e3, warmupSeconds, windows);
+    } finally {
+      reads.stopAndDrain();
+      writes.stopAndDrain();
+    }
+  }
+
+  private Pass runPass(PassOptions.Builder passOptions) {
+    PassClient passes = client.getPassClient();
+    int number = passes.startRepair(tableName, passOptions.build());
+    Pass pass =
+        passes.awaitPass(
+            tableName, number, running -> terminal.printProgress(PassText.formatProgress(running)));
+    if (pass.getState() == Pass.State.ABORTED) {
+      throw new FdRepairException(
+          ErrorCode.ABORTED, "pass " + number + " aborted: " + pass.getAbortReason());
+    }
+    return pass;
+  }
+
+  private JobReport.Checks checkResult(Table table, LiveTraffic traffic, Pass pass) {
+    terminal.printNotice("Verifying the rules, the writes and the rewrite log");
+    ViolationReport verification =
+        client.getPassClient().verifyTable(tableName, pass.getNumber(), terminal::printProgress);
+    int auditedShardCount =
+        Math.clamp(
+            Math.ceilDiv(table.getShardCount() * options.auditRowCount, workload.getRowCount()),
+            1,
+            table.getShardCount());
+    return new JobReport.Checks(
+        verification.getViolations(),
+        verification.getSeconds(),
+        workload.getRowCount() - verification.getRows(),
+        traffic.countLostWrites(),
+        ShardAudit.auditShards(table, workload, pass, IntStream.range(0, auditedShardCount)));
+  }
+}

@@ -1,0 +1,77 @@
+package dev.fdrepair.distribution;
+
+import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
+
+import com.tngtech.archunit.core.domain.JavaClasses;
+import com.tngtech.archunit.core.importer.ClassFileImporter;
+import com.tngtech.archunit.core.importer.ImportOption;
+import java.nio.file.Files;
+import java.util.concurrent.ThreadLocalRandom;
+import org.junit.jupiter.api.Test;
+
+/** The dependency rules that the order of the Maven modules cannot express. */
+class ArchitectureTest {
+  private static final JavaClasses CLASSES =
+      new ClassFileImporter()
+          .withImportOption(new ImportOption.DoNotIncludeTests())
+          .importPackages("dev.fdrepair");
+
+  @Test
+  void onlyTheRaftAdapterUsesMicroRaft() {
+    noClasses()
+        .that()
+        .resideOutsideOfPackage("dev.fdrepair.server.raft..")
+        .should()
+        .dependOnClassesThat()
+        .resideInAPackage("io.microraft..")
+        .check(CLASSES);
+  }
+
+  @Test
+  void onlyNetworkEndpointsUseNetty() {
+    noClasses()
+        .that()
+        .resideOutsideOfPackages(
+            "dev.fdrepair.rpc.netty..",
+            "dev.fdrepair.server.sql..",
+            "dev.fdrepair.server.metrics..")
+        .should()
+        .dependOnClassesThat()
+        .resideInAPackage("io.netty..")
+        .check(CLASSES);
+  }
+
+  @Test
+  void repairAlgorithmUsesNeitherSocketsNorFiles() {
+    noClasses()
+        .that()
+        .resideInAPackage("dev.fdrepair.repair..")
+        .should()
+        .dependOnClassesThat()
+        .resideInAnyPackage("java.net..", "java.nio.file..", "java.nio.channels..")
+        .check(CLASSES);
+  }
+
+  @Test
+  void simulatedCodeTakesItsClockRandomnessAndDiskFromTheEnvironment() {
+    noClasses()
+        .that()
+        .resideInAnyPackage(
+            "dev.fdrepair.storage..",
+            "dev.fdrepair.client..",
+            "dev.fdrepair.server..",
+            "dev.fdrepair.rpc.exchange..")
+        .and()
+        .resideOutsideOfPackages("dev.fdrepair.server.sql..", "dev.fdrepair.server.metrics..")
+        .and()
+        .haveSimpleNameNotStartingWith("NodeProcess")
+        .should()
+        .callMethod(System.class, "nanoTime")
+        .orShould()
+        .callMethod(System.class, "currentTimeMillis")
+        .orShould()
+        .dependOnClassesThat()
+        .belongToAnyOf(Files.class, ThreadLocalRandom.class)
+        .check(CLASSES);
+  }
+}
