@@ -1,6 +1,7 @@
 package dev.fdrepair.core.table;
 
 import dev.fdrepair.core.Value;
+import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,10 +24,17 @@ public interface ColumnVector {
   @Nullable Value decodeValue(int code);
 
   /**
-   * Sets {@code hashes[code]} to the hash of each entry's bytes under {@code
-   * Hashes.createHasher(seed)}, and {@code hashes[NULL_CODE]} to 0.
+   * For each i below {@code codeCount}, sets {@code hashes[i]} to the hash of the entry {@code
+   * codes[i]} under {@code Hashes.createHasher(seed)}, or to 0 for {@link #NULL_CODE}.
    */
-  void hashDictionary(long seed, long[] hashes);
+  void hashCodes(long seed, int[] codes, int codeCount, long[] hashes);
+
+  /** Sets {@code hashes[code]} for every code, as {@link #hashCodes} does. */
+  default void hashDictionary(long seed, long[] hashes) {
+    int[] allCodes = new int[getDictionarySize()];
+    Arrays.setAll(allCodes, code -> code);
+    hashCodes(seed, allCodes, allCodes.length, hashes);
+  }
 
   default @Nullable Value getValue(int row) {
     return decodeValue(getCode(row));

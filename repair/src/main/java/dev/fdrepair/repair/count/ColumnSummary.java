@@ -29,6 +29,14 @@ public record ColumnSummary(
     topValues = List.copyOf(topValues);
   }
 
+  /** Returns the summary of {@code rowCount} cells, possibly none, that all hold {@code value}. */
+  static ColumnSummary ofUniform(int column, @Nullable Value value, long rowCount, long weight) {
+    return value == null
+        ? new ColumnSummary(column, rowCount, weight, 0, List.of(), null)
+        : new ColumnSummary(
+            column, 0, 0, 1, List.of(new ValueTally(value, rowCount, weight)), null);
+  }
+
   /** Whether the cells are not all identical. NULL beside a value is a violation. */
   public boolean isViolated() {
     return distinctCount + Long.signum(nullRowCount) > 1;

@@ -1,5 +1,7 @@
 package dev.fdrepair.repair.count;
 
+import dev.fdrepair.repair.screen.ScreenOptions;
+
 /**
  * Settings of a {@link GroupCounter}. They must be equal on all workers, and they change only its
  * cost, never a result.
@@ -17,5 +19,10 @@ public record CountOptions(
 
   public static CountOptions createDefault(long seed) {
     return new CountOptions(seed, ResolverStrategy.GREEDY, true, DEFAULT_MEMORY_BUDGET_BYTES);
+  }
+
+  ScreenOptions getScreenOptions() {
+    return new ScreenOptions(
+        ScreenOptions.DEFAULT_SHORT_FINGERPRINT_BITS, true, splitsHeavyGroups, memoryBudgetBytes);
   }
 }

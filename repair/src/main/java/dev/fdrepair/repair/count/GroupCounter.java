@@ -2,6 +2,7 @@ package dev.fdrepair.repair.count;
 
 import dev.fdrepair.core.env.Scheduler;
 import dev.fdrepair.core.exchange.Exchange;
+import dev.fdrepair.repair.screen.Worker;
 import dev.fdrepair.repair.table.WorkingTable;
 import java.util.Collection;
 import java.util.List;
@@ -20,7 +21,9 @@ public interface GroupCounter {
   /** Creates the only counter of {@code table}. Does not communicate. */
   static GroupCounter create(
       WorkingTable table, Exchange exchange, Scheduler scheduler, CountOptions options) {
-    return new GatheringGroupCounter(table, exchange);
+    var worker = Worker.create(table, exchange, scheduler, options.seed());
+    return new DistributedGroupCounter(
+        worker, options.getScreenOptions(), options.resolverStrategy());
   }
 
   /** Returns {@link Determinant#listDeterminants} of the table's rules. */

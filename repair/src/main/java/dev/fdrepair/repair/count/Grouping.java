@@ -52,6 +52,14 @@ public final class Grouping {
     return new Grouping(keyColumns, conditions, columns, trusts);
   }
 
+  /** Whether {@code other} has the same groups and weights, and no further value column. */
+  boolean subsumes(Grouping other) {
+    return keyColumns.equals(other.keyColumns)
+        && conditions.equals(other.conditions)
+        && trusts.equals(other.trusts)
+        && valueColumns.containsAll(other.valueColumns);
+  }
+
   @Override
   public boolean equals(@Nullable Object other) {
     return this == other

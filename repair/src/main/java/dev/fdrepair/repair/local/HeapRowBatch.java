@@ -108,11 +108,11 @@ public final class HeapRowBatch implements RowBatch {
     }
 
     @Override
-    public void hashDictionary(long seed, long[] hashes) {
+    public void hashCodes(long seed, int[] selectedCodes, int codeCount, long[] hashes) {
       Hasher64 hasher = Hashes.createHasher(seed);
-      hashes[NULL_CODE] = 0;
-      for (int code = 1; code <= dictionary.size(); code++) {
-        hashes[code] = hasher.hashBytesToLong(dictionary.get(code - 1).getBytes());
+      for (int i = 0; i < codeCount; i++) {
+        Value value = decodeValue(selectedCodes[i]);
+        hashes[i] = value == null ? 0 : hasher.hashBytesToLong(value.getBytes());
       }
     }
   }

@@ -49,17 +49,7 @@ public final class Snapshot {
 
   /** Returns the index of the batch that contains {@code row}. */
   public int findBatchIndex(int row) {
-    int low = 0;
-    int high = batches.length;
-    while (high - low > 1) {
-      int middle = (low + high) >>> 1;
-      if (firstRows[middle] <= row) {
-        low = middle;
-      } else {
-        high = middle;
-      }
-    }
-    return low;
+    return Ranges.findRange(firstRows, row);
   }
 
   public boolean isLive(int row) {

@@ -2,6 +2,7 @@ package dev.fdrepair.repair.table;
 
 import dev.fdrepair.core.Hashes;
 import dev.fdrepair.core.Schema;
+import dev.fdrepair.core.Timestamps;
 import dev.fdrepair.core.Value;
 import dev.fdrepair.core.rules.Condition;
 import dev.fdrepair.core.rules.RuleSet;
@@ -121,6 +122,19 @@ public final class WorkingTable {
     return patch.size();
   }
 
+  /** Returns the rows in which a cell of {@code columns} differs from its snapshot value. */
+  public BitSet findRewrittenRows(BitSet columns) {
+    var rows = new BitSet();
+    patch
+        .keySet()
+        .forEach((long packedCell) -> {
+          if (columns.get((int) packedCell)) {
+            rows.set((int) (packedCell >>> Integer.SIZE));
+          }
+        });
+    return rows;
+  }
+
   /** Returns the patch as one list per batch, each ordered by row and column. */
   public List<List<Rewrite>> getRewrites() {
     List<List<Rewrite>> rewritesByBatch = new ArrayList<>();
@@ -223,7 +237,7 @@ public final class WorkingTable {
       case PreferLatest(int column, int timestampColumn) ->
           snapshot.getValue(row, column) == null
               ? Recency.NONE
-              : Recency.parseTimestamp(snapshot.getValue(row, timestampColumn));
+              : Timestamps.parseTimestamp(snapshot.getValue(row, timestampColumn));
     };
   }
 

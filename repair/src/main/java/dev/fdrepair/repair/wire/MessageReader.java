@@ -77,6 +77,13 @@ public final class MessageReader {
     return elements;
   }
 
+  /** Reads the rest of the message as a bit stream. */
+  public BitReader readBitStream() {
+    var stream = new BitReader(message, position, message.length);
+    position = message.length;
+    return stream;
+  }
+
   private byte[] readRawBytes(int length) {
     int start = Objects.checkFromIndexSize(position, length, message.length);
     position += length;

@@ -60,6 +60,12 @@ public final class MessageWriter {
     writeRawBytes(bytes, 0, bytes.length);
   }
 
+  /** Writes the content of {@code nested} as a byte string. */
+  public void writeByteString(MessageWriter nested) {
+    writeVarint(nested.size);
+    writeRawBytes(nested.buffer, 0, nested.size);
+  }
+
   /** Writes bytes without their length. */
   public void writeRawBytes(byte[] bytes, int offset, int length) {
     reserveBytes(length);

@@ -4,7 +4,6 @@ import dev.fdrepair.core.Hashes;
 import dev.fdrepair.core.Value;
 import dev.fdrepair.core.table.ColumnVector;
 import dev.fdrepair.storage.file.SectionReader;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** A column that is read directly from its encoded section. Immutable and thread-safe. */
@@ -45,11 +44,6 @@ public final class EncodedColumn implements ColumnVector {
   }
 
   @Override
-  public void hashDictionary(long seed, long[] hashes) {
-    int[] codes = IntStream.range(0, getDictionarySize()).toArray();
-    hashCodes(seed, codes, codes.length, hashes);
-  }
-
   public void hashCodes(long seed, int[] codes, int codeCount, long[] hashes) {
     dictionary.hashEntries(Hashes.createHasher(seed), codes, codeCount, hashes);
   }

@@ -1,0 +1,157 @@
+package dev.fdrepair.repair.count;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import dev.fdrepair.core.rules.Rule;
+import dev.fdrepair.core.rules.RuleSet;
+import dev.fdrepair.repair.screen.RowScanner;
+import dev.fdrepair.repair.screen.Screen;
+import dev.fdrepair.repair.screen.ScreenOptions;
+import dev.fdrepair.repair.screen.TallyFormat;
+import dev.fdrepair.repair.screen.Worker;
+import dev.fdrepair.repair.wire.Channel;
+import java.util.BitSet;
+import java.util.Collection;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** Runs the two phases of each call for all determinants together. The pass task owns it. */
+public final class DistributedGroupCounter implements GroupCounter {
+  private final Worker worker;
+  private final ScreenOptions screenOptions;
+  private final ResolverStrategy resolverStrategy;
+  private final RowScanner scanner;
+  private final TallyFormat tallyFormat;
+  private final List<Determinant> determinants;
+  private final List<DeterminantCounter> counters;
+  private final List<Channel> channels;
+  private @Nullable Indexer indexer;
+
+  /** Unlike {@link GroupCounter#create}, this exposes every option of the screen. */
+  public DistributedGroupCounter(
+      Worker worker, ScreenOptions screenOptions, ResolverStrategy resolverStrategy) {
+    this.worker = worker;
+    this.screenOptions = screenOptions;
+    this.resolverStrategy = resolverStrategy;
+    scanner = new RowScanner(worker);
+    RuleSet ruleSet = worker.table().getRuleSet();
+    List<Integer> dependents = ruleSet.rules().stream().map(Rule::dependent).toList();
+    tallyFormat = TallyFormat.create(ruleSet, ruleSet.trusts(), dependents);
+    determinants = Determinant.listDeterminants(ruleSet);
+    counters = determinants.stream().map(this::createCounter).toList();
+    channels = counters.stream().map(counter -> counter.getContext().getChannel()).toList();
+  }
+
+  @Override
+  public List<Determinant> getDeterminants() {
+    return determinants;
+  }
+
+  @Override
+  public Violations findViolations(Collection<Integer> columns, RowSelection selection) {
+    sendRequests();
+    boolean hasMessages = channels.stream().anyMatch(Channel::hasOutgoingMessages);
+    if (isTrueOnAnyWorker(hasMessages)) {
+      runPhase();
+    }
+    var selector = new RowSelector(new BitSet(), selection);
+    columns.forEach(selector.columns()::set);
+    long[] localCounts = new long[worker.table().getRuleSet().rules().size()];
+    worker.runInParallel(counters, counter -> counter.selectViolatingGroups(selector, localCounts));
+    var counts = new Violations(worker.exchange().sumLongs(localCounts), List.of());
+    return counts.isTableConsistent()
+        ? counts
+        : new Violations(counts.groupCountsByRule(), deliverSelectedGroups());
+  }
+
+  @Override
+  public List<GroupSummary> lookUpGroups(List<GroupKey> keys) {
+    var batch = new LookupBatch(worker.exchange(), keys);
+    List<Grouping> groupings = batch.getGroupings();
+    List<Integer> unindexedNumbers =
+        IntStream.range(0, groupings.size())
+            .filter(number -> !isIndexed(groupings.get(number)))
+            .boxed()
+            .toList();
+    if (unindexedNumbers.size() < groupings.size()) {
+      worker.runInParallel(counters, counter -> counter.queueLookups(batch));
+      sendRequests();
+      runPhase();
+      worker.runInParallel(counters, DeterminantCounter::answerLookups);
+      runPhase();
+      counters.forEach(DeterminantCounter::finishLookups);
+    }
+    if (!unindexedNumbers.isEmpty()) {
+      ScanCounter.answerLookups(worker, scanner, batch, unindexedNumbers);
+    }
+    return batch.getSummaries();
+  }
+
+  @Override
+  public List<GroupRows> findGroupRows(Collection<GroupKey> keys) {
+    if (!isTrueOnAnyWorker(!keys.isEmpty())) {
+      return List.of();
+    }
+    List<Grouping> groupings = determinants.stream().map(Determinant::grouping).toList();
+    for (GroupKey key : keys) {
+      int determinantIndex = groupings.indexOf(key.grouping());
+      checkArgument(determinantIndex >= 0, "no determinant has the grouping %s", key.grouping());
+      counters.get(determinantIndex).queueRowRequest(key);
+    }
+    sendRequests();
+    runPhase();
+    counters.forEach(DeterminantCounter::selectRequestedGroups);
+    return deliverSelectedGroups();
+  }
+
+  private DeterminantCounter createCounter(Determinant determinant) {
+    return new DeterminantCounter(
+        determinant, new GroupingContext(worker, determinant.grouping(), tallyFormat));
+  }
+
+  /** Writes the first phase's first round: the queued requests and the table's changes. */
+  private void sendRequests() {
+    Indexer readyIndexer = getIndexer();
+    List<RowChange> changes = RowChange.groupByRow(worker.table().drainChanges());
+    if (!changes.isEmpty()) {
+      worker.runInParallel(counters, counter -> counter.queueChanges(changes));
+    }
+    readyIndexer.screenRequestedKeys();
+    worker.runInParallel(counters, DeterminantCounter::sendQueuedRequests);
+  }
+
+  /** Screens the snapshot on the first call. */
+  private Indexer getIndexer() {
+    if (indexer == null) {
+      var screen = new Screen(worker, scanner, screenOptions, tallyFormat);
+      indexer = new Indexer(screen, resolverStrategy, counters);
+      indexer.screenSnapshot();
+    }
+    return indexer;
+  }
+
+  private List<GroupRows> deliverSelectedGroups() {
+    worker.runInParallel(counters, DeterminantCounter::deliverSelectedGroups);
+    runPhase();
+    return worker.mapInParallel(counters, DeterminantCounter::drainDeliveredGroups).stream()
+        .flatMap(List::stream)
+        .toList();
+  }
+
+  private void runPhase() {
+    boolean needsFollowUp;
+    do {
+      needsFollowUp = Channel.exchangeMessages(worker.exchange(), channels);
+      worker.runInParallel(counters, DeterminantCounter::receiveMessages);
+    } while (needsFollowUp);
+  }
+
+  private boolean isIndexed(Grouping grouping) {
+    return determinants.stream().anyMatch(determinant -> determinant.grouping().subsumes(grouping));
+  }
+
+  private boolean isTrueOnAnyWorker(boolean flag) {
+    return worker.exchange().sumLongs(flag ? 1 : 0)[0] > 0;
+  }
+}

@@ -1,0 +1,28 @@
+package dev.fdrepair.repair.count;
+
+import dev.fdrepair.core.Value;
+import java.util.BitSet;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Decides which rows of a group the current call returns. */
+record RowSelector(BitSet columns, RowSelection selection) {
+  static RowSelector selectAllRows() {
+    return new RowSelector(new BitSet(), RowSelection.ALL);
+  }
+
+  boolean isSelected(GroupSummary summary, Tuple values) {
+    if (selection == RowSelection.ALL) {
+      return true;
+    }
+    List<ColumnSummary> summaries = summary.columns();
+    @Nullable Value[] cells = values.decodeCells(summaries.size());
+    for (int position = 0; position < cells.length; position++) {
+      int column = summaries.get(position).column();
+      if (columns.get(column) && summary.isDissenting(column, cells[position])) {
+        return true;
+      }
+    }
+    return false;
+  }
+}

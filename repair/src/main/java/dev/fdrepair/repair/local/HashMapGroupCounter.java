@@ -1,0 +1,195 @@
+package dev.fdrepair.repair.local;
+
+import dev.fdrepair.core.Value;
+import dev.fdrepair.core.rules.Rule;
+import dev.fdrepair.repair.count.ColumnSummary;
+import dev.fdrepair.repair.count.Determinant;
+import dev.fdrepair.repair.count.GroupCounter;
+import dev.fdrepair.repair.count.GroupKey;
+import dev.fdrepair.repair.count.GroupRows;
+import dev.fdrepair.repair.count.GroupSummary;
+import dev.fdrepair.repair.count.Grouping;
+import dev.fdrepair.repair.count.PreferredValue;
+import dev.fdrepair.repair.count.RowSelection;
+import dev.fdrepair.repair.count.ValueTally;
+import dev.fdrepair.repair.count.Violations;
+import dev.fdrepair.repair.table.Recency;
+import dev.fdrepair.repair.table.RowCells;
+import dev.fdrepair.repair.table.Snapshot;
+import dev.fdrepair.repair.table.WorkingTable;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.IntFunction;
+import java.util.function.IntPredicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The executable specification of {@link GroupCounter}, for a single worker. It recounts the table
+ * in hash maps after every change, and shares no counting code with the distributed counter.
+ */
+public final class HashMapGroupCounter implements GroupCounter {
+  private final WorkingTable table;
+  private final Snapshot snapshot;
+  private final List<Determinant> determinants;
+  private final Map<Grouping, Map<GroupKey, List<Integer>>> currentGroups = new HashMap<>();
+  private final Map<Grouping, Map<GroupKey, List<Integer>>> snapshotGroups = new HashMap<>();
+  private final Map<GroupKey, GroupSummary> summaries = new HashMap<>();
+
+  public HashMapGroupCounter(WorkingTable table) {
+    this.table = table;
+    snapshot = table.getSnapshot();
+    determinants = Determinant.listDeterminants(table.getRuleSet());
+  }
+
+  @Override
+  public List<Determinant> getDeterminants() {
+    return determinants;
+  }
+
+  @Override
+  public Violations findViolations(Collection<Integer> columns, RowSelection selection) {
+    discardStaleCounts();
+    long[] groupCounts = new long[table.getRuleSet().rules().size()];
+    List<GroupRows> groups = new ArrayList<>();
+    for (Determinant determinant : determinants) {
+      List<Rule> rules =
+          determinant.rules().stream().filter(rule -> columns.contains(rule.dependent())).toList();
+      if (rules.isEmpty()) {
+        continue;
+      }
+      for (GroupKey key : getGroups(determinant.grouping()).keySet()) {
+        GroupSummary summary = getSummary(key);
+        List<Rule> violatedRules =
+            rules.stream()
+                .filter(rule -> summary.getColumn(rule.dependent()).isViolated())
+                .toList();
+        violatedRules.forEach(rule -> groupCounts[rule.index()]++);
+        IntPredicate isSelected =
+            row -> selection == RowSelection.ALL || isDissenting(row, summary, violatedRules);
+        if (!violatedRules.isEmpty()) {
+          groups.add(selectRows(determinant, key, isSelected));
+        }
+      }
+    }
+    return new Violations(groupCounts, groups);
+  }
+
+  @Override
+  public List<GroupSummary> lookUpGroups(List<GroupKey> keys) {
+    discardStaleCounts();
+    return keys.stream().map(this::getSummary).toList();
+  }
+
+  @Override
+  public List<GroupRows> findGroupRows(Collection<GroupKey> keys) {
+    discardStaleCounts();
+    Set<GroupKey> requestedKeys = Set.copyOf(keys);
+    List<GroupRows> groups = new ArrayList<>();
+    for (Determinant determinant : determinants) {
+      getGroups(determinant.grouping()).keySet().stream()
+          .filter(requestedKeys::contains)
+          .forEach(key -> groups.add(selectRows(determinant, key, _ -> true)));
+    }
+    return groups;
+  }
+
+  private void discardStaleCounts() {
+    if (!table.drainChanges().isEmpty()) {
+      currentGroups.clear();
+      summaries.clear();
+    }
+  }
+
+  private boolean isDissenting(int row, GroupSummary summary, List<Rule> rules) {
+    return rules.stream()
+        .map(Rule::dependent)
+        .anyMatch(column -> summary.isDissenting(column, table.getValue(row, column)));
+  }
+
+  private GroupRows selectRows(Determinant determinant, GroupKey key, IntPredicate isSelected) {
+    int[] rows = getRows(key).stream().mapToInt(row -> row).filter(isSelected).toArray();
+    return new GroupRows(determinant, key, getSummary(key), rows);
+  }
+
+  private GroupSummary getSummary(GroupKey key) {
+    return summaries.computeIfAbsent(key, this::computeSummary);
+  }
+
+  private GroupSummary computeSummary(GroupKey key) {
+    var columns =
+        key.grouping().getValueColumns().stream().map(column -> summarizeColumn(key, column));
+    return new GroupSummary(getRows(key).size(), sumWeights(key, getRows(key)), columns.toList());
+  }
+
+  private ColumnSummary summarizeColumn(GroupKey key, int column) {
+    Map<@Nullable Value, List<Integer>> rowsByValue = new HashMap<>();
+    for (int row : getRows(key)) {
+      rowsByValue.computeIfAbsent(table.getValue(row, column), _ -> new ArrayList<>()).add(row);
+    }
+    List<ValueTally> tallies = new ArrayList<>();
+    for (Map.Entry<@Nullable Value, List<Integer>> holders : rowsByValue.entrySet()) {
+      Value value = holders.getKey();
+      if (value != null) {
+        List<Integer> rows = holders.getValue();
+        tallies.add(new ValueTally(value, rows.size(), sumWeights(key, rows)));
+      }
+    }
+    tallies.sort(ValueTally.RANK_ORDER);
+    List<Integer> nullRows = rowsByValue.getOrDefault(null, List.of());
+    return new ColumnSummary(
+        column,
+        nullRows.size(),
+        sumWeights(key, nullRows),
+        tallies.size(),
+        tallies.stream().limit(ColumnSummary.TOP_VALUE_COUNT).toList(),
+        findPreferredValue(key, column, rowsByValue.keySet()));
+  }
+
+  private @Nullable PreferredValue findPreferredValue(
+      GroupKey key, int column, Set<@Nullable Value> currentValues) {
+    if (table.getRuleSet().preferences().isEmpty()) {
+      return null;
+    }
+    IntFunction<RowCells> snapshotRows = row -> index -> snapshot.getValue(row, index);
+    return snapshotGroups
+        .computeIfAbsent(key.grouping(), grouping -> groupRows(grouping, snapshotRows))
+        .getOrDefault(key, List.of())
+        .stream()
+        .map(row ->
+            new PreferredValue(snapshot.getValue(row, column), table.getRecency(row, column)))
+        .filter(cell -> cell.recency() != Recency.NONE && currentValues.contains(cell.value()))
+        .min(PreferredValue.RANK_ORDER)
+        .orElse(null);
+  }
+
+  private long sumWeights(GroupKey key, List<Integer> rows) {
+    return rows.stream().mapToLong(row -> table.getWeight(row, key.grouping().getTrusts())).sum();
+  }
+
+  private List<Integer> getRows(GroupKey key) {
+    return getGroups(key.grouping()).getOrDefault(key, List.of());
+  }
+
+  private Map<GroupKey, List<Integer>> getGroups(Grouping grouping) {
+    return currentGroups.computeIfAbsent(
+        grouping, _ -> groupRows(grouping, row -> column -> table.getValue(row, column)));
+  }
+
+  /** Returns the groups in order of their first rows. */
+  private Map<GroupKey, List<Integer>> groupRows(Grouping grouping, IntFunction<RowCells> rows) {
+    Map<GroupKey, List<Integer>> groups = new LinkedHashMap<>();
+    for (int row = 0; row < snapshot.getRowLimit(); row++) {
+      List<Value> key =
+          table.getKey(rows.apply(row), grouping.getKeyColumns(), grouping.getConditions());
+      if (key != null && snapshot.isLive(row)) {
+        groups.computeIfAbsent(new GroupKey(grouping, key), _ -> new ArrayList<>()).add(row);
+      }
+    }
+    return groups;
+  }
+}

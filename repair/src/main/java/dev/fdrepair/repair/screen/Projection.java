@@ -1,0 +1,27 @@
+package dev.fdrepair.repair.screen;
+
+import dev.fdrepair.core.rules.Condition;
+import java.util.BitSet;
+import java.util.List;
+
+/**
+ * The columns that one screen compares.
+ *
+ * @param findsDuplicates if true, every row takes part and the whole tuple acts as the key. If
+ *     false, a row is excluded if it has NULL or an ignored value in a key column or fails a
+ *     condition.
+ */
+public record Projection(
+    List<Integer> keyColumns,
+    List<Condition> conditions,
+    List<Integer> valueColumns,
+    boolean findsDuplicates) {
+  /** Returns every column that this projection reads. */
+  public BitSet getColumns() {
+    var columns = new BitSet();
+    keyColumns.forEach(columns::set);
+    conditions.forEach(condition -> columns.set(condition.column()));
+    valueColumns.forEach(columns::set);
+    return columns;
+  }
+}

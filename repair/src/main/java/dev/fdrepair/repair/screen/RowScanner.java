@@ -1,0 +1,123 @@
+package dev.fdrepair.repair.screen;
+
+import dev.fdrepair.repair.screen.RowHasher.RowRange;
+import dev.fdrepair.repair.table.Snapshot;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.IntConsumer;
+import java.util.function.LongPredicate;
+
+/** Local scans of the snapshot. Any number of threads may use it at once. */
+public final class RowScanner {
+  private static final int MIN_ROWS_PER_TASK = 100_000;
+
+  private final Worker worker;
+  private final int[] liveRows;
+
+  /**
+   * The local rows that have one tuple.
+   *
+   * @param firstRow one of the rows
+   * @param rowVisitor passes each of the rows to its argument
+   */
+  public record TupleRows(int firstRow, Tally tally, Consumer<IntConsumer> rowVisitor) {}
+
+  public RowScanner(Worker worker) {
+    this.worker = worker;
+    liveRows = listLiveRows(worker.table().getSnapshot());
+  }
+
+  /** Returns, in ascending order, the rows whose snapshot key hash satisfies {@code keyFilter}. */
+  public int[] findRows(Projection projection, LongPredicate keyFilter) {
+    var matchingRows = new IntArrayList();
+    var hasher = RowHasher.forKeys(worker, projection, RowRange.ofAll(liveRows));
+    while (hasher.hashNextBlock()) {
+      long[] keyHashes = hasher.getKeyHashes();
+      for (int i = 0; i < hasher.getBlockSize(); i++) {
+        if (keyHashes[i] != RowHasher.EXCLUDED && keyFilter.test(keyHashes[i])) {
+          matchingRows.add(liveRows[hasher.getBlockStart() + i]);
+        }
+      }
+    }
+    return matchingRows.toIntArray();
+  }
+
+  /** Returns the snapshot key hashes of the ascending {@code rows}. */
+  public LongSet hashKeys(Projection projection, int[] rows) {
+    var distinctHashes = new LongOpenHashSet();
+    var hasher = RowHasher.forKeys(worker, projection, RowRange.ofAll(rows));
+    while (hasher.hashNextBlock()) {
+      for (int i = 0; i < hasher.getBlockSize(); i++) {
+        distinctHashes.add(hasher.getKeyHashes()[i]);
+      }
+    }
+    distinctHashes.remove(RowHasher.EXCLUDED);
+    return distinctHashes;
+  }
+
+  /** Groups the ascending {@code rows} by their snapshot tuples. */
+  public List<TupleRows> groupRows(Projection projection, TallyFormat format, int[] rows) {
+    Entries entries = aggregateRows(projection, RowSet.ofRows(worker, format, rows));
+    int[] nextSources = entries.nextSources();
+    List<TupleRows> tuples = new ArrayList<>(entries.size());
+    for (int entry = 0; entry < entries.size(); entry++) {
+      int firstSource = entries.firstSources()[entry];
+      Consumer<IntConsumer> rowVisitor =
+          action ->
+              Entries.visitSources(firstSource, nextSources, source -> action.accept(rows[source]));
+      tuples.add(new TupleRows(rows[firstSource], entries.tallies().getTally(entry), rowVisitor));
+    }
+    return tuples;
+  }
+
+  int[] getLiveRows() {
+    return liveRows;
+  }
+
+  /** Returns the distinct tuples of {@code sources}, sorted by key hash. */
+  Entries aggregateRows(Projection projection, RowSet sources) {
+    if (mayHaveFewTuples(projection, sources)) {
+      Entries entries = new HashAggregator(sources).aggregateRows(worker, projection);
+      if (entries != null) {
+        return entries;
+      }
+    }
+    // Duplicates are found for one projection at a time, so that scan uses all cores itself.
+    int maxTaskCount = projection.findsDuplicates() ? worker.scheduler().getParallelism() : 1;
+    int taskCount = Math.clamp(sources.rows().length / MIN_ROWS_PER_TASK, 1, maxTaskCount);
+    return new SortAggregator(sources).aggregateRows(worker, projection, taskCount);
+  }
+
+  private boolean mayHaveFewTuples(Projection projection, RowSet sources) {
+    Snapshot snapshot = worker.table().getSnapshot();
+    int maxDictionarySize = 0;
+    for (int column : projection.getColumns().stream().toArray()) {
+      for (int batchIndex = 0; batchIndex < snapshot.getBatchCount(); batchIndex++) {
+        int dictionarySize = snapshot.getBatch(batchIndex).getColumn(column).getDictionarySize();
+        maxDictionarySize = Math.max(maxDictionarySize, dictionarySize);
+      }
+    }
+    return Math.min(maxDictionarySize, sources.rows().length) <= HashAggregator.MAX_ENTRY_COUNT;
+  }
+
+  private static int[] listLiveRows(Snapshot snapshot) {
+    int[] rows = new int[snapshot.getLiveRowCount()];
+    int rowCount = 0;
+    for (int batchIndex = 0; batchIndex < snapshot.getBatchCount(); batchIndex++) {
+      BitSet deletedRows = snapshot.getBatch(batchIndex).getDeletedRows();
+      int firstRow = snapshot.getFirstRow(batchIndex);
+      int endRow = snapshot.getFirstRow(batchIndex + 1);
+      for (int row = firstRow; row < endRow; row++) {
+        if (!deletedRows.get(row - firstRow)) {
+          rows[rowCount++] = row;
+        }
+      }
+    }
+    return rows;
+  }
+}

@@ -1,0 +1,179 @@
+package dev.fdrepair.repair.screen;
+
+import it.unimi.dsi.fastutil.longs.LongSet;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.IntStream;
+
+/**
+ * Plans and runs screens. Its constructor and methods are collective, and the pass task calls them.
+ *
+ * <p>Projections share their rounds in <em>waves</em>. A wave takes as many projections as every
+ * worker could aggregate within its memory budget.
+ */
+public final class Screen {
+  /** The temporary arrays and messages of an entry, at its holder and at its owner. */
+  private static final int BYTES_PER_ENTRY = 48;
+
+  /** Representatives are elected only if there are at most this many of them per row. */
+  private static final double MAX_REPRESENTATIVE_SHARE = 0.7;
+
+  /**
+   * A key is heavy if its variants may exceed this share of one worker's rows. An exact variant
+   * costs its resolver about three times the bytes that the whole pass receives for a row.
+   */
+  private static final double HEAVY_KEY_ROW_SHARE = 0.02;
+
+  private static final int MIN_HEAVY_ENTRY_COUNT = 32;
+
+  private final Worker worker;
+  private final RowScanner scanner;
+  private final ScreenOptions options;
+  private final TallyFormat tallyFormat;
+  private final long tableRowCount;
+
+  public Screen(Worker worker, RowScanner scanner, ScreenOptions options, TallyFormat tallyFormat) {
+    this.worker = worker;
+    this.scanner = scanner;
+    this.options = options;
+    this.tallyFormat = tallyFormat;
+    tableRowCount = worker.exchange().sumLongs(scanner.getLiveRows().length)[0];
+  }
+
+  public Worker getWorker() {
+    return worker;
+  }
+
+  public RowScanner getScanner() {
+    return scanner;
+  }
+
+  /** Returns the number of rows on all workers. */
+  public long getTableRowCount() {
+    return tableRowCount;
+  }
+
+  /** Screens the whole snapshot under each projection. */
+  public List<ProjectionIndex> screenAllRows(List<Projection> projections) {
+    RowSet allRows = RowSet.ofRows(worker, tallyFormat, scanner.getLiveRows());
+    Map<Projection, Representatives> families =
+        options.usesRepresentatives() ? electRepresentatives(projections, allRows) : Map.of();
+    List<ScreenInput> inputs = new ArrayList<>();
+    for (Projection projection : projections) {
+      Representatives family = families.get(projection);
+      inputs.add(
+          new ScreenInput(projection, family == null ? allRows : family.getRowSet(), family));
+    }
+    return screenInWaves(inputs);
+  }
+
+  /**
+   * Screens some groups under each projection.
+   *
+   * @param rowsByProjection all of this worker's snapshot rows of those groups, ascending
+   */
+  public List<ProjectionIndex> screenRows(
+      List<Projection> projections, List<int[]> rowsByProjection) {
+    List<ScreenInput> inputs = new ArrayList<>();
+    for (int i = 0; i < projections.size(); i++) {
+      RowSet rows = RowSet.ofRows(worker, tallyFormat, rowsByProjection.get(i));
+      inputs.add(new ScreenInput(projections.get(i), rows, null));
+    }
+    return screenInWaves(inputs);
+  }
+
+  private Map<Projection, Representatives> electRepresentatives(
+      List<Projection> projections, RowSet allRows) {
+    Map<Projection, Representatives> families = new HashMap<>();
+    Set<Projection> candidates = new LinkedHashSet<>(projections);
+    Optional<Family> largest = Family.findLargest(candidates, projections);
+    while (largest.isPresent()) {
+      Family family = largest.get();
+      findDuplicates(family.getDuplicateProjection(), allRows)
+          .ifPresent(elected -> family.members().forEach(member -> families.put(member, elected)));
+      candidates.remove(family.root());
+      candidates.removeIf(families::containsKey);
+      largest = Family.findLargest(candidates, projections);
+    }
+    return families;
+  }
+
+  /** Returns nothing if too few rows are duplicates. */
+  private Optional<Representatives> findDuplicates(Projection projection, RowSet allRows) {
+    Entries entries = scanner.aggregateRows(projection, allRows);
+    long distinctCount = KeyStatistics.estimateKeyCounts(worker.exchange(), List.of(entries))[0];
+    if (distinctCount > (long) (MAX_REPRESENTATIVE_SHARE * (double) tableRowCount)) {
+      return Optional.empty();
+    }
+    ScreenRounds rounds = createRounds(projection, entries, distinctCount);
+    rounds.electLeaders(worker);
+    VariantRings rings = rounds.getOwner().createRings();
+    return Optional.of(
+        new Representatives(worker.getIndex(), allRows.rows(), rounds.getHolder(), rings));
+  }
+
+  private List<ProjectionIndex> screenInWaves(List<ScreenInput> inputs) {
+    List<ProjectionIndex> indexes = new ArrayList<>();
+    var queue = new AggregationQueue(worker, scanner, inputs);
+    while (indexes.size() < inputs.size()) {
+      int readyCount = queue.aggregateAhead(options.memoryBudgetBytes() / BYTES_PER_ENTRY);
+      int waveSize = (int) worker.exchange().reduceLongs(new long[] {readyCount}, Math::min)[0];
+      List<ScreenInput> wave = inputs.subList(indexes.size(), indexes.size() + waveSize);
+      indexes.addAll(screenWave(wave, queue.takeEntries(waveSize)));
+    }
+    return indexes;
+  }
+
+  private List<ProjectionIndex> screenWave(List<ScreenInput> inputs, List<Entries> entries) {
+    long[] keyCounts = KeyStatistics.estimateKeyCounts(worker.exchange(), entries);
+    List<LongSet> heavyKeys = findHeavyKeys(entries);
+    List<Integer> positions = IntStream.range(0, inputs.size()).boxed().toList();
+    List<ScreenRounds> rounds =
+        worker.mapInParallel(
+            positions,
+            i -> {
+              Entries lightEntries = removeKeys(entries.get(i), heavyKeys.get(i));
+              return createRounds(inputs.get(i).projection(), lightEntries, keyCounts[i]);
+            });
+    ScreenRounds.findVariants(worker, rounds);
+    return worker.mapInParallel(
+        positions,
+        i -> new ProjectionIndex(worker, inputs.get(i), heavyKeys.get(i), rounds.get(i)));
+  }
+
+  private List<LongSet> findHeavyKeys(List<Entries> entries) {
+    int workerCount = worker.getWorkerCount();
+    if (!options.withholdsHeavyKeys() || workerCount == 1) {
+      return Collections.nCopies(entries.size(), LongSet.of());
+    }
+    double maxVariantCount = HEAVY_KEY_ROW_SHARE * (double) tableRowCount / workerCount;
+    int minEntryCount = Math.max(MIN_HEAVY_ENTRY_COUNT, (int) (maxVariantCount / workerCount));
+    return KeyStatistics.findHeavyKeys(worker.exchange(), entries, minEntryCount);
+  }
+
+  private ScreenRounds createRounds(Projection projection, Entries entries, long keyCount) {
+    long keysPerOwner = keyCount / worker.getWorkerCount();
+    return new ScreenRounds(
+        worker, entries, EntryFormat.chooseFormat(projection, keysPerOwner, options, tallyFormat));
+  }
+
+  private static Entries removeKeys(Entries entries, LongSet keyHashes) {
+    if (keyHashes.isEmpty()) {
+      return entries;
+    }
+    int[] keptEntries = new int[entries.size()];
+    int keptCount = 0;
+    for (int entry = 0; entry < entries.size(); entry++) {
+      if (!keyHashes.contains(entries.getKeyHash(entry))) {
+        keptEntries[keptCount++] = entry;
+      }
+    }
+    return entries.selectEntries(keptEntries, keptCount);
+  }
+}

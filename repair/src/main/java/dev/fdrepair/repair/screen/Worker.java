@@ -1,0 +1,43 @@
+package dev.fdrepair.repair.screen;
+
+import dev.fdrepair.core.env.Scheduler;
+import dev.fdrepair.core.exchange.Exchange;
+import dev.fdrepair.repair.table.WorkingTable;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicReferenceArray;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+
+/** What every part of one worker's count needs. */
+public record Worker(
+    WorkingTable table, Exchange exchange, Scheduler scheduler, KeySpace keySpace) {
+  /** Creates the worker of a pass whose hash functions have the given {@code seed}. */
+  public static Worker create(
+      WorkingTable table, Exchange exchange, Scheduler scheduler, long seed) {
+    var keySpace =
+        new KeySpace(seed, exchange.getWorkerCount(), table.getSchema().getColumnCount());
+    return new Worker(table, exchange, scheduler, keySpace);
+  }
+
+  public int getIndex() {
+    return exchange.getWorkerIndex();
+  }
+
+  public int getWorkerCount() {
+    return exchange.getWorkerCount();
+  }
+
+  /** Applies {@code action} to every element, on all of this worker's cores. */
+  public <T> void runInParallel(List<T> elements, Consumer<T> action) {
+    scheduler.runInParallel(elements.size(), index -> action.accept(elements.get(index)));
+  }
+
+  /** Returns the results of {@code function} in order, computed on all of this worker's cores. */
+  public <T, R> List<R> mapInParallel(List<T> elements, Function<T, R> function) {
+    var results = new AtomicReferenceArray<R>(elements.size());
+    scheduler.runInParallel(
+        elements.size(), index -> results.set(index, function.apply(elements.get(index))));
+    return IntStream.range(0, elements.size()).mapToObj(results::get).toList();
+  }
+}

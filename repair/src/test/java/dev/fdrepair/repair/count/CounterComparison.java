@@ -1,0 +1,154 @@
+package dev.fdrepair.repair.count;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.fdrepair.core.Schema;
+import dev.fdrepair.core.Value;
+import dev.fdrepair.core.env.Scheduler;
+import dev.fdrepair.core.rules.RuleSet;
+import dev.fdrepair.core.table.Explanation;
+import dev.fdrepair.core.table.RewriteReason;
+import dev.fdrepair.core.table.RowBatch;
+import dev.fdrepair.repair.local.HashMapGroupCounter;
+import dev.fdrepair.repair.local.InMemoryCluster;
+import dev.fdrepair.repair.screen.ScreenOptions;
+import dev.fdrepair.repair.screen.Worker;
+import dev.fdrepair.repair.table.RewriteCause;
+import dev.fdrepair.repair.table.TouchedCells;
+import dev.fdrepair.repair.table.WorkingTable;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+
+/**
+ * Records calls and their results on one table with a {@link HashMapGroupCounter}, then replays
+ * them on distributed counters. Worker w gets the batches {@code [2w, 2w + 2)}.
+ */
+final class CounterComparison {
+  static final int BATCHES_PER_WORKER = 2;
+
+  private static final RewriteCause CAUSE =
+      new RewriteCause(0, 0, RewriteReason.VOTE, new Explanation("", List.of(), 0, List.of()));
+
+  private final List<RowBatch> batches;
+  private final WorkingTable wholeTable;
+  private final GroupCounter reference;
+  private final int workerCount;
+  private final List<Consumer<Part>> steps = new ArrayList<>();
+  private TouchedCells touchedCells;
+
+  private record Part(Worker worker, GroupCounter counter, int firstRow) {
+    boolean containsRow(int row) {
+      return row >= firstRow && row - firstRow < worker.table().getSnapshot().getRowLimit();
+    }
+  }
+
+  private record ComparableRows(
+      int determinant, GroupKey key, GroupSummary summary, List<Integer> rows) {
+    ComparableRows(GroupRows group, IntStream rows) {
+      this(group.determinant().index(), group.key(), group.summary(), rows.boxed().toList());
+    }
+  }
+
+  CounterComparison(Schema schema, RuleSet ruleSet, List<RowBatch> batches) {
+    this.batches = batches;
+    wholeTable = new WorkingTable(schema, ruleSet, batches);
+    reference = new HashMapGroupCounter(wholeTable);
+    workerCount = batches.size() / BATCHES_PER_WORKER;
+  }
+
+  WorkingTable getWholeTable() {
+    return wholeTable;
+  }
+
+  /** Makes the replay incremental. The batch indexes are those of the whole table. */
+  void setTouchedCells(TouchedCells touchedCells) {
+    this.touchedCells = touchedCells;
+  }
+
+  void setValue(int row, int column, Value value) {
+    wholeTable.setValue(row, column, value, CAUSE);
+    steps.add(part -> {
+      if (part.containsRow(row)) {
+        part.worker().table().setValue(row - part.firstRow(), column, value, CAUSE);
+      }
+    });
+  }
+
+  Violations findViolations(List<Integer> columns, RowSelection selection) {
+    Violations expected = reference.findViolations(columns, selection);
+    steps.add(part -> {
+      Violations actual = part.counter().findViolations(columns, selection);
+      assertThat(actual.groupCountsByRule()).isEqualTo(expected.groupCountsByRule());
+      assertEqualRows(part, actual.localGroups(), expected.localGroups());
+    });
+    return expected;
+  }
+
+  void lookUpGroups(List<GroupKey> keys) {
+    List<GroupSummary> expected = reference.lookUpGroups(keys);
+    steps.add(part ->
+        assertThat(part.counter().lookUpGroups(selectShare(part, keys)))
+            .isEqualTo(selectShare(part, expected)));
+  }
+
+  void findGroupRows(List<GroupKey> keys) {
+    List<GroupRows> expected = reference.findGroupRows(keys);
+    steps.add(part ->
+        assertEqualRows(part, part.counter().findGroupRows(selectShare(part, keys)), expected));
+  }
+
+  /** Asserts that every worker gets its part of each recorded result. */
+  InMemoryCluster replayCalls(
+      Scheduler scheduler, long seed, ScreenOptions options, ResolverStrategy strategy) {
+    var cluster = new InMemoryCluster(scheduler, workerCount);
+    cluster.runJob(exchange -> {
+      int firstBatch = exchange.getWorkerIndex() * BATCHES_PER_WORKER;
+      Worker worker = Worker.create(createTable(firstBatch), exchange, scheduler, seed);
+      var counter = new DistributedGroupCounter(worker, options, strategy);
+      var part = new Part(worker, counter, wholeTable.getSnapshot().getFirstRow(firstBatch));
+      steps.forEach(step -> step.accept(part));
+      return part;
+    });
+    return cluster;
+  }
+
+  private WorkingTable createTable(int firstBatch) {
+    return new WorkingTable(
+        wholeTable.getSchema(),
+        wholeTable.getRuleSet(),
+        batches.subList(firstBatch, firstBatch + BATCHES_PER_WORKER),
+        touchedCells == null
+            ? null
+            : (batch, column) -> touchedCells.getTouchedRows(firstBatch + batch, column));
+  }
+
+  private <T> List<T> selectShare(Part part, List<T> elements) {
+    return IntStream.range(0, elements.size())
+        .filter(index -> index % workerCount == part.worker().getIndex())
+        .mapToObj(elements::get)
+        .toList();
+  }
+
+  private static void assertEqualRows(Part part, List<GroupRows> actual, List<GroupRows> whole) {
+    List<ComparableRows> expected =
+        whole.stream()
+            .map(group ->
+                new ComparableRows(group, Arrays.stream(group.rows()).filter(part::containsRow)))
+            .filter(group -> !group.rows().isEmpty())
+            .sorted(
+                Comparator.comparingInt(ComparableRows::determinant)
+                    .thenComparing(group -> group.rows().getFirst()))
+            .toList();
+    assertThat(
+            actual.stream()
+                .map(group ->
+                    new ComparableRows(
+                        group, Arrays.stream(group.rows()).map(row -> row + part.firstRow())))
+                .toList())
+        .isEqualTo(expected);
+  }
+}

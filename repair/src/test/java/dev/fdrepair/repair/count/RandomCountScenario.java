@@ -1,0 +1,215 @@
+package dev.fdrepair.repair.count;
+
+import dev.fdrepair.core.Schema;
+import dev.fdrepair.core.Value;
+import dev.fdrepair.core.rules.Condition;
+import dev.fdrepair.core.rules.Rule;
+import dev.fdrepair.core.rules.RuleSet;
+import dev.fdrepair.core.rules.RuleSet.PreferEdits;
+import dev.fdrepair.core.rules.RuleSet.PreferLatest;
+import dev.fdrepair.core.rules.RuleSet.Preference;
+import dev.fdrepair.core.rules.RuleSet.Trust;
+import dev.fdrepair.core.table.RowBatch;
+import dev.fdrepair.repair.local.HashMapGroupCounter;
+import dev.fdrepair.repair.local.HeapRowBatch;
+import dev.fdrepair.repair.table.Snapshot;
+import dev.fdrepair.repair.table.WorkingTable;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.SplittableRandom;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/** Draws a table, its rules and a sequence of rewrites and counter calls from one seed. */
+final class RandomCountScenario {
+  private static final int COLUMN_COUNT = 7;
+  private static final List<Integer> ALL_COLUMNS =
+      IntStream.range(0, COLUMN_COUNT).boxed().toList();
+  private static final Schema SCHEMA =
+      new Schema(ALL_COLUMNS.stream().map(column -> "c" + column).toList(), List.of(0), List.of(0));
+
+  private final SplittableRandom random;
+  private final int entityCount;
+  private final double errorRate;
+  private final RuleSet ruleSet;
+  private final CounterComparison comparison;
+  private final int[] liveRows;
+
+  private RandomCountScenario(SplittableRandom random) {
+    this.random = random;
+    entityCount = drawElement(List.of(4, 60, 1_000));
+    errorRate = drawElement(List.of(0.0, 0.002, 0.02, 0.3));
+    ruleSet = drawRuleSet();
+    int batchCount = CounterComparison.BATCHES_PER_WORKER * drawElement(List.of(1, 2, 3, 7));
+    List<RowBatch> batches = Stream.generate(this::drawBatch).limit(batchCount).toList();
+    comparison = new CounterComparison(SCHEMA, ruleSet, batches);
+    Snapshot snapshot = comparison.getWholeTable().getSnapshot();
+    liveRows = IntStream.range(0, snapshot.getRowLimit()).filter(snapshot::isLive).toArray();
+  }
+
+  static CounterComparison recordCalls(SplittableRandom random, boolean isIncremental) {
+    var scenario = new RandomCountScenario(random);
+    if (isIncremental) {
+      scenario.touchOneRowPerViolation();
+    }
+    for (int step = 0; step < 10; step++) {
+      scenario.recordRandomStep();
+    }
+    scenario.comparison.findViolations(ALL_COLUMNS, RowSelection.DISSENTING);
+    return scenario.comparison;
+  }
+
+  private void recordRandomStep() {
+    switch (random.nextInt(5)) {
+      case 0 ->
+          comparison.findViolations(drawColumns(6), drawElement(List.of(RowSelection.values())));
+      case 1 -> {
+        List<Grouping> groupings = Stream.generate(this::drawLookupGrouping).limit(3).toList();
+        comparison.lookUpGroups(drawList(40, () -> drawKey(drawElement(groupings))));
+      }
+      case 2 -> comparison.findGroupRows(drawList(10, () -> drawKey(drawDeterminantGrouping())));
+      default -> rewriteCells();
+    }
+  }
+
+  /** Half of the rewrites hit the same few rows, and some restore the snapshot value. */
+  private void rewriteCells() {
+    for (int i = random.nextInt(60); i > 0 && liveRows.length > 0; i--) {
+      int rowLimit = random.nextBoolean() ? liveRows.length : Math.min(5, liveRows.length);
+      int row = liveRows[random.nextInt(rowLimit)];
+      int column = drawColumn();
+      Value snapshotValue = comparison.getWholeTable().getSnapshot().getValue(row, column);
+      comparison.setValue(row, column, random.nextInt(4) == 0 ? snapshotValue : drawError(column));
+    }
+  }
+
+  private void touchOneRowPerViolation() {
+    WorkingTable table = comparison.getWholeTable();
+    List<BitSet> rowsByColumn = Stream.generate(BitSet::new).limit(COLUMN_COUNT).toList();
+    var violations = new HashMapGroupCounter(table).findViolations(ALL_COLUMNS, RowSelection.ALL);
+    for (GroupRows group : violations.localGroups()) {
+      Grouping grouping = group.key().grouping();
+      var columns = random.nextBoolean() ? grouping.getKeyColumns() : grouping.getValueColumns();
+      rowsByColumn.get(drawElement(columns)).set(group.rows()[random.nextInt(group.rows().length)]);
+    }
+    Snapshot snapshot = table.getSnapshot();
+    comparison.setTouchedCells((batch, column) ->
+        ((BitSet) rowsByColumn.get(column).clone())
+            .get(snapshot.getFirstRow(batch), snapshot.getFirstRow(batch + 1)));
+  }
+
+  private RuleSet drawRuleSet() {
+    List<Rule> rules = new ArrayList<>();
+    for (int ruleCount = random.nextInt(1, 10); rules.size() < ruleCount; ) {
+      int keyColumn = random.nextInt(COLUMN_COUNT - 1);
+      int dependent = random.nextInt(4) == 0 ? drawColumn() : keyColumn + 1;
+      int secondKeyColumn = random.nextInt(4) == 0 ? drawColumn() : keyColumn;
+      List<Integer> key = Stream.of(keyColumn, secondKeyColumn).distinct().sorted().toList();
+      if (!key.contains(dependent)) {
+        rules.add(new Rule(rules.size(), key, dependent, drawRarely(this::drawCondition), ""));
+      }
+    }
+    Supplier<Preference> preference =
+        () ->
+            random.nextBoolean()
+                ? new PreferEdits(drawColumn())
+                : new PreferLatest(drawColumn(), drawColumn());
+    return new RuleSet(
+        rules,
+        drawRarely(this::drawCondition),
+        List.of(),
+        drawRarely(this::drawTrust),
+        drawRarely(preference));
+  }
+
+  private RowBatch drawBatch() {
+    List<Value[]> rows = drawList(drawElement(List.of(0, 20, 300, 300)), this::drawRow);
+    var deletedRows = new BitSet();
+    IntStream.range(0, rows.size()).filter(_ -> random.nextInt(20) == 0).forEach(deletedRows::set);
+    return HeapRowBatch.of(COLUMN_COUNT, rows)
+        .withDeletedRows(deletedRows)
+        .withEditTimes((row, column) -> (row + column) % 11 == 0 ? row % 7 : 0);
+  }
+
+  private Value[] drawRow() {
+    int entity = random.nextInt(entityCount);
+    var row = new Value[COLUMN_COUNT];
+    Arrays.setAll(
+        row,
+        column -> random.nextDouble() < errorRate ? drawError(column) : getValue(entity, column));
+    return row;
+  }
+
+  private Value drawError(int column) {
+    return switch (random.nextInt(4)) {
+      case 0 -> null;
+      case 1 -> Value.of("x".repeat(random.nextInt(200)));
+      default -> getValue(random.nextInt(entityCount), column);
+    };
+  }
+
+  /** Each column determines the later ones. */
+  private static Value getValue(int entity, int column) {
+    return Value.of(Integer.toString(entity >> column));
+  }
+
+  private GroupKey drawKey(Grouping grouping) {
+    Value[] row = drawRow();
+    var values =
+        grouping.getKeyColumns().stream()
+            .map(column -> Objects.requireNonNullElse(row[column], Value.of("absent")));
+    return new GroupKey(grouping, values.toList());
+  }
+
+  private Grouping drawLookupGrouping() {
+    Grouping indexed = drawDeterminantGrouping();
+    return switch (random.nextInt(4)) {
+      case 0 -> indexed;
+      case 1 -> indexed.withValueColumns(drawList(1, () -> drawElement(indexed.getValueColumns())));
+      case 2 -> new Grouping(List.of(drawColumn()), List.of(), List.of(), ruleSet.trusts());
+      default ->
+          new Grouping(
+              Stream.of(drawColumn(), drawColumn()).distinct().toList(),
+              drawRarely(this::drawCondition),
+              drawColumns(2),
+              drawRarely(this::drawTrust));
+    };
+  }
+
+  private Grouping drawDeterminantGrouping() {
+    return drawElement(Determinant.listDeterminants(ruleSet)).grouping();
+  }
+
+  private Trust drawTrust() {
+    return new Trust(drawCondition(), random.nextInt(1, 6));
+  }
+
+  private Condition drawCondition() {
+    int column = drawColumn();
+    return new Condition(column, getValue(random.nextInt(entityCount), column));
+  }
+
+  private int drawColumn() {
+    return random.nextInt(COLUMN_COUNT);
+  }
+
+  private List<Integer> drawColumns(int maxCount) {
+    return drawList(maxCount, this::drawColumn).stream().distinct().toList();
+  }
+
+  private <T> List<T> drawRarely(Supplier<T> supplier) {
+    return drawList(random.nextInt(3) == 0 ? 2 : 0, supplier);
+  }
+
+  private <T> List<T> drawList(int maxSize, Supplier<T> supplier) {
+    return Stream.generate(supplier).limit(random.nextInt(maxSize + 1)).toList();
+  }
+
+  private <T> T drawElement(List<T> elements) {
+    return elements.get(random.nextInt(elements.size()));
+  }
+}
