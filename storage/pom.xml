@@ -18,6 +18,11 @@
       <groupId>com.google.protobuf</groupId>
       <artifactId>protobuf-java</artifactId>
     </dependency>
+    <dependency>
+      <groupId>dev.fdrepair</groupId>
+      <artifactId>fdrepair-workload</artifactId>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 
   <build>

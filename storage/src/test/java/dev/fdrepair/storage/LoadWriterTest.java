@@ -1,0 +1,99 @@
+package dev.fdrepair.storage;
+
+import static dev.fdrepair.storage.StoreFixture.createKey;
+import static dev.fdrepair.storage.StoreFixture.createRow;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.fdrepair.core.ErrorCode;
+import dev.fdrepair.storage.file.FileKind;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.OptionalInt;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class LoadWriterTest {
+  private final StoreFixture fixture = new StoreFixture();
+
+  @ParameterizedTest(name = "duplicate at row {0}")
+  @ValueSource(ints = {5, 50})
+  void duplicateKeyIsReportedWithBothSourceTags(int duplicateRow) {
+    List<List<String>> rows = new ArrayList<>(createRows(0, 60));
+    rows.set(duplicateRow, createRow("0", "other", null));
+
+    assertThatThrownBy(() -> fixture.loadRows(rows))
+        .isInstanceOf(DuplicateKeyException.class)
+        .extracting("key", "firstSourceTag", "secondSourceTag")
+        .containsExactly(createKey("0"), 0L, (long) duplicateRow);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"FIRST, 0", "LAST, 99"})
+  void sourceTagSelectsTheWinnerWhateverTheArrivalOrder(
+      DuplicatePolicy policy, String expectedTag) {
+    var writer = new LoadWriter(fixture.files, fixture.createOptions(policy), _ -> {});
+    for (int i = 0; i < 100; i++) {
+      int sourceTag = (37 * i + 50) % 100;
+      StoreFixture.addRow(writer, createRow("key", Integer.toString(sourceTag), ""), sourceTag);
+    }
+    fixture.commitLoad(writer.finish());
+
+    assertThat(fixture.scanLiveRows()).containsExactly(createRow("key", expectedTag, ""));
+  }
+
+  @Test
+  void stagedLoadSurvivesARestartAndIsInvisibleUntilTheCommit() {
+    StagedLoad load =
+        fixture.writeLoad(fixture.createOptions(DuplicatePolicy.ERROR), createRows(0, 40));
+    assertThat(fixture.disk.contents.keySet()).containsExactlyInAnyOrderElementsOf(load.files());
+    fixture.store.stageLoad(9, load.fileName());
+    fixture.restoreStore(fixture.takeCheckpoint());
+    assertThat(fixture.scanLiveRows()).isEmpty();
+
+    fixture.commitOperation(9);
+
+    assertThat(fixture.scanLiveRows()).isEqualTo(createRows(0, 40));
+  }
+
+  @Test
+  void compactionDoesNotCopyLoadedRowsThatReplaceWholeRows() {
+    fixture.loadRows(createRows(0, 32));
+    fixture.loadRows(createRows(16, 64));
+    List<String> loadedSegments = listSegmentFiles();
+    List<String> filesBefore = fixture.store.getLiveFiles();
+
+    fixture.scheduler.runTasks();
+
+    assertThat(fixture.store.getLiveFiles()).isNotEqualTo(filesBefore);
+    assertThat(listSegmentFiles()).isEqualTo(loadedSegments);
+    assertThat(fixture.scanLiveRows()).isEqualTo(createRows(0, 64));
+  }
+
+  @Test
+  void nullKeyIsRejected() {
+    assertThatThrownBy(() -> fixture.loadRows(List.of(createRow(null, "10001", "New York"))))
+        .hasFieldOrPropertyWithValue("code", ErrorCode.INVALID_INPUT);
+  }
+
+  @Test
+  void columnsWithoutTheKeyAreRejected() {
+    var options = new LoadOptions(List.of(1, 2), DuplicatePolicy.ERROR, OptionalInt.empty());
+
+    assertThatThrownBy(() -> fixture.writeLoad(options, List.of()))
+        .hasMessageContaining("primary key");
+  }
+
+  private List<String> listSegmentFiles() {
+    return fixture.disk.contents.keySet().stream().filter(FileKind.SEGMENT::matchesName).toList();
+  }
+
+  private static List<List<String>> createRows(int firstId, int endId) {
+    return IntStream.range(firstId, endId)
+        .mapToObj(id -> createRow(Integer.toString(id), "zip", null))
+        .toList();
+  }
+}

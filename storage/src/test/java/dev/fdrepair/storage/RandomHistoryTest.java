@@ -1,0 +1,336 @@
+package dev.fdrepair.storage;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.collect.Lists;
+import dev.fdrepair.core.Schema;
+import dev.fdrepair.core.Value;
+import dev.fdrepair.core.table.Explanation;
+import dev.fdrepair.core.table.Rewrite;
+import dev.fdrepair.core.table.RewriteReason;
+import dev.fdrepair.core.table.RowBatch;
+import dev.fdrepair.core.table.ValueCount;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.Collections;
+import java.util.Deque;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.OptionalInt;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/**
+ * Applies seeded random histories to a store and to a {@link TableModel}, and compares all reads.
+ */
+class RandomHistoryTest {
+  private static final int STEP_COUNT = 400;
+  private static final int RETAINED_COUNT = 3;
+  private static final Schema SCHEMA =
+      Schema.of(List.of("a", "minor", "b", "major", "c"), List.of("major", "minor"), List.of());
+  private static final List<Integer> VALUE_COLUMNS = List.of(0, 2, 4);
+  private static final List<List<Value>> KEYS =
+      IntStream.range(0, 60)
+          .mapToObj(i -> StoreFixture.createKey("1".repeat(i % 3), "1".repeat(i / 3)))
+          .toList();
+
+  /** The expected state of an operation whose id is its marker position. */
+  private record Operation(long id, TableModel snapshot, List<CellRewrite> rewrites) {}
+
+  private final StoreFixture fixture = new StoreFixture(SCHEMA);
+  private final TableModel live = new TableModel(SCHEMA);
+  private final NavigableMap<Long, TableModel> versions = new TreeMap<>();
+  private final Deque<Operation> retainedOperations = new ArrayDeque<>();
+  private final Map<Long, List<LogEntry>> committedLogs = new TreeMap<>();
+  private final Map<TableSnapshot, TableModel> openSnapshots = new LinkedHashMap<>();
+  private Operation stagedOperation;
+  private SplittableRandom random;
+
+  static IntStream getSeeds() {
+    return IntStream.range(0, Integer.getInteger("storage.seedCount", 60));
+  }
+
+  @ParameterizedTest(name = "seed {0}")
+  @MethodSource("getSeeds")
+  void everyReadMatchesTheModel(int seed) {
+    random = new SplittableRandom(seed);
+    for (int step = 0; step < STEP_COUNT; step++) {
+      switch (random.nextInt(30)) {
+        case 0 -> checkAllReads();
+        case 1 -> fixture.restoreStore(fixture.takeCheckpoint());
+        case 2 -> openSnapshots.put(fixture.store.openLive(), live.createCopy());
+        case 3, 4, 5 -> runMaintenance();
+        default -> mutateTable();
+      }
+    }
+    checkAllReads();
+  }
+
+  /** Runs the background tasks, with further mutations while they write their files. */
+  private void runMaintenance() {
+    fixture.disk.beforeCreate =
+        () -> {
+          fixture.disk.beforeCreate = () -> {};
+          IntStream.range(0, random.nextInt(8)).forEach(_ -> mutateTable());
+        };
+    fixture.scheduler.runTasks();
+    fixture.disk.beforeCreate = () -> {};
+    fixture.deleteUnreferencedFiles();
+  }
+
+  private void mutateTable() {
+    int choice = random.nextInt(24);
+    if (choice >= 8) {
+      putRow();
+    } else if (choice >= 4) {
+      List<Value> key = selectElement(KEYS);
+      fixture.store.deleteRow(key);
+      live.rows.remove(key);
+    } else if (stagedOperation != null) {
+      finishOperation();
+    } else if (choice == 0) {
+      loadRows();
+    } else if (choice == 1 && !committedLogs.isEmpty()) {
+      stageUndo();
+    } else {
+      stagePass();
+    }
+  }
+
+  private void putRow() {
+    List<Value> key = selectElement(KEYS);
+    List<Cell> cells =
+        selectColumns().stream().map(column -> new Cell(column, drawValue())).toList();
+    long editTime = random.nextLong(1, 1000);
+    fixture.store.putRow(key, cells, ++fixture.position, editTime);
+    live.putRow(key, cells, fixture.position, editTime);
+  }
+
+  private void loadRows() {
+    List<Integer> columns = new ArrayList<>(SCHEMA.keyColumns());
+    columns.addAll(random.nextBoolean() ? VALUE_COLUMNS : selectColumns());
+    boolean ifNewer = columns.contains(0) && random.nextBoolean();
+    DuplicatePolicy policy = random.nextBoolean() ? DuplicatePolicy.FIRST : DuplicatePolicy.LAST;
+    List<List<String>> rows = new ArrayList<>();
+    Map<List<Value>, List<Value>> winners = new LinkedHashMap<>();
+    for (int count = random.nextInt(70); count > 0; count--) {
+      List<Value> key = selectElement(KEYS);
+      List<Value> row =
+          Stream.concat(key.stream(), Stream.generate(this::drawValue))
+              .limit(columns.size())
+              .toList();
+      rows.add(StoreFixture.toStrings(row));
+      winners.merge(key, row, (first, last) -> policy == DuplicatePolicy.FIRST ? first : last);
+    }
+    retainVersion();
+    var options =
+        new LoadOptions(columns, policy, ifNewer ? OptionalInt.of(0) : OptionalInt.empty());
+    StagedLoad load = fixture.writeLoad(options, rows);
+    assertThat(load.rowCount()).isEqualTo(winners.size());
+    fixture.commitLoad(load);
+    winners.forEach((key, row) -> loadModelRow(options, key, row));
+  }
+
+  private void loadModelRow(LoadOptions options, List<Value> key, List<Value> row) {
+    List<Integer> columns = options.columns();
+    List<String> existing = live.getRow(key);
+    if (options.ifNewerColumn().isEmpty()
+        || existing == null
+        || parseTime(row.get(columns.indexOf(0))) > parseTime(existing.getFirst())) {
+      List<Cell> cells =
+          IntStream.range(0, row.size())
+              .mapToObj(i -> new Cell(columns.get(i), row.get(i)))
+              .toList();
+      live.putRow(key, cells, fixture.position, 0);
+    }
+  }
+
+  private static int parseTime(Object cell) {
+    return cell == null || cell.toString().isEmpty() ? -1 : Integer.parseInt(cell.toString());
+  }
+
+  private void stagePass() {
+    stagedOperation = new Operation(fixture.addMarker(), live.createCopy(), new ArrayList<>());
+    putRow();
+    try (var writer = new PatchWriter(fixture.files)) {
+      for (RowBatch batch : fixture.store.openBeforePatch(stagedOperation.id()).getBatches()) {
+        List<Rewrite> rewrites = new ArrayList<>();
+        for (int row :
+            StoreFixture.streamLiveRows(batch).filter(_ -> random.nextBoolean()).toArray()) {
+          selectColumns().forEach(column -> rewrites.add(drawRewrite(batch, row, column)));
+        }
+        Collections.shuffle(rewrites, random);
+        writer.addRewrites(batch, rewrites);
+      }
+      fixture.store.stagePatch(stagedOperation.id(), writer.finish());
+    }
+  }
+
+  private Rewrite drawRewrite(RowBatch batch, int row, int column) {
+    List<Value> key = readKey(batch, row);
+    Value oldValue = Value.ofNullable(stagedOperation.snapshot().getRow(key).get(column));
+    Value newValue = drawValue();
+    long classId = random.nextLong();
+    int ruleIndex = random.nextInt(-1, 70);
+    List<ValueCount> votes = List.of(new ValueCount(drawValue(), 5), new ValueCount(newValue, 2));
+    var explanation = new Explanation("most votes", List.of(ruleIndex, 3), 7, votes);
+    stagedOperation
+        .rewrites()
+        .add(
+            new CellRewrite(
+                key,
+                column,
+                oldValue,
+                newValue,
+                classId,
+                ruleIndex,
+                RewriteReason.DETACH,
+                explanation));
+    return new Rewrite(
+        row, column, newValue, classId, ruleIndex, RewriteReason.DETACH, explanation);
+  }
+
+  private void stageUndo() {
+    long passId = selectElement(List.copyOf(committedLogs.keySet()));
+    long undoId = fixture.addMarker();
+    RewriteLog log = fixture.store.findRewriteLog(passId).orElseThrow();
+    UndoPatch patch = fixture.store.openBeforePatch(undoId).writeUndoPatch(log);
+    fixture.store.stagePatch(undoId, patch.fileName());
+    List<CellRewrite> rewrites = fixture.readLog(undoId).stream().map(LogEntry::rewrite).toList();
+    List<CellRewrite> restorable =
+        committedLogs.get(passId).stream()
+            .map(LogEntry::rewrite)
+            .filter(cell -> !live.isSuperseded(cell, passId))
+            .filter(cell ->
+                Objects.equals(
+                    Value.ofNullable(live.getRow(cell.key()).get(cell.column())), cell.newValue()))
+            .toList();
+    assertThat(
+            Lists.transform(
+                rewrites,
+                cell ->
+                    Arrays.<Object>asList(
+                        cell.key(), cell.column(), cell.oldValue(), cell.newValue())))
+        .containsExactlyInAnyOrderElementsOf(
+            Lists.transform(
+                restorable,
+                cell ->
+                    Arrays.<Object>asList(
+                        cell.key(), cell.column(), cell.newValue(), cell.oldValue())));
+    assertThat(patch.skippedCellCount()).isEqualTo(log.getEntryCount() - restorable.size());
+    stagedOperation = new Operation(undoId, live.createCopy(), rewrites);
+  }
+
+  private void finishOperation() {
+    Operation operation = stagedOperation;
+    stagedOperation = null;
+    if (random.nextInt(5) == 0) {
+      fixture.store.discardOperation(operation.id());
+      return;
+    }
+    retainVersion();
+    fixture.commitOperation(operation.id());
+    committedLogs.put(operation.id(), live.applyPatch(operation.rewrites(), operation.id()));
+    retainedOperations.add(operation);
+    if (retainedOperations.size() > RETAINED_COUNT) {
+      fixture.store.releaseSnapshot(retainedOperations.remove().id());
+    }
+  }
+
+  private void retainVersion() {
+    long version = fixture.store.getVersion();
+    versions.put(version, live.createCopy());
+    versions.headMap(version - RETAINED_COUNT).clear();
+    fixture.store.releaseVersionsBefore(version - RETAINED_COUNT);
+  }
+
+  private void checkAllReads() {
+    TableStore store = fixture.store;
+    for (List<Value> key : KEYS) {
+      assertThat(StoreFixture.toStrings(store.getRow(key, fixture.allColumns)))
+          .isEqualTo(live.getRow(key));
+    }
+    checkSnapshot(store.openVersion(store.getVersion()), live);
+    openSnapshots.forEach(this::checkSnapshot);
+    openSnapshots.clear();
+    versions.forEach((version, expected) -> checkSnapshot(store.openVersion(version), expected));
+    Stream.concat(retainedOperations.stream(), Stream.ofNullable(stagedOperation))
+        .forEach(this::checkOperation);
+    committedLogs.forEach(this::checkLog);
+  }
+
+  private void checkOperation(Operation operation) {
+    checkSnapshot(fixture.store.openBeforePatch(operation.id()), operation.snapshot());
+    TableModel repaired = operation.snapshot().createCopy();
+    repaired.applyPatch(operation.rewrites(), operation.id());
+    checkSnapshot(fixture.store.openAfterPatch(operation.id()), repaired);
+  }
+
+  private void checkLog(long operationId, List<LogEntry> expected) {
+    RewriteLog log = fixture.store.findRewriteLog(operationId).orElseThrow();
+    assertThat(log.getEntryCount()).isEqualTo(expected.size());
+    assertThat(new HashSet<>(fixture.readLog(operationId))).isEqualTo(new HashSet<>(expected));
+    List<Value> key = selectElement(KEYS);
+    assertThat(log.findEntries(key))
+        .isEqualTo(expected.stream().filter(entry -> entry.rewrite().key().equals(key)).toList());
+  }
+
+  private void checkSnapshot(TableSnapshot snapshot, TableModel expected) {
+    long baseline = random.nextLong(fixture.position + 1);
+    List<BitSet> changedRows = snapshot.getRowsChangedAfter(baseline);
+    Set<List<Value>> scannedKeys = new HashSet<>();
+    for (int i = 0; i < changedRows.size(); i++) {
+      RowBatch batch = snapshot.getBatches().get(i);
+      var expectedChangedRows = new BitSet();
+      for (int row : StoreFixture.streamLiveRows(batch).toArray()) {
+        List<Value> key = readKey(batch, row);
+        assertThat(scannedKeys.add(key)).isTrue();
+        assertThat(fixture.readRow(batch, row)).isEqualTo(expected.getRow(key));
+        List<TableModel.ModelCell> cells = expected.rows.get(key);
+        assertThat(
+                Lists.transform(fixture.allColumns, column -> batch.getEditTimeMillis(row, column)))
+            .isEqualTo(
+                Lists.transform(cells, cell -> cell.rewriteCount() == 0 ? cell.editTime() : 0));
+        expectedChangedRows.set(
+            row, cells.stream().anyMatch(cell -> cell.changePosition() > baseline));
+      }
+      assertThat(changedRows.get(i)).isEqualTo(expectedChangedRows);
+    }
+    assertThat(snapshot.getRowCount())
+        .isEqualTo(expected.rows.size())
+        .isEqualTo(scannedKeys.size());
+    List<Value> key = selectElement(KEYS);
+    assertThat(StoreFixture.toStrings(snapshot.getRow(key, fixture.allColumns)))
+        .isEqualTo(expected.getRow(key));
+  }
+
+  private static List<Value> readKey(RowBatch batch, int row) {
+    return SCHEMA.keyColumns().stream()
+        .map(column -> batch.getColumn(column).getValue(row))
+        .toList();
+  }
+
+  private Value drawValue() {
+    int number = random.nextInt(-2, 8);
+    return number == -2 ? null : Value.of(number == -1 ? "" : Integer.toString(number));
+  }
+
+  private List<Integer> selectColumns() {
+    return VALUE_COLUMNS.stream().filter(_ -> random.nextBoolean()).toList();
+  }
+
+  private <T> T selectElement(List<T> elements) {
+    return elements.get(random.nextInt(elements.size()));
+  }
+}

@@ -1,0 +1,239 @@
+package dev.fdrepair.storage;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.fdrepair.core.Hashes;
+import dev.fdrepair.core.Value;
+import dev.fdrepair.core.env.Environment;
+import dev.fdrepair.core.table.ColumnVector;
+import dev.fdrepair.core.table.Explanation;
+import dev.fdrepair.core.table.Rewrite;
+import dev.fdrepair.core.table.RewriteReason;
+import dev.fdrepair.core.table.RowBatch;
+import dev.fdrepair.core.table.ValueCount;
+import dev.fdrepair.storage.column.EncodedColumn;
+import dev.fdrepair.storage.file.FileKind;
+import dev.fdrepair.workload.RowBuffer;
+import dev.fdrepair.workload.Workload;
+import dev.fdrepair.workload.Workloads;
+import java.lang.management.ManagementFactory;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.OptionalInt;
+import java.util.SplittableRandom;
+import java.util.stream.IntStream;
+
+/**
+ * Measures one shard of the insurer table on one thread.
+ *
+ * <p>Arguments: an empty directory, the shard's row count, and the whole table's row count.
+ */
+final class StorageBenchmark implements FileListener {
+  private static final int REPEAT_COUNT = 3;
+  private static final int RANGE_ROW_COUNT = 2048;
+  private static final int GET_COUNT = 100_000;
+  private static final int PUT_COUNT = 4_000;
+  private static final int ROWS_PER_REWRITE = 60;
+
+  private final SplittableRandom random = new SplittableRandom(1);
+  private final Environment environment;
+  private final Path directory;
+  private final int rowCount;
+  private final Workload workload;
+  private final TableFiles files;
+  private final TableStore store;
+  private final List<Integer> allColumns;
+  private long position;
+
+  private StorageBenchmark(Environment environment, String[] arguments) {
+    this.environment = environment;
+    directory = Path.of(arguments[0]);
+    rowCount = Integer.parseInt(arguments[1]);
+    workload = Workloads.createWorkload("insurer", Long.parseLong(arguments[2]), 1, Map.of());
+    files = new TableFiles(environment, directory, workload.getSchema());
+    store = TableStore.create(files, this, 0);
+    allColumns = IntStream.range(0, workload.getSchema().getColumnCount()).boxed().toList();
+  }
+
+  static void main(String[] arguments) {
+    try (Environment environment = Environment.createReal()) {
+      var benchmark = new StorageBenchmark(environment, arguments);
+      benchmark.measureLoad();
+      for (int i = 0; i < REPEAT_COUNT; i++) {
+        benchmark.measureReads();
+        benchmark.measureWrites();
+        benchmark.measurePatch();
+      }
+    }
+  }
+
+  private void measureLoad() {
+    environment.disk().createDirectories(directory);
+    var row = new RowBuffer();
+    measureTime(
+        "generate only, per row",
+        rowCount,
+        () ->
+            IntStream.range(0, rowCount).forEach(i -> workload.generateDirtyRow(getRowId(i), row)));
+    measureTime(
+        "generate and load, per row", rowCount, () -> store.stageLoad(0, writeLoad().fileName()));
+    store.commitOperation(0, 1, ++position);
+    printSize("table, per row", store.getLiveFiles(), rowCount);
+  }
+
+  private StagedLoad writeLoad() {
+    var writer =
+        new LoadWriter(
+            files,
+            new LoadOptions(allColumns, DuplicatePolicy.ERROR, OptionalInt.empty()),
+            _ -> {});
+    var row = new RowBuffer();
+    int[] offsets = new int[allColumns.size()];
+    int[] lengths = new int[allColumns.size()];
+    for (int i = 0; i < rowCount; i++) {
+      workload.generateDirtyRow(getRowId(i), row);
+      for (int column = 0; column < offsets.length; column++) {
+        offsets[column] = row.getOffset(column);
+        lengths[column] =
+            row.getLength(column) == 0 ? LoadWriter.NULL_LENGTH : row.getLength(column);
+      }
+      writer.addRow(row.getBytes(), offsets, lengths, i);
+    }
+    return writer.finish();
+  }
+
+  private void measureReads() {
+    List<RowBatch> batches = store.openLive().getBatches();
+    measureTime(
+        "readCodes, per cell",
+        (long) rowCount * allColumns.size(),
+        () -> batches.forEach(this::readAllCodes));
+    for (String name : List.of("policy_no", "email")) {
+      int column = workload.getSchema().getColumnIndex(name);
+      List<ColumnVector> vectors = batches.stream().map(batch -> batch.getColumn(column)).toList();
+      int[] codes =
+          IntStream.range(0, rowCount / 4 + 1).map(i -> 4 * i + random.nextInt(4)).toArray();
+      long[] hashes = new long[codes.length];
+      measureTime(
+          "hashCodes of every 4th " + name + ", per value",
+          vectors.stream().mapToLong(vector -> vector.getDictionarySize() / 4).sum(),
+          () ->
+              vectors.forEach(vector ->
+                  ((EncodedColumn) vector)
+                      .hashCodes(1, codes, vector.getDictionarySize() / 4, hashes)));
+    }
+    for (List<Integer> columns : List.of(allColumns.subList(26, 28), allColumns)) {
+      measureTime(
+          "get of " + columns.size() + " columns",
+          GET_COUNT,
+          () ->
+              random
+                  .ints(GET_COUNT, 0, rowCount)
+                  .forEach(i -> requireNonNull(store.getRow(getKey(i), columns))));
+    }
+  }
+
+  private void readAllCodes(RowBatch batch) {
+    int[] codes = new int[RANGE_ROW_COUNT];
+    for (int column : allColumns) {
+      for (int row = 0; row < batch.getRowCount(); row += RANGE_ROW_COUNT) {
+        batch
+            .getColumn(column)
+            .readCodes(row, Math.min(RANGE_ROW_COUNT, batch.getRowCount() - row), codes);
+      }
+    }
+  }
+
+  private void measureWrites() {
+    List<Cell> cells = List.of(new Cell(1, Value.of("12.50")));
+    IntStream sameRows = new SplittableRandom(2).ints(PUT_COUNT, 0, rowCount);
+    measureTime(
+        "put",
+        PUT_COUNT,
+        () -> sameRows.forEach(i -> store.putRow(getKey(i), cells, ++position, 1)));
+    measureTime("open a snapshot, per written row", PUT_COUNT, () -> store.openLive().getBatches());
+  }
+
+  private void measurePatch() {
+    long passId = ++position;
+    store.addMarker(passId, position);
+    int rewriteCount = rowCount / ROWS_PER_REWRITE;
+    List<RowBatch> batches = store.openBeforePatch(passId).getBatches();
+    List<List<Rewrite>> rewrites = batches.stream().map(this::drawRewrites).toList();
+    measureTime(
+        "write a patch, per rewrite",
+        rewriteCount,
+        () -> {
+          try (var writer = new PatchWriter(files)) {
+            IntStream.range(0, batches.size())
+                .forEach(i -> writer.addRewrites(batches.get(i), rewrites.get(i)));
+            store.stagePatch(passId, writer.finish());
+          }
+        });
+    printSize(
+        "patch, per rewrite",
+        store.getLiveFiles().stream().filter(FileKind.PATCH::matchesName).toList(),
+        rewriteCount);
+    measureTime(
+        "open the repaired snapshot, per rewrite",
+        rewriteCount,
+        () -> store.openAfterPatch(passId).getBatches());
+    store.discardOperation(passId);
+  }
+
+  private List<Rewrite> drawRewrites(RowBatch batch) {
+    List<Rewrite> rewrites = new ArrayList<>();
+    for (int row :
+        StoreFixture.streamLiveRows(batch).filter(row -> row % ROWS_PER_REWRITE == 0).toArray()) {
+      int column = random.nextInt(1, allColumns.size());
+      ColumnVector vector = batch.getColumn(column);
+      Value newValue = vector.getValue(random.nextInt(batch.getRowCount()));
+      int voteCount = random.nextInt(2, 1000);
+      List<ValueCount> votes =
+          List.of(new ValueCount(newValue, voteCount), new ValueCount(vector.getValue(row), 1));
+      var explanation = new Explanation("most votes", List.of(column), voteCount + 1L, votes);
+      rewrites.add(
+          new Rewrite(
+              row, column, newValue, random.nextLong(), column, RewriteReason.VOTE, explanation));
+    }
+    return rewrites;
+  }
+
+  /** Spreads the shard's rows over the table's ids, as hash partitioning does. */
+  private long getRowId(int index) {
+    long stride = workload.getRowCount() / rowCount;
+    return index * stride + Math.floorMod(Hashes.mixBits(index), stride);
+  }
+
+  private List<Value> getKey(int index) {
+    return List.of(Value.of(Long.toString(getRowId(index))));
+  }
+
+  private void printSize(String label, List<String> names, long count) {
+    long byteCount =
+        names.stream().map(directory::resolve).mapToLong(environment.disk()::getFileSize).sum();
+    System.out.printf(
+        "%-48s %10.1f bytes in %d files%n", label, (double) byteCount / count, names.size());
+  }
+
+  private static void measureTime(String label, long count, Runnable action) {
+    long startCpuNanos = ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime();
+    long startNanos = System.nanoTime();
+    action.run();
+    double elapsedNanos = (double) (System.nanoTime() - startNanos);
+    double cpuNanos =
+        (double) (ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime() - startCpuNanos);
+    System.out.printf(
+        "%-48s %10.2f ns CPU %10.2f ns elapsed%n", label, cpuNanos / count, elapsedNanos / count);
+  }
+
+  @Override
+  public void reportCorruptFile(String name) {
+    throw new AssertionError("corrupt file " + name);
+  }
+
+  @Override
+  public void releaseFiles(List<String> names) {}
+}

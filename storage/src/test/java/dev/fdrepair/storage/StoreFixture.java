@@ -1,0 +1,209 @@
+package dev.fdrepair.storage;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import dev.fdrepair.core.Schema;
+import dev.fdrepair.core.Value;
+import dev.fdrepair.core.env.Environment;
+import dev.fdrepair.core.table.Explanation;
+import dev.fdrepair.core.table.Rewrite;
+import dev.fdrepair.core.table.RewriteReason;
+import dev.fdrepair.core.table.RowBatch;
+import dev.fdrepair.storage.segment.SegmentLimits;
+import java.io.ByteArrayOutputStream;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
+import java.util.OptionalInt;
+import java.util.SplittableRandom;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/**
+ * A store on a fake disk, driven as a shard would drive it. Its limits are tiny, so that a few
+ * dozen rows exercise segment boundaries and compaction. Rows are lists of strings in column order.
+ */
+final class StoreFixture implements FileListener {
+  static final Explanation EXPLANATION = new Explanation("most votes", List.of(0), 3, List.of());
+  private static final StorageLimits LIMITS =
+      new StorageLimits(
+          new SegmentLimits(16, 1 << 20), new SegmentLimits(24, 1 << 20), 12, 1 << 14);
+
+  final FakeDisk disk = new FakeDisk();
+  final FakeScheduler scheduler = new FakeScheduler();
+  final List<String> corruptFiles = new ArrayList<>();
+  final Schema schema;
+  final TableFiles files;
+  final List<Integer> allColumns;
+  TableStore store;
+  long position;
+
+  /** Creates the table (id, zip, city). */
+  StoreFixture() {
+    this(Schema.of(List.of("id", "zip", "city"), List.of("id"), List.of()));
+  }
+
+  StoreFixture(Schema schema) {
+    this.schema = schema;
+    var environment = new Environment(scheduler, disk, new SplittableRandom(1));
+    files = new TableFiles(environment, Path.of("/shard"), schema, LIMITS);
+    allColumns = IntStream.range(0, schema.getColumnCount()).boxed().toList();
+    store = TableStore.create(files, this, 0);
+  }
+
+  static List<Value> createKey(String... cells) {
+    return Stream.of(cells).map(Value::of).toList();
+  }
+
+  static List<String> createRow(String... cells) {
+    return Arrays.asList(cells);
+  }
+
+  static List<String> toStrings(List<Value> values) {
+    return values == null
+        ? null
+        : values.stream().map(value -> Objects.toString(value, null)).toList();
+  }
+
+  /** Writes {@code rows} with their indexes as source tags. */
+  StagedLoad writeLoad(LoadOptions options, List<List<String>> rows) {
+    var writer = new LoadWriter(files, options, _ -> {});
+    for (int i = 0; i < rows.size(); i++) {
+      addRow(writer, rows.get(i), i);
+    }
+    return writer.finish();
+  }
+
+  static void addRow(LoadWriter writer, List<String> row, long sourceTag) {
+    var buffer = new ByteArrayOutputStream();
+    int[] offsets = new int[row.size()];
+    int[] lengths = new int[row.size()];
+    for (int i = 0; i < row.size(); i++) {
+      offsets[i] = buffer.size();
+      buffer.writeBytes(Value.of(Objects.toString(row.get(i), "")).getBytes());
+      lengths[i] = row.get(i) == null ? LoadWriter.NULL_LENGTH : buffer.size() - offsets[i];
+    }
+    writer.addRow(buffer.toByteArray(), offsets, lengths, sourceTag);
+  }
+
+  LoadOptions createOptions(DuplicatePolicy policy) {
+    return new LoadOptions(allColumns, policy, OptionalInt.empty());
+  }
+
+  void loadRows(List<List<String>> rows) {
+    commitLoad(writeLoad(createOptions(DuplicatePolicy.ERROR), rows));
+  }
+
+  void commitLoad(StagedLoad load) {
+    long operationId = ++position;
+    store.stageLoad(operationId, load.fileName());
+    commitOperation(operationId);
+  }
+
+  void commitOperation(long operationId) {
+    store.commitOperation(operationId, store.getVersion() + 1, ++position);
+  }
+
+  /** Writes one cell, with its position as the edit time. */
+  void putCell(String key, int column, String value) {
+    position++;
+    store.putRow(
+        createKey(key), List.of(new Cell(column, Value.ofNullable(value))), position, position);
+  }
+
+  /** Returns the id of a new operation, which is also the position of its marker. */
+  long addMarker() {
+    position++;
+    store.addMarker(position, position);
+    return position;
+  }
+
+  /** Stages a patch that sets {@code column} to {@code value} in every row of the snapshot. */
+  void stagePatch(long operationId, int column, String value) {
+    try (var writer = new PatchWriter(files)) {
+      for (RowBatch batch : store.openBeforePatch(operationId).getBatches()) {
+        writer.addRewrites(
+            batch,
+            streamLiveRows(batch)
+                .mapToObj(row ->
+                    new Rewrite(
+                        row, column, Value.of(value), 7, 0, RewriteReason.VOTE, EXPLANATION))
+                .toList());
+      }
+      store.stagePatch(operationId, writer.finish());
+    }
+  }
+
+  long runPass(int column, String value) {
+    long operationId = addMarker();
+    stagePatch(operationId, column, value);
+    commitOperation(operationId);
+    return operationId;
+  }
+
+  UndoPatch runUndo(long passId) {
+    long operationId = addMarker();
+    UndoPatch patch =
+        store
+            .openBeforePatch(operationId)
+            .writeUndoPatch(store.findRewriteLog(passId).orElseThrow());
+    store.stagePatch(operationId, patch.fileName());
+    commitOperation(operationId);
+    return patch;
+  }
+
+  List<LogEntry> readLog(long operationId) {
+    RewriteLog log = store.findRewriteLog(operationId).orElseThrow();
+    return IntStream.range(0, log.getEntryCount()).mapToObj(log::getEntry).toList();
+  }
+
+  static IntStream streamLiveRows(RowBatch batch) {
+    return IntStream.range(0, batch.getRowCount()).filter(row -> !batch.getDeletedRows().get(row));
+  }
+
+  List<String> readRow(RowBatch batch, int row) {
+    return toStrings(
+        allColumns.stream().map(column -> batch.getColumn(column).getValue(row)).toList());
+  }
+
+  List<List<String>> scanRows(TableSnapshot snapshot) {
+    return snapshot.getBatches().stream()
+        .flatMap(batch -> streamLiveRows(batch).mapToObj(row -> readRow(batch, row)))
+        .toList();
+  }
+
+  List<List<String>> scanLiveRows() {
+    return scanRows(store.openLive());
+  }
+
+  /** Takes a checkpoint and deletes every file that it does not name. */
+  ByteString takeCheckpoint() {
+    TableCheckpoint checkpoint = store.startCheckpoint();
+    store.close();
+    scheduler.await(checkpoint.durable());
+    disk.contents.keySet().removeAll(disk.unsyncedNames);
+    disk.contents.keySet().retainAll(checkpoint.files());
+    assertThat(disk.contents.keySet()).containsExactlyElementsOf(checkpoint.files());
+    return checkpoint.manifest();
+  }
+
+  void restoreStore(ByteString manifest) {
+    store.close();
+    store = TableStore.restore(files, this, manifest);
+  }
+
+  void deleteUnreferencedFiles() {
+    disk.contents.keySet().retainAll(store.getLiveFiles());
+  }
+
+  @Override
+  public void reportCorruptFile(String name) {
+    corruptFiles.add(name);
+  }
+
+  @Override
+  public void releaseFiles(List<String> names) {}
+}

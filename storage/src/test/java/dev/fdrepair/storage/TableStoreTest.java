@@ -1,0 +1,139 @@
+package dev.fdrepair.storage;
+
+import static dev.fdrepair.storage.StoreFixture.createKey;
+import static dev.fdrepair.storage.StoreFixture.createRow;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.fdrepair.core.ErrorCode;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+class TableStoreTest {
+  private static final int ZIP = 1;
+  private static final int CITY = 2;
+
+  private final StoreFixture fixture = new StoreFixture();
+
+  @BeforeEach
+  void loadOneRow() {
+    fixture.loadRows(List.of(createRow("1", "10001", "Nwe York")));
+  }
+
+  @Test
+  void writeOfTheOldValueSupersedesTheRewrite() {
+    long passId = stageCityPatch();
+    fixture.putCell("1", CITY, "Nwe York");
+    fixture.commitOperation(passId);
+
+    assertThat(fixture.scanLiveRows()).containsExactly(createRow("1", "10001", "Nwe York"));
+    assertThat(fixture.readLog(passId)).extracting(LogEntry::superseded).containsExactly(true);
+    assertThat(fixture.scanRows(fixture.store.openAfterPatch(passId)))
+        .containsExactly(createRow("1", "10001", "New York"));
+  }
+
+  @Test
+  void writeOfAnotherCellKeepsTheRewrite() {
+    long passId = stageCityPatch();
+    fixture.putCell("1", ZIP, "10002");
+    fixture.commitOperation(passId);
+
+    assertThat(fixture.scanLiveRows()).containsExactly(createRow("1", "10002", "New York"));
+    assertThat(fixture.store.findRewriteLog(passId).orElseThrow().getSupersededCount()).isZero();
+  }
+
+  @Test
+  void rewriteSkipsARowThatWasDeletedCompactedAndInsertedAgain() {
+    long passId = stageCityPatch();
+    IntStream.range(0, 20).forEach(id -> fixture.store.deleteRow(createKey(Integer.toString(id))));
+    fixture.scheduler.runTasks();
+    fixture.putCell("1", ZIP, "60601");
+    fixture.commitOperation(passId);
+
+    assertThat(fixture.scanLiveRows()).containsExactly(createRow("1", "60601", null));
+  }
+
+  @Test
+  void undoingPassesInReverseOrderRestoresTheClientEdit() {
+    fixture.putCell("1", CITY, "Brooklyn");
+    long editTime = fixture.position;
+    long firstPassId = fixture.runPass(CITY, "Queens");
+    long secondPassId = fixture.runPass(CITY, "Bronx");
+
+    assertThat(fixture.runUndo(firstPassId).skippedCellCount()).isEqualTo(1);
+    assertThat(fixture.runUndo(secondPassId).restoredCellCount()).isEqualTo(1);
+    assertThat(fixture.runUndo(firstPassId).restoredCellCount()).isEqualTo(1);
+    assertThat(fixture.scanLiveRows()).containsExactly(createRow("1", "10001", "Brooklyn"));
+    assertThat(fixture.store.openLive().getBatches().getFirst().getEditTimeMillis(0, CITY))
+        .isEqualTo(editTime);
+  }
+
+  @Test
+  void releasedSnapshotsAndVersionsExpire() {
+    long passId = fixture.runPass(CITY, "New York");
+    fixture.store.releaseSnapshot(passId);
+    fixture.store.releaseVersionsBefore(2);
+
+    assertThatThrownBy(() -> fixture.store.openBeforePatch(passId))
+        .hasFieldOrPropertyWithValue("code", ErrorCode.VERSION_EXPIRED);
+    assertThatThrownBy(() -> fixture.store.openVersion(1))
+        .hasFieldOrPropertyWithValue("code", ErrorCode.VERSION_EXPIRED);
+    assertThat(fixture.readLog(passId)).hasSize(1);
+  }
+
+  @Test
+  void diskUsageStaysBoundedOverManyPassesUnderWrites() {
+    var random = new SplittableRandom(1);
+    List<Long> usedBytes = new ArrayList<>();
+    for (int pass = 0; pass < 100; pass++) {
+      long passId = fixture.runPass(CITY, "city " + pass);
+      for (int i = 0; i < 50; i++) {
+        fixture.putCell(Integer.toString(random.nextInt(100)), ZIP, Integer.toString(i));
+        fixture.scheduler.runTasks();
+      }
+      fixture.store.discardOperation(passId);
+      fixture.store.releaseVersionsBefore(fixture.store.getVersion());
+      fixture.deleteUnreferencedFiles();
+      usedBytes.add(fixture.disk.getUsedBytes());
+    }
+
+    assertThat(Collections.max(usedBytes)).isLessThan(2 * usedBytes.get(10));
+    assertThat(fixture.store.openLive().getBatches()).hasSizeLessThan(15);
+  }
+
+  @Test
+  void fullDiskKeepsReadsWorkingAndCompactionResumesAfterwards() {
+    fixture.disk.beforeCreate =
+        () -> {
+          throw new UncheckedIOException(new IOException("No space left on device"));
+        };
+    IntStream.range(0, 20)
+        .forEach(id -> fixture.putCell(Integer.toString(id), CITY, "x".repeat(10_000)));
+    TableCheckpoint checkpoint = fixture.store.startCheckpoint();
+    fixture.scheduler.runTasks();
+
+    assertThat(checkpoint.durable()).isCompletedExceptionally();
+    assertThat(fixture.store.isWriteBacklogFull()).isTrue();
+    assertThat(fixture.scanLiveRows()).hasSize(20);
+
+    fixture.disk.beforeCreate = () -> {};
+    fixture.scheduler.expireTimers();
+
+    assertThat(fixture.store.isWriteBacklogFull()).isFalse();
+    fixture.restoreStore(fixture.takeCheckpoint());
+    assertThat(fixture.scanLiveRows()).hasSize(20);
+  }
+
+  private long stageCityPatch() {
+    long passId = fixture.addMarker();
+    fixture.stagePatch(passId, CITY, "New York");
+    return passId;
+  }
+}
