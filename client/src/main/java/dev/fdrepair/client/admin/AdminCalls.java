@@ -10,18 +10,34 @@ import dev.fdrepair.client.controller.proto.TableDescriptor;
 import dev.fdrepair.core.ErrorCode;
 import dev.fdrepair.core.FdRepairException;
 import dev.fdrepair.core.env.Environment;
+import dev.fdrepair.core.env.Scheduler;
 import dev.fdrepair.rpc.Method;
+import java.time.Duration;
 import java.util.function.Predicate;
 
 /** Blocking calls to the controller's leader. */
 record AdminCalls(Environment environment, ControllerClient controller) {
+  /** The leader delays each TABLE_LOCKED response, so the retries until then need no backoff. */
+  private static final Duration LOCK_TIMEOUT = Duration.ofSeconds(60);
+
   long createRequestId() {
     return environment.random().nextLong();
   }
 
   @CanIgnoreReturnValue
   <Q extends MessageLite, R extends MessageLite> R callLeader(Method<Q, R> method, Q request) {
-    return environment.scheduler().await(controller.callLeader(method, request));
+    Scheduler scheduler = environment.scheduler();
+    long deadlineNanos = scheduler.getNanoTime() + LOCK_TIMEOUT.toNanos();
+    while (true) {
+      try {
+        return scheduler.await(controller.callLeader(method, request));
+      } catch (FdRepairException failure) {
+        if (failure.getCode() != ErrorCode.TABLE_LOCKED
+            || scheduler.getNanoTime() - deadlineNanos > 0) {
+          throw failure;
+        }
+      }
+    }
   }
 
   /** Repeats a long poll until a response satisfies {@code isFinal}, and returns that response. */

@@ -29,7 +29,7 @@ import java.util.stream.IntStream;
 
 /**
  * Cluster status, tables, rules and loads. Methods block and throw FdRepairException. A request
- * that needs a table's lock waits for it briefly, then fails with TABLE_LOCKED. Thread-safe.
+ * that needs a table's lock waits up to a minute for it, then fails with TABLE_LOCKED. Thread-safe.
  */
 public final class AdminClient {
   private static final Duration STATUS_TIMEOUT = Duration.ofSeconds(2);

@@ -1,0 +1,149 @@
+package dev.fdrepair.server;
+
+import dev.fdrepair.client.admin.proto.NodeStatus;
+import dev.fdrepair.client.admin.proto.ReplicaStatus;
+import dev.fdrepair.client.controller.ControllerClient;
+import dev.fdrepair.client.controller.ShardMap;
+import dev.fdrepair.core.env.Environment;
+import dev.fdrepair.core.env.Scheduler;
+import dev.fdrepair.rpc.Dispatcher;
+import dev.fdrepair.rpc.Transport;
+import dev.fdrepair.rpc.exchange.ExchangeService;
+import dev.fdrepair.server.controller.Controller;
+import dev.fdrepair.server.controller.ControllerService;
+import dev.fdrepair.server.controller.HeartbeatSender;
+import dev.fdrepair.server.job.JobCoordinator;
+import dev.fdrepair.server.job.WorkerService;
+import dev.fdrepair.server.load.LoadService;
+import dev.fdrepair.server.operation.OperationCoordinator;
+import dev.fdrepair.server.operation.OperationService;
+import dev.fdrepair.server.operation.Participants;
+import dev.fdrepair.server.operation.RetentionPublisher;
+import dev.fdrepair.server.pass.InspectionService;
+import dev.fdrepair.server.pass.InspectionWorker;
+import dev.fdrepair.server.pass.LocalSnapshots;
+import dev.fdrepair.server.pass.PassScheduler;
+import dev.fdrepair.server.pass.PassService;
+import dev.fdrepair.server.pass.RepairStager;
+import dev.fdrepair.server.pass.RepairWorker;
+import dev.fdrepair.server.raft.GroupId;
+import dev.fdrepair.server.raft.GroupStatus;
+import dev.fdrepair.server.raft.RaftService;
+import dev.fdrepair.server.raft.ReplicaState;
+import dev.fdrepair.server.shard.ShardHost;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * One node, assembled from its services. It takes its clock, threads, disk and network as
+ * arguments, so a process and the simulator run the same code.
+ */
+public final class Node implements AutoCloseable {
+  private final Environment environment;
+  private final Transport transport;
+  private final NodeOptions options;
+  private final ControllerClient controllerClient;
+  private final Controller controller;
+  private final RaftService raft;
+  private final ShardHost shards;
+
+  private Node(Environment environment, Transport transport, NodeOptions options) {
+    this.environment = environment;
+    this.transport = transport;
+    this.options = options;
+    this.controllerClient = new ControllerClient(environment, transport, options.config());
+    this.controller = new Controller(environment.scheduler(), controllerClient.getShardMap());
+    this.raft = new RaftService(environment, transport, options.raft());
+    this.shards = new ShardHost(environment, options.getNodeId(), controllerClient);
+  }
+
+  /**
+   * Starts a node and returns before its replicas have recovered. The caller owns {@code
+   * environment} and {@code transport}, and closes them after the node.
+   */
+  public static Node start(
+      Environment environment, Transport transport, Dispatcher dispatcher, NodeOptions options) {
+    DataDirectory.claimDirectory(environment.disk(), options);
+    var node = new Node(environment, transport, options);
+    node.registerControllerServices(dispatcher);
+    node.registerShardServices(dispatcher);
+    node.startReplicas(dispatcher);
+    new HeartbeatSender(environment.scheduler(), node.controllerClient, node::getStatus)
+        .start(dispatcher);
+    return node;
+  }
+
+  /** Returns the client that shares this node's shard map and leader hints. */
+  public ControllerClient getControllerClient() {
+    return controllerClient;
+  }
+
+  public NodeStatus getStatus() {
+    List<ReplicaStatus> replicas = new ArrayList<>();
+    raft.getStatuses().forEach((group, status) -> replicas.add(describeReplica(group, status)));
+    boolean isUp = replicas.stream().allMatch(ReplicaStatus::getActive);
+    return NodeStatus.newBuilder()
+        .setId(options.getNodeId())
+        .setState(isUp ? NodeStatus.State.UP : NodeStatus.State.RECOVERING)
+        .setPid(options.processId())
+        .setDataDirectory(options.dataDirectory().toString())
+        .setConnectionCount(transport.getConnectionCount())
+        .addAllReplicas(replicas)
+        .build();
+  }
+
+  @Override
+  public void close() {
+    raft.close();
+  }
+
+  /** These services act only while this node leads the controller. */
+  private void registerControllerServices(Dispatcher dispatcher) {
+    Scheduler scheduler = environment.scheduler();
+    var jobs = new JobCoordinator(environment, transport, options.config());
+    var participants =
+        new Participants(controllerClient.getRouter(), options.config().shardCount());
+    var operations =
+        new OperationCoordinator(
+            scheduler, controller, participants, new RepairStager(environment.random(), jobs));
+    new ControllerService(scheduler, controller).registerHandlers(dispatcher);
+    new OperationService(controller, operations).registerHandlers(dispatcher);
+    new PassService(scheduler, controller, operations).registerHandlers(dispatcher);
+    new InspectionService(environment, controller, jobs).registerHandlers(dispatcher);
+    controller.addLeaderTask("operations", operations::driveOperations);
+    controller.addLeaderTask(
+        "retention", new RetentionPublisher(controller, participants)::publishChanges);
+    controller.addLeaderTask(
+        "schedules", new PassScheduler(environment, controller)::startDuePasses);
+  }
+
+  private void registerShardServices(Dispatcher dispatcher) {
+    Scheduler scheduler = environment.scheduler();
+    var exchanges = new ExchangeService(scheduler, transport, dispatcher);
+    var workers = new WorkerService(options.getNodeId(), scheduler, transport, exchanges);
+    var snapshots = new LocalSnapshots(scheduler, shards, options.jobMemoryBytes());
+    RepairWorker.registerFunction(workers, snapshots);
+    InspectionWorker.registerFunctions(workers, snapshots);
+    workers.registerHandlers(dispatcher);
+    shards.registerHandlers(dispatcher, raft);
+    new LoadService(environment, transport, options.getNodeId(), controllerClient, shards)
+        .registerHandlers(dispatcher);
+  }
+
+  private static ReplicaStatus describeReplica(GroupId group, GroupStatus status) {
+    return ReplicaStatus.newBuilder()
+        .setGroup(group.value())
+        .setLeader(status.isLeader())
+        .setTerm(status.term())
+        .setActive(status.state() == ReplicaState.ACTIVE)
+        .setDetail(status.detail())
+        .build();
+  }
+
+  private void startReplicas(Dispatcher dispatcher) {
+    List<Integer> controllerNodes = controller.getShardMap().getReplicas(ShardMap.CONTROLLER_GROUP);
+    raft.registerHandlers(dispatcher);
+    raft.register(GroupId.CONTROLLER, controllerNodes, controller.getStateMachineFactory());
+    shards.registerShards(raft, options.config());
+  }
+}

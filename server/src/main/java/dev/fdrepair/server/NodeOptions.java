@@ -1,0 +1,24 @@
+package dev.fdrepair.server;
+
+import dev.fdrepair.rpc.ClusterConfig;
+import dev.fdrepair.server.raft.RaftOptions;
+import java.nio.file.Path;
+
+/**
+ * The settings of one node.
+ *
+ * @param config the configuration with which the cluster was created
+ * @param raft has the node's id, and a directory inside {@code dataDirectory}
+ * @param jobMemoryBytes the heap that one repair, verify or check may use for temporary data
+ * @param processId shown by the cluster status
+ */
+public record NodeOptions(
+    ClusterConfig config,
+    Path dataDirectory,
+    RaftOptions raft,
+    long jobMemoryBytes,
+    long processId) {
+  public int getNodeId() {
+    return raft.nodeId();
+  }
+}

@@ -1,0 +1,89 @@
+package dev.fdrepair.server;
+
+import com.google.common.io.Closer;
+import dev.fdrepair.core.ErrorCode;
+import dev.fdrepair.core.FdRepairException;
+import dev.fdrepair.core.env.Environment;
+import dev.fdrepair.rpc.ClusterDirectory;
+import dev.fdrepair.rpc.Dispatcher;
+import dev.fdrepair.rpc.Transport;
+import dev.fdrepair.rpc.netty.NettyTransport;
+import dev.fdrepair.server.raft.RaftOptions;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Runs a {@link Node} on the operating system's threads, sockets and files. */
+public final class NodeProcess implements AutoCloseable {
+  private static final Logger LOGGER = LoggerFactory.getLogger(NodeProcess.class);
+
+  /** A job may use this fraction of the heap. The rest holds memtables, Raft logs and patches. */
+  private static final int JOB_MEMORY_DIVISOR = 3;
+
+  /** Closed in reverse order of addition. */
+  private final Closer resources = Closer.create();
+
+  private NodeProcess() {}
+
+  /**
+   * Starts node {@code nodeId}, and returns once it listens.
+   *
+   * @param trustDisk see {@link RaftOptions}
+   */
+  public static NodeProcess start(
+      ClusterDirectory cluster, int nodeId, Path dataDirectory, boolean trustDisk) {
+    var options =
+        new NodeOptions(
+            cluster.readConfig(),
+            dataDirectory,
+            new RaftOptions(nodeId, dataDirectory.resolve("groups"), trustDisk),
+            Runtime.getRuntime().maxMemory() / JOB_MEMORY_DIVISOR,
+            ProcessHandle.current().pid());
+    var process = new NodeProcess();
+    try {
+      process.startServices(cluster, options);
+    } catch (IOException | RuntimeException failure) {
+      process.close();
+      throw FdRepairException.from(failure);
+    }
+    LOGGER.info("Node {} started with data directory {}", nodeId, dataDirectory);
+    return process;
+  }
+
+  @Override
+  public void close() {
+    try {
+      resources.close();
+    } catch (IOException failure) {
+      throw new UncheckedIOException(failure);
+    }
+  }
+
+  private void startServices(ClusterDirectory cluster, NodeOptions options) throws IOException {
+    var dispatcher = new Dispatcher();
+    Transport transport = NettyTransport.startNode(cluster, options.getNodeId(), dispatcher);
+    resources.register(transport::close);
+    lockDirectory(options.dataDirectory());
+    Environment environment = Environment.createReal();
+    resources.register(environment::close);
+    Node node = Node.start(environment, transport, dispatcher, options);
+    resources.register(node::close);
+  }
+
+  /** The operating system releases the lock when the process ends, however it ends. */
+  private void lockDirectory(Path dataDirectory) throws IOException {
+    Path lockFile = Files.createDirectories(dataDirectory).resolve("lock");
+    FileChannel channel =
+        resources.register(
+            FileChannel.open(lockFile, StandardOpenOption.CREATE, StandardOpenOption.WRITE));
+    if (channel.tryLock() == null) {
+      throw new FdRepairException(
+          ErrorCode.INVALID_INPUT, "another process uses the data directory " + dataDirectory);
+    }
+  }
+}

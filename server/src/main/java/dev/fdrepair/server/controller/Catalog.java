@@ -1,0 +1,129 @@
+package dev.fdrepair.server.controller;
+
+import dev.fdrepair.core.ErrorCode;
+import dev.fdrepair.core.FdRepairException;
+import dev.fdrepair.server.controller.proto.CatalogCommand;
+import dev.fdrepair.server.controller.proto.CatalogState;
+import dev.fdrepair.server.controller.proto.OperationRecord;
+import dev.fdrepair.server.controller.proto.TableRecord;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Locale;
+import java.util.Optional;
+import java.util.TreeMap;
+
+/**
+ * The controller's replicated state. Immutable, so any thread may read it.
+ *
+ * <p>A table has at most one open operation, which holds its lock until every shard has applied the
+ * decision. Only a decision changes a table's version.
+ */
+public record Catalog(CatalogState state) {
+  static final int FORMAT_VERSION = 1;
+
+  public static final Catalog EMPTY =
+      new Catalog(CatalogState.newBuilder().setFormatVersion(FORMAT_VERSION).build());
+
+  /** Returns the catalog after {@code command}, or throws the reason for rejecting it. */
+  public Catalog applyCommand(long position, CatalogCommand command) {
+    var base =
+        new Catalog(
+            state.toBuilder().setPosition(position).setTimeMillis(command.getTimeMillis()).build());
+    return switch (command.getActionCase()) {
+      case CREATE_TABLE -> TableTransitions.createTable(base, command.getCreateTable());
+      case DROP_TABLE -> TableTransitions.dropTable(base, command.getDropTable());
+      case BEGIN_LOAD -> TableTransitions.beginLoad(base, command.getBeginLoad());
+      case SET_RULES -> TableTransitions.setRules(base, command.getSetRules());
+      case SET_SCHEDULE -> PassTransitions.setSchedule(base, command.getSetSchedule());
+      case START_PASS -> PassTransitions.startPass(base, command.getStartPass());
+      case START_SCHEDULED_PASS ->
+          PassTransitions.startScheduledPass(base, command.getStartScheduledPass());
+      case DELETE_PASSES -> PassTransitions.deletePasses(base, command.getDeletePasses());
+      case START_ATTEMPT -> OperationTransitions.startAttempt(base, command.getStartAttempt());
+      case REQUEST_COMMIT -> OperationTransitions.requestCommit(base, command.getRequestCommit());
+      case DECIDE -> OperationTransitions.decideOperation(base, command.getDecide());
+      case CLOSE -> OperationTransitions.closeOperation(base, command.getClose());
+      case SET_PLACEMENT -> PlacementTransitions.setPlacement(base, command.getSetPlacement());
+      case SET_ADDRESS -> PlacementTransitions.setAddress(base, command.getSetAddress());
+      case ACTION_NOT_SET ->
+          throw new IllegalStateException("unknown controller command at position " + position);
+    };
+  }
+
+  /** Returns the tables that clients can see, in order of name. */
+  public List<TableRecord> listTables() {
+    return new TreeMap<>(state.getTablesMap())
+        .values().stream().filter(Catalog::isVisible).toList();
+  }
+
+  /** Returns the table, even one that is still being created. */
+  public Optional<TableRecord> findTable(String name) {
+    return Optional.ofNullable(state.getTablesMap().get(name));
+  }
+
+  /** Returns a table that clients can see, or throws TABLE_NOT_FOUND. */
+  public TableRecord getTable(String name) {
+    return findTable(name)
+        .filter(Catalog::isVisible)
+        .orElseThrow(() ->
+            new FdRepairException(
+                ErrorCode.TABLE_NOT_FOUND, "table \"" + name + "\" does not exist"));
+  }
+
+  /** Returns the operations that some shard may not have finished, in order of id. */
+  public List<OperationRecord> listOpenOperations() {
+    return state.getOperationsMap().values().stream()
+        .filter(operation -> !operation.hasClosePosition())
+        .sorted(Comparator.comparingLong(OperationRecord::getId))
+        .toList();
+  }
+
+  /** Returns an open or recently closed operation, or throws NOT_FOUND. */
+  public OperationRecord getOperation(long operationId) {
+    OperationRecord operation = state.getOperationsMap().get(operationId);
+    if (operation == null) {
+      throw new FdRepairException(
+          ErrorCode.NOT_FOUND, "the controller has no record of operation " + operationId);
+    }
+    return operation;
+  }
+
+  public Optional<OperationRecord> findOperationByRequest(long requestId) {
+    return state.getOperationsMap().values().stream()
+        .filter(operation -> operation.getRequestId() == requestId)
+        .findAny();
+  }
+
+  public boolean isLocked(String tableName) {
+    return findTable(tableName).filter(table -> table.getLockOperationId() != 0).isPresent();
+  }
+
+  void checkUnlocked(TableRecord table) {
+    if (table.getLockOperationId() != 0) {
+      OperationRecord holder = getOperation(table.getLockOperationId());
+      String description =
+          holder.getPassNumber() > 0
+              ? "pass " + holder.getPassNumber()
+              : "a " + holder.getKind().name().toLowerCase(Locale.ROOT) + " operation";
+      throw new FdRepairException(
+          ErrorCode.TABLE_LOCKED,
+          "table \"%s\" is locked by %s".formatted(table.getTable().getName(), description));
+    }
+  }
+
+  Catalog withTable(TableRecord table) {
+    return new Catalog(state.toBuilder().putTables(table.getTable().getName(), table).build());
+  }
+
+  Catalog withoutTable(String name) {
+    return new Catalog(state.toBuilder().removeTables(name).build());
+  }
+
+  Catalog withOperation(OperationRecord operation) {
+    return new Catalog(state.toBuilder().putOperations(operation.getId(), operation).build());
+  }
+
+  private static boolean isVisible(TableRecord table) {
+    return table.getTable().getVersion() > 0;
+  }
+}

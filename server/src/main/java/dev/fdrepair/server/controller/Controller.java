@@ -1,0 +1,162 @@
+package dev.fdrepair.server.controller;
+
+import dev.fdrepair.client.controller.ShardMap;
+import dev.fdrepair.client.controller.proto.ShardMapChanges;
+import dev.fdrepair.core.ErrorCode;
+import dev.fdrepair.core.FdRepairException;
+import dev.fdrepair.core.env.Scheduler;
+import dev.fdrepair.server.controller.proto.CatalogCommand;
+import dev.fdrepair.server.raft.RaftGroup;
+import dev.fdrepair.server.raft.StateMachine;
+import java.time.Duration;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.OptionalInt;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A node's access to its own controller replica. Every node has one; on a node that does not lead
+ * the controller, reads and commands fail with NOT_LEADER. Methods are thread-safe and do not
+ * block.
+ */
+public final class Controller {
+  /** The longest time for which a request that awaits an event delays its response. */
+  public static final Duration LONG_POLL_TIMEOUT = Duration.ofMillis(400);
+
+  private final Scheduler scheduler;
+  private final CatalogWatch watch;
+  private final Map<String, Consumer<Leadership>> leaderTasks = new LinkedHashMap<>();
+  private volatile ShardMap shardMap;
+  private volatile @Nullable RaftGroup<ControllerStateMachine.Result> group;
+  private volatile @Nullable Leadership leadership;
+
+  public Controller(Scheduler scheduler, ShardMap initialShardMap) {
+    this.scheduler = scheduler;
+    this.watch = new CatalogWatch(scheduler);
+    this.shardMap = initialShardMap;
+  }
+
+  /**
+   * Runs {@code task} whenever this node becomes the leader. The task must end when its
+   * leadership's cancellation throws. Call this before the Raft group is registered.
+   */
+  public void addLeaderTask(String name, Consumer<Leadership> task) {
+    leaderTasks.put(name, task);
+  }
+
+  /** Returns the factory with which the node registers the controller's Raft group. */
+  public StateMachine.Factory<?> getStateMachineFactory() {
+    StateMachine.Factory<ControllerStateMachine.Result> factory = this::createStateMachine;
+    return factory;
+  }
+
+  /** Returns this node's current leadership, or throws NOT_LEADER. */
+  public Leadership getLeadership() {
+    Leadership current = leadership;
+    if (current == null) {
+      throw createNotLeaderException();
+    }
+    return current;
+  }
+
+  public boolean isLeader() {
+    return leadership != null;
+  }
+
+  /** Returns the local replica's catalog, which may be outdated. */
+  public Catalog getLocalCatalog() {
+    return watch.getCatalog();
+  }
+
+  /** Returns the shard map of {@link #getLocalCatalog}. */
+  public ShardMap getShardMap() {
+    ShardMapChanges changes = getLocalCatalog().state().getShardMap();
+    ShardMap current = shardMap;
+    if (current.getEpoch() != changes.getEpoch()) {
+      current = current.withChanges(changes);
+      shardMap = current;
+    }
+    return current;
+  }
+
+  /** Yields a catalog that includes every command acknowledged before the call. */
+  public CompletableFuture<Catalog> readCatalog() {
+    return getGroup().awaitReadBarrier().thenApply(_ -> getLocalCatalog());
+  }
+
+  /** Yields the local catalog as soon as it satisfies {@code condition}, or else at the timeout. */
+  public CompletableFuture<Catalog> awaitCatalog(Predicate<Catalog> condition, Duration timeout) {
+    return watch.awaitCatalog(condition, timeout);
+  }
+
+  /**
+   * Like {@link #readCatalog}, but waits up to {@link #LONG_POLL_TIMEOUT} for {@code condition}.
+   */
+  public CompletableFuture<Catalog> pollCatalog(Predicate<Catalog> condition) {
+    return readCatalog().thenCompose(_ -> awaitCatalog(condition, LONG_POLL_TIMEOUT));
+  }
+
+  /**
+   * Replicates {@code command} and yields the catalog directly after it. Commands may be repeated,
+   * so an unknown outcome is reported as the retryable TIMEOUT.
+   */
+  public CompletableFuture<Catalog> executeCommand(CatalogCommand.Builder command) {
+    command
+        .setFormatVersion(Catalog.FORMAT_VERSION)
+        .setTimeMillis(scheduler.getCurrentTimeMillis());
+    return getGroup()
+        .propose(command.build().toByteString())
+        .exceptionally(cause -> {
+          FdRepairException failure = FdRepairException.from(cause);
+          throw failure.getCode() == ErrorCode.OUTCOME_UNKNOWN
+              ? new FdRepairException(ErrorCode.TIMEOUT, failure.getMessage(), failure)
+              : failure;
+        })
+        .thenApply(ControllerStateMachine.Result::getCatalogOrThrow);
+  }
+
+  /** Like {@link #executeCommand}, but first waits briefly for the lock of {@code table}. */
+  public CompletableFuture<Catalog> executeWhenUnlocked(
+      String table, CatalogCommand.Builder command) {
+    Leadership current = getLeadership();
+    if (getLocalCatalog().isLocked(table)) {
+      current.getLockWaiters().recordWaiter(table);
+    }
+    return awaitCatalog(catalog -> !catalog.isLocked(table), LONG_POLL_TIMEOUT)
+        .thenCompose(_ -> executeCommand(command));
+  }
+
+  private StateMachine<ControllerStateMachine.Result> createStateMachine(
+      RaftGroup<ControllerStateMachine.Result> newGroup) {
+    group = newGroup;
+    return new ControllerStateMachine(watch, this::updateLeadership);
+  }
+
+  private RaftGroup<ControllerStateMachine.Result> getGroup() {
+    RaftGroup<ControllerStateMachine.Result> current = group;
+    if (current == null) {
+      throw createNotLeaderException();
+    }
+    return current;
+  }
+
+  private synchronized void updateLeadership(OptionalInt leaderTerm) {
+    Leadership previous = leadership;
+    if (previous != null && !leaderTerm.equals(OptionalInt.of(previous.getTerm()))) {
+      leadership = null;
+      previous.getCancellation().cancel(createNotLeaderException());
+    }
+    if (leadership == null && leaderTerm.isPresent()) {
+      var started = new Leadership(scheduler, leaderTerm.getAsInt(), shardMap.getNodeCount());
+      leadership = started;
+      leaderTasks.forEach((name, task) -> started.startTask(name, () -> task.accept(started)));
+    }
+  }
+
+  private static FdRepairException createNotLeaderException() {
+    return new FdRepairException(ErrorCode.NOT_LEADER, "this node does not lead the controller");
+  }
+}

@@ -1,0 +1,52 @@
+package dev.fdrepair.server.controller;
+
+import dev.fdrepair.client.admin.ClusterStatuses;
+import dev.fdrepair.client.admin.proto.NodeStatus;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.LongSupplier;
+import java.util.stream.IntStream;
+
+/** The last heartbeat that the controller's leader has received from each node. Thread-safe. */
+public final class NodeLiveness {
+  /** A node without a heartbeat for this long is down. */
+  private static final Duration HEARTBEAT_TIMEOUT = Duration.ofSeconds(3);
+
+  private final LongSupplier nanoClock;
+  private final NodeStatus[] statuses;
+  private final long[] heartbeatNanos;
+
+  NodeLiveness(LongSupplier nanoClock, int nodeCount) {
+    this.nanoClock = nanoClock;
+    this.statuses = new NodeStatus[nodeCount];
+    this.heartbeatNanos = new long[nodeCount];
+    Arrays.setAll(statuses, ClusterStatuses::createDownStatus);
+    Arrays.fill(heartbeatNanos, nanoClock.getAsLong());
+  }
+
+  synchronized void recordHeartbeat(NodeStatus status) {
+    statuses[status.getId()] = status;
+    heartbeatNanos[status.getId()] = nanoClock.getAsLong();
+  }
+
+  /** Treats a node that has failed to answer a request as down until its next heartbeat. */
+  public synchronized void markDown(int nodeId) {
+    statuses[nodeId] = ClusterStatuses.createDownStatus(nodeId);
+  }
+
+  /** Returns the time since the node's last heartbeat, or else since this leadership began. */
+  public synchronized Duration getHeartbeatAge(int nodeId) {
+    return Duration.ofNanos(nanoClock.getAsLong() - heartbeatNanos[nodeId]);
+  }
+
+  /** Returns every node's status, in order of id. */
+  public synchronized List<NodeStatus> getStatuses() {
+    return IntStream.range(0, statuses.length).mapToObj(this::getStatus).toList();
+  }
+
+  private NodeStatus getStatus(int nodeId) {
+    boolean isExpired = getHeartbeatAge(nodeId).compareTo(HEARTBEAT_TIMEOUT) > 0;
+    return isExpired ? ClusterStatuses.createDownStatus(nodeId) : statuses[nodeId];
+  }
+}

@@ -1,0 +1,122 @@
+package dev.fdrepair.server.controller;
+
+import dev.fdrepair.client.controller.proto.OperationKind;
+import dev.fdrepair.client.controller.proto.Outcome;
+import dev.fdrepair.core.ErrorCode;
+import dev.fdrepair.core.FdRepairException;
+import dev.fdrepair.server.controller.proto.CatalogState;
+import dev.fdrepair.server.controller.proto.CloseOperation;
+import dev.fdrepair.server.controller.proto.DecideOperation;
+import dev.fdrepair.server.controller.proto.OperationRecord;
+import dev.fdrepair.server.controller.proto.TableRecord;
+import java.util.Comparator;
+import java.util.Optional;
+
+/**
+ * The life cycle that all operations share: open, any number of attempts, one decision, close. A
+ * repeated decision or close changes nothing.
+ */
+final class OperationTransitions {
+  /** Closed operations answer retried requests and shards that ask late. */
+  private static final int MAX_CLOSED_OPERATIONS = 256;
+
+  private OperationTransitions() {}
+
+  static Catalog openOperation(
+      Catalog catalog, TableRecord table, OperationRecord.Builder operation) {
+    catalog.checkUnlocked(table);
+    long operationId = catalog.state().getPosition();
+    return catalog
+        .withTable(table.toBuilder().setLockOperationId(operationId).build())
+        .withOperation(operation.setId(operationId).setTable(table.getTable()).build());
+  }
+
+  static Catalog startAttempt(Catalog catalog, long operationId) {
+    OperationRecord operation = catalog.getOperation(operationId);
+    if (operation.hasDecision()) {
+      throw new FdRepairException(
+          ErrorCode.FAILED_PRECONDITION, "operation " + operationId + " is already decided");
+    }
+    return catalog.withOperation(
+        operation.toBuilder().setAttempt(operation.getAttempt() + 1).build());
+  }
+
+  static Catalog requestCommit(Catalog catalog, long operationId) {
+    return catalog.withOperation(
+        catalog.getOperation(operationId).toBuilder().setCommitRequested(true).build());
+  }
+
+  static Catalog decideOperation(Catalog catalog, DecideOperation command) {
+    OperationRecord operation = catalog.getOperation(command.getOperationId());
+    if (operation.hasDecision()) {
+      return catalog;
+    }
+    if (command.getOutcome() != Outcome.ABORTED && command.getAttempt() != operation.getAttempt()) {
+      throw new FdRepairException(
+          ErrorCode.FENCED,
+          "attempt %d of operation %d was replaced by attempt %d"
+              .formatted(command.getAttempt(), operation.getId(), operation.getAttempt()));
+    }
+    long version =
+        operation.getTable().getVersion() + (command.getOutcome() == Outcome.COMMITTED ? 1 : 0);
+    OperationRecord.Builder decided =
+        operation.toBuilder().setAbortReason(command.getAbortReason());
+    decided
+        .getDecisionBuilder()
+        .setOutcome(command.getOutcome())
+        .setTableVersion(version)
+        .setAttempt(operation.getAttempt())
+        .setTimeMillis(catalog.state().getTimeMillis());
+    return applyDecisionToTable(catalog, decided.build(), command).withOperation(decided.build());
+  }
+
+  static Catalog closeOperation(Catalog catalog, CloseOperation command) {
+    OperationRecord operation = catalog.getOperation(command.getOperationId());
+    Catalog closed =
+        catalog.withOperation(
+            operation.toBuilder().setClosePosition(catalog.state().getPosition()).build());
+    Optional<TableRecord> lockedTable =
+        catalog
+            .findTable(operation.getTable().getName())
+            .filter(table -> table.getLockOperationId() == operation.getId());
+    if (lockedTable.isPresent()) {
+      TableRecord table = lockedTable.get().toBuilder().clearLockOperationId().build();
+      if (operation.getPassNumber() > 0
+          && operation.getDecision().getOutcome() != Outcome.ABORTED) {
+        table =
+            new PassHistory(table)
+                .recordCompletion(
+                    operation.getPassNumber(),
+                    command.getStatistics(),
+                    catalog.state().getTimeMillis());
+      }
+      closed = closed.withTable(table);
+    }
+    return evictClosedOperations(closed);
+  }
+
+  private static Catalog applyDecisionToTable(
+      Catalog catalog, OperationRecord operation, DecideOperation command) {
+    String name = operation.getTable().getName();
+    long version = operation.getDecision().getTableVersion();
+    if (version == 0 || operation.getKind() == OperationKind.DROP) {
+      return catalog.withoutTable(name);
+    }
+    TableRecord.Builder table = catalog.state().getTablesOrThrow(name).toBuilder();
+    table.getTableBuilder().setVersion(version);
+    return catalog.withTable(
+        operation.getPassNumber() == 0
+            ? table.build()
+            : new PassHistory(table.build()).recordDecision(operation, command));
+  }
+
+  private static Catalog evictClosedOperations(Catalog catalog) {
+    CatalogState.Builder state = catalog.state().toBuilder();
+    catalog.state().getOperationsMap().values().stream()
+        .filter(OperationRecord::hasClosePosition)
+        .sorted(Comparator.comparingLong(OperationRecord::getClosePosition).reversed())
+        .skip(MAX_CLOSED_OPERATIONS)
+        .forEach(operation -> state.removeOperations(operation.getId()));
+    return new Catalog(state.build());
+  }
+}

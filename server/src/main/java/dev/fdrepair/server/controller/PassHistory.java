@@ -1,0 +1,178 @@
+package dev.fdrepair.server.controller;
+
+import dev.fdrepair.client.admin.proto.Pass;
+import dev.fdrepair.client.admin.proto.PassStatistics;
+import dev.fdrepair.client.admin.proto.RulesVersion;
+import dev.fdrepair.client.controller.proto.OperationKind;
+import dev.fdrepair.client.controller.proto.Outcome;
+import dev.fdrepair.core.ErrorCode;
+import dev.fdrepair.core.FdRepairException;
+import dev.fdrepair.server.controller.proto.DecideOperation;
+import dev.fdrepair.server.controller.proto.OperationRecord;
+import dev.fdrepair.server.controller.proto.TableRecord;
+import java.util.List;
+import java.util.Optional;
+
+/** The passes of one table, and the rules that decide which of their snapshots stay readable. */
+public record PassHistory(TableRecord table) {
+  /** A committed pass's snapshot is released when this many later passes have committed. */
+  public static final int RETAINED_COMMITTED_PASSES = 5;
+
+  private static final int RETAINED_DRY_RUNS = 3;
+
+  /** Older passes keep only their totals, which bounds the size of a controller checkpoint. */
+  private static final int DETAILED_PASSES = 256;
+
+  /** Returns pass number {@code number}, or throws NOT_FOUND. */
+  public Pass getPass(int number) {
+    return findPass(number)
+        .orElseThrow(() ->
+            new FdRepairException(
+                ErrorCode.NOT_FOUND,
+                "table \"%s\" has no pass %d".formatted(table.getTable().getName(), number)));
+  }
+
+  /** Like {@link #getPass}, but throws VERSION_EXPIRED unless the pass's snapshot is readable. */
+  public Pass getRetainedPass(int number) {
+    Pass pass = getPass(number);
+    if (!pass.getSnapshotRetained()) {
+      throw new FdRepairException(
+          ErrorCode.VERSION_EXPIRED,
+          "pass %d has no snapshot; a table keeps those of its last %d committed passes and %d dry runs"
+              .formatted(number, RETAINED_COMMITTED_PASSES, RETAINED_DRY_RUNS));
+    }
+    return pass;
+  }
+
+  /**
+   * Returns the baseline of an incremental pass: the last committed repair, if it used the current
+   * rules and the shards still know which rows have changed since its marker.
+   */
+  public Optional<Pass> findBaseline() {
+    return findPass(table.getLastCommittedRepair())
+        .filter(pass -> pass.getRulesVersion() == table.getTable().getRulesVersion())
+        .filter(Pass::getSnapshotRetained);
+  }
+
+  public List<Long> listRetainedOperationIds() {
+    return table.getPassesList().stream()
+        .filter(Pass::getSnapshotRetained)
+        .map(Pass::getOperationId)
+        .toList();
+  }
+
+  /** Returns the rules that pass {@code number} used, or the current rules if it is 0. */
+  public RulesVersion getRules(int number) {
+    int version = number == 0 ? table.getRulesCount() : getPass(number).getRulesVersion();
+    return version == 0
+        ? RulesVersion.getDefaultInstance()
+        : table.getRules(version - 1).getRules();
+  }
+
+  /** Throws FAILED_PRECONDITION unless rules have been set. */
+  public void checkRulesExist() {
+    if (table.getRulesCount() == 0) {
+      throw new FdRepairException(
+          ErrorCode.FAILED_PRECONDITION,
+          "table \"" + table.getTable().getName() + "\" has no rules; set them with `rules set`");
+    }
+  }
+
+  /** Returns the seconds from the start of {@code pass} to {@code timeMillis}. */
+  public static double getElapsedSeconds(Pass pass, long timeMillis) {
+    return Math.max(0, timeMillis - pass.getStartTimeMillis()) / 1e3;
+  }
+
+  TableRecord appendPass(Pass.Builder pass) {
+    int number = table.getLastPassNumber() + 1;
+    TableRecord.Builder changed =
+        table.toBuilder().setLastPassNumber(number).addPasses(pass.setNumber(number));
+    int summarizedIndex = table.getPassesCount() - DETAILED_PASSES;
+    if (summarizedIndex >= 0) {
+      changed
+          .getPassesBuilder(summarizedIndex)
+          .getStatisticsBuilder()
+          .clearRewritesByRule()
+          .clearRewritesByColumn()
+          .clearPhases()
+          .clearSuggestions()
+          .clearCounters();
+    }
+    return changed.build();
+  }
+
+  TableRecord replacePass(Pass.Builder pass) {
+    return table.toBuilder().setPasses(getIndex(pass.getNumber()), pass).build();
+  }
+
+  TableRecord recordDecision(OperationRecord operation, DecideOperation command) {
+    Pass.State state = getFinalState(operation);
+    Pass.Builder pass =
+        endPass(operation.getPassNumber(), operation.getDecision().getTimeMillis())
+            .setState(state)
+            .setAbortReason(command.getAbortReason())
+            .setRetryable(command.getRetryable())
+            .setAttemptCount(operation.getAttempt())
+            .setSnapshotRetained(state != Pass.State.ABORTED)
+            .mergeStatistics(command.getStatistics());
+    TableRecord.Builder changed = replacePass(pass).toBuilder();
+    if (state == Pass.State.COMMITTED && pass.getKind() == OperationKind.REPAIR) {
+      changed.setLastCommittedRepair(pass.getNumber());
+    }
+    releaseOldSnapshots(changed, Pass.State.COMMITTED, RETAINED_COMMITTED_PASSES);
+    releaseOldSnapshots(changed, Pass.State.DRY_RUN, RETAINED_DRY_RUNS);
+    return changed.build();
+  }
+
+  TableRecord recordCompletion(int number, PassStatistics statistics, long timeMillis) {
+    return replacePass(endPass(number, timeMillis).mergeStatistics(statistics));
+  }
+
+  TableRecord deletePassesBefore(int number) {
+    Pass oldestRemaining = getPass(number);
+    return table.toBuilder()
+        .clearPasses()
+        .addAllPasses(table.getPassesList().subList(getIndex(number), table.getPassesCount()))
+        .setOldestLoggedOperationId(oldestRemaining.getOperationId())
+        .build();
+  }
+
+  private Pass.Builder endPass(int number, long timeMillis) {
+    Pass pass = getPass(number);
+    return pass.toBuilder()
+        .setEndTimeMillis(timeMillis)
+        .setSeconds(getElapsedSeconds(pass, timeMillis));
+  }
+
+  private Optional<Pass> findPass(int number) {
+    boolean exists = number > 0 && number <= table.getLastPassNumber() && getIndex(number) >= 0;
+    return exists ? Optional.of(table.getPasses(getIndex(number))) : Optional.empty();
+  }
+
+  private int getIndex(int number) {
+    return table.getPassesCount() - 1 - (table.getLastPassNumber() - number);
+  }
+
+  /** A dry run whose APPLY aborts is a dry run again, so that it can still be applied. */
+  private static Pass.State getFinalState(OperationRecord operation) {
+    Outcome outcome = operation.getDecision().getOutcome();
+    if (outcome == Outcome.COMMITTED) {
+      return Pass.State.COMMITTED;
+    }
+    boolean isDryRun = outcome == Outcome.DRY_RUN || operation.getKind() == OperationKind.APPLY;
+    return isDryRun ? Pass.State.DRY_RUN : Pass.State.ABORTED;
+  }
+
+  private static void releaseOldSnapshots(
+      TableRecord.Builder table, Pass.State state, int maxRetainedCount) {
+    int retainedCount = 0;
+    for (int index = table.getPassesCount() - 1; index >= 0; index--) {
+      Pass pass = table.getPasses(index);
+      if (pass.getState() == state
+          && pass.getSnapshotRetained()
+          && ++retainedCount > maxRetainedCount) {
+        table.setPasses(index, pass.toBuilder().setSnapshotRetained(false));
+      }
+    }
+  }
+}

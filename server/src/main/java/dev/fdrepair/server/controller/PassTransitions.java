@@ -1,0 +1,170 @@
+package dev.fdrepair.server.controller;
+
+import dev.fdrepair.client.admin.proto.Pass;
+import dev.fdrepair.client.admin.proto.PassOptions;
+import dev.fdrepair.client.admin.proto.PassRequest;
+import dev.fdrepair.client.admin.proto.ScheduleRequest;
+import dev.fdrepair.client.admin.proto.StartPassRequest;
+import dev.fdrepair.client.controller.proto.OperationKind;
+import dev.fdrepair.core.ErrorCode;
+import dev.fdrepair.core.FdRepairException;
+import dev.fdrepair.repair.RepairOptions;
+import dev.fdrepair.server.controller.proto.OperationRecord;
+import dev.fdrepair.server.controller.proto.TableRecord;
+import java.time.Duration;
+import java.util.List;
+
+/** The commands that start, schedule and delete passes. */
+final class PassTransitions {
+  private static final Duration DEFAULT_TIMEOUT = Duration.ofHours(2);
+
+  /** The limit of timeouts and schedule intervals, which keeps nanosecond arithmetic in range. */
+  private static final Duration MAX_DURATION = Duration.ofDays(3_650);
+
+  private PassTransitions() {}
+
+  static Catalog startPass(Catalog catalog, StartPassRequest request) {
+    if (catalog.findOperationByRequest(request.getRequestId()).isPresent()) {
+      return catalog;
+    }
+    TableRecord table = catalog.getTable(request.getTable());
+    catalog.checkUnlocked(table);
+    return switch (request.getActionCase()) {
+      case REPAIR -> startRepair(catalog, request, Pass.newBuilder());
+      case APPLY_PASS -> startApply(catalog, table, request);
+      case UNDO_PASS -> startUndo(catalog, table, request);
+      case ACTION_NOT_SET ->
+          throw new FdRepairException(ErrorCode.INVALID_INPUT, "the pass request has no action");
+    };
+  }
+
+  static Catalog startScheduledPass(Catalog catalog, StartPassRequest request) {
+    checkPrecondition(
+        catalog.getTable(request.getTable()).getScheduleIntervalMillis() > 0,
+        "the table's schedule is off");
+    return startRepair(catalog, request, Pass.newBuilder().setScheduled(true));
+  }
+
+  static Catalog setSchedule(Catalog catalog, ScheduleRequest request) {
+    TableRecord table = catalog.getTable(request.getTable());
+    if (request.getIntervalMillis() != 0) {
+      checkDuration("the schedule's interval", request.getIntervalMillis());
+      new PassHistory(table).checkRulesExist();
+    }
+    return catalog.withTable(
+        table.toBuilder().setScheduleIntervalMillis(request.getIntervalMillis()).build());
+  }
+
+  static Catalog deletePasses(Catalog catalog, PassRequest request) {
+    TableRecord table = catalog.getTable(request.getTable());
+    catalog.checkUnlocked(table);
+    return catalog.withTable(new PassHistory(table).deletePassesBefore(request.getPass()));
+  }
+
+  private static Catalog startRepair(Catalog catalog, StartPassRequest request, Pass.Builder pass) {
+    TableRecord table = catalog.getTable(request.getTable());
+    new PassHistory(table).checkRulesExist();
+    pass.setOptions(resolveOptions(request.getRepair()));
+    return openNewPass(catalog, table, pass, createOperation(OperationKind.REPAIR, request));
+  }
+
+  private static Catalog startApply(Catalog catalog, TableRecord table, StartPassRequest request) {
+    var history = new PassHistory(table);
+    int number = request.getApplyPass();
+    checkPrecondition(
+        history.getPass(number).getState() == Pass.State.DRY_RUN,
+        "pass " + number + " is not a dry run, or has already been applied");
+    Pass dryRun = history.getRetainedPass(number);
+    checkPrecondition(
+        dryRun.getRulesVersion() == table.getTable().getRulesVersion(),
+        "the rules have changed since dry run " + number);
+    checkPrecondition(
+        dryRun.getBaseVersion() == table.getTable().getVersion(),
+        "a load, a pass or an undo has committed since dry run " + number);
+    List<String> limitViolations = dryRun.getStatistics().getLimitViolationsList();
+    if (!limitViolations.isEmpty()) {
+      throw new FdRepairException(ErrorCode.ABORTED, String.join("; ", limitViolations));
+    }
+    Pass.Builder pass =
+        dryRun.toBuilder()
+            .setState(Pass.State.RUNNING)
+            .setStartTimeMillis(catalog.state().getTimeMillis())
+            .clearAbortReason();
+    return OperationTransitions.openOperation(
+        catalog,
+        history.replacePass(pass),
+        createOperation(OperationKind.APPLY, request)
+            .setPassNumber(number)
+            .setSourceOperationId(dryRun.getOperationId()));
+  }
+
+  private static Catalog startUndo(Catalog catalog, TableRecord table, StartPassRequest request) {
+    var history = new PassHistory(table);
+    int number = request.getUndoPass();
+    Pass undone = history.getPass(number);
+    checkPrecondition(
+        undone.getState() == Pass.State.COMMITTED && undone.getKind() == OperationKind.REPAIR,
+        "pass " + number + " is not a committed repair");
+    Pass.Builder pass =
+        Pass.newBuilder()
+            .setOptions(resolveOptions(PassOptions.getDefaultInstance()))
+            .setUndonePass(number)
+            .setScheduleDisabled(table.getScheduleIntervalMillis() > 0);
+    return openNewPass(
+        catalog,
+        table.toBuilder().clearScheduleIntervalMillis().build(),
+        pass,
+        createOperation(OperationKind.UNDO, request)
+            .setSourceOperationId(history.getRetainedPass(number).getOperationId()));
+  }
+
+  private static Catalog openNewPass(
+      Catalog catalog, TableRecord table, Pass.Builder pass, OperationRecord.Builder operation) {
+    pass.setOperationId(catalog.state().getPosition())
+        .setKind(operation.getKind())
+        .setRulesVersion(table.getTable().getRulesVersion())
+        .setBaseVersion(table.getTable().getVersion())
+        .setStartTimeMillis(catalog.state().getTimeMillis());
+    TableRecord changed = new PassHistory(table).appendPass(pass);
+    return OperationTransitions.openOperation(
+        catalog, changed, operation.setPassNumber(changed.getLastPassNumber()));
+  }
+
+  private static OperationRecord.Builder createOperation(
+      OperationKind kind, StartPassRequest request) {
+    return OperationRecord.newBuilder().setKind(kind).setRequestId(request.getRequestId());
+  }
+
+  /** Fills in the defaults and validates the result. */
+  private static PassOptions resolveOptions(PassOptions requested) {
+    PassOptions options =
+        PassOptions.newBuilder()
+            .setMaxRewriteShare(RepairOptions.DEFAULT_MAX_REWRITE_SHARE)
+            .setTimeoutMillis(DEFAULT_TIMEOUT.toMillis())
+            .mergeFrom(requested)
+            .build();
+    checkDuration("the pass's timeout", options.getTimeoutMillis());
+    double share = options.getMaxRewriteShare();
+    if (Double.isNaN(share) || share < 0 || share > 1) {
+      throw new FdRepairException(
+          ErrorCode.INVALID_INPUT,
+          "the maximum rewrite share must be from 0 to 1, but is " + share);
+    }
+    return options;
+  }
+
+  private static void checkDuration(String name, long millis) {
+    if (millis <= 0 || millis > MAX_DURATION.toMillis()) {
+      throw new FdRepairException(
+          ErrorCode.INVALID_INPUT,
+          "%s must be from 1 ms to %d days, but is %d ms"
+              .formatted(name, MAX_DURATION.toDays(), millis));
+    }
+  }
+
+  private static void checkPrecondition(boolean condition, String message) {
+    if (!condition) {
+      throw new FdRepairException(ErrorCode.FAILED_PRECONDITION, message);
+    }
+  }
+}

@@ -1,0 +1,127 @@
+package dev.fdrepair.server.controller;
+
+import dev.fdrepair.client.admin.proto.BeginLoadRequest;
+import dev.fdrepair.client.admin.proto.CreateTableRequest;
+import dev.fdrepair.client.admin.proto.DropTableRequest;
+import dev.fdrepair.client.admin.proto.SetRulesRequest;
+import dev.fdrepair.client.controller.Schemas;
+import dev.fdrepair.client.controller.proto.OperationKind;
+import dev.fdrepair.client.controller.proto.Outcome;
+import dev.fdrepair.client.controller.proto.TableDescriptor;
+import dev.fdrepair.client.controller.proto.TableSchema;
+import dev.fdrepair.core.ErrorCode;
+import dev.fdrepair.core.FdRepairException;
+import dev.fdrepair.server.controller.proto.DecideOperation;
+import dev.fdrepair.server.controller.proto.OperationRecord;
+import dev.fdrepair.server.controller.proto.RulesChange;
+import dev.fdrepair.server.controller.proto.TableRecord;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+
+/** The commands that create, load and drop tables and change their rules. */
+final class TableTransitions {
+  /** PostgreSQL's identifier limit, so that every table can be named in SQL. */
+  private static final Pattern TABLE_NAME = Pattern.compile("\\P{Cntrl}{1,63}");
+
+  private TableTransitions() {}
+
+  static Catalog createTable(Catalog catalog, CreateTableRequest request) {
+    if (catalog.findOperationByRequest(request.getRequestId()).isPresent()) {
+      return catalog;
+    }
+    TableRecord table = findOrCreateTable(catalog, request.getTable(), request.getSchema());
+    if (table.getTable().getVersion() > 0) {
+      throw new FdRepairException(
+          ErrorCode.TABLE_EXISTS, "table \"" + request.getTable() + "\" already exists");
+    }
+    return OperationTransitions.openOperation(
+        catalog, table, createOperation(OperationKind.CREATE, request.getRequestId()));
+  }
+
+  static Catalog beginLoad(Catalog catalog, BeginLoadRequest request) {
+    if (catalog.findOperationByRequest(request.getRequestId()).isPresent()) {
+      return catalog;
+    }
+    TableRecord table =
+        request.hasSchema()
+            ? findOrCreateTable(catalog, request.getTable(), request.getSchema())
+            : catalog.getTable(request.getTable());
+    return OperationTransitions.openOperation(
+        catalog, table, createOperation(OperationKind.LOAD, request.getRequestId()));
+  }
+
+  /** A drop needs nothing from the shards, so the same command opens and commits it. */
+  static Catalog dropTable(Catalog catalog, DropTableRequest request) {
+    if (catalog.findOperationByRequest(request.getRequestId()).isPresent()) {
+      return catalog;
+    }
+    Catalog opened =
+        OperationTransitions.openOperation(
+            catalog,
+            catalog.getTable(request.getTable()),
+            createOperation(OperationKind.DROP, request.getRequestId()));
+    return OperationTransitions.decideOperation(
+        opened,
+        DecideOperation.newBuilder()
+            .setOperationId(catalog.state().getPosition())
+            .setOutcome(Outcome.COMMITTED)
+            .build());
+  }
+
+  static Catalog setRules(Catalog catalog, RulesChange change) {
+    SetRulesRequest request = change.getRequest();
+    TableRecord table = catalog.getTable(request.getTable());
+    if (table.getRulesList().stream()
+        .anyMatch(rules -> rules.getRequestId() == request.getRequestId())) {
+      return catalog;
+    }
+    if (table.getTable().getTableId() != change.getTableId()) {
+      throw new FdRepairException(
+          ErrorCode.FAILED_PRECONDITION,
+          "table \"" + request.getTable() + "\" was replaced while its rules were being validated");
+    }
+    catalog.checkUnlocked(table);
+    int version = table.getRulesCount() + 1;
+    TableRecord.Builder changed = table.toBuilder().clearScheduleIntervalMillis();
+    changed.getTableBuilder().setRulesVersion(version);
+    changed
+        .addRulesBuilder()
+        .setRequestId(request.getRequestId())
+        .setScheduleDisabled(table.getScheduleIntervalMillis() > 0)
+        .getRulesBuilder()
+        .setVersion(version)
+        .setText(request.getText())
+        .setTimeMillis(catalog.state().getTimeMillis());
+    return catalog.withTable(changed.build());
+  }
+
+  private static OperationRecord.Builder createOperation(OperationKind kind, long requestId) {
+    return OperationRecord.newBuilder().setKind(kind).setRequestId(requestId);
+  }
+
+  private static TableRecord findOrCreateTable(Catalog catalog, String name, TableSchema schema) {
+    if (!TABLE_NAME.matcher(name).matches()) {
+      throw new FdRepairException(
+          ErrorCode.INVALID_INPUT,
+          "a table name needs 1 to 63 characters, none of which is a control character");
+    }
+    var descriptor =
+        TableDescriptor.newBuilder()
+            .setTableId(catalog.state().getPosition())
+            .setName(name)
+            .setSchema(validateSchema(schema));
+    return catalog.findTable(name).orElse(TableRecord.newBuilder().setTable(descriptor).build());
+  }
+
+  private static TableSchema validateSchema(TableSchema schema) {
+    int columnCount = schema.getColumnNamesCount();
+    if (Stream.concat(
+            schema.getKeyColumnsList().stream(), schema.getPartitionColumnsList().stream())
+        .anyMatch(column -> column < 0 || column >= columnCount)) {
+      throw new FdRepairException(
+          ErrorCode.INVALID_INPUT,
+          "a key column index is outside the schema's " + columnCount + " columns");
+    }
+    return Schemas.toMessage(Schemas.fromMessage(schema));
+  }
+}

@@ -1,0 +1,19 @@
+package dev.fdrepair.server.job;
+
+import dev.fdrepair.core.exchange.Exchange;
+import dev.fdrepair.server.controller.Cancellation;
+import java.util.List;
+import java.util.function.Consumer;
+
+/**
+ * What one worker's function runs with.
+ *
+ * @param shards the local shards to read; each shard of the cluster belongs to exactly one worker
+ * @param phaseListener receives the name of each phase when it starts, on the worker's task
+ * @param cancellation the function waits through this for everything but {@code exchange}
+ */
+public record JobContext(
+    List<Integer> shards,
+    Exchange exchange,
+    Consumer<String> phaseListener,
+    Cancellation cancellation) {}

@@ -1,0 +1,60 @@
+package dev.fdrepair.server.job;
+
+import dev.fdrepair.client.admin.proto.PhaseTime;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Supplier;
+
+/**
+ * Attributes time, sent bytes and exchange rounds to named phases. A phase that occurs several
+ * times is summed. One task owns the timer; any thread may call {@link #getCurrentPhase}.
+ */
+final class PhaseTimer {
+  private final Supplier<Counters> counterSupplier;
+  private final Map<String, PhaseTime> phases = new LinkedHashMap<>();
+  private Counters phaseStart;
+  private volatile String currentPhase;
+
+  /** Cumulative readings, of which only differences are meaningful. */
+  record Counters(long nanos, long sentBytes, int roundCount) {}
+
+  PhaseTimer(String firstPhase, Supplier<Counters> counterSupplier) {
+    this.counterSupplier = counterSupplier;
+    this.phaseStart = counterSupplier.get();
+    this.currentPhase = firstPhase;
+  }
+
+  String getCurrentPhase() {
+    return currentPhase;
+  }
+
+  /** Ends the current phase and starts {@code phase}. */
+  void startPhase(String phase) {
+    Counters now = counterSupplier.get();
+    PhaseTime ended =
+        PhaseTime.newBuilder()
+            .setName(currentPhase)
+            .setSeconds((now.nanos() - phaseStart.nanos()) / 1e9)
+            .setBytesShipped(now.sentBytes() - phaseStart.sentBytes())
+            .setRounds(now.roundCount() - phaseStart.roundCount())
+            .build();
+    phases.merge(currentPhase, ended, PhaseTimer::addPhaseTimes);
+    phaseStart = now;
+    currentPhase = phase;
+  }
+
+  /** Returns the totals up to now, in order of first occurrence. */
+  List<PhaseTime> getPhaseTimes() {
+    startPhase(currentPhase);
+    return List.copyOf(phases.values());
+  }
+
+  static PhaseTime addPhaseTimes(PhaseTime left, PhaseTime right) {
+    return left.toBuilder()
+        .setSeconds(left.getSeconds() + right.getSeconds())
+        .setBytesShipped(left.getBytesShipped() + right.getBytesShipped())
+        .setRounds(left.getRounds() + right.getRounds())
+        .build();
+  }
+}

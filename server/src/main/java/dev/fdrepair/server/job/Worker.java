@@ -1,0 +1,109 @@
+package dev.fdrepair.server.job;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.MessageLite;
+import dev.fdrepair.core.ErrorCode;
+import dev.fdrepair.core.FdRepairException;
+import dev.fdrepair.core.env.Scheduler;
+import dev.fdrepair.rpc.TrafficClass;
+import dev.fdrepair.rpc.Transport;
+import dev.fdrepair.rpc.exchange.NetworkExchange;
+import dev.fdrepair.server.controller.Cancellation;
+import dev.fdrepair.server.controller.Controller;
+import dev.fdrepair.server.job.proto.StartJobRequest;
+import dev.fdrepair.server.job.proto.WorkerFailure;
+import dev.fdrepair.server.job.proto.WorkerOutput;
+import dev.fdrepair.server.job.proto.WorkerStatus;
+import dev.fdrepair.server.job.proto.WorkerTraffic;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.BiFunction;
+import org.jspecify.annotations.Nullable;
+
+/** This node's part of one job. One task calls {@link #runFunction}; the rest is thread-safe. */
+final class Worker {
+  private static final String FIRST_PHASE = "open";
+
+  private final StartJobRequest request;
+  private final Transport transport;
+  private final NetworkExchange exchange;
+  private final Transport.TrafficCount initialTraffic;
+  private final Cancellation cancellation;
+  private final PhaseTimer phaseTimer;
+  private final CompletableFuture<WorkerStatus> finalStatus = new CompletableFuture<>();
+  private final AtomicBoolean wasPolled = new AtomicBoolean();
+
+  Worker(
+      StartJobRequest request, Scheduler scheduler, Transport transport, NetworkExchange exchange) {
+    this.request = request;
+    this.transport = transport;
+    this.exchange = exchange;
+    this.initialTraffic = transport.getTrafficCount(TrafficClass.PASS);
+    this.cancellation = new Cancellation(scheduler);
+    this.phaseTimer =
+        new PhaseTimer(
+            FIRST_PHASE,
+            () ->
+                new PhaseTimer.Counters(
+                    scheduler.getNanoTime(),
+                    transport.getTrafficCount(TrafficClass.PASS).sentBytes(),
+                    exchange.getRoundCount()));
+  }
+
+  static WorkerStatus createFailureStatus(ErrorCode code, String message) {
+    return WorkerStatus.newBuilder()
+        .setFailure(WorkerFailure.newBuilder().setCode(code.name()).setMessage(message))
+        .build();
+  }
+
+  WorkerOutput runFunction(BiFunction<JobContext, ByteString, MessageLite> function) {
+    var context =
+        new JobContext(request.getShardsList(), exchange, phaseTimer::startPhase, cancellation);
+    return WorkerOutput.newBuilder()
+        .setResult(function.apply(context, request.getParameters()).toByteString())
+        .addAllPhases(phaseTimer.getPhaseTimes())
+        .build();
+  }
+
+  /** Records how the task ended. A cancelled worker's failure is retryable, whatever it threw. */
+  void recordEnd(WorkerOutput output, @Nullable FdRepairException failure) {
+    exchange.close();
+    if (failure == null) {
+      finalStatus.complete(WorkerStatus.newBuilder().setOutput(output).build());
+    } else {
+      ErrorCode code = cancellation.isCancelled() ? ErrorCode.UNAVAILABLE : failure.getCode();
+      finalStatus.complete(createFailureStatus(code, failure.getMessage()));
+    }
+  }
+
+  /** Completes when the worker's task has ended and its memory is free. */
+  CompletableFuture<WorkerStatus> getFinalStatus() {
+    return finalStatus;
+  }
+
+  CompletableFuture<WorkerStatus> pollStatus(Scheduler scheduler) {
+    wasPolled.set(true);
+    return scheduler
+        .withTimeout(finalStatus, Controller.LONG_POLL_TIMEOUT, "the worker poll")
+        .exceptionally(
+            _ -> WorkerStatus.newBuilder().setPhase(phaseTimer.getCurrentPhase()).build());
+  }
+
+  /** Returns whether the coordinator has polled since the previous call. */
+  boolean testAndClearPolled() {
+    return wasPolled.getAndSet(false);
+  }
+
+  void cancel() {
+    cancellation.cancel(new FdRepairException(ErrorCode.ABORTED, "the job was cancelled"));
+    exchange.close();
+  }
+
+  WorkerTraffic measureTraffic() {
+    Transport.TrafficCount traffic = transport.getTrafficCount(TrafficClass.PASS);
+    return WorkerTraffic.newBuilder()
+        .setSentBytes(traffic.sentBytes() - initialTraffic.sentBytes())
+        .setReceivedBytes(traffic.receivedBytes() - initialTraffic.receivedBytes())
+        .build();
+  }
+}

@@ -1,0 +1,143 @@
+package dev.fdrepair.server.job;
+
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import com.google.protobuf.ByteString;
+import com.google.protobuf.MessageLite;
+import dev.fdrepair.core.ErrorCode;
+import dev.fdrepair.core.env.Futures;
+import dev.fdrepair.core.env.Scheduler;
+import dev.fdrepair.rpc.Dispatcher;
+import dev.fdrepair.rpc.Messages;
+import dev.fdrepair.rpc.Transport;
+import dev.fdrepair.rpc.exchange.ExchangeService;
+import dev.fdrepair.rpc.exchange.NetworkExchange;
+import dev.fdrepair.server.job.proto.StartJobRequest;
+import dev.fdrepair.server.job.proto.WorkerStatus;
+import dev.fdrepair.server.job.proto.WorkerTraffic;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
+import java.util.stream.IntStream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Runs this node's workers, and cancels those whose coordinator has stopped polling. Thread-safe.
+ */
+public final class WorkerService {
+  private static final Logger LOGGER = LoggerFactory.getLogger(WorkerService.class);
+  private static final Duration LEASE_CHECK_INTERVAL = Duration.ofSeconds(10);
+
+  private final int nodeId;
+  private final Scheduler scheduler;
+  private final Transport transport;
+  private final ExchangeService exchanges;
+  private final Map<String, BiFunction<JobContext, ByteString, MessageLite>> functions =
+      new HashMap<>();
+  private final Map<Long, Worker> workers = new LinkedHashMap<>();
+
+  /** A new worker waits for this, so that two attempts of a pass never share the heap. */
+  private CompletableFuture<?> cancelledWorkersEnded = CompletableFuture.allOf();
+
+  private int coordinatorTerm;
+
+  public WorkerService(
+      int nodeId, Scheduler scheduler, Transport transport, ExchangeService exchanges) {
+    this.nodeId = nodeId;
+    this.scheduler = scheduler;
+    this.transport = transport;
+    this.exchanges = exchanges;
+  }
+
+  /** Defines the blocking function of a job type. Call this before {@link #registerHandlers}. */
+  public <P extends MessageLite, R extends MessageLite> void registerFunction(
+      JobType<P, R> type, BiFunction<JobContext, P, R> function) {
+    functions.put(
+        type.name(),
+        (context, bytes) ->
+            function.apply(context, Messages.parseMessage(type.parameterParser(), bytes)));
+  }
+
+  public void registerHandlers(Dispatcher dispatcher) {
+    dispatcher.register(JobMethods.START, this::startWorker);
+    dispatcher.register(JobMethods.POLL, job -> pollWorker(job.getId()));
+    dispatcher.register(
+        JobMethods.FINISH, job -> CompletableFuture.completedFuture(finishWorker(job.getId())));
+  }
+
+  private synchronized CompletableFuture<WorkerStatus> startWorker(StartJobRequest request) {
+    if (request.getCoordinatorTerm() > coordinatorTerm) {
+      coordinatorTerm = request.getCoordinatorTerm();
+      List.copyOf(workers.keySet()).forEach(this::finishWorker);
+    }
+    long jobId = request.getJobId();
+    if (request.getCoordinatorTerm() == coordinatorTerm && !workers.containsKey(jobId)) {
+      var worker = new Worker(request, scheduler, transport, openExchange(request));
+      startWorkerTask(request.getJobType(), worker);
+      workers.put(jobId, worker);
+      scheduler.schedule(LEASE_CHECK_INTERVAL, () -> checkLease(jobId));
+    }
+    return pollWorker(jobId);
+  }
+
+  private NetworkExchange openExchange(StartJobRequest request) {
+    Set<Integer> excludedNodes = new HashSet<>(request.getExcludedNodesList());
+    List<Integer> workerNodes =
+        IntStream.range(0, request.getNodeCount())
+            .filter(node -> !excludedNodes.contains(node))
+            .boxed()
+            .toList();
+    return exchanges.openExchange(request.getJobId(), workerNodes, workerNodes.indexOf(nodeId));
+  }
+
+  private void startWorkerTask(String jobType, Worker worker) {
+    var function = Objects.requireNonNull(functions.get(jobType), jobType);
+    Futures.onCompletion(
+        cancelledWorkersEnded.thenCompose(
+            _ -> scheduler.startBackgroundTask(jobType, () -> worker.runFunction(function))),
+        (output, failure) -> {
+          // The messages of other failures can contain cell values and go to the client only.
+          if (failure != null && failure.getCode() == ErrorCode.INTERNAL) {
+            LOGGER.error("A {} worker failed", jobType, failure);
+          }
+          worker.recordEnd(output, failure);
+        });
+  }
+
+  private synchronized CompletableFuture<WorkerStatus> pollWorker(long jobId) {
+    Worker worker = workers.get(jobId);
+    if (worker == null) {
+      return CompletableFuture.completedFuture(
+          Worker.createFailureStatus(
+              ErrorCode.UNAVAILABLE, "node " + nodeId + " has restarted or cancelled the job"));
+    }
+    return worker.pollStatus(scheduler);
+  }
+
+  @CanIgnoreReturnValue
+  private synchronized WorkerTraffic finishWorker(long jobId) {
+    Worker worker = workers.remove(jobId);
+    if (worker == null) {
+      return WorkerTraffic.getDefaultInstance();
+    }
+    worker.cancel();
+    cancelledWorkersEnded = CompletableFuture.allOf(cancelledWorkersEnded, worker.getFinalStatus());
+    return worker.measureTraffic();
+  }
+
+  private synchronized void checkLease(long jobId) {
+    Worker worker = workers.get(jobId);
+    if (worker != null && worker.testAndClearPolled()) {
+      scheduler.schedule(LEASE_CHECK_INTERVAL, () -> checkLease(jobId));
+    } else {
+      finishWorker(jobId);
+    }
+  }
+}

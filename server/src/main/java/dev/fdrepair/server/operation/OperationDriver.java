@@ -1,0 +1,210 @@
+package dev.fdrepair.server.operation;
+
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import dev.fdrepair.client.admin.proto.PassStatistics;
+import dev.fdrepair.client.admin.proto.PhaseTime;
+import dev.fdrepair.client.controller.proto.OperationKind;
+import dev.fdrepair.client.controller.proto.Outcome;
+import dev.fdrepair.client.controller.proto.Retention;
+import dev.fdrepair.core.ErrorCode;
+import dev.fdrepair.core.FdRepairException;
+import dev.fdrepair.core.env.Scheduler;
+import dev.fdrepair.server.controller.Cancellation;
+import dev.fdrepair.server.controller.Catalog;
+import dev.fdrepair.server.controller.Controller;
+import dev.fdrepair.server.controller.Leadership;
+import dev.fdrepair.server.controller.proto.CatalogCommand;
+import dev.fdrepair.server.controller.proto.CloseOperation;
+import dev.fdrepair.server.controller.proto.DecideOperation;
+import dev.fdrepair.server.controller.proto.OperationRecord;
+import dev.fdrepair.server.controller.proto.TableRecord;
+import java.time.Duration;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Takes one open operation to its close, within one leadership. One task calls {@link #runToClose};
+ * the other methods are thread-safe.
+ */
+final class OperationDriver {
+  private static final Logger LOGGER = LoggerFactory.getLogger(OperationDriver.class);
+  private static final Duration RETRY_DELAY_PER_ATTEMPT = Duration.ofMillis(50);
+  private static final int MAX_RETRY_MULTIPLIER = 60;
+
+  /** Failures that are final for one attempt, but not for the operation. */
+  private static final Set<ErrorCode> ATTEMPT_FAILURES =
+      Set.of(ErrorCode.FENCED, ErrorCode.OUTCOME_UNKNOWN);
+
+  private final Dependencies dependencies;
+  private final Leadership leadership;
+  private final long operationId;
+  private final Cancellation stagingCancellation;
+  private volatile String phase = "snapshot";
+  private Scheduler.@Nullable Timer deadlineTimer;
+
+  /** What all drivers of a node share. */
+  record Dependencies(
+      Scheduler scheduler, Controller controller, Participants participants, Stager stager) {}
+
+  OperationDriver(Dependencies dependencies, Leadership leadership, long operationId) {
+    this.dependencies = dependencies;
+    this.leadership = leadership;
+    this.operationId = operationId;
+    this.stagingCancellation = new Cancellation(dependencies.scheduler());
+  }
+
+  /** Returns what the operation is doing or waiting for. */
+  String getPhase() {
+    return phase;
+  }
+
+  /** Aborts the operation with {@code reason} after {@code timeout}. Replaces the last deadline. */
+  synchronized void setDeadline(Duration timeout, String reason) {
+    cancelDeadline();
+    deadlineTimer =
+        dependencies
+            .scheduler()
+            .schedule(
+                timeout,
+                () ->
+                    cancelStaging(
+                        new FdRepairException(ErrorCode.TIMEOUT, reason + " (" + phase + ")")));
+  }
+
+  /** Interrupts every step before the decision. */
+  void cancelStaging(FdRepairException reason) {
+    cancelDeadline();
+    stagingCancellation.cancel(reason);
+  }
+
+  void runToClose() {
+    if (!getOperation().hasDecision()) {
+      decideOperation();
+    }
+    cancelDeadline();
+    OperationRecord operation = getOperation();
+    PassStatistics.Builder statistics = PassStatistics.newBuilder();
+    runPhase(
+        "commit",
+        statistics,
+        () ->
+            statistics.mergeFrom(
+                dependencies
+                    .participants()
+                    .finishAll(
+                        operation, computeRetention(operation), leadership.getCancellation())));
+    executeCommand(
+        CatalogCommand.newBuilder()
+            .setClose(
+                CloseOperation.newBuilder().setOperationId(operationId).setStatistics(statistics)));
+    LOGGER.info(
+        "Operation {} ({} of table {}) ended as {} after {} attempts",
+        operationId,
+        operation.getKind(),
+        operation.getTable().getName(),
+        operation.getDecision().getOutcome(),
+        operation.getAttempt());
+  }
+
+  private void decideOperation() {
+    DecideOperation.Builder decision;
+    try {
+      decision = runAttempts();
+    } catch (FdRepairException failure) {
+      decision =
+          DecideOperation.newBuilder()
+              .setOutcome(Outcome.ABORTED)
+              .setAbortReason(failure.getMessage())
+              .setRetryable(failure.getCode().isRetryable());
+    }
+    executeCommand(CatalogCommand.newBuilder().setDecide(decision.setOperationId(operationId)));
+  }
+
+  private DecideOperation.Builder runAttempts() {
+    for (int failureCount = 1; ; failureCount++) {
+      try {
+        return runAttempt();
+      } catch (FdRepairException failure) {
+        stagingCancellation.throwIfCancelled();
+        if (!failure.getCode().isRetryable() && !ATTEMPT_FAILURES.contains(failure.getCode())) {
+          throw failure;
+        }
+        LOGGER.info("Operation {} starts another attempt: {}", operationId, failure.getMessage());
+        phase = "waiting: " + failure.getMessage();
+      }
+      stagingCancellation.sleep(
+          RETRY_DELAY_PER_ATTEMPT.multipliedBy(Math.min(failureCount, MAX_RETRY_MULTIPLIER)));
+    }
+  }
+
+  private DecideOperation.Builder runAttempt() {
+    Participants participants = dependencies.participants();
+    PassStatistics.Builder statistics = PassStatistics.newBuilder();
+    if (getOperation().getAttempt() == 0) {
+      runPhase(
+          "snapshot", statistics, () -> participants.beginAll(getOperation(), stagingCancellation));
+    }
+    StagingAttempt attempt = startAttempt();
+    Stager.Result staged = dependencies.stager().stageChange(attempt);
+    statistics.mergeFrom(staged.statistics());
+    if (staged.outcome() == Outcome.COMMITTED) {
+      runPhase(
+          "prepare",
+          statistics,
+          () -> participants.prepareAll(attempt.operation(), stagingCancellation));
+    }
+    return DecideOperation.newBuilder()
+        .setOutcome(staged.outcome())
+        .setAttempt(attempt.operation().getAttempt())
+        .setAbortReason(staged.abortReason())
+        .setStatistics(statistics);
+  }
+
+  private StagingAttempt startAttempt() {
+    Catalog catalog = executeCommand(CatalogCommand.newBuilder().setStartAttempt(operationId));
+    OperationRecord operation = catalog.getOperation(operationId);
+    TableRecord table = catalog.findTable(operation.getTable().getName()).orElseThrow();
+    phase = "stage";
+    return new StagingAttempt(
+        operation, table, leadership, stagingCancellation, name -> phase = name);
+  }
+
+  /** An APPLY records no phases, because its pass already has those of the dry run. */
+  private void runPhase(String name, PassStatistics.Builder statistics, Runnable step) {
+    phase = name;
+    long startNanos = dependencies.scheduler().getNanoTime();
+    step.run();
+    if (getOperation().getKind() != OperationKind.APPLY) {
+      long elapsedNanos = dependencies.scheduler().getNanoTime() - startNanos;
+      statistics.addPhases(PhaseTime.newBuilder().setName(name).setSeconds(elapsedNanos / 1e9));
+    }
+  }
+
+  private Retention computeRetention(OperationRecord operation) {
+    Catalog catalog = dependencies.controller().getLocalCatalog();
+    return catalog
+        .findTable(operation.getTable().getName())
+        .filter(table -> table.getLockOperationId() == operationId)
+        .map(table -> leadership.getVersionPins().computeRetention(catalog, table))
+        .orElse(Retention.getDefaultInstance());
+  }
+
+  private OperationRecord getOperation() {
+    return dependencies.controller().getLocalCatalog().getOperation(operationId);
+  }
+
+  /** A deposed leader proposes nothing more, so losing the leadership never aborts an operation. */
+  @CanIgnoreReturnValue
+  private Catalog executeCommand(CatalogCommand.Builder command) {
+    leadership.getCancellation().throwIfCancelled();
+    return leadership.getCancellation().await(dependencies.controller().executeCommand(command));
+  }
+
+  private synchronized void cancelDeadline() {
+    if (deadlineTimer != null) {
+      deadlineTimer.cancel();
+    }
+  }
+}

@@ -1,0 +1,147 @@
+package dev.fdrepair.server.operation;
+
+import com.google.protobuf.Empty;
+import dev.fdrepair.client.admin.AdminMethods;
+import dev.fdrepair.client.admin.proto.AbortLoadRequest;
+import dev.fdrepair.client.admin.proto.BeginLoadRequest;
+import dev.fdrepair.client.admin.proto.CreateTableRequest;
+import dev.fdrepair.client.admin.proto.DropTableRequest;
+import dev.fdrepair.client.admin.proto.OperationStatus;
+import dev.fdrepair.client.controller.proto.OperationId;
+import dev.fdrepair.client.controller.proto.OperationKind;
+import dev.fdrepair.client.controller.proto.Outcome;
+import dev.fdrepair.core.ErrorCode;
+import dev.fdrepair.core.FdRepairException;
+import dev.fdrepair.rpc.Dispatcher;
+import dev.fdrepair.server.controller.Catalog;
+import dev.fdrepair.server.controller.Controller;
+import dev.fdrepair.server.controller.proto.CatalogCommand;
+import dev.fdrepair.server.controller.proto.DecideOperation;
+import dev.fdrepair.server.controller.proto.OperationRecord;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
+
+/** Serves the requests that create, load and drop tables. */
+public final class OperationService {
+  private final Controller controller;
+  private final OperationCoordinator coordinator;
+
+  public OperationService(Controller controller, OperationCoordinator coordinator) {
+    this.controller = controller;
+    this.coordinator = coordinator;
+  }
+
+  /** Returns the command that aborts an operation at a client's request, unless it is decided. */
+  public static CatalogCommand.Builder createAbortCommand(long operationId, String reason) {
+    return CatalogCommand.newBuilder()
+        .setDecide(
+            DecideOperation.newBuilder()
+                .setOperationId(operationId)
+                .setOutcome(Outcome.ABORTED)
+                .setAbortReason(reason)
+                .setRetryable(true));
+  }
+
+  public void registerHandlers(Dispatcher dispatcher) {
+    dispatcher.register(AdminMethods.CREATE_TABLE, this::createTable);
+    dispatcher.register(AdminMethods.DROP_TABLE, this::dropTable);
+    dispatcher.register(AdminMethods.BEGIN_FIRST_LOAD, this::beginLoad);
+    dispatcher.register(
+        AdminMethods.BEGIN_LOAD, request -> beginLoad(request.toBuilder().clearSchema().build()));
+    dispatcher.register(AdminMethods.RENEW_LOAD, this::renewLoad);
+    dispatcher.register(AdminMethods.COMMIT_LOAD, this::commitLoad);
+    dispatcher.register(AdminMethods.ABORT_LOAD, this::abortLoad);
+    dispatcher.register(
+        AdminMethods.AWAIT_LOAD_BEGIN,
+        id ->
+            pollOperation(id, operation -> operation.getAttempt() > 0 || operation.hasDecision()));
+    dispatcher.register(
+        AdminMethods.AWAIT_OPERATION, id -> pollOperation(id, OperationRecord::hasClosePosition));
+  }
+
+  private CompletableFuture<OperationId> createTable(CreateTableRequest request) {
+    return openOperation(
+        request.getTable(),
+        request.getRequestId(),
+        CatalogCommand.newBuilder().setCreateTable(request));
+  }
+
+  private CompletableFuture<OperationId> dropTable(DropTableRequest request) {
+    return openOperation(
+        request.getTable(),
+        request.getRequestId(),
+        CatalogCommand.newBuilder().setDropTable(request));
+  }
+
+  private CompletableFuture<OperationId> beginLoad(BeginLoadRequest request) {
+    return openOperation(
+        request.getTable(),
+        request.getRequestId(),
+        CatalogCommand.newBuilder().setBeginLoad(request));
+  }
+
+  private CompletableFuture<OperationId> openOperation(
+      String table, long requestId, CatalogCommand.Builder command) {
+    return controller
+        .executeWhenUnlocked(table, command)
+        .thenApply(catalog -> catalog.findOperationByRequest(requestId).orElseThrow())
+        .thenApply(operation -> OperationId.newBuilder().setId(operation.getId()).build());
+  }
+
+  private CompletableFuture<Empty> renewLoad(OperationId id) {
+    return readCatalogWithLoad(id.getId()).thenApply(catalog -> renewLease(catalog, id));
+  }
+
+  private CompletableFuture<Empty> commitLoad(OperationId id) {
+    return readCatalogWithLoad(id.getId())
+        .thenCompose(_ ->
+            controller.executeCommand(CatalogCommand.newBuilder().setRequestCommit(id.getId())))
+        .thenApply(catalog -> renewLease(catalog, id));
+  }
+
+  private Empty renewLease(Catalog catalog, OperationId id) {
+    coordinator.renewLoadLease(catalog, id.getId());
+    return Empty.getDefaultInstance();
+  }
+
+  private CompletableFuture<Empty> abortLoad(AbortLoadRequest request) {
+    return readCatalogWithLoad(request.getOperationId())
+        .thenCompose(_ ->
+            controller.executeCommand(
+                createAbortCommand(request.getOperationId(), request.getReason())))
+        .thenApply(_ -> Empty.getDefaultInstance());
+  }
+
+  /** The writer role may end loads, but no other kind of operation. */
+  private CompletableFuture<Catalog> readCatalogWithLoad(long operationId) {
+    return controller
+        .readCatalog()
+        .thenApply(catalog -> {
+          if (catalog.getOperation(operationId).getKind() != OperationKind.LOAD) {
+            throw new FdRepairException(
+                ErrorCode.INVALID_INPUT, "operation " + operationId + " is not a load");
+          }
+          return catalog;
+        });
+  }
+
+  private CompletableFuture<OperationStatus> pollOperation(
+      OperationId id, Predicate<OperationRecord> condition) {
+    return controller
+        .pollCatalog(catalog -> condition.test(catalog.getOperation(id.getId())))
+        .thenApply(catalog -> describeOperation(catalog.getOperation(id.getId())));
+  }
+
+  private static OperationStatus describeOperation(OperationRecord operation) {
+    var status =
+        OperationStatus.newBuilder()
+            .setOperationId(operation.getId())
+            .setTable(operation.getTable())
+            .setBegun(operation.getAttempt() > 0)
+            .setAbortReason(operation.getAbortReason());
+    if (operation.hasDecision()) {
+      status.setDecision(operation.getDecision());
+    }
+    return status.build();
+  }
+}

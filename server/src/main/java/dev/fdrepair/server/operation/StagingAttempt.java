@@ -1,0 +1,22 @@
+package dev.fdrepair.server.operation;
+
+import dev.fdrepair.server.controller.Cancellation;
+import dev.fdrepair.server.controller.Leadership;
+import dev.fdrepair.server.controller.proto.OperationRecord;
+import dev.fdrepair.server.controller.proto.TableRecord;
+import java.util.function.Consumer;
+
+/**
+ * One attempt to stage an operation's change.
+ *
+ * @param operation the record directly after the attempt started, which has the attempt's number
+ * @param table the table at the same moment
+ * @param cancellation fires on an abort, at the operation's deadline and when the leadership ends
+ * @param phaseListener receives what the attempt is doing or waiting for, on any thread
+ */
+public record StagingAttempt(
+    OperationRecord operation,
+    TableRecord table,
+    Leadership leadership,
+    Cancellation cancellation,
+    Consumer<String> phaseListener) {}

@@ -1,0 +1,65 @@
+package dev.fdrepair.server.pass;
+
+import dev.fdrepair.client.admin.proto.PassOptions;
+import dev.fdrepair.core.ErrorCode;
+import dev.fdrepair.core.FdRepairException;
+import dev.fdrepair.repair.RepairOptions;
+import dev.fdrepair.repair.RepairPolicy;
+import dev.fdrepair.repair.count.CountOptions;
+import dev.fdrepair.repair.count.ResolverStrategy;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+
+/**
+ * Translates a pass's options for the repair module. The tuning keys are {@code resolver} (a {@link
+ * ResolverStrategy}, such as {@code hash-owner}) and {@code split-heavy-groups} (true or false).
+ */
+final class EngineOptions {
+  private EngineOptions() {}
+
+  /** Throws INVALID_INPUT if {@code options} has an unknown tuning key or value. */
+  static void validateOptions(PassOptions options) {
+    var _ = createOptions(options, 0, CountOptions.DEFAULT_MEMORY_BUDGET_BYTES);
+  }
+
+  static RepairOptions createOptions(PassOptions options, long seed, long memoryBudgetBytes) {
+    Map<String, String> tuning = new TreeMap<>(options.getTuningMap());
+    CountOptions defaults = CountOptions.createDefault(seed);
+    var countOptions =
+        new CountOptions(
+            seed,
+            removeChoice(tuning, "resolver", List.of(ResolverStrategy.values()))
+                .orElse(defaults.resolverStrategy()),
+            removeChoice(tuning, "split-heavy-groups", List.of(true, false))
+                .orElse(defaults.splitsHeavyGroups()),
+            memoryBudgetBytes);
+    if (!tuning.isEmpty()) {
+      throw new FdRepairException(
+          ErrorCode.INVALID_INPUT, "unknown tuning keys " + tuning.keySet());
+    }
+    RepairPolicy policy =
+        options.getPolicy() == PassOptions.Policy.MERGE ? RepairPolicy.MERGE : RepairPolicy.GUARDED;
+    return new RepairOptions(policy, options.getMaxRewriteShare(), countOptions);
+  }
+
+  private static <T> Optional<T> removeChoice(
+      Map<String, String> tuning, String key, List<T> choices) {
+    String value = tuning.remove(key);
+    if (value == null) {
+      return Optional.empty();
+    }
+    List<String> names =
+        choices.stream()
+            .map(choice -> choice.toString().toLowerCase(Locale.ROOT).replace('_', '-'))
+            .toList();
+    if (!names.contains(value)) {
+      throw new FdRepairException(
+          ErrorCode.INVALID_INPUT,
+          "expected one of %s for tuning key %s, but got %s".formatted(names, key, value));
+    }
+    return Optional.of(choices.get(names.indexOf(value)));
+  }
+}

@@ -1,0 +1,131 @@
+package dev.fdrepair.server.pass;
+
+import dev.fdrepair.client.admin.proto.InspectRequest;
+import dev.fdrepair.client.admin.proto.InspectResponse;
+import dev.fdrepair.client.admin.proto.ViolationReport;
+import dev.fdrepair.client.controller.proto.TableDescriptor;
+import dev.fdrepair.client.table.proto.ViewSelector;
+import dev.fdrepair.core.ErrorCode;
+import dev.fdrepair.core.FdRepairException;
+import dev.fdrepair.core.env.Environment;
+import dev.fdrepair.core.env.Scheduler;
+import dev.fdrepair.server.controller.Cancellation;
+import dev.fdrepair.server.controller.Controller;
+import dev.fdrepair.server.controller.Leadership;
+import dev.fdrepair.server.controller.PassHistory;
+import dev.fdrepair.server.job.JobAttempt;
+import dev.fdrepair.server.job.JobCoordinator;
+import dev.fdrepair.server.pass.proto.TableInput;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
+
+/** The coordinator's side of one verify or check. Thread-safe. */
+final class Inspection {
+  private static final int MAX_ATTEMPTS = 5;
+  private static final Duration RETRY_DELAY = Duration.ofSeconds(1);
+  private static final JobAttempt.Availability AVAILABILITY =
+      new JobAttempt.Availability(false, Duration.ofSeconds(5));
+
+  private final Scheduler scheduler;
+  private final Leadership leadership;
+  private final InspectRequest request;
+  private final long seed;
+  private final Cancellation cancellation;
+  private final AtomicBoolean wasPolled = new AtomicBoolean();
+  private volatile CompletableFuture<ViolationReport> report = new CompletableFuture<>();
+  private volatile String phase = "start";
+
+  Inspection(Environment environment, Leadership leadership, InspectRequest request) {
+    this.scheduler = environment.scheduler();
+    this.leadership = leadership;
+    this.request = request;
+    this.seed = environment.random().nextLong();
+    this.cancellation = new Cancellation(scheduler);
+  }
+
+  void start(Controller controller, JobCoordinator jobs) {
+    report = scheduler.startTask("inspection", () -> runAttempts(controller, jobs));
+  }
+
+  boolean belongsTo(Leadership current) {
+    return leadership.getTerm() == current.getTerm();
+  }
+
+  boolean isRunning() {
+    return !report.isDone();
+  }
+
+  /** Responds with the report as soon as it exists, or else after a short time with the phase. */
+  CompletableFuture<InspectResponse> pollResponse() {
+    wasPolled.set(true);
+    CompletableFuture<InspectResponse> response =
+        report.thenApply(result -> InspectResponse.newBuilder().setReport(result).build());
+    scheduler.schedule(
+        Controller.LONG_POLL_TIMEOUT,
+        () -> response.complete(InspectResponse.newBuilder().setPhase(phase).build()));
+    return response;
+  }
+
+  /** Returns whether the client has polled since the previous call. */
+  boolean testAndClearPolled() {
+    return wasPolled.getAndSet(false);
+  }
+
+  void cancel() {
+    cancellation.cancel(new FdRepairException(ErrorCode.ABORTED, "the client has stopped polling"));
+  }
+
+  private ViolationReport runAttempts(Controller controller, JobCoordinator jobs) {
+    long startNanos = scheduler.getNanoTime();
+    var type =
+        request.getKind() == InspectRequest.Kind.CHECK
+            ? InspectionWorker.CHECK_JOB
+            : InspectionWorker.VERIFY_JOB;
+    for (int number = 1; ; number++) {
+      try {
+        var attempt =
+            new JobAttempt(leadership, number, AVAILABILITY, cancellation, name -> phase = name);
+        return jobs
+            .runJob(type, createParameters(controller), attempt)
+            .workerResults()
+            .getFirst()
+            .toBuilder()
+            .setSeconds((scheduler.getNanoTime() - startNanos) / 1e9)
+            .build();
+      } catch (FdRepairException failure) {
+        if (!failure.getCode().isRetryable()) {
+          throw failure;
+        }
+        if (number == MAX_ATTEMPTS) {
+          leadership.getCancellation().throwIfCancelled();
+          throw new FdRepairException(ErrorCode.ABORTED, failure.getMessage(), failure);
+        }
+      }
+      cancellation.sleep(RETRY_DELAY);
+    }
+  }
+
+  private TableInput createParameters(Controller controller) {
+    var history =
+        new PassHistory(cancellation.await(controller.readCatalog()).getTable(request.getTable()));
+    history.checkRulesExist();
+    int pass = request.getPass();
+    TableDescriptor table =
+        leadership
+            .getVersionPins()
+            .pinCurrentVersion(controller::getLocalCatalog, request.getTable());
+    ViewSelector.Builder view = ViewSelector.newBuilder().setTableId(table.getTableId());
+    if (pass == 0) {
+      view.setVersion(table.getVersion());
+    } else {
+      view.setAfterOperationId(history.getRetainedPass(pass).getOperationId());
+    }
+    return TableInput.newBuilder()
+        .setView(view)
+        .setSchema(table.getSchema())
+        .setRulesText(history.getRules(pass).getText())
+        .setSeed(seed)
+        .build();
+  }
+}

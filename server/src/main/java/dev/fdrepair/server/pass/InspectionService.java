@@ -1,0 +1,87 @@
+package dev.fdrepair.server.pass;
+
+import dev.fdrepair.client.admin.AdminMethods;
+import dev.fdrepair.client.admin.proto.InspectRequest;
+import dev.fdrepair.client.admin.proto.InspectResponse;
+import dev.fdrepair.core.env.Environment;
+import dev.fdrepair.rpc.Dispatcher;
+import dev.fdrepair.server.controller.Controller;
+import dev.fdrepair.server.controller.Leadership;
+import dev.fdrepair.server.job.JobCoordinator;
+import java.time.Duration;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Serves verify and check. They change nothing, so they take no lock and have no controller record:
+ * after a change of leader, the client's next poll starts the job again. One runs at a time, which
+ * bounds the workers' memory. Thread-safe.
+ */
+public final class InspectionService {
+  /**
+   * An inspection is cancelled and forgotten after an interval in which its client did not poll.
+   */
+  private static final Duration LEASE_CHECK_INTERVAL = Duration.ofSeconds(10);
+
+  private final Environment environment;
+  private final Controller controller;
+  private final JobCoordinator jobs;
+  private final Map<Long, Inspection> inspections = new LinkedHashMap<>();
+
+  public InspectionService(Environment environment, Controller controller, JobCoordinator jobs) {
+    this.environment = environment;
+    this.controller = controller;
+    this.jobs = jobs;
+  }
+
+  public void registerHandlers(Dispatcher dispatcher) {
+    dispatcher.register(AdminMethods.INSPECT_TABLE, this::pollInspection);
+  }
+
+  private synchronized CompletableFuture<InspectResponse> pollInspection(InspectRequest request) {
+    Leadership leadership = controller.getLeadership();
+    Inspection inspection = inspections.get(request.getRequestId());
+    if (inspection == null || !inspection.belongsTo(leadership)) {
+      if (inspections.values().stream()
+          .anyMatch(other -> other.belongsTo(leadership) && other.isRunning())) {
+        return reportWaiting();
+      }
+      inspection = startInspection(request, leadership);
+    }
+    return inspection.pollResponse();
+  }
+
+  private Inspection startInspection(InspectRequest request, Leadership leadership) {
+    var inspection = new Inspection(environment, leadership, request);
+    inspection.start(controller, jobs);
+    inspections.put(request.getRequestId(), inspection);
+    scheduleLeaseCheck(request.getRequestId(), inspection);
+    return inspection;
+  }
+
+  private CompletableFuture<InspectResponse> reportWaiting() {
+    var response = new CompletableFuture<InspectResponse>();
+    InspectResponse waiting =
+        InspectResponse.newBuilder()
+            .setPhase("waiting: another verify or check is running")
+            .build();
+    environment
+        .scheduler()
+        .schedule(Controller.LONG_POLL_TIMEOUT, () -> response.complete(waiting));
+    return response;
+  }
+
+  private void scheduleLeaseCheck(long requestId, Inspection inspection) {
+    environment.scheduler().schedule(LEASE_CHECK_INTERVAL, () -> checkLease(requestId, inspection));
+  }
+
+  private synchronized void checkLease(long requestId, Inspection inspection) {
+    if (inspection.testAndClearPolled()) {
+      scheduleLeaseCheck(requestId, inspection);
+    } else {
+      inspections.remove(requestId, inspection);
+      inspection.cancel();
+    }
+  }
+}

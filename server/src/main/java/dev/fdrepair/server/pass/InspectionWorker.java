@@ -1,0 +1,42 @@
+package dev.fdrepair.server.pass;
+
+import dev.fdrepair.client.admin.proto.ViolationReport;
+import dev.fdrepair.repair.WorkerContext;
+import dev.fdrepair.server.job.JobType;
+import dev.fdrepair.server.job.WorkerService;
+import dev.fdrepair.server.pass.proto.TableInput;
+import java.util.function.Function;
+
+/** The worker functions of verify and check. Only the first worker returns the report. */
+public final class InspectionWorker {
+  static final JobType<TableInput, ViolationReport> VERIFY_JOB =
+      new JobType<>("verify", TableInput.parser(), ViolationReport.parser());
+  static final JobType<TableInput, ViolationReport> CHECK_JOB =
+      new JobType<>("check", TableInput.parser(), ViolationReport.parser());
+
+  private InspectionWorker() {}
+
+  public static void registerFunctions(WorkerService workers, LocalSnapshots snapshots) {
+    workers.registerFunction(
+        VERIFY_JOB,
+        (job, input) ->
+            snapshots.readShards(
+                job, input, local -> inspectTable(local.context(), ViolationReports::verifyTable)));
+    workers.registerFunction(
+        CHECK_JOB,
+        (job, input) ->
+            snapshots.readShards(
+                job, input, local -> checkTable(local.context(), input.getSeed())));
+  }
+
+  private static ViolationReport checkTable(WorkerContext context, long seed) {
+    return inspectTable(context, _ -> ViolationReports.checkTable(context, seed));
+  }
+
+  private static ViolationReport inspectTable(
+      WorkerContext context, Function<WorkerContext, ViolationReport.Builder> inspector) {
+    long rowCount = context.exchange().sumLongs(LocalSnapshots.countRows(context))[0];
+    ViolationReport report = inspector.apply(context).setRows(rowCount).build();
+    return context.exchange().getWorkerIndex() == 0 ? report : ViolationReport.getDefaultInstance();
+  }
+}

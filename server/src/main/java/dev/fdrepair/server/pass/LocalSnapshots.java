@@ -1,0 +1,83 @@
+package dev.fdrepair.server.pass;
+
+import dev.fdrepair.client.controller.Schemas;
+import dev.fdrepair.core.FdRepairException;
+import dev.fdrepair.core.Schema;
+import dev.fdrepair.core.env.Scheduler;
+import dev.fdrepair.core.rules.RuleSet;
+import dev.fdrepair.core.rules.RulesParser;
+import dev.fdrepair.core.table.RowBatch;
+import dev.fdrepair.repair.WorkerContext;
+import dev.fdrepair.server.controller.Cancellation;
+import dev.fdrepair.server.controller.ControllerService;
+import dev.fdrepair.server.job.JobContext;
+import dev.fdrepair.server.pass.proto.TableInput;
+import dev.fdrepair.server.shard.LocalShard;
+import dev.fdrepair.server.shard.ShardHost;
+import dev.fdrepair.storage.TableSnapshot;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+
+/** Opens the snapshots that this node's workers read. Thread-safe. */
+public final class LocalSnapshots {
+  private final Scheduler scheduler;
+  private final ShardHost host;
+  private final long memoryBudgetBytes;
+
+  /** One shard's rows. */
+  record Part(LocalShard shard, TableSnapshot snapshot) {}
+
+  /** {@code context.batches()} is the concatenation of the batches of {@code parts}. */
+  record WorkerInput(WorkerContext context, List<Part> parts, Cancellation cancellation) {}
+
+  public LocalSnapshots(Scheduler scheduler, ShardHost host, long memoryBudgetBytes) {
+    this.scheduler = scheduler;
+    this.host = host;
+    this.memoryBudgetBytes = memoryBudgetBytes;
+  }
+
+  static long countRows(WorkerContext context) {
+    return context.batches().stream()
+        .mapToLong(batch -> batch.getRowCount() - batch.getDeletedRows().cardinality())
+        .sum();
+  }
+
+  /** Calls {@code reader} on the job's shards. A corrupt file that it encounters is replaced. */
+  <R> R readShards(JobContext job, TableInput input, Function<WorkerInput, R> reader) {
+    try {
+      return reader.apply(openInput(job, input));
+    } catch (FdRepairException failure) {
+      host.reportReadFailure(failure);
+      throw failure;
+    }
+  }
+
+  private WorkerInput openInput(JobContext job, TableInput input) {
+    List<CompletableFuture<Part>> openingParts =
+        job.shards().stream()
+            .map(host::getLocalShard)
+            .map(shard ->
+                shard
+                    .openSnapshot(input.getView())
+                    .thenApply(snapshot -> new Part(shard, snapshot)))
+            .toList();
+    Schema schema = Schemas.fromMessage(input.getSchema());
+    RuleSet rules =
+        RulesParser.parseRules(ControllerService.RULES_SOURCE_NAME, input.getRulesText(), schema);
+    List<Part> parts = job.cancellation().awaitAll(openingParts);
+    List<RowBatch> batches =
+        parts.stream().flatMap(part -> part.snapshot().getBatches().stream()).toList();
+    return new WorkerInput(
+        new WorkerContext(
+            schema,
+            rules,
+            batches,
+            job.exchange(),
+            scheduler,
+            memoryBudgetBytes,
+            job.phaseListener()),
+        parts,
+        job.cancellation());
+  }
+}

@@ -1,0 +1,158 @@
+package dev.fdrepair.server.pass;
+
+import com.google.protobuf.Empty;
+import dev.fdrepair.client.admin.AdminMethods;
+import dev.fdrepair.client.admin.proto.Pass;
+import dev.fdrepair.client.admin.proto.PassList;
+import dev.fdrepair.client.admin.proto.PassRequest;
+import dev.fdrepair.client.admin.proto.ScheduleRequest;
+import dev.fdrepair.client.admin.proto.StartPassRequest;
+import dev.fdrepair.client.controller.proto.OperationDecision;
+import dev.fdrepair.core.env.Scheduler;
+import dev.fdrepair.rpc.Dispatcher;
+import dev.fdrepair.server.controller.Catalog;
+import dev.fdrepair.server.controller.Controller;
+import dev.fdrepair.server.controller.PassHistory;
+import dev.fdrepair.server.controller.proto.CatalogCommand;
+import dev.fdrepair.server.controller.proto.OperationRecord;
+import dev.fdrepair.server.controller.proto.TableRecord;
+import dev.fdrepair.server.operation.OperationCoordinator;
+import dev.fdrepair.server.operation.OperationService;
+import java.time.Duration;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+
+/** Serves the requests that start, observe, abort, schedule and delete passes. */
+public final class PassService {
+  /** How long a client waits for the final statistics while a shard cannot apply the decision. */
+  private static final Duration CLOSE_TIMEOUT = Duration.ofSeconds(5);
+
+  private final Scheduler scheduler;
+  private final Controller controller;
+  private final OperationCoordinator coordinator;
+
+  public PassService(Scheduler scheduler, Controller controller, OperationCoordinator coordinator) {
+    this.scheduler = scheduler;
+    this.controller = controller;
+    this.coordinator = coordinator;
+  }
+
+  public void registerHandlers(Dispatcher dispatcher) {
+    dispatcher.register(AdminMethods.START_PASS, this::startPass);
+    dispatcher.register(AdminMethods.AWAIT_PASS, this::awaitPass);
+    dispatcher.register(AdminMethods.ABORT_PASS, this::abortPass);
+    dispatcher.register(AdminMethods.SET_SCHEDULE, this::setSchedule);
+    dispatcher.register(AdminMethods.DELETE_PASSES, this::deletePasses);
+    dispatcher.register(
+        AdminMethods.GET_PASS,
+        request ->
+            controller
+                .readCatalog()
+                .thenApply(catalog ->
+                    addProgress(getPass(catalog, request), catalog.getTable(request.getTable()))));
+    dispatcher.register(
+        AdminMethods.LIST_PASSES,
+        name ->
+            controller
+                .readCatalog()
+                .thenApply(catalog -> listPasses(catalog.getTable(name.getName()))));
+  }
+
+  private CompletableFuture<PassRequest> startPass(StartPassRequest request) {
+    EngineOptions.validateOptions(request.getRepair());
+    return controller
+        .executeWhenUnlocked(request.getTable(), CatalogCommand.newBuilder().setStartPass(request))
+        .thenApply(catalog -> catalog.findOperationByRequest(request.getRequestId()).orElseThrow())
+        .thenApply(operation ->
+            PassRequest.newBuilder()
+                .setTable(request.getTable())
+                .setPass(operation.getPassNumber())
+                .build());
+  }
+
+  private CompletableFuture<Pass> awaitPass(PassRequest request) {
+    return controller
+        .pollCatalog(catalog -> hasEnded(catalog, request))
+        .thenApply(catalog -> {
+          Pass pass = getPass(catalog, request);
+          return hasEnded(catalog, request)
+              ? pass
+              : addProgress(
+                  pass.toBuilder().setState(Pass.State.RUNNING).build(),
+                  catalog.getTable(request.getTable()));
+        });
+  }
+
+  private CompletableFuture<Empty> abortPass(PassRequest request) {
+    return controller
+        .readCatalog()
+        .thenCompose(catalog ->
+            findOpenOperation(catalog, request)
+                .map(operation ->
+                    OperationService.createAbortCommand(
+                        operation.getId(), "an operator aborted the pass"))
+                .map(controller::executeCommand)
+                .orElse(CompletableFuture.completedFuture(catalog)))
+        .thenApply(_ -> Empty.getDefaultInstance());
+  }
+
+  private CompletableFuture<Empty> setSchedule(ScheduleRequest request) {
+    return controller
+        .executeCommand(CatalogCommand.newBuilder().setSetSchedule(request))
+        .thenApply(_ -> Empty.getDefaultInstance());
+  }
+
+  private CompletableFuture<Empty> deletePasses(PassRequest request) {
+    return controller
+        .executeWhenUnlocked(
+            request.getTable(), CatalogCommand.newBuilder().setDeletePasses(request))
+        .thenApply(_ -> Empty.getDefaultInstance());
+  }
+
+  private PassList listPasses(TableRecord table) {
+    return PassList.newBuilder()
+        .addAllPasses(table.getPassesList().stream().map(pass -> addProgress(pass, table)).toList())
+        .setScheduleIntervalMillis(table.getScheduleIntervalMillis())
+        .build();
+  }
+
+  private Pass addProgress(Pass pass, TableRecord table) {
+    if (pass.getState() != Pass.State.RUNNING) {
+      return pass;
+    }
+    return pass.toBuilder()
+        .setPhase(coordinator.getPhase(table.getLockOperationId()))
+        .setSeconds(PassHistory.getElapsedSeconds(pass, scheduler.getCurrentTimeMillis()))
+        .build();
+  }
+
+  private boolean hasEnded(Catalog catalog, PassRequest request) {
+    return findOpenOperation(catalog, request)
+        .map(OperationRecord::getDecision)
+        .map(this::isReportable)
+        .orElse(true);
+  }
+
+  /** Whether a client learns of {@code decision} before every shard has applied it. */
+  private boolean isReportable(OperationDecision decision) {
+    return switch (decision.getOutcome()) {
+      case UNDECIDED, UNRECOGNIZED -> false;
+      case ABORTED -> true;
+      case COMMITTED, DRY_RUN ->
+          Math.abs(scheduler.getCurrentTimeMillis() - decision.getTimeMillis())
+              > CLOSE_TIMEOUT.toMillis();
+    };
+  }
+
+  private static Pass getPass(Catalog catalog, PassRequest request) {
+    return new PassHistory(catalog.getTable(request.getTable())).getPass(request.getPass());
+  }
+
+  private static Optional<OperationRecord> findOpenOperation(Catalog catalog, PassRequest request) {
+    int passNumber = getPass(catalog, request).getNumber();
+    return Optional.of(catalog.getTable(request.getTable()).getLockOperationId())
+        .filter(operationId -> operationId != 0)
+        .map(catalog::getOperation)
+        .filter(operation -> operation.getPassNumber() == passNumber);
+  }
+}
