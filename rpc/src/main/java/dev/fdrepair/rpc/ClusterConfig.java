@@ -44,11 +44,21 @@ public record ClusterConfig(String clusterId, int shardCount, List<NodeConfig> n
   /** Returns a copy in which node {@code nodeId} has a new address. */
   public ClusterConfig withAddress(int nodeId, NodeAddress address) {
     List<NodeConfig> newNodes = new ArrayList<>(nodes);
-    NodeConfig node = new NodeConfig(address, getNode(nodeId).zone());
-    newNodes.set(nodeId, node);
+    NodeConfig node = getNode(nodeId);
+    newNodes.set(nodeId, new NodeConfig(address, node.zone(), node.initialHost()));
     return new ClusterConfig(clusterId, shardCount, newNodes);
   }
 
-  /** One node. {@code zone} is its failure domain, or empty if none was declared. */
-  public record NodeConfig(NodeAddress address, String zone) {}
+  /**
+   * One node.
+   *
+   * @param zone the node's failure domain, or empty if none was declared
+   * @param initialHost the node's host when the cluster was created, on which the initial placement
+   *     depends
+   */
+  public record NodeConfig(NodeAddress address, String zone, String initialHost) {
+    public NodeConfig(NodeAddress address, String zone) {
+      this(address, zone, address.host());
+    }
+  }
 }

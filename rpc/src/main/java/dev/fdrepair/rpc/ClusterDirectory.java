@@ -34,6 +34,7 @@ import java.util.Properties;
  */
 public record ClusterDirectory(Path path) {
   private static final String FORMAT_VERSION = "1";
+  private static final String INITIAL_HOST_SUFFIX = ".initial_host";
   private static final int PASSWORD_BYTES = 24;
   private static final int CLUSTER_ID_BYTES = 8;
   private static final SecureRandom RANDOM = new SecureRandom();
@@ -77,11 +78,7 @@ public record ClusterDirectory(Path path) {
       List<NodeConfig> nodes = new ArrayList<>();
       int nodeCount = Integer.parseInt(getProperty(properties, "node_count"));
       for (int nodeId = 0; nodeId < nodeCount; nodeId++) {
-        List<String> fields =
-            Splitter.on(' ').limit(2).splitToList(getProperty(properties, "node." + nodeId));
-        nodes.add(
-            new NodeConfig(
-                NodeAddress.parse(fields.getFirst()), fields.size() > 1 ? fields.get(1) : ""));
+        nodes.add(parseNode(properties, "node." + nodeId));
       }
       return new ClusterConfig(
           getProperty(properties, "cluster_id"),
@@ -103,6 +100,9 @@ public record ClusterDirectory(Path path) {
     for (int nodeId = 0; nodeId < config.getNodeCount(); nodeId++) {
       NodeConfig node = config.getNode(nodeId);
       properties.setProperty("node." + nodeId, (node.address() + " " + node.zone()).strip());
+      if (!node.initialHost().equals(node.address().host())) {
+        properties.setProperty("node." + nodeId + INITIAL_HOST_SUFFIX, node.initialHost());
+      }
     }
     var text = new StringWriter();
     try {
@@ -184,6 +184,13 @@ public record ClusterDirectory(Path path) {
               .formatted(file),
           failure);
     }
+  }
+
+  private static NodeConfig parseNode(Properties properties, String name) {
+    List<String> fields = Splitter.on(' ').limit(2).splitToList(getProperty(properties, name));
+    NodeAddress address = NodeAddress.parse(fields.getFirst());
+    String initialHost = properties.getProperty(name + INITIAL_HOST_SUFFIX, address.host());
+    return new NodeConfig(address, fields.size() > 1 ? fields.get(1) : "", initialHost);
   }
 
   private static String getProperty(Properties properties, String name) {

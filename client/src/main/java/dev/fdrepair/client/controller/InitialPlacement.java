@@ -90,7 +90,7 @@ final class InitialPlacement {
   }
 
   private String getHost(int node) {
-    return config.getNode(node).address().host();
+    return config.getNode(node).initialHost();
   }
 
   private static List<List<Integer>> groupNodes(

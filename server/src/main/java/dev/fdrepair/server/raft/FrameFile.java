@@ -11,11 +11,15 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.IntStream;
 import java.util.zip.CRC32C;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** A file of checksummed frames, in the format that the package documentation specifies. */
-final class FrameFile {
+public final class FrameFile {
+  private static final Logger LOGGER = LoggerFactory.getLogger(FrameFile.class);
   private static final int FORMAT_VERSION = 1;
   private static final int LENGTH_OFFSET = 4;
   private static final int PAYLOAD_CHECKSUM_OFFSET = 8;
@@ -36,7 +40,7 @@ final class FrameFile {
    */
   record Content<M>(List<M> messages, int validBytes, boolean isTorn) {}
 
-  FrameFile(Disk disk, Path path) {
+  public FrameFile(Disk disk, Path path) {
     this.disk = disk;
     this.path = path;
     this.checksumSeed = String.valueOf(path.getFileName()).getBytes(StandardCharsets.UTF_8);
@@ -51,8 +55,23 @@ final class FrameFile {
   }
 
   /** Atomically and durably replaces the file with one frame. */
-  void writeMessage(MessageLite message) {
+  public void writeMessage(MessageLite message) {
     disk.writeFileAtomically(path, encodeFrame(message));
+  }
+
+  /** Reads a message that other nodes can supply again, so a corrupt file counts as absent. */
+  public <M> Optional<M> readRecoverableMessage(Parser<M> parser) {
+    try {
+      return disk.exists(path)
+          ? Optional.of(readCompleteFile(parser).getFirst())
+          : Optional.empty();
+    } catch (FdRepairException failure) {
+      if (failure.getCode() != ErrorCode.CORRUPT_DATA) {
+        throw failure;
+      }
+      LOGGER.warn("{}; the other nodes will supply its content", failure.getMessage());
+      return Optional.empty();
+    }
   }
 
   /** Reads a file that was fsynced as a whole, so that a torn frame is corruption too. */

@@ -43,6 +43,7 @@ final class LogStore implements RaftStore, AutoCloseable {
 
   private LogMetadata metadata = LogMetadata.getDefaultInstance();
   private LogFile log;
+  private long truncatedPosition;
 
   /** Opens the store in {@code directory}, or creates one that has {@code initialMembers}. */
   LogStore(Disk disk, Path directory, ReplicatedFiles files, MemberList initialMembers) {
@@ -56,6 +57,7 @@ final class LogStore implements RaftStore, AutoCloseable {
     } else {
       log = createLogFile(Snapshot.newBuilder().setMemberList(initialMembers).build(), List.of());
     }
+    truncatedPosition = log.getSnapshot().getPosition();
   }
 
   /** Makes the store in {@code directory} open as an empty one. Its files become garbage. */
@@ -75,6 +77,11 @@ final class LogStore implements RaftStore, AutoCloseable {
   /** Returns the entries after the snapshot. */
   List<Entry> getEntries() {
     return log.getEntries();
+  }
+
+  /** Returns the position of the last entry that MicroRaft has dropped from its memory. */
+  long getTruncatedPosition() {
+    return truncatedPosition;
   }
 
   EntryId getLogEnd() {
@@ -177,6 +184,7 @@ final class LogStore implements RaftStore, AutoCloseable {
 
   @Override
   public void truncateLogEntriesUntil(long position) {
+    truncatedPosition = Math.max(truncatedPosition, position);
     entryFilesByPosition.headMap(position + 1).clear();
   }
 

@@ -1,7 +1,5 @@
 package dev.fdrepair.server.raft;
 
-import dev.fdrepair.core.ErrorCode;
-import dev.fdrepair.core.FdRepairException;
 import dev.fdrepair.server.raft.proto.Probe;
 import dev.fdrepair.server.raft.proto.Report;
 import dev.fdrepair.server.raft.proto.StoredPlacement;
@@ -26,12 +24,18 @@ final class Peers {
 
   private final GroupContext context;
   private final Path groupDirectory;
+  private final FrameFile placementFile;
   private volatile Placement placement;
 
   Peers(GroupContext context, Path groupDirectory) {
     this.context = context;
     this.groupDirectory = groupDirectory;
-    this.placement = readPlacement();
+    this.placementFile = new FrameFile(context.disk(), groupDirectory.resolve(PLACEMENT_FILE));
+    this.placement =
+        placementFile
+            .readRecoverableMessage(StoredPlacement.parser())
+            .map(stored -> Placement.fromMessages(stored.getPlacementList()))
+            .orElse(context.initialPlacement());
   }
 
   /** Thread-safe. */
@@ -48,9 +52,8 @@ final class Peers {
   void adoptPlacement(Placement candidate) {
     if (candidate.getGeneration() > placement.getGeneration()) {
       context.disk().createDirectories(groupDirectory);
-      getPlacementFile()
-          .writeMessage(
-              StoredPlacement.newBuilder().addAllPlacement(candidate.toMessages()).build());
+      placementFile.writeMessage(
+          StoredPlacement.newBuilder().addAllPlacement(candidate.toMessages()).build());
       placement = candidate;
       LOGGER.info("{} is now placed on nodes {}", context.group(), candidate.getNodes());
     }
@@ -78,28 +81,5 @@ final class Peers {
             .addAllPlacement(offeredPlacement.toMessages())
             .build();
     return context.transport().call(node, RaftMethods.PROBE, probe, PROBE_TIMEOUT);
-  }
-
-  private Placement readPlacement() {
-    if (!context.disk().exists(groupDirectory.resolve(PLACEMENT_FILE))) {
-      return context.initialPlacement();
-    }
-    try {
-      return Placement.fromMessages(
-          getPlacementFile()
-              .readCompleteFile(StoredPlacement.parser())
-              .getFirst()
-              .getPlacementList());
-    } catch (FdRepairException failure) {
-      if (failure.getCode() != ErrorCode.CORRUPT_DATA) {
-        throw failure;
-      }
-      LOGGER.warn("{}; the other replicas will supply the placement", failure.getMessage());
-      return context.initialPlacement();
-    }
-  }
-
-  private FrameFile getPlacementFile() {
-    return new FrameFile(context.disk(), groupDirectory.resolve(PLACEMENT_FILE));
   }
 }

@@ -16,6 +16,7 @@ import io.microraft.impl.log.RaftLog;
 import io.microraft.impl.state.RaftState;
 import io.microraft.model.log.BaseLogEntry;
 import io.microraft.report.RaftNodeReport;
+import io.microraft.report.RaftNodeReport.RaftNodeReportReason;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.OptionalInt;
@@ -195,17 +196,20 @@ final class RaftInstance<R> {
   }
 
   private void onReport(RaftNodeReport report) {
-    if (report.getStatus() != RaftNodeStatus.TERMINATED) {
+    if (report.getReason() == RaftNodeReportReason.TAKE_SNAPSHOT) {
+      RaftLogRepair.restoreHead(node.state().log(), log.getTruncatedPosition());
+    } else if (report.getReason() == RaftNodeReportReason.FATAL_FAILURE) {
+      reportTermination(ErrorCode.IO_ERROR, "cannot write the Raft log; the disk may be full");
+    } else if (report.getStatus() == RaftNodeStatus.TERMINATED) {
+      reportTermination(ErrorCode.UNAVAILABLE, "the replica has been removed from its group");
+    } else {
       notifyStatusChange();
-      return;
     }
-    String cause =
-        report.getReason() == RaftNodeReport.RaftNodeReportReason.FATAL_FAILURE
-            ? "the Raft log cannot be written; the disk may be full"
-            : "the replica has been removed from its group";
-    // Deferred, so that an exception on its way out of MicroRaft is reported instead.
-    executor.submit(
-        () -> executor.reportFailure(new FdRepairException(ErrorCode.UNAVAILABLE, cause)));
+  }
+
+  /** Deferred, so that an exception on its way out of MicroRaft is reported instead. */
+  private void reportTermination(ErrorCode code, String message) {
+    executor.submit(() -> executor.reportFailure(new FdRepairException(code, message)));
   }
 
   private void notifyStatusChange() {

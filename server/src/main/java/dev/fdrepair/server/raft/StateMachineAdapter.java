@@ -29,6 +29,10 @@ final class StateMachineAdapter<R> implements io.microraft.statemachine.StateMac
 
   @Override
   public Object runOperation(long position, Object operation) {
+    if (executor.isStopped()) {
+      // MicroRaft fails the proposal with a returned exception, but logs only a thrown one.
+      return createStoppedError();
+    }
     if (operation instanceof Command command) {
       return callOrStop(() -> parts.stateMachine().apply(position, command.payload()));
     }
@@ -99,7 +103,7 @@ final class StateMachineAdapter<R> implements io.microraft.statemachine.StateMac
   /** After one exception the state is undefined, so the state machine is not called again. */
   private <T> T callOrStop(Supplier<T> call) {
     if (executor.isStopped()) {
-      throw new IllegalStateException("the replica has stopped");
+      throw createStoppedError();
     }
     try {
       return call.get();
@@ -107,5 +111,9 @@ final class StateMachineAdapter<R> implements io.microraft.statemachine.StateMac
       executor.reportFailure(failure);
       throw failure;
     }
+  }
+
+  private static IllegalStateException createStoppedError() {
+    return new IllegalStateException("the replica has stopped");
   }
 }

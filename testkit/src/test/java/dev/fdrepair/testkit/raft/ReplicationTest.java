@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import dev.fdrepair.core.ErrorCode;
+import dev.fdrepair.server.raft.Placement;
 import dev.fdrepair.server.raft.RaftGroup;
 import dev.fdrepair.server.raft.ReplicaState;
 import dev.fdrepair.testkit.sim.SimulatedProcess;
@@ -143,6 +144,20 @@ class ReplicationTest {
     assertThat(cluster.listFiles(2, ".checkpoint"))
         .isNotEmpty()
         .isSubsetOf(cluster.listFiles(0, ".checkpoint"));
+  }
+
+  @Test
+  void laggingFollowerCatchesUpAfterTwoSnapshotsThatAreCloseTogether() {
+    try (var large = new RaftCluster(3, 4, 20_000)) {
+      large.assertConvergence();
+      large.commitCommands(10);
+      // Every membership change is followed by a snapshot.
+      Placement placement = large.initialPlacement.replaceReplica(2, 3);
+      large.assertConvergence(placement);
+      large.processes[3].kill();
+
+      large.assertConvergence(placement.replaceReplica(2, 2));
+    }
   }
 
   @Test

@@ -1,0 +1,2 @@
+/** The client side of replacing a lost node. */
+package dev.fdrepair.client.membership;
