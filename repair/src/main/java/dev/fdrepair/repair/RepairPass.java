@@ -12,6 +12,7 @@ import dev.fdrepair.repair.classes.MergeRepair;
 import dev.fdrepair.repair.classes.ProtectedConflicts;
 import dev.fdrepair.repair.count.GroupCounter;
 import dev.fdrepair.repair.count.RowSelection;
+import dev.fdrepair.repair.inference.InferenceStage;
 import dev.fdrepair.repair.table.TouchedCells;
 import dev.fdrepair.repair.table.WorkingTable;
 import java.util.List;
@@ -53,6 +54,10 @@ public final class RepairPass {
     context.phaseListener().accept("count");
     new ProtectedConflicts(table, counter, exchange).checkRepairExists();
     List<Condition> placeholders = List.of();
+    if (options.policy() == RepairPolicy.GUARDED) {
+      context.phaseListener().accept("inference");
+      placeholders = InferenceStage.repairRows(table, counter, exchange, context.scheduler());
+    }
     context.phaseListener().accept("classes");
     switch (options.policy()) {
       case GUARDED -> new GuardedRepair(table, counter, exchange).repairTable();

@@ -1,10 +1,16 @@
 package dev.fdrepair.testkit.reference;
 
 import dev.fdrepair.core.Schema;
+import dev.fdrepair.core.env.Environment;
+import dev.fdrepair.core.env.Scheduler;
 import dev.fdrepair.core.rules.RuleSet;
 import dev.fdrepair.core.table.Rewrite;
 import dev.fdrepair.core.table.RowBatch;
 import dev.fdrepair.repair.RepairPolicy;
+import dev.fdrepair.repair.count.CountOptions;
+import dev.fdrepair.repair.count.GroupCounter;
+import dev.fdrepair.repair.inference.InferenceStage;
+import dev.fdrepair.repair.local.InMemoryCluster;
 import dev.fdrepair.repair.table.WorkingTable;
 import java.util.List;
 
@@ -23,9 +29,24 @@ public final class ReferenceRepair {
     table.abortIfProtectedDependentIsViolated(
         rules.rules().stream().filter(table::isRigid).toList());
     switch (policy) {
-      case GUARDED -> new GuardedReference(table).repairTable();
+      case GUARDED -> {
+        runInference(table.cells());
+        new GuardedReference(table).repairTable();
+      }
       case MERGE -> new MergeReference(table).repairTable();
     }
     return table.cells().getRewrites().getFirst();
+  }
+
+  private static void runInference(WorkingTable table) {
+    try (Scheduler scheduler = Environment.createReal().scheduler()) {
+      var _ =
+          new InMemoryCluster(scheduler, 1)
+              .runJob(exchange -> {
+                GroupCounter counter =
+                    GroupCounter.create(table, exchange, scheduler, CountOptions.createDefault(0));
+                return InferenceStage.repairRows(table, counter, exchange, scheduler);
+              });
+    }
   }
 }

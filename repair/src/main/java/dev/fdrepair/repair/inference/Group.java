@@ -1,0 +1,91 @@
+package dev.fdrepair.repair.inference;
+
+import dev.fdrepair.core.Value;
+import dev.fdrepair.core.rules.Rule;
+import dev.fdrepair.core.table.Explanation;
+import dev.fdrepair.core.table.ValueCount;
+import dev.fdrepair.repair.count.ColumnSummary;
+import dev.fdrepair.repair.count.Determinant;
+import dev.fdrepair.repair.count.GroupKey;
+import dev.fdrepair.repair.count.GroupSummary;
+import dev.fdrepair.repair.count.ValueTally;
+import dev.fdrepair.repair.table.ClassIds;
+import dev.fdrepair.repair.table.RewriteCause;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** One row's view of a group that it is in, or would be in after some edits. */
+final class Group {
+  private final Determinant determinant;
+  private final GroupKey key;
+  private @Nullable GroupSummary summary;
+
+  Group(Determinant determinant, GroupKey key) {
+    this(determinant, key, null);
+  }
+
+  Group(Determinant determinant, GroupKey key, @Nullable GroupSummary summary) {
+    this.summary = summary;
+    this.determinant = determinant;
+    this.key = key;
+  }
+
+  Determinant getDeterminant() {
+    return determinant;
+  }
+
+  GroupKey getKey() {
+    return key;
+  }
+
+  /** Whether the row has received the summary, which the remaining methods require. */
+  boolean isKnown() {
+    return summary != null;
+  }
+
+  void setSummary(GroupSummary summary) {
+    this.summary = summary;
+  }
+
+  GroupSummary getSummary() {
+    return Objects.requireNonNull(summary);
+  }
+
+  /** Returns the weight of the rows that hold {@code value}; 0 if it is not a top value. */
+  long getWeight(int column, @Nullable Value value) {
+    ColumnSummary counts = getSummary().getColumn(column);
+    if (value == null) {
+      return counts.nullWeight();
+    }
+    for (ValueTally tally : counts.topValues()) {
+      if (tally.value().equals(value)) {
+        return tally.weight();
+      }
+    }
+    return 0;
+  }
+
+  /** Returns the cause of a rewrite that this group's counts of {@code dependent} justify. */
+  RewriteCause createCause(int dependent, @Nullable Value newValue, Decision decision) {
+    ColumnSummary counts = getSummary().getColumn(dependent);
+    List<ValueCount> values = new ArrayList<>();
+    counts.topValues().forEach(tally -> values.add(new ValueCount(tally.value(), tally.weight())));
+    if (counts.nullWeight() > 0) {
+      values.add(new ValueCount(null, counts.nullWeight()));
+    }
+    values.sort(Comparator.comparingLong(ValueCount::count).reversed());
+    Rule rule = determinant.getRule(dependent);
+    return new RewriteCause(
+        ClassIds.forGroup(rule, key.values(), newValue),
+        rule.index(),
+        decision.getReason(),
+        new Explanation(
+            decision.getPhrase(),
+            List.of(rule.index()),
+            getSummary().rowCount(),
+            List.copyOf(values)));
+  }
+}

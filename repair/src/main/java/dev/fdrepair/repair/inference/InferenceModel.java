@@ -1,0 +1,14 @@
+package dev.fdrepair.repair.inference;
+
+import dev.fdrepair.repair.inference.statistics.ErrorModel;
+import dev.fdrepair.repair.inference.statistics.SourceReliability;
+import dev.fdrepair.repair.table.WorkingTable;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What the examinations of all rows share. Any thread may read it while the table is unchanged.
+ *
+ * @param sources null if no column identifies sources of different reliability
+ */
+record InferenceModel(
+    WorkingTable table, RuleIndex rules, ErrorModel errors, @Nullable SourceReliability sources) {}

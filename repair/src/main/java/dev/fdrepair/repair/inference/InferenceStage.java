@@ -1,0 +1,154 @@
+package dev.fdrepair.repair.inference;
+
+import dev.fdrepair.core.env.Scheduler;
+import dev.fdrepair.core.exchange.Exchange;
+import dev.fdrepair.core.rules.Condition;
+import dev.fdrepair.core.rules.Rule;
+import dev.fdrepair.core.rules.RuleGraph;
+import dev.fdrepair.repair.count.GroupCounter;
+import dev.fdrepair.repair.count.GroupKey;
+import dev.fdrepair.repair.count.GroupRows;
+import dev.fdrepair.repair.count.GroupSummary;
+import dev.fdrepair.repair.count.RowSelection;
+import dev.fdrepair.repair.count.Violations;
+import dev.fdrepair.repair.inference.statistics.Dissent;
+import dev.fdrepair.repair.inference.statistics.ErrorModel;
+import dev.fdrepair.repair.inference.statistics.RowSample;
+import dev.fdrepair.repair.inference.statistics.RuleReliability;
+import dev.fdrepair.repair.inference.statistics.SourceReliability;
+import dev.fdrepair.repair.inference.statistics.ValueSample;
+import dev.fdrepair.repair.table.WorkingTable;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Predicate;
+
+/** Runs the inference stage on one worker. The pass task owns it. */
+public final class InferenceStage {
+  /** The majority of a larger group is never examined. */
+  private static final int MAX_CONTESTED_ROW_COUNT = 64;
+
+  private final InferenceContext context;
+  private final WorkingTable table;
+  private final Exchange exchange;
+  private final List<Rule> rules;
+
+  /** The violations of the table as it is now. */
+  private Violations violations;
+
+  private InferenceStage(InferenceContext context) {
+    this.context = context;
+    table = context.table();
+    exchange = context.exchange();
+    rules = table.getRuleSet().rules();
+    violations = findViolations(context.counter(), rules);
+  }
+
+  /**
+   * Rewrites the cells of {@code table} that are probably wrong. Collective.
+   *
+   * @return the placeholders that were set to NULL, equal on all workers
+   */
+  public static List<Condition> repairRows(
+      WorkingTable table, GroupCounter counter, Exchange exchange, Scheduler scheduler) {
+    var stage = new InferenceStage(new InferenceContext(table, counter, exchange, scheduler));
+    return stage.violations.isTableConsistent() ? List.of() : stage.repairViolations();
+  }
+
+  private List<Condition> repairViolations() {
+    Dissent dissent = Dissent.collectCells(table, violations.localGroups());
+    RowSample rows = RowSample.drawSample(table, dissent, exchange, context.scheduler());
+    RuleReliability reliability =
+        RuleReliability.estimateReliability(table, dissent, rows, exchange);
+    List<Rule> reliableRules = rules.stream().filter(reliability::isReliable).toList();
+    List<Condition> placeholders = List.of();
+    if (reliableRules.stream().anyMatch(reliability::hasPlaceholders)) {
+      placeholders =
+          Placeholders.removePlaceholders(context, dissent.filterByRule(reliability::isReliable));
+      violations = findViolations(context.counter(), rules);
+      dissent = Dissent.collectCells(table, violations.localGroups());
+    }
+    ValueSample values = ValueSample.collectValues(table, dissent, rows, exchange);
+    InferenceModel model =
+        estimateModel(dissent.filterByRule(reliability::isReliable), values, reliability);
+    if (voteOnNoisyRules(dissent, values, reliability)) {
+      violations = findViolations(context.counter(), reliableRules);
+    }
+    runSweeps(model, reliableRules);
+    return placeholders;
+  }
+
+  private InferenceModel estimateModel(
+      Dissent dissent, ValueSample values, RuleReliability reliability) {
+    return new InferenceModel(
+        table,
+        new RuleIndex(
+            table.getSchema().getColumnCount(),
+            table.getRuleSet(),
+            context.counter().getDeterminants(),
+            reliability::isReliable),
+        ErrorModel.estimateModel(dissent, values, exchange),
+        SourceReliability.findSources(
+            table, dissent.getRows().stream().toArray(), values, exchange));
+  }
+
+  /**
+   * Weights the votes of each unreliable rule that is the only rule of its dependent, unless the
+   * rules file sets weights itself. Returns whether the table may have changed.
+   */
+  private boolean voteOnNoisyRules(
+      Dissent dissent, ValueSample values, RuleReliability reliability) {
+    var graph = new RuleGraph(table.getSchema().getColumnCount(), rules);
+    Predicate<Rule> isNoisy =
+        rule ->
+            !reliability.isReliable(rule) && graph.getUpstreamRules(rule.dependent()).size() == 1;
+    List<Rule> noisyRules = rules.stream().filter(isNoisy).toList();
+    if (noisyRules.isEmpty() || !table.getRuleSet().trusts().isEmpty()) {
+      return false;
+    }
+    int[] errorRows =
+        dissent.filterByRule(isNoisy).getCells().stream()
+            .filter(Dissent.Cell::isProbableError)
+            .mapToInt(Dissent.Cell::row)
+            .toArray();
+    SourceReliability sources = SourceReliability.findSources(table, errorRows, values, exchange);
+    if (sources != null) {
+      SourceVote.voteBySource(context, noisyRules, sources);
+    }
+    return sources != null;
+  }
+
+  private void runSweeps(InferenceModel model, List<Rule> reliableRules) {
+    for (Sweep sweep : Sweep.values()) {
+      if (sweep != Sweep.CONFIDENT) {
+        violations = findViolations(context.counter(), reliableRules);
+      }
+      if (violations.isTableConsistent()) {
+        return;
+      }
+      List<GroupRows> groups = violations.localGroups();
+      new SweepRunner(context, model, sweep)
+          .examineRows(sweep == Sweep.CONTESTED ? addMajorityRows(groups) : groups);
+    }
+  }
+
+  /** Extends the small groups to all their rows. A vote that trusted rows take part in stands. */
+  private List<GroupRows> addMajorityRows(List<GroupRows> groups) {
+    List<GroupKey> contestedKeys = new ArrayList<>();
+    List<GroupRows> extended = new ArrayList<>();
+    for (GroupRows group : groups) {
+      GroupSummary summary = group.summary();
+      if (summary.rowCount() <= MAX_CONTESTED_ROW_COUNT && summary.weight() == summary.rowCount()) {
+        contestedKeys.add(group.key());
+      } else {
+        extended.add(group);
+      }
+    }
+    extended.addAll(context.counter().findGroupRows(contestedKeys));
+    return extended;
+  }
+
+  private static Violations findViolations(GroupCounter counter, List<Rule> rules) {
+    return counter.findViolations(
+        rules.stream().map(Rule::dependent).distinct().sorted().toList(), RowSelection.DISSENTING);
+  }
+}

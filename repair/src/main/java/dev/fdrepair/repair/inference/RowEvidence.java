@@ -1,0 +1,194 @@
+package dev.fdrepair.repair.inference;
+
+import dev.fdrepair.core.Value;
+import dev.fdrepair.repair.count.ColumnSummary;
+import dev.fdrepair.repair.count.GroupKey;
+import dev.fdrepair.repair.count.GroupRows;
+import dev.fdrepair.repair.count.GroupSummary;
+import dev.fdrepair.repair.count.Grouping;
+import dev.fdrepair.repair.count.ValueTally;
+import dev.fdrepair.repair.table.Recency;
+import dev.fdrepair.repair.table.RowCells;
+import dev.fdrepair.repair.table.WorkingTable;
+import it.unimi.dsi.fastutil.ints.Int2ObjectArrayMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What is known about one examined row: its cells, its conflicts and the groups that it has
+ * considered. Cells and groups are loaded on first use. One thread uses it at a time.
+ */
+final class RowEvidence {
+  /** NULL competes like any other value in a column where a correct NULL costs less than this. */
+  private static final double NULLABLE_COLUMN_COST = 5;
+
+  private final InferenceModel model;
+  private final int row;
+  private final int weight;
+  private final Int2ObjectMap<@Nullable Value> cells = new Int2ObjectArrayMap<>();
+  private final @Nullable Group[] currentGroups;
+  private final Map<GroupKey, Group> otherGroups = new HashMap<>();
+  private final List<Conflict> conflicts = new ArrayList<>();
+  private final BitSet conflictColumns = new BitSet();
+  private final BitSet conflictDeterminants = new BitSet();
+  private long cohortWeight = Long.MAX_VALUE;
+
+  /**
+   * Creates the evidence from the violating groups for which the row was selected.
+   *
+   * @param includesMajorities whether a cell that holds its group's winner has a conflict as well
+   */
+  RowEvidence(
+      InferenceModel model, int row, List<GroupRows> violatingGroups, boolean includesMajorities) {
+    this.model = model;
+    this.row = row;
+    weight = model.table().getWeight(row);
+    currentGroups = new Group[model.rules().getDeterminantCount()];
+    for (GroupRows violating : violatingGroups) {
+      var group = new Group(violating.determinant(), violating.key(), violating.summary());
+      currentGroups[violating.determinant().index()] = group;
+      addConflicts(group, includesMajorities);
+    }
+  }
+
+  InferenceModel getModel() {
+    return model;
+  }
+
+  int getRow() {
+    return row;
+  }
+
+  List<Conflict> getConflicts() {
+    return conflicts;
+  }
+
+  boolean hasConflict(int column) {
+    return conflictColumns.get(column);
+  }
+
+  boolean isViolating(int determinant) {
+    return conflictDeterminants.get(determinant);
+  }
+
+  /**
+   * Returns the weight of the rows that suggest another value for {@code column}. Without a
+   * conflict in that column they do so indirectly, and the weakest conflict stands for them.
+   */
+  long getCompetingWeight(int column) {
+    long directWeight = 0;
+    long minWeight = Long.MAX_VALUE;
+    for (Conflict conflict : conflicts) {
+      minWeight = Math.min(minWeight, conflict.weight());
+      if (conflict.column() == column) {
+        directWeight = Math.max(directWeight, conflict.weight());
+      }
+    }
+    return Math.max(directWeight, minWeight);
+  }
+
+  long getCohortWeight() {
+    return cohortWeight;
+  }
+
+  @Nullable Value getValue(int column) {
+    Value value = cells.get(column);
+    if (value == null) {
+      value = model.table().getValue(row, column);
+      cells.put(column, value);
+    }
+    return value;
+  }
+
+  /** Returns the weight of the rows of a current, known group that hold this row's value. */
+  long getOwnWeight(Group group, int column) {
+    return Math.max(weight, group.getWeight(column, getValue(column)));
+  }
+
+  /** Whether the cell is neither protected nor a candidate of a {@code prefer} directive. */
+  boolean isEditable(int column) {
+    WorkingTable table = model.table();
+    return !table.getSchema().isKeyColumn(column)
+        && !table.getRuleSet().protectedColumns().contains(column)
+        && table.getRecency(row, column) == Recency.NONE;
+  }
+
+  /** Returns the row's group under {@code determinant}, or null if it is in none. */
+  @Nullable Group findCurrentGroup(int determinant) {
+    if (currentGroups[determinant] == null) {
+      GroupKey key = findKey(determinant, this::getValue);
+      currentGroups[determinant] =
+          key == null ? null : new Group(model.rules().getDeterminant(determinant), key);
+    }
+    return currentGroups[determinant];
+  }
+
+  /** Returns the group of {@code editedCells}, which differ from the row's in the determinant. */
+  @Nullable Group findNewGroup(int determinant, RowCells editedCells) {
+    GroupKey key = findKey(determinant, editedCells);
+    return key == null ? null : getOtherGroup(determinant, key);
+  }
+
+  /** Returns the same object for every request of {@code key}, so that it keeps its summary. */
+  Group getOtherGroup(int determinant, GroupKey key) {
+    return otherGroups.computeIfAbsent(
+        key, _ -> new Group(model.rules().getDeterminant(determinant), key));
+  }
+
+  @Nullable Conflict findCurrentConflict(Group group, int column) {
+    for (Conflict conflict : conflicts) {
+      if (conflict.column() == column && conflict.group().equals(group)) {
+        return conflict;
+      }
+    }
+    return null;
+  }
+
+  /** Returns the strongest value of a known group other than {@code value}, or null if none. */
+  @Nullable Conflict findCompetitor(Group group, int column, @Nullable Value value) {
+    ColumnSummary counts = group.getSummary().getColumn(column);
+    long nullWeight = value == null ? 0 : counts.nullWeight();
+    for (ValueTally tally : counts.topValues()) {
+      if (!tally.value().equals(value) && !isNullStronger(column, nullWeight, tally.weight())) {
+        return new Conflict(group, column, tally.value(), tally.weight());
+      }
+    }
+    return nullWeight == 0 ? null : new Conflict(group, column, null, nullWeight);
+  }
+
+  /** Whether NULL cells of {@code nullWeight} outvote a value of {@code valueWeight}. */
+  boolean isNullStronger(int column, long nullWeight, long valueWeight) {
+    return nullWeight >= ColumnSummary.NULL_MAJORITY_FACTOR * valueWeight
+        || (nullWeight > valueWeight && isNullable(column));
+  }
+
+  boolean isNullable(int column) {
+    return model.errors().getValueModel(column).getFrequencyCost(null) < NULLABLE_COLUMN_COST;
+  }
+
+  private @Nullable GroupKey findKey(int determinant, RowCells rowCells) {
+    Grouping grouping = model.rules().getDeterminant(determinant).grouping();
+    List<Value> values =
+        model.table().getKey(rowCells, grouping.getKeyColumns(), grouping.getConditions());
+    return values == null ? null : new GroupKey(grouping, values);
+  }
+
+  private void addConflicts(Group group, boolean includesMajorities) {
+    GroupSummary summary = group.getSummary();
+    for (int column : model.rules().getDependents(group.getDeterminant().index())) {
+      if (summary.getColumn(column).isViolated()
+          && (includesMajorities || summary.isDissenting(column, getValue(column)))) {
+        conflicts.add(Objects.requireNonNull(findCompetitor(group, column, getValue(column))));
+        conflictColumns.set(column);
+        conflictDeterminants.set(group.getDeterminant().index());
+        cohortWeight = Math.min(cohortWeight, getOwnWeight(group, column));
+      }
+    }
+  }
+}

@@ -1,0 +1,75 @@
+package dev.fdrepair.repair.inference.statistics;
+
+import dev.fdrepair.core.Value;
+import dev.fdrepair.core.rules.Rule;
+import dev.fdrepair.repair.count.ColumnSummary;
+import dev.fdrepair.repair.count.GroupRows;
+import dev.fdrepair.repair.table.WorkingTable;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/** This worker's cells that differ from the undisputed value of one of their groups. */
+public final class Dissent {
+  /** A cell that dissents under one rule. */
+  public record Cell(int row, @Nullable Value value, Rule rule, GroupRows group) {
+    /** Whether the cell differs from its group's most frequent non-NULL value. */
+    public boolean isProbableError() {
+      return !getTopValue().equals(value);
+    }
+
+    Value getTopValue() {
+      return getCounts().topValues().getFirst().value();
+    }
+
+    public ColumnSummary getCounts() {
+      return group.summary().getColumn(rule.dependent());
+    }
+  }
+
+  private final List<Cell> cells;
+
+  private Dissent(List<Cell> cells) {
+    this.cells = cells;
+  }
+
+  /** Finds the dissenting cells among the rows of {@code groups}. */
+  public static Dissent collectCells(WorkingTable table, List<GroupRows> groups) {
+    List<Cell> cells = new ArrayList<>();
+    for (GroupRows group : groups) {
+      for (Rule rule : group.determinant().rules()) {
+        if (group.summary().getColumn(rule.dependent()).isViolated()) {
+          for (int row : group.rows()) {
+            Value value = table.getValue(row, rule.dependent());
+            if (group.summary().isDissenting(rule.dependent(), value)) {
+              cells.add(new Cell(row, value, rule, group));
+            }
+          }
+        }
+      }
+    }
+    return new Dissent(cells);
+  }
+
+  public List<Cell> getCells() {
+    return cells;
+  }
+
+  /** Returns the cells that dissent under a rule that satisfies {@code predicate}. */
+  public Dissent filterByRule(Predicate<Rule> predicate) {
+    return new Dissent(cells.stream().filter(cell -> predicate.test(cell.rule())).toList());
+  }
+
+  /** Returns the rows that have a dissenting cell. */
+  public BitSet getRows() {
+    var rows = new BitSet();
+    cells.forEach(cell -> rows.set(cell.row()));
+    return rows;
+  }
+
+  static long packCell(int row, int column) {
+    return ((long) row << Integer.SIZE) | column;
+  }
+}

@@ -1,0 +1,108 @@
+package dev.fdrepair.repair.inference.statistics;
+
+import dev.fdrepair.core.exchange.Exchange;
+import dev.fdrepair.core.rules.Rule;
+import dev.fdrepair.repair.count.Determinant;
+import dev.fdrepair.repair.count.Grouping;
+import dev.fdrepair.repair.table.WorkingTable;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.List;
+
+/**
+ * Separates the rules whose violations are rare from those that are false or very noisy. Only the
+ * former are evidence about other cells. Explaining away the violations of a false rule by wrong
+ * keys or placeholders would destroy its determinant and hide it from the rewrite limit.
+ */
+public final class RuleReliability {
+  /** A rule with at most this many dissenting rows is reliable, whatever their share. */
+  private static final int NEGLIGIBLE_ROW_COUNT = 200;
+
+  // The largest reliable share of dissenting rows is a multiple of the median rule's, within
+  // bounds.
+  private static final double MEDIAN_SHARE_FACTOR = 3;
+  private static final double MIN_SHARE_LIMIT = 0.1;
+  private static final double MAX_SHARE_LIMIT = 0.3;
+
+  /** Suspected placeholders in a larger share of a rule's rows indicate a false rule. */
+  private static final double MAX_PLACEHOLDER_SHARE = 0.75;
+
+  // The counters that the workers sum for each rule.
+  private static final int SAMPLED = 0;
+  private static final int SAMPLED_APPLICABLE = 1;
+  private static final int DISSENTING = 2;
+  private static final int IN_PLACEHOLDERS = 3;
+  private static final int COUNTER_COUNT = 4;
+
+  private final BitSet unreliableRules = new BitSet();
+  private final BitSet rulesWithPlaceholders = new BitSet();
+
+  /** The row counts of one rule. The dissenting rows exclude those in suspected placeholders. */
+  private record RowCounts(double applicable, long dissenting, long inPlaceholders) {
+    double getDissentingShare() {
+      return dissenting / Math.max(1, applicable - inPlaceholders);
+    }
+
+    boolean isReliable(double shareLimit) {
+      return dissenting + inPlaceholders <= NEGLIGIBLE_ROW_COUNT
+          || (getDissentingShare() <= shareLimit
+              && inPlaceholders <= MAX_PLACEHOLDER_SHARE * applicable);
+    }
+  }
+
+  private RuleReliability(List<RowCounts> countsByRule) {
+    double[] shares =
+        countsByRule.stream().mapToDouble(RowCounts::getDissentingShare).sorted().toArray();
+    double medianShare = shares[(shares.length - 1) / 2];
+    double shareLimit =
+        Math.clamp(MEDIAN_SHARE_FACTOR * medianShare, MIN_SHARE_LIMIT, MAX_SHARE_LIMIT);
+    for (int rule = 0; rule < countsByRule.size(); rule++) {
+      unreliableRules.set(rule, !countsByRule.get(rule).isReliable(shareLimit));
+      rulesWithPlaceholders.set(rule, countsByRule.get(rule).inPlaceholders() > 0);
+    }
+  }
+
+  /** Judges every rule of {@code table}, of which there is at least one, in one round. */
+  public static RuleReliability estimateReliability(
+      WorkingTable table, Dissent dissent, RowSample sample, Exchange exchange) {
+    List<Rule> rules = table.getRuleSet().rules();
+    var counts = new CountMatrix(rules.size(), COUNTER_COUNT);
+    int[] sampledRows = sample.getRows(RowSample.MAX_SIZE);
+    for (Determinant determinant : Determinant.listDeterminants(table.getRuleSet())) {
+      Grouping grouping = determinant.grouping();
+      long applicableCount =
+          Arrays.stream(sampledRows)
+              .filter(row ->
+                  table.getKey(row, grouping.getKeyColumns(), grouping.getConditions()) != null)
+              .count();
+      for (Rule rule : determinant.rules()) {
+        counts.addCount(rule.index(), SAMPLED, sampledRows.length);
+        counts.addCount(rule.index(), SAMPLED_APPLICABLE, applicableCount);
+      }
+    }
+    for (Dissent.Cell cell : dissent.getCells()) {
+      boolean isPlaceholder = PlaceholderDetector.isPlaceholder(cell.group());
+      counts.addCount(cell.rule().index(), isPlaceholder ? IN_PLACEHOLDERS : DISSENTING, 1);
+    }
+    List<RowCounts> countsByRule = new ArrayList<>();
+    for (long[] totals : counts.sumOverWorkers(exchange)) {
+      double applicableShare = (totals[SAMPLED_APPLICABLE] + 1.0) / (totals[SAMPLED] + 1.0);
+      countsByRule.add(
+          new RowCounts(
+              applicableShare * sample.getTableRowCount(),
+              totals[DISSENTING],
+              totals[IN_PLACEHOLDERS]));
+    }
+    return new RuleReliability(countsByRule);
+  }
+
+  public boolean isReliable(Rule rule) {
+    return !unreliableRules.get(rule.index());
+  }
+
+  /** Whether any worker has a row in a suspected placeholder group of {@code rule}. */
+  public boolean hasPlaceholders(Rule rule) {
+    return rulesWithPlaceholders.get(rule.index());
+  }
+}

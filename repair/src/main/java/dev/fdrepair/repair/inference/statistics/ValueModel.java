@@ -1,0 +1,112 @@
+package dev.fdrepair.repair.inference.statistics;
+
+import com.google.common.collect.Multiset;
+import dev.fdrepair.core.Value;
+import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
+import it.unimi.dsi.fastutil.ints.IntSet;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** The prior probability that a correct cell of one column holds a value. Immutable. */
+public final class ValueModel {
+  /** Up to this many sampled NULLs are taken for undetected errors and not for correct values. */
+  private static final int NULL_COUNT_DISCOUNT = 3;
+
+  /** The cost of a correct NULL in a column whose sample has none. */
+  private static final double MAX_NULL_COST = 14;
+
+  /** The pseudocount of an event that the sample does not contain. */
+  private static final double PSEUDOCOUNT = 0.5;
+
+  /** A feature whose unknown traits cost less than this is not evaluated. */
+  private static final double MIN_TRAIT_COST = 1.5;
+
+  /** The traits of one kind in the sample, and the cost of having a trait outside them. */
+  private record KnownTraits(ValueFeature feature, IntSet codes, double unknownTraitCost) {}
+
+  private final Multiset<Value> values;
+  private final double nullCost;
+  private final double rareValueCost;
+  private final double entropy;
+
+  /** In descending order of cost. */
+  private final List<KnownTraits> traits;
+
+  ValueModel(ValueSample.ColumnCounts counts, long tableRowCount) {
+    values = counts.values();
+    double nullShare =
+        Math.max(0, counts.nullCount() - NULL_COUNT_DISCOUNT)
+            / (values.size() + counts.nullCount() + 1.0);
+    nullCost = Math.min(MAX_NULL_COST, -StrictMath.log(nullShare));
+    rareValueCost = -StrictMath.log(Math.max(estimateRareShare(), 1.0 / tableRowCount));
+    // Sorting makes the rounding of the sum independent of the hash order.
+    entropy = values.stream().mapToDouble(this::getFrequencyCost).sorted().average().orElse(0);
+    traits =
+        Arrays.stream(ValueFeature.values())
+            .map(this::collectTraits)
+            .filter(known -> known.unknownTraitCost() >= MIN_TRAIT_COST)
+            .sorted(Comparator.comparingDouble(KnownTraits::unknownTraitCost).reversed())
+            .toList();
+  }
+
+  /** Returns the mean frequency cost of the column's non-NULL cells. */
+  public double getEntropy() {
+    return entropy;
+  }
+
+  /** Returns the cost of drawing {@code value} from the column, if the value is well-formed. */
+  public double getFrequencyCost(@Nullable Value value) {
+    if (value == null) {
+      return nullCost;
+    }
+    int count = values.count(value);
+    return count < 2 ? rareValueCost : StrictMath.log(values.size() / (count - 1.0));
+  }
+
+  /** Returns the additional cost of a value that has a trait that no sampled value has. */
+  public double getAnomalyCost(@Nullable Value value) {
+    if (value == null
+        || value.getLength() > ValueSample.MAX_VALUE_LENGTH
+        || values.contains(value)) {
+      return 0;
+    }
+    for (KnownTraits known : traits) {
+      if (!known.codes().containsAll(known.feature().extractCodes(value))) {
+        return known.unknownTraitCost();
+      }
+    }
+    return 0;
+  }
+
+  /** The Good-Turing estimate of the share of a value that the sample holds at most once. */
+  private double estimateRareShare() {
+    double expectedCount = 2.0 * countValuesWithCount(2) / (countValuesWithCount(1) + 1);
+    return Math.min(1, expectedCount) / (values.size() + 1);
+  }
+
+  private long countValuesWithCount(int count) {
+    return values.entrySet().stream().filter(entry -> entry.getCount() == count).count();
+  }
+
+  /** Estimates the probability of an unknown trait by leaving out one sampled cell at a time. */
+  private KnownTraits collectTraits(ValueFeature feature) {
+    var cellCountByCode = new Int2IntOpenHashMap();
+    List<IntSet> codesOfUniqueValues = new ArrayList<>();
+    for (Multiset.Entry<Value> entry : values.entrySet()) {
+      IntSet codes = feature.extractCodes(entry.getElement());
+      codes.forEach(code -> cellCountByCode.addTo(code, entry.getCount()));
+      if (entry.getCount() == 1) {
+        codesOfUniqueValues.add(codes);
+      }
+    }
+    long exceptionCount =
+        codesOfUniqueValues.stream()
+            .filter(codes -> codes.intStream().anyMatch(code -> cellCountByCode.get(code) == 1))
+            .count();
+    double cost = StrictMath.log((values.size() + PSEUDOCOUNT) / (exceptionCount + PSEUDOCOUNT));
+    return new KnownTraits(feature, cellCountByCode.keySet(), cost);
+  }
+}
