@@ -77,7 +77,7 @@ final class OperationParticipant {
     return switch (command.getStepCase()) {
       case BEGIN -> beginOperation(operation, position);
       case STAGE -> stageFile(operation, command.getStage());
-      case PREPARE -> prepareOperation(operation, position);
+      case PREPARE -> prepareOperation(operation);
       case FINISH -> finishOperation(operation, command.getFinish(), position);
       case STEP_NOT_SET ->
           reject(ErrorCode.INVALID_INPUT, operation, "has a command without a step");
@@ -132,12 +132,8 @@ final class OperationParticipant {
     return CommandResult.ACCEPTED;
   }
 
-  private CommandResult prepareOperation(OperationAttempt operation, long position) {
-    // A drop stages nothing, so its coordinator need not send a marker.
-    if (operation.getKind() == OperationKind.DROP
-        && beginOperation(operation, position) instanceof Rejected rejected) {
-      return rejected;
-    }
+  private CommandResult prepareOperation(OperationAttempt operation) {
+
     if (!isCurrent(operation)) {
       return reject(ErrorCode.FAILED_PRECONDITION, operation, "has not begun");
     }

@@ -1,0 +1,71 @@
+package dev.fdrepair.server.shard;
+
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import dev.fdrepair.client.table.proto.WriteId;
+import dev.fdrepair.client.table.proto.WriteResponse;
+import dev.fdrepair.client.table.proto.WriteResponse.Status;
+import dev.fdrepair.server.shard.proto.StoredSessions;
+import org.junit.jupiter.api.Test;
+
+class WriteDeduplicatorTest {
+  private static final long CLIENT = -1;
+
+  private final WriteDeduplicator deduplicator =
+      new WriteDeduplicator(StoredSessions.getDefaultInstance());
+  private long position;
+
+  @Test
+  void answersARetryWithTheFirstResponseAlsoAfterARestore() {
+    WriteResponse response = executeWrite(createId(CLIENT, 0));
+    var restored = new WriteDeduplicator(deduplicator.toMessage());
+    assertThat(restored.findResponse(createId(CLIENT, 0).setRetry(true).build()))
+        .isEqualTo(response);
+    assertThat(restored.findResponse(createId(CLIENT, 1).setRetry(true).build())).isNull();
+  }
+
+  @Test
+  void refusesADelayedCopyOfACompletedWrite() {
+    executeWrite(createId(CLIENT, 0));
+    executeWrite(createId(CLIENT, 1).setFirstIncompleteSequence(1));
+    assertIsEvicted(createId(CLIENT, 0));
+    assertThat(deduplicator.toMessage().getSessions(0).getResponsesMap()).containsOnlyKeys(1L);
+  }
+
+  @Test
+  void neverExecutesARetryWhoseSessionMayHaveBeenEvicted() {
+    executeWrite(createId(CLIENT, 1));
+    for (long client = 0; client < WriteDeduplicator.MAX_SESSIONS; client++) {
+      executeWrite(createId(client, 0));
+    }
+    assertIsEvicted(createId(CLIENT, 1).setRetry(true));
+
+    executeWrite(createId(CLIENT, 0));
+    assertIsEvicted(createId(CLIENT, 1).setRetry(true));
+    assertThat(
+            deduplicator.findResponse(
+                createId(CLIENT, 2).setRetry(true).setKnownPosition(position).build()))
+        .isNull();
+    assertThat(deduplicator.toMessage().getSessionsCount())
+        .isEqualTo(WriteDeduplicator.MAX_SESSIONS);
+  }
+
+  @CanIgnoreReturnValue
+  private WriteResponse executeWrite(WriteId.Builder id) {
+    assertThat(deduplicator.findResponse(id.build())).isNull();
+    WriteResponse response = WriteResponse.newBuilder().setPosition(++position).build();
+    deduplicator.recordResponse(id.build(), response);
+    return response;
+  }
+
+  private void assertIsEvicted(WriteId.Builder id) {
+    assertThat(requireNonNull(deduplicator.findResponse(id.build())).getStatus())
+        .isEqualTo(Status.RESULT_EVICTED);
+  }
+
+  private static WriteId.Builder createId(long clientId, long sequence) {
+    return WriteId.newBuilder().setClientId(clientId).setSequence(sequence);
+  }
+}

@@ -1,0 +1,63 @@
+package dev.fdrepair.testkit.history;
+
+import dev.fdrepair.client.FdRepairClient;
+import dev.fdrepair.rpc.Role;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.concurrent.Callable;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+
+/** Records and checks a history on a running cluster, into which something else injects faults. */
+@Command(
+    name = "check-history",
+    mixinStandardHelpOptions = true,
+    showDefaultValues = true,
+    description =
+        "Records a history in a new table and checks it. Exits with 1 if a promise is broken.")
+public final class HistoryMain implements Callable<Integer> {
+  @Option(
+      names = "--cluster",
+      required = true,
+      description = "The cluster directory, with the admin password.")
+  private Path clusterDirectory = Path.of("");
+
+  @Option(names = "--seconds", description = "The length of the recording.")
+  private int seconds = 60;
+
+  @Option(names = "--writes-per-second")
+  private int writesPerSecond = 20_000;
+
+  @Option(names = "--reads-per-second")
+  private int readsPerSecond = 2_000;
+
+  @Option(names = "--groups", description = "The table has 8 rows per group.")
+  private int groupCount = 10_000;
+
+  @Option(names = "--seed", description = "Also names the table. Default: the time.")
+  private long seed = System.currentTimeMillis();
+
+  public static void main(String[] arguments) {
+    System.exit(new CommandLine(new HistoryMain()).execute(arguments));
+  }
+
+  @Override
+  public Integer call() {
+    var table = new HistoryTable("history_" + Long.toUnsignedString(seed), groupCount);
+    var options =
+        new HistoryOptions(table, seed, writesPerSecond, readsPerSecond, Duration.ofMillis(500));
+    try (var client = FdRepairClient.connect(clusterDirectory, Role.ADMIN)) {
+      HistoryWorkload workload = HistoryWorkload.start(client, options, JavaHistoryClient::new);
+      System.out.printf(
+          "recording table %s for %d s from Unix time %d ms%n",
+          table.name(), seconds, System.currentTimeMillis());
+      client.getEnvironment().scheduler().sleep(Duration.ofSeconds(seconds));
+      if (!HistoryReport.checkAndPrint(workload.finish(), System.out).isEmpty()) {
+        return 1;
+      }
+      client.getAdminClient().dropTable(table.name());
+      return 0;
+    }
+  }
+}
