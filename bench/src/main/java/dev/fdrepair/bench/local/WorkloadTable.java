@@ -1,5 +1,6 @@
 package dev.fdrepair.bench.local;
 
+import com.google.common.primitives.Longs;
 import dev.fdrepair.core.Hashes;
 import dev.fdrepair.core.Schema;
 import dev.fdrepair.core.env.Scheduler;
@@ -18,7 +19,9 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.function.Function;
+import java.util.function.LongToIntFunction;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 
 /** A workload's dirty rows as in-memory segments, hash-partitioned over workers. Immutable. */
 public final class WorkloadTable {
@@ -54,15 +57,24 @@ public final class WorkloadTable {
   }
 
   /** Each worker's result, and the traffic between the workers. */
-  public record JobOutcome<T>(List<T> results, int roundCount, long byteCount) {}
+  public record JobOutcome<T>(
+      List<T> results, int roundCount, long byteCount, long maxReceivedByteCount) {}
 
   public WorkloadTable(Workload workload, int workerCount, Scheduler scheduler) {
+    this(workload, workerCount, scheduler, id -> getWorker(id, workerCount));
+  }
+
+  /** Puts each row on the worker that {@code placement} returns for its id. */
+  public WorkloadTable(
+      Workload workload, int workerCount, Scheduler scheduler, LongToIntFunction placement) {
+    int[] workersById =
+        LongStream.range(0, workload.getRowCount()).parallel().mapToInt(placement).toArray();
     this.workload = workload;
     this.scheduler = scheduler;
     batchesByWorker =
         IntStream.range(0, workerCount)
             .parallel()
-            .mapToObj(worker -> buildBatches(workload, worker, workerCount))
+            .mapToObj(worker -> buildBatches(workload, worker, workersById))
             .toList();
   }
 
@@ -85,18 +97,22 @@ public final class WorkloadTable {
                     scheduler,
                     MEMORY_BUDGET_BYTES,
                     _ -> {})));
-    return new JobOutcome<>(results, cluster.getRoundCount(), cluster.getTotalByteCount());
+    return new JobOutcome<>(
+        results,
+        cluster.getRoundCount(),
+        cluster.getTotalByteCount(),
+        Longs.max(cluster.getReceivedByteCounts()));
   }
 
-  private static List<RowBatch> buildBatches(Workload workload, int worker, int workerCount) {
+  private static List<RowBatch> buildBatches(Workload workload, int worker, int[] workersById) {
     Schema schema = workload.getSchema();
     var builder =
         new SegmentBuilder(
             new SegmentLayout(schema.getColumnCount(), schema.keyColumns()), SEGMENT_LIMITS);
     List<RowBatch> batches = new ArrayList<>();
     var row = new RowBuffer();
-    for (long id = 0; id < workload.getRowCount(); id++) {
-      if (getWorker(id, workerCount) == worker) {
+    for (int id = 0; id < workersById.length; id++) {
+      if (workersById[id] == worker) {
         workload.generateDirtyRow(id, row);
         appendRow(row, builder);
         if (builder.isFull()) {
