@@ -1,6 +1,9 @@
 package dev.fdrepair.server;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.io.Closer;
+import dev.fdrepair.client.FdRepairClient;
 import dev.fdrepair.core.ErrorCode;
 import dev.fdrepair.core.FdRepairException;
 import dev.fdrepair.core.env.Environment;
@@ -15,6 +18,7 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -27,6 +31,9 @@ public final class NodeProcess implements AutoCloseable {
 
   /** Closed in reverse order of addition. */
   private final Closer resources = Closer.create();
+
+  private final Dispatcher dispatcher = new Dispatcher();
+  private @Nullable FdRepairClient client;
 
   private NodeProcess() {}
 
@@ -55,6 +62,16 @@ public final class NodeProcess implements AutoCloseable {
     return process;
   }
 
+  /** Returns the dispatcher, to which the embedding program may add handlers. */
+  public Dispatcher getDispatcher() {
+    return dispatcher;
+  }
+
+  /** Returns a client that shares the node's connections and its role. */
+  public FdRepairClient getClient() {
+    return requireNonNull(client);
+  }
+
   @Override
   public void close() {
     try {
@@ -65,7 +82,7 @@ public final class NodeProcess implements AutoCloseable {
   }
 
   private void startServices(ClusterDirectory cluster, NodeOptions options) throws IOException {
-    var dispatcher = new Dispatcher();
+
     Transport transport = NettyTransport.startNode(cluster, options.getNodeId(), dispatcher);
     resources.register(transport::close);
     lockDirectory(options.dataDirectory());
@@ -73,6 +90,7 @@ public final class NodeProcess implements AutoCloseable {
     resources.register(environment::close);
     Node node = Node.start(environment, transport, dispatcher, options);
     resources.register(node::close);
+    client = FdRepairClient.create(environment, transport, node.getControllerClient());
   }
 
   /** The operating system releases the lock when the process ends, however it ends. */

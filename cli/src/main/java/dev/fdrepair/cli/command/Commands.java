@@ -11,6 +11,7 @@ public final class Commands {
     return List.of(
         RunCommand.class,
         ClusterCommand.class,
+        NodeCommand.class,
         LoadCommand.class,
         RulesCommand.class,
         TablesCommand.class,

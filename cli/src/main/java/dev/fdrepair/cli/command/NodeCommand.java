@@ -1,0 +1,100 @@
+package dev.fdrepair.cli.command;
+
+import dev.fdrepair.cli.ExitCodes;
+import dev.fdrepair.cli.cluster.NodeJvm;
+import dev.fdrepair.cli.cluster.NodeOptions;
+import dev.fdrepair.cli.cluster.ProcessImage;
+import dev.fdrepair.cli.export.NodeExportService;
+import dev.fdrepair.cli.terminal.Quantities;
+import dev.fdrepair.cli.terminal.Terminal;
+import dev.fdrepair.rpc.ClusterConfig;
+import dev.fdrepair.rpc.ClusterDirectory;
+import dev.fdrepair.rpc.NodeAddress;
+import dev.fdrepair.server.NodeProcess;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Spec;
+
+/** Runs one node in this process. */
+@Command(name = "node", description = "Run one node in the foreground.")
+final class NodeCommand implements Callable<Integer> {
+  @Spec CommandSpec command;
+  @Mixin ClusterOption cluster;
+  @Mixin Terminal terminal;
+
+  @Option(
+      names = "--id",
+      paramLabel = "K",
+      required = true,
+      description = "The node's index in the hosts file, from 0.")
+  int nodeId;
+
+  @Option(
+      names = "--data-dir",
+      paramLabel = "DIR",
+      required = true,
+      description = "The directory for the node's replicas.")
+  Path dataDirectory;
+
+  @Option(
+      names = "--memory",
+      paramLabel = "SIZE",
+      converter = Quantities.SizeConverter.class,
+      description =
+          "The maximum heap, such as 4g. Default: 45%% of the machine's memory, divided among its nodes.")
+  @Nullable Long heapBytes;
+
+  @Option(
+      names = "--trust-disk",
+      description =
+          "Resume without hearing from the other replicas. This loses writes if the disk is an old copy.")
+  boolean trustsDisk;
+
+  @Option(names = "--exit-on-stdin-close", hidden = true)
+  boolean exitsOnStdinClose;
+
+  @Override
+  public Integer call() throws IOException, InterruptedException {
+    ClusterDirectory directory = cluster.getDirectory();
+    ClusterConfig config = directory.readConfig();
+    NodeAddress address = config.getNode(nodeId).address();
+    if (!NodeJvm.isCurrentProcess()) {
+      restartInNodeJvm(config, address);
+    }
+    NodeProcess node =
+        NodeProcess.start(directory, nodeId, dataDirectory.toAbsolutePath(), trustsDisk);
+    NodeExportService.registerHandlers(node.getDispatcher(), node.getClient());
+    Runtime.getRuntime().addShutdownHook(new Thread(node::close));
+    terminal.printResult(
+        new NodeJson(nodeId, ProcessHandle.current().pid()), "Node " + nodeId + " has started.");
+    if (exitsOnStdinClose) {
+      System.in.transferTo(OutputStream.nullOutputStream());
+    } else {
+      Thread.currentThread().join();
+    }
+    return ExitCodes.SUCCESS;
+  }
+
+  private void restartInNodeJvm(ClusterConfig config, NodeAddress address) {
+    int localNodeCount =
+        (int)
+            config.nodes().stream()
+                .filter(node -> node.address().host().equals(address.host()))
+                .count();
+    NodeOptions options =
+        heapBytes == null ? NodeOptions.DETACHED : NodeOptions.DETACHED.withHeapBytes(heapBytes);
+    List<String> arguments = command.root().commandLine().getParseResult().originalArgs();
+    ProcessImage.replaceProcess(
+        NodeJvm.buildCommand(options, localNodeCount, arguments), NodeJvm.getEnvironment());
+  }
+
+  record NodeJson(int id, long pid) {}
+}

@@ -1,0 +1,151 @@
+package dev.fdrepair.cli.file;
+
+import static dev.fdrepair.cli.file.FileRows.createRow;
+import static dev.fdrepair.cli.file.FileRows.readRows;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.fdrepair.core.ErrorCode;
+import java.io.IOException;
+import java.nio.charset.Charset;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Optional;
+import java.util.OptionalInt;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class CsvFileTest {
+  private static final Charset WINDOWS_1252 = Charset.forName("windows-1252");
+  private static final List<List<String>> CLEAN_ROWS =
+      List.of(
+          createRow("id", "city", "rate"),
+          createRow("1", "Köln", "1,5"),
+          createRow("2", null, "2,5"));
+
+  @TempDir Path directory;
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "id,city,rate\n1,Köln,\"1,5\"\n2,,\"2,5\"",
+        "\uFEFF\"id\",city,rate\r\n1,Köln,\"1,5\"\r\n2,,\"2,5\"\r\n",
+        "id;city;rate\n1;Köln;1,5\n2;;2,5\n",
+        "id\tcity\trate\r1\tKöln\t1,5\r2\t\t2,5\r",
+        "\n\nid|city|rate\n\n1|Köln|1,5\n||\n  \n2||2,5\n\n",
+        "Contacts;;\n;;\nid;city;rate\n1;Köln;1,5\n2;;2,5\n",
+        "sep=;\nid; city ;rate\n1;Köln;1,5\n2;;2,5\n",
+        "id;city;rate;;\n1;Köln;1,5;;\n2;;2,5;;\n"
+      })
+  void readsSavedVariantsLikeTheCleanFile(String text) throws IOException {
+    assertThat(readRows(writeFile(text))).isEqualTo(CLEAN_ROWS);
+  }
+
+  @Test
+  void keepsCellsExactlyInBothDirections() throws IOException {
+    String text = "id,a,b,c\n1,,\"\", 007 \n2,\"x\"\"y\",\"two\r\nlines\",NULL\n";
+    List<List<String>> rows = readRows(writeFile(text));
+    Path output = directory.resolve("output.csv");
+    FileRows.writeRows(output, CsvOptions.DEFAULT.getOutputFormat(), rows);
+
+    assertThat(rows)
+        .containsExactly(
+            createRow("id", "a", "b", "c"),
+            createRow("1", null, "", " 007 "),
+            createRow("2", "x\"y", "two\r\nlines", "NULL"));
+    assertThat(Files.readString(output)).isEqualTo(text);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiterString = " => ",
+      value = {
+        "id,a/1,\"x/y\"/2/ => input.csv:4: expected 2 fields, but got 1",
+        "id,a/1,x/2,y,z/ => input.csv:3: expected 2 fields, but got 3",
+        "id,a,/1,x,/2,y,z/ => input.csv:3: a value follows the last named column",
+        "id,a/1,x/2,\"y/3,z/ => input.csv:3: malformed quotes",
+        "id,a/1,\"x\"y/ => input.csv:2: malformed quotes",
+        "Export, March/id,a,b/1,x,y/ => if line 1 is not the header, pass --skip-lines",
+        "id,a;b/1,x;y/ => pass --delimiter",
+        "id,a,a/1,x,y/ => input.csv:1: the header has the column \"a\" more than once",
+        ",a,b/1,x,y/ => input.csv:1: column 1 has no name",
+        "// => input.csv:1: expected a header"
+      })
+  void rejectsMalformedInputWithItsLine(String lines, String expectedMessage) throws IOException {
+    Path file = writeFile(lines.replace('/', '\n'));
+
+    assertThatThrownBy(() -> readRows(file))
+        .hasMessageContaining(expectedMessage)
+        .hasFieldOrPropertyWithValue("code", ErrorCode.INVALID_INPUT);
+  }
+
+  @Test
+  void skipsStatedLinesAndStillCountsThem() throws IOException {
+    Path file = writeFile("Export, March\nid,a,b\n1,x,y\n2\n");
+    var input =
+        new InputFiles(List.of(file), new CsvOptions(Optional.empty(), UTF_8, OptionalInt.of(1)));
+
+    assertThat(input.getColumnNames()).containsExactly("id", "a", "b");
+    assertThatThrownBy(() -> readRows(input)).hasMessageContaining("input.csv:4:");
+  }
+
+  @Test
+  void namesTheLineAndTheOptionForAnotherEncoding() throws IOException {
+    Path file =
+        Files.writeString(
+            directory.resolve("input.csv"),
+            "id,city\n" + "1,Bonn\n".repeat(5000) + "2,Köln\n",
+            WINDOWS_1252);
+
+    assertThatThrownBy(() -> readRows(file))
+        .hasMessageContainingAll("input.csv:5002:", "--encoding");
+    assertThat(
+            readRows(
+                new InputFiles(
+                    List.of(file),
+                    new CsvOptions(Optional.empty(), WINDOWS_1252, OptionalInt.empty()))))
+        .last()
+        .isEqualTo(createRow("2", "Köln"));
+  }
+
+  @Test
+  void refusesToWriteACharacterThatTheEncodingLacks() {
+    var format = new CsvFormat(',', WINDOWS_1252, false);
+
+    assertThatThrownBy(() ->
+            FileRows.writeRows(
+                directory.resolve("output.csv"),
+                format,
+                List.of(createRow("city"), createRow("Łódź"))))
+        .hasMessageContaining("--encoding");
+  }
+
+  @Test
+  void matchesTheColumnsOfADirectoryByName() throws IOException {
+    Files.writeString(directory.resolve("a.csv"), "id,city,rate\n1,Köln,\"1,5\"\n");
+    Files.writeString(directory.resolve("b.csv"), "RATE;Id;City\n2,5;2;\n");
+    Files.writeString(directory.resolve("notes.txt"), "not a table");
+    var input = new InputFiles(List.of(directory), CsvOptions.DEFAULT);
+
+    assertThat(readRows(input)).isEqualTo(CLEAN_ROWS);
+    assertThat(input.getNotices()).singleElement().asString().contains("notes.txt: skipped");
+  }
+
+  @Test
+  void rejectsAFileThatLacksAColumnOfTheFirst() throws IOException {
+    Files.writeString(directory.resolve("a.csv"), "id,city,rate\n");
+    Files.writeString(directory.resolve("b.csv"), "id,city\n");
+
+    assertThatThrownBy(() -> readRows(directory))
+        .hasMessageContainingAll("b.csv:1:", "\"rate\" is missing");
+  }
+
+  private Path writeFile(String text) throws IOException {
+    return Files.writeString(directory.resolve("input.csv"), text);
+  }
+}

@@ -1,0 +1,47 @@
+package dev.fdrepair.cli.file;
+
+import dev.fdrepair.client.load.RowBuilder;
+import dev.fdrepair.client.load.RowSource;
+import dev.fdrepair.core.Value;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
+
+/** Reads and writes whole files as lists of text. */
+final class FileRows {
+  private FileRows() {}
+
+  static List<String> createRow(String... cells) {
+    return Arrays.asList(cells);
+  }
+
+  static List<List<String>> readRows(Path path) {
+    return readRows(new InputFiles(List.of(path), CsvOptions.DEFAULT));
+  }
+
+  /** Returns the header, followed by the rows. */
+  static List<List<String>> readRows(RowSource source) {
+    List<List<String>> rows = new ArrayList<>(List.of(source.getColumnNames()));
+    for (int split = 0; split < source.getSplitCount(); split++) {
+      source.readSplit(
+          split,
+          (buffer, offsets, lengths, _) ->
+              rows.add(
+                  RowBuilder.copyCells(buffer, offsets, lengths).stream()
+                      .map(cell -> Objects.toString(cell, null))
+                      .toList()));
+    }
+    return rows;
+  }
+
+  /** Writes {@code rows}, whose first element is the header. */
+  static void writeRows(Path file, FileFormat format, List<List<String>> rows) {
+    try (RowWriter writer = format.createWriter(file, rows.getFirst())) {
+      rows.stream()
+          .skip(1)
+          .forEach(row -> writer.writeRow(row.stream().map(Value::ofNullable).toList()));
+    }
+  }
+}

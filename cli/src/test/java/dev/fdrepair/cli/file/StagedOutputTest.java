@@ -1,0 +1,70 @@
+package dev.fdrepair.cli.file;
+
+import static dev.fdrepair.cli.file.FileRows.createRow;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.nio.charset.Charset;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Optional;
+import java.util.OptionalInt;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class StagedOutputTest {
+  @TempDir Path directory;
+
+  @ParameterizedTest
+  @CsvSource({"rows.csv,utf-8", "rows.csv,utf-16", "rows.parquet,utf-8"})
+  void mergesPartsInOrderWithOneHeader(String name, Charset encoding) {
+    Path target = directory.resolve(name);
+    var options = new CsvOptions(Optional.empty(), encoding, OptionalInt.empty());
+    FileFormat format = FileFormats.chooseFormat(target, options.getOutputFormat(), options);
+    List<String> header = createRow("id", "city");
+
+    try (StagedOutput output = StagedOutput.createFile(target)) {
+      List<Path> parts = output.getPartFiles(3);
+      FileRows.writeRows(parts.get(0), format, List.of(header, createRow("1", "Köln")));
+      FileRows.writeRows(parts.get(1), format, List.of(header));
+      FileRows.writeRows(parts.get(2), format, List.of(header, createRow("2", null)));
+      output.commitParts(parts, format, header);
+    }
+
+    assertThat(FileRows.readRows(new InputFiles(List.of(target), options)))
+        .containsExactly(header, createRow("1", "Köln"), createRow("2", null));
+  }
+
+  @Test
+  void leavesTheTargetUnchangedWithoutACommit() throws IOException {
+    Path target = Files.writeString(directory.resolve("rows.csv"), "old");
+
+    try (StagedOutput output = StagedOutput.createFile(target)) {
+      Files.writeString(output.getPath(), "new");
+    }
+
+    assertThat(target).hasContent("old");
+    assertThat(directory.toFile().list()).containsExactly("rows.csv");
+  }
+
+  @Test
+  void refusesADirectoryThatHasFiles() throws IOException {
+    Files.writeString(directory.resolve("rows.csv"), "old");
+
+    assertThatThrownBy(() -> StagedOutput.createDirectory(directory))
+        .hasMessageContaining("new or empty directory");
+  }
+
+  @Test
+  void recognizesAnInputBehindALink() throws IOException {
+    Path input = Files.writeString(directory.resolve("input.csv"), "id");
+    Path link = Files.createSymbolicLink(directory.resolve("link.csv"), input);
+
+    assertThatThrownBy(() -> StagedOutput.checkDistinct(link, List.of(input)))
+        .hasMessageContaining("would overwrite");
+  }
+}
