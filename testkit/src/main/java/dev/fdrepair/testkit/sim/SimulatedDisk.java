@@ -17,12 +17,14 @@ import org.jspecify.annotations.Nullable;
 
 /** The files of one simulated machine, and the faults that a test can inject into them. */
 public final class SimulatedDisk {
+  public static final long DEFAULT_CAPACITY_BYTES = 1L << 40;
+
   private final SplittableRandom random;
   private final Map<Path, SimulatedFile> files = new TreeMap<>();
   private final Map<Path, SimulatedFile> durableFiles = new TreeMap<>();
   private final Set<Path> directories = new TreeSet<>();
   private final List<DirectoryChange> unsyncedChanges = new ArrayList<>();
-  private long capacityBytes = 1L << 40;
+  private long capacityBytes = DEFAULT_CAPACITY_BYTES;
 
   /**
    * Atomically removes the entries at and below {@code removedPath}, and adds {@code additions}.

@@ -4,6 +4,7 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.SplittableRandom;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Delivers messages between simulated processes with random delays, which also reorder them. */
@@ -17,6 +18,7 @@ public final class SimulatedNetwork {
   private final SplittableRandom random;
   private final Map<Integer, SimulatedProcess> processes = new HashMap<>();
   private LinkFilter blockedLinks = (_, _) -> false;
+  private Consumer<String> requestListener = _ -> {};
   private double lossRate;
   private Duration maxDelay = Duration.ofMillis(1);
 
@@ -51,6 +53,15 @@ public final class SimulatedNetwork {
 
   public void setMaxDelay(Duration delay) {
     maxDelay = delay;
+  }
+
+  /** Calls {@code listener} with the method name of every request that is sent. */
+  public void setRequestListener(Consumer<String> listener) {
+    requestListener = listener;
+  }
+
+  void reportRequest(String methodName) {
+    requestListener.accept(methodName);
   }
 
   void attachProcess(SimulatedProcess process) {

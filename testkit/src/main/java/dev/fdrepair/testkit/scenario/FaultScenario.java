@@ -1,0 +1,174 @@
+package dev.fdrepair.testkit.scenario;
+
+import com.google.common.base.Throwables;
+import dev.fdrepair.client.FdRepairClient;
+import dev.fdrepair.client.admin.PassClient;
+import dev.fdrepair.client.admin.proto.Pass;
+import dev.fdrepair.client.admin.proto.PassOptions;
+import dev.fdrepair.testkit.history.History;
+import dev.fdrepair.testkit.history.HistoryChecker;
+import dev.fdrepair.testkit.history.HistoryOptions;
+import dev.fdrepair.testkit.history.HistoryTable;
+import dev.fdrepair.testkit.history.HistoryWorkload;
+import dev.fdrepair.testkit.history.JavaHistoryClient;
+import dev.fdrepair.testkit.history.Promise;
+import dev.fdrepair.testkit.sim.Simulation;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.random.RandomGenerator;
+
+/**
+ * One seed: a cluster under reads, writes, loads, passes and undos, with a few overlapping faults.
+ * After the last fault the cluster must recover by itself and commit one more pass.
+ */
+public final class FaultScenario {
+  private static final HistoryTable TABLE = new HistoryTable("history", 8);
+  private static final List<Integer> NODE_COUNTS = List.of(3, 3, 3, 4, 5);
+
+  /** The small intervals make lagging replicas install snapshots. */
+  private static final List<Integer> SNAPSHOT_INTERVALS = List.of(10, 40, 20_000);
+
+  private static final List<String> OPERATION_METHOD_PREFIXES =
+      List.of("shard.appendCommand", "shard.stageUndo", "job.", "load.");
+
+  /** About the number of operation requests in one pass. */
+  private static final int MAX_TRIGGER_REQUEST_COUNT = 40;
+
+  private static final int MAX_FAULT_COUNT = 5;
+  private static final Duration MAX_FAULT_DURATION = Duration.ofSeconds(6);
+  private static final Duration MAX_FAULT_DELAY = Duration.ofSeconds(3);
+  private static final Duration OPERATION_DELAY = Duration.ofMillis(400);
+  private static final int WRITES_PER_SECOND = 20;
+  private static final int READS_PER_SECOND = 20;
+
+  private final Simulation simulation;
+  private final RandomGenerator random;
+  private final SimulatedCluster cluster;
+  private final SimulatedFaultInjector injector;
+  private final List<String> faults = new ArrayList<>();
+  private final SortedMap<String, Long> counts = new TreeMap<>();
+  private long operationRequestCount;
+
+  private FaultScenario(Simulation simulation) {
+    this.simulation = simulation;
+    this.random = simulation.splitRandom();
+    this.cluster =
+        new SimulatedCluster(
+            simulation,
+            chooseElement(random, NODE_COUNTS),
+            chooseElement(random, SNAPSHOT_INTERVALS));
+    this.injector = new SimulatedFaultInjector(simulation, cluster);
+  }
+
+  /** Runs the scenario of {@code seed} on a virtual thread, where task switches are cheapest. */
+  public static ScenarioResult runSeed(long seed) {
+    return CompletableFuture.supplyAsync(() -> simulateSeed(seed), Thread::startVirtualThread)
+        .join();
+  }
+
+  private static ScenarioResult simulateSeed(long seed) {
+    List<String> failures = new ArrayList<>();
+    try (var simulation = new Simulation(seed);
+        var _ = new ErrorLogCollector(failures)) {
+      var scenario = new FaultScenario(simulation);
+      try {
+        HistoryChecker.findViolations(scenario.recordHistory())
+            .forEach(violation -> failures.add(violation.toString()));
+      } catch (RuntimeException | AssertionError failure) {
+        failures.add(Throwables.getStackTraceAsString(failure));
+      }
+      return new ScenarioResult(
+          seed, simulation.getTraceHash(), failures, scenario.faults, scenario.counts);
+    }
+  }
+
+  private History recordHistory() {
+    simulation.getNetwork().setRequestListener(this::countRequest);
+    cluster.awaitReady();
+    FdRepairClient client = cluster.connectClient(cluster.startClientProcess());
+    var options =
+        new HistoryOptions(
+            TABLE, random.nextLong(), WRITES_PER_SECOND, READS_PER_SECOND, OPERATION_DELAY);
+    HistoryWorkload workload = HistoryWorkload.start(client, options, JavaHistoryClient::new);
+    for (int remaining = random.nextInt(2, MAX_FAULT_COUNT + 1); remaining > 0; remaining--) {
+      injectFault(chooseElement(random, List.of(SimulatedFault.values())));
+    }
+    awaitRecovery();
+    History history = workload.finish();
+    runFinalPass(client.getPassClient());
+    counts.put("acknowledged writes", history.getAcknowledgedWriteCount());
+    counts.put("committed passes and undos", (long) history.getCommittedPasses().size());
+    counts.put("simulated seconds", Duration.ofNanos(simulation.getNanoTime()).toSeconds());
+    return history;
+  }
+
+  private void injectFault(SimulatedFault fault) {
+    simulation.runFor(chooseDuration(MAX_FAULT_DELAY));
+    if (fault.destroysData()) {
+      awaitRecovery();
+    }
+    runIntoOperation();
+    int coordinatorId = cluster.getStatus().getControllerLeader();
+    int nodeId =
+        coordinatorId >= 0 && random.nextInt(3) == 0
+            ? coordinatorId
+            : random.nextInt(cluster.getNodeCount());
+    Duration duration = chooseDuration(MAX_FAULT_DURATION);
+    faults.add(
+        "%.3f s: %s of node %d for %d ms"
+            .formatted(simulation.getNanoTime() / 1e9, fault, nodeId, duration.toMillis()));
+    counts.merge("fault " + fault, 1L, Long::sum);
+    injector.startFault(fault, nodeId, duration);
+  }
+
+  /** Operations take milliseconds, so a fault at a random time would rarely interrupt one. */
+  private void runIntoOperation() {
+    long triggerCount = operationRequestCount + random.nextInt(MAX_TRIGGER_REQUEST_COUNT);
+    long deadlineNanos = simulation.getNanoTime() + MAX_FAULT_DELAY.toNanos();
+    simulation.runUntil(
+        () -> operationRequestCount >= triggerCount || simulation.getNanoTime() > deadlineNanos,
+        MAX_FAULT_DELAY.multipliedBy(2));
+  }
+
+  private void awaitRecovery() {
+    simulation.runUntil(() -> !injector.hasActiveFault(), Duration.ofMinutes(1));
+    cluster.awaitReady();
+  }
+
+  private static void runFinalPass(PassClient passes) {
+    var options =
+        PassOptions.newBuilder()
+            .setMaxRewriteShare(1)
+            .setTimeoutMillis(Duration.ofMinutes(2).toMillis());
+    Pass pass = passes.repairTable(TABLE.name(), options.build());
+    if (pass.getState() != Pass.State.COMMITTED) {
+      throw new AssertionError("the pass after the last fault aborted: " + pass.getAbortReason());
+    }
+    long violationCount =
+        passes.verifyTable(TABLE.name(), pass.getNumber(), _ -> {}).getViolations();
+    if (violationCount > 0) {
+      throw new AssertionError(
+          Promise.P3_RULES_HOLD + ": the final pass left " + violationCount + " violations");
+    }
+  }
+
+  private void countRequest(String methodName) {
+    for (String prefix : OPERATION_METHOD_PREFIXES) {
+      if (methodName.startsWith(prefix)) {
+        operationRequestCount++;
+      }
+    }
+  }
+
+  private Duration chooseDuration(Duration limit) {
+    return Duration.ofNanos(random.nextLong(limit.toNanos()));
+  }
+
+  private static <T> T chooseElement(RandomGenerator random, List<T> choices) {
+    return choices.get(random.nextInt(choices.size()));
+  }
+}

@@ -1,0 +1,33 @@
+package dev.fdrepair.testkit.scenario;
+
+/** The faults that a scenario injects. A node that stops restarts when its fault ends. */
+enum SimulatedFault {
+  KILL,
+  /**
+   * Happens in the middle of a sequence of disk writes, and loses a random part of the unsynced
+   * ones.
+   */
+  POWER_LOSS,
+  CLUSTER_POWER_LOSS,
+  PAUSE,
+  /** One node loses contact with the other nodes, while clients still reach it. */
+  ISOLATION,
+  /** Randomly chosen links lose all messages in one direction. */
+  ONE_WAY_PARTITIONS,
+  MESSAGE_LOSS,
+  /** Long random delays, which reorder the messages. */
+  MESSAGE_DELAY,
+  CLOCK_SKEW,
+  FULL_DISK,
+  EMPTY_DISK,
+  /** The node restarts from a copy of its disk that was made when the fault began. */
+  OLD_DISK,
+  /** A node with an old disk and a lagging node are a majority while the third node is down. */
+  STALE_MAJORITY,
+  CORRUPT_SEGMENTS;
+
+  /** Whether the fault destroys synced data, which the cluster tolerates on one node at a time. */
+  boolean destroysData() {
+    return compareTo(EMPTY_DISK) >= 0;
+  }
+}

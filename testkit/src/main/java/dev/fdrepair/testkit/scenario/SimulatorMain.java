@@ -1,0 +1,37 @@
+package dev.fdrepair.testkit.scenario;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+
+/**
+ * Runs a range of seeds: {@code SimulatorMain FIRST_SEED [SEED_COUNT]}. Exits with 1 if any fails.
+ */
+public final class SimulatorMain {
+  private SimulatorMain() {}
+
+  public static void main(String[] arguments) {
+    if (arguments.length < 1 || arguments.length > 2) {
+      System.err.println("usage: SimulatorMain FIRST_SEED [SEED_COUNT]");
+      System.exit(2);
+    }
+    long firstSeed = Long.parseLong(arguments[0]);
+    int seedCount = arguments.length == 2 ? Integer.parseInt(arguments[1]) : 1;
+    List<Long> failedSeeds = new ArrayList<>();
+    Map<String, Long> totals = new TreeMap<>();
+    for (long seed = firstSeed; seed < firstSeed + seedCount; seed++) {
+      ScenarioResult result = FaultScenario.runSeed(seed);
+      result.counts().forEach((name, count) -> totals.merge(name, count, Long::sum));
+      if (!result.failures().isEmpty()) {
+        failedSeeds.add(seed);
+      }
+      if (!result.failures().isEmpty() || seedCount == 1) {
+        System.out.println(result);
+      }
+    }
+    totals.forEach((name, count) -> System.out.println("total " + name + ": " + count));
+    System.out.printf("%d of %d seeds failed %s%n", failedSeeds.size(), seedCount, failedSeeds);
+    System.exit(failedSeeds.isEmpty() ? 0 : 1);
+  }
+}
