@@ -15,6 +15,7 @@ import dev.fdrepair.server.controller.HeartbeatSender;
 import dev.fdrepair.server.job.JobCoordinator;
 import dev.fdrepair.server.job.WorkerService;
 import dev.fdrepair.server.load.LoadService;
+import dev.fdrepair.server.membership.MembershipService;
 import dev.fdrepair.server.operation.OperationCoordinator;
 import dev.fdrepair.server.operation.OperationService;
 import dev.fdrepair.server.operation.Participants;
@@ -110,6 +111,8 @@ public final class Node implements AutoCloseable {
     new OperationService(controller, operations).registerHandlers(dispatcher);
     new PassService(scheduler, controller, operations).registerHandlers(dispatcher);
     new InspectionService(environment, controller, jobs).registerHandlers(dispatcher);
+    new MembershipService(environment, transport, raft, controller, controllerClient)
+        .start(dispatcher, options.dataDirectory());
     controller.addLeaderTask("operations", operations::driveOperations);
     controller.addLeaderTask(
         "retention", new RetentionPublisher(controller, participants)::publishChanges);

@@ -1,0 +1,141 @@
+package dev.fdrepair.server.membership;
+
+import com.google.protobuf.Empty;
+import dev.fdrepair.client.admin.AdminMethods;
+import dev.fdrepair.client.admin.proto.NodeStatus;
+import dev.fdrepair.client.admin.proto.ReplicaStatus;
+import dev.fdrepair.client.controller.ControllerClient;
+import dev.fdrepair.client.controller.ShardMap;
+import dev.fdrepair.client.controller.proto.AddressChange;
+import dev.fdrepair.client.membership.MembershipClient;
+import dev.fdrepair.client.membership.proto.RebuildProgress;
+import dev.fdrepair.core.ErrorCode;
+import dev.fdrepair.core.FdRepairException;
+import dev.fdrepair.core.env.Environment;
+import dev.fdrepair.rpc.Dispatcher;
+import dev.fdrepair.rpc.NodeAddress;
+import dev.fdrepair.rpc.Transport;
+import dev.fdrepair.server.controller.Catalog;
+import dev.fdrepair.server.controller.Controller;
+import dev.fdrepair.server.controller.proto.CatalogCommand;
+import dev.fdrepair.server.raft.RaftService;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/** Starts this package's work on a node, and serves {@link MembershipClient}. */
+public final class MembershipService {
+  private static final Duration STATUS_TIMEOUT = Duration.ofMillis(500);
+
+  private final Environment environment;
+  private final Transport transport;
+  private final RaftService raft;
+  private final Controller controller;
+  private final ControllerClient controllerClient;
+
+  public MembershipService(
+      Environment environment,
+      Transport transport,
+      RaftService raft,
+      Controller controller,
+      ControllerClient controllerClient) {
+    this.environment = environment;
+    this.transport = transport;
+    this.raft = raft;
+    this.controller = controller;
+    this.controllerClient = controllerClient;
+  }
+
+  /** Must be called before the Raft groups are registered. */
+  public void start(Dispatcher dispatcher, Path dataDirectory) {
+    new ShardMapFile(environment, controllerClient, dataDirectory).start();
+    controller.addLeaderTask(
+        "rebuild-replicas", leadership -> new ReplicaRebuilder(raft, controller, leadership).run());
+    dispatcher.register(MembershipClient.REPLACE_NODE, this::replaceNode);
+    dispatcher.register(
+        MembershipClient.GET_REBUILD_PROGRESS,
+        request ->
+            controller.readCatalog().thenApply(_ -> getRebuildProgress(request.getNodeId())));
+  }
+
+  private CompletableFuture<Empty> replaceNode(AddressChange change) {
+    return controller
+        .readCatalog()
+        .thenRun(() -> checkAddress(change))
+        .thenCompose(_ -> isRunning(change.getNodeId()))
+        .thenCompose(isRunning -> recordAddress(change, isRunning))
+        .thenApply(_ -> Empty.getDefaultInstance());
+  }
+
+  /** Asks the node itself, because the heartbeat of a node that has just died is still valid. */
+  private CompletableFuture<Boolean> isRunning(int nodeId) {
+    return transport
+        .call(nodeId, AdminMethods.GET_NODE_STATUS, Empty.getDefaultInstance(), STATUS_TIMEOUT)
+        .handle((_, failure) -> failure == null);
+  }
+
+  private CompletableFuture<Catalog> recordAddress(AddressChange change, boolean isRunning) {
+    NodeAddress currentAddress = controller.getShardMap().getAddress(change.getNodeId());
+    if (!isRunning) {
+      controller.getLeadership().getLiveness().markDown(change.getNodeId());
+    } else if (!currentAddress.equals(NodeAddress.parse(change.getAddress()))) {
+      throw new FdRepairException(
+          ErrorCode.FAILED_PRECONDITION,
+          "node %d is running at %s; stop it before you replace it"
+              .formatted(change.getNodeId(), currentAddress));
+    }
+    return controller.executeCommand(CatalogCommand.newBuilder().setSetAddress(change));
+  }
+
+  private void checkAddress(AddressChange change) {
+    checkNodeId(change.getNodeId());
+    ShardMap shardMap = controller.getShardMap();
+    NodeAddress address = NodeAddress.parse(change.getAddress());
+    for (int node = 0; node < shardMap.getNodeCount(); node++) {
+      NodeAddress other = shardMap.getAddress(node);
+      boolean sharesPort =
+          other.host().equals(address.host())
+              && Math.abs(other.port() - address.port()) < NodeAddress.PORT_COUNT;
+      if (sharesPort && node != change.getNodeId()) {
+        throw new FdRepairException(
+            ErrorCode.INVALID_INPUT,
+            "the %d ports from %s overlap those of node %d at %s"
+                .formatted(NodeAddress.PORT_COUNT, address, node, other));
+      }
+    }
+  }
+
+  private RebuildProgress getRebuildProgress(int nodeId) {
+    checkNodeId(nodeId);
+    ShardMap currentMap = controller.getShardMap();
+    ShardMap initialMap = Placements.getInitialMap(currentMap);
+    List<Integer> groups =
+        Placements.streamGroups(initialMap)
+            .filter(group -> initialMap.getReplicas(group).contains(nodeId))
+            .boxed()
+            .toList();
+    NodeStatus status = controller.getLeadership().getLiveness().getStatuses().get(nodeId);
+    long activeCount =
+        status.getReplicasList().stream()
+            .filter(ReplicaStatus::getActive)
+            .map(ReplicaStatus::getGroup)
+            .filter(
+                group -> groups.contains(group) && currentMap.getReplicas(group).contains(nodeId))
+            .count();
+    return RebuildProgress.newBuilder()
+        .setReplicaCount(groups.size())
+        .setActiveReplicaCount((int) activeCount)
+        .setIsComplete(activeCount == groups.size())
+        .build();
+  }
+
+  private void checkNodeId(int nodeId) {
+    int nodeCount = controller.getShardMap().getNodeCount();
+    if (nodeId < 0 || nodeId >= nodeCount) {
+      throw new FdRepairException(
+          ErrorCode.INVALID_INPUT,
+          "expected a node id from 0 to %d, but got %d".formatted(nodeCount - 1, nodeId));
+    }
+  }
+}

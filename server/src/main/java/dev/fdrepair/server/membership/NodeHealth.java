@@ -1,0 +1,10 @@
+package dev.fdrepair.server.membership;
+
+/** What a node's heartbeats say about it. */
+enum NodeHealth {
+  RUNNING,
+  /** Silent, but for so short a time that it may only be restarting. */
+  DOWN,
+  /** Silent for so long that its replicas are rebuilt elsewhere. */
+  LOST
+}

@@ -1,0 +1,95 @@
+package dev.fdrepair.server.membership;
+
+import dev.fdrepair.client.admin.proto.NodeStatus;
+import dev.fdrepair.client.controller.ShardMap;
+import dev.fdrepair.client.controller.proto.GroupPlacement;
+import dev.fdrepair.server.controller.Controller;
+import dev.fdrepair.server.controller.Leadership;
+import dev.fdrepair.server.controller.proto.CatalogCommand;
+import dev.fdrepair.server.raft.GroupId;
+import dev.fdrepair.server.raft.Placement;
+import dev.fdrepair.server.raft.RaftService;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The task of the controller's leader that moves replicas. The shard map is its only durable state:
+ * a successor announces every changed placement again, and so completes any move in progress.
+ */
+final class ReplicaRebuilder {
+  private static final Logger LOGGER = LoggerFactory.getLogger(ReplicaRebuilder.class);
+
+  /** Longer than a restart of the process, which then costs no copying. */
+  private static final Duration REBUILD_DELAY = Duration.ofSeconds(60);
+
+  private static final Duration PLANNING_INTERVAL = Duration.ofSeconds(1);
+
+  private final RaftService raft;
+  private final Controller controller;
+  private final Leadership leadership;
+  private final ShardMap initialMap;
+  private final Map<Integer, Announcement> announcementsByGroup = new HashMap<>();
+
+  private record Announcement(Placement placement, CompletableFuture<Boolean> isReached) {
+    /** Whether this announcement of {@code current} has succeeded or still may. */
+    boolean covers(Placement current) {
+      return placement.equals(current) && isReached.getNow(true);
+    }
+  }
+
+  ReplicaRebuilder(RaftService raft, Controller controller, Leadership leadership) {
+    this.raft = raft;
+    this.controller = controller;
+    this.leadership = leadership;
+    this.initialMap = Placements.getInitialMap(controller.getShardMap());
+  }
+
+  /** Runs until the leadership ends. */
+  void run() {
+    while (true) {
+      leadership.getCancellation().sleep(PLANNING_INTERVAL);
+      List<NodeHealth> health =
+          leadership.getLiveness().getStatuses().stream().map(this::getHealth).toList();
+      Placements.streamGroups(initialMap).forEach(group -> planGroup(group, health));
+      for (GroupPlacement changed : controller.getShardMap().getChanges().getPlacementsList()) {
+        announcePlacement(changed.getGroup());
+      }
+    }
+  }
+
+  private void planGroup(int group, List<NodeHealth> health) {
+    new PlacementPlanner(initialMap, controller.getShardMap(), health)
+        .planMove(group)
+        .ifPresent(placement -> recordPlacement(group, placement));
+  }
+
+  private void recordPlacement(int group, Placement placement) {
+    LOGGER.info("Moving {} to nodes {}", new GroupId(group), placement.getNodes());
+    CatalogCommand.Builder command =
+        CatalogCommand.newBuilder().setSetPlacement(Placements.toMessage(group, placement));
+    leadership.getCancellation().await(controller.executeCommand(command));
+  }
+
+  private void announcePlacement(int group) {
+    Placement placement = Placements.getPlacement(controller.getShardMap(), group);
+    Announcement previous = announcementsByGroup.get(group);
+    if (previous == null || !previous.covers(placement)) {
+      announcementsByGroup.put(
+          group,
+          new Announcement(placement, raft.announcePlacement(new GroupId(group), placement)));
+    }
+  }
+
+  private NodeHealth getHealth(NodeStatus status) {
+    if (status.getState() != NodeStatus.State.DOWN) {
+      return NodeHealth.RUNNING;
+    }
+    Duration heartbeatAge = leadership.getLiveness().getHeartbeatAge(status.getId());
+    return heartbeatAge.compareTo(REBUILD_DELAY) > 0 ? NodeHealth.LOST : NodeHealth.DOWN;
+  }
+}

@@ -1,0 +1,58 @@
+package dev.fdrepair.server.membership;
+
+import dev.fdrepair.client.controller.ControllerClient;
+import dev.fdrepair.client.controller.proto.ShardMapChanges;
+import dev.fdrepair.core.env.Environment;
+import dev.fdrepair.core.env.Scheduler;
+import dev.fdrepair.server.raft.FrameFile;
+import java.io.UncheckedIOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.concurrent.Executor;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * A node's durable copy of the shard map. After a restart of the whole cluster, the controller's
+ * members need it to find each other if one of them has a new address.
+ */
+final class ShardMapFile {
+  private static final Logger LOGGER = LoggerFactory.getLogger(ShardMapFile.class);
+  private static final String FILE_NAME = "shard-map";
+  private static final Duration SAVE_INTERVAL = Duration.ofSeconds(1);
+
+  private final Scheduler scheduler;
+  private final ControllerClient controller;
+  private final FrameFile file;
+  private final Executor executor;
+  private long savedEpoch;
+
+  ShardMapFile(Environment environment, ControllerClient controller, Path dataDirectory) {
+    this.scheduler = environment.scheduler();
+    this.controller = controller;
+    this.file = new FrameFile(environment.disk(), dataDirectory.resolve(FILE_NAME));
+    this.executor = scheduler.createSerialExecutor(FILE_NAME);
+  }
+
+  /**
+   * Gives the stored map to the controller client, and then saves the client's map periodically.
+   */
+  void start() {
+    file.readRecoverableMessage(ShardMapChanges.parser()).ifPresent(controller::updateShardMap);
+    savedEpoch = controller.getShardMap().getEpoch();
+    executor.execute(this::saveIfChanged);
+  }
+
+  private void saveIfChanged() {
+    scheduler.schedule(SAVE_INTERVAL, () -> executor.execute(this::saveIfChanged));
+    ShardMapChanges changes = controller.getShardMap().getChanges();
+    if (changes.getEpoch() > savedEpoch) {
+      try {
+        file.writeMessage(changes);
+        savedEpoch = changes.getEpoch();
+      } catch (UncheckedIOException failure) {
+        LOGGER.warn("Cannot save the shard map: {}", failure.getMessage());
+      }
+    }
+  }
+}
