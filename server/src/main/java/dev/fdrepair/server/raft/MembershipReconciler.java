@@ -109,7 +109,7 @@ final class MembershipReconciler {
     if (target.isPresent()
         && !target.get().equals(node.getLocalEndpoint())
         && parts.context().hasElapsed(lastTransferNanos, MIN_TRANSFER_INTERVAL)
-        && parts.stateMachine().canTransferLeadership()) {
+        && !parts.stateMachine().isBusy()) {
       lastTransferNanos = parts.context().getNanoTime();
       leadershipTransfer.start(target.get());
     }

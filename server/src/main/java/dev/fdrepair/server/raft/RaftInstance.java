@@ -2,7 +2,6 @@ package dev.fdrepair.server.raft;
 
 import dev.fdrepair.core.ErrorCode;
 import dev.fdrepair.core.FdRepairException;
-import dev.fdrepair.core.env.Futures;
 import dev.fdrepair.server.raft.proto.Envelope;
 import dev.fdrepair.server.raft.proto.Report;
 import io.microraft.RaftConfig;
@@ -10,7 +9,6 @@ import io.microraft.RaftEndpoint;
 import io.microraft.RaftNode;
 import io.microraft.RaftNodeStatus;
 import io.microraft.RaftRole;
-import io.microraft.exception.CannotReplicateException;
 import io.microraft.impl.RaftNodeImpl;
 import io.microraft.impl.log.RaftLog;
 import io.microraft.impl.state.RaftState;
@@ -19,17 +17,15 @@ import io.microraft.report.RaftNodeReport;
 import io.microraft.report.RaftNodeReport.RaftNodeReportReason;
 import java.time.Duration;
 import java.util.Collection;
+import java.util.List;
 import java.util.OptionalInt;
 import java.util.Random;
-import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 
 /** One run of a MicroRaft node, from the stale-disk guard's approval to a failure or a shutdown. */
 final class RaftInstance<R> {
   /** The other replicas wait this long after their start, so that the preferred leader wins. */
   private static final Duration CAMPAIGN_DELAY = Duration.ofSeconds(1);
-
-  private static final int MAX_UNCOMMITTED_ENTRIES = 10_000;
 
   /** Periodic reports are unused, and cannot be turned off. */
   private static final int REPORT_PERIOD_SECONDS = 1_000_000;
@@ -42,6 +38,7 @@ final class RaftInstance<R> {
   private final InstanceExecutor executor;
   private final RaftNodeImpl node;
   private final MessageReceiver receiver;
+  private final Proposer<R> proposer;
   private final LeadershipTransfer leadershipTransfer;
   private final MembershipReconciler reconciler;
   private boolean isCaughtUp;
@@ -63,6 +60,7 @@ final class RaftInstance<R> {
         new InstanceExecutor(parts.context(), failure -> listener.onFailure(this, failure));
     this.node = createNode();
     this.receiver = new MessageReceiver(parts, node, guard, this::receiveMessage);
+    this.proposer = new Proposer<>(parts.context(), node);
     this.leadershipTransfer = new LeadershipTransfer(parts.context(), node);
     this.reconciler = new MembershipReconciler(parts, node, leadershipTransfer);
   }
@@ -89,22 +87,14 @@ final class RaftInstance<R> {
     }
   }
 
-  /** Appends {@code command}, and completes {@code result} as {@link RaftGroup} specifies. */
-  void propose(Command command, CompletableFuture<R> result) {
+  /** Appends the commands, and completes their futures as {@link RaftGroup} specifies. */
+  void proposeBatch(List<Proposal<R>> proposals) {
     if (!isLeader()) {
-      result.completeExceptionally(parts.context().createNotLeaderError());
+      Proposal.failAll(proposals, parts.context().createNotLeaderError());
     } else if (leadershipTransfer.isRunning()) {
-      leadershipTransfer.deferAction(() -> propose(command, result));
+      leadershipTransfer.deferAction(() -> proposeBatch(proposals));
     } else {
-      Futures.onCompletion(
-          node.<R>replicate(command),
-          (ordered, failure) -> {
-            if (failure == null) {
-              result.complete(ordered.getResult());
-            } else {
-              result.completeExceptionally(translateProposalFailure(failure));
-            }
-          });
+      proposer.appendBatch(proposals);
     }
   }
 
@@ -216,19 +206,6 @@ final class RaftInstance<R> {
     executor.submit(listener::onStatusChange);
   }
 
-  private FdRepairException translateProposalFailure(FdRepairException failure) {
-    GroupId group = parts.context().group();
-    if (failure.getCause() instanceof CannotReplicateException) {
-      return new FdRepairException(
-          ErrorCode.OVERLOADED,
-          "%s has %d uncommitted entries".formatted(group, MAX_UNCOMMITTED_ENTRIES));
-    }
-    return new FdRepairException(
-        ErrorCode.OUTCOME_UNKNOWN,
-        "the leader of " + group + " stepped down before the command committed",
-        failure);
-  }
-
   private RaftNodeImpl createNode() {
     GroupContext context = parts.context();
     RaftConfig config =
@@ -237,7 +214,7 @@ final class RaftInstance<R> {
             .setLeaderHeartbeatTimeoutSecs(RaftTiming.FAILURE_TIMEOUT_PERIODS)
             .setLeaderElectionTimeoutMillis(RaftTiming.toRaftMillis(RaftTiming.ELECTION_TIMEOUT))
             .setCommitCountToTakeSnapshot(context.options().snapshotInterval())
-            .setMaxPendingLogEntryCount(MAX_UNCOMMITTED_ENTRIES)
+            .setMaxPendingLogEntryCount(Proposer.MAX_UNCOMMITTED_ENTRIES)
             .setTransferSnapshotsFromFollowersEnabled(false)
             .setRaftNodeReportPublishPeriodSecs(REPORT_PERIOD_SECONDS)
             .build();

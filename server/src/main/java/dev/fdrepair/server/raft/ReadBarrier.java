@@ -1,11 +1,9 @@
 package dev.fdrepair.server.raft;
 
 import dev.fdrepair.core.FdRepairException;
-import dev.fdrepair.core.env.Futures;
 import dev.fdrepair.server.files.Quorums;
 import dev.fdrepair.server.raft.proto.TermCheck;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
@@ -15,51 +13,26 @@ import java.util.function.Supplier;
  *
  * <p>A leader applies a command before it acknowledges it. So its state is current if, after the
  * read arrived, a majority had not seen a later term. Followers answer that on a network thread,
- * whereas MicroRaft's own queries wait for their fsyncs. The reads that arrive during one round
- * share the next.
+ * whereas MicroRaft's own queries wait for their fsyncs.
  */
 final class ReadBarrier {
   private static final Duration CHECK_TIMEOUT = Duration.ofSeconds(1);
 
   private final GroupContext context;
   private final Supplier<GroupStatus> statusSupplier;
-  private List<CompletableFuture<Void>> waitingReads = new ArrayList<>();
-  private boolean isRoundRunning;
 
   ReadBarrier(GroupContext context, Supplier<GroupStatus> statusSupplier) {
     this.context = context;
     this.statusSupplier = statusSupplier;
   }
 
-  CompletableFuture<Void> confirmLeadership() {
-    var read = new CompletableFuture<Void>();
-    synchronized (this) {
-      waitingReads.add(read);
-    }
-    startRound();
-    return read;
-  }
-
-  private void startRound() {
-    List<CompletableFuture<Void>> reads;
-    synchronized (this) {
-      if (isRoundRunning || waitingReads.isEmpty()) {
-        return;
-      }
-      isRoundRunning = true;
-      reads = waitingReads;
-      waitingReads = new ArrayList<>();
-    }
+  /** Starts one round trip for all of {@code reads}, and returns its future. */
+  CompletableFuture<?> confirmLeadership(List<CompletableFuture<Void>> reads) {
     GroupStatus status = statusSupplier.get();
-    Futures.onCompletion(
-        checkTerm(status),
-        (_, failure) -> {
-          context.executor().execute(() -> completeReads(reads, status.term(), failure == null));
-          synchronized (this) {
-            isRoundRunning = false;
-          }
-          startRound();
-        });
+    CompletableFuture<Void> confirmation = checkTerm(status);
+    context.onCompletion(
+        confirmation, (_, failure) -> completeReads(reads, status.term(), failure == null));
+    return confirmation;
   }
 
   private CompletableFuture<Void> checkTerm(GroupStatus status) {

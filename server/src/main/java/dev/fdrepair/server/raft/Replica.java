@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import dev.fdrepair.core.ErrorCode;
 import dev.fdrepair.core.FdRepairException;
 import dev.fdrepair.core.env.Futures;
+import dev.fdrepair.core.env.Scheduler;
 import dev.fdrepair.server.files.FileOwner;
 import dev.fdrepair.server.files.FileService;
 import dev.fdrepair.server.files.FileStore;
@@ -11,6 +12,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 
 /** The thread-safe handle of a local replica. It passes all work to the group's executor. */
@@ -25,7 +27,8 @@ final class Replica<R> implements RaftGroup<R>, FileOwner {
   private final GroupContext context;
   private final ReplicaId id;
   private final FileStore files;
-  private final ReadBarrier readBarrier;
+  private final RequestBatcher<CompletableFuture<Void>> reads;
+  private final RequestBatcher<Proposal<R>> proposals;
   private final AtomicLong pendingBytes = new AtomicLong();
   private final ReplicaLifecycle<R> lifecycle;
   private volatile GroupStatus status;
@@ -38,14 +41,20 @@ final class Replica<R> implements RaftGroup<R>, FileOwner {
     this.id = definition.id();
     this.status =
         GroupStatus.ofStopped(ReplicaState.AWAITING_REPORTS, peers.getPlacement(), "starting");
-    this.readBarrier = new ReadBarrier(context, this::getStatus);
+    Scheduler scheduler = context.environment().scheduler();
+    var isBusy = new AtomicBoolean();
+    this.reads =
+        new RequestBatcher<>(
+            scheduler, isBusy::get, new ReadBarrier(context, this::getStatus)::confirmLeadership);
+    this.proposals = new RequestBatcher<>(scheduler, isBusy::get, this::proposeBatch);
     this.files =
         fileService.createStore(
             context.group().value(), definition.directory().resolve(FILES_DIRECTORY), this);
     StateMachine<R> stateMachine = definition.factory().create(this);
     this.lifecycle =
         new ReplicaLifecycle<>(
-            new ReplicaParts<>(context, id, definition.directory(), peers, files, stateMachine),
+            new ReplicaParts<>(
+                context, id, definition.directory(), peers, files, stateMachine, isBusy),
             newStatus -> publishStatus(newStatus, stateMachine));
   }
 
@@ -102,7 +111,9 @@ final class Replica<R> implements RaftGroup<R>, FileOwner {
 
   @Override
   public CompletableFuture<Void> awaitReadBarrier() {
-    return readBarrier.confirmLeadership();
+    var read = new CompletableFuture<Void>();
+    reads.addRequest(read);
+    return read;
   }
 
   @Override
@@ -126,7 +137,7 @@ final class Replica<R> implements RaftGroup<R>, FileOwner {
 
   private void submitProposal(Command command, CompletableFuture<R> result) {
     if (command.files().isEmpty()) {
-      context.executor().execute(() -> lifecycle.propose(command, result));
+      proposals.addRequest(new Proposal<>(command, result));
       return;
     }
     context.onCompletion(
@@ -135,12 +146,16 @@ final class Replica<R> implements RaftGroup<R>, FileOwner {
           if (failure != null) {
             result.completeExceptionally(failure);
           } else if (files.hasFiles(command.files())) {
-            lifecycle.propose(command, result);
+            lifecycle.proposeBatch(List.of(new Proposal<>(command, result)));
           } else {
             // A local file was collected or quarantined during the transfer.
             submitProposal(command, result);
           }
         });
+  }
+
+  private CompletableFuture<?> proposeBatch(List<Proposal<R>> batch) {
+    return CompletableFuture.runAsync(() -> lifecycle.proposeBatch(batch), context.executor());
   }
 
   private void rejectProposal(CompletableFuture<R> result, FdRepairException failure) {

@@ -7,8 +7,8 @@ import dev.fdrepair.server.raft.proto.Envelope;
 import dev.fdrepair.server.raft.proto.MemberList;
 import dev.fdrepair.server.raft.proto.Report;
 import java.time.Duration;
+import java.util.List;
 import java.util.Objects;
-import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -87,11 +87,11 @@ final class ReplicaLifecycle<R> implements RaftInstance.Listener {
     }
   }
 
-  void propose(Command command, CompletableFuture<R> result) {
+  void proposeBatch(List<Proposal<R>> proposals) {
     if (phase instanceof Running<R>(var instance)) {
-      instance.propose(command, result);
+      instance.proposeBatch(proposals);
     } else {
-      result.completeExceptionally(context.createNotLeaderError());
+      Proposal.failAll(proposals, context.createNotLeaderError());
     }
   }
 

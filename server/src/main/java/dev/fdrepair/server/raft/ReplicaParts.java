@@ -2,11 +2,13 @@ package dev.fdrepair.server.raft;
 
 import dev.fdrepair.server.files.FileStore;
 import java.nio.file.Path;
+import java.util.concurrent.atomic.AtomicBoolean;
 
 /**
  * The parts of a replica that outlive its restarts.
  *
  * @param directory the directory that holds all of the replica's data
+ * @param isBusy the latest result of {@link StateMachine#isBusy}, for other threads
  */
 record ReplicaParts<R>(
     GroupContext context,
@@ -14,4 +16,5 @@ record ReplicaParts<R>(
     Path directory,
     Peers peers,
     FileStore files,
-    StateMachine<R> stateMachine) {}
+    StateMachine<R> stateMachine,
+    AtomicBoolean isBusy) {}

@@ -53,9 +53,12 @@ public interface StateMachine<R> {
    */
   default void verifyFile(String name) {}
 
-  /** Whether this leader may now hand over to the preferred leader without losing work. */
-  default boolean canTransferLeadership() {
-    return true;
+  /**
+   * Whether the leader's node has long, CPU-bound work for this state, such as a pass. A busy group
+   * keeps its leader, and saves CPU by handling reads and writes in larger batches.
+   */
+  default boolean isBusy() {
+    return false;
   }
 
   /** Called after the replica's state, the term, the leader or the member list has changed. */

@@ -34,7 +34,7 @@ final class StateMachineAdapter<R> implements io.microraft.statemachine.StateMac
       return createStoppedError();
     }
     if (operation instanceof Command command) {
-      return callOrStop(() -> parts.stateMachine().apply(position, command.payload()));
+      return callOrStop(() -> applyCommand(position, command));
     }
     termStartListener.run();
     return operation;
@@ -50,6 +50,7 @@ final class StateMachineAdapter<R> implements io.microraft.statemachine.StateMac
     var _ =
         callOrStop(() -> {
           restoreSnapshot((Snapshot) chunks.getFirst());
+          publishBusyFlag();
           return true;
         });
   }
@@ -57,6 +58,16 @@ final class StateMachineAdapter<R> implements io.microraft.statemachine.StateMac
   @Override
   public Object getNewTermOperation() {
     return EntryCodec.TERM_START;
+  }
+
+  private R applyCommand(long position, Command command) {
+    R result = parts.stateMachine().apply(position, command.payload());
+    publishBusyFlag();
+    return result;
+  }
+
+  private void publishBusyFlag() {
+    parts.isBusy().setRelease(parts.stateMachine().isBusy());
   }
 
   private Snapshot createSnapshot(long position) {

@@ -105,8 +105,8 @@ final class ShardStateMachine implements StateMachine<CommandResult> {
 
   /** The leader holds an open operation's unstaged work, which a handover would discard. */
   @Override
-  public boolean canTransferLeadership() {
-    return !state.isAnyOperationOpen();
+  public boolean isBusy() {
+    return state.isAnyOperationOpen();
   }
 
   @Override

@@ -27,7 +27,7 @@ final class ListStateMachine implements StateMachine<Integer> {
   final RaftGroup<Integer> group;
   final List<String> commands = new ArrayList<>();
   boolean failsNextCommand;
-  boolean allowsTransfer = true;
+  boolean isBusy;
   private final Disk disk;
   private final BiConsumer<Long, String> applyListener;
   private Checkpoint checkpoint = Checkpoint.EMPTY;
@@ -105,8 +105,8 @@ final class ListStateMachine implements StateMachine<Integer> {
   }
 
   @Override
-  public boolean canTransferLeadership() {
-    return allowsTransfer;
+  public boolean isBusy() {
+    return isBusy;
   }
 
   private boolean isMissingFile(String command) {

@@ -166,12 +166,12 @@ class ReplicationTest {
     cluster.processes[0].kill();
     int leader = cluster.awaitLeader();
     cluster.commitCommands(1);
-    cluster.replicas[leader].allowsTransfer = false;
+    cluster.replicas[leader].isBusy = true;
     cluster.startNode(0);
     cluster.runForSeconds(20);
     assertThat(cluster.streamLeaders()).containsExactly(leader);
 
-    cluster.replicas[leader].allowsTransfer = true;
+    cluster.replicas[leader].isBusy = false;
     List<CompletableFuture<Void>> writes = new ArrayList<>();
     while (!cluster.getStatus(0).isLeader() && writes.size() < 5_000) {
       writes.add(cluster.proposeCommand(leader));
