@@ -26,18 +26,19 @@ final class LayerMerger {
   private final LayerStack layers;
   private final boolean isDurable;
   private final SegmentBuilder builder;
+  private final MergedRowWriter writer;
   private final List<TableSegment> newSegments = new ArrayList<>();
 
   /** The stack's segments by file name, each with a private deleted-row set. */
   private final Map<String, TableSegment> oldSegments = new LinkedHashMap<>();
-
-  private long builderChangePosition;
 
   private LayerMerger(TableFiles files, LayerStack layers, boolean isDurable) {
     this.files = files;
     this.layers = layers;
     this.isDurable = isDurable;
     this.builder = new SegmentBuilder(files.getRowLayout(), files.getLimits().otherSegments());
+    this.writer =
+        new MergedRowWriter(builder, files.getSchema().getColumnCount(), this::writeSegment);
   }
 
   /** Returns the rows of {@code layers}. New segments last only as long as they are reachable. */
@@ -109,7 +110,7 @@ final class LayerMerger {
     }
     RowLocation unchangedSource = row.getUnchangedSource();
     if (unchangedSource == null) {
-      appendRow(row);
+      writer.addRow(row);
     } else {
       setDeleted(unchangedSource, false);
     }
@@ -127,6 +128,7 @@ final class LayerMerger {
             .toList();
     boolean hasReclaimedSpace = false;
     for (TableSegment segment : smallestFirst) {
+      writer.copyPendingRows();
       int liveRowCount = segment.getLiveRowCount();
       // Segments lose rows at the same rate, so rewriting all that are due would stall compaction.
       boolean isMostlyDeleted = !hasReclaimedSpace && 2 * liveRowCount < segment.getRowCount();
@@ -135,40 +137,24 @@ final class LayerMerger {
           liveRowCount <= 2 * builder.getRowCount() && builder.hasCapacityFor(liveRowCount);
       if (isSmall || isMostlyDeleted) {
         hasReclaimedSpace |= !isSmall;
-        segment.forEachLiveRow(row -> appendRow(new MergedRow(new RowLocation(segment, row))));
+        segment.forEachLiveRow(row -> writer.addRow(new MergedRow(new RowLocation(segment, row))));
         oldSegments.remove(segment.fileName());
       }
     }
   }
 
-  private void appendRow(MergedRow row) {
-    int columnCount = files.getSchema().getColumnCount();
-    for (int column = 0; column < columnCount; column++) {
-      builder.getColumn(column).addValue(row.getValue(column));
-    }
-    RowHistory history = row.getHistory();
-    builder.getColumn(columnCount).addValue(Messages.encodeCell(history.encodeHistory()));
-    builderChangePosition = Math.max(builderChangePosition, history.getChangePosition());
-    if (builder.isFull()) {
-      finishSegment();
-    }
-  }
-
-  private void finishSegment() {
+  private void writeSegment(long changePosition) {
     if (isDurable) {
-      newSegments.add(TableSegment.writeDurably(files, builder, builderChangePosition));
+      newSegments.add(TableSegment.writeDurably(files, builder, changePosition));
     } else if (builder.isFull()) {
-      newSegments.add(TableSegment.writeTemporarily(files, builder, builderChangePosition));
+      newSegments.add(TableSegment.writeTemporarily(files, builder, changePosition));
     } else {
-      newSegments.add(TableSegment.buildInMemory(files, builder, builderChangePosition));
+      newSegments.add(TableSegment.buildInMemory(files, builder, changePosition));
     }
-    builderChangePosition = 0;
   }
 
   private List<TableSegment> finishSegments() {
-    if (builder.getRowCount() > 0) {
-      finishSegment();
-    }
+    writer.finish();
     return Stream.concat(oldSegments.values().stream(), newSegments.stream())
         .filter(segment -> segment.getLiveRowCount() > 0)
         .toList();

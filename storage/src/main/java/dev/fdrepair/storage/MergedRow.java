@@ -20,6 +20,7 @@ final class MergedRow {
   private final int columnCount;
   private @Nullable Cell @Nullable [] changedCells;
   private @Nullable RowHistory history;
+  private long changedByteCount;
 
   MergedRow(RowLocation source) {
     this.source = source;
@@ -41,8 +42,21 @@ final class MergedRow {
     return changedCells == null ? source : null;
   }
 
+  /** Returns the stored row that holds the unchanged cells, or null for an inserted row. */
+  @Nullable RowLocation getSource() {
+    return source;
+  }
+
+  @Nullable Cell getChangedCell(int column) {
+    return changedCells == null ? null : changedCells[column];
+  }
+
+  long estimateHeapBytes() {
+    return (long) columnCount * Long.BYTES + changedByteCount;
+  }
+
   @Nullable Value getValue(int column) {
-    Cell changedCell = changedCells == null ? null : changedCells[column];
+    Cell changedCell = getChangedCell(column);
     if (changedCell != null) {
       return changedCell.value();
     }
@@ -89,5 +103,6 @@ final class MergedRow {
       changedCells = new Cell[columnCount];
     }
     changedCells[cell.column()] = cell;
+    changedByteCount += cell.getByteCount();
   }
 }

@@ -64,8 +64,7 @@ record RowDelta(boolean deletesOlderRow, long firstPutPosition, List<CellWrite> 
   long estimateHeapBytes() {
     long byteCount = 0;
     for (CellWrite write : writes) {
-      Value value = write.cell().value();
-      byteCount += CELL_OVERHEAD_BYTES + (value == null ? 0 : value.getLength());
+      byteCount += CELL_OVERHEAD_BYTES + write.cell().getByteCount();
     }
     return byteCount;
   }

@@ -21,7 +21,7 @@ record StorageLimits(
 
   static final StorageLimits DEFAULT =
       new StorageLimits(
-          new SegmentLimits(1 << 19, MAX_HEAP_BYTES / 10),
+          new SegmentLimits(1 << 19, MAX_HEAP_BYTES / 8),
           new SegmentLimits(1 << 17, MAX_HEAP_BYTES / 50),
           1 << 13,
           MAX_HEAP_BYTES / 500);

@@ -39,4 +39,20 @@ public interface ColumnVector {
   default @Nullable Value getValue(int row) {
     return decodeValue(getCode(row));
   }
+
+  /** Passes the entries of the first {@code codeCount} codes to {@code visitor}, in order. */
+  default void visitValues(int[] codes, int codeCount, ValueVisitor visitor) {
+    for (int i = 0; i < codeCount; i++) {
+      Value value = decodeValue(codes[i]);
+      byte[] bytes = value == null ? new byte[0] : value.getBytes();
+      visitor.visitValue(i, bytes, 0, bytes.length);
+    }
+  }
+
+  /** Receives dictionary entries without an allocation for each. */
+  @FunctionalInterface
+  interface ValueVisitor {
+    /** Receives the entry of {@code codes[index]}, empty for NULL. It is valid during the call. */
+    void visitValue(int index, byte[] bytes, int offset, int length);
+  }
 }

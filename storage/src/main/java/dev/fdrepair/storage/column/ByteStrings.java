@@ -12,6 +12,7 @@ import java.util.Arrays;
  * string, so that a whole word can be loaded at any offset. Confined to one thread.
  */
 final class ByteStrings {
+  private static final int MAX_IDLE_BYTES = 1 << 14;
   private static final VarHandle WORDS =
       MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
 
@@ -25,6 +26,12 @@ final class ByteStrings {
 
   static void storeWord(byte[] bytes, int offset, long word) {
     WORDS.set(bytes, offset, word);
+  }
+
+  /** Returns the mask of a word's first {@code byteCount} bytes, from 0 to 8. */
+  static long getPrefixMask(int byteCount) {
+    int halfShift = byteCount * (Byte.SIZE / 2); // A single shift by 64 bits would do nothing.
+    return ~(-1L << halfShift << halfShift);
   }
 
   int getCount() {
@@ -44,9 +51,14 @@ final class ByteStrings {
     return offsets[index];
   }
 
-  boolean matchesString(int index, byte[] source, int offset, int length) {
+  boolean matchesString(int index, ByteStrings other, int otherIndex) {
     return Arrays.equals(
-        bytes, offsets[index], offsets[index + 1], source, offset, offset + length);
+        bytes,
+        offsets[index],
+        offsets[index + 1],
+        other.bytes,
+        other.offsets[otherIndex],
+        other.offsets[otherIndex + 1]);
   }
 
   void addString(byte[] source, int offset, int length) {
@@ -73,7 +85,7 @@ final class ByteStrings {
 
   /** Removes all strings. Keeps the array only if it was well used, which bounds idle capacity. */
   void clear() {
-    if (getByteCount() < bytes.length / 2) {
+    if (bytes.length > Math.max(MAX_IDLE_BYTES, 2 * getByteCount())) {
       bytes = new byte[Long.BYTES];
     }
     count = 0;

@@ -1,10 +1,9 @@
 package dev.fdrepair.storage.column;
 
 import com.dynatrace.hash4j.hashing.Hasher64;
-import dev.fdrepair.core.Hashes;
 import dev.fdrepair.core.Value;
-import dev.fdrepair.core.table.ColumnVector;
 import dev.fdrepair.storage.file.SectionBuffer;
+import it.unimi.dsi.fastutil.ints.IntArrays;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
@@ -13,30 +12,19 @@ import org.jspecify.annotations.Nullable;
  * #clear} keeps the arrays for the next segment. Confined to one thread.
  */
 public final class ColumnBuilder {
-  /** An entry's offset, and its hash slots at the table's mean load. */
-  private static final int ENTRY_OVERHEAD_BYTES = 20;
-
-  private static final int INITIAL_CAPACITY = 16;
-  private static final long HASH_MASK = -1L << Integer.SIZE;
-
-  private final ByteStrings entries = new ByteStrings();
-
-  /** Linear probing; a slot is the high half of a value's hash above its code, or 0 if empty. */
-  private long[] slots = new long[INITIAL_CAPACITY];
-
-  private int[] codes = new int[INITIAL_CAPACITY];
-  private int rowCount;
-
-  public ColumnBuilder() {
-    entries.endString(0);
-  }
+  private final ValueInterner interner = new ValueInterner();
+  private final ByteStrings entries = interner.getEntries();
+  private int[] codes = IntArrays.EMPTY_ARRAY;
+  private int codedRowCount;
 
   public void addNull() {
-    addCode(ColumnVector.NULL_CODE);
+    interner.addNull();
+    finishBatchIfFull();
   }
 
   public void addBytes(byte[] bytes, int offset, int length) {
-    addCode(findOrAddEntry(bytes, offset, length));
+    interner.addBytes(bytes, offset, length);
+    finishBatchIfFull();
   }
 
   public void addValue(@Nullable Value value) {
@@ -48,94 +36,64 @@ public final class ColumnBuilder {
   }
 
   public int getRowCount() {
-    return rowCount;
+    return codedRowCount + interner.getBatchCellCount();
   }
 
   public int getCode(int row) {
+    if (row >= codedRowCount) {
+      finishBatch();
+    }
     return codes[row];
   }
 
   /** Returns a copy of a cell that is not NULL. */
   public Value getValue(int row) {
-    int code = codes[row];
+    int code = getCode(row);
     return Value.wrap(
         Arrays.copyOfRange(
             entries.getBytes(), entries.getOffset(code), entries.getOffset(code + 1)));
   }
 
   public long hashCell(int row, Hasher64 hasher) {
-    int start = entries.getOffset(codes[row]);
-    return hasher.hashBytesToLong(
-        entries.getBytes(), start, entries.getOffset(codes[row] + 1) - start);
+    int code = getCode(row);
+    int start = entries.getOffset(code);
+    return hasher.hashBytesToLong(entries.getBytes(), start, entries.getOffset(code + 1) - start);
   }
 
   /** Returns the heap bytes that the cells occupy, without the arrays' spare capacity. */
   public long estimateHeapBytes() {
-    return entries.getByteCount()
-        + (long) entries.getCount() * ENTRY_OVERHEAD_BYTES
-        + (long) rowCount * Integer.BYTES;
+    return interner.estimateHeapBytes() + (long) getRowCount() * Integer.BYTES;
   }
 
   public void writeColumn(Compression compression, SectionBuffer output) {
-    ValueDictionary.writeEntries(entries, compression, output);
+    finishBatch();
+    ValueDictionary.writeEntries(entries, codedRowCount, compression, output);
     int distinctCount = entries.getCount() - 1;
-    if (2 * distinctCount >= rowCount) {
+    if (4 * distinctCount >= 3 * codedRowCount) {
       output.appendInt(EncodedColumn.FIRST_OCCURRENCE_ENCODING);
-      FirstOccurrenceCodes.writeCodes(codes, rowCount, output);
+      FirstOccurrenceCodes.writeCodes(codes, codedRowCount, output);
     } else {
       output.appendInt(EncodedColumn.PACKED_ENCODING);
-      PackedInts.writeValues(codes, rowCount, output);
+      PackedInts.writeValues(codes, codedRowCount, output);
     }
   }
 
   public void clear() {
-    entries.clear();
-    entries.endString(0);
-    Arrays.fill(slots, 0);
-    rowCount = 0;
+    finishBatch();
+    interner.clear();
+    codedRowCount = 0;
   }
 
-  private void addCode(int code) {
-    if (rowCount == codes.length) {
-      codes = Arrays.copyOf(codes, 2 * rowCount);
-    }
-    codes[rowCount++] = code;
-  }
-
-  private int findOrAddEntry(byte[] bytes, int offset, int length) {
-    long hashBits = Hashes.hashStable(bytes, offset, length) << Integer.SIZE;
-    int index = getHomeIndex(hashBits);
-    for (long slot = slots[index]; slot != 0; slot = slots[index]) {
-      if ((slot & HASH_MASK) == hashBits
-          && entries.matchesString((int) slot, bytes, offset, length)) {
-        return (int) slot;
-      }
-      index = (index + 1) & (slots.length - 1);
-    }
-    int code = entries.getCount();
-    entries.addString(bytes, offset, length);
-    slots[index] = hashBits | code;
-    if (2 * code > slots.length) {
-      growSlots();
-    }
-    return code;
-  }
-
-  private void growSlots() {
-    long[] oldSlots = slots;
-    slots = new long[2 * oldSlots.length];
-    for (long slot : oldSlots) {
-      if (slot != 0) {
-        int index = getHomeIndex(slot);
-        while (slots[index] != 0) {
-          index = (index + 1) & (slots.length - 1);
-        }
-        slots[index] = slot;
-      }
+  private void finishBatchIfFull() {
+    if (interner.isBatchFull()) {
+      finishBatch();
     }
   }
 
-  private int getHomeIndex(long slot) {
-    return (int) (slot >>> Integer.SIZE) & (slots.length - 1);
+  private void finishBatch() {
+    int rowCount = getRowCount();
+    codes = IntArrays.grow(codes, rowCount);
+    interner.finishBatch(codes, codedRowCount);
+    codedRowCount = rowCount;
   }
 }

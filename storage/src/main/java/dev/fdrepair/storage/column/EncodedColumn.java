@@ -29,6 +29,11 @@ public final class EncodedColumn implements ColumnVector {
   }
 
   @Override
+  public void visitValues(int[] codes, int codeCount, ValueVisitor visitor) {
+    dictionary.visitEntries(codes, codeCount, visitor);
+  }
+
+  @Override
   public int getCode(int row) {
     return rowCodes.get(row);
   }

@@ -10,6 +10,9 @@ final class PackedInts implements RowCodes {
   /** An 8-byte load at a byte boundary yields at least this many bits from any bit offset. */
   private static final int BITS_PER_LOAD = Long.SIZE - (Byte.SIZE - 1);
 
+  /** The greatest value in an array on which {@link #getPair} works. */
+  static final int MAX_PAIR_VALUE = (1 << (BITS_PER_LOAD / 2)) - 1;
+
   private final int bitWidth;
   private final int mask;
   private final MemorySegment words;
@@ -48,6 +51,12 @@ final class PackedInts implements RowCodes {
   @Override
   public int get(int index) {
     return (int) loadBits(index) & mask;
+  }
+
+  /** Returns the element {@code index} in the low half and its successor in the high half. */
+  long getPair(int index) {
+    long bits = loadBits(index);
+    return (bits & mask) | (((bits >>> bitWidth) & mask) << Integer.SIZE);
   }
 
   @Override

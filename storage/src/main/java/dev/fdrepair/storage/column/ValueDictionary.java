@@ -1,12 +1,14 @@
 package dev.fdrepair.storage.column;
 
+import static com.google.common.base.Preconditions.checkArgument;
+
 import com.dynatrace.hash4j.hashing.Hasher64;
 import dev.fdrepair.core.table.ColumnVector;
 import dev.fdrepair.storage.file.LittleEndian;
 import dev.fdrepair.storage.file.SectionBuffer;
 import dev.fdrepair.storage.file.SectionReader;
 import it.unimi.dsi.fastutil.bytes.ByteArrays;
-import it.unimi.dsi.fastutil.ints.IntArrays;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
 import java.util.Arrays;
@@ -15,14 +17,17 @@ import java.util.Objects;
 
 /** The distinct values of a column, indexed by code. Entry 0 is empty and is NULL. Immutable. */
 final class ValueDictionary {
-  private static final int BLOCK_ENTRY_COUNT = 32;
-  private static final int CHUNK_ENTRY_COUNT = 32;
+  private static final int BLOCK_SHIFT = 5;
+  private static final int BLOCK_ENTRY_COUNT = 1 << BLOCK_SHIFT;
+  private static final int CHUNK_ENTRY_COUNT = 64;
+  private static final int MAX_CHUNK_BYTES = 1 << 16;
+  private static final int INITIAL_CHUNK_BYTES = 1 << 10;
   private static final int MIN_COMPRESSED_BYTES = 1024;
   private static final double MAX_COMPRESSED_SHARE = 0.9;
 
   private final int size;
   private final SymbolTable symbols;
-  private final PackedInts blockOffsets;
+  private final MemorySegment blockOffsets;
   private final PackedInts relativeOffsets;
   private final MemorySegment entryBytes;
 
@@ -30,13 +35,16 @@ final class ValueDictionary {
     size = input.readCount(rowCount + 1);
     input.checkFormat(size > 0, "a dictionary has no entry for NULL");
     symbols = new SymbolTable(input);
-    blockOffsets = new PackedInts(input);
+    blockOffsets = input.readSlice((long) Math.ceilDiv(size, BLOCK_ENTRY_COUNT) * Integer.BYTES);
     relativeOffsets = new PackedInts(input);
     entryBytes = input.readSlice((long) input.readCount(Integer.MAX_VALUE) + Long.BYTES);
   }
 
-  static void writeEntries(ByteStrings entries, Compression compression, SectionBuffer output) {
-    if (compression == Compression.SYMBOL_TABLE && entries.getByteCount() >= MIN_COMPRESSED_BYTES) {
+  /** Appends {@code entries}. A dictionary of less than a byte per row is not worth compressing. */
+  static void writeEntries(
+      ByteStrings entries, int rowCount, Compression compression, SectionBuffer output) {
+    if (compression == Compression.SYMBOL_TABLE
+        && entries.getByteCount() >= Math.max(rowCount, MIN_COMPRESSED_BYTES)) {
       SymbolEncoder encoder = SymbolTrainer.trainEncoder(entries);
       ByteStrings encoded = encoder.encodeStrings(entries);
       if (encoded.getByteCount() <= MAX_COMPRESSED_SHARE * entries.getByteCount()) {
@@ -49,16 +57,19 @@ final class ValueDictionary {
 
   private static void writeEncodedEntries(
       ByteStrings entries, List<Symbol> symbols, SectionBuffer output) {
-    int[] blockOffsets = new int[entries.getCount() / BLOCK_ENTRY_COUNT + 1];
-    int[] relativeOffsets = new int[entries.getCount() + 1];
-    Arrays.setAll(blockOffsets, block -> entries.getOffset(block * BLOCK_ENTRY_COUNT));
-    for (int code = 0; code < relativeOffsets.length; code++) {
-      relativeOffsets[code] = entries.getOffset(code) - blockOffsets[code / BLOCK_ENTRY_COUNT];
-    }
     output.appendInt(entries.getCount());
     SymbolTable.writeSymbols(symbols, output);
-    PackedInts.writeValues(blockOffsets, blockOffsets.length, output);
-    PackedInts.writeValues(relativeOffsets, relativeOffsets.length, output);
+    var relativeOffsets = new IntArrayList();
+    for (int firstCode = 0; firstCode < entries.getCount(); firstCode += BLOCK_ENTRY_COUNT) {
+      int blockOffset = entries.getOffset(firstCode);
+      output.appendInt(blockOffset);
+      int endCode = Math.min(entries.getCount(), firstCode + BLOCK_ENTRY_COUNT);
+      for (int code = firstCode; code <= endCode; code++) {
+        relativeOffsets.add(entries.getOffset(code) - blockOffset);
+      }
+      checkArgument(relativeOffsets.topInt() <= PackedInts.MAX_PAIR_VALUE, "cells are too large");
+    }
+    PackedInts.writeValues(relativeOffsets.elements(), relativeOffsets.size(), output);
     output.appendInt(entries.getByteCount());
     output.appendBytes(entries.getBytes(), entries.getByteCount());
     output.appendLong(0);
@@ -69,108 +80,110 @@ final class ValueDictionary {
   }
 
   byte[] decodeEntry(int code) {
-    int start = getOffset(Objects.checkIndex(code, size));
-    int length = getLength(code, start);
-    byte[] stored = new byte[length];
-    MemorySegment.copy(entryBytes, ValueLayout.JAVA_BYTE, start, stored, 0, length);
-    if (symbols.isEmpty()) {
-      return stored;
-    }
-    byte[] decoded = new byte[length * Symbol.MAX_LENGTH];
-    int[] decodedOffsets = new int[length + 1];
-    symbols.decodeBytes(stored, length, decoded, decodedOffsets);
-    return Arrays.copyOf(decoded, decodedOffsets[length]);
+    long range = locateEntry(Objects.checkIndex(code, size));
+    byte[] decoded = new byte[symbols.getRequiredCapacity(getLength(range))];
+    return Arrays.copyOf(
+        decoded, symbols.decodeString(entryBytes, getOffset(range), getLength(range), decoded, 0));
   }
 
   /** Sets {@code hashes[i]} to the hash of entry {@code codes[i]}, or to 0 for NULL. */
   void hashEntries(Hasher64 hasher, int[] codes, int codeCount, long[] hashes) {
-    var decoder = new ChunkDecoder(codes);
-    for (int first = 0; first < codeCount; first += CHUNK_ENTRY_COUNT) {
-      decoder.decodeChunk(first, Math.min(CHUNK_ENTRY_COUNT, codeCount - first));
+    var decoder = new ChunkDecoder(codes, codeCount);
+    while (decoder.decodeNextChunk()) {
       decoder.hashChunk(hasher, hashes);
     }
   }
 
-  private int getOffset(int code) {
-    return blockOffsets.get(code / BLOCK_ENTRY_COUNT) + relativeOffsets.get(code);
+  void visitEntries(int[] codes, int codeCount, ColumnVector.ValueVisitor visitor) {
+    var decoder = new ChunkDecoder(codes, codeCount);
+    while (decoder.decodeNextChunk()) {
+      decoder.visitChunk(visitor);
+    }
   }
 
-  /** Returns an entry's stored length, which is checked because it sizes an allocation. */
-  private int getLength(int code, int start) {
-    int end = getOffset(code + 1);
-    Objects.checkFromToIndex(start, end, entryBytes.byteSize());
-    return end - start;
+  /** Returns an entry's offset in the high half and its stored length in the low half. */
+  private long locateEntry(int code) {
+    int block = code >>> BLOCK_SHIFT;
+    long bounds = relativeOffsets.getPair(code + block);
+    int offset = blockOffsets.get(LittleEndian.INT, (long) block * Integer.BYTES) + (int) bounds;
+    int length = (int) (bounds >>> Integer.SIZE) - (int) bounds;
+    Objects.checkFromIndexSize(offset, length, entryBytes.byteSize()); // It sizes an allocation.
+    return ((long) offset << Integer.SIZE) | length;
+  }
+
+  private static int getOffset(long range) {
+    return (int) (range >>> Integer.SIZE);
+  }
+
+  private static int getLength(long range) {
+    return (int) range;
   }
 
   /**
-   * Locates, copies, decodes and hashes a chunk of entries in four separate loops. Short loops let
-   * the cache misses of many entries overlap.
+   * Locates, decodes and consumes a chunk of entries in separate loops. Short loops without
+   * unpredictable branches let the cache misses of many entries overlap.
    */
   private final class ChunkDecoder {
     private final int[] codes;
-    private final int[] sourceOffsets = new int[CHUNK_ENTRY_COUNT];
-    private final int[] entryOffsets = new int[CHUNK_ENTRY_COUNT + 1];
-    private byte[] stored = ByteArrays.EMPTY_ARRAY;
-    private byte[] decoded = ByteArrays.EMPTY_ARRAY;
-    private int[] decodedOffsets = IntArrays.EMPTY_ARRAY;
+    private final int codeCount;
+    private final long[] ranges = new long[CHUNK_ENTRY_COUNT];
+    private final int[] decodedOffsets = new int[CHUNK_ENTRY_COUNT + 1];
+    private byte[] decoded = new byte[INITIAL_CHUNK_BYTES];
     private int firstIndex;
     private int entryCount;
 
-    ChunkDecoder(int[] codes) {
+    ChunkDecoder(int[] codes, int codeCount) {
       this.codes = codes;
+      this.codeCount = codeCount;
     }
 
-    /** Leaves the entries in {@code decoded}, between the {@code entryOffsets}. */
-    void decodeChunk(int firstIndex, int entryCount) {
-      this.firstIndex = firstIndex;
-      this.entryCount = entryCount;
-      locateEntries();
-      copyEntries();
-      if (symbols.isEmpty()) {
-        decoded = stored;
-      } else {
-        expandSymbols();
+    /** Returns false after the last entry. */
+    boolean decodeNextChunk() {
+      firstIndex += entryCount;
+      entryCount = Math.min(CHUNK_ENTRY_COUNT, codeCount - firstIndex);
+      for (int i = 0; i < entryCount; i++) {
+        ranges[i] = locateEntry(codes[firstIndex + i]);
       }
+      for (int i = 0; i < entryCount; i++) {
+        // A prefetch: the stored value is overwritten below.
+        decodedOffsets[i + 1] = entryBytes.get(ValueLayout.JAVA_BYTE, getOffset(ranges[i]));
+      }
+      entryCount = decodeEntries();
+      return entryCount > 0;
     }
 
     void hashChunk(Hasher64 hasher, long[] hashes) {
       for (int i = 0; i < entryCount; i++) {
-        int length = entryOffsets[i + 1] - entryOffsets[i];
+        int length = decodedOffsets[i + 1] - decodedOffsets[i];
         boolean isNull = codes[firstIndex + i] == ColumnVector.NULL_CODE;
         hashes[firstIndex + i] =
-            isNull ? 0 : hasher.hashBytesToLong(decoded, entryOffsets[i], length);
+            isNull ? 0 : hasher.hashBytesToLong(decoded, decodedOffsets[i], length);
       }
     }
 
-    private void locateEntries() {
+    void visitChunk(ColumnVector.ValueVisitor visitor) {
       for (int i = 0; i < entryCount; i++) {
-        int code = codes[firstIndex + i];
-        sourceOffsets[i] = getOffset(code);
-        entryOffsets[i + 1] = entryOffsets[i] + getLength(code, sourceOffsets[i]);
+        visitor.visitValue(
+            firstIndex + i, decoded, decodedOffsets[i], decodedOffsets[i + 1] - decodedOffsets[i]);
       }
     }
 
-    private void copyEntries() {
-      stored = ByteArrays.grow(stored, entryOffsets[entryCount] + Long.BYTES, 0);
+    /** Returns the number of entries decoded, which is less than were located if they are large. */
+    private int decodeEntries() {
+      int end = 0;
       for (int i = 0; i < entryCount; i++) {
-        long source = sourceOffsets[i];
-        int target = entryOffsets[i];
-        do {
-          ByteStrings.storeWord(stored, target, entryBytes.get(LittleEndian.LONG, source));
-          source += Long.BYTES;
-          target += Long.BYTES;
-        } while (target < entryOffsets[i + 1]);
+        int length = getLength(ranges[i]);
+        int capacity = end + symbols.getRequiredCapacity(length);
+        if (capacity > decoded.length) {
+          if (end > MAX_CHUNK_BYTES) {
+            return i;
+          }
+          decoded = ByteArrays.grow(decoded, capacity);
+        }
+        end = symbols.decodeString(entryBytes, getOffset(ranges[i]), length, decoded, end);
+        decodedOffsets[i + 1] = end;
       }
-    }
-
-    private void expandSymbols() {
-      int length = entryOffsets[entryCount];
-      decoded = ByteArrays.grow(decoded, length * Symbol.MAX_LENGTH, 0);
-      decodedOffsets = IntArrays.grow(decodedOffsets, length + 1, 0);
-      symbols.decodeBytes(stored, length, decoded, decodedOffsets);
-      for (int i = 0; i <= entryCount; i++) {
-        entryOffsets[i] = decodedOffsets[entryOffsets[i]];
-      }
+      return entryCount;
     }
   }
 }

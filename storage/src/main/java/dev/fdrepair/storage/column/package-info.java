@@ -3,7 +3,7 @@
  *
  * <pre>
  * column          = dictionary encoding:u32 (packed | firstOccurrence)
- * dictionary      = size:u32 symbolTable blockOffsets:packed relativeOffsets:packed
+ * dictionary      = size:u32 symbolTable blockOffset:u32* relativeOffsets:packed
  *                   byteCount:u32 byte* padding:u64
  * symbolTable     = symbolCount:u32 (bytes:u64 length:u32)*      no symbols: entries are raw
  * firstOccurrence = repeatBitmap:u64* repeatsBeforeWord:packed repeatedCodes:packed
@@ -11,12 +11,12 @@
  * </pre>
  *
  * <p>Code 0 is NULL, and the other codes number the distinct values in order of first occurrence.
- * Entry {@code c} starts at {@code blockOffsets[c / 32] + relativeOffsets[c]} and ends where entry
- * {@code c + 1} starts. A dictionary of at least 1 KiB is compressed with a symbol table if that
- * saves a tenth of its bytes.
+ * Entries form blocks of 32. A block has one absolute offset and 33 relative ones, the last of
+ * which is its end. A dictionary of at least 1 KiB and one byte per row is compressed with a symbol
+ * table if that saves a tenth of its bytes.
  *
  * <p>Encoding 0 packs every row's code. Encoding 1 stores only the codes of the rows that repeat an
- * earlier value or are NULL, and is chosen when at most half of the rows do. An identifier column
- * then needs little more than one bit per row.
+ * earlier value or are NULL, and is chosen when at most a quarter of the rows do. An identifier
+ * column then needs little more than one bit per row.
  */
 package dev.fdrepair.storage.column;

@@ -32,6 +32,8 @@ public final class SegmentBuilder {
   private final ColumnBuilder[] columns;
   private final SectionBuffer buffer = new SectionBuffer();
   private final BitSet unindexedRows = new BitSet();
+  private int measuredRowCount;
+  private long measuredHeapBytes;
 
   public SegmentBuilder(SegmentLayout layout, SegmentLimits limits) {
     this.layout = layout;
@@ -48,12 +50,14 @@ public final class SegmentBuilder {
     return columns[0].getRowCount();
   }
 
-  /** Whether the segment has reached a limit. The caller asks after each row. */
+  /** Whether the segment has reached a limit. The caller asks after each row or small group. */
   public boolean isFull() {
     int rowCount = getRowCount();
-    return rowCount >= limits.maxRowCount()
-        || (rowCount % SIZE_CHECK_INTERVAL_ROWS == 0
-            && estimateHeapBytes() >= limits.maxHeapBytes());
+    if (rowCount >= measuredRowCount + SIZE_CHECK_INTERVAL_ROWS) {
+      measuredRowCount = rowCount;
+      measuredHeapBytes = estimateHeapBytes();
+    }
+    return rowCount >= limits.maxRowCount() || measuredHeapBytes >= limits.maxHeapBytes();
   }
 
   /** Whether {@code rowCount} more rows of the size of those added so far would fit. */
@@ -134,7 +138,9 @@ public final class SegmentBuilder {
     }
     buffer.clear();
     KeyIndex.writeIndex(keyHashes, unindexedRows, buffer);
-    unindexedRows.clear();
     output.accept(buffer.getContent());
+    unindexedRows.clear();
+    measuredRowCount = 0;
+    measuredHeapBytes = 0;
   }
 }
