@@ -7,6 +7,7 @@ import dev.fdrepair.workload.cascade.BridgeWorkload;
 import dev.fdrepair.workload.cascade.ChainWorkload;
 import dev.fdrepair.workload.cascade.PathWorkload;
 import dev.fdrepair.workload.insurer.InsurerWorkload;
+import dev.fdrepair.workload.logistics.LogisticsWorkload;
 import dev.fdrepair.workload.random.RandomWorkload;
 import java.util.List;
 import java.util.Map;
@@ -18,6 +19,7 @@ public final class Workloads {
       ImmutableMap.<String, Function<WorkloadParameters, Workload>>builder()
           .put("insurer", InsurerWorkload::new)
           .put("random", RandomWorkload::new)
+          .put("logistics", LogisticsWorkload::new)
           .put("chain", ChainWorkload::createChain)
           .put("cycle", ChainWorkload::createCycle)
           .put("path", PathWorkload::new)

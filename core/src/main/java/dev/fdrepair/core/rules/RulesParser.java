@@ -1,6 +1,7 @@
 package dev.fdrepair.core.rules;
 
 import com.google.common.primitives.Ints;
+import dev.fdrepair.core.ColumnMatcher;
 import dev.fdrepair.core.ErrorCode;
 import dev.fdrepair.core.FdRepairException;
 import dev.fdrepair.core.Schema;
@@ -40,7 +41,7 @@ public final class RulesParser {
   private static final Pattern NUMBER = Pattern.compile("-?[0-9]+(\\.[0-9]+)?");
 
   private final Schema schema;
-  private final ColumnResolver resolver;
+  private final ColumnMatcher matcher;
   private final Map<String, Rule> rulesByText = new LinkedHashMap<>();
   private final Set<Condition> ignoredValues = new LinkedHashSet<>();
   private final Set<Integer> protectedColumns = new TreeSet<>();
@@ -49,7 +50,7 @@ public final class RulesParser {
 
   private RulesParser(Schema schema) {
     this.schema = schema;
-    this.resolver = new ColumnResolver(schema);
+    this.matcher = new ColumnMatcher(schema.columnNames());
   }
 
   /**
@@ -138,7 +139,7 @@ public final class RulesParser {
     if (line.acceptKeyword("edits")) {
       parsePreferredColumns(line, PreferEdits::new);
     } else if (line.acceptKeyword("latest")) {
-      int timestampColumn = resolver.readColumn(line);
+      int timestampColumn = parseColumn(line);
       parsePreferredColumns(line, column -> new PreferLatest(column, timestampColumn));
     } else {
       throw line.createSyntaxError(line.peekToken(0), "\"latest\" or \"edits\"");
@@ -162,9 +163,31 @@ public final class RulesParser {
     Map<Integer, Token> columns = new LinkedHashMap<>();
     do {
       Token token = line.peekToken(0);
-      columns.putIfAbsent(resolver.readColumn(line), token);
+      columns.putIfAbsent(parseColumn(line), token);
     } while (line.acceptToken(Kind.COMMA));
     return columns;
+  }
+
+  private int parseColumn(LineScanner line) {
+    Token token = line.readToken();
+    if (!token.isName()) {
+      throw line.createSyntaxError(token, "a column name");
+    }
+    List<Integer> matches = matcher.findMatches(token.text());
+    if (matches.isEmpty()) {
+      String nearestName = RulesFormatter.formatName(matcher.findNearestName(token.text()));
+      throw line.createError(
+          token.offset(),
+          "unknown column "
+              + LineScanner.describeToken(token)
+              + "; the nearest name is "
+              + nearestName);
+    }
+    if (matches.size() > 1) {
+      List<String> names = matches.stream().map(schema::getColumnName).toList();
+      throw createColumnError(line, token, "is ambiguous; use the letter case of one of " + names);
+    }
+    return matches.getFirst();
   }
 
   private List<Condition> parseConditions(LineScanner line) {
@@ -180,7 +203,7 @@ public final class RulesParser {
   }
 
   private Condition parseCondition(LineScanner line) {
-    int column = resolver.readColumn(line);
+    int column = parseColumn(line);
     line.expectToken(Kind.EQUALS, "\"=\"");
     Token token = line.readToken();
     boolean isNumber = token.kind() == Kind.WORD && NUMBER.matcher(token.text()).matches();

@@ -1,0 +1,159 @@
+package dev.fdrepair.core.rules;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.fdrepair.core.ErrorCode;
+import dev.fdrepair.core.FdRepairException;
+import dev.fdrepair.core.Schema;
+import dev.fdrepair.core.Value;
+import dev.fdrepair.core.rules.RuleSet.PreferEdits;
+import dev.fdrepair.core.rules.RuleSet.PreferLatest;
+import dev.fdrepair.core.rules.RuleSet.Trust;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class RulesParserTest {
+  private static final Schema SCHEMA =
+      Schema.of(
+          List.of("id", "phone", "street", "Zip Code", "feed", "trust", "Tier", "TIER", "a\"b"),
+          List.of("id"),
+          List.of());
+
+  private static final String ALL_STATEMENTS =
+      """
+      # A comment, then a blank line.
+
+      phone -> street, "Zip Code"
+      street, phone->"a""b" where trust = 7 and feed = 'it''s #1'  # a comment
+      ignore phone = '000'
+      protect feed, id
+      trust feed = 'F07' weight 3
+      prefer latest trust for street
+      prefer edits for phone, "Zip Code"
+      """;
+
+  @Test
+  void parsesEveryStatement() {
+    List<Condition> conditions =
+        List.of(new Condition(4, Value.of("it's #1")), new Condition(5, Value.of("7")));
+    assertThat(parseText(ALL_STATEMENTS))
+        .isEqualTo(
+            new RuleSet(
+                List.of(
+                    new Rule(0, List.of(1), 2, List.of(), "phone -> street"),
+                    new Rule(1, List.of(1), 3, List.of(), "phone -> \"Zip Code\""),
+                    new Rule(
+                        2,
+                        List.of(1, 2),
+                        8,
+                        conditions,
+                        "phone, street -> \"a\"\"b\" where feed = 'it''s #1' and trust = '7'")),
+                List.of(new Condition(1, Value.of("000"))),
+                List.of(0, 4),
+                List.of(new Trust(new Condition(4, Value.of("F07")), 3)),
+                List.of(new PreferLatest(2, 5), new PreferEdits(1), new PreferEdits(3))));
+  }
+
+  @Test
+  void acceptsByteOrderMarkCrlfAndOtherLetterCase() {
+    assertThat(parseText("\uFEFFPHONE -> \"zip code\"\r\nProtect\u00A0Feed\r\n"))
+        .isEqualTo(parseText("phone -> \"Zip Code\"\nprotect feed"));
+  }
+
+  @Test
+  void keywordIsAlsoAColumnName() {
+    assertThat(parseText("trust -> TIER\ntrust, feed -> Tier").rules())
+        .extracting(Rule::text)
+        .containsExactly("trust -> TIER", "feed, trust -> Tier");
+  }
+
+  @Test
+  void repeatedRuleCountsOnce() {
+    assertThat(parseText("phone, feed -> street\nfeed, phone -> street, street").rules())
+        .hasSize(1);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      textBlock =
+          """
+          phone -> stret                     | 2:10: unknown column "stret"; the nearest name is street
+          zip_code -> street                 | 2:1: unknown column "zip_code"; the nearest name is "Zip Code"
+          phone -> tier                      | 2:10: column "tier" is ambiguous
+          phone street                       | 2:7: expected "," or "->", found "street"
+          phone ->                           | 2:9: expected a column name, found the end of the line
+          phone -> street -> feed            | 2:17: expected the end of the line
+          phone -> street, phone             | 2:18: column "phone" is on both sides
+          phone -> "street                   | 2:10: the opening " has no closing "
+          ignore phone = NULL                | 2:16: expected a value in single quotes
+          trust feed = 'F' weight 0          | 2:25: expected an integer weight
+          prefer oldest id for street        | 2:8: expected "latest" or "edits"
+          prefer latest id for feed          | 2:22: column "feed" already has a different preference
+          id -> feed where id = 1 and id = 2 | 2:29: column "id" has more than one condition
+          """)
+  void errorNamesFileLineColumnAndCause(String line, String expectedMessage) {
+    assertThatThrownBy(() -> parseText("prefer edits for feed\n" + line))
+        .hasFieldOrPropertyWithValue("code", ErrorCode.INVALID_RULES)
+        .hasMessageStartingWith("rules.fd:" + expectedMessage);
+  }
+
+  @Test
+  void refusesInputBeyondItsLimits() {
+    List<String> names =
+        IntStream.range(0, RulesParser.MAX_RULE_COUNT + 2).mapToObj(i -> "c" + i).toList();
+    Schema schema = Schema.of(names, List.of("c0"), List.of());
+    String otherNames = String.join(",", names.subList(1, names.size()));
+    assertThatThrownBy(() -> RulesParser.parseRules("f", "c0 -> " + otherNames, schema))
+        .hasMessageContaining("more than 2000 rules");
+    assertThatThrownBy(() -> RulesParser.parseRules("f", otherNames + " -> c0", schema))
+        .hasMessageContaining("more than 32 columns");
+    assertThatThrownBy(() -> parseText(" ".repeat(RulesParser.MAX_TEXT_LENGTH + 1)))
+        .hasFieldOrPropertyWithValue("code", ErrorCode.LIMIT_EXCEEDED);
+  }
+
+  @Test
+  void mutatedFileIsRefusedWithALocationOrSurvivesFormatting() {
+    var random = new SplittableRandom(1);
+    int acceptedCount = 0;
+    for (int trial = 0; trial < 20_000; trial++) {
+      String text = mutateText(ALL_STATEMENTS, random);
+      RuleSet ruleSet;
+      try {
+        ruleSet = parseText(text);
+      } catch (FdRepairException refusal) {
+        assertThat(refusal).as(text).hasMessageMatching("rules\\.fd:\\d+:\\d+: .+");
+        continue;
+      }
+      assertThat(parseText(String.join("\n", RulesFormatter.formatStatements(ruleSet, SCHEMA))))
+          .as(text)
+          .isEqualTo(ruleSet);
+      acceptedCount++;
+    }
+    assertThat(acceptedCount).isGreaterThan(1_000);
+  }
+
+  private static String mutateText(String original, SplittableRandom random) {
+    var text = new StringBuilder(original);
+    for (int count = random.nextInt(1, 4); count > 0; count--) {
+      int target = random.nextInt(text.length());
+      int source = random.nextInt(original.length() - 8);
+      String replacement =
+          random.nextInt(8) == 0
+              ? Character.toString(random.nextInt(0x400))
+              : original.substring(source, source + random.nextInt(8));
+      text.replace(target, target + random.nextInt(8), replacement);
+    }
+    return text.toString();
+  }
+
+  private static RuleSet parseText(String text) {
+    return RulesParser.parseRules("rules.fd", text, SCHEMA);
+  }
+}

@@ -1,0 +1,2 @@
+/** The reference workload of the benchmarks. */
+package dev.fdrepair.workload.insurer;

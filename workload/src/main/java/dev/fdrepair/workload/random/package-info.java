@@ -1,0 +1,2 @@
+/** Tables whose schema, rules and errors are drawn from a seed. */
+package dev.fdrepair.workload.random;
