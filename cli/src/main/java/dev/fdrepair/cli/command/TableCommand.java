@@ -24,6 +24,10 @@ abstract class TableCommand extends ClientCommand {
     Pass pass =
         passes.awaitPass(
             table, passNumber, running -> terminal.printProgress(PassText.formatProgress(running)));
+    if (pass.getState() == Pass.State.DRY_RUN && !pass.getAbortReason().isEmpty()) {
+      // After an aborted --apply, the stored pass is a dry run again.
+      pass = pass.toBuilder().setState(Pass.State.ABORTED).build();
+    }
     terminal.printResult(
         PassJson.toJson(pass), PassText.formatPass(pass) + PassText.formatNextSteps(table, pass));
     return ExitCodes.getExitCode(pass);
