@@ -22,6 +22,8 @@ import java.util.stream.Stream;
  * merge, on one thread.
  */
 final class LayerMerger {
+  private static final int MAX_SMALL_SEGMENT_COUNT = 8;
+
   private final TableFiles files;
   private final LayerStack layers;
   private final boolean isDurable;
@@ -126,21 +128,34 @@ final class LayerMerger {
         oldSegments.values().stream()
             .sorted(Comparator.comparingInt(TableSegment::getLiveRowCount))
             .toList();
+    writer.copyPendingRows();
+    // Loads of new keys copy no row, so their segments would otherwise accumulate.
+    boolean joinsAnySize = builder.getRowCount() == 0 && hasManySmallSegments(smallestFirst);
     boolean hasReclaimedSpace = false;
     for (TableSegment segment : smallestFirst) {
-      writer.copyPendingRows();
       int liveRowCount = segment.getLiveRowCount();
-      // Segments lose rows at the same rate, so rewriting all that are due would stall compaction.
-      boolean isMostlyDeleted = !hasReclaimedSpace && 2 * liveRowCount < segment.getRowCount();
       // Joining only similar sizes copies each row a logarithmic number of times.
-      boolean isSmall =
-          liveRowCount <= 2 * builder.getRowCount() && builder.hasCapacityFor(liveRowCount);
-      if (isSmall || isMostlyDeleted) {
-        hasReclaimedSpace |= !isSmall;
-        segment.forEachLiveRow(row -> writer.addRow(new MergedRow(new RowLocation(segment, row))));
-        oldSegments.remove(segment.fileName());
+      boolean isSimilar = joinsAnySize || liveRowCount <= 2 * builder.getRowCount();
+      if (isSimilar && builder.hasCapacityFor(liveRowCount)) {
+        rewriteSegment(segment);
+      } else if (!hasReclaimedSpace && 2 * liveRowCount < segment.getRowCount()) {
+        // Segments lose rows at the same rate, so rewriting all that are due would stall writes.
+        hasReclaimedSpace = true;
+        rewriteSegment(segment);
       }
     }
+  }
+
+  private boolean hasManySmallSegments(List<TableSegment> segments) {
+    int maxRowCount = files.getLimits().otherSegments().maxRowCount() / 2;
+    return segments.stream().filter(segment -> segment.getRowCount() <= maxRowCount).count()
+        > MAX_SMALL_SEGMENT_COUNT;
+  }
+
+  private void rewriteSegment(TableSegment segment) {
+    segment.forEachLiveRow(row -> writer.addRow(new MergedRow(new RowLocation(segment, row))));
+    writer.copyPendingRows();
+    oldSegments.remove(segment.fileName());
   }
 
   private void writeSegment(long changePosition) {

@@ -74,6 +74,17 @@ class LoadWriterTest {
   }
 
   @Test
+  void compactionJoinsTheSegmentsOfManySmallLoads() {
+    for (int id = 0; id < 120; id += 2) {
+      fixture.loadRows(createRows(id, id + 2));
+      fixture.scheduler.runTasks();
+    }
+
+    assertThat(fixture.store.openLive().getBatches()).hasSizeLessThan(20);
+    assertThat(fixture.scanLiveRows()).containsExactlyInAnyOrderElementsOf(createRows(0, 120));
+  }
+
+  @Test
   void nullKeyIsRejected() {
     assertThatThrownBy(() -> fixture.loadRows(List.of(createRow(null, "10001", "New York"))))
         .hasFieldOrPropertyWithValue("code", ErrorCode.INVALID_INPUT);

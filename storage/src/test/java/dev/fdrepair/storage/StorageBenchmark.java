@@ -11,7 +11,6 @@ import dev.fdrepair.core.table.Rewrite;
 import dev.fdrepair.core.table.RewriteReason;
 import dev.fdrepair.core.table.RowBatch;
 import dev.fdrepair.core.table.ValueCount;
-import dev.fdrepair.storage.column.EncodedColumn;
 import dev.fdrepair.storage.file.FileKind;
 import dev.fdrepair.workload.RowBuffer;
 import dev.fdrepair.workload.Workload;
@@ -28,12 +27,15 @@ import java.util.stream.IntStream;
 /**
  * Measures one shard of the insurer table on one thread.
  *
- * <p>Arguments: an empty directory, the shard's row count, and the whole table's row count.
+ * <p>Arguments: an empty directory, the shard's row count, the whole table's row count, and the
+ * number of passes over which to track disk and heap use.
  */
 final class StorageBenchmark implements FileListener {
   private static final int REPEAT_COUNT = 3;
   private static final int RANGE_ROW_COUNT = 2048;
   private static final int GET_COUNT = 100_000;
+  private static final int RETAINED_PASS_COUNT = 3;
+  private static final int REPORT_INTERVAL_PASSES = 10;
   private static final int PUT_COUNT = 4_000;
   private static final int ROWS_PER_REWRITE = 60;
 
@@ -66,6 +68,7 @@ final class StorageBenchmark implements FileListener {
         benchmark.measureWrites();
         benchmark.measurePatch();
       }
+      benchmark.measureRetention(Integer.parseInt(arguments[3]));
     }
   }
 
@@ -120,9 +123,8 @@ final class StorageBenchmark implements FileListener {
           "hashCodes of every 4th " + name + ", per value",
           vectors.stream().mapToLong(vector -> vector.getDictionarySize() / 4).sum(),
           () ->
-              vectors.forEach(vector ->
-                  ((EncodedColumn) vector)
-                      .hashCodes(1, codes, vector.getDictionarySize() / 4, hashes)));
+              vectors.forEach(
+                  vector -> vector.hashCodes(1, codes, vector.getDictionarySize() / 4, hashes)));
     }
     for (List<Integer> columns : List.of(allColumns.subList(26, 28), allColumns)) {
       measureTime(
@@ -183,10 +185,49 @@ final class StorageBenchmark implements FileListener {
     store.discardOperation(passId);
   }
 
+  private void measureRetention(int passCount) {
+    for (int pass = 1; pass <= passCount; pass++) {
+      store.addMarker(pass, ++position);
+      for (int i : random.ints(PUT_COUNT, 0, rowCount).toArray()) {
+        store.putRow(getKey(i), List.of(new Cell(1, Value.of(i + ".00"))), ++position, position);
+      }
+      try (var writer = new PatchWriter(files)) {
+        store
+            .openBeforePatch(pass)
+            .getBatches()
+            .forEach(batch -> writer.addRewrites(batch, drawRewrites(batch)));
+        store.stagePatch(pass, writer.finish());
+      }
+      long startNanos = System.nanoTime();
+      store.commitOperation(pass, store.getVersion() + 1, ++position);
+      long commitMicros = (System.nanoTime() - startNanos) / 1000;
+      store.releaseSnapshot(pass - RETAINED_PASS_COUNT);
+      store.releaseVersionsBefore(store.getVersion());
+      TableCheckpoint checkpoint = store.startCheckpoint();
+      environment.scheduler().await(checkpoint.durable());
+      if (pass % REPORT_INTERVAL_PASSES == 0) {
+        printRetention("pass %d, commit %d us".formatted(pass, commitMicros), checkpoint);
+      }
+    }
+    store.close();
+  }
+
+  private void printRetention(String label, TableCheckpoint checkpoint) {
+    ManagementFactory.getMemoryMXBean().gc();
+    long heapBytes = ManagementFactory.getMemoryMXBean().getHeapMemoryUsage().getUsed();
+    printSize(
+        "%s, heap %d MiB, manifest %d bytes, per row"
+            .formatted(label, heapBytes >> 20, checkpoint.manifest().size()),
+        checkpoint.files().stream().filter(name -> !FileKind.PATCH.matchesName(name)).toList(),
+        rowCount);
+  }
+
   private List<Rewrite> drawRewrites(RowBatch batch) {
     List<Rewrite> rewrites = new ArrayList<>();
     for (int row :
-        StoreFixture.streamLiveRows(batch).filter(row -> row % ROWS_PER_REWRITE == 0).toArray()) {
+        StoreFixture.streamLiveRows(batch)
+            .filter(_ -> random.nextInt(ROWS_PER_REWRITE) == 0)
+            .toArray()) {
       int column = random.nextInt(1, allColumns.size());
       ColumnVector vector = batch.getColumn(column);
       Value newValue = vector.getValue(random.nextInt(batch.getRowCount()));

@@ -9,6 +9,7 @@ import dev.fdrepair.storage.file.SectionBuffer;
 import dev.fdrepair.storage.file.SectionReader;
 import it.unimi.dsi.fastutil.bytes.ByteArrays;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntArrays;
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
 import java.util.Arrays;
@@ -21,7 +22,7 @@ final class ValueDictionary {
   private static final int BLOCK_ENTRY_COUNT = 1 << BLOCK_SHIFT;
   private static final int CHUNK_ENTRY_COUNT = 64;
   private static final int MAX_CHUNK_BYTES = 1 << 16;
-  private static final int INITIAL_CHUNK_BYTES = 1 << 10;
+
   private static final int MIN_COMPRESSED_BYTES = 1024;
   private static final double MAX_COMPRESSED_SHARE = 0.9;
 
@@ -81,9 +82,16 @@ final class ValueDictionary {
 
   byte[] decodeEntry(int code) {
     long range = locateEntry(Objects.checkIndex(code, size));
-    byte[] decoded = new byte[symbols.getRequiredCapacity(getLength(range))];
-    return Arrays.copyOf(
-        decoded, symbols.decodeString(entryBytes, getOffset(range), getLength(range), decoded, 0));
+    int length = getLength(range);
+    byte[] stored = new byte[length];
+    MemorySegment.copy(entryBytes, ValueLayout.JAVA_BYTE, getOffset(range), stored, 0, length);
+    if (symbols.isEmpty()) {
+      return stored;
+    }
+    byte[] decoded = new byte[length * Symbol.MAX_LENGTH];
+    int[] decodedOffsets = new int[length + 1];
+    symbols.decodeBytes(stored, length, decoded, decodedOffsets);
+    return Arrays.copyOf(decoded, decodedOffsets[length]);
   }
 
   /** Sets {@code hashes[i]} to the hash of entry {@code codes[i]}, or to 0 for NULL. */
@@ -120,15 +128,17 @@ final class ValueDictionary {
   }
 
   /**
-   * Locates, decodes and consumes a chunk of entries in separate loops. Short loops without
+   * Locates, copies, decodes and consumes a chunk of entries in separate loops. Short loops without
    * unpredictable branches let the cache misses of many entries overlap.
    */
   private final class ChunkDecoder {
     private final int[] codes;
     private final int codeCount;
     private final long[] ranges = new long[CHUNK_ENTRY_COUNT];
-    private final int[] decodedOffsets = new int[CHUNK_ENTRY_COUNT + 1];
-    private byte[] decoded = new byte[INITIAL_CHUNK_BYTES];
+    private final int[] entryOffsets = new int[CHUNK_ENTRY_COUNT + 1];
+    private byte[] stored = ByteArrays.EMPTY_ARRAY;
+    private byte[] decoded = ByteArrays.EMPTY_ARRAY;
+    private int[] decodedOffsets = IntArrays.EMPTY_ARRAY;
     private int firstIndex;
     private int entryCount;
 
@@ -137,53 +147,73 @@ final class ValueDictionary {
       this.codeCount = codeCount;
     }
 
-    /** Returns false after the last entry. */
+    /**
+     * Leaves the next entries in {@code decoded}, between the {@code entryOffsets}, if any remain.
+     */
     boolean decodeNextChunk() {
       firstIndex += entryCount;
-      entryCount = Math.min(CHUNK_ENTRY_COUNT, codeCount - firstIndex);
-      for (int i = 0; i < entryCount; i++) {
-        ranges[i] = locateEntry(codes[firstIndex + i]);
+      if (firstIndex == codeCount) {
+        return false;
       }
-      for (int i = 0; i < entryCount; i++) {
-        // A prefetch: the stored value is overwritten below.
-        decodedOffsets[i + 1] = entryBytes.get(ValueLayout.JAVA_BYTE, getOffset(ranges[i]));
+      locateEntries();
+      copyEntries();
+      if (symbols.isEmpty()) {
+        decoded = stored;
+      } else {
+        expandSymbols();
       }
-      entryCount = decodeEntries();
-      return entryCount > 0;
+      return true;
     }
 
     void hashChunk(Hasher64 hasher, long[] hashes) {
       for (int i = 0; i < entryCount; i++) {
-        int length = decodedOffsets[i + 1] - decodedOffsets[i];
+        int length = entryOffsets[i + 1] - entryOffsets[i];
         boolean isNull = codes[firstIndex + i] == ColumnVector.NULL_CODE;
         hashes[firstIndex + i] =
-            isNull ? 0 : hasher.hashBytesToLong(decoded, decodedOffsets[i], length);
+            isNull ? 0 : hasher.hashBytesToLong(decoded, entryOffsets[i], length);
       }
     }
 
     void visitChunk(ColumnVector.ValueVisitor visitor) {
       for (int i = 0; i < entryCount; i++) {
         visitor.visitValue(
-            firstIndex + i, decoded, decodedOffsets[i], decodedOffsets[i + 1] - decodedOffsets[i]);
+            firstIndex + i, decoded, entryOffsets[i], entryOffsets[i + 1] - entryOffsets[i]);
       }
     }
 
-    /** Returns the number of entries decoded, which is less than were located if they are large. */
-    private int decodeEntries() {
-      int end = 0;
-      for (int i = 0; i < entryCount; i++) {
-        int length = getLength(ranges[i]);
-        int capacity = end + symbols.getRequiredCapacity(length);
-        if (capacity > decoded.length) {
-          if (end > MAX_CHUNK_BYTES) {
-            return i;
-          }
-          decoded = ByteArrays.grow(decoded, capacity);
-        }
-        end = symbols.decodeString(entryBytes, getOffset(ranges[i]), length, decoded, end);
-        decodedOffsets[i + 1] = end;
+    private void locateEntries() {
+      int maxCount = Math.min(CHUNK_ENTRY_COUNT, codeCount - firstIndex);
+      int byteCount = 0;
+      int count = 0;
+      for (; count < maxCount && byteCount <= MAX_CHUNK_BYTES; count++) {
+        ranges[count] = locateEntry(codes[firstIndex + count]);
+        byteCount += getLength(ranges[count]);
+        entryOffsets[count + 1] = byteCount;
       }
-      return entryCount;
+      entryCount = count;
+    }
+
+    private void copyEntries() {
+      stored = ByteArrays.grow(stored, entryOffsets[entryCount] + Long.BYTES, 0);
+      for (int i = 0; i < entryCount; i++) {
+        long source = getOffset(ranges[i]);
+        int target = entryOffsets[i];
+        do {
+          ByteStrings.storeWord(stored, target, entryBytes.get(LittleEndian.LONG, source));
+          source += Long.BYTES;
+          target += Long.BYTES;
+        } while (target < entryOffsets[i + 1]);
+      }
+    }
+
+    private void expandSymbols() {
+      int length = entryOffsets[entryCount];
+      decoded = ByteArrays.grow(decoded, length * Symbol.MAX_LENGTH, 0);
+      decodedOffsets = IntArrays.grow(decodedOffsets, length + 1, 0);
+      symbols.decodeBytes(stored, length, decoded, decodedOffsets);
+      for (int i = 0; i <= entryCount; i++) {
+        entryOffsets[i] = decodedOffsets[entryOffsets[i]];
+      }
     }
   }
 }
