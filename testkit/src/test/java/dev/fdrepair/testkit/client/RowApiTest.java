@@ -1,0 +1,275 @@
+package dev.fdrepair.testkit.client;
+
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.fdrepair.client.FdRepairClient;
+import dev.fdrepair.client.admin.PassClient;
+import dev.fdrepair.client.admin.proto.PassOptions;
+import dev.fdrepair.client.controller.ControllerClient;
+import dev.fdrepair.client.load.LoadRequest;
+import dev.fdrepair.client.table.Filter;
+import dev.fdrepair.client.table.Key;
+import dev.fdrepair.client.table.Mutation;
+import dev.fdrepair.client.table.RewriteEntry;
+import dev.fdrepair.client.table.RowCursor;
+import dev.fdrepair.client.table.Scan;
+import dev.fdrepair.client.table.Table;
+import dev.fdrepair.client.table.TableView;
+import dev.fdrepair.client.table.WriteResult;
+import dev.fdrepair.client.table.wire.RowLimits;
+import dev.fdrepair.core.ErrorCode;
+import dev.fdrepair.core.FdRepairException;
+import dev.fdrepair.core.Schema;
+import dev.fdrepair.testkit.history.ListRowSource;
+import dev.fdrepair.testkit.scenario.SimulatedCluster;
+import dev.fdrepair.testkit.sim.Simulation;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+
+/** The Java client against real nodes in the simulator. */
+class RowApiTest {
+  private static final Schema SCHEMA =
+      Schema.of(
+          List.of("policy", "claim", "city", "amount"),
+          List.of("policy", "claim"),
+          List.of("policy"));
+  private static final Key FIRST = Key.of("P1", "1");
+  private static final Key SECOND = Key.of("P1", "2");
+
+  private final Simulation simulation = new Simulation(1);
+  private final SimulatedCluster cluster = new SimulatedCluster(simulation, 3, 100);
+  private final FdRepairClient client = cluster.connectClient(cluster.startClientProcess());
+  private final Table table =
+      client.openTable(client.getAdminClient().createTable("claims", SCHEMA));
+
+  @AfterEach
+  void closeSimulation() {
+    simulation.close();
+  }
+
+  @Test
+  void putWritesOnlyTheNamedCellsAndDistinguishesNullFromEmpty() {
+    table.put(FIRST, Map.of("city", ""));
+    assertThat(table.get(FIRST).orElseThrow().toMap().values())
+        .containsExactly("P1", "1", "", null);
+    table.put(FIRST, Map.of("amount", "7"));
+    assertThat(table.get(FIRST, "amount", "city").orElseThrow().toMap().values())
+        .containsExactly("7", "");
+    table.write(Mutation.put(FIRST).set("city", null));
+    assertThat(getCity(FIRST)).isNull();
+  }
+
+  @Test
+  void conditionalWritesApplyOnlyIfTheirConditionHolds() {
+    assertThat(table.write(Mutation.update(FIRST).set("city", "Salem"))).isFalse();
+    assertThat(table.write(Mutation.insert(FIRST).set("city", "Boston"))).isTrue();
+    assertThat(table.write(Mutation.insert(FIRST).set("city", "Salem"))).isFalse();
+    assertThat(table.write(Mutation.delete(FIRST).onlyIf(Filter.equalTo("city", "Salem"))))
+        .isFalse();
+    assertThat(
+            table.write(
+                Mutation.update(FIRST)
+                    .set("city", "Lynn")
+                    .onlyIf(Filter.equalTo("city", "Boston"))))
+        .isTrue();
+    assertThat(getCity(FIRST)).isEqualTo("Lynn");
+    assertThat(table.delete(FIRST)).isTrue();
+    assertThat(table.delete(FIRST)).isFalse();
+    assertThat(table.get(FIRST)).isEmpty();
+  }
+
+  @Test
+  void anAtomicWriteAppliesCompletelyOrNotAtAll() {
+    Mutation insert = Mutation.insert(FIRST).set("city", "Boston");
+    assertThat(table.writeAll(List.of(insert, Mutation.delete(SECOND))))
+        .isEqualTo(new WriteResult(false, List.of(1)));
+    assertThat(table.count(Filter.ALL)).isZero();
+
+    Mutation update =
+        Mutation.update(FIRST)
+            .set("city", "Lynn")
+            .onlyIf(Filter.equalTo("city", "Boston").and(Filter.equalTo("claim", "1")));
+    assertThat(table.writeAll(List.of(insert, Mutation.delete(SECOND).orSkip(), update)))
+        .isEqualTo(new WriteResult(true, List.of(1)));
+    assertThat(getCity(FIRST)).isEqualTo("Lynn");
+  }
+
+  @Test
+  void refusesInvalidWritesAndChangesNothing() {
+    assertFails(
+        ErrorCode.UNSUPPORTED,
+        () ->
+            table.writeAll(
+                IntStream.range(0, 20)
+                    .mapToObj(index -> Mutation.put(Key.of("P" + index, "1")))
+                    .toList()));
+    assertFails(ErrorCode.INVALID_INPUT, () -> table.put(Key.of("P1"), Map.of()));
+    assertFails(ErrorCode.INVALID_INPUT, () -> table.put(FIRST, Map.of("claim", "2")));
+    assertFails(
+        ErrorCode.INVALID_INPUT,
+        () ->
+            table.write(Mutation.put(FIRST).onlyIf(Filter.atLeast("amount", "many").asNumeric())));
+    assertFails(ErrorCode.UNKNOWN_COLUMN, () -> table.put(FIRST, Map.of("town", "Lynn")));
+    assertFails(
+        ErrorCode.LIMIT_EXCEEDED,
+        () -> table.put(FIRST, Map.of("city", "x".repeat(RowLimits.MAX_CELL_BYTES + 1))));
+    assertFails(
+        ErrorCode.LIMIT_EXCEEDED,
+        () ->
+            table.writeAll(
+                Collections.nCopies(
+                    4, Mutation.put(FIRST).set("city", "x".repeat(RowLimits.MAX_CELL_BYTES)))));
+    assertFails(
+        ErrorCode.LIMIT_EXCEEDED,
+        () ->
+            table.writeAll(
+                Collections.nCopies(RowLimits.MAX_MUTATIONS_PER_WRITE + 1, Mutation.put(FIRST))));
+    assertThat(table.count(Filter.ALL)).isZero();
+  }
+
+  @Test
+  void refusesAWriteAtOnceIfTooManyArePending() {
+    for (int i = 0; i < RowLimits.MAX_PENDING_WRITES; i++) {
+      assertThat(table.writeAsync(Mutation.put(FIRST))).isNotDone();
+    }
+    assertThat(
+            FdRepairException.from(table.writeAsync(Mutation.put(FIRST)).exceptionNow()).getCode())
+        .isEqualTo(ErrorCode.OVERLOADED);
+  }
+
+  @Test
+  void filtersFollowTheNullRulesOfSql() {
+    loadClaims(12, "Boston");
+    table.write(Mutation.update(Key.of("P3", "1")).set("city", null));
+    table.put(Key.of("P4", "1"), Map.of("city", "Lynn", "amount", "unknown"));
+    table.delete(Key.of("P11", "1"));
+
+    assertThat(findPolicies(Filter.notEqualTo("city", "Boston"))).containsExactly("P4");
+    assertThat(findPolicies(Filter.isNull("city").or(Filter.in("amount", List.of("5", "11")))))
+        .containsExactly("P3", "P5");
+    assertThat(findPolicies(Filter.greaterThan("amount", "8"))).containsExactly("P4", "P9");
+    assertThat(findPolicies(Filter.atMost("amount", "8.0").asNumeric().negate()))
+        .containsExactly("P10", "P9");
+    assertThat(findPolicies(Filter.NONE)).isEmpty();
+    assertThat(table.count(Filter.isNotNull("city"))).isEqualTo(10);
+  }
+
+  @Test
+  void partitionPruningLosesNoRow() {
+    loadClaims(30, "Boston");
+    assertThat(
+            findPolicies(
+                Filter.in("policy", List.of("P1", "P2", "P2")).and(Filter.isNotNull("city"))))
+        .containsExactly("P1", "P2");
+    assertThat(findPolicies(Filter.equalTo("policy", "P1").or(Filter.equalTo("policy", "P7"))))
+        .containsExactly("P1", "P7");
+    assertThat(findPolicies(Filter.equalTo("policy", "P1").or(Filter.isNotNull("city"))))
+        .hasSize(30);
+    assertThat(findPolicies(Filter.notEqualTo("policy", "P1"))).hasSize(29);
+  }
+
+  @Test
+  void aScanOfManyPagesReturnsEachRowOnceAndObeysItsLimit() {
+    loadClaims(600, "x".repeat(20_000));
+    assertThat(table.scan(Scan.ALL).toList())
+        .extracting(row -> row.getText("policy"))
+        .hasSize(600)
+        .doesNotHaveDuplicates();
+    assertThat(table.scan(Scan.ALL.withLimit(150)).toList()).hasSize(150);
+  }
+
+  @Test
+  void aScanFailsInsteadOfEndingEarlyIfItsNodeDies() {
+    loadClaims(600, "x".repeat(20_000));
+    try (RowCursor cursor = table.scan(Scan.ALL)) {
+      assertThat(cursor.iterator()).hasNext();
+      cluster.getProcess(client.getControllerClient().getRouter().getPresumedLeader(0)).kill();
+      assertFails(ErrorCode.UNAVAILABLE, cursor::toList);
+    }
+    assertThat(table.scan(Scan.ALL).toList()).hasSize(600);
+  }
+
+  @Test
+  void aPinnedVersionOutlivesLaterLoadsUntilItIsClosed() {
+    loadClaims(10, "Boston");
+    TableView view = table.pinVersion();
+    loadClaims(20, "Lynn");
+    simulation.runFor(ControllerClient.PIN_LEASE_DURATION.multipliedBy(3));
+
+    assertThat(view.count(Filter.equalTo("city", "Boston"))).isEqualTo(10);
+    assertThat(view.getAll(List.of(FIRST, Key.of("P15", "1")))).containsOnlyKeys(FIRST);
+    assertFails(ErrorCode.VERSION_EXPIRED, () -> view.writeAll(List.of(Mutation.delete(FIRST))));
+    assertThat(getCity(FIRST)).isEqualTo("Lynn");
+
+    view.close();
+    simulation.runFor(ControllerClient.PIN_LEASE_DURATION.multipliedBy(3));
+    assertFails(ErrorCode.VERSION_EXPIRED, () -> view.get(FIRST));
+  }
+
+  @Test
+  void aRowsRewritesSpanItsCommittedPassesButNoDryRun() {
+    loadClaims(10, "Boston");
+    table.put(FIRST, Map.of("city", "Bostn"));
+    client.getAdminClient().setRules("claims", "claim -> city");
+    PassClient passes = client.getPassClient();
+    int dryRun =
+        passes.repairTable("claims", PassOptions.newBuilder().setDryRun(true).build()).getNumber();
+    int repair = passes.repairTable("claims", PassOptions.getDefaultInstance()).getNumber();
+    int undo = passes.awaitPass("claims", passes.startUndo("claims", repair), _ -> {}).getNumber();
+
+    assertThat(table.getRewriteLog().readPass(dryRun))
+        .extracting(RewriteEntry::key)
+        .containsExactly(FIRST);
+    assertThat(table.getRewriteLog().findRewrites(FIRST))
+        .extracting(entry -> entry.pass() + " " + entry.newValue())
+        .containsExactly(repair + " Boston", undo + " Bostn");
+  }
+
+  @Test
+  void aHandleDoesNotReachALaterTableOfTheSameName() {
+    client.getAdminClient().dropTable("claims");
+    client.getAdminClient().createTable("claims", SCHEMA);
+    assertFails(ErrorCode.TABLE_NOT_FOUND, () -> table.put(FIRST, Map.of()));
+    assertFails(ErrorCode.TABLE_NOT_FOUND, () -> table.count(Filter.ALL));
+  }
+
+  private @Nullable String getCity(Key key) {
+    return table.get(key).orElseThrow().getText("city");
+  }
+
+  private List<String> findPolicies(Filter filter) {
+    return table.scan(Scan.ALL.withColumns(List.of("policy")).withFilter(filter)).toList().stream()
+        .map(row -> requireNonNull(row.getText(0)))
+        .sorted()
+        .toList();
+  }
+
+  private void loadClaims(int rowCount, String city) {
+    List<List<String>> rows =
+        IntStream.range(0, rowCount)
+            .mapToObj(index -> List.of("P" + index, "1", city, Integer.toString(index)))
+            .toList();
+    var _ =
+        client
+            .getLoader()
+            .loadRows(
+                LoadRequest.of("claims", List.of(), List.of()),
+                new ListRowSource(SCHEMA.columnNames(), rows),
+                _ -> {});
+  }
+
+  private static void assertFails(ErrorCode expectedCode, ThrowingCallable call) {
+    assertThatThrownBy(call)
+        .isInstanceOfSatisfying(
+            FdRepairException.class,
+            failure -> assertThat(failure.getCode()).isEqualTo(expectedCode));
+  }
+}
