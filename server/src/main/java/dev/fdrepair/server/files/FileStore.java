@@ -118,7 +118,8 @@ public final class FileStore implements ReplicatedFiles {
     return chunkReader.readChunk(name, offset);
   }
 
-  void releaseLocally(List<String> names) {
+  /** Like {@link #release}, for this replica only. */
+  public void releaseLocally(List<String> names) {
     garbageCollector.shortenLeases(names);
   }
 

@@ -54,13 +54,12 @@ final class FileMaintenance {
    * Verifies all immutable files in a task, and quarantines the corrupt ones. Unreferenced files
    * are included, because a later snapshot from the leader can name them again.
    */
-  CompletableFuture<?> quarantineCorruptFiles(LogStore log) {
-    String activeLogName = log.getMetadata().getLogFile();
+  CompletableFuture<?> quarantineCorruptFiles() {
     FileStore files = parts.files();
     Runnable task =
         () ->
             files.listCompleteFiles().stream()
-                .filter(name -> !name.equals(activeLogName) && isFileCorrupt(name))
+                .filter(this::isFileCorrupt)
                 .forEach(files::quarantineFile);
     return context.environment().scheduler().startTask("verify-files", Executors.callable(task));
   }
@@ -68,10 +67,10 @@ final class FileMaintenance {
   /** Reads a whole file. Thread-safe. */
   boolean isFileCorrupt(String name) {
     try {
-      if (isLog(name)) {
+      if (name.endsWith("." + LogFile.SEALED_EXTENSION)) {
         var _ =
             LogFile.readSealedEntries(context.disk(), parts.files().getDirectory().resolve(name));
-      } else {
+      } else if (!isLog(name)) {
         parts.stateMachine().verifyFile(name);
       }
       return false;
@@ -85,6 +84,7 @@ final class FileMaintenance {
   }
 
   private static boolean isLog(String name) {
-    return name.endsWith("." + LogFile.EXTENSION);
+    return name.endsWith("." + LogFile.ACTIVE_EXTENSION)
+        || name.endsWith("." + LogFile.SEALED_EXTENSION);
   }
 }

@@ -43,7 +43,13 @@ public final class FrameFile {
   public FrameFile(Disk disk, Path path) {
     this.disk = disk;
     this.path = path;
-    this.checksumSeed = String.valueOf(path.getFileName()).getBytes(StandardCharsets.UTF_8);
+    this.checksumSeed =
+        getNameStem(String.valueOf(path.getFileName())).getBytes(StandardCharsets.UTF_8);
+  }
+
+  /** Returns the part of a file name that the checksums cover, and that a rename must keep. */
+  static String getNameStem(String name) {
+    return name.split("\\.", 2)[0];
   }
 
   byte[] encodeFrame(MessageLite message) {

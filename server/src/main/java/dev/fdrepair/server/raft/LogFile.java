@@ -15,7 +15,8 @@ import java.util.List;
  * are buffered, and {@link #flush} commits all of them with one write and one fsync.
  */
 final class LogFile implements AutoCloseable {
-  static final String EXTENSION = "raftlog";
+  static final String ACTIVE_EXTENSION = "activelog";
+  static final String SEALED_EXTENSION = "sealedlog";
 
   private final FrameFile frames;
   private final Disk.OutputFile output;

@@ -1,7 +1,7 @@
 package dev.fdrepair.server.raft;
 
 import dev.fdrepair.core.env.Disk;
-import dev.fdrepair.server.files.ReplicatedFiles;
+import dev.fdrepair.server.files.FileStore;
 import dev.fdrepair.server.raft.proto.Entry;
 import dev.fdrepair.server.raft.proto.EntryId;
 import dev.fdrepair.server.raft.proto.LogMetadata;
@@ -29,13 +29,16 @@ import org.jspecify.annotations.Nullable;
 /**
  * A replica's durable Raft state: the term, the vote, the snapshot and the log. Replacing the
  * metadata file is the commit point of a new term and of a new snapshot.
+ *
+ * <p>A log file gets a new name when it is sealed. An old copy of the disk has a prefix of that
+ * file, which must not pass for the whole when the name comes back in another replica's snapshot.
  */
 final class LogStore implements RaftStore, AutoCloseable {
   private static final String METADATA_FILE = "metadata";
   private static final long MAX_LOG_BYTES = 16 << 20;
 
   private final Disk disk;
-  private final ReplicatedFiles files;
+  private final FileStore files;
   private final FrameFile metadataFile;
 
   /** Includes the entries before the snapshot that MicroRaft may still send to a follower. */
@@ -43,21 +46,28 @@ final class LogStore implements RaftStore, AutoCloseable {
 
   private LogMetadata metadata = LogMetadata.getDefaultInstance();
   private LogFile log;
+
+  /** The name that the active file will get. */
+  private String sealedName = "";
+
   private long truncatedPosition;
 
   /** Opens the store in {@code directory}, or creates one that has {@code initialMembers}. */
-  LogStore(Disk disk, Path directory, ReplicatedFiles files, MemberList initialMembers) {
+  LogStore(Disk disk, Path directory, FileStore files, MemberList initialMembers) {
     this.disk = disk;
     this.files = files;
+
     this.metadataFile = new FrameFile(disk, directory.resolve(METADATA_FILE));
     if (disk.exists(directory.resolve(METADATA_FILE))) {
       metadata = metadataFile.readCompleteFile(LogMetadata.parser()).getFirst();
+      sealPreviousFile();
       log = LogFile.open(disk, files.getDirectory().resolve(metadata.getLogFile()));
       log.getEntries().forEach(this::recordEntryFiles);
     } else {
       log = createLogFile(Snapshot.newBuilder().setMemberList(initialMembers).build(), List.of());
     }
     truncatedPosition = log.getSnapshot().getPosition();
+    sealedName = createSealedName();
   }
 
   /** Makes the store in {@code directory} open as an empty one. Its files become garbage. */
@@ -129,7 +139,7 @@ final class LogStore implements RaftStore, AutoCloseable {
   /** Describes the active log file as a snapshot at {@code lastPosition} will seal it. */
   SealedLog describeActiveFile(long checkpointPosition, long lastPosition) {
     SealedLog.Builder sealedLog =
-        SealedLog.newBuilder().setName(metadata.getLogFile()).setLastPosition(lastPosition);
+        SealedLog.newBuilder().setName(sealedName).setLastPosition(lastPosition);
     entryFilesByPosition
         .subMap(checkpointPosition + 1, lastPosition + 1)
         .values()
@@ -174,6 +184,8 @@ final class LogStore implements RaftStore, AutoCloseable {
     log =
         createLogFile(
             snapshot, isPrefix ? entries.subList((int) coveredCount, entries.size()) : List.of());
+    sealPreviousFile();
+    sealedName = createSealedName();
   }
 
   @Override
@@ -212,15 +224,35 @@ final class LogStore implements RaftStore, AutoCloseable {
   }
 
   private LogFile createLogFile(Snapshot snapshot, List<Entry> entries) {
-    String name = files.createName(LogFile.EXTENSION);
+    String name = files.createName(LogFile.ACTIVE_EXTENSION);
     LogFile newLog = LogFile.create(disk, files.getDirectory().resolve(name), snapshot, entries);
     try {
       disk.syncDirectory(files.getDirectory());
-      writeMetadata(metadata.toBuilder().setLogFile(name).build());
+      writeMetadata(
+          metadata.toBuilder()
+              .setLogFile(name)
+              .setPreviousLogFile(metadata.getLogFile())
+              .setPreviousSealedName(sealedName)
+              .build());
       return newLog;
     } catch (RuntimeException failure) {
       newLog.close();
       throw failure;
+    }
+  }
+
+  private String createSealedName() {
+    return FrameFile.getNameStem(metadata.getLogFile())
+        + "."
+        + files.createName(LogFile.SEALED_EXTENSION);
+  }
+
+  /** Needs no fsync, because the metadata describes the rename until the next snapshot. */
+  private void sealPreviousFile() {
+    Path previousFile = files.getDirectory().resolve(metadata.getPreviousLogFile());
+    if (!metadata.getPreviousLogFile().isEmpty() && disk.exists(previousFile)) {
+      disk.renameFile(previousFile, previousFile.resolveSibling(metadata.getPreviousSealedName()));
+      files.releaseLocally(List.of(metadata.getPreviousSealedName()));
     }
   }
 

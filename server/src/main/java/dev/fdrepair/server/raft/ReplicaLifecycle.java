@@ -245,10 +245,9 @@ final class ReplicaLifecycle<R> implements RaftInstance.Listener {
         context.group(),
         delay.toMillis(),
         failure);
-    if (failure.getCode() == ErrorCode.CORRUPT_DATA && log != null) {
+    if (failure.getCode() == ErrorCode.CORRUPT_DATA && !isDamaged) {
       context.onCompletion(
-          fileMaintenance.quarantineCorruptFiles(log),
-          (_, _) -> context.schedule(delay, this::start));
+          fileMaintenance.quarantineCorruptFiles(), (_, _) -> context.schedule(delay, this::start));
     } else {
       context.schedule(delay, this::start);
     }

@@ -1,5 +1,7 @@
 package dev.fdrepair.server.raft;
 
+import dev.fdrepair.core.ErrorCode;
+import dev.fdrepair.core.FdRepairException;
 import dev.fdrepair.server.raft.proto.Entry;
 import dev.fdrepair.server.raft.proto.SealedLog;
 import dev.fdrepair.server.raft.proto.Snapshot;
@@ -98,17 +100,31 @@ final class StateMachineAdapter<R> implements io.microraft.statemachine.StateMac
             checkpointPosition,
             snapshot.getCheckpointManifest(),
             snapshot.getCheckpointFilesList()));
+    long position = checkpointPosition;
     for (SealedLog sealedLog : snapshot.getSealedLogsList()) {
-      Path path = parts.files().getDirectory().resolve(sealedLog.getName());
-      for (Entry entry : LogFile.readSealedEntries(parts.context().disk(), path)) {
-        long position = entry.getPosition();
-        if (entry.hasCommand()
-            && position > checkpointPosition
-            && position <= sealedLog.getLastPosition()) {
-          stateMachine.apply(position, entry.getCommand());
+      position = replaySealedLog(sealedLog, position);
+    }
+    if (position != snapshot.getPosition()) {
+      throw new FdRepairException(
+          ErrorCode.CORRUPT_DATA,
+          "expected sealed logs up to position %d, but they end at %d"
+              .formatted(snapshot.getPosition(), position));
+    }
+  }
+
+  /** Applies the consecutive entries after {@code startPosition}, and returns the last position. */
+  private long replaySealedLog(SealedLog sealedLog, long startPosition) {
+    Path path = parts.files().getDirectory().resolve(sealedLog.getName());
+    long position = startPosition;
+    for (Entry entry : LogFile.readSealedEntries(parts.context().disk(), path)) {
+      if (entry.getPosition() == position + 1 && position < sealedLog.getLastPosition()) {
+        position++;
+        if (entry.hasCommand()) {
+          parts.stateMachine().apply(position, entry.getCommand());
         }
       }
     }
+    return position;
   }
 
   /** After one exception the state is undefined, so the state machine is not called again. */

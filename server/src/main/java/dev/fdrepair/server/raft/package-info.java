@@ -11,15 +11,18 @@
  * <pre>
  * GROUP/placement                   StoredPlacement; absent while the initial placement holds
  * GROUP/replica-GENERATION/metadata LogMetadata: the term, the vote and the active log file's name
- * GROUP/replica-GENERATION/files/   the state machine's files, and the log files (*.raftlog)
+ * GROUP/replica-GENERATION/files/   the state machine's files, one *.activelog and *.sealedlog
  * </pre>
  *
  * <p>Each of this package's files is a sequence of frames, whose payloads {@code raft.proto}
  * specifies. A frame's header has four big-endian 32-bit fields:
  *
  * <pre>
- * format version | payload length | CRC32C of the payload | CRC32C of the file name and the fields before
+ * format version | payload length | CRC32C of the payload | header checksum
  * </pre>
+ *
+ * <p>The header checksum is the CRC32C of the file name up to its first dot, and of the other
+ * fields.
  *
  * <p>A log file's frames are LogBatch messages, one per fsync, so only the last can be torn. An
  * invalid frame that a valid one follows is corruption. The first frame holds a snapshot. The next

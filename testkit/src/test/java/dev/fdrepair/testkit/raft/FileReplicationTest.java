@@ -116,7 +116,7 @@ class FileReplicationTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {".checkpoint", ".raftlog", "metadata"})
+  @ValueSource(strings = {".checkpoint", ".activelog", ".sealedlog", "metadata"})
   void corruptFileThatNoPeerHasIsReplacedByTheLeadersState(String suffix) {
     for (int i = 0; i < 120; i++) {
       cluster.commitCommands(1);
@@ -164,7 +164,7 @@ class FileReplicationTest {
           .map(path -> path.getFileName().toString())
           .containsExactlyInAnyOrder(referencedName, newName);
       assertThat(cluster.listFiles(node, ".checkpoint")).hasSize(1);
-      assertThat(cluster.listFiles(node, ".raftlog")).hasSize(2);
+      assertThat(cluster.listFiles(node, "log")).hasSize(2);
     }
     cluster.runForSeconds(3600);
     assertThat(cluster.listFiles(1, ".data"))

@@ -71,6 +71,22 @@ class StaleDiskTest {
   }
 
   @Test
+  void prefixOfALogFileOnAnOldDiskDoesNotPassForTheSealedFile() {
+    SimulatedDisk oldDisk = cluster.disks[0].copy();
+    cluster.simulation.getNetwork().isolateEndpoint(2);
+    cluster.commitCommands(RaftCluster.SNAPSHOT_INTERVAL);
+    // Node 2 installs the snapshot of node 0, and then becomes the only possible leader.
+    cluster.simulation.getNetwork().healPartition();
+    cluster.assertConvergence();
+    cluster.simulation.getNetwork().isolateEndpoint(1);
+    cluster.commitCommands(1);
+    restartWithDisk(0, oldDisk);
+    cluster.simulation.getNetwork().healPartition();
+
+    cluster.assertConvergence();
+  }
+
+  @Test
   void twoEmptyDisksDoNotFormANewGroupEvenIfTrusted() {
     Arrays.stream(cluster.processes).forEach(SimulatedProcess::kill);
     for (int node : List.of(0, 1)) {
