@@ -91,6 +91,11 @@ public final class FileStore implements ReplicatedFiles {
     return listFiles().stream().filter(FileContext::isValidName).toList();
   }
 
+  /** Has the owner verify a file in a task. */
+  public void startVerification(String name) {
+    context.scheduler().startDetachedTask("verify-file", () -> owner.verifyFile(name));
+  }
+
   /** Renames a corrupt file, so that it counts as missing and is no longer served. */
   public void quarantineFile(String name) {
     Path file = context.resolveName(name);

@@ -21,12 +21,14 @@ final class FileMaintenance {
 
   private final ReplicaParts<?> parts;
   private final GroupContext context;
+  private final FileScrubber scrubber;
   private long lastCollectionNanos;
   private long lastReleaseNanos;
 
   FileMaintenance(ReplicaParts<?> parts) {
     this.parts = parts;
     this.context = parts.context();
+    this.scrubber = new FileScrubber(parts);
     this.lastCollectionNanos = context.getNanoTime();
     this.lastReleaseNanos = lastCollectionNanos;
   }
@@ -48,6 +50,7 @@ final class FileMaintenance {
     }
     names.addAll(log.getReferencedFiles());
     parts.files().collectGarbage(names);
+    scrubber.verifyNextFile(log.getReferencedFiles());
   }
 
   /**

@@ -20,7 +20,7 @@ import io.microraft.persistence.RaftStore;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.NavigableMap;
-import java.util.Set;
+import java.util.NavigableSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.stream.Stream;
@@ -129,8 +129,8 @@ final class LogStore implements RaftStore, AutoCloseable {
   }
 
   /** Returns the files that a restart or a lagging follower can need. */
-  Set<String> getReferencedFiles() {
-    Set<String> names = new TreeSet<>(EntryCodec.listFiles(getSnapshot()));
+  NavigableSet<String> getReferencedFiles() {
+    NavigableSet<String> names = new TreeSet<>(EntryCodec.listFiles(getSnapshot()));
     names.add(metadata.getLogFile());
     entryFilesByPosition.values().forEach(names::addAll);
     return names;

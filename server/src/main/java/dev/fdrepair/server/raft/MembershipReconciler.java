@@ -20,9 +20,6 @@ import java.util.stream.Stream;
  * leaves after that, or at once if it is down, because a restarted replica waits for every voter.
  */
 final class MembershipReconciler {
-  private static final Duration RESPONSE_TIMEOUT =
-      RaftTiming.HEARTBEAT_PERIOD.multipliedBy(RaftTiming.FAILURE_TIMEOUT_PERIODS);
-
   /** Each attempt delays writes, so a preferred leader that keeps failing must not cause many. */
   private static final Duration MIN_TRANSFER_INTERVAL = Duration.ofSeconds(5);
 
@@ -126,7 +123,8 @@ final class MembershipReconciler {
   }
 
   private boolean isResponsive(RaftEndpoint member) {
-    long oldestRaftMillis = node.getClock().millis() - RaftTiming.toRaftMillis(RESPONSE_TIMEOUT);
+    long oldestRaftMillis =
+        node.getClock().millis() - RaftTiming.toRaftMillis(RaftTiming.FAILURE_TIMEOUT);
     return isLocalOr(member, follower -> follower.responseTimestamp() > oldestRaftMillis);
   }
 

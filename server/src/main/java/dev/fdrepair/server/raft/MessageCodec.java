@@ -89,8 +89,9 @@ final class MessageCodec {
       case VOTE_REQUEST -> decoder.decodeVoteRequest(envelope.getVoteRequest());
       case VOTE_GRANTED -> decoder.decodeVoteResponse();
       case ELECTION_TRIGGER -> decoder.decodeElectionTrigger(envelope.getElectionTrigger());
-      case BODY_NOT_SET ->
-          throw new FdRepairException(ErrorCode.INVALID_INPUT, "the Raft message has no body");
+      case STEP_DOWN, BODY_NOT_SET ->
+          throw new FdRepairException(
+              ErrorCode.INVALID_INPUT, "MicroRaft has no message " + envelope.getBodyCase());
     };
   }
 

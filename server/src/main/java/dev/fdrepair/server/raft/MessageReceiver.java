@@ -27,6 +27,7 @@ final class MessageReceiver {
   private final GroupContext context;
   private final FileStore files;
   private final RaftNodeImpl node;
+  private final RaftClock clock;
   private final StaleDiskGuard guard;
   private final Consumer<Envelope> redelivery;
 
@@ -36,11 +37,13 @@ final class MessageReceiver {
   MessageReceiver(
       ReplicaParts<?> parts,
       RaftNodeImpl node,
+      RaftClock clock,
       StaleDiskGuard guard,
       Consumer<Envelope> redelivery) {
     this.context = parts.context();
     this.files = parts.files();
     this.node = node;
+    this.clock = clock;
     this.guard = guard;
     this.redelivery = redelivery;
   }
@@ -56,7 +59,15 @@ final class MessageReceiver {
       case VOTE_REQUEST ->
           receiveCandidacy(message, message.getVoteRequest().getLogEnd(), isCaughtUp);
       case ELECTION_TRIGGER -> receiveCandidacy(message, message.getElectionTrigger(), isCaughtUp);
-      case APPEND_SUCCESS, VOTE_GRANTED, BODY_NOT_SET -> deliverMessage(message);
+      case APPEND_SUCCESS, VOTE_GRANTED -> deliverMessage(message);
+      case STEP_DOWN -> receiveStepDown(message);
+      case BODY_NOT_SET -> LOGGER.warn("{} received a message without a body", context.group());
+    }
+  }
+
+  private void receiveStepDown(Envelope message) {
+    if (message.getTerm() == node.state().term()) {
+      clock.skipFailureTimeout();
     }
   }
 

@@ -43,17 +43,22 @@ final class MessageSender implements io.microraft.transport.Transport {
     if (executor.isStopped() || !admitMessage(target, message)) {
       return;
     }
-    ReplicaId targetReplica = Endpoint.getReplica(target);
-    Envelope.Builder envelope =
-        MessageCodec.encodeMessage(message, log.getSnapshot())
-            .setGroup(context.group().value())
-            .setSender(localMember)
-            .setTargetGeneration(targetReplica.generation());
+    Envelope.Builder envelope = MessageCodec.encodeMessage(message, log.getSnapshot());
     if (message instanceof AppendEntriesFailureResponse response) {
       envelope
           .getAppendFailureBuilder()
           .setRetryPosition(findRetryPosition(response.getExpectedNextIndex()));
     }
+    sendEnvelope(target, envelope);
+  }
+
+  /** Addresses {@code envelope}, which has its term and body, and sends it. */
+  void sendEnvelope(RaftEndpoint target, Envelope.Builder envelope) {
+    ReplicaId targetReplica = Endpoint.getReplica(target);
+    envelope
+        .setGroup(context.group().value())
+        .setSender(localMember)
+        .setTargetGeneration(targetReplica.generation());
     context.transport().send(targetReplica.node(), RaftMethods.DELIVER, envelope.build());
   }
 

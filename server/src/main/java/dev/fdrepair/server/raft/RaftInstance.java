@@ -16,6 +16,7 @@ import io.microraft.model.log.BaseLogEntry;
 import io.microraft.report.RaftNodeReport;
 import io.microraft.report.RaftNodeReport.RaftNodeReportReason;
 import java.time.Duration;
+import java.time.ZoneOffset;
 import java.util.Collection;
 import java.util.List;
 import java.util.OptionalInt;
@@ -36,12 +37,17 @@ final class RaftInstance<R> {
   private final Listener listener;
   private final long startNanos;
   private final InstanceExecutor executor;
+  private final RaftClock clock;
+  private final MessageSender sender;
   private final RaftNodeImpl node;
   private final MessageReceiver receiver;
   private final Proposer<R> proposer;
   private final LeadershipTransfer leadershipTransfer;
   private final MembershipReconciler reconciler;
   private boolean isCaughtUp;
+
+  /** The term in which this replica leads, or 0. */
+  private int leaderTerm;
 
   /** Receives an instance's events, each in an executor action of its own. */
   interface Listener {
@@ -58,8 +64,10 @@ final class RaftInstance<R> {
     this.startNanos = parts.context().getNanoTime();
     this.executor =
         new InstanceExecutor(parts.context(), failure -> listener.onFailure(this, failure));
+    this.clock = new RaftClock(parts.context());
+    this.sender = new MessageSender(parts, log, executor, this::canCampaign);
     this.node = createNode();
-    this.receiver = new MessageReceiver(parts, node, guard, this::receiveMessage);
+    this.receiver = new MessageReceiver(parts, node, clock, guard, this::receiveMessage);
     this.proposer = new Proposer<>(parts.context(), node);
     this.leadershipTransfer = new LeadershipTransfer(parts.context(), node);
     this.reconciler = new MembershipReconciler(parts, node, leadershipTransfer);
@@ -193,8 +201,23 @@ final class RaftInstance<R> {
     } else if (report.getStatus() == RaftNodeStatus.TERMINATED) {
       reportTermination(ErrorCode.UNAVAILABLE, "the replica has been removed from its group");
     } else {
+      announceStepDown();
       notifyStatusChange();
     }
+  }
+
+  /**
+   * A leader that can send but not receive steps down after the failure timeout. Unless it says so,
+   * its followers then wait for the same timeout again.
+   */
+  private void announceStepDown() {
+    RaftState state = node.state();
+    if (state.leaderState() == null && leaderTerm == state.term()) {
+      for (RaftEndpoint member : state.remoteMembers()) {
+        sender.sendEnvelope(member, Envelope.newBuilder().setTerm(leaderTerm).setStepDown(true));
+      }
+    }
+    leaderTerm = state.leaderState() == null ? 0 : state.term();
   }
 
   /** Deferred, so that an exception on its way out of MicroRaft is reported instead. */
@@ -225,9 +248,9 @@ final class RaftInstance<R> {
             .setRestoredState(EntryCodec.decodeStore(log, parts.id(), context.initialPlacement()))
             .setStore(log)
             .setExecutor(executor)
-            .setClock(RaftTiming.createClock(context))
+            .setClock(clock.withZone(ZoneOffset.UTC))
             .setRandom(Random.from(context.environment().random()))
-            .setTransport(new MessageSender(parts, log, executor, this::canCampaign))
+            .setTransport(sender)
             .setStateMachine(
                 new StateMachineAdapter<>(parts, log, executor, this::notifyStatusChange))
             .setRaftNodeReportListener(this::onReport)

@@ -102,6 +102,16 @@ class FileReplicationTest {
   }
 
   @Test
+  void scrubberRepairsAFollowersFileThatNothingReads() {
+    String name = cluster.commitFile(content);
+    cluster.assertConvergence();
+    cluster.corruptFile(1, cluster.replicas[1].getPath(name));
+    cluster.runForSeconds(30);
+
+    assertThat(cluster.replicas[1].readFile(name)).isEqualTo(content);
+  }
+
+  @Test
   void leaderDoesNotCopyItsCorruptFileToAFollower() {
     cluster.simulation.getNetwork().isolateEndpoint(2);
     String name = cluster.commitFile(content);

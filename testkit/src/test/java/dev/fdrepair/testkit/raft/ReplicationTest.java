@@ -71,6 +71,30 @@ class ReplicationTest {
   }
 
   @Test
+  void leaderThatCanSendButNotReceiveIsReplacedWithinThreeSimulatedSeconds() {
+    cluster.assertConvergence();
+    cluster.runForSeconds(2);
+    cluster.simulation.getNetwork().setPartition((_, target) -> target == 0);
+    cluster.runForSeconds(3);
+
+    assertThat(cluster.streamLeaders()).hasSize(1).doesNotContain(0);
+  }
+
+  @Test
+  void busyGroupKeepsTheOrderOfItsCommands() {
+    cluster.assertConvergence();
+    cluster.replicas[0].isBusy = true;
+    for (int i = 0; i < 200; i++) {
+      var _ = cluster.proposeCommand(0);
+      cluster.simulation.runFor(Duration.ofMillis(1));
+    }
+    cluster.runForSeconds(1);
+
+    assertThat(cluster.replicas[1].commands)
+        .isEqualTo(IntStream.range(0, 200).mapToObj(i -> "command-" + i).toList());
+  }
+
+  @Test
   void followerRefusesProposalsAndReads() {
     cluster.assertConvergence();
 
