@@ -76,7 +76,7 @@ final class MainJob {
         .getLoader()
         .loadRows(
             LoadRequest.of(tableName, List.of(workload.getSchema().getColumnName(0)), List.of()),
-            new NodeSource(GeneratedRowProvider.NAME, workloadOptions.toArguments(), false),
+            new NodeSource(GeneratedRowProvider.NAME, workloadOptions.toArguments(), true),
             rowCount ->
                 terminal.printProgress("loaded " + TerminalText.formatCount(rowCount, "row")));
     client.getAdminClient().setRules(tableName, workload.getRulesText());
