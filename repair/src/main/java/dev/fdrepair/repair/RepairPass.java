@@ -60,7 +60,8 @@ public final class RepairPass {
     }
     context.phaseListener().accept("classes");
     switch (options.policy()) {
-      case GUARDED -> new GuardedRepair(table, counter, exchange).repairTable();
+      case GUARDED ->
+          new GuardedRepair(table, counter, exchange, context.memoryBudgetBytes()).repairTable();
       case MERGE -> new MergeRepair(table, counter, exchange).repairTable();
     }
     context.phaseListener().accept("recheck");

@@ -82,8 +82,7 @@ public final class RuleChecker {
       for (Rule rule : group.determinant().rules()) {
         ColumnSummary counts = group.summary().getColumn(rule.dependent());
         if (counts.isViolated()) {
-          RuleTally tally =
-              RuleTally.ofGroup(group.key().values(), group.summary().rowCount(), counts);
+          RuleTally tally = RuleTally.ofGroup(group.key().values(), group.summary(), counts);
           tallies.set(rule.index(), tallies.get(rule.index()).addTally(tally));
         }
       }

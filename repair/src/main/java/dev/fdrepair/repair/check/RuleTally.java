@@ -7,6 +7,8 @@ import dev.fdrepair.repair.RepairOptions;
 import dev.fdrepair.repair.collective.RecordCodec;
 import dev.fdrepair.repair.collective.SortedLists;
 import dev.fdrepair.repair.count.ColumnSummary;
+import dev.fdrepair.repair.count.GroupSummary;
+import dev.fdrepair.repair.inference.statistics.PlaceholderDetector;
 import dev.fdrepair.repair.wire.MessageReader;
 import dev.fdrepair.repair.wire.MessageWriter;
 import java.util.ArrayList;
@@ -26,15 +28,15 @@ record RuleTally(
       new RecordCodec<>(RuleTally::writeTo, RuleTally::readFrom);
 
   private static final int SAMPLE_COUNT = 3;
-  private static final int MIN_PLACEHOLDER_ROWS = 50;
-  private static final double MAX_PLACEHOLDER_WINNER_SHARE = 0.1;
+
   private static final Comparator<GroupSample> SAMPLE_ORDER =
       Comparator.comparingLong(RuleTally::countMinorityRows)
           .reversed()
           .thenComparing(
               GroupSample::key, Comparators.lexicographical(Comparator.<Value>naturalOrder()));
 
-  static RuleTally ofGroup(List<Value> key, long rowCount, ColumnSummary counts) {
+  static RuleTally ofGroup(List<Value> key, GroupSummary summary, ColumnSummary counts) {
+    long rowCount = summary.rowCount();
     List<ValueCount> topValues = new ArrayList<>();
     counts
         .topValues()
@@ -44,9 +46,7 @@ record RuleTally(
     }
     topValues.sort(Comparator.comparingLong(ValueCount::count).reversed());
     var sample = new GroupSample(key, rowCount, List.copyOf(topValues));
-    boolean isPlaceholder =
-        rowCount >= MIN_PLACEHOLDER_ROWS
-            && topValues.getFirst().count() < MAX_PLACEHOLDER_WINNER_SHARE * rowCount;
+    boolean isPlaceholder = key.size() == 1 && PlaceholderDetector.isDispersed(summary, counts);
     return new RuleTally(
         1,
         rowCount,

@@ -4,21 +4,19 @@ import dev.fdrepair.core.Value;
 import dev.fdrepair.core.rules.Rule;
 import dev.fdrepair.core.rules.RuleGraph;
 import dev.fdrepair.repair.count.Determinant;
-import dev.fdrepair.repair.count.GroupKey;
-import dev.fdrepair.repair.count.GroupSummary;
 import dev.fdrepair.repair.table.WorkingTable;
 import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import java.util.ArrayList;
 import java.util.BitSet;
-import java.util.Collection;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
  * A row that at least one of its groups does not confirm, frozen at the start of an iteration. It
- * holds the votes of the rules that {@link Election} considers relevant to its disputed columns.
+ * holds the votes of the rules that {@link ActiveRowLoader} considers relevant to its disputed
+ * columns.
  */
 final class ActiveRow {
   private final WorkingTable table;
@@ -34,13 +32,10 @@ final class ActiveRow {
     this.index = index;
   }
 
-  /** Adds the votes of one of the row's groups. A group of one row constrains nothing. */
-  void addGroup(Determinant determinant, GroupKey key, GroupSummary summary) {
-    if (summary.rowCount() < 2) {
-      return;
-    }
-    for (Rule rule : determinant.rules()) {
-      var vote = new GroupVote(rule, key.values(), summary);
+  /** Adds the votes of one of the row's groups. */
+  void addVotes(List<GroupVote> votes) {
+    for (GroupVote vote : votes) {
+      Rule rule = vote.getRule();
       votesByRule.put(rule.index(), vote);
       if (vote.isViolated() && !vote.confirmsValue(getValue(rule.dependent()))) {
         contradictingRules.set(rule.index());
@@ -66,8 +61,11 @@ final class ActiveRow {
     return votesByRule.containsKey(determinant.rules().getFirst().index());
   }
 
-  Collection<GroupVote> getVotes() {
-    return votesByRule.values();
+  /** Returns the votes that need a ballot: those that are violated or decide a disputed cell. */
+  List<GroupVote> getOpenVotes() {
+    return votesByRule.values().stream()
+        .filter(vote -> vote.isViolated() || disputedColumns.get(vote.getRule().dependent()))
+        .toList();
   }
 
   /** Returns the votes on the cell in {@code column}, strongest first. */
@@ -108,7 +106,7 @@ final class ActiveRow {
   /** Returns the columns whose cell differs from the winner of one of its groups. */
   BitSet findLosingColumns() {
     var losingColumns = new BitSet();
-    for (GroupVote vote : getVotes()) {
+    for (GroupVote vote : votesByRule.values()) {
       Rule rule = vote.getRule();
       if (contradictingRules.get(rule.index()) && !vote.hasWinner(getValue(rule.dependent()))) {
         losingColumns.set(rule.dependent());

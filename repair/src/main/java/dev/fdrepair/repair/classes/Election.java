@@ -1,166 +1,134 @@
 package dev.fdrepair.repair.classes;
 
-import com.google.common.collect.Lists;
 import dev.fdrepair.core.Value;
 import dev.fdrepair.core.exchange.Exchange;
-import dev.fdrepair.core.rules.Rule;
 import dev.fdrepair.core.rules.RuleGraph;
-import dev.fdrepair.repair.count.Determinant;
 import dev.fdrepair.repair.count.GroupCounter;
 import dev.fdrepair.repair.count.GroupKey;
-import dev.fdrepair.repair.count.GroupRows;
 import dev.fdrepair.repair.count.GroupSummary;
 import dev.fdrepair.repair.count.Grouping;
 import dev.fdrepair.repair.count.Violations;
 import dev.fdrepair.repair.table.WorkingTable;
-import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.HashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
-import java.util.TreeMap;
-import java.util.stream.Collectors;
-import java.util.stream.IntStream;
-import org.jspecify.annotations.Nullable;
+import java.util.Optional;
+import java.util.function.Consumer;
+import java.util.function.IntFunction;
+import java.util.function.IntPredicate;
 
 /**
- * The communication of one iteration: it looks up the neighbouring groups of the dissenting rows in
- * one batch and combines their ballots in two rounds, for all columns at once.
+ * The communication of one iteration, for all columns at once: one batch of lookups, and two rounds
+ * that combine the ballots. If the active rows exceed one chunk, as under a false rule, each chunk
+ * is loaded once to cast its ballots and once more to be decided, which bounds the memory.
  */
 final class Election {
-  /** Counting a value's frequency may scan a column, so only the first iteration does it. */
-  private static final int FREQUENCY_ITERATIONS = 1;
+
+  private static final int BYTES_PER_ACTIVE_ROW = 8192;
 
   private final WorkingTable table;
   private final RuleGraph graph;
   private final GroupCounter counter;
   private final Exchange exchange;
-  private int iterationCount;
+  private final long chunkRowCount;
 
-  /** Selects the disputed cells whose decision may detach their row. */
-  @FunctionalInterface
-  interface DetachFilter {
-    boolean mayDetach(int row, int column);
-  }
+  /** Counting a value's frequency scans a column, so only the first iteration does it. */
+  private boolean countsFrequencies = true;
 
-  private record Lookup(ActiveRow row, Determinant determinant, GroupKey key) {}
+  private record Chunk(List<ActiveRow> rows, Map<GroupKey, Long> frequencies) {}
 
-  Election(WorkingTable table, RuleGraph graph, GroupCounter counter, Exchange exchange) {
+  Election(
+      WorkingTable table,
+      RuleGraph graph,
+      GroupCounter counter,
+      Exchange exchange,
+      long memoryBudgetBytes) {
     this.table = table;
     this.graph = graph;
     this.counter = counter;
     this.exchange = exchange;
+    chunkRowCount = Math.ceilDiv(memoryBudgetBytes, BYTES_PER_ACTIVE_ROW);
   }
 
-  /** Returns this worker's active rows, with the winner of every vote on a disputed cell. */
-  List<ActiveRow> collectVotes(Violations violations, DetachFilter detachFilter) {
-    List<ActiveRow> rows = findActiveRows(violations);
-    List<Lookup> lookups = new ArrayList<>();
-    rows.forEach(row -> addLookups(row, findRelevantRules(row, detachFilter), lookups));
-    Set<GroupKey> keys = new LinkedHashSet<>(Lists.transform(lookups, Lookup::key));
-    if (iterationCount++ < FREQUENCY_ITERATIONS) {
-      rows.forEach(row -> addFrequencyKeys(row, keys));
-    }
-    Map<GroupKey, GroupSummary> summaries = lookUpGroups(List.copyOf(keys));
-    for (Lookup lookup : lookups) {
-      lookup
-          .row()
-          .addGroup(
-              lookup.determinant(),
-              lookup.key(),
-              Objects.requireNonNull(summaries.get(lookup.key())));
-    }
-    exchangeBallots(rows, summaries);
-    return rows;
-  }
+  /**
+   * Passes each of this worker's active rows, with the winner of every vote on its disputed cells,
+   * to {@code rowConsumer}, which must not change the table.
+   */
+  void collectVotes(
+      Violations violations,
+      ActiveRowLoader.DetachFilter detachFilter,
+      Consumer<ActiveRow> rowConsumer) {
+    var dissentingRows = new BitSet();
+    violations
+        .localGroups()
+        .forEach(group -> Arrays.stream(group.rows()).forEach(dissentingRows::set));
+    long[] localChunkCount = {Math.ceilDiv(dissentingRows.cardinality(), chunkRowCount)};
+    int chunkCount = (int) exchange.reduceLongs(localChunkCount, Math::max)[0];
+    IntFunction<Chunk> chunkLoader =
+        index -> loadChunk(violations, detachFilter, row -> row % chunkCount == index);
 
-  private List<ActiveRow> findActiveRows(Violations violations) {
-    Map<Integer, ActiveRow> rows = new TreeMap<>();
-    for (GroupRows group : violations.localGroups()) {
-      for (int row : group.rows()) {
-        rows.computeIfAbsent(row, _ -> new ActiveRow(table, graph, row))
-            .addGroup(group.determinant(), group.key(), group.summary());
-      }
-    }
-    return rows.values().stream().filter(row -> !row.getDisputedColumns().isEmpty()).toList();
-  }
-
-  /** Returns the rules that give evidence on a disputed cell, and those that a detach can reach. */
-  private BitSet findRelevantRules(ActiveRow row, DetachFilter detachFilter) {
-    var relevantRules = new BitSet();
-    for (int column : row.getDisputedColumns().stream().toArray()) {
-      graph.getUpstreamRules(column).forEach(rule -> relevantRules.set(rule.index()));
-      graph.getDownstreamRules(column).forEach(rule -> relevantRules.set(rule.index()));
-      if (detachFilter.mayDetach(row.getIndex(), column)) {
-        for (Rule rule : table.getRuleSet().rules()) {
-          if (graph.hasPath(rule.dependent(), column)) {
-            relevantRules.set(rule.index());
-          }
-        }
-      }
-    }
-    return relevantRules;
-  }
-
-  private void addLookups(ActiveRow row, BitSet relevantRules, List<Lookup> lookups) {
-    for (Determinant determinant : counter.getDeterminants()) {
-      if (row.hasGroup(determinant)
-          || determinant.rules().stream().noneMatch(rule -> relevantRules.get(rule.index()))) {
-        continue;
-      }
-      Grouping grouping = determinant.grouping();
-      List<Value> key =
-          table.getKey(row.getIndex(), grouping.getKeyColumns(), grouping.getConditions());
-      if (key != null) {
-        lookups.add(new Lookup(row, determinant, new GroupKey(grouping, key)));
-      }
-    }
-  }
-
-  private void addFrequencyKeys(ActiveRow row, Set<GroupKey> keys) {
-    for (GroupVote vote : row.getVotes()) {
-      GroupKey key = createFrequencyKey(row, vote);
-      if (key != null) {
-        keys.add(key);
-      }
-    }
-  }
-
-  /** Returns the key that counts the row's value in the table, or null if no tie depends on it. */
-  private @Nullable GroupKey createFrequencyKey(ActiveRow row, GroupVote vote) {
-    if (!vote.listsAllValues() || !row.isNominee(vote)) {
-      return null;
-    }
-    int column = vote.getRule().dependent();
-    var grouping = new Grouping(List.of(column), List.of(), List.of(), table.getRuleSet().trusts());
-    return new GroupKey(grouping, List.of(Objects.requireNonNull(row.getValue(column))));
-  }
-
-  private Map<GroupKey, GroupSummary> lookUpGroups(List<GroupKey> keys) {
-    List<GroupSummary> summaries = counter.lookUpGroups(keys);
-    return IntStream.range(0, keys.size())
-        .boxed()
-        .collect(Collectors.toMap(keys::get, summaries::get));
-  }
-
-  private void exchangeBallots(List<ActiveRow> rows, Map<GroupKey, GroupSummary> summaries) {
     Map<Value, Ballot> ballots = new HashMap<>();
-    List<GroupVote> openVotes = new ArrayList<>();
-    for (ActiveRow row : rows) {
-      for (GroupVote vote : row.getVotes()) {
-        if (vote.isViolated() || row.getDisputedColumns().get(vote.getRule().dependent())) {
-          GroupSummary holders = summaries.get(createFrequencyKey(row, vote));
-          Ballot ballot = row.castBallot(vote, holders == null ? 0 : holders.rowCount());
-          ballots.merge(vote.getGroupId(), ballot, Ballot::combineWith);
-          openVotes.add(vote);
-        }
+    for (int index = 1; index < chunkCount; index++) {
+      castBallots(chunkLoader.apply(index), ballots);
+    }
+    Chunk firstChunk = chunkLoader.apply(0);
+    castBallots(firstChunk, ballots);
+    countsFrequencies = false;
+    Ballot.REDUCTION.reduceByKey(exchange, ballots);
+
+    for (int index = 0; index < chunkCount; index++) {
+      for (ActiveRow row : (index == 0 ? firstChunk : chunkLoader.apply(index)).rows()) {
+        row.getOpenVotes()
+            .forEach(
+                vote -> vote.setBallot(Objects.requireNonNull(ballots.get(vote.getGroupId()))));
+        rowConsumer.accept(row);
       }
     }
-    Ballot.REDUCTION.reduceByKey(exchange, ballots);
-    openVotes.forEach(
-        vote -> vote.setBallot(Objects.requireNonNull(ballots.get(vote.getGroupId()))));
+  }
+
+  private Chunk loadChunk(
+      Violations violations, ActiveRowLoader.DetachFilter detachFilter, IntPredicate isInChunk) {
+    var loader = new ActiveRowLoader(table, graph, counter);
+    List<ActiveRow> rows = loader.findActiveRows(violations, isInChunk);
+    List<GroupKey> frequencyKeys =
+        rows.stream()
+            .flatMap(row ->
+                row.getOpenVotes().stream().flatMap(vote -> createFrequencyKey(row, vote).stream()))
+            .toList();
+    List<GroupSummary> summaries = loader.addNeighbouringGroups(rows, detachFilter, frequencyKeys);
+    Map<GroupKey, Long> frequencies = new HashMap<>();
+    for (int i = 0; i < frequencyKeys.size(); i++) {
+      frequencies.put(frequencyKeys.get(i), summaries.get(i).rowCount());
+    }
+    return new Chunk(rows, frequencies);
+  }
+
+  /**
+   * Returns the key that counts the row's value in the table, if a tie depends on it. An input
+   * column is judged by its dependents instead: there, a frequent value is often another entity's.
+   */
+  private Optional<GroupKey> createFrequencyKey(ActiveRow row, GroupVote vote) {
+    int column = vote.getRule().dependent();
+    if (!countsFrequencies
+        || !graph.getDownstreamRules(column).isEmpty()
+        || !vote.listsAllValues()
+        || !row.isNominee(vote)) {
+      return Optional.empty();
+    }
+    var grouping = new Grouping(List.of(column), List.of(), List.of(), table.getRuleSet().trusts());
+    return Optional.of(
+        new GroupKey(grouping, List.of(Objects.requireNonNull(row.getValue(column)))));
+  }
+
+  private void castBallots(Chunk chunk, Map<Value, Ballot> ballots) {
+    for (ActiveRow row : chunk.rows()) {
+      for (GroupVote vote : row.getOpenVotes()) {
+        long frequency = createFrequencyKey(row, vote).map(chunk.frequencies()::get).orElse(0L);
+        ballots.merge(vote.getGroupId(), row.castBallot(vote, frequency), Ballot::combineWith);
+      }
+    }
   }
 }

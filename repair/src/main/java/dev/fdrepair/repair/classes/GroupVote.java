@@ -37,6 +37,7 @@ final class GroupVote {
   private final ColumnSummary counts;
   private final @Nullable Value leader;
   private Ballot ballot = new Ballot(0, 0, List.of());
+  private @Nullable RewriteCause voteCause;
 
   GroupVote(Rule rule, List<Value> key, GroupSummary summary) {
     this.rule = rule;
@@ -128,12 +129,16 @@ final class GroupVote {
   }
 
   /** Describes the rewrite of a dependent cell to the winner. */
-  RewriteCause createVoteCause() {
-    return new RewriteCause(
-        ClassIds.forGroup(rule, key, getWinner()),
-        rule.index(),
-        RewriteReason.VOTE,
-        createExplanation(getDecision()));
+  RewriteCause getVoteCause() {
+    if (voteCause == null) {
+      voteCause =
+          new RewriteCause(
+              ClassIds.forGroup(rule, key, getWinner()),
+              rule.index(),
+              RewriteReason.VOTE,
+              createExplanation(getDecision()));
+    }
+    return voteCause;
   }
 
   Explanation createExplanation(Decision decision) {

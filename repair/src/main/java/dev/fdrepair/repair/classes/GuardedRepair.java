@@ -6,7 +6,6 @@ import dev.fdrepair.repair.count.GroupCounter;
 import dev.fdrepair.repair.count.RowSelection;
 import dev.fdrepair.repair.count.Violations;
 import dev.fdrepair.repair.table.WorkingTable;
-import java.util.Arrays;
 import java.util.List;
 
 /**
@@ -17,11 +16,6 @@ import java.util.List;
  * of the rigid rules one value and then only set cells to NULL, so the stage terminates.
  */
 public final class GuardedRepair {
-  /** The voting iterations beyond one for each column that a rewrite can propagate through. */
-  private static final int EXTRA_VOTING_ITERATIONS = 6;
-
-  /** Voting ends after this many iterations that leave every rule's violation count unchanged. */
-  private static final int MAX_STALLED_ITERATIONS = 4;
 
   private final WorkingTable table;
   private final GroupCounter counter;
@@ -31,12 +25,13 @@ public final class GuardedRepair {
   private final RowResolver resolver;
   private final List<Integer> dependents;
 
-  public GuardedRepair(WorkingTable table, GroupCounter counter, Exchange exchange) {
+  public GuardedRepair(
+      WorkingTable table, GroupCounter counter, Exchange exchange, long memoryBudgetBytes) {
     this.table = table;
     this.counter = counter;
     this.exchange = exchange;
     protection = new Protection(table.getSchema(), table.getRuleSet());
-    election = new Election(table, protection.getGraph(), counter, exchange);
+    election = new Election(table, protection.getGraph(), counter, exchange, memoryBudgetBytes);
     resolver = new RowResolver(table, protection);
     dependents =
         table.getRuleSet().rules().stream().map(Rule::dependent).distinct().sorted().toList();
@@ -47,7 +42,8 @@ public final class GuardedRepair {
     Violations violations = runVotingIterations();
     while (!violations.isTableConsistent()) {
       if (!mergeRigidClasses(violations)) {
-        resolver.detachRows(election.collectVotes(violations, (_, _) -> true));
+        election.collectVotes(violations, (_, _) -> true, resolver::detachRow);
+        resolver.applyWrites();
       }
       violations = findViolations();
     }
@@ -55,17 +51,13 @@ public final class GuardedRepair {
 
   /** Returns the violations that are left. */
   private Violations runVotingIterations() {
-    int remainingIterations = dependents.size() + EXTRA_VOTING_ITERATIONS;
-    int stalledIterations = 0;
     Violations violations = findViolations();
+    var budget = new VotingBudget(dependents.size(), exchange.sumLongs(table.getRewriteCount())[0]);
     while (!violations.isTableConsistent()
-        && remainingIterations-- > 0
-        && stalledIterations < MAX_STALLED_ITERATIONS) {
-      resolver.resolveRows(election.collectVotes(violations, resolver::mayDetach));
-      long[] previousCounts = violations.groupCountsByRule();
+        && budget.tryStartIteration(violations.groupCountsByRule())) {
+      election.collectVotes(violations, resolver::mayDetach, resolver::resolveRow);
+      resolver.applyWrites();
       violations = findViolations();
-      stalledIterations =
-          Arrays.equals(previousCounts, violations.groupCountsByRule()) ? stalledIterations + 1 : 0;
     }
     return violations;
   }

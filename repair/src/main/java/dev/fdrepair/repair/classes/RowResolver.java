@@ -6,17 +6,13 @@ import dev.fdrepair.core.table.RewriteReason;
 import dev.fdrepair.repair.table.ClassIds;
 import dev.fdrepair.repair.table.RewriteCause;
 import dev.fdrepair.repair.table.WorkingTable;
-import it.unimi.dsi.fastutil.ints.Int2IntMap;
-import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
+import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collections;
 import java.util.Comparator;
-import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
-import java.util.Set;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -25,65 +21,51 @@ import org.jspecify.annotations.Nullable;
  * the row's frozen votes and on the row's own history, so the order of the rows is irrelevant.
  */
 final class RowResolver {
-  /** The iterations for which a row waits for its neighbours to change before it detaches. */
-  private static final int DETACH_DELAY = 1;
-
-  /** The iterations for which a row waits for a provisional or a merging group. */
-  private static final int MAX_IDLE_ITERATIONS = 2;
-
-  /** A cell that votes have rewritten this often keeps its value, which ends oscillations. */
-  private static final int MAX_VOTE_REWRITES = 2;
 
   private final WorkingTable table;
   private final Protection protection;
-  private final Map<Cell, Integer> voteRewriteCounts = new HashMap<>();
-  private final Set<Cell> detachedCells = new HashSet<>();
-  private Int2IntMap idleCountsByRow = new Int2IntOpenHashMap();
+  private final List<IntSet> fixedRowsByColumn = new ArrayList<>();
+  private final List<IntSet> detachedRowsByColumn = new ArrayList<>();
+  private final List<Write> queuedWrites = new ArrayList<>();
 
-  private record Cell(int row, int column) {}
+  /** The active rows that the previous iteration did not change. They wait no longer. */
+  private BitSet idleRows = new BitSet();
+
+  private BitSet nextIdleRows = new BitSet();
+
+  private record Write(int row, int column, @Nullable Value value, RewriteCause cause) {}
 
   RowResolver(WorkingTable table, Protection protection) {
     this.table = table;
     this.protection = protection;
+    for (int column = 0; column < table.getSchema().getColumnCount(); column++) {
+      fixedRowsByColumn.add(new IntOpenHashSet());
+      detachedRowsByColumn.add(new IntOpenHashSet());
+    }
   }
 
   boolean isDetached(int row, int column) {
-    return detachedCells.contains(new Cell(row, column));
+    return detachedRowsByColumn.get(column).contains(row);
   }
 
-  /** Whether {@link #resolveRows} can have a reason not to give the cell its group's winner. */
+  /** Whether {@link #resolveRow} can have a reason not to give the cell its group's winner. */
   boolean mayDetach(int row, int column) {
     return protection.getGraph().getUpstreamRules(column).size() > 1 || isFixed(row, column);
   }
 
-  /** Votes, merges or detaches each losing cell whose inputs are settled. */
-  void resolveRows(List<ActiveRow> rows) {
-    Int2IntMap nextIdleCounts = new Int2IntOpenHashMap();
-    for (ActiveRow row : rows) {
-      int idleCount = idleCountsByRow.get(row.getIndex());
-      if (!resolveRow(row, idleCount)) {
-        nextIdleCounts.put(row.getIndex(), idleCount + 1);
-      }
-    }
-    idleCountsByRow = nextIdleCounts;
-  }
-
-  /** Detaches each row from every group whose winner it does not hold. */
-  void detachRows(List<ActiveRow> rows) {
-    for (ActiveRow row : rows) {
-      var plan = new DetachPlan(protection, row);
-      row.getDisputedColumns().stream()
-          .forEach(
-              column -> plan.leaveConflictingGroups(row.getVotes(column), row.getValue(column)));
-      applyDetachPlan(row.getIndex(), plan);
-    }
-  }
-
-  /** Returns whether the row changed. A detach overrides a vote on the same cell. */
-  private boolean resolveRow(ActiveRow row, int idleCount) {
-    List<GroupVote> adoptedVotes = new ArrayList<>();
+  /** Detaches the row from every group whose winner it does not hold. */
+  void detachRow(ActiveRow row) {
     var plan = new DetachPlan(protection, row);
-    boolean mayWait = idleCount < MAX_IDLE_ITERATIONS;
+    row.getDisputedColumns().stream()
+        .forEach(column -> plan.leaveConflictingGroups(row.getVotes(column), row.getValue(column)));
+    queueDetach(row.getIndex(), plan);
+  }
+
+  /** Votes, merges or detaches each losing cell whose inputs are settled. */
+  void resolveRow(ActiveRow row) {
+    int previousWriteCount = queuedWrites.size();
+    var plan = new DetachPlan(protection, row);
+    boolean mayWait = !idleRows.get(row.getIndex());
     BitSet losingColumns = row.findLosingColumns();
     for (int column : losingColumns.stream().toArray()) {
       if (row.isDeferred(column, losingColumns) || (mayWait && losesProvisionalVote(row, column))) {
@@ -94,17 +76,28 @@ final class RowResolver {
       if (!isFixed(row.getIndex(), column)) {
         GroupVote cheapest = findCheapestVote(row, votes, value);
         if (!cheapest.hasWinner(value)) {
-          adoptedVotes.add(cheapest);
+          queueVote(row.getIndex(), cheapest);
           value = cheapest.getWinner();
         }
       }
-      if (idleCount >= DETACH_DELAY) {
-        plan.leaveConflictingGroups(votes, value);
+      plan.leaveConflictingGroups(votes, value);
+    }
+    queueDetach(row.getIndex(), plan);
+    nextIdleRows.set(row.getIndex(), queuedWrites.size() == previousWriteCount);
+  }
+
+  /** Ends the iteration. A detach overrides a vote on the same cell, because it is queued later. */
+  void applyWrites() {
+    for (Write write : queuedWrites) {
+      table.setValue(write.row(), write.column(), write.value(), write.cause());
+      fixedRowsByColumn.get(write.column()).add(write.row());
+      if (write.cause().reason() == RewriteReason.DETACH) {
+        detachedRowsByColumn.get(write.column()).add(write.row());
       }
     }
-    adoptedVotes.forEach(vote -> applyVote(row.getIndex(), vote));
-    applyDetachPlan(row.getIndex(), plan);
-    return !adoptedVotes.isEmpty() || !plan.getConflictsByColumn().isEmpty();
+    queuedWrites.clear();
+    idleRows = nextIdleRows;
+    nextIdleRows = new BitSet();
   }
 
   private static boolean losesProvisionalVote(ActiveRow row, int column) {
@@ -143,19 +136,17 @@ final class RowResolver {
         votes, Comparator.comparingLong(costFunction).thenComparing(GroupVote.STRENGTH_ORDER));
   }
 
+  /** A vote rewrites a cell at most once, which rules out oscillation. */
   private boolean isFixed(int row, int column) {
-    return protection.isProtected(column)
-        || isDetached(row, column)
-        || voteRewriteCounts.getOrDefault(new Cell(row, column), 0) >= MAX_VOTE_REWRITES;
+    return protection.isProtected(column) || fixedRowsByColumn.get(column).contains(row);
   }
 
-  private void applyVote(int row, GroupVote vote) {
-    int column = vote.getRule().dependent();
-    table.setValue(row, column, vote.getWinner(), vote.createVoteCause());
-    voteRewriteCounts.merge(new Cell(row, column), 1, Integer::sum);
+  private void queueVote(int row, GroupVote vote) {
+    queuedWrites.add(
+        new Write(row, vote.getRule().dependent(), vote.getWinner(), vote.getVoteCause()));
   }
 
-  private void applyDetachPlan(int row, DetachPlan plan) {
+  private void queueDetach(int row, DetachPlan plan) {
     plan.getConflictsByColumn()
         .forEach((column, conflict) -> {
           Rule rule = conflict.getRule();
@@ -164,16 +155,13 @@ final class RowResolver {
                   ? Decision.PROTECTED_DEPENDENT
                   : Decision.CONFLICTING_GROUPS;
           long classId = ClassIds.forRow(table.hashPrimaryKey(row), column, null);
-          table.setValue(
-              row,
-              column,
-              null,
+          var cause =
               new RewriteCause(
                   classId,
                   rule.index(),
                   RewriteReason.DETACH,
-                  conflict.createExplanation(decision)));
-          detachedCells.add(new Cell(row, column));
+                  conflict.createExplanation(decision));
+          queuedWrites.add(new Write(row, column, null, cause));
         });
   }
 }

@@ -9,6 +9,7 @@ import dev.fdrepair.core.table.ColumnVector;
 import dev.fdrepair.core.table.RowBatch;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Set;
 import java.util.function.Predicate;
@@ -21,6 +22,7 @@ import java.util.stream.Collectors;
 final class BatchGroups {
   private static final long HASH_SEED = 0x5EED;
   private static final int ABSENT = -1;
+  private static final long MAX_DENSE_SLOTS_PER_ROW = 2;
 
   private final RowBatch batch;
   private final int[] codes;
@@ -135,17 +137,21 @@ final class BatchGroups {
 
   /** Refines the groups by one more key column. */
   private void splitGroups(int column) {
-    int dictionarySize = readCodes(column).getDictionarySize();
-    var refinedGroups = new Long2IntOpenHashMap(Math.min(rows.length, dictionarySize));
-    refinedGroups.defaultReturnValue(ABSENT);
+    long dictionarySize = readCodes(column).getDictionarySize();
+    long pairCount = Math.max(1, firstRows.size()) * dictionarySize;
+    boolean isDense = pairCount <= MAX_DENSE_SLOTS_PER_ROW * codes.length;
+    int[] groupsBySlot = new int[isDense ? (int) pairCount : rows.length];
+    Arrays.fill(groupsBySlot, ABSENT);
+    var slotsByPair = new Long2IntOpenHashMap(isDense ? 0 : rows.length);
     firstRows.clear();
     for (int i = 0; i < rows.length; i++) {
-      long groupAndCode = ((long) groupsOfRows[i] << Integer.SIZE) | codes[rows[i]];
-      groupsOfRows[i] = refinedGroups.putIfAbsent(groupAndCode, firstRows.size());
-      if (groupsOfRows[i] == ABSENT) {
-        groupsOfRows[i] = firstRows.size();
+      long pair = groupsOfRows[i] * dictionarySize + codes[rows[i]];
+      int slot = isDense ? (int) pair : slotsByPair.mergeInt(pair, i, Math::min);
+      if (groupsBySlot[slot] == ABSENT) {
+        groupsBySlot[slot] = firstRows.size();
         firstRows.add(rows[i]);
       }
+      groupsOfRows[i] = groupsBySlot[slot];
     }
   }
 }

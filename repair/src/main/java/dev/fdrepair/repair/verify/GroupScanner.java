@@ -18,6 +18,7 @@ import java.util.Map;
 final class GroupScanner {
   private static final int SAMPLE_ROW_COUNT = 64;
   private static final int RECORD_OVERHEAD_BYTES = 4;
+  private static final byte[] EMPTY_BIT_SET = {};
 
   private final RuleSet ruleSet;
   private final List<Rule> rules;
@@ -74,26 +75,26 @@ final class GroupScanner {
     int[] rowCounts = groups.countRows();
     var chunks = new MessageWriter[range.getChunkCount()];
     Arrays.setAll(chunks, _ -> new MessageWriter());
-    var buffer = new MessageWriter();
-    var differingDependents = new BitSet();
+    var keyEncoder = new TupleEncoder(keyCells);
+    var dependentEncoder = new TupleEncoder(dependentCells);
+    var mixedGroups = new BitSet();
+    dependentCells.forEach(column -> mixedGroups.or(column.mixedGroups()));
     for (int group = 0; group < rowCounts.length; group++) {
-      for (int i = 0; i < dependentCells.size(); i++) {
-        differingDependents.set(i, dependentCells.get(i).mixedGroups().get(group));
-      }
       MessageWriter chunk = chunks[range.getChunkIndex(groups.getKeyHash(group))];
-      chunk.writeByteString(encodeCells(keyCells, group, buffer));
-      chunk.writeByteString(encodeCells(dependentCells, group, buffer));
-      chunk.writeByteString(differingDependents.toByteArray());
+      chunk.writeByteString(keyEncoder.encodeNextGroup());
+      chunk.writeByteString(dependentEncoder.encodeNextGroup());
+      chunk.writeByteString(
+          mixedGroups.get(group) ? encodeMixedColumns(dependentCells, group) : EMPTY_BIT_SET);
       chunk.writeVarint(rowCounts[group]);
     }
     return chunks;
   }
 
-  private static byte[] encodeCells(
-      List<BatchGroups.GroupColumn> columns, int group, MessageWriter buffer) {
-    for (BatchGroups.GroupColumn column : columns) {
-      buffer.writeValue(column.vector().decodeValue(column.firstCodes()[group]));
+  private static byte[] encodeMixedColumns(List<BatchGroups.GroupColumn> columns, int group) {
+    var mixedColumns = new BitSet();
+    for (int i = 0; i < columns.size(); i++) {
+      mixedColumns.set(i, columns.get(i).mixedGroups().get(group));
     }
-    return buffer.drainBytes();
+    return mixedColumns.toByteArray();
   }
 }

@@ -8,9 +8,9 @@ import dev.fdrepair.core.table.RewriteReason;
 import dev.fdrepair.repair.table.ClassIds;
 import dev.fdrepair.repair.table.RewriteCause;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Collections;
 import java.util.Comparator;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -26,14 +26,13 @@ import org.jspecify.annotations.Nullable;
 final class GuardedReference {
   private static final int EXTRA_VOTING_ITERATIONS = 6;
   private static final int MAX_STALLED_ITERATIONS = 4;
-  private static final int DETACH_DELAY = 1;
-  private static final int MAX_IDLE_ITERATIONS = 2;
-  private static final int MAX_VOTE_REWRITES = 2;
+  private static final int MIN_VOTING_ITERATIONS = 3;
+  private static final int REWRITES_PER_REMAINING_GROUP = 10_000;
   private static final long INFEASIBLE_COST = Integer.MAX_VALUE;
 
   private final ReferenceTable table;
-  private final Map<Integer, Integer> idleCountsByRow = new HashMap<>();
-  private final Map<Cell, Integer> voteRewriteCounts = new HashMap<>();
+  private final BitSet idleRows = new BitSet();
+  private final Set<Cell> votedCells = new HashSet<>();
   private final Set<Cell> detachedCells = new HashSet<>();
   private Iteration iteration;
 
@@ -47,14 +46,7 @@ final class GuardedReference {
   }
 
   void repairTable() {
-    long limit =
-        table.rules().stream().map(Rule::dependent).distinct().count() + EXTRA_VOTING_ITERATIONS;
-    for (int stalledCount = 0;
-        isViolated() && limit-- > 0 && stalledCount < MAX_STALLED_ITERATIONS; ) {
-      List<Long> previousCounts = countViolatingGroups();
-      runIteration(this::decideRow);
-      stalledCount = previousCounts.equals(countViolatingGroups()) ? stalledCount + 1 : 0;
-    }
+    runVotingIterations();
     List<Rule> rigidRules = table.rules().stream().filter(table::isRigid).toList();
     while (isViolated()) {
       if (rigidRules.stream().anyMatch(table::isViolated)) {
@@ -68,6 +60,21 @@ final class GuardedReference {
     }
   }
 
+  private void runVotingIterations() {
+    long limit =
+        table.rules().stream().map(Rule::dependent).distinct().count() + EXTRA_VOTING_ITERATIONS;
+    int negligibleGroupCount = table.cells().getRewriteCount() / REWRITES_PER_REMAINING_GROUP;
+    for (int i = 0, stalledCount = 0; i < limit && stalledCount < MAX_STALLED_ITERATIONS; i++) {
+      List<Long> groupCounts = countViolatingGroups();
+      long groupCount = groupCounts.stream().mapToLong(count -> count).sum();
+      if (groupCount <= (i < MIN_VOTING_ITERATIONS ? 0 : negligibleGroupCount)) {
+        return;
+      }
+      runIteration(this::decideRow);
+      stalledCount = groupCounts.equals(countViolatingGroups()) ? stalledCount + 1 : 0;
+    }
+  }
+
   private void runIteration(Function<Integer, List<Write>> decision) {
     for (Write write : table.rows().stream().map(decision).flatMap(List::stream).toList()) {
       table
@@ -76,19 +83,19 @@ final class GuardedReference {
       if (write.cause().reason() == RewriteReason.DETACH) {
         detachedCells.add(write.cell());
       } else {
-        voteRewriteCounts.merge(write.cell(), 1, Integer::sum);
+        votedCells.add(write.cell());
       }
     }
     iteration = new Iteration(table, false);
   }
 
   private List<Write> decideRow(int row) {
-    int idleCount = idleCountsByRow.getOrDefault(row, 0);
+
     List<Write> writes = new ArrayList<>();
     Map<Integer, Write> nulls = new TreeMap<>();
     for (int column : iteration.findLosingColumns(row)) {
       var cell = new Cell(row, column);
-      List<Group> groups = findBindingGroups(cell, idleCount < MAX_IDLE_ITERATIONS);
+      List<Group> groups = findBindingGroups(cell, !idleRows.get(row));
       Value value = table.getValue(row, column);
       Optional<Group> cheapest =
           groups.stream()
@@ -107,13 +114,10 @@ final class GuardedReference {
                     group.rule,
                     RewriteReason.VOTE)));
       }
-      if (idleCount >= DETACH_DELAY) {
-        leaveConflictingGroups(row, groups, value, nulls);
-      }
+      leaveConflictingGroups(row, groups, value, nulls);
     }
     writes.addAll(nulls.values());
-    idleCountsByRow.put(
-        row, writes.isEmpty() && !iteration.findDisputedColumns(row).isEmpty() ? idleCount + 1 : 0);
+    idleRows.set(row, writes.isEmpty() && !iteration.findDisputedColumns(row).isEmpty());
     return writes;
   }
 
@@ -216,7 +220,7 @@ final class GuardedReference {
   private boolean isFixed(Cell cell) {
     return table.isProtected(cell.column())
         || detachedCells.contains(cell)
-        || voteRewriteCounts.getOrDefault(cell, 0) >= MAX_VOTE_REWRITES;
+        || votedCells.contains(cell);
   }
 
   private boolean isViolated() {

@@ -118,6 +118,7 @@ final class Iteration {
   private long countFrequency(int row, Group group) {
     Value value = Objects.requireNonNull(getDependent(row, group));
     if (!countsFrequencies
+        || !table.graph().getDownstreamRules(group.rule.dependent()).isEmpty()
         || group.values.size() > ColumnSummary.TOP_VALUE_COUNT
         || table.cells().isIgnored(group.rule.dependent(), value)) {
       return 0;

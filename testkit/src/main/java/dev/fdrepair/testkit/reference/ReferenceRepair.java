@@ -7,9 +7,8 @@ import dev.fdrepair.core.rules.RuleSet;
 import dev.fdrepair.core.table.Rewrite;
 import dev.fdrepair.core.table.RowBatch;
 import dev.fdrepair.repair.RepairPolicy;
-import dev.fdrepair.repair.count.CountOptions;
-import dev.fdrepair.repair.count.GroupCounter;
 import dev.fdrepair.repair.inference.InferenceStage;
+import dev.fdrepair.repair.local.HashMapGroupCounter;
 import dev.fdrepair.repair.local.InMemoryCluster;
 import dev.fdrepair.repair.table.WorkingTable;
 import java.util.List;
@@ -42,11 +41,9 @@ public final class ReferenceRepair {
     try (Scheduler scheduler = Environment.createReal().scheduler()) {
       var _ =
           new InMemoryCluster(scheduler, 1)
-              .runJob(exchange -> {
-                GroupCounter counter =
-                    GroupCounter.create(table, exchange, scheduler, CountOptions.createDefault(0));
-                return InferenceStage.repairRows(table, counter, exchange, scheduler);
-              });
+              .runJob(exchange ->
+                  InferenceStage.repairRows(
+                      table, new HashMapGroupCounter(table), exchange, scheduler));
     }
   }
 }

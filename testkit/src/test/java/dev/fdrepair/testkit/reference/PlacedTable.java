@@ -14,8 +14,8 @@ import java.util.SplittableRandom;
 import java.util.function.Function;
 
 /** A table's rows, spread at random over workers and batches, with deleted rows between them. */
-record PlacedTable(RandomTable table, List<List<RowBatch>> batchesByWorker) {
-  private static final long MEMORY_BUDGET_BYTES = 1 << 20;
+record PlacedTable(
+    RandomTable table, List<List<RowBatch>> batchesByWorker, long memoryBudgetBytes) {
 
   static PlacedTable placeRows(RandomTable table, SplittableRandom random) {
     int workerCount = random.nextInt(1, 8);
@@ -34,7 +34,8 @@ record PlacedTable(RandomTable table, List<List<RowBatch>> batchesByWorker) {
       }
       batches.add(table.createBatch(rows).withDeletedRows(deletedRows));
     }
-    return new PlacedTable(table, Lists.partition(batches, batchesPerWorker));
+    return new PlacedTable(
+        table, Lists.partition(batches, batchesPerWorker), 1L << random.nextInt(15, 25));
   }
 
   /** Returns each worker's result. */
@@ -49,7 +50,7 @@ record PlacedTable(RandomTable table, List<List<RowBatch>> batchesByWorker) {
                     batchesByWorker.get(exchange.getWorkerIndex()),
                     exchange,
                     scheduler,
-                    MEMORY_BUDGET_BYTES,
+                    memoryBudgetBytes,
                     _ -> {})));
   }
 }

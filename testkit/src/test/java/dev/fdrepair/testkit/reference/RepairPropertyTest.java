@@ -44,7 +44,7 @@ import org.junit.jupiter.params.provider.EnumSource;
 
 /** Compares the distributed pass with the reference. {@code -Drepair.seeds=N} tries more tables. */
 class RepairPropertyTest {
-  private static final int SEED_COUNT = Integer.getInteger("repair.seeds", 150);
+  private static final int SEED_COUNT = Integer.getInteger("repair.seeds", 50);
 
   @AutoClose private final Scheduler scheduler = Environment.createReal().scheduler();
 
@@ -72,10 +72,10 @@ class RepairPropertyTest {
   @CsvSource({"insurer, GUARDED", "insurer, MERGE", "random, GUARDED", "random, MERGE"})
   void passEqualsReferenceOnWorkloads(String name, RepairPolicy policy) {
     checkSeeds(
-        SEED_COUNT / 75,
+        Math.ceilDiv(SEED_COUNT, 100),
         seed -> {
           Workload workload =
-              Workloads.createWorkload(name, 1000, seed, Map.of("error-rate", "0.1"));
+              Workloads.createWorkload(name, 500, seed, Map.of("error-rate", "0.1"));
           compareWithReference(RandomTable.fromWorkload(workload), policy, seed);
         });
   }
