@@ -85,7 +85,7 @@ public record LocalNode(ClusterDirectory directory, int nodeId) {
   }
 
   /** Throws UNAVAILABLE, with the node's last message, if its process has ended. */
-  void checkRunning() {
+  public void checkRunning() {
     if (isRunning()) {
       return;
     }

@@ -54,10 +54,11 @@ public final class NodeJvm {
   public static List<String> buildCommand(
       NodeOptions options, int localNodeCount, List<String> arguments) {
     List<String> command = new ArrayList<>();
-    command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
+    command.add(getJavaExecutable());
     command.addAll(
         getMemoryOptions(options.heapBytes().orElseGet(() -> getDefaultHeapBytes(localNodeCount))));
     command.addAll(getProcessorOptions(localNodeCount));
+    command.addAll(getStartupCacheOptions());
     command.add("--enable-native-access=ALL-UNNAMED");
     command.add("--sun-misc-unsafe-memory-access=allow");
     command.add("-D" + NODE_JVM_PROPERTY + "=true");
@@ -72,12 +73,16 @@ public final class NodeJvm {
     return command;
   }
 
+  public static String getJavaExecutable() {
+    return Path.of(System.getProperty("java.home"), "bin", "java").toString();
+  }
+
   /** The class path is not an argument, so that the node's id stays visible in a process list. */
   public static Map<String, String> getEnvironment() {
     return Map.of("CLASSPATH", System.getProperty("java.class.path"));
   }
 
-  static List<String> getMemoryOptions(long heapBytes) {
+  private static List<String> getMemoryOptions(long heapBytes) {
     if (heapBytes < MIN_HEAP_BYTES) {
       throw new FdRepairException(
           ErrorCode.INVALID_INPUT,
@@ -110,6 +115,13 @@ public final class NodeJvm {
     return localNodeCount > MAX_OPTIMIZED_NODES_PER_CORE * coreCount
         ? List.of(processorCount, "-XX:TieredStopAtLevel=1")
         : List.of(processorCount);
+  }
+
+  /** A node uses the start-up cache that the launcher script has given to this process. */
+  private static List<String> getStartupCacheOptions() {
+    return ManagementFactory.getRuntimeMXBean().getInputArguments().stream()
+        .filter(option -> option.startsWith("-XX:AOTCache="))
+        .toList();
   }
 
   private static long getDefaultHeapBytes(int localNodeCount) {

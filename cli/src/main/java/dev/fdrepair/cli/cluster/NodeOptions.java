@@ -20,6 +20,10 @@ public record NodeOptions(
   public static final NodeOptions TEMPORARY =
       new NodeOptions(OptionalLong.empty(), true, List.of());
 
+  /** Temporary nodes for a small table, which end before the optimizing compiler would pay off. */
+  public static final NodeOptions SHORT_LIVED =
+      TEMPORARY.withJvmOptions(List.of("-XX:TieredStopAtLevel=1"));
+
   public NodeOptions withHeapBytes(long newHeapBytes) {
     return new NodeOptions(OptionalLong.of(newHeapBytes), exitsWithParent, jvmOptions);
   }

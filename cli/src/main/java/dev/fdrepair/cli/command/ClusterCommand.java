@@ -25,7 +25,8 @@ import picocli.CommandLine.Option;
       ClusterStartCommand.class,
       ClusterCommand.StatusCommand.class,
       ClusterCommand.StopCommand.class,
-      ClusterCommand.InitCommand.class
+      ClusterCommand.InitCommand.class,
+      ReplaceNodeCommand.class
     })
 final class ClusterCommand {
   @Option(

@@ -21,6 +21,8 @@ import picocli.CommandLine.Option;
 
 /** The options with which {@code run} and {@code check} load files into a temporary cluster. */
 final class TemporaryTableOptions {
+  private static final long MAX_SMALL_INPUT_BYTES = 32 << 20;
+
   @Option(
       names = "--key",
       paramLabel = "COLUMNS",
@@ -63,7 +65,9 @@ final class TemporaryTableOptions {
       LocalCluster cluster =
           LocalCluster.create(directory.getPath(), nodeCount, OptionalInt.empty());
       directory.setBeforeDeletion(cluster::kill);
-      cluster.start(NodeOptions.TEMPORARY, terminal::printProgress);
+      boolean isSmall = input.files().getByteCount() <= MAX_SMALL_INPUT_BYTES;
+      cluster.start(
+          isSmall ? NodeOptions.SHORT_LIVED : NodeOptions.TEMPORARY, terminal::printProgress);
       try (FdRepairClient client = Clients.connect(cluster.getDirectory())) {
         client
             .getLoader()

@@ -54,6 +54,10 @@ public final class InputFiles implements RowSource {
     }
   }
 
+  public long getByteCount() {
+    return files.stream().mapToLong(file -> file.getPath().toFile().length()).sum();
+  }
+
   public List<TableFile> getFiles() {
     return Collections.unmodifiableList(files);
   }

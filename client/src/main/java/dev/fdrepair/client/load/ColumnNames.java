@@ -1,5 +1,6 @@
 package dev.fdrepair.client.load;
 
+import dev.fdrepair.core.ColumnMatcher;
 import dev.fdrepair.core.ErrorCode;
 import dev.fdrepair.core.FdRepairException;
 import java.util.LinkedHashSet;

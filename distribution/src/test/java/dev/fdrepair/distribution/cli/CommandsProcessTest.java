@@ -6,6 +6,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.fdrepair.cli.cluster.LocalCluster;
+import dev.fdrepair.cli.cluster.LocalNode;
+import dev.fdrepair.core.env.FileSystemDisk;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -86,6 +88,21 @@ class CommandsProcessTest {
         .contains("4,78701,Austin");
     assertThat(cluster.runCommand(0, "rules show durable").stdout()).isEqualTo("zip -> city\n");
     assertThat(cluster.readOutput("log durable --pass 1")).hasSize(1).isEqualTo(log);
+  }
+
+  @Test
+  void rebuildsANodeThatLostItsDisk() throws IOException {
+    cluster.createTable("rebuilt", DIRTY_CSV, "zip -> city");
+    LocalNode node = LocalCluster.open(directory.resolve("cluster")).getNode(2);
+    node.kill();
+    new FileSystemDisk().deleteRecursively(node.getDataDirectory());
+
+    assertThat(cluster.runJson("cluster replace-node 2").get("rebuilt").asBoolean()).isTrue();
+
+    JsonNode status = cluster.runJson("cluster status").at("/nodes/2");
+    assertThat(status.get("state").asText()).isEqualTo("up");
+    assertThat(status.get("pid").asLong()).isEqualTo(node.findProcess().orElseThrow().pid());
+    assertThat(cluster.readOutput("export rebuilt")).isEqualTo(DIRTY_ROWS);
   }
 
   @Test
