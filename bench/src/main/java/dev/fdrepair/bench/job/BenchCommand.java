@@ -21,7 +21,7 @@ import picocli.CommandLine.Option;
 @Command(
     name = "bench",
     description = "Time one full pass over a generated table under load, and check the result.",
-    subcommands = {AuditCommand.class, EngineBenchmarks.class})
+    subcommands = {AuditCommand.class, ChurnCommand.class, EngineBenchmarks.class})
 public final class BenchCommand implements PluginCommand {
   @Mixin WorkloadOptions workload = new WorkloadOptions();
   @Mixin JobOptions job = new JobOptions();

@@ -6,6 +6,7 @@ import dev.fdrepair.client.table.Mutation;
 import dev.fdrepair.client.table.Row;
 import dev.fdrepair.client.table.Table;
 import dev.fdrepair.core.Hashes;
+import dev.fdrepair.core.Value;
 import dev.fdrepair.core.rules.Rule;
 import dev.fdrepair.workload.Workload;
 import java.util.List;
@@ -48,12 +49,20 @@ final class LiveTraffic {
 
   CompletableFuture<?> sendWrite() {
     long rowId = drawRowId();
+    int column = drawColumn();
+    return writeCell(rowId, column, workload.getDirtyRow(rowId)[column]);
+  }
+
+  int drawColumn() {
+    return writableColumns[ThreadLocalRandom.current().nextInt(writableColumns.length)];
+  }
+
+  CompletableFuture<?> writeCell(long rowId, int column, @Nullable Value value) {
     long writeId = history.beginWrite(rowId);
-    int column = writableColumns[ThreadLocalRandom.current().nextInt(writableColumns.length)];
     Mutation mutation =
         Mutation.put(getKey(rowId))
             .set(GeneratedRowProvider.WRITE_ID_COLUMN, Long.toString(writeId))
-            .setValue(table.getSchema().getColumnName(column), workload.getDirtyRow(rowId)[column]);
+            .setValue(table.getSchema().getColumnName(column), value);
     return table.writeAsync(mutation).thenRun(() -> history.acknowledgeWrite(rowId, writeId));
   }
 

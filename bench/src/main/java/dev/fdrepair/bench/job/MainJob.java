@@ -64,7 +64,7 @@ final class MainJob {
     return new JobReport(setup, measurement, checkResult(table, traffic, measurement.pass()));
   }
 
-  private void loadTable() {
+  void loadTable() {
     if (client.getAdminClient().findTable(tableName).isPresent()) {
       throw new FdRepairException(
           ErrorCode.TABLE_EXISTS,

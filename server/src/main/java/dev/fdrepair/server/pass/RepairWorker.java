@@ -109,13 +109,14 @@ public final class RepairWorker {
     int firstBatch = 0;
     for (LocalSnapshots.Part part : input.parts()) {
       int endBatch = firstBatch + part.snapshot().getBatches().size();
-      stagings.add(stagePatch(part, result.rewritesByBatch().subList(firstBatch, endBatch)));
+      stagings.add(replicatePatch(part, result.rewritesByBatch().subList(firstBatch, endBatch)));
       firstBatch = endBatch;
     }
     return CompletableFuture.allOf(stagings.toArray(CompletableFuture<?>[]::new));
   }
 
-  private CompletableFuture<?> stagePatch(LocalSnapshots.Part part, List<List<Rewrite>> rewrites) {
+  private CompletableFuture<?> replicatePatch(
+      LocalSnapshots.Part part, List<List<Rewrite>> rewrites) {
     Scheduler scheduler = input.context().scheduler();
     List<RowBatch> batches = part.snapshot().getBatches();
     return part.shard()

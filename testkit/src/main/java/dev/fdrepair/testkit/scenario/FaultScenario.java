@@ -12,6 +12,7 @@ import dev.fdrepair.testkit.history.HistoryTable;
 import dev.fdrepair.testkit.history.HistoryWorkload;
 import dev.fdrepair.testkit.history.JavaHistoryClient;
 import dev.fdrepair.testkit.history.Promise;
+import dev.fdrepair.testkit.history.PromiseViolation;
 import dev.fdrepair.testkit.sim.Simulation;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -19,6 +20,7 @@ import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 
 /**
@@ -33,11 +35,16 @@ public final class FaultScenario {
   private static final List<Integer> SNAPSHOT_INTERVALS = List.of(10, 40, 20_000);
 
   private static final List<String> OPERATION_METHOD_PREFIXES =
-      List.of("shard.appendCommand", "shard.stageUndo", "job.", "load.");
+      List.of(SimulatedFaultInjector.COORDINATION_METHOD, "shard.stageUndo", "job.", "load.");
 
   /** About the number of operation requests in one pass. */
   private static final int MAX_TRIGGER_REQUEST_COUNT = 40;
 
+  /** After this time the replicas of a silent node are rebuilt on other nodes. */
+  private static final Duration REBUILD_DELAY = Duration.ofSeconds(60);
+
+  private static final int FAULTS_PER_REBUILD = 8;
+  private static final Duration SCENARIO_TIMEOUT = Duration.ofMinutes(6);
   private static final int MAX_FAULT_COUNT = 5;
   private static final Duration MAX_FAULT_DURATION = Duration.ofSeconds(6);
   private static final Duration MAX_FAULT_DELAY = Duration.ofSeconds(3);
@@ -64,20 +71,24 @@ public final class FaultScenario {
     this.injector = new SimulatedFaultInjector(simulation, cluster);
   }
 
-  /** Runs the scenario of {@code seed} on a virtual thread, where task switches are cheapest. */
   public static ScenarioResult runSeed(long seed) {
-    return CompletableFuture.supplyAsync(() -> simulateSeed(seed), Thread::startVirtualThread)
+    return runSeed(seed, List.of(SimulatedFault.values()));
+  }
+
+  /** Runs the scenario on a virtual thread, where task switches are cheapest. */
+  static ScenarioResult runSeed(long seed, List<SimulatedFault> possibleFaults) {
+    return CompletableFuture.supplyAsync(
+            () -> simulateSeed(seed, possibleFaults), Thread::startVirtualThread)
         .join();
   }
 
-  private static ScenarioResult simulateSeed(long seed) {
+  private static ScenarioResult simulateSeed(long seed, List<SimulatedFault> possibleFaults) {
     List<String> failures = new ArrayList<>();
     try (var simulation = new Simulation(seed);
         var _ = new ErrorLogCollector(failures)) {
       var scenario = new FaultScenario(simulation);
       try {
-        HistoryChecker.findViolations(scenario.recordHistory())
-            .forEach(violation -> failures.add(violation.toString()));
+        scenario.checkPromises(possibleFaults, violation -> failures.add(violation.toString()));
       } catch (RuntimeException | AssertionError failure) {
         failures.add(Throwables.getStackTraceAsString(failure));
       }
@@ -86,8 +97,14 @@ public final class FaultScenario {
     }
   }
 
-  private History recordHistory() {
+  private void checkPromises(
+      List<SimulatedFault> possibleFaults, Consumer<PromiseViolation> violationListener) {
     simulation.getNetwork().setRequestListener(this::countRequest);
+    simulation.schedule(
+        SCENARIO_TIMEOUT,
+        () -> {
+          throw new AssertionError("the scenario has not ended after " + SCENARIO_TIMEOUT);
+        });
     cluster.awaitReady();
     FdRepairClient client = cluster.connectClient(cluster.startClientProcess());
     var options =
@@ -95,15 +112,15 @@ public final class FaultScenario {
             TABLE, random.nextLong(), WRITES_PER_SECOND, READS_PER_SECOND, OPERATION_DELAY);
     HistoryWorkload workload = HistoryWorkload.start(client, options, JavaHistoryClient::new);
     for (int remaining = random.nextInt(2, MAX_FAULT_COUNT + 1); remaining > 0; remaining--) {
-      injectFault(chooseElement(random, List.of(SimulatedFault.values())));
+      injectFault(chooseElement(random, possibleFaults));
     }
     awaitRecovery();
     History history = workload.finish();
+    HistoryChecker.findViolations(history).forEach(violationListener);
     runFinalPass(client.getPassClient());
     counts.put("acknowledged writes", history.getAcknowledgedWriteCount());
     counts.put("committed passes and undos", (long) history.getCommittedPasses().size());
     counts.put("simulated seconds", Duration.ofNanos(simulation.getNanoTime()).toSeconds());
-    return history;
   }
 
   private void injectFault(SimulatedFault fault) {
@@ -118,6 +135,12 @@ public final class FaultScenario {
             ? coordinatorId
             : random.nextInt(cluster.getNodeCount());
     Duration duration = chooseDuration(MAX_FAULT_DURATION);
+    if (fault.removesOneNode()
+        && cluster.getNodeCount() > 3
+        && random.nextInt(FAULTS_PER_REBUILD) == 0) {
+      duration = duration.plus(REBUILD_DELAY);
+      counts.merge("outages that start a rebuild", 1L, Long::sum);
+    }
     faults.add(
         "%.3f s: %s of node %d for %d ms"
             .formatted(simulation.getNanoTime() / 1e9, fault, nodeId, duration.toMillis()));
@@ -135,7 +158,7 @@ public final class FaultScenario {
   }
 
   private void awaitRecovery() {
-    simulation.runUntil(() -> !injector.hasActiveFault(), Duration.ofMinutes(1));
+    simulation.runUntil(() -> !injector.hasActiveFault(), SCENARIO_TIMEOUT);
     cluster.awaitReady();
   }
 

@@ -17,6 +17,11 @@ enum SimulatedFault {
   MESSAGE_LOSS,
   /** Long random delays, which reorder the messages. */
   MESSAGE_DELAY,
+  /**
+   * Markers, prepares and decisions reach the shards far apart, while rows are served at full
+   * speed.
+   */
+  SLOW_COORDINATION,
   CLOCK_SKEW,
   FULL_DISK,
   EMPTY_DISK,
@@ -25,6 +30,10 @@ enum SimulatedFault {
   /** A node with an old disk and a lagging node are a majority while the third node is down. */
   STALE_MAJORITY,
   CORRUPT_SEGMENTS;
+
+  boolean removesOneNode() {
+    return this == KILL || this == PAUSE || this == ISOLATION;
+  }
 
   /** Whether the fault destroys synced data, which the cluster tolerates on one node at a time. */
   boolean destroysData() {

@@ -17,6 +17,9 @@ import java.util.stream.IntStream;
 
 /** Starts faults and schedules their ends. Faults may overlap. */
 final class SimulatedFaultInjector {
+  /** The method that carries an operation's steps to the shards. */
+  static final String COORDINATION_METHOD = "shard.appendCommand";
+
   private static final int MAX_WRITES_BEFORE_POWER_LOSS = 12;
   private static final double MAX_LOSS_RATE = 0.3;
   private static final double ONE_WAY_LINK_SHARE = 0.3;
@@ -55,6 +58,7 @@ final class SimulatedFaultInjector {
           case ONE_WAY_PARTITIONS -> blockRandomLinks();
           case MESSAGE_LOSS -> loseMessages();
           case MESSAGE_DELAY -> delayMessages();
+          case SLOW_COORDINATION -> delayCoordination();
           case CLOCK_SKEW -> skewClock(nodeId);
           case FULL_DISK -> fillDisk(nodeId);
           case EMPTY_DISK -> replaceDiskAtEnd(nodeId, simulation.createDisk());
@@ -117,6 +121,16 @@ final class SimulatedFaultInjector {
         .getNetwork()
         .setMaxDelay(Duration.ofMillis(random.nextInt(MAX_MESSAGE_DELAY_MILLIS)));
     return () -> simulation.getNetwork().setMaxDelay(NORMAL_MESSAGE_DELAY);
+  }
+
+  private Runnable delayCoordination() {
+    simulation
+        .getNetwork()
+        .setRequestDelays(method ->
+            method.equals(COORDINATION_METHOD)
+                ? Duration.ofMillis(random.nextInt(MAX_MESSAGE_DELAY_MILLIS))
+                : Duration.ZERO);
+    return () -> simulation.getNetwork().setRequestDelays(_ -> Duration.ZERO);
   }
 
   private Runnable skewClock(int nodeId) {

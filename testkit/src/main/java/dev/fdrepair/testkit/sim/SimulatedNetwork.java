@@ -5,6 +5,7 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** Delivers messages between simulated processes with random delays, which also reorder them. */
@@ -19,6 +20,7 @@ public final class SimulatedNetwork {
   private final Map<Integer, SimulatedProcess> processes = new HashMap<>();
   private LinkFilter blockedLinks = (_, _) -> false;
   private Consumer<String> requestListener = _ -> {};
+  private Function<String, Duration> requestDelays = _ -> Duration.ZERO;
   private double lossRate;
   private Duration maxDelay = Duration.ofMillis(1);
 
@@ -60,8 +62,20 @@ public final class SimulatedNetwork {
     requestListener = listener;
   }
 
-  void reportRequest(String methodName) {
+  /** Holds each request back for the time that {@code delays} returns for its method name. */
+  public void setRequestDelays(Function<String, Duration> delays) {
+    requestDelays = delays;
+  }
+
+  /** Reports a request, and runs {@code transmission} after that request's extra delay. */
+  void startRequest(String methodName, Runnable transmission) {
     requestListener.accept(methodName);
+    Duration delay = requestDelays.apply(methodName);
+    if (delay.isZero()) {
+      transmission.run();
+    } else {
+      simulation.schedule(delay, transmission);
+    }
   }
 
   void attachProcess(SimulatedProcess process) {

@@ -112,9 +112,14 @@ public final class SimulatedTransport implements Transport {
   private void sendRequest(Request request) {
     if (!isClosed()) {
       countTraffic(request.method(), request.payload().size(), 0);
-      network.reportRequest(request.method().name());
-      network.transmitMessage(
-          endpointId, request.targetId(), () -> deliverRequest(request), request::reportLoss);
+      network.startRequest(
+          request.method().name(),
+          () ->
+              network.transmitMessage(
+                  endpointId,
+                  request.targetId(),
+                  () -> deliverRequest(request),
+                  request::reportLoss));
     }
   }
 

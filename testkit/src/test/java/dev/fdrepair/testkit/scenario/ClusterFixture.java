@@ -1,0 +1,82 @@
+package dev.fdrepair.testkit.scenario;
+
+import dev.fdrepair.client.FdRepairClient;
+import dev.fdrepair.client.admin.AdminClient;
+import dev.fdrepair.client.admin.PassClient;
+import dev.fdrepair.client.admin.proto.Pass;
+import dev.fdrepair.client.load.LoadRequest;
+import dev.fdrepair.testkit.history.ListRowSource;
+import dev.fdrepair.testkit.sim.Simulation;
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.IntStream;
+
+/** A ready simulated cluster with a client, for tests that script their own faults. */
+final class ClusterFixture implements AutoCloseable {
+  static final String TABLE = "contacts";
+
+  private static final int SNAPSHOT_INTERVAL = 200;
+
+  final Simulation simulation;
+  final SimulatedCluster cluster;
+  final FdRepairClient client;
+  final AdminClient admin;
+  final PassClient passes;
+
+  ClusterFixture(long seed, int nodeCount) {
+    simulation = new Simulation(seed);
+    cluster = new SimulatedCluster(simulation, nodeCount, SNAPSHOT_INTERVAL);
+    cluster.awaitReady();
+    client = cluster.connectClient(cluster.startClientProcess());
+    admin = client.getAdminClient();
+    passes = client.getPassClient();
+    while (!admin.getClusterStatus().getReady()) {
+      simulation.runFor(Duration.ofMillis(100));
+    }
+  }
+
+  /** Upserts {@code rows}. The first column is the key. */
+  void loadRows(List<String> columns, List<List<String>> rows) {
+    var request = LoadRequest.of(TABLE, columns.subList(0, 1), List.of());
+    var _ = client.getLoader().loadRows(request, new ListRowSource(columns, rows), _ -> {});
+  }
+
+  /** Loads {@code groupCount} zips of five rows. The first row of each has the city "wrong". */
+  void loadDirtyTable(int groupCount) {
+    loadRows(
+        List.of("id", "zip", "city"),
+        IntStream.range(0, 5 * groupCount)
+            .mapToObj(row ->
+                List.of(
+                    Integer.toString(row),
+                    "zip" + row / 5,
+                    row % 5 == 0 ? "wrong" : "city" + row / 5))
+            .toList());
+    admin.setRules(TABLE, "zip -> city\nprotect zip");
+  }
+
+  long countViolations() {
+    return passes.verifyTable(TABLE, 0, _ -> {}).getViolations();
+  }
+
+  Pass awaitPass(int number) {
+    return passes.awaitPass(TABLE, number, _ -> {});
+  }
+
+  /** Runs {@code action} once, directly after the next request for {@code methodName} is sent. */
+  void runOnNextRequest(String methodName, Runnable action) {
+    simulation
+        .getNetwork()
+        .setRequestListener(name -> {
+          if (name.equals(methodName)) {
+            simulation.getNetwork().setRequestListener(_ -> {});
+            simulation.schedule(Duration.ZERO, action);
+          }
+        });
+  }
+
+  @Override
+  public void close() {
+    simulation.close();
+  }
+}

@@ -1,0 +1,35 @@
+package dev.fdrepair.testkit.scenario;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+class FaultScenarioTest {
+  static LongStream listSeeds() {
+    return LongStream.rangeClosed(1, 16);
+  }
+
+  @ParameterizedTest
+  @MethodSource("listSeeds")
+  void promisesHoldAndTheClusterRecovers(long seed) {
+    ScenarioResult result = FaultScenario.runSeed(seed);
+
+    assertThat(result.failures()).as("%s", result).isEmpty();
+    assertThat(result.counts().get("acknowledged writes")).isPositive();
+  }
+
+  /** The second run has other identity hash codes, even for enum constants and classes. */
+  @Test
+  void seedDeterminesTheTrace() throws ReflectiveOperationException {
+    var loader = new IsolatedClassLoader((_, bytes) -> bytes);
+
+    for (long seed = 21; seed <= 22; seed++) {
+      assertThat(loader.runSeed(seed, List.of(SimulatedFault.values())))
+          .isEqualTo(FaultScenario.runSeed(seed).toString());
+    }
+  }
+}

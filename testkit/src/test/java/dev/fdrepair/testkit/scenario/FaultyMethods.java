@@ -1,0 +1,81 @@
+package dev.fdrepair.testkit.scenario;
+
+import dev.fdrepair.core.Value;
+import dev.fdrepair.core.env.Disk;
+import dev.fdrepair.server.shard.LocalShard;
+import dev.fdrepair.server.shard.proto.OperationAttempt;
+import dev.fdrepair.storage.PatchWriter;
+import dev.fdrepair.storage.TableStore;
+import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+
+/** The replacements that {@link PlantedBug} calls. The first argument is the original receiver. */
+public final class FaultyMethods {
+  private static boolean isRowWriteUnsynced;
+
+  private FaultyMethods() {}
+
+  public static void append(Object file, ByteBuffer buffer) {
+    isRowWriteUnsynced =
+        StandardCharsets.ISO_8859_1.decode(buffer.duplicate()).toString().contains("write-");
+    ((Disk.OutputFile) file).append(buffer);
+  }
+
+  /**
+   * Omits the fsync after a row write. Other entries stay durable, so that the cluster restarts.
+   */
+  public static void sync(Object file) {
+    if (!isRowWriteUnsynced) {
+      ((Disk.OutputFile) file).sync();
+    }
+  }
+
+  /** Sealed log files stay durable too. */
+  public static void close(Object file) {
+    try (var output = (Disk.OutputFile) file) {
+      output.sync();
+    }
+  }
+
+  public static Optional<OperationAttempt> findInDoubtOperation(
+      Object participant, long undecidedOperationId) {
+    return Optional.empty();
+  }
+
+  /** Stages an empty patch on shard 0. */
+  public static CompletableFuture<Void> stagePatch(
+      Object receiver, OperationAttempt operation, String fileName) {
+    var shard = (LocalShard) receiver;
+    if (!shard.getFiles().getDirectory().toString().contains("shard-0")) {
+      return shard.stagePatch(operation, fileName);
+    }
+    return shard
+        .getTableFiles(operation.getTableId())
+        .thenCompose(files -> shard.stagePatch(operation, new PatchWriter(files).finish()));
+  }
+
+  public static boolean isWrittenAfter(Object row, int column, long position) {
+    return false;
+  }
+
+  /**
+   * Leaves the live rows of one shard without the patch, although its log and snapshots have it.
+   */
+  public static void commitOperation(
+      Object receiver, long operationId, long version, long position) {
+    var store = (TableStore) receiver;
+    boolean isSkipped = store.findRewriteLog(operationId).isPresent() && hasFirstWitnessRow(store);
+    store.commitOperation(isSkipped ? -operationId : operationId, version, position);
+  }
+
+  private static boolean hasFirstWitnessRow(TableStore store) {
+    return store.getRow(List.of(Value.of("3")), List.of(0)) != null;
+  }
+
+  public static boolean trustDisk(Object options) {
+    return true;
+  }
+}

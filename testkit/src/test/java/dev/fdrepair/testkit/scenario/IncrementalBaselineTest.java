@@ -1,0 +1,168 @@
+package dev.fdrepair.testkit.scenario;
+
+import static dev.fdrepair.testkit.scenario.ClusterFixture.TABLE;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.fdrepair.client.admin.proto.Pass;
+import dev.fdrepair.client.admin.proto.PassOptions;
+import dev.fdrepair.client.table.Key;
+import dev.fdrepair.client.table.Row;
+import dev.fdrepair.client.table.Scan;
+import dev.fdrepair.client.table.Table;
+import dev.fdrepair.client.table.TableView;
+import dev.fdrepair.server.controller.PassHistory;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/** After each random step, an incremental and a full dry run must produce the same table. */
+class IncrementalBaselineTest {
+  private static final List<String> COLUMNS = List.of("id", "a", "b", "c", "d");
+  private static final List<String> RULE_SETS =
+      List.of("a -> b\nb -> c", "a -> b\nb -> a\nc -> d", "a -> d\nb, c -> d");
+  private static final int ROW_COUNT = 60;
+  private static final int GROUP_COUNT = 12;
+  private static final int STEP_COUNT = 20;
+  private static final PassOptions OPTIONS = PassOptions.newBuilder().setMaxRewriteShare(1).build();
+
+  private ClusterFixture fixture;
+  private SplittableRandom random;
+  private Table table;
+  private int lastRepair;
+  private int commitsSinceRepair;
+  private boolean hasBaseline;
+
+  @AfterEach
+  void stopCluster() {
+    fixture.close();
+  }
+
+  static LongStream listSeeds() {
+    return LongStream.rangeClosed(1, Long.getLong("fdrepair.baseline.seeds", 3));
+  }
+
+  @ParameterizedTest
+  @MethodSource("listSeeds")
+  void incrementalPassEqualsFullPass(long seed) {
+    random = new SplittableRandom(seed);
+    fixture = new ClusterFixture(seed, random.nextInt(1, 4));
+    fixture.loadRows(COLUMNS, IntStream.range(0, ROW_COUNT).mapToObj(this::generateRow).toList());
+    table = fixture.client.openTable(TABLE);
+    changeRules();
+    commitRepair();
+    List<Runnable> steps =
+        List.of(
+            this::writeRows,
+            this::loadRows,
+            this::commitRepair,
+            this::abortRepair,
+            this::applyDryRun,
+            this::undoRepair,
+            this::changeRules);
+
+    for (int step = 0; step < STEP_COUNT; step++) {
+      steps.get(random.nextInt(steps.size())).run();
+      Pass incremental = runDryRun(false);
+      Pass full = runDryRun(true);
+
+      assertThat(incremental.getStatistics().getIncremental())
+          .as("step %d", step)
+          .isEqualTo(hasBaseline);
+      assertThat(full.getStatistics().getIncremental()).isFalse();
+      assertThat(scanResult(incremental))
+          .as("step %d", step)
+          .containsExactlyInAnyOrderElementsOf(scanResult(full));
+    }
+  }
+
+  private void writeRows() {
+    for (int count = 0; count < 4; count++) {
+      Key key = Key.of(Integer.toString(random.nextInt(ROW_COUNT + 10)));
+      if (random.nextInt(5) == 0) {
+        var _ = table.delete(key);
+      } else {
+        table.put(
+            key,
+            Map.of(
+                COLUMNS.get(random.nextInt(1, COLUMNS.size())), "v" + random.nextInt(GROUP_COUNT)));
+      }
+    }
+  }
+
+  private void loadRows() {
+    int firstRow = random.nextInt(ROW_COUNT);
+    fixture.loadRows(
+        COLUMNS, IntStream.range(firstRow, firstRow + 8).mapToObj(this::generateRow).toList());
+  }
+
+  /** The writes race with the pass, so some follow its marker and precede its commit. */
+  private void commitRepair() {
+    int number = fixture.passes.startRepair(TABLE, OPTIONS);
+    writeRows();
+    recordRepair(fixture.awaitPass(number));
+  }
+
+  private void abortRepair() {
+    writeRows();
+    int number = fixture.passes.startRepair(TABLE, OPTIONS);
+    var _ = fixture.passes.abortPass(TABLE);
+    recordRepair(fixture.awaitPass(number));
+  }
+
+  private void applyDryRun() {
+    int number = runDryRun(false).getNumber();
+    writeRows();
+    recordRepair(fixture.awaitPass(fixture.passes.startApply(TABLE, number)));
+  }
+
+  private void undoRepair() {
+    if (commitsSinceRepair < PassHistory.RETAINED_COMMITTED_PASSES) {
+      Pass undo = fixture.awaitPass(fixture.passes.startUndo(TABLE, lastRepair));
+      assertThat(undo.getState()).isEqualTo(Pass.State.COMMITTED);
+      commitsSinceRepair++;
+      hasBaseline &= commitsSinceRepair < PassHistory.RETAINED_COMMITTED_PASSES;
+    }
+  }
+
+  private void changeRules() {
+    fixture.admin.setRules(TABLE, RULE_SETS.get(random.nextInt(RULE_SETS.size())));
+    hasBaseline = false;
+  }
+
+  private void recordRepair(Pass pass) {
+    if (pass.getState() == Pass.State.COMMITTED) {
+      lastRepair = pass.getNumber();
+      commitsSinceRepair = 0;
+      hasBaseline = true;
+    }
+  }
+
+  private Pass runDryRun(boolean isFull) {
+    Pass pass =
+        fixture.passes.repairTable(
+            TABLE, OPTIONS.toBuilder().setDryRun(true).setFull(isFull).build());
+    assertThat(pass.getAbortReason()).isEmpty();
+    return pass;
+  }
+
+  private List<Row> scanResult(Pass pass) {
+    try (TableView view = table.openAfterPass(pass.getNumber())) {
+      return view.scan(Scan.ALL).toList();
+    }
+  }
+
+  /** Returns a row that satisfies every rule set, apart from one random cell in ten. */
+  private List<String> generateRow(int id) {
+    List<String> row = new ArrayList<>(List.of(Integer.toString(id)));
+    while (row.size() < COLUMNS.size()) {
+      row.add("v" + (random.nextInt(10) == 0 ? random.nextInt(GROUP_COUNT) : id % GROUP_COUNT));
+    }
+    return row;
+  }
+}

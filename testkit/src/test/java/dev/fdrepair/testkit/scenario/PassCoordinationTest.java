@@ -1,0 +1,232 @@
+package dev.fdrepair.testkit.scenario;
+
+import static dev.fdrepair.testkit.scenario.ClusterFixture.TABLE;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.fdrepair.client.admin.LoadOperation;
+import dev.fdrepair.client.admin.PassClient;
+import dev.fdrepair.client.admin.proto.NamedCount;
+import dev.fdrepair.client.admin.proto.Pass;
+import dev.fdrepair.client.admin.proto.PassOptions;
+import dev.fdrepair.client.admin.proto.PassStatistics;
+import dev.fdrepair.client.admin.proto.PhaseTime;
+import dev.fdrepair.client.controller.proto.Outcome;
+import dev.fdrepair.client.table.Key;
+import dev.fdrepair.client.table.Table;
+import dev.fdrepair.core.Schema;
+import dev.fdrepair.server.controller.Controller;
+import dev.fdrepair.testkit.sim.SimulatedProcess;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class PassCoordinationTest {
+  private static final int GROUP_COUNT = 20;
+  private static final int WORKER_ONLY_NODE = 3;
+  private static final PassOptions DEFAULTS = PassOptions.getDefaultInstance();
+
+  private final ClusterFixture fixture = new ClusterFixture(1, 4);
+  private final PassClient passes = fixture.passes;
+
+  @AfterEach
+  void stopCluster() {
+    fixture.close();
+  }
+
+  @Test
+  void passReportsItsStatisticsAndWaitsForNoTimer() {
+    fixture.loadDirtyTable(GROUP_COUNT);
+    fixture.client.openTable(TABLE).put(Key.of("0"), Map.of("city", "edited"));
+    long startNanos = fixture.simulation.getNanoTime();
+
+    Pass pass = passes.repairTable(TABLE, DEFAULTS);
+
+    assertThat(Duration.ofNanos(fixture.simulation.getNanoTime() - startNanos))
+        .isLessThan(Controller.LONG_POLL_TIMEOUT);
+    assertThat(pass.getState()).isEqualTo(Pass.State.COMMITTED);
+    assertThat(pass.getAttemptCount()).isEqualTo(1);
+    PassStatistics statistics = pass.getStatistics();
+    assertThat(statistics.getRows()).isEqualTo(5 * GROUP_COUNT);
+    assertThat(statistics.getRewrites()).isEqualTo(GROUP_COUNT);
+    assertThat(statistics.getClientEditsRewritten()).isEqualTo(1);
+    assertThat(statistics.getRewritesByColumnList())
+        .map(NamedCount::getName)
+        .containsExactly("city");
+    assertThat(statistics.getBytesShipped()).isGreaterThan(statistics.getMaxNodeBytesReceived());
+    assertThat(statistics.getPhasesList())
+        .map(PhaseTime::getName)
+        .startsWith("snapshot", "open")
+        .endsWith("stage", "prepare", "commit");
+    assertThat(fixture.countViolations()).isZero();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void passRestartsFromItsSnapshotAfterLosingANode(boolean isCoordinatorLost) {
+    fixture.loadDirtyTable(GROUP_COUNT);
+    Table table = fixture.client.openTable(TABLE);
+    int nodeId =
+        isCoordinatorLost ? fixture.cluster.getStatus().getControllerLeader() : WORKER_ONLY_NODE;
+
+    int number = startPassAndKillNode(DEFAULTS, nodeId);
+    table.put(Key.of("0"), Map.of("city", "later"));
+    Pass pass = fixture.awaitPass(number);
+
+    assertThat(pass.getState()).isEqualTo(Pass.State.COMMITTED);
+    assertThat(pass.getAttemptCount()).isGreaterThan(1);
+    assertThat(pass.getSeconds()).isLessThan(4);
+    assertThat(pass.getStatistics().getRewrites()).isEqualTo(GROUP_COUNT);
+    assertThat(table.get(Key.of("0")).orElseThrow().getText("city")).isEqualTo("later");
+    assertThat(passes.verifyTable(TABLE, number, _ -> {}).getViolations()).isZero();
+  }
+
+  @Test
+  void passThatRequiresAllNodesAbortsAtItsTimeout() {
+    fixture.loadDirtyTable(GROUP_COUNT);
+    PassOptions options =
+        PassOptions.newBuilder().setRequireAllNodes(true).setTimeoutMillis(10_000).build();
+
+    Pass pass = fixture.awaitPass(startPassAndKillNode(options, WORKER_ONLY_NODE));
+
+    assertThat(pass.getState()).isEqualTo(Pass.State.ABORTED);
+    assertThat(pass.getAbortReason()).contains("timeout", "node 3 is down");
+    assertThat(pass.getRetryable()).isTrue();
+    assertThat(fixture.countViolations()).isEqualTo(GROUP_COUNT);
+  }
+
+  @Test
+  void passThatRequiresAllNodesCommitsWhenTheNodeReturns() {
+    fixture.loadDirtyTable(GROUP_COUNT);
+    int number =
+        startPassAndKillNode(
+            PassOptions.newBuilder().setRequireAllNodes(true).build(), WORKER_ONLY_NODE);
+    fixture.simulation.runFor(Duration.ofSeconds(10));
+    assertThat(passes.getPass(TABLE, number).getPhase()).isEqualTo("waiting: node 3 is down");
+
+    fixture.cluster.startNode(WORKER_ONLY_NODE);
+
+    assertThat(fixture.awaitPass(number).getStatistics().getWorkerCount()).isEqualTo(4);
+    assertThat(fixture.countViolations()).isZero();
+  }
+
+  @Test
+  void abortedPassChangesNothingAndReleasesTheLock() {
+    fixture.loadDirtyTable(GROUP_COUNT);
+    var _ =
+        startPassAndKillNode(
+            PassOptions.newBuilder().setRequireAllNodes(true).build(), WORKER_ONLY_NODE);
+
+    assertThat(passes.abortPass(TABLE)).map(Pass::getState).contains(Pass.State.ABORTED);
+
+    assertThat(passes.repairTable(TABLE, DEFAULTS).getStatistics().getRewrites())
+        .isEqualTo(GROUP_COUNT);
+    assertThat(passes.abortPass(TABLE)).isEmpty();
+  }
+
+  @Test
+  void dryRunIsAppliedAtItsMarkerAndCanBeUndone() {
+    fixture.loadDirtyTable(GROUP_COUNT);
+    int number =
+        passes.repairTable(TABLE, PassOptions.newBuilder().setDryRun(true).build()).getNumber();
+    assertThat(fixture.countViolations()).isEqualTo(GROUP_COUNT);
+    fixture.client.openTable(TABLE).put(Key.of("0"), Map.of("city", "later"));
+
+    Pass applied = fixture.awaitPass(passes.startApply(TABLE, number));
+    assertThat(applied.getStatistics().getRewritesSuperseded()).isEqualTo(1);
+    assertThat(fixture.countViolations()).isEqualTo(1);
+
+    PassStatistics undo = fixture.awaitPass(passes.startUndo(TABLE, number)).getStatistics();
+    assertThat(undo.getRewrites()).isEqualTo(GROUP_COUNT - 1);
+    assertThat(undo.getCellsSkipped()).isEqualTo(1);
+    assertThat(fixture.countViolations()).isEqualTo(GROUP_COUNT);
+  }
+
+  @Test
+  void rewriteLimitStopsAPassAndAnApplyButNotADryRun() {
+    fixture.loadDirtyTable(201);
+
+    Pass aborted = passes.repairTable(TABLE, DEFAULTS);
+    Pass dryRun = passes.repairTable(TABLE, PassOptions.newBuilder().setDryRun(true).build());
+
+    assertThat(aborted.getAbortReason()).contains("zip -> city");
+    assertThat(aborted.getRetryable()).isFalse();
+    assertThat(dryRun.getStatistics().getRewrites()).isEqualTo(201);
+    assertThatThrownBy(() -> passes.startApply(TABLE, dryRun.getNumber()))
+        .hasMessageContaining("zip -> city");
+    assertThat(passes.checkTable(TABLE, _ -> {}).getViolations()).isEqualTo(201);
+  }
+
+  @Test
+  void loadAbortsOnlyWhenItsClientVanishes() {
+    SimulatedProcess process = fixture.cluster.startClientProcess();
+    Schema schema = Schema.of(List.of("other"), List.of("other"), List.of());
+    long operationId =
+        fixture
+            .cluster
+            .connectClient(process)
+            .getAdminClient()
+            .beginFirstLoad(TABLE, schema)
+            .getOperationId();
+    fixture.simulation.runFor(LoadOperation.LEASE_DURATION.multipliedBy(2));
+    assertThat(getOutcome(operationId)).isEqualTo(Outcome.UNDECIDED);
+
+    process.kill();
+    fixture.simulation.runFor(LoadOperation.LEASE_DURATION.plusSeconds(1));
+
+    assertThat(getOutcome(operationId)).isEqualTo(Outcome.ABORTED);
+    assertThat(fixture.admin.listTables()).isEmpty();
+    fixture.loadDirtyTable(GROUP_COUNT);
+    assertThat(fixture.countViolations()).isEqualTo(GROUP_COUNT);
+  }
+
+  @Test
+  void droppedTableLeavesNothingToItsSuccessor() {
+    fixture.loadDirtyTable(GROUP_COUNT);
+    var _ = passes.repairTable(TABLE, DEFAULTS);
+
+    fixture.admin.dropTable(TABLE);
+    fixture.loadDirtyTable(1);
+
+    assertThat(passes.listPasses(TABLE).getPassesList()).isEmpty();
+    assertThat(passes.verifyTable(TABLE, 0, _ -> {}).getRows()).isEqualTo(5);
+  }
+
+  @Test
+  void scheduleSurvivesItsCoordinatorAndYieldsToARuleChange() {
+    fixture.loadDirtyTable(GROUP_COUNT);
+    passes.setSchedule(TABLE, Duration.ofMillis(1));
+    fixture.cluster.getProcess(fixture.cluster.getStatus().getControllerLeader()).kill();
+    fixture.simulation.runFor(Duration.ofSeconds(5));
+
+    assertThat(fixture.admin.setRules(TABLE, "zip -> city").getScheduleDisabled()).isTrue();
+    List<Pass> history = passes.listPasses(TABLE).getPassesList();
+    fixture.simulation.runFor(Duration.ofSeconds(2));
+
+    assertThat(history).hasSizeGreaterThan(3).allMatch(Pass::getScheduled);
+    assertThat(history.getLast().getStatistics().getIncremental()).isTrue();
+    assertThat(passes.listPasses(TABLE).getPassesList()).isEqualTo(history);
+  }
+
+  private Outcome getOutcome(long operationId) {
+    return fixture
+        .client
+        .getEnvironment()
+        .scheduler()
+        .await(fixture.client.getControllerClient().getDecision(operationId))
+        .getOutcome();
+  }
+
+  /** Returns the pass's number once the node has been killed in the pass's first exchange round. */
+  private int startPassAndKillNode(PassOptions options, int nodeId) {
+    SimulatedProcess process = fixture.cluster.getProcess(nodeId);
+    fixture.runOnNextRequest("exchange.deliver", process::kill);
+    int number = passes.startRepair(TABLE, options);
+    fixture.simulation.runUntil(() -> !process.isAlive(), Duration.ofSeconds(10));
+    return number;
+  }
+}

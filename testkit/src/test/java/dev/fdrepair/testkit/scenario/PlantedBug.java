@@ -1,0 +1,57 @@
+package dev.fdrepair.testkit.scenario;
+
+import java.lang.classfile.ClassFile;
+import java.lang.classfile.ClassTransform;
+import java.lang.classfile.CodeBuilder;
+import java.lang.classfile.instruction.InvokeInstruction;
+import java.lang.constant.ClassDesc;
+import java.lang.constant.ConstantDescs;
+import java.lang.constant.MethodTypeDesc;
+
+/**
+ * A bug that is planted while the classes load. In the classes with a given name prefix, the calls
+ * that match a pattern go to the method of the same name in {@link FaultyMethods}.
+ */
+enum PlantedBug {
+  ACKNOWLEDGE_BEFORE_FSYNC("dev.fdrepair.server.raft.LogFile", "OutputFile#(append|sync|close)"),
+  ANSWER_WHILE_PREPARED(
+      "dev.fdrepair.server.shard.ShardTable", "OperationParticipant#findInDoubtOperation"),
+  SKIP_ONE_SHARDS_PATCH("dev.fdrepair.server.pass.", "LocalShard#stagePatch"),
+  PATCH_OVERWRITES_LATER_WRITE("dev.fdrepair.storage.", "MergedRow#isWrittenAfter"),
+  COMMIT_WITHOUT_ONE_SHARD("dev.fdrepair.server.shard.", "TableStore#commitOperation"),
+  VOTE_FROM_OLD_DISK("dev.fdrepair.server.raft.StaleDiskGuard", "RaftOptions#trustDisk");
+
+  private final String callerPrefix;
+  private final String calleePattern;
+
+  PlantedBug(String callerPrefix, String calleePattern) {
+    this.callerPrefix = callerPrefix;
+    this.calleePattern = calleePattern;
+  }
+
+  byte[] transformClass(String className, byte[] bytes) {
+    if (!className.startsWith(callerPrefix)) {
+      return bytes;
+    }
+    ClassFile classFile = ClassFile.of();
+    return classFile.transformClass(
+        classFile.parse(bytes),
+        ClassTransform.transformingMethodBodies((code, element) -> {
+          if (element instanceof InvokeInstruction call && hasReplacement(call)) {
+            redirectCall(code, call);
+          } else {
+            code.with(element);
+          }
+        }));
+  }
+
+  private boolean hasReplacement(InvokeInstruction call) {
+    return (call.owner().asInternalName() + "#" + call.name()).matches(".*" + calleePattern);
+  }
+
+  /** The receiver becomes the first argument, as an Object because its class may not be public. */
+  private static void redirectCall(CodeBuilder code, InvokeInstruction call) {
+    MethodTypeDesc type = call.typeSymbol().insertParameterTypes(0, ConstantDescs.CD_Object);
+    code.invokestatic(ClassDesc.of(FaultyMethods.class.getName()), call.name().stringValue(), type);
+  }
+}
