@@ -43,6 +43,15 @@ record GroupContext(
     environment.scheduler().schedule(delay, () -> executor.execute(action));
   }
 
+  /**
+   * Runs {@code action} at the next multiple of {@code period}. All of a node's groups then wake up
+   * together, which is cheaper. Each node has its own phase, so that candidates rarely collide.
+   */
+  void scheduleTick(Duration period, Runnable action) {
+    long phaseNanos = getNanoTime() + localNode() * RaftTiming.PHASE_SHIFT_PER_NODE.toNanos();
+    schedule(period.minusNanos(Math.floorMod(phaseNanos, period.toNanos())), action);
+  }
+
   /** Runs {@code callback} on the group's executor once {@code future} has completed. */
   <T extends @Nullable Object> void onCompletion(
       CompletableFuture<T> future, BiConsumer<T, @Nullable FdRepairException> callback) {

@@ -25,7 +25,7 @@ import org.slf4j.LoggerFactory;
 final class GroupHost<R> {
   private static final Logger LOGGER = LoggerFactory.getLogger(GroupHost.class);
   private static final String REPLICA_DIRECTORY_PREFIX = "replica-";
-  private static final Duration MAINTENANCE_INTERVAL = Duration.ofSeconds(1);
+  private static final Duration MAINTENANCE_INTERVAL = RaftTiming.HEARTBEAT_PERIOD.multipliedBy(2);
 
   private final GroupContext context;
   private final FileService fileService;
@@ -125,7 +125,7 @@ final class GroupHost<R> {
   }
 
   private void scheduleMaintenance(Replica<R> target) {
-    context.schedule(
+    context.scheduleTick(
         MAINTENANCE_INTERVAL,
         () -> {
           if (isCurrent(target)) {

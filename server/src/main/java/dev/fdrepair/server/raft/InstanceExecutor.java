@@ -3,6 +3,7 @@ package dev.fdrepair.server.raft;
 import dev.fdrepair.core.FdRepairException;
 import io.microraft.exception.RaftNodeFatalException;
 import io.microraft.executor.RaftNodeExecutor;
+import io.microraft.impl.task.HeartbeatTask;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -55,8 +56,12 @@ final class InstanceExecutor implements RaftNodeExecutor {
 
   @Override
   public void schedule(Runnable task, long delay, TimeUnit unit) {
-    context.schedule(
-        RaftTiming.fromRaftMillis(unit.toMillis(delay)), () -> executeUnlessStopped(task));
+    Runnable action = () -> executeUnlessStopped(task);
+    if (task instanceof HeartbeatTask) {
+      context.scheduleTick(RaftTiming.HEARTBEAT_PERIOD, action);
+    } else {
+      context.schedule(RaftTiming.fromRaftMillis(unit.toMillis(delay)), action);
+    }
   }
 
   private void executeUnlessStopped(Runnable task) {

@@ -1,5 +1,6 @@
 package dev.fdrepair.server.raft;
 
+import dev.fdrepair.server.raft.proto.Report;
 import io.microraft.MembershipChangeMode;
 import io.microraft.RaftEndpoint;
 import io.microraft.impl.RaftNodeImpl;
@@ -7,8 +8,10 @@ import io.microraft.impl.state.FollowerState;
 import io.microraft.impl.state.RaftState;
 import java.time.Duration;
 import java.util.Collection;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 
@@ -31,6 +34,9 @@ final class MembershipReconciler {
   private long catchUpPosition = Long.MAX_VALUE;
 
   private long lastTransferNanos;
+
+  /** A replica joins only once it runs, so that it need not assume that it was a member before. */
+  private final Set<RaftEndpoint> startedReplicas = new HashSet<>();
 
   MembershipReconciler(
       ReplicaParts<?> parts, RaftNodeImpl node, LeadershipTransfer leadershipTransfer) {
@@ -57,11 +63,18 @@ final class MembershipReconciler {
     Stream.concat(placed.stream(), node.state().remoteMembers().stream())
         .distinct()
         .filter(member -> isPlacementStale || !isResponsive(member))
-        .forEach(member -> parts.peers().probeNode(Endpoint.getReplica(member).node(), _ -> {}));
+        .forEach(member ->
+            parts.peers().probeNode(Endpoint.getReplica(member).node(), this::recordReport));
     if (!isPlacementStale && !isChangeUncommitted() && !leadershipTransfer.isRunning()) {
       takeNextStep(placed);
     }
     catchUpPosition = node.state().commitIndex();
+  }
+
+  private void recordReport(Report report) {
+    if (report.hasRunningReplica()) {
+      startedReplicas.add(Endpoint.fromMessage(report.getRunningReplica()));
+    }
   }
 
   private void takeNextStep(List<RaftEndpoint> placed) {
@@ -69,7 +82,10 @@ final class MembershipReconciler {
     Optional<RaftEndpoint> removable =
         state.remoteMembers().stream().filter(member -> canRemove(member, placed)).findFirst();
     Optional<RaftEndpoint> addable =
-        placed.stream().filter(member -> !sharesNode(member, state.members())).findFirst();
+        placed.stream()
+            .filter(
+                member -> startedReplicas.contains(member) && !sharesNode(member, state.members()))
+            .findFirst();
     Optional<RaftEndpoint> promotable =
         placed.stream()
             .filter(member -> !state.isVotingMember(member) && isCaughtUp(member))

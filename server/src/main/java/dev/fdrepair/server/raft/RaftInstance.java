@@ -132,7 +132,7 @@ final class RaftInstance<R> {
 
   /** Adds to {@code report} what the log alone does not show. */
   void completeReport(Report.Builder report) {
-    report.setIsActive(isActive());
+    report.setIsActive(isActive()).setRunningReplica(parts.id().toMessage());
     if (isLeader()) {
       report.setIsLeader(true).setIsPlacementReached(reconciler.isPlacementReached());
       Stream.concat(

@@ -14,6 +14,9 @@ final class RaftTiming {
 
   static final Duration FAILURE_TIMEOUT = HEARTBEAT_PERIOD.multipliedBy(FAILURE_TIMEOUT_PERIODS);
 
+  /** The golden section of a period, which keeps the ticks of nodes with nearby ids apart. */
+  static final Duration PHASE_SHIFT_PER_NODE = Duration.ofMillis(172);
+
   /** The time after which an election without a winner is repeated. */
   static final Duration ELECTION_TIMEOUT = Duration.ofMillis(300);
 

@@ -14,9 +14,12 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** The thread-safe handle of a local replica. It passes all work to the group's executor. */
 final class Replica<R> implements RaftGroup<R>, FileOwner {
+  private static final Logger LOGGER = LoggerFactory.getLogger(Replica.class);
   private static final String FILES_DIRECTORY = "files";
 
   /** Bounds the heap that queued and uncommitted commands occupy. */
@@ -164,6 +167,14 @@ final class Replica<R> implements RaftGroup<R>, FileOwner {
 
   private void publishStatus(GroupStatus newStatus, StateMachine<R> stateMachine) {
     if (!newStatus.equals(status)) {
+      if (newStatus.state() != status.state() || newStatus.isLeader() != status.isLeader()) {
+        LOGGER.info(
+            "{} is {} in term {}, with voters {}",
+            getId(),
+            newStatus.isLeader() ? "LEADER" : newStatus.state(),
+            newStatus.term(),
+            newStatus.voters());
+      }
       status = newStatus;
       stateMachine.onStatusChange(newStatus);
     }

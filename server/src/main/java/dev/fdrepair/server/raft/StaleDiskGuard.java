@@ -3,6 +3,7 @@ package dev.fdrepair.server.raft;
 import dev.fdrepair.server.raft.proto.EntryId;
 import dev.fdrepair.server.raft.proto.Report;
 import java.time.Duration;
+import java.util.Collection;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
@@ -80,9 +81,20 @@ final class StaleDiskGuard {
         || (mayTrustDisk && context.hasElapsed(startNanos, TRUST_DISK_DELAY));
   }
 
-  /** Returns a term in which the replica has not voted, and no leader has counted its entries. */
-  int getResumeTerm() {
-    return reportsByNode.values().stream().mapToInt(Report::getTerm).max().orElseThrow() + 1;
+  /**
+   * Returns a term in which {@code replica} has not voted, and no leader has counted its entries. A
+   * replica that has yet to join can take the current term, which spares the group an election.
+   */
+  int getResumeTerm(ReplicaId replica) {
+    Collection<Report> reports = reportsByNode.values();
+    int highestTerm = reports.stream().mapToInt(Report::getTerm).max().orElseThrow();
+    boolean isUnknownToLeader =
+        reports.stream()
+            .anyMatch(report ->
+                report.getIsLeader()
+                    && report.getTerm() == highestTerm
+                    && !report.getCurrentMembersList().contains(replica.toMessage()));
+    return isUnknownToLeader ? highestTerm : highestTerm + 1;
   }
 
   /** Whether a log that ends at {@code logEnd} has every entry that may have been committed. */

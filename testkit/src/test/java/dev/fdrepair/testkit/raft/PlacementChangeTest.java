@@ -41,6 +41,15 @@ class PlacementChangeTest {
   }
 
   @Test
+  void rebuildingAFollowerCausesNoElection() {
+    int term = cluster.getStatus(0).term();
+    cluster.processes[2].kill();
+    cluster.assertConvergence(cluster.initialPlacement.replaceReplica(2, 3));
+
+    assertThat(cluster.getStatus(0).term()).isEqualTo(term);
+  }
+
+  @Test
   void liveLeaderIsMovedAwayAndBack() {
     Placement away = cluster.initialPlacement.replaceReplica(0, 3);
     cluster.assertConvergence(away);

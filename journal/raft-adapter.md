@@ -1,0 +1,31 @@
+# How much of MicroRaft to use
+
+## Problem
+
+MicroRaft is small and runs in a simulator, but its public API cannot express several things that
+the system needs: timeouts under a second, snapshots without a pause, and fast catch-up.
+
+## Decisions
+
+| Need | Options | Choice |
+|---|---|---|
+| Failover within 3 s | The smallest settings, 1 s and 2 s, detect a failure after 2 to 3 s and leave an idle leader 1 s of slack. | A clock on which a second lasts 450 ms, with a timeout of 4. Real processes take writes again after 2.1 to 2.4 s. |
+| Snapshots | Flush the memtable inside `takeSnapshot`, on the thread that sends heartbeats; or copy commands to a second file; or name the log files. | A lagging checkpoint plus sealed log files. Nothing is written twice, and storage needs no log of its own. |
+| Catch-up | Rewrite a probe into an empty append at position 0, which makes no progress if the follower's commit position is 0; or set the leader's next index. | The follower sends the position to retry. |
+| Reads | MicroRaft's query shares the one request in flight per follower, and so waits for fsyncs. | A term check that a network thread answers. |
+| Membership | The controller drives each step; or it stores only the goal. | The goal. Any leader can continue, and the controller's part is a planner of 100 lines. |
+
+The rejected options were judged from the library's source and not built. The choices use
+`io.microraft.impl`, and one uses reflection, so the version is pinned.
+
+## Failures
+
+- **The log head moved backwards.** After a snapshot MicroRaft keeps a fixed number of entries, even
+  ones that an earlier snapshot has dropped. Its own snapshots are far enough apart; the adapter's
+  extra ones, after a membership change or a large log, are not. The leader then threw on every send
+  to one follower. All 600 seeds passed, because MicroRaft logs such exceptions and a later snapshot
+  hid the damage. It showed only in a count of the log's error lines.
+- **A leader that could send but not receive** was replaced after 3.3 to 5.4 s on real processes: it
+  needed one timeout to step down, and its followers then needed another. It now tells them.
+- **Nothing read a follower's files,** so corruption could collect on all three replicas. The process
+  fault suite showed this, and replicas now scrub their files.

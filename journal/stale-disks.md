@@ -1,0 +1,43 @@
+# Replicas that return with an old or empty disk
+
+## Problem
+
+Raft assumes that a member remembers its votes and entries. With A and B holding a committed write,
+A down, and B restored from an old disk, B and C elect C and the write is gone. MicroRaft has no
+defence, and a replica cannot detect an old copy of its own disk.
+
+## Options
+
+| Option | Result |
+|---|---|
+| A random disk id in the member's identity | Not built. It detects an empty disk, but an old copy has the right id. |
+| An explicit "format" step for new clusters | Not built. It has the same gap, and an operator can run it twice. |
+| Vote again once any leader has caught the replica up | Not built. That leader may be deposed and lack the write. |
+| Wait for the reports of all other voters | Chosen. A new cluster is the case of empty reports, so it needs no flag. |
+
+The price is that a group with one dead and one restarted member waits. `--trust-disk` overrides the
+wait, and is ignored on an empty log. Rebuilding removes a dead voter before its substitute has any
+data, which ends the exposure about a minute after the loss.
+
+## Details that the first design got wrong
+
+- **"Vote only once caught up" deadlocks.** After a restart of the whole cluster only the longest log
+  is caught up, and it needs a second vote. A replica that is behind now votes as if it had the
+  greatest reported log.
+- **Replicas resume in different terms,** because each adds 1 to what it sees. MicroRaft ignores the
+  term of a rejected pre-vote, so the one eligible candidate could stay behind for ever. This was
+  found by reading its source; the adapter adopts that term.
+- **Collecting each report once is not enough.** A new replica waited for a dead voter for ever,
+  because the reports predated that voter's removal. `PlacementChangeTest` found it on its first
+  run. Reports are now refreshed until the replica has caught up.
+- **Every rebuild caused an election,** since the new replica also took a new term. A leader now adds
+  a replica only once it runs, and a replica that the current leader does not know keeps the term.
+
+## A data-loss bug that the guard did not cover
+
+Log files kept their names when they were sealed. An old disk of node 0 held the first entry of a
+log file. Node 1 had meanwhile installed node 0's snapshot, with the complete file. When node 1
+sent that snapshot back, node 0 found the name on its disk, replayed one command of ten, and went on.
+
+600 seeds of `RandomFaultTest` had passed. The whole-cluster simulator found it with seed 1. A file
+now gets a new name when it is sealed, and a restore checks that it replays every position.
