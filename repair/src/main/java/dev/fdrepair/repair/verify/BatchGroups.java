@@ -65,8 +65,13 @@ final class BatchGroups {
     rule.determinant().forEach(this::splitGroups);
   }
 
-  long getKeyHash(int group) {
-    return keyHashesByRow[firstRows.getInt(group)];
+  /** Returns the chunk of each group's record. */
+  int[] getChunkIndexes(KeyRange range) {
+    int[] chunkIndexes = new int[firstRows.size()];
+    for (int group = 0; group < chunkIndexes.length; group++) {
+      chunkIndexes[group] = range.getChunkIndex(keyHashesByRow[firstRows.getInt(group)]);
+    }
+    return chunkIndexes;
   }
 
   /** Returns the number of rows of each group. */
@@ -126,7 +131,7 @@ final class BatchGroups {
   }
 
   private int[] selectRows(KeyRange range, BitSet excludedRows) {
-    var selectedRows = new IntArrayList();
+    var selectedRows = new IntArrayList(codes.length);
     for (int row = 0; row < codes.length; row++) {
       if (range.containsHash(keyHashesByRow[row]) && !excludedRows.get(row)) {
         selectedRows.add(row);
@@ -144,6 +149,7 @@ final class BatchGroups {
     Arrays.fill(groupsBySlot, ABSENT);
     var slotsByPair = new Long2IntOpenHashMap(isDense ? 0 : rows.length);
     firstRows.clear();
+    firstRows.ensureCapacity((int) Math.min(pairCount, rows.length));
     for (int i = 0; i < rows.length; i++) {
       long pair = groupsOfRows[i] * dictionarySize + codes[rows[i]];
       int slot = isDense ? (int) pair : slotsByPair.mergeInt(pair, i, Math::min);

@@ -8,8 +8,6 @@ import dev.fdrepair.core.table.ColumnVector;
 import dev.fdrepair.core.table.RowBatch;
 import dev.fdrepair.repair.wire.MessageWriter;
 import java.util.ArrayList;
-import java.util.Arrays;
-import java.util.BitSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -17,8 +15,9 @@ import java.util.Map;
 /** Encodes a batch's groups under the rules that share a determinant and conditions. Immutable. */
 final class GroupScanner {
   private static final int SAMPLE_ROW_COUNT = 64;
-  private static final int RECORD_OVERHEAD_BYTES = 4;
-  private static final byte[] EMPTY_BIT_SET = {};
+
+  /** Four length and count fields, and a margin for the error of the sample. */
+  private static final int RECORD_OVERHEAD_BYTES = 8;
 
   private final RuleSet ruleSet;
   private final List<Rule> rules;
@@ -55,6 +54,11 @@ final class GroupScanner {
     for (int column : keyColumns) {
       groupCount = Math.min(rowCount, groupCount * batch.getColumn(column).getDictionarySize());
     }
+    return groupCount * estimateRecordBytes(batch);
+  }
+
+  private int estimateRecordBytes(RowBatch batch) {
+    int rowCount = batch.getRowCount();
     int sampleCount = Math.min(rowCount, SAMPLE_ROW_COUNT);
     var sample = new MessageWriter();
     for (int column : Iterables.concat(keyColumns, dependents)) {
@@ -63,38 +67,15 @@ final class GroupScanner {
         sample.writeValue(vector.getValue(i * (rowCount / sampleCount)));
       }
     }
-    return groupCount * (sample.getSize() / Math.max(1, sampleCount) + RECORD_OVERHEAD_BYTES);
+    return sample.getSize() / Math.max(1, sampleCount) + RECORD_OVERHEAD_BYTES;
   }
 
   /** Returns the records of the batch's groups in {@code range}, by chunk index. */
-  MessageWriter[] encodeGroups(RowBatch batch, KeyRange range) {
+  List<Chunk> encodeGroups(RowBatch batch, KeyRange range) {
     var groups = new BatchGroups(batch, ruleSet, rules.getFirst(), range);
-    List<BatchGroups.GroupColumn> keyCells = keyColumns.stream().map(groups::readColumn).toList();
-    List<BatchGroups.GroupColumn> dependentCells =
-        dependents.stream().map(groups::readColumn).toList();
-    int[] rowCounts = groups.countRows();
-    var chunks = new MessageWriter[range.getChunkCount()];
-    Arrays.setAll(chunks, _ -> new MessageWriter());
-    var keyEncoder = new TupleEncoder(keyCells);
-    var dependentEncoder = new TupleEncoder(dependentCells);
-    var mixedGroups = new BitSet();
-    dependentCells.forEach(column -> mixedGroups.or(column.mixedGroups()));
-    for (int group = 0; group < rowCounts.length; group++) {
-      MessageWriter chunk = chunks[range.getChunkIndex(groups.getKeyHash(group))];
-      chunk.writeByteString(keyEncoder.encodeNextGroup());
-      chunk.writeByteString(dependentEncoder.encodeNextGroup());
-      chunk.writeByteString(
-          mixedGroups.get(group) ? encodeMixedColumns(dependentCells, group) : EMPTY_BIT_SET);
-      chunk.writeVarint(rowCounts[group]);
-    }
-    return chunks;
-  }
-
-  private static byte[] encodeMixedColumns(List<BatchGroups.GroupColumn> columns, int group) {
-    var mixedColumns = new BitSet();
-    for (int i = 0; i < columns.size(); i++) {
-      mixedColumns.set(i, columns.get(i).mixedGroups().get(group));
-    }
-    return mixedColumns.toByteArray();
+    int[] chunkIndexes = groups.getChunkIndexes(range);
+    var records = new MessageWriter(chunkIndexes.length * estimateRecordBytes(batch));
+    int[] offsets = new RecordEncoder(groups, keyColumns, dependents).writeRecords(records);
+    return Chunk.sortRecords(records, offsets, chunkIndexes, range.getChunkCount());
   }
 }

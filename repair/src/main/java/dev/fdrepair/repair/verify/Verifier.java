@@ -1,10 +1,10 @@
 package dev.fdrepair.repair.verify;
 
 import dev.fdrepair.core.exchange.Exchange;
+import dev.fdrepair.core.table.RowBatch;
 import dev.fdrepair.repair.WorkerContext;
-import dev.fdrepair.repair.wire.MessageWriter;
-import dev.fdrepair.repair.wire.Outbox;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLongArray;
 import java.util.stream.IntStream;
@@ -16,10 +16,10 @@ import java.util.stream.Stream;
  * many hash ranges as the memory budget requires. Every worker calls it, from one task.
  */
 public final class Verifier {
-  /** A range's bytes are on the heap in the write buffers, the messages and the received chunks. */
-  private static final int COPIES_PER_RANGE = 6;
+  /** A range is on the heap as chunks, as sent and as received messages, and in work buffers. */
+  private static final int COPIES_PER_RANGE = 4;
 
-  private static final long MAX_RANGE_BYTES = 128L << 20;
+  private static final long MAX_RANGE_BYTES = 256L << 20;
 
   private final WorkerContext context;
   private final Exchange exchange;
@@ -65,14 +65,17 @@ public final class Verifier {
   }
 
   private void verifyRange(GroupScanner scanner, KeyRange range) {
-    List<List<byte[]>> chunksByPartition = exchangeChunks(scanner, range);
+    byte[][] messages = exchange.exchangeAll(encodeMessages(scanner, range));
     context
         .scheduler()
         .runInParallel(
             KeyRange.PARTITION_COUNT,
             partition -> {
-              var comparison = new GroupComparison();
-              chunksByPartition.get(partition).forEach(comparison::addRecords);
+              var comparison =
+                  new GroupComparison(
+                      Stream.of(messages)
+                          .map(message -> Chunk.findPartition(message, partition))
+                          .toList());
               for (RuleViolations violations : comparison.countViolations(scanner.getRules())) {
                 counts.addAndGet(2 * violations.ruleIndex(), violations.groupCount());
                 counts.addAndGet(2 * violations.ruleIndex() + 1, violations.rowCount());
@@ -80,33 +83,19 @@ public final class Verifier {
             });
   }
 
-  private List<List<byte[]>> exchangeChunks(GroupScanner scanner, KeyRange range) {
-    var outbox = new Outbox(exchange);
+  private byte[][] encodeMessages(GroupScanner scanner, KeyRange range) {
+    List<RowBatch> batches = context.batches();
+    List<List<Chunk>> chunksByBatch =
+        new ArrayList<>(Collections.nCopies(batches.size(), List.of()));
     context
         .scheduler()
         .runInParallel(
-            context.batches().size(),
-            batchIndex -> {
-              MessageWriter[] chunks =
-                  scanner.encodeGroups(context.batches().get(batchIndex), range);
-              synchronized (outbox) {
-                appendChunks(chunks, outbox);
-              }
-            });
-    List<List<byte[]>> chunksByPartition =
-        Stream.<List<byte[]>>generate(ArrayList::new).limit(KeyRange.PARTITION_COUNT).toList();
-    outbox.exchangeRecords(
-        (reader, _) -> chunksByPartition.get(reader.readInt()).add(reader.readByteString()));
-    return chunksByPartition;
-  }
-
-  private static void appendChunks(MessageWriter[] chunks, Outbox outbox) {
-    for (int i = 0; i < chunks.length; i++) {
-      if (chunks[i].getSize() > 0) {
-        MessageWriter writer = outbox.getWriter(i / KeyRange.PARTITION_COUNT);
-        writer.writeVarint(i % KeyRange.PARTITION_COUNT);
-        writer.writeByteString(chunks[i].toByteArray());
-      }
-    }
+            batches.size(), i -> chunksByBatch.set(i, scanner.encodeGroups(batches.get(i), range)));
+    var messages = new byte[exchange.getWorkerCount()][];
+    context
+        .scheduler()
+        .runInParallel(
+            messages.length, owner -> messages[owner] = Chunk.encodeMessage(chunksByBatch, owner));
+    return messages;
   }
 }

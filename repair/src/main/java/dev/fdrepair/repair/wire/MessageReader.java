@@ -24,6 +24,14 @@ public final class MessageReader {
     return position < message.length;
   }
 
+  public int getPosition() {
+    return position;
+  }
+
+  public void skipBytes(int length) {
+    position = Objects.checkFromIndexSize(position, length, message.length) + length;
+  }
+
   public long readVarint() {
     long number = 0;
     for (int shift = 0; ; shift += 7) {

@@ -20,6 +20,13 @@ public final class MessageWriter {
   private byte[] buffer = EMPTY;
   private int size;
 
+  public MessageWriter() {}
+
+  /** Creates a writer that holds {@code capacity} bytes before it grows. */
+  public MessageWriter(int capacity) {
+    buffer = new byte[capacity];
+  }
+
   /** Writes a varint, which is short for a small non-negative {@code number}. */
   public void writeVarint(long number) {
     reserveBytes(MAX_VARINT_LENGTH);
@@ -94,6 +101,16 @@ public final class MessageWriter {
     byte[] bytes = toByteArray();
     size = 0;
     return bytes;
+  }
+
+  /** Copies {@code length} of the bytes written so far, from {@code offset} on. */
+  public void copyBytes(int offset, byte[] destination, int destinationOffset, int length) {
+    System.arraycopy(buffer, offset, destination, destinationOffset, length);
+  }
+
+  /** Starts a new message in the same buffer. */
+  public void clear() {
+    size = 0;
   }
 
   private void reserveBytes(int byteCount) {
