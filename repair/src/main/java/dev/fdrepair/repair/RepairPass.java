@@ -51,7 +51,11 @@ public final class RepairPass {
   }
 
   private RepairResult runStages() {
+    context.phaseListener().accept("screen");
+    counter.screenSnapshot();
     context.phaseListener().accept("count");
+    // With no column to report, this call only brings the suspects' values to their resolvers.
+    counter.findViolations(List.of(), RowSelection.DISSENTING);
     new ProtectedConflicts(table, counter, exchange).checkRepairExists();
     List<Condition> placeholders = List.of();
     if (options.policy() == RepairPolicy.GUARDED) {

@@ -2,6 +2,7 @@ package dev.fdrepair.storage;
 
 import dev.fdrepair.core.table.ColumnVector;
 import dev.fdrepair.core.table.RowBatch;
+import dev.fdrepair.storage.column.Compression;
 import dev.fdrepair.storage.file.FileKind;
 import dev.fdrepair.storage.file.FramedFile;
 import dev.fdrepair.storage.proto.StoredRowHistory;
@@ -49,7 +50,8 @@ record TableSegment(
   /** Moves the rows of {@code builder} into memory, which works on a full disk. */
   static TableSegment buildInMemory(TableFiles files, SegmentBuilder builder, long changePosition) {
     int columnCount = files.getSchema().getColumnCount();
-    return new TableSegment("", builder.buildInMemory(), columnCount, changePosition, new BitSet());
+    return new TableSegment(
+        "", builder.buildInMemory(Compression.NONE), columnCount, changePosition, new BitSet());
   }
 
   @Override

@@ -9,6 +9,7 @@ import dev.fdrepair.core.table.ColumnVector;
 import dev.fdrepair.core.table.RowBatch;
 import dev.fdrepair.repair.WorkerContext;
 import dev.fdrepair.repair.local.InMemoryCluster;
+import dev.fdrepair.storage.column.Compression;
 import dev.fdrepair.storage.segment.Segment;
 import dev.fdrepair.storage.segment.SegmentBuilder;
 import dev.fdrepair.storage.segment.SegmentLayout;
@@ -116,12 +117,12 @@ public final class WorkloadTable {
         workload.generateDirtyRow(id, row);
         appendRow(row, builder);
         if (builder.isFull()) {
-          batches.add(new SegmentBatch(builder.buildInMemory()));
+          batches.add(new SegmentBatch(builder.buildInMemory(Compression.SYMBOL_TABLE)));
         }
       }
     }
     if (builder.getRowCount() > 0) {
-      batches.add(new SegmentBatch(builder.buildInMemory()));
+      batches.add(new SegmentBatch(builder.buildInMemory(Compression.SYMBOL_TABLE)));
     }
     return batches;
   }

@@ -20,6 +20,13 @@ public interface ColumnVector {
   /** Writes the codes of {@code rowCount} rows from {@code firstRow} to the start of the array. */
   void readCodes(int firstRow, int rowCount, int[] codes);
 
+  /** For each i below {@code rowCount}, sets {@code codes[i]} to the code of {@code rows[i]}. */
+  default void gatherCodes(int[] rows, int rowCount, int[] codes) {
+    for (int i = 0; i < rowCount; i++) {
+      codes[i] = getCode(rows[i]);
+    }
+  }
+
   /** Returns the dictionary entry of {@code code}. */
   @Nullable Value decodeValue(int code);
 

@@ -4,7 +4,6 @@ import static com.google.common.base.Preconditions.checkArgument;
 
 import dev.fdrepair.core.rules.Rule;
 import dev.fdrepair.core.rules.RuleSet;
-import dev.fdrepair.repair.screen.RowScanner;
 import dev.fdrepair.repair.screen.Screen;
 import dev.fdrepair.repair.screen.ScreenOptions;
 import dev.fdrepair.repair.screen.TallyFormat;
@@ -21,7 +20,6 @@ public final class DistributedGroupCounter implements GroupCounter {
   private final Worker worker;
   private final ScreenOptions screenOptions;
   private final ResolverStrategy resolverStrategy;
-  private final RowScanner scanner;
   private final TallyFormat tallyFormat;
   private final List<Determinant> determinants;
   private final List<DeterminantCounter> counters;
@@ -34,7 +32,6 @@ public final class DistributedGroupCounter implements GroupCounter {
     this.worker = worker;
     this.screenOptions = screenOptions;
     this.resolverStrategy = resolverStrategy;
-    scanner = new RowScanner(worker);
     RuleSet ruleSet = worker.table().getRuleSet();
     List<Integer> dependents = ruleSet.rules().stream().map(Rule::dependent).toList();
     tallyFormat = TallyFormat.create(ruleSet, ruleSet.trusts(), dependents);
@@ -46,6 +43,11 @@ public final class DistributedGroupCounter implements GroupCounter {
   @Override
   public List<Determinant> getDeterminants() {
     return determinants;
+  }
+
+  @Override
+  public void screenSnapshot() {
+    getIndexer();
   }
 
   @Override
@@ -83,7 +85,7 @@ public final class DistributedGroupCounter implements GroupCounter {
       counters.forEach(DeterminantCounter::finishLookups);
     }
     if (!unindexedNumbers.isEmpty()) {
-      ScanCounter.answerLookups(worker, scanner, batch, unindexedNumbers);
+      ScanCounter.answerLookups(worker, getIndexer().getScreen(), batch, unindexedNumbers);
     }
     return batch.getSummaries();
   }
@@ -124,7 +126,7 @@ public final class DistributedGroupCounter implements GroupCounter {
   /** Screens the snapshot on the first call. */
   private Indexer getIndexer() {
     if (indexer == null) {
-      var screen = new Screen(worker, scanner, screenOptions, tallyFormat);
+      var screen = new Screen(worker, screenOptions, tallyFormat);
       indexer = new Indexer(screen, resolverStrategy, counters);
       indexer.screenSnapshot();
     }

@@ -21,13 +21,17 @@ public interface GroupCounter {
   /** Creates the only counter of {@code table}. Does not communicate. */
   static GroupCounter create(
       WorkingTable table, Exchange exchange, Scheduler scheduler, CountOptions options) {
-    var worker = Worker.create(table, exchange, scheduler, options.seed());
+    var worker =
+        Worker.create(table, exchange, scheduler, options.seed(), options.memoryBudgetBytes());
     return new DistributedGroupCounter(
         worker, options.getScreenOptions(), options.resolverStrategy());
   }
 
   /** Returns {@link Determinant#listDeterminants} of the table's rules. */
   List<Determinant> getDeterminants();
+
+  /** Does the work that the first call would otherwise do, so that it can be timed separately. */
+  void screenSnapshot();
 
   /**
    * Finds every group that now violates a rule whose dependent is in {@code columns}.

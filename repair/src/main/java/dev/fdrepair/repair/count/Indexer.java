@@ -51,6 +51,10 @@ final class Indexer {
     this.counters = counters;
   }
 
+  Screen getScreen() {
+    return screen;
+  }
+
   /** Screens every key whose snapshot group may violate a rule. */
   void screenSnapshot() {
     TouchedCells touchedCells = worker.table().getTouchedCells();

@@ -6,7 +6,7 @@ import dev.fdrepair.repair.count.CountMessage.Lookup;
 import dev.fdrepair.repair.count.CountMessage.Request;
 import dev.fdrepair.repair.screen.KeyFilter;
 import dev.fdrepair.repair.screen.Projection;
-import dev.fdrepair.repair.screen.RowScanner;
+import dev.fdrepair.repair.screen.Screen;
 import dev.fdrepair.repair.screen.TallyFormat;
 import dev.fdrepair.repair.screen.Worker;
 import dev.fdrepair.repair.table.RowCells;
@@ -38,14 +38,14 @@ final class ScanCounter {
    * Sets the summaries of the keys with these grouping numbers. A collective call of four rounds.
    */
   static void answerLookups(
-      Worker worker, RowScanner scanner, LookupBatch batch, List<Integer> groupingNumbers) {
+      Worker worker, Screen screen, LookupBatch batch, List<Integer> groupingNumbers) {
     List<ScanCounter> counters =
         worker.mapInParallel(groupingNumbers, number -> new ScanCounter(worker, batch, number));
     List<KeyFilter> filters =
         KeyFilter.shareKeys(worker, worker.mapInParallel(counters, ScanCounter::sendLookups));
     worker
         .scheduler()
-        .runInParallel(counters.size(), i -> counters.get(i).sendMatches(scanner, filters.get(i)));
+        .runInParallel(counters.size(), i -> counters.get(i).sendMatches(screen, filters.get(i)));
     List<Channel> channels =
         counters.stream().map(counter -> counter.context.getChannel()).toList();
     Channel.exchangeMessages(worker.exchange(), channels);
@@ -65,13 +65,12 @@ final class ScanCounter {
   }
 
   /** Counts the matching snapshot rows, then replaces each rewritten row by its current version. */
-  private void sendMatches(RowScanner scanner, KeyFilter filter) {
+  private void sendMatches(Screen screen, KeyFilter filter) {
     Projection projection = context.getProjection();
     var updates = new UpdateBuilder(context);
-    int[] rows = scanner.findRows(projection, filter::containsKey);
-    scanner.groupRows(projection, context.getTallyFormat(), rows).forEach(updates::countRows);
-    var rewrittenRows = context.getWorker().table().findRewrittenRows(projection.getColumns());
-    for (int row : rewrittenRows.stream().toArray()) {
+    screen.countTuples(projection, context.getTallyFormat(), filter).forEach(updates::countRows);
+    int[] rewrittenRows = context.getWorker().table().findRewrittenRows(projection.getColumns());
+    for (int row : rewrittenRows) {
       if (isMatch(context.getSnapshotRow(row), filter)) {
         updates.countRow(row, context.getSnapshotRow(row), -1);
       }

@@ -52,6 +52,11 @@ public final class HashMapGroupCounter implements GroupCounter {
   }
 
   @Override
+  public void screenSnapshot() {
+    determinants.forEach(determinant -> getGroups(determinant.grouping()));
+  }
+
+  @Override
   public Violations findViolations(Collection<Integer> columns, RowSelection selection) {
     discardStaleCounts();
     long[] groupCounts = new long[table.getRuleSet().rules().size()];

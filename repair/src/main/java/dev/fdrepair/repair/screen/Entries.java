@@ -39,20 +39,12 @@ record Entries(
 
   /** Returns the entries at the first {@code selectedCount} of {@code indexes}, in that order. */
   Entries selectEntries(int[] indexes, int selectedCount) {
-    var selected =
-        new Entries(
-            selectedCount,
-            new long[selectedCount],
-            new long[selectedCount],
-            new TallyArray(tallies.getFormat(), selectedCount),
-            new int[selectedCount],
-            nextSources);
-    for (int entry = 0; entry < selectedCount; entry++) {
-      selected.sortKeys[entry] = sortKeys[indexes[entry]];
-      selected.fingerprints[entry] = fingerprints[indexes[entry]];
-      selected.tallies.addTally(entry, tallies, indexes[entry]);
-      selected.firstSources[entry] = firstSources[indexes[entry]];
-    }
-    return selected;
+    return new Entries(
+        selectedCount,
+        Gather.selectLongs(sortKeys, indexes, selectedCount),
+        Gather.selectLongs(fingerprints, indexes, selectedCount),
+        tallies.selectTallies(indexes, selectedCount),
+        Gather.selectInts(firstSources, indexes, selectedCount),
+        nextSources);
   }
 }

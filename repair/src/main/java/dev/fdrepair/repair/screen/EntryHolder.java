@@ -7,6 +7,7 @@ import dev.fdrepair.repair.wire.Channel;
 import dev.fdrepair.repair.wire.MessageWriter;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.function.IntConsumer;
 
 /** The holder's side of the screen's rounds for one projection. One thread uses it at a time. */
 final class EntryHolder {
@@ -93,8 +94,12 @@ final class EntryHolder {
     return entries;
   }
 
-  BitSet getFollowers() {
-    return followers;
+  void visitLeaders(IntConsumer visitor) {
+    for (int entry = followers.nextClearBit(0);
+        entry < entries.size();
+        entry = followers.nextClearBit(entry + 1)) {
+      visitor.accept(entry);
+    }
   }
 
   /** Returns, for each leader, the tally of the other entries of its variant. */

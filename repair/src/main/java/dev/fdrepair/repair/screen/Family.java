@@ -26,9 +26,7 @@ record Family(Projection root, List<Projection> members) {
     return candidates.stream()
         .map(root -> {
           BitSet closure = computeClosure(root, dependencies);
-          var members =
-              candidates.stream()
-                  .filter(candidate -> candidate.getColumns().stream().allMatch(closure::get));
+          var members = candidates.stream().filter(candidate -> candidate.isWithin(closure));
           return new Family(root, members.toList());
         })
         .filter(family -> family.members.size() >= MIN_MEMBER_COUNT)
@@ -39,6 +37,7 @@ record Family(Projection root, List<Projection> members) {
   Projection getDuplicateProjection() {
     var columns = new BitSet();
     members.forEach(member -> columns.or(member.getColumns()));
+    root.keyColumns().forEach(columns::clear);
     return new Projection(root.keyColumns(), List.of(), columns.stream().boxed().toList(), true);
   }
 

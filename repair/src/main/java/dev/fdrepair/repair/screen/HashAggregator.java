@@ -6,31 +6,34 @@ import org.jspecify.annotations.Nullable;
 
 /** Aggregates rows with few distinct tuples in a hash table that stays in the CPU cache. */
 final class HashAggregator {
-  static final int MAX_ENTRY_COUNT = 1 << 16;
+  static final int MAX_ENTRY_COUNT = Character.MAX_VALUE;
 
-  private static final int SLOTS_PER_ENTRY = 2;
+  private static final int MIN_SLOTS_PER_ENTRY = 4;
+  private static final int INITIAL_SLOT_COUNT = 1 << 13;
   private static final int TABLE_FULL = -1;
 
+  // The offsets of an entry's fields in its record. A record is half a cache line.
+  private static final int FINGERPRINT = 0;
+  private static final int KEY_HASH = 1;
+  private static final int ROW_COUNT = 2;
+  private static final int FIRST_SOURCE = 3;
+  private static final int RECORD_LENGTH = 4;
+
   private final RowSet sources;
-  private final int[] entryNumbersBySlot;
-  private final long[] sortKeys;
-  private final long[] fingerprints;
-  private final long[] rowCounts;
   private final TallyArray tallies;
-  private final int[] firstSources;
   private final int[] nextSources;
+
+  /** Open addressing by fingerprint. A slot holds an entry's index plus 1, or 0 if it is empty. */
+  private char[] slots = new char[INITIAL_SLOT_COUNT];
+
+  private long[] records = new long[INITIAL_SLOT_COUNT / MIN_SLOTS_PER_ENTRY * RECORD_LENGTH];
   private int entryCount;
 
   HashAggregator(RowSet sources) {
     this.sources = sources;
-    int capacity = Math.clamp(sources.rows().length, 1, MAX_ENTRY_COUNT);
-    entryNumbersBySlot = new int[SLOTS_PER_ENTRY * Integer.highestOneBit(2 * capacity - 1)];
-    sortKeys = new long[capacity];
-    fingerprints = new long[capacity];
-    rowCounts = new long[capacity];
-    tallies = new TallyArray(sources.tallies().getFormat(), capacity);
-    firstSources = new int[capacity];
-    nextSources = new int[sources.rows().length];
+    int sourceCount = sources.rows().length;
+    tallies = new TallyArray(sources.tallies().getFormat(), Math.min(sourceCount, MAX_ENTRY_COUNT));
+    nextSources = new int[sourceCount];
   }
 
   /** Returns the sorted entries, or null if there are more than {@link #MAX_ENTRY_COUNT}. */
@@ -41,63 +44,93 @@ final class HashAggregator {
         return null;
       }
     }
-    int[] order = new int[entryCount];
-    for (int entry = 0; entry < entryCount; entry++) {
-      order[entry] = entry;
-      tallies.setRowCount(entry, rowCounts[entry]);
-    }
-    RadixSort.sortPairs(Arrays.copyOf(sortKeys, entryCount), order, entryCount);
-    return new Entries(entryCount, sortKeys, fingerprints, tallies, firstSources, nextSources)
-        .selectEntries(order, entryCount);
+    return sortEntries();
   }
 
   private boolean addBlock(RowHasher hasher) {
-    long[] blockKeyHashes = hasher.getKeyHashes();
-    long[] blockFingerprints = hasher.getFingerprints();
+    long[] keyHashes = hasher.getKeyHashes();
+    long[] fingerprints = hasher.getFingerprints();
     int blockStart = hasher.getBlockStart();
     int blockSize = hasher.getBlockSize();
     TallyArray sourceTallies = sources.tallies();
+    boolean hasOnlyRowCounts = sourceTallies.hasOnlyRowCounts();
     for (int i = 0; i < blockSize; i++) {
-      if (blockKeyHashes[i] == RowHasher.EXCLUDED) {
+      if (keyHashes[i] == RowHasher.EXCLUDED) {
         continue;
       }
-      long fingerprint = blockFingerprints[i];
-      int entry =
-          findOrAddEntry(Entries.createSortKey(blockKeyHashes[i], fingerprint), fingerprint);
+      int entry = findOrAddEntry(keyHashes[i], fingerprints[i]);
       if (entry == TABLE_FULL) {
         return false;
       }
       int source = blockStart + i;
-      rowCounts[entry] += sourceTallies.getRowCount(source);
-      tallies.addWeightAndRecencies(entry, sourceTallies, source);
-      nextSources[source] = firstSources[entry];
-      firstSources[entry] = source;
+      int offset = entry * RECORD_LENGTH;
+      records[offset + ROW_COUNT] += sourceTallies.getRowCount(source);
+      nextSources[source] = (int) records[offset + FIRST_SOURCE];
+      records[offset + FIRST_SOURCE] = source;
+      if (!hasOnlyRowCounts) {
+        tallies.addWeightAndRecencies(entry, sourceTallies, source);
+      }
     }
     return true;
   }
 
-  private int findOrAddEntry(long sortKey, long fingerprint) {
-    int slotMask = entryNumbersBySlot.length - 1;
+  private int findOrAddEntry(long keyHash, long fingerprint) {
+    int slot = findSlot(keyHash, fingerprint);
+    return slots[slot] == 0 ? addEntry(keyHash, fingerprint) : slots[slot] - 1;
+  }
+
+  /** Returns the slot of this tuple, or the empty slot in which it belongs. */
+  private int findSlot(long keyHash, long fingerprint) {
+    int slotMask = slots.length - 1;
     for (int slot = (int) fingerprint & slotMask; ; slot = (slot + 1) & slotMask) {
-      int entry = entryNumbersBySlot[slot] - 1;
-      if (entry < 0) {
-        return addEntry(slot, sortKey, fingerprint);
-      }
-      if (fingerprints[entry] == fingerprint && sortKeys[entry] == sortKey) {
-        return entry;
+      int offset = (slots[slot] - 1) * RECORD_LENGTH;
+      if (offset < 0
+          || (records[offset + FINGERPRINT] == fingerprint
+              && records[offset + KEY_HASH] == keyHash)) {
+        return slot;
       }
     }
   }
 
-  private int addEntry(int slot, long sortKey, long fingerprint) {
-    if (entryCount == sortKeys.length) {
+  private int addEntry(long keyHash, long fingerprint) {
+    if (entryCount == MAX_ENTRY_COUNT) {
       return TABLE_FULL;
     }
-    int entry = entryCount++;
-    entryNumbersBySlot[slot] = entry + 1;
-    sortKeys[entry] = sortKey;
-    fingerprints[entry] = fingerprint;
-    firstSources[entry] = Entries.END_OF_LIST;
-    return entry;
+    int offset = entryCount * RECORD_LENGTH;
+    if (offset == records.length) {
+      records = Arrays.copyOf(records, 2 * records.length);
+      slots = new char[2 * slots.length];
+      for (int entry = 0; entry < entryCount; entry++) {
+        occupySlot(entry);
+      }
+    }
+    records[offset + FINGERPRINT] = fingerprint;
+    records[offset + KEY_HASH] = keyHash;
+    records[offset + FIRST_SOURCE] = Entries.END_OF_LIST;
+    occupySlot(entryCount);
+    return entryCount++;
+  }
+
+  private void occupySlot(int entry) {
+    int offset = entry * RECORD_LENGTH;
+    slots[findSlot(records[offset + KEY_HASH], records[offset + FINGERPRINT])] = (char) (entry + 1);
+  }
+
+  private Entries sortEntries() {
+    long[] sortKeys = new long[entryCount];
+    long[] fingerprints = new long[entryCount];
+    int[] firstSources = new int[entryCount];
+    int[] order = new int[entryCount];
+    for (int entry = 0; entry < entryCount; entry++) {
+      int offset = entry * RECORD_LENGTH;
+      fingerprints[entry] = records[offset + FINGERPRINT];
+      sortKeys[entry] = Entries.createSortKey(records[offset + KEY_HASH], fingerprints[entry]);
+      firstSources[entry] = (int) records[offset + FIRST_SOURCE];
+      tallies.setRowCount(entry, records[offset + ROW_COUNT]);
+      order[entry] = entry;
+    }
+    RadixSort.sortPairs(sortKeys.clone(), order, entryCount);
+    return new Entries(entryCount, sortKeys, fingerprints, tallies, firstSources, nextSources)
+        .selectEntries(order, entryCount);
   }
 }

@@ -20,12 +20,14 @@ public final class KeyFilter {
   /** One in 2 to this power of all other keys passes the filter. */
   private static final int SELECTIVITY_BITS = 12;
 
-  private static final float LOAD_FACTOR = 0.25f;
+  /** The bitmap rejects most keys with a predictable branch, and fits in the L2 cache. */
+  private static final int MAX_BITMAP_WORD_COUNT = 1 << 16;
 
   private final Worker worker;
   private final int truncatedBitCount;
   private final Channel channel = new Channel();
-  private final LongSet truncatedHashes = new LongOpenHashSet(0, LOAD_FACTOR);
+  private final LongSet truncatedHashes = new LongOpenHashSet();
+  private long[] bitmap = new long[1];
 
   private KeyFilter(Worker worker, LongSet localKeyHashes, long globalKeyCount) {
     this.worker = worker;
@@ -51,7 +53,7 @@ public final class KeyFilter {
       Channel.exchangeMessages(worker.exchange(), channels);
       worker.runInParallel(filters, KeyFilter::broadcastOwnedHashes);
       Channel.exchangeMessages(worker.exchange(), channels);
-      worker.runInParallel(filters, KeyFilter::receiveHashes);
+      worker.runInParallel(filters, KeyFilter::receiveBroadcast);
     }
     return filters;
   }
@@ -61,7 +63,8 @@ public final class KeyFilter {
   }
 
   public boolean containsKey(long keyHash) {
-    return truncatedHashes.contains(keyHash >>> truncatedBitCount);
+    long hash = keyHash >>> truncatedBitCount;
+    return (bitmap[getWordIndex(hash)] & (1L << hash)) != 0 && truncatedHashes.contains(hash);
   }
 
   private void sendToOwners() {
@@ -88,6 +91,19 @@ public final class KeyFilter {
         channel.getWriter(destination).writeRawBytes(message, 0, message.length);
       }
     }
+  }
+
+  private void receiveBroadcast() {
+    receiveHashes();
+    bitmap =
+        new long
+            [Integer.highestOneBit(
+                Math.clamp(2L * truncatedHashes.size(), 1, MAX_BITMAP_WORD_COUNT))];
+    truncatedHashes.forEach((long hash) -> bitmap[getWordIndex(hash)] |= 1L << hash);
+  }
+
+  private int getWordIndex(long hash) {
+    return (int) (hash / Long.SIZE) & (bitmap.length - 1);
   }
 
   private void receiveHashes() {

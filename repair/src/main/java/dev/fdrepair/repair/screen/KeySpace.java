@@ -22,7 +22,7 @@ public final class KeySpace {
     this.seed = seed;
     this.workerCount = workerCount;
     keyHashers = new Hasher64[columnCount];
-    Arrays.setAll(keyHashers, column -> Hashes.createHasher(getKeySeed(column)));
+    Arrays.setAll(keyHashers, column -> Hashes.createHasher(getCellSeed(column)));
   }
 
   /** Returns the key hash that the screen computes for a row with these key cells. */
@@ -45,11 +45,12 @@ public final class KeySpace {
   }
 
   /** Every column has seeds of its own, so a plain sum of cell hashes identifies a tuple. */
-  long getKeySeed(int column) {
+  long getCellSeed(int column) {
     return Hashes.mixBits(Hashes.combineHashes(seed, 2L * column));
   }
 
-  long getFingerprintSeed(int column) {
+  /** Keys the second hash of a key cell, which separates keys whose cell hashes collide. */
+  long getSecondSeed(int column) {
     return Hashes.mixBits(Hashes.combineHashes(seed, 2L * column + 1));
   }
 

@@ -24,4 +24,11 @@ public record Projection(
     valueColumns.forEach(columns::set);
     return columns;
   }
+
+  /** Whether {@code columns} contains every column that this projection reads. */
+  boolean isWithin(BitSet columns) {
+    BitSet missingColumns = getColumns();
+    missingColumns.andNot(columns);
+    return missingColumns.isEmpty();
+  }
 }

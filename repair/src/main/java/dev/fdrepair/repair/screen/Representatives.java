@@ -3,52 +3,53 @@ package dev.fdrepair.repair.screen;
 import dev.fdrepair.repair.screen.RowAddress.Kind;
 import dev.fdrepair.repair.table.Ranges;
 import java.util.BitSet;
+import java.util.List;
 
-/** One worker's representatives of a family, and its links to their duplicates. Immutable. */
+/**
+ * One worker's representatives of a family, and its links to their duplicates. Immutable.
+ *
+ * <p>The duplicates are screened in {@link #SLICE_COUNT} slices. A <em>sliced</em> entry or ordinal
+ * is its number in its slice times that count, plus the slice.
+ */
 final class Representatives {
+  /** Lets up to this many cores work on one family. */
+  static final int SLICE_COUNT = 4;
+
   private static final int NO_FOLLOWERS = -1;
 
   private final int workerIndex;
   private final int[] liveRows;
-  private final HeldEntries heldEntries;
-  private final VariantRings rings;
+  private final List<Slice> slices;
   private final RowSet rowSet;
 
   /** For each representative, its index in {@code liveRows}, which heads its local duplicates. */
   private final int[] firstSources;
 
-  /** For each representative, its entry, or {@link #NO_FOLLOWERS} if no other worker needs it. */
+  /** For each representative, its sliced entry, or {@link #NO_FOLLOWERS}. */
   private final int[] leaderEntries;
 
-  /** Takes the leaders of a completed screen for duplicates among {@code liveRows}. */
-  Representatives(int workerIndex, int[] liveRows, EntryHolder holder, VariantRings rings) {
-    this.workerIndex = workerIndex;
+  private record Slice(HeldEntries heldEntries, VariantRings rings) {}
+
+  /** Takes the leaders of the completed screens for duplicates among {@code liveRows}. */
+  Representatives(Worker worker, int[] liveRows, List<ScreenRounds> screens) {
     this.liveRows = liveRows;
-    this.heldEntries = holder.createHeldEntries();
-    this.rings = rings;
-    Entries entries = holder.getEntries();
-    BitSet followers = holder.getFollowers();
-    int leaderCount = entries.size() - followers.cardinality();
-    long[] leaderSources = new long[leaderCount];
-    leaderEntries = new int[leaderCount];
-    int entry = -1;
-    for (int i = 0; i < leaderCount; i++) {
-      entry = followers.nextClearBit(entry + 1);
-      leaderSources[i] = entries.firstSources()[entry];
-      leaderEntries[i] = entry;
-    }
-    RadixSort.sortPairs(leaderSources, leaderEntries, leaderCount);
-    firstSources = new int[leaderCount];
-    var tallies = new TallyArray(entries.tallies().getFormat(), leaderCount);
-    rowSet = new RowSet(new int[leaderCount], tallies);
-    for (int i = 0; i < leaderCount; i++) {
-      firstSources[i] = (int) leaderSources[i];
-      rowSet.rows()[i] = liveRows[firstSources[i]];
-      tallies.addTally(i, entries.tallies(), leaderEntries[i]);
-      tallies.addTally(i, holder.getFollowerTallies(), leaderEntries[i]);
-      if (holder.getFollowerTallies().getRowCount(leaderEntries[i]) == 0) {
-        leaderEntries[i] = NO_FOLLOWERS;
-      }
+    workerIndex = worker.getIndex();
+    slices =
+        worker.mapInParallel(
+            screens,
+            screen ->
+                new Slice(screen.getHolder().createHeldEntries(), screen.getOwner().createRings()));
+    var leaderSources = new BitSet(liveRows.length);
+    screens.forEach(screen -> addLeaderSources(screen.getHolder(), leaderSources));
+    var ranks = new RankedSet(leaderSources);
+    firstSources = ranks.listMembers();
+    leaderEntries = new int[firstSources.length];
+    rowSet =
+        new RowSet(
+            Gather.selectInts(liveRows, firstSources, firstSources.length),
+            new TallyArray(screens.getFirst().getFormat().tallyFormat(), firstSources.length));
+    for (int slice = 0; slice < SLICE_COUNT; slice++) {
+      addLeaders(slice, screens.get(slice).getHolder(), ranks);
     }
   }
 
@@ -60,32 +61,59 @@ final class Representatives {
   void visitRepresentedRows(int source, RowAddress.Visitor visitor) {
     Entries.visitSources(
         firstSources[source],
-        heldEntries.nextSources(),
+        slices.getFirst().heldEntries().nextSources(),
         duplicate -> visitor.visitRow(liveRows[duplicate]));
-    int entry = leaderEntries[source];
-    if (entry != NO_FOLLOWERS) {
-      int owner = Ranges.findRange(heldEntries.ownerBounds(), entry);
-      int ordinal = entry - heldEntries.ownerBounds()[owner];
-      visitor.visitAddress(new RowAddress(Kind.DUPLICATE_VARIANT, owner, workerIndex, ordinal));
+    if (leaderEntries[source] != NO_FOLLOWERS) {
+      int slice = leaderEntries[source] % SLICE_COUNT;
+      int entry = leaderEntries[source] / SLICE_COUNT;
+      int[] ownerBounds = slices.get(slice).heldEntries().ownerBounds();
+      int owner = Ranges.findRange(ownerBounds, entry);
+      int slicedOrdinal = (entry - ownerBounds[owner]) * SLICE_COUNT + slice;
+      visitor.visitAddress(
+          new RowAddress(Kind.DUPLICATE_VARIANT, owner, workerIndex, slicedOrdinal));
     }
   }
 
   /** Resolves an address of the kind {@link Kind#DUPLICATE_VARIANT}. */
   void visitFollowers(RowAddress leader, RowAddress.Visitor visitor) {
-    rings.visitVariant(
-        leader.peer(),
-        leader.index(),
+    int slice = leader.index() % SLICE_COUNT;
+    EntryVisitor followerVisitor =
         (holder, ordinal) -> {
-          if (holder != leader.peer() || ordinal != leader.index()) {
+          int slicedOrdinal = ordinal * SLICE_COUNT + slice;
+          if (holder != leader.peer() || slicedOrdinal != leader.index()) {
             visitor.visitAddress(
-                new RowAddress(Kind.DUPLICATE_ENTRY, holder, workerIndex, ordinal));
+                new RowAddress(Kind.DUPLICATE_ENTRY, holder, workerIndex, slicedOrdinal));
           }
-        });
+        };
+    slices
+        .get(slice)
+        .rings()
+        .visitVariant(leader.peer(), leader.index() / SLICE_COUNT, followerVisitor);
   }
 
   /** Resolves an address of the kind {@link Kind#DUPLICATE_ENTRY}. */
   void visitFollowerRows(RowAddress follower, RowAddress.Visitor visitor) {
-    heldEntries.visitSources(
-        follower.peer(), follower.index(), source -> visitor.visitRow(liveRows[source]));
+    HeldEntries entries = slices.get(follower.index() % SLICE_COUNT).heldEntries();
+    entries.visitSources(
+        follower.peer(),
+        follower.index() / SLICE_COUNT,
+        source -> visitor.visitRow(liveRows[source]));
+  }
+
+  private static void addLeaderSources(EntryHolder holder, BitSet leaderSources) {
+    int[] entrySources = holder.getEntries().firstSources();
+    holder.visitLeaders(entry -> leaderSources.set(entrySources[entry]));
+  }
+
+  private void addLeaders(int slice, EntryHolder holder, RankedSet leaderSources) {
+    Entries entries = holder.getEntries();
+    TallyArray followerTallies = holder.getFollowerTallies();
+    holder.visitLeaders(entry -> {
+      int representative = leaderSources.getRank(entries.firstSources()[entry]);
+      rowSet.tallies().addTally(representative, entries.tallies(), entry);
+      rowSet.tallies().addTally(representative, followerTallies, entry);
+      leaderEntries[representative] =
+          followerTallies.getRowCount(entry) == 0 ? NO_FOLLOWERS : entry * SLICE_COUNT + slice;
+    });
   }
 }

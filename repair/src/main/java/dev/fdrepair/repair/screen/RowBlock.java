@@ -1,35 +1,27 @@
 package dev.fdrepair.repair.screen;
 
 import dev.fdrepair.core.table.ColumnVector;
-import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
-/** A reusable selection of nearby rows of one batch, small enough for the CPU cache. */
+/** A reusable selection of rows of one batch, small enough for the CPU cache. */
 final class RowBlock {
-  static final int MAX_ROW_SPAN = 8_192;
+  static final int MAX_ROW_COUNT = 4_096;
 
-  /** Reading one code by index costs about as much as reading this many in a range. */
-  private static final int MAX_SPAN_PER_ROW = 8;
-
-  private final int[] rowOffsets = new int[MAX_ROW_SPAN];
-  private final int[] codes = new int[MAX_ROW_SPAN];
-  private int firstBatchRow;
-  private int rowSpan;
+  private final int[] batchRows = new int[MAX_ROW_COUNT];
+  private final int[] codes = new int[MAX_ROW_COUNT];
   private int rowCount;
+  private @Nullable ColumnVector lastReadColumn;
 
   /**
-   * Selects as many of {@code rows[start..end)} as fit.
+   * Selects as many of the ascending {@code rows[start..end)} as fit.
    *
    * @param batchFirstRow the row index of the first row of the batch that contains them all
    */
   void selectRows(int[] rows, int start, int end, int batchFirstRow) {
-    int firstRow = rows[start];
-    int searchEnd = start + Math.min(end - start, MAX_ROW_SPAN);
-    int rowLimit = (int) Math.min(Integer.MAX_VALUE, (long) firstRow + MAX_ROW_SPAN);
-    rowCount = findFirstAtLeast(rows, start, searchEnd, rowLimit) - start;
-    firstBatchRow = firstRow - batchFirstRow;
-    rowSpan = rows[start + rowCount - 1] - firstRow + 1;
+    lastReadColumn = null;
+    rowCount = Math.min(end - start, MAX_ROW_COUNT);
     for (int i = 0; i < rowCount; i++) {
-      rowOffsets[i] = rows[start + i] - firstRow;
+      batchRows[i] = rows[start + i] - batchFirstRow;
     }
   }
 
@@ -39,24 +31,14 @@ final class RowBlock {
 
   /** Returns the selected rows' codes at the start of an array that the next call overwrites. */
   int[] readCodes(ColumnVector column) {
-    if (rowSpan > rowCount * MAX_SPAN_PER_ROW) {
-      for (int i = 0; i < rowCount; i++) {
-        codes[i] = column.getCode(firstBatchRow + rowOffsets[i]);
-      }
-      return codes;
-    }
-    column.readCodes(firstBatchRow, rowSpan, codes);
-    if (rowSpan > rowCount) {
-      for (int i = 0; i < rowCount; i++) {
-        codes[i] = codes[rowOffsets[i]];
+    if (!column.equals(lastReadColumn)) {
+      lastReadColumn = column;
+      if (batchRows[rowCount - 1] - batchRows[0] < rowCount) {
+        column.readCodes(batchRows[0], rowCount, codes);
+      } else {
+        column.gatherCodes(batchRows, rowCount, codes);
       }
     }
     return codes;
-  }
-
-  /** Returns the first index in {@code [start, end)} whose row is at least {@code row}, or end. */
-  static int findFirstAtLeast(int[] rows, int start, int end, int row) {
-    int index = Arrays.binarySearch(rows, start, end, row);
-    return index < 0 ? -index - 1 : index;
   }
 }

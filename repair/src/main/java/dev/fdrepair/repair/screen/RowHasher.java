@@ -5,11 +5,10 @@ import dev.fdrepair.core.rules.Condition;
 import dev.fdrepair.core.table.RowBatch;
 import dev.fdrepair.repair.table.Snapshot;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.Function;
 import java.util.stream.LongStream;
-import java.util.stream.Stream;
 
 /**
  * A cursor that computes the key hashes, and on request the fingerprints, of snapshot rows under
@@ -26,15 +25,16 @@ final class RowHasher {
   private final int[] rows;
   private final int end;
   private final RowBlock block = new RowBlock();
-  private final long[] keyHashes = new long[RowBlock.MAX_ROW_SPAN];
-  private final long[] fingerprints = new long[RowBlock.MAX_ROW_SPAN];
-  private final long[] cellHashes = new long[RowBlock.MAX_ROW_SPAN];
+  private final long[] keyHashes = new long[RowBlock.MAX_ROW_COUNT];
+  private final long[] fingerprints = new long[RowBlock.MAX_ROW_COUNT];
+  private final long[] cellHashes = new long[RowBlock.MAX_ROW_COUNT];
   private final IntArrayList excludedIndexes = new IntArrayList();
-  private final List<Integer> fingerprintColumns;
+  private final boolean computesFingerprints;
   private final List<long[]> excludedCellHashes;
-  private final List<ColumnHasher> keyHashers = new ArrayList<>();
-  private final List<ColumnHasher> conditionHashers = new ArrayList<>();
-  private final List<ColumnHasher> fingerprintHashers = new ArrayList<>();
+  private List<ColumnHasher> keyHashers = List.of();
+  private List<ColumnHasher> conditionHashers = List.of();
+  private List<ColumnHasher> secondKeyHashers = List.of();
+  private List<ColumnHasher> valueHashers = List.of();
   private int blockStart;
   private int blockEnd;
   private int batchEnd;
@@ -47,10 +47,10 @@ final class RowHasher {
   }
 
   private RowHasher(
-      Worker worker, Projection projection, RowRange range, List<Integer> fingerprintColumns) {
+      Worker worker, Projection projection, RowRange range, boolean computesFingerprints) {
     this.worker = worker;
     this.projection = projection;
-    this.fingerprintColumns = fingerprintColumns;
+    this.computesFingerprints = computesFingerprints;
     rows = range.rows();
     end = range.end();
     blockEnd = range.start();
@@ -59,13 +59,11 @@ final class RowHasher {
   }
 
   static RowHasher forKeys(Worker worker, Projection projection, RowRange range) {
-    return new RowHasher(worker, projection, range, List.of());
+    return new RowHasher(worker, projection, range, false);
   }
 
   static RowHasher forTuples(Worker worker, Projection projection, RowRange range) {
-    var columns =
-        Stream.concat(projection.keyColumns().stream(), projection.valueColumns().stream());
-    return new RowHasher(worker, projection, range, columns.distinct().toList());
+    return new RowHasher(worker, projection, range, true);
   }
 
   /** Hashes the next block, or returns false if no row is left. */
@@ -77,16 +75,14 @@ final class RowHasher {
     Snapshot snapshot = worker.table().getSnapshot();
     int batchIndex = snapshot.findBatchIndex(rows[blockStart]);
     if (blockStart == batchEnd) {
-      batchEnd =
-          RowBlock.findFirstAtLeast(rows, blockStart, end, snapshot.getFirstRow(batchIndex + 1));
-      openBatch(snapshot.getBatch(batchIndex));
+      int batchStart = findSource(snapshot.getFirstRow(batchIndex));
+      int nextBatchStart = findSource(snapshot.getFirstRow(batchIndex + 1));
+      batchEnd = Math.min(end, nextBatchStart);
+      openBatch(batchIndex, nextBatchStart - batchStart);
     }
     block.selectRows(rows, blockStart, batchEnd, snapshot.getFirstRow(batchIndex));
     blockEnd = blockStart + block.getRowCount();
-    if (!fingerprintHashers.isEmpty()) {
-      computeFingerprints(block.getRowCount());
-    }
-    computeKeyHashes(block.getRowCount());
+    hashBlock(block.getRowCount());
     return true;
   }
 
@@ -109,59 +105,73 @@ final class RowHasher {
     return fingerprints;
   }
 
-  private void openBatch(RowBatch batch) {
-    KeySpace keySpace = worker.keySpace();
-    int cellCount = batchEnd - blockStart;
-    keyHashers.clear();
-    conditionHashers.clear();
-    fingerprintHashers.clear();
-    for (int column : projection.keyColumns()) {
-      long seed = keySpace.getKeySeed(column);
-      keyHashers.add(new ColumnHasher(batch.getColumn(column), seed, cellCount));
-    }
-    for (Condition condition : projection.conditions()) {
-      long seed = keySpace.getKeySeed(condition.column());
-      conditionHashers.add(new ColumnHasher(batch.getColumn(condition.column()), seed, cellCount));
-    }
-    for (int column : fingerprintColumns) {
-      long seed = keySpace.getFingerprintSeed(column);
-      fingerprintHashers.add(new ColumnHasher(batch.getColumn(column), seed, cellCount));
+  /** Returns the first source whose row is at least {@code row}. */
+  private int findSource(int row) {
+    int index = Arrays.binarySearch(rows, row);
+    return index < 0 ? -index - 1 : index;
+  }
+
+  /** {@code cellCount} includes the rows of other ranges, which share the cached hashes. */
+  private void openBatch(int batchIndex, int cellCount) {
+    Function<Integer, ColumnHasher> cellHasher =
+        column -> worker.hashCache().openHasher(batchIndex, column, cellCount);
+    keyHashers = projection.keyColumns().stream().map(cellHasher).toList();
+    conditionHashers =
+        projection.conditions().stream().map(Condition::column).map(cellHasher).toList();
+    if (computesFingerprints) {
+      RowBatch batch = worker.table().getSnapshot().getBatch(batchIndex);
+      Function<Integer, ColumnHasher> secondHasher =
+          column ->
+              ColumnHasher.create(
+                  batch.getColumn(column),
+                  worker.keySpace().getSecondSeed(column),
+                  batchEnd - blockStart);
+      secondKeyHashers = projection.keyColumns().stream().map(secondHasher).toList();
+      valueHashers = projection.valueColumns().stream().map(cellHasher).toList();
     }
   }
 
-  private void computeFingerprints(int rowCount) {
+  private void hashBlock(int rowCount) {
+    Arrays.fill(keyHashes, 0, rowCount, 0);
     Arrays.fill(fingerprints, 0, rowCount, 0);
-    for (ColumnHasher hasher : fingerprintHashers) {
+    for (int position = 0; position < keyHashers.size(); position++) {
+      addKeyCells(position, rowCount);
+    }
+    for (ColumnHasher hasher : valueHashers) {
       hasher.addHashes(block, fingerprints);
     }
+    applyConditions(rowCount);
+    if (projection.findsDuplicates()) {
+      addToKeyHashes(fingerprints, rowCount);
+    }
+    finishKeyHashes(rowCount);
   }
 
-  private void computeKeyHashes(int rowCount) {
-    if (projection.findsDuplicates()) {
-      System.arraycopy(fingerprints, 0, keyHashes, 0, rowCount);
-      keyHashers.forEach(hasher -> hasher.addHashes(block, keyHashes));
-    } else {
-      Arrays.fill(keyHashes, 0, rowCount, 0);
-      addKeyCells(rowCount);
-      applyConditions(rowCount);
+  private void addKeyCells(int position, int rowCount) {
+    readCellHashes(keyHashers.get(position), rowCount);
+    addToKeyHashes(cellHashes, rowCount);
+    if (!projection.findsDuplicates()) {
+      for (long excludedCellHash : excludedCellHashes.get(position)) {
+        excludeRows(rowCount, excludedCellHash, true);
+      }
     }
+    if (computesFingerprints) {
+      secondKeyHashers.get(position).addHashes(block, fingerprints);
+    }
+  }
+
+  private void addToKeyHashes(long[] addends, int rowCount) {
+    for (int i = 0; i < rowCount; i++) {
+      keyHashes[i] += addends[i];
+    }
+  }
+
+  private void finishKeyHashes(int rowCount) {
     for (int i = 0; i < rowCount; i++) {
       keyHashes[i] = KeySpace.finishKeyHash(keyHashes[i]);
     }
     while (!excludedIndexes.isEmpty()) {
       keyHashes[excludedIndexes.popInt()] = EXCLUDED;
-    }
-  }
-
-  private void addKeyCells(int rowCount) {
-    for (int position = 0; position < keyHashers.size(); position++) {
-      readCellHashes(keyHashers.get(position), rowCount);
-      for (long excludedCellHash : excludedCellHashes.get(position)) {
-        excludeRows(rowCount, excludedCellHash, true);
-      }
-      for (int i = 0; i < rowCount; i++) {
-        keyHashes[i] += cellHashes[i];
-      }
     }
   }
 
@@ -194,7 +204,7 @@ final class RowHasher {
   }
 
   private long hashCell(Condition cell) {
-    long seed = worker.keySpace().getKeySeed(cell.column());
+    long seed = worker.keySpace().getCellSeed(cell.column());
     return Hashes.createHasher(seed).hashBytesToLong(cell.value().getBytes());
   }
 }

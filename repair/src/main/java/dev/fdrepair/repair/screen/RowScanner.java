@@ -14,8 +14,6 @@ import java.util.function.LongPredicate;
 
 /** Local scans of the snapshot. Any number of threads may use it at once. */
 public final class RowScanner {
-  private static final int MIN_ROWS_PER_TASK = 100_000;
-
   private final Worker worker;
   private final int[] liveRows;
 
@@ -27,24 +25,30 @@ public final class RowScanner {
    */
   public record TupleRows(int firstRow, Tally tally, Consumer<IntConsumer> rowVisitor) {}
 
-  public RowScanner(Worker worker) {
+  RowScanner(Worker worker) {
     this.worker = worker;
     liveRows = listLiveRows(worker.table().getSnapshot());
   }
 
   /** Returns, in ascending order, the rows whose snapshot key hash satisfies {@code keyFilter}. */
   public int[] findRows(Projection projection, LongPredicate keyFilter) {
-    var matchingRows = new IntArrayList();
-    var hasher = RowHasher.forKeys(worker, projection, RowRange.ofAll(liveRows));
+    int[] sources = findSources(projection, liveRows, keyFilter);
+    return Gather.selectInts(liveRows, sources, sources.length);
+  }
+
+  /** Returns the indexes of the ascending {@code rows} whose key hash satisfies the filter. */
+  int[] findSources(Projection projection, int[] rows, LongPredicate keyFilter) {
+    var sources = new IntArrayList();
+    var hasher = RowHasher.forKeys(worker, projection, RowRange.ofAll(rows));
     while (hasher.hashNextBlock()) {
       long[] keyHashes = hasher.getKeyHashes();
       for (int i = 0; i < hasher.getBlockSize(); i++) {
         if (keyHashes[i] != RowHasher.EXCLUDED && keyFilter.test(keyHashes[i])) {
-          matchingRows.add(liveRows[hasher.getBlockStart() + i]);
+          sources.add(hasher.getBlockStart() + i);
         }
       }
     }
-    return matchingRows.toIntArray();
+    return sources.toIntArray();
   }
 
   /** Returns the snapshot key hashes of the ascending {@code rows}. */
@@ -62,7 +66,12 @@ public final class RowScanner {
 
   /** Groups the ascending {@code rows} by their snapshot tuples. */
   public List<TupleRows> groupRows(Projection projection, TallyFormat format, int[] rows) {
-    Entries entries = aggregateRows(projection, RowSet.ofRows(worker, format, rows));
+    return groupSources(projection, RowSet.ofRows(worker, format, rows));
+  }
+
+  List<TupleRows> groupSources(Projection projection, RowSet sources) {
+    Entries entries = aggregateRows(projection, sources);
+    int[] rows = sources.rows();
     int[] nextSources = entries.nextSources();
     List<TupleRows> tuples = new ArrayList<>(entries.size());
     for (int entry = 0; entry < entries.size(); entry++) {
@@ -87,10 +96,7 @@ public final class RowScanner {
         return entries;
       }
     }
-    // Duplicates are found for one projection at a time, so that scan uses all cores itself.
-    int maxTaskCount = projection.findsDuplicates() ? worker.scheduler().getParallelism() : 1;
-    int taskCount = Math.clamp(sources.rows().length / MIN_ROWS_PER_TASK, 1, maxTaskCount);
-    return new SortAggregator(sources).aggregateRows(worker, projection, taskCount);
+    return new SortAggregator(sources).aggregateRows(worker, projection, 1).getFirst();
   }
 
   private boolean mayHaveFewTuples(Projection projection, RowSet sources) {

@@ -11,4 +11,11 @@ record RowSet(int[] rows, TallyArray tallies) {
   static RowSet ofRows(Worker worker, TallyFormat format, int[] rows) {
     return new RowSet(rows, TallyArray.ofRows(format, worker.table(), rows));
   }
+
+  /** Returns the subset with the ascending {@code sources}. */
+  RowSet selectSources(int[] sources) {
+    return new RowSet(
+        Gather.selectInts(rows, sources, sources.length),
+        tallies.selectTallies(sources, sources.length));
+  }
 }

@@ -1,18 +1,23 @@
 package dev.fdrepair.repair.screen;
 
+import dev.fdrepair.repair.screen.RowScanner.TupleRows;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
 import java.util.Collections;
-import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Plans and runs screens. Its constructor and methods are collective, and the pass task calls them.
+ * Plans and runs screens. Its constructor and screening methods are collective, and the pass task
+ * calls them.
  *
  * <p>Projections share their rounds in <em>waves</em>. A wave takes as many projections as every
  * worker could aggregate within its memory budget.
@@ -37,10 +42,11 @@ public final class Screen {
   private final ScreenOptions options;
   private final TallyFormat tallyFormat;
   private final long tableRowCount;
+  private final Map<BitSet, Representatives> familiesByColumns = new LinkedHashMap<>();
 
-  public Screen(Worker worker, RowScanner scanner, ScreenOptions options, TallyFormat tallyFormat) {
+  public Screen(Worker worker, ScreenOptions options, TallyFormat tallyFormat) {
     this.worker = worker;
-    this.scanner = scanner;
+    scanner = new RowScanner(worker);
     this.options = options;
     this.tallyFormat = tallyFormat;
     tableRowCount = worker.exchange().sumLongs(scanner.getLiveRows().length)[0];
@@ -62,11 +68,12 @@ public final class Screen {
   /** Screens the whole snapshot under each projection. */
   public List<ProjectionIndex> screenAllRows(List<Projection> projections) {
     RowSet allRows = RowSet.ofRows(worker, tallyFormat, scanner.getLiveRows());
-    Map<Projection, Representatives> families =
-        options.usesRepresentatives() ? electRepresentatives(projections, allRows) : Map.of();
+    if (options.usesRepresentatives()) {
+      electRepresentatives(projections, allRows);
+    }
     List<ScreenInput> inputs = new ArrayList<>();
     for (Projection projection : projections) {
-      Representatives family = families.get(projection);
+      Representatives family = findFamily(projection);
       inputs.add(
           new ScreenInput(projection, family == null ? allRows : family.getRowSet(), family));
     }
@@ -88,34 +95,57 @@ public final class Screen {
     return screenInWaves(inputs);
   }
 
-  private Map<Projection, Representatives> electRepresentatives(
-      List<Projection> projections, RowSet allRows) {
-    Map<Projection, Representatives> families = new HashMap<>();
+  /**
+   * Returns this worker's share of the snapshot tuples whose keys pass {@code filter}. The shares
+   * of all workers add up to the table's tallies. This call is local, and any thread may make it.
+   */
+  public List<TupleRows> countTuples(Projection projection, TallyFormat format, KeyFilter filter) {
+    Representatives family = format.hasSameFields(tallyFormat) ? findFamily(projection) : null;
+    if (family == null) {
+      return scanner.groupRows(
+          projection, format, scanner.findRows(projection, filter::containsKey));
+    }
+    int[] sources = scanner.findSources(projection, family.getRowSet().rows(), filter::containsKey);
+    return scanner.groupSources(projection, family.getRowSet().selectSources(sources));
+  }
+
+  private void electRepresentatives(List<Projection> projections, RowSet allRows) {
     Set<Projection> candidates = new LinkedHashSet<>(projections);
     Optional<Family> largest = Family.findLargest(candidates, projections);
     while (largest.isPresent()) {
-      Family family = largest.get();
-      findDuplicates(family.getDuplicateProjection(), allRows)
-          .ifPresent(elected -> family.members().forEach(member -> families.put(member, elected)));
-      candidates.remove(family.root());
-      candidates.removeIf(families::containsKey);
+      Projection duplicates = largest.get().getDuplicateProjection();
+      findDuplicates(duplicates, allRows)
+          .ifPresent(elected -> familiesByColumns.put(duplicates.getColumns(), elected));
+      candidates.remove(largest.get().root());
+      candidates.removeIf(candidate -> findFamily(candidate) != null);
       largest = Family.findLargest(candidates, projections);
     }
-    return families;
+  }
+
+  /** Returns representatives that equal their duplicates in all columns of {@code projection}. */
+  private @Nullable Representatives findFamily(Projection projection) {
+    return familiesByColumns.entrySet().stream()
+        .filter(family -> projection.isWithin(family.getKey()))
+        .map(Map.Entry::getValue)
+        .findFirst()
+        .orElse(null);
   }
 
   /** Returns nothing if too few rows are duplicates. */
   private Optional<Representatives> findDuplicates(Projection projection, RowSet allRows) {
-    Entries entries = scanner.aggregateRows(projection, allRows);
-    long distinctCount = KeyStatistics.estimateKeyCounts(worker.exchange(), List.of(entries))[0];
+    List<Entries> slices =
+        new SortAggregator(allRows).aggregateRows(worker, projection, Representatives.SLICE_COUNT);
+    long distinctCount =
+        Arrays.stream(KeyStatistics.estimateKeyCounts(worker.exchange(), slices)).sum();
     if (distinctCount > (long) (MAX_REPRESENTATIVE_SHARE * (double) tableRowCount)) {
       return Optional.empty();
     }
-    ScreenRounds rounds = createRounds(projection, entries, distinctCount);
-    rounds.electLeaders(worker);
-    VariantRings rings = rounds.getOwner().createRings();
-    return Optional.of(
-        new Representatives(worker.getIndex(), allRows.rows(), rounds.getHolder(), rings));
+    List<ScreenRounds> screens =
+        slices.stream()
+            .map(entries -> createRounds(projection, entries, distinctCount / slices.size()))
+            .toList();
+    ScreenRounds.electLeaders(worker, screens);
+    return Optional.of(new Representatives(worker, allRows.rows(), screens));
   }
 
   private List<ProjectionIndex> screenInWaves(List<ScreenInput> inputs) {

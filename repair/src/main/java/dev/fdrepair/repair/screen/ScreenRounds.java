@@ -42,12 +42,12 @@ final class ScreenRounds {
     }
   }
 
-  /** Runs all rounds, after which the holder knows every entry's final role. */
-  void electLeaders(Worker worker) {
-    findVariants(worker, List.of(this));
-    if (holder.hasFailedBuckets()) {
-      runRound(worker, List.of(this), screen -> screen.getOwner().sendCorrectedRoles());
-      holder.receiveCorrectedRoles();
+  /** Runs all rounds, after which the holders know every entry's final role. */
+  static void electLeaders(Worker worker, List<ScreenRounds> screens) {
+    findVariants(worker, screens);
+    if (screens.stream().anyMatch(screen -> screen.holder.hasFailedBuckets())) {
+      runRound(worker, screens, screen -> screen.getOwner().sendCorrectedRoles());
+      worker.runInParallel(screens, screen -> screen.holder.receiveCorrectedRoles());
     }
   }
 

@@ -2,6 +2,8 @@ package dev.fdrepair.repair.screen;
 
 import dev.fdrepair.repair.screen.RowHasher.RowRange;
 import java.util.Arrays;
+import java.util.List;
+import java.util.stream.IntStream;
 
 /**
  * Aggregates rows with many distinct tuples. The entries have to be sorted anyway, so it sorts the
@@ -9,74 +11,95 @@ import java.util.Arrays;
  */
 final class SortAggregator {
   private final RowSet sources;
-  private final long[] sortKeys;
+  private final long[] sortKeysBySource;
   private final long[] fingerprintsBySource;
+  private final int[] nextSources;
 
   SortAggregator(RowSet sources) {
     this.sources = sources;
-    sortKeys = new long[sources.rows().length];
+    sortKeysBySource = new long[sources.rows().length];
     fingerprintsBySource = new long[sources.rows().length];
+    nextSources = new int[sources.rows().length];
+    Arrays.fill(nextSources, Entries.END_OF_LIST);
   }
 
-  /** Returns the sorted entries. The rows are hashed by {@code taskCount} parallel tasks. */
-  Entries aggregateRows(Worker worker, Projection projection, int taskCount) {
-    worker
-        .scheduler()
-        .runInParallel(
-            taskCount,
-            task -> {
-              int start = (int) ((long) sortKeys.length * task / taskCount);
-              int end = (int) ((long) sortKeys.length * (task + 1) / taskCount);
-              var range = new RowRange(sources.rows(), start, end);
-              hashRows(RowHasher.forTuples(worker, projection, range));
-            });
-    int[] sortedSources = new int[sortKeys.length];
-    int includedCount = 0;
-    for (int source = 0; source < sortKeys.length; source++) {
-      if (sortKeys[source] >= 0) {
-        sortKeys[includedCount] = sortKeys[source];
-        sortedSources[includedCount++] = source;
-      }
-    }
-    RadixSort.sortPairs(sortKeys, sortedSources, includedCount);
-    return mergeEqualTuples(sortedSources, includedCount);
+  /**
+   * Returns the sorted entries of each <em>slice</em>. A tuple's fingerprint selects its slice, so
+   * the slices can be aggregated, and then screened, in parallel.
+   *
+   * @param sliceCount a power of two
+   */
+  List<Entries> aggregateRows(Worker worker, Projection projection, int sliceCount) {
+    List<Integer> slices = IntStream.range(0, sliceCount).boxed().toList();
+    worker.runInParallel(
+        slices,
+        part -> {
+          int start = (int) ((long) nextSources.length * part / sliceCount);
+          int end = (int) (nextSources.length * (part + 1L) / sliceCount);
+          hashRows(
+              RowHasher.forTuples(worker, projection, new RowRange(sources.rows(), start, end)));
+        });
+    return worker.mapInParallel(slices, slice -> aggregateSlice(listSources(slice, sliceCount)));
   }
 
   private void hashRows(RowHasher hasher) {
     while (hasher.hashNextBlock()) {
-      long[] keyHashes = hasher.getKeyHashes();
-      long[] fingerprints = hasher.getFingerprints();
-      int blockStart = hasher.getBlockStart();
-      int blockSize = hasher.getBlockSize();
-      System.arraycopy(fingerprints, 0, fingerprintsBySource, blockStart, blockSize);
-      for (int i = 0; i < blockSize; i++) {
-        sortKeys[blockStart + i] = Entries.createSortKey(keyHashes[i], fingerprints[i]);
-      }
+      storeBlock(hasher);
     }
   }
 
-  /** Compacts {@code sortKeys} and {@code sortedSources} in place, to one element per entry. */
-  private Entries mergeEqualTuples(int[] sortedSources, int includedCount) {
-    long[] fingerprints = new long[includedCount];
-    for (int i = 0; i < includedCount; i++) {
-      fingerprints[i] = fingerprintsBySource[sortedSources[i]];
+  private void storeBlock(RowHasher hasher) {
+    long[] keyHashes = hasher.getKeyHashes();
+    long[] fingerprints = hasher.getFingerprints();
+    int blockStart = hasher.getBlockStart();
+    int blockSize = hasher.getBlockSize();
+    System.arraycopy(fingerprints, 0, fingerprintsBySource, blockStart, blockSize);
+    for (int i = 0; i < blockSize; i++) {
+      sortKeysBySource[blockStart + i] = Entries.createSortKey(keyHashes[i], fingerprints[i]);
     }
-    int[] nextSources = new int[sortKeys.length];
-    Arrays.fill(nextSources, Entries.END_OF_LIST);
-    var tallies = new TallyArray(sources.tallies().getFormat(), includedCount);
+  }
+
+  /** The sign bit in the mask leaves the excluded rows out of every slice. */
+  private int[] listSources(int slice, int sliceCount) {
+    long mask = Long.MIN_VALUE | (sliceCount - 1);
+    int size = 0;
+    for (long sortKey : sortKeysBySource) {
+      size += countIfZero((sortKey & mask) ^ slice);
+    }
+    int[] sliceSources = new int[size];
+    for (int source = 0, count = 0; count < size; source++) {
+      sliceSources[count] = source;
+      count += countIfZero((sortKeysBySource[source] & mask) ^ slice);
+    }
+    return sliceSources;
+  }
+
+  /** Sorts {@code sliceSources} and compacts them in place, to one for each entry. */
+  private Entries aggregateSlice(int[] sliceSources) {
+    int size = sliceSources.length;
+    long[] sortKeys = Gather.selectLongs(sortKeysBySource, sliceSources, size);
+    RadixSort.sortPairs(sortKeys, sliceSources, size);
+    long[] fingerprints = Gather.selectLongs(fingerprintsBySource, sliceSources, size);
+    TallyArray sortedTallies = sources.tallies().selectTallies(sliceSources, size);
+    var tallies = new TallyArray(sortedTallies.getFormat(), size);
     int entry = -1;
-    for (int i = 0; i < includedCount; i++) {
-      int source = sortedSources[i];
+    for (int i = 0; i < size; i++) {
+      int source = sliceSources[i];
       if (entry >= 0 && sortKeys[i] == sortKeys[entry] && fingerprints[i] == fingerprints[entry]) {
-        nextSources[source] = sortedSources[entry];
+        nextSources[source] = sliceSources[entry];
       } else {
         entry++;
         sortKeys[entry] = sortKeys[i];
         fingerprints[entry] = fingerprints[i];
       }
-      sortedSources[entry] = source;
-      tallies.addTally(entry, sources.tallies(), source);
+      sliceSources[entry] = source;
+      tallies.addTally(entry, sortedTallies, i);
     }
-    return new Entries(entry + 1, sortKeys, fingerprints, tallies, sortedSources, nextSources);
+    return new Entries(entry + 1, sortKeys, fingerprints, tallies, sliceSources, nextSources);
+  }
+
+  /** Returns 1 for 0, and otherwise 0, without a branch. */
+  private static int countIfZero(long number) {
+    return (int) (~(number | -number) >>> (Long.SIZE - 1));
   }
 }

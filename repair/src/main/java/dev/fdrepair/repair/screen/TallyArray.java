@@ -51,6 +51,10 @@ final class TallyArray {
     return format;
   }
 
+  boolean hasOnlyRowCounts() {
+    return !isWeighted && recencies.length == 0;
+  }
+
   long getRowCount(int index) {
     int rowCount = Byte.toUnsignedInt(smallRowCounts[index]);
     return rowCount == OVERFLOW_MARKER ? largeRowCounts.get(index) : rowCount;
@@ -61,6 +65,24 @@ final class TallyArray {
     long[] tallyRecencies = new long[recencies.length];
     Arrays.setAll(tallyRecencies, preference -> recencies[preference][index]);
     return new Tally(rowCount, isWeighted ? weights[index] : rowCount, tallyRecencies);
+  }
+
+  /** Returns the tallies at the first {@code count} of {@code indexes}. */
+  TallyArray selectTallies(int[] indexes, int count) {
+    var selected = new TallyArray(format, count);
+    // This loop has no branch, so its cache misses overlap.
+    for (int i = 0; i < count; i++) {
+      selected.smallRowCounts[i] = smallRowCounts[indexes[i]];
+    }
+    if (!hasOnlyRowCounts() || !largeRowCounts.isEmpty()) {
+      for (int i = 0; i < count; i++) {
+        selected.addWeightAndRecencies(i, this, indexes[i]);
+        if (selected.smallRowCounts[i] == (byte) OVERFLOW_MARKER) {
+          selected.setRowCount(i, getRowCount(indexes[i]));
+        }
+      }
+    }
+    return selected;
   }
 
   /** Adds the tally at {@code addendIndex} of {@code addends} to the one at {@code index}. */

@@ -43,6 +43,10 @@ public final class TallyFormat {
     return !trusts.isEmpty();
   }
 
+  boolean hasSameFields(TallyFormat other) {
+    return trusts.equals(other.trusts) && preferredColumns.equals(other.preferredColumns);
+  }
+
   /** Returns a tally without recencies. */
   public Tally createTally(long rowCount, long weight) {
     return new Tally(rowCount, weight, absentRecencies);

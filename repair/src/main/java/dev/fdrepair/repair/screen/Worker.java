@@ -11,13 +11,22 @@ import java.util.stream.IntStream;
 
 /** What every part of one worker's count needs. */
 public record Worker(
-    WorkingTable table, Exchange exchange, Scheduler scheduler, KeySpace keySpace) {
+    WorkingTable table,
+    Exchange exchange,
+    Scheduler scheduler,
+    KeySpace keySpace,
+    DictionaryHashCache hashCache) {
   /** Creates the worker of a pass whose hash functions have the given {@code seed}. */
   public static Worker create(
-      WorkingTable table, Exchange exchange, Scheduler scheduler, long seed) {
+      WorkingTable table, Exchange exchange, Scheduler scheduler, long seed, long hashCacheBytes) {
     var keySpace =
         new KeySpace(seed, exchange.getWorkerCount(), table.getSchema().getColumnCount());
-    return new Worker(table, exchange, scheduler, keySpace);
+    return new Worker(
+        table,
+        exchange,
+        scheduler,
+        keySpace,
+        new DictionaryHashCache(table, keySpace, hashCacheBytes));
   }
 
   public int getIndex() {

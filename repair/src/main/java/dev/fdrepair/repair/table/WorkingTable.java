@@ -12,13 +12,16 @@ import dev.fdrepair.core.rules.RuleSet.Preference;
 import dev.fdrepair.core.rules.RuleSet.Trust;
 import dev.fdrepair.core.table.Rewrite;
 import dev.fdrepair.core.table.RowBatch;
-import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.BitSet;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -34,10 +37,23 @@ public final class WorkingTable {
   private final @Nullable TouchedCells touchedCells;
   private final Set<Condition> ignoredValues;
   private final BitSet patchedRows = new BitSet();
-  private final Long2ObjectOpenHashMap<PatchedCell> patch = new Long2ObjectOpenHashMap<>();
+  private final Int2ObjectOpenHashMap<List<PatchedCell>> patchByRow = new Int2ObjectOpenHashMap<>();
+  private final List<IntList> changedRowsByColumn;
   private List<CellChange> changes = new ArrayList<>();
+  private int rewriteCount;
 
-  private record PatchedCell(@Nullable Value value, RewriteCause cause) {}
+  private record PatchedCell(int column, @Nullable Value value, RewriteCause cause) {
+    Rewrite toRewrite(int batchRow) {
+      return new Rewrite(
+          batchRow,
+          column,
+          value,
+          cause.classId(),
+          cause.ruleIndex(),
+          cause.reason(),
+          cause.explanation());
+    }
+  }
 
   /** Creates the table of a full pass. */
   public WorkingTable(Schema schema, RuleSet ruleSet, List<? extends RowBatch> batches) {
@@ -58,6 +74,8 @@ public final class WorkingTable {
     this.ruleSet = ruleSet;
     this.snapshot = new Snapshot(batches);
     this.touchedCells = touchedCells;
+    changedRowsByColumn =
+        Stream.<IntList>generate(IntArrayList::new).limit(schema.getColumnCount()).toList();
     this.ignoredValues = Set.copyOf(ruleSet.ignoredValues());
   }
 
@@ -103,11 +121,15 @@ public final class WorkingTable {
       return;
     }
     changes.add(new CellChange(row, column, previousValue));
-    if (Objects.equals(value, snapshotValue)) {
-      patch.remove(packCell(row, column));
-    } else {
-      patchedRows.set(row);
-      patch.put(packCell(row, column), new PatchedCell(value, cause));
+    patchedRows.set(row);
+    changedRowsByColumn.get(column).add(row);
+    List<PatchedCell> cells = patchByRow.computeIfAbsent(row, _ -> new ArrayList<>(1));
+    if (cells.removeIf(patched -> patched.column() == column)) {
+      rewriteCount--;
+    }
+    if (!Objects.equals(value, snapshotValue)) {
+      rewriteCount++;
+      cells.add(new PatchedCell(column, value, cause));
     }
   }
 
@@ -118,21 +140,16 @@ public final class WorkingTable {
     return drained;
   }
 
-  public int getRewriteCount() {
-    return patch.size();
+  /** Returns the rows in which a cell of {@code columns} has ever changed, ascending. */
+  public int[] findRewrittenRows(BitSet columns) {
+    var rows = new BitSet();
+    columns.stream()
+        .forEach(column -> changedRowsByColumn.get(column).forEach((int row) -> rows.set(row)));
+    return rows.stream().toArray();
   }
 
-  /** Returns the rows in which a cell of {@code columns} differs from its snapshot value. */
-  public BitSet findRewrittenRows(BitSet columns) {
-    var rows = new BitSet();
-    patch
-        .keySet()
-        .forEach((long packedCell) -> {
-          if (columns.get((int) packedCell)) {
-            rows.set((int) (packedCell >>> Integer.SIZE));
-          }
-        });
-    return rows;
+  public int getRewriteCount() {
+    return rewriteCount;
   }
 
   /** Returns the patch as one list per batch, each ordered by row and column. */
@@ -141,24 +158,13 @@ public final class WorkingTable {
     for (int i = 0; i < snapshot.getBatchCount(); i++) {
       rewritesByBatch.add(new ArrayList<>());
     }
-    long[] cells = patch.keySet().toLongArray();
-    Arrays.sort(cells);
-    for (long packedCell : cells) {
-      int row = (int) (packedCell >>> Integer.SIZE);
+    for (int row : patchedRows.stream().toArray()) {
       int batchIndex = snapshot.findBatchIndex(row);
-      PatchedCell cell = patch.get(packedCell);
-      RewriteCause cause = cell.cause();
-      rewritesByBatch
-          .get(batchIndex)
-          .add(
-              new Rewrite(
-                  row - snapshot.getFirstRow(batchIndex),
-                  (int) packedCell,
-                  cell.value(),
-                  cause.classId(),
-                  cause.ruleIndex(),
-                  cause.reason(),
-                  cause.explanation()));
+      List<PatchedCell> cells = patchByRow.get(row);
+      cells.sort(Comparator.comparingInt(PatchedCell::column));
+      for (PatchedCell cell : cells) {
+        rewritesByBatch.get(batchIndex).add(cell.toRewrite(row - snapshot.getFirstRow(batchIndex)));
+      }
     }
     return rewritesByBatch;
   }
@@ -252,10 +258,13 @@ public final class WorkingTable {
   }
 
   private @Nullable PatchedCell findPatchedCell(int row, int column) {
-    return patchedRows.get(row) ? patch.get(packCell(row, column)) : null;
-  }
-
-  private static long packCell(int row, int column) {
-    return ((long) row << Integer.SIZE) | column;
+    if (patchedRows.get(row)) {
+      for (PatchedCell cell : patchByRow.get(row)) {
+        if (cell.column() == column) {
+          return cell;
+        }
+      }
+    }
+    return null;
   }
 }

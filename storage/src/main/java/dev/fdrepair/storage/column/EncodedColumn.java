@@ -44,6 +44,11 @@ public final class EncodedColumn implements ColumnVector {
   }
 
   @Override
+  public void gatherCodes(int[] rows, int rowCount, int[] codes) {
+    rowCodes.gatherValues(rows, rowCount, codes);
+  }
+
+  @Override
   public @Nullable Value decodeValue(int code) {
     return code == NULL_CODE ? null : Value.wrap(dictionary.decodeEntry(code));
   }

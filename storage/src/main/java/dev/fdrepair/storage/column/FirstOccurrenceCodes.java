@@ -73,6 +73,22 @@ final class FirstOccurrenceCodes implements RowCodes {
     }
   }
 
+  /** Reads the repeats in a loop of their own, because a branch on each row is unpredictable. */
+  @Override
+  public void gatherValues(int[] rows, int count, int[] output) {
+    int[] repeatIndexes = new int[count];
+    int repeatCount = 0;
+    for (int i = 0; i < count; i++) {
+      output[i] = rows[i] + 1 - countRepeatsBefore(rows[i]);
+      repeatIndexes[repeatCount] = i;
+      repeatCount += (int) (loadWord(rows[i]) >>> rows[i]) & 1;
+    }
+    for (int repeat = 0; repeat < repeatCount; repeat++) {
+      int i = repeatIndexes[repeat];
+      output[i] = repeatedCodes.get(rows[i] + 1 - output[i]);
+    }
+  }
+
   private int countRepeatsBefore(int row) {
     return repeatsBeforeWord.get(row / Long.SIZE)
         + Long.bitCount(loadWord(row) & ((1L << row) - 1));

@@ -72,6 +72,13 @@ final class PackedInts implements RowCodes {
     }
   }
 
+  @Override
+  public void gatherValues(int[] indexes, int count, int[] output) {
+    for (int i = 0; i < count; i++) {
+      output[i] = get(indexes[i]);
+    }
+  }
+
   private int readQuadruples(int first, int count, int[] output) {
     int end = count & -4;
     for (int i = 0; i < end; i += 4) {

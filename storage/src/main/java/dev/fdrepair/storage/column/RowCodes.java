@@ -6,4 +6,7 @@ interface RowCodes {
 
   /** Writes the codes of {@code count} rows from {@code first} to the start of {@code output}. */
   void readRange(int first, int count, int[] output);
+
+  /** For each i below {@code count}, sets {@code output[i]} to the value at {@code indexes[i]}. */
+  void gatherValues(int[] indexes, int count, int[] output);
 }

@@ -14,14 +14,21 @@ final class SymbolTable {
   static final int MAX_SYMBOL_COUNT = 255;
   static final int ESCAPE_CODE = 255;
 
+  /** The tables hold the byte b at this index plus b, so that decoding needs no branch. */
+  private static final int LITERAL_BASE = ESCAPE_CODE + 1;
+
   private final int symbolCount;
   private final long[] words;
   private final byte[] lengths;
 
   SymbolTable(SectionReader input) {
     symbolCount = input.readCount(MAX_SYMBOL_COUNT);
-    words = new long[symbolCount];
-    lengths = new byte[symbolCount];
+    words = new long[symbolCount == 0 ? 0 : 2 * LITERAL_BASE];
+    lengths = new byte[words.length];
+    for (int index = LITERAL_BASE; index < words.length; index++) {
+      words[index] = (long) index - LITERAL_BASE;
+      lengths[index] = 1;
+    }
     for (int code = 0; code < symbolCount; code++) {
       words[code] = input.readSlice(Long.BYTES).get(LittleEndian.LONG, 0);
       lengths[code] = (byte) input.readCount(Symbol.MAX_LENGTH);
@@ -50,16 +57,14 @@ final class SymbolTable {
    */
   void decodeBytes(byte[] input, int length, byte[] output, int[] outputOffsets) {
     int outputOffset = 0;
-    int offset = 0;
-    while (offset < length) {
+    int literalBase = 0;
+    for (int offset = 0; offset < length; offset++) {
       outputOffsets[offset] = outputOffset;
-      int code = Byte.toUnsignedInt(input[offset++]);
-      if (code == ESCAPE_CODE) {
-        output[outputOffset++] = input[offset++];
-      } else {
-        ByteStrings.storeWord(output, outputOffset, words[code]);
-        outputOffset += lengths[code];
-      }
+      int code = Byte.toUnsignedInt(input[offset]);
+      ByteStrings.storeWord(output, outputOffset, words[literalBase + code]);
+      outputOffset += lengths[literalBase + code];
+      // LITERAL_BASE after an escape code that is not itself a literal, and otherwise 0.
+      literalBase = (code + 1) & ~literalBase & LITERAL_BASE;
     }
     outputOffsets[length] = outputOffset;
   }

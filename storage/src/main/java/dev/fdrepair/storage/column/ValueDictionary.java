@@ -113,10 +113,14 @@ final class ValueDictionary {
   private long locateEntry(int code) {
     int block = code >>> BLOCK_SHIFT;
     long bounds = relativeOffsets.getPair(code + block);
-    int offset = blockOffsets.get(LittleEndian.INT, (long) block * Integer.BYTES) + (int) bounds;
+    int offset = getBlockOffset(block) + (int) bounds;
     int length = (int) (bounds >>> Integer.SIZE) - (int) bounds;
     Objects.checkFromIndexSize(offset, length, entryBytes.byteSize()); // It sizes an allocation.
     return ((long) offset << Integer.SIZE) | length;
+  }
+
+  private int getBlockOffset(int block) {
+    return blockOffsets.get(LittleEndian.INT, (long) block * Integer.BYTES);
   }
 
   private static int getOffset(long range) {
@@ -134,6 +138,7 @@ final class ValueDictionary {
   private final class ChunkDecoder {
     private final int[] codes;
     private final int codeCount;
+    private final boolean hasConsecutiveCodes;
     private final long[] ranges = new long[CHUNK_ENTRY_COUNT];
     private final int[] entryOffsets = new int[CHUNK_ENTRY_COUNT + 1];
     private byte[] stored = ByteArrays.EMPTY_ARRAY;
@@ -145,6 +150,11 @@ final class ValueDictionary {
     ChunkDecoder(int[] codes, int codeCount) {
       this.codes = codes;
       this.codeCount = codeCount;
+      int consecutiveCount = 0;
+      while (consecutiveCount < codeCount && codes[consecutiveCount] == consecutiveCount) {
+        consecutiveCount++;
+      }
+      hasConsecutiveCodes = consecutiveCount == codeCount;
     }
 
     /**
@@ -155,8 +165,10 @@ final class ValueDictionary {
       if (firstIndex == codeCount) {
         return false;
       }
-      locateEntries();
-      copyEntries();
+      if (!copyWholeBlock()) {
+        locateEntries();
+        copyEntries();
+      }
       if (symbols.isEmpty()) {
         decoded = stored;
       } else {
@@ -179,6 +191,23 @@ final class ValueDictionary {
         visitor.visitValue(
             firstIndex + i, decoded, entryOffsets[i], entryOffsets[i + 1] - entryOffsets[i]);
       }
+    }
+
+    /** Copies a block of entries at once if the codes are 0, 1, 2 and so on, and enough remain. */
+    private boolean copyWholeBlock() {
+      int firstCode = codes[firstIndex];
+      if (!hasConsecutiveCodes || codeCount - firstIndex < BLOCK_ENTRY_COUNT) {
+        return false;
+      }
+      int block = firstCode >>> BLOCK_SHIFT;
+      int offset = getBlockOffset(block);
+      relativeOffsets.readRange(firstCode + block, BLOCK_ENTRY_COUNT + 1, entryOffsets);
+      int length = entryOffsets[BLOCK_ENTRY_COUNT];
+      Objects.checkFromIndexSize(offset, length, entryBytes.byteSize());
+      stored = ByteArrays.grow(stored, length, 0);
+      MemorySegment.copy(entryBytes, ValueLayout.JAVA_BYTE, offset, stored, 0, length);
+      entryCount = BLOCK_ENTRY_COUNT;
+      return true;
     }
 
     private void locateEntries() {

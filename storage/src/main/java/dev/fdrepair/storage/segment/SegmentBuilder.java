@@ -108,14 +108,13 @@ public final class SegmentBuilder {
   }
 
   /** Returns the segment in memory that the garbage collector frees, and empties the builder. */
-  public Segment buildInMemory() {
+  public Segment buildInMemory(Compression compression) {
     int rowCount = getRowCount();
     // Native memory, because one heap segment would slow every access to the mapped ones.
     Arena arena = Arena.ofAuto();
     List<MemorySegment> sections = new ArrayList<>();
     encodeSections(
-        Compression.NONE,
-        section -> sections.add(arena.allocate(section.byteSize()).copyFrom(section)));
+        compression, section -> sections.add(arena.allocate(section.byteSize()).copyFrom(section)));
     return new Segment(
         layout, rowCount, index -> new SectionReader(IN_MEMORY_PATH, sections.get(index)));
   }
