@@ -47,7 +47,6 @@ final class DeterminantCounter {
   private List<Request> queuedRequests = new ArrayList<>();
   private @Nullable Requester requester;
   private RowSelector selector = RowSelector.selectAllRows();
-  private List<ResolvedGroup> selectedGroups = List.of();
 
   DeterminantCounter(Determinant determinant, GroupingContext context) {
     this.determinant = determinant;
@@ -79,9 +78,7 @@ final class DeterminantCounter {
       Projection projection = context.getProjection();
       int[] rows = scanner.findRows(projection, keyHashes::contains);
       var updates = new UpdateBuilder(context);
-      scanner
-          .groupRows(projection, context.getTallyFormat(), rows)
-          .forEach(tupleRows -> updates.addRows(tupleRows, rowLists));
+      updates.addTuples(scanner.groupRows(projection, context.getTallyFormat(), rows), rowLists);
       queuedRequests.addAll(updates.buildUpdates());
     }
   }
@@ -89,11 +86,8 @@ final class DeterminantCounter {
   void queueChanges(List<RowChange> changes) {
     BitSet columns = context.getProjection().getColumns();
     var updates = new UpdateBuilder(context);
-    for (RowChange change : changes) {
-      if (change.columns().intersects(columns)) {
-        updates.moveRow(change, rowLists);
-      }
-    }
+    updates.moveRows(
+        changes.stream().filter(change -> change.columns().intersects(columns)).toList(), rowLists);
     queuedRequests.addAll(updates.buildUpdates());
   }
 
@@ -143,9 +137,9 @@ final class DeterminantCounter {
       switch (message) {
         case Unrouted unrouted -> unroutedRequests.add(unrouted.request());
         case Request request -> resolver.handleRequest(request);
-        case Fetch fetch -> holder.handleFetch(fetch, sender);
+        case Fetch fetch -> holder.queueFetch(fetch, sender);
         case Probe probe ->
-            holder.handleProbe(probe, sender, requireNonNull(requester).getCallGroupings());
+            holder.queueProbe(probe, sender, requireNonNull(requester).getCallGroupings());
         case Answer answer -> requireNonNull(requester).handleAnswer(answer);
         case Delivery delivery -> collector.handleDelivery(delivery);
         case SplitUpdate update -> splitCounter.handleSplitUpdate(update);
@@ -153,6 +147,7 @@ final class DeterminantCounter {
         case SplitDelivery delivery -> handleSplitDelivery(delivery);
       }
     });
+    holder.answerQueuedMessages();
     owner.routeRequests(unroutedRequests);
     splitCounter.sendPartialSummaries();
   }
@@ -166,12 +161,9 @@ final class DeterminantCounter {
     requester = null;
   }
 
-  /**
-   * Selects this resolver's groups that violate a rule of the selector's columns, and counts them.
-   */
-  void selectViolatingGroups(RowSelector rowSelector, long[] groupCountsByRule) {
+  /** Starts the second phase for the groups that violate a rule of the selector's columns. */
+  void deliverViolatingGroups(RowSelector rowSelector, long[] groupCountsByRule) {
     selector = rowSelector;
-    selectedGroups = new ArrayList<>();
     List<Rule> rules =
         determinant.rules().stream()
             .filter(rule -> selector.columns().get(rule.dependent()))
@@ -180,47 +172,45 @@ final class DeterminantCounter {
       return;
     }
     for (ResolvedGroup group : resolver.findViolatingGroups()) {
+      GroupSummary summary = group.getSummary(context);
       boolean isSelected = false;
       for (Rule rule : rules) {
-        if (group.getSummary(context).getColumn(rule.dependent()).isViolated()) {
+        if (summary.getColumn(rule.dependent()).isViolated()) {
           groupCountsByRule[rule.index()]++;
           isSelected = true;
         }
       }
       if (isSelected) {
-        selectedGroups.add(group);
+        deliverGroup(group, summary);
       }
     }
   }
 
-  /** Selects all rows of this resolver's groups that have a row request. */
-  void selectRequestedGroups() {
+  /** Starts the second phase for the groups that have a row request. */
+  void deliverRequestedGroups() {
     selector = RowSelector.selectAllRows();
-    selectedGroups = resolver.drainRequestedGroups();
-  }
-
-  /** Starts the second phase of a call that returns rows. */
-  void deliverSelectedGroups() {
-    SummaryCodec codec = context.getSummaryCodec();
-    for (ResolvedGroup group : selectedGroups) {
-      GroupSummary summary = group.getSummary(context);
-      switch (group) {
-        case VariantGroup variants ->
-            startDelivery(
-                group.getKey(),
-                codec.encodeForHolder(summary, context.getValueColumns()),
-                variants.selectAddresses(values -> selector.isSelected(summary, values)));
-        case SplitGroup _ ->
-            broadcastMessage(
-                new SplitDelivery(
-                    group.getKey(), codec.encodeSummary(summary, context.getValueColumns())));
-      }
-    }
-    selectedGroups = List.of();
+    resolver
+        .drainRequestedGroups()
+        .forEach(group -> deliverGroup(group, group.getSummary(context)));
   }
 
   List<GroupRows> drainDeliveredGroups() {
     return collector.drainGroups(determinant);
+  }
+
+  private void deliverGroup(ResolvedGroup group, GroupSummary summary) {
+    SummaryCodec codec = context.getSummaryCodec();
+    List<Integer> columns = context.getValueColumns();
+    switch (group) {
+      case VariantGroup variants ->
+          startDelivery(
+              group.getKey(),
+              codec.encodeForHolder(summary, columns),
+              variants.selectAddresses(values -> selector.isSelected(summary, values)));
+      case SplitGroup _ ->
+          broadcastMessage(
+              new SplitDelivery(group.getKey(), codec.encodeSummary(summary, columns)));
+    }
   }
 
   private void handleSplitDelivery(SplitDelivery delivery) {

@@ -60,11 +60,12 @@ public final class DistributedGroupCounter implements GroupCounter {
     var selector = new RowSelector(new BitSet(), selection);
     columns.forEach(selector.columns()::set);
     long[] localCounts = new long[worker.table().getRuleSet().rules().size()];
-    worker.runInParallel(counters, counter -> counter.selectViolatingGroups(selector, localCounts));
+    worker.runInParallel(
+        counters, counter -> counter.deliverViolatingGroups(selector, localCounts));
     var counts = new Violations(worker.exchange().sumLongs(localCounts), List.of());
     return counts.isTableConsistent()
         ? counts
-        : new Violations(counts.groupCountsByRule(), deliverSelectedGroups());
+        : new Violations(counts.groupCountsByRule(), collectDeliveredRows());
   }
 
   @Override
@@ -103,8 +104,8 @@ public final class DistributedGroupCounter implements GroupCounter {
     }
     sendRequests();
     runPhase();
-    counters.forEach(DeterminantCounter::selectRequestedGroups);
-    return deliverSelectedGroups();
+    worker.runInParallel(counters, DeterminantCounter::deliverRequestedGroups);
+    return collectDeliveredRows();
   }
 
   private DeterminantCounter createCounter(Determinant determinant) {
@@ -133,8 +134,7 @@ public final class DistributedGroupCounter implements GroupCounter {
     return indexer;
   }
 
-  private List<GroupRows> deliverSelectedGroups() {
-    worker.runInParallel(counters, DeterminantCounter::deliverSelectedGroups);
+  private List<GroupRows> collectDeliveredRows() {
     runPhase();
     return worker.mapInParallel(counters, DeterminantCounter::drainDeliveredGroups).stream()
         .flatMap(List::stream)

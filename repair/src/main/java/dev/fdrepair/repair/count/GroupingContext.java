@@ -4,11 +4,14 @@ import dev.fdrepair.core.Value;
 import dev.fdrepair.repair.screen.Projection;
 import dev.fdrepair.repair.screen.TallyFormat;
 import dev.fdrepair.repair.screen.Worker;
+import dev.fdrepair.repair.table.BulkRowReader;
 import dev.fdrepair.repair.table.RowCells;
 import dev.fdrepair.repair.wire.Channel;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.BiConsumer;
 import java.util.function.ObjIntConsumer;
+import java.util.function.ToIntFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -60,12 +63,20 @@ final class GroupingContext {
     return channel;
   }
 
-  RowCells getCurrentRow(int row) {
-    return column -> worker.table().getValue(row, column);
-  }
-
-  RowCells getSnapshotRow(int row) {
-    return column -> worker.table().getSnapshot().getValue(row, column);
+  /**
+   * Visits each item with its row's snapshot cells in the key, conditions and {@code valueColumns}.
+   */
+  <T> void readRows(
+      List<Integer> valueColumns,
+      List<T> items,
+      ToIntFunction<T> rowOfItem,
+      BiConsumer<T, RowCells> visitor) {
+    if (!items.isEmpty()) {
+      var projection =
+          new Projection(grouping.getKeyColumns(), grouping.getConditions(), valueColumns, false);
+      new BulkRowReader(worker.table().getSnapshot(), projection.getColumns())
+          .visitRows(items, rowOfItem, visitor);
+    }
   }
 
   /** Returns null if the row is in no group. */

@@ -18,10 +18,11 @@ abstract sealed class ResolvedGroup permits VariantGroup, SplitGroup {
 
   /** Must not be called while updates of this group are still on their way. */
   final GroupSummary getSummary(GroupingContext context) {
-    if (cachedSummary == null) {
-      cachedSummary = computeSummary(context);
+    GroupSummary summary = cachedSummary == null ? computeSummary(context) : cachedSummary;
+    if (isLarge()) {
+      cachedSummary = summary;
     }
-    return cachedSummary;
+    return summary;
   }
 
   /** Records that the counts changed. Returns whether the group was not a suspect before. */
@@ -32,14 +33,16 @@ abstract sealed class ResolvedGroup permits VariantGroup, SplitGroup {
     return !wasSuspect;
   }
 
-  /** Records that the group satisfies its rules, and frees its summary. */
+  /** Records that the group satisfies its rules. */
   final void markConsistent() {
-    cachedSummary = null;
     isSuspect = false;
   }
 
   /** Whether any value column is violated. */
   abstract boolean isViolated(GroupingContext context);
+
+  /** Whether recomputing the summary costs more than the garbage collector's work to keep it. */
+  abstract boolean isLarge();
 
   abstract GroupSummary computeSummary(GroupingContext context);
 }

@@ -9,8 +9,7 @@ import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Comparator;
-import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -21,7 +20,9 @@ final class RowCollector {
   private final GroupingContext context;
   private final ScreenedKeys screenedKeys;
   private final RowLists rowLists;
-  private Map<List<Value>, CollectedRows> rowsByKey = new HashMap<>();
+  private final List<DeliveredRows> deliveredRows = new ArrayList<>();
+
+  private record DeliveredRows(byte[] summary, IntList rows, int firstRow) {}
 
   private record CollectedRows(GroupSummary summary, IntList rows) {}
 
@@ -39,12 +40,20 @@ final class RowCollector {
         context.sendMessage(
             worker, new Delivery(delivery.screenNumber(), delivery.summary(), addresses)));
     if (!walk.localRows.isEmpty()) {
-      addRows(delivery.summary(), walk.localRows);
+      deliveredRows.add(new DeliveredRows(delivery.summary(), walk.localRows, walk.firstRow));
     }
   }
 
   /** Returns the rows collected since the previous call, ordered by each group's first row. */
   List<GroupRows> drainGroups(Determinant determinant) {
+    Map<List<Value>, CollectedRows> rowsByKey =
+        LinkedHashMap.newLinkedHashMap(deliveredRows.size());
+    context.readRows(
+        context.getValueColumns(),
+        deliveredRows,
+        DeliveredRows::firstRow,
+        (delivered, snapshotCells) -> addRows(delivered, snapshotCells, rowsByKey));
+    deliveredRows.clear();
     List<GroupRows> groups = new ArrayList<>(rowsByKey.size());
     rowsByKey.forEach((values, collected) -> {
       int[] rows = collected.rows().toIntArray();
@@ -52,23 +61,22 @@ final class RowCollector {
       var key = new GroupKey(determinant.grouping(), values);
       groups.add(new GroupRows(determinant, key, collected.summary(), rows));
     });
-    groups.sort(Comparator.comparingInt(group -> group.rows()[0]));
-    rowsByKey = new HashMap<>();
     return groups;
   }
 
-  private void addRows(byte[] encodedSummary, IntList rows) {
-    RowCells cells = context.getCurrentRow(rows.getInt(0));
+  private void addRows(
+      DeliveredRows delivered, RowCells snapshotCells, Map<List<Value>, CollectedRows> rowsByKey) {
+    RowCells cells = context.getWorker().table().applyPatch(delivered.firstRow(), snapshotCells);
     List<Value> key = Objects.requireNonNull(context.findKeyValues(cells));
     CollectedRows collected = rowsByKey.get(key);
     if (collected == null) {
       GroupSummary summary =
           context
               .getSummaryCodec()
-              .decodeAtHolder(encodedSummary, context.getValueColumns(), cells);
-      rowsByKey.put(key, new CollectedRows(summary, rows));
+              .decodeAtHolder(delivered.summary(), context.getValueColumns(), cells);
+      rowsByKey.put(key, new CollectedRows(summary, delivered.rows()));
     } else {
-      collected.rows().addAll(rows);
+      collected.rows().addAll(delivered.rows());
     }
   }
 
@@ -76,6 +84,7 @@ final class RowCollector {
     private final ProjectionIndex index;
     private final IntList localRows = new IntArrayList(0);
     private final Map<Integer, List<RowAddress>> remoteAddresses = new TreeMap<>();
+    private int firstRow = Integer.MAX_VALUE;
 
     AddressWalk(ProjectionIndex index) {
       this.index = index;
@@ -84,7 +93,7 @@ final class RowCollector {
     @Override
     public void visitRow(int row) {
       if (!rowLists.isMoved(row)) {
-        localRows.add(row);
+        addRow(row);
       }
     }
 
@@ -93,10 +102,15 @@ final class RowCollector {
       if (address.worker() != context.getWorker().getIndex()) {
         remoteAddresses.computeIfAbsent(address.worker(), _ -> new ArrayList<>(1)).add(address);
       } else if (address.kind() == RowAddress.Kind.ROW_LIST) {
-        rowLists.visitRows(address, localRows::add);
+        rowLists.visitRows(address, this::addRow);
       } else {
         index.resolveAddress(address, this);
       }
+    }
+
+    private void addRow(int row) {
+      localRows.add(row);
+      firstRow = Math.min(firstRow, row);
     }
   }
 }

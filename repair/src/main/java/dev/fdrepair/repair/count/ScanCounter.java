@@ -1,5 +1,6 @@
 package dev.fdrepair.repair.count;
 
+import com.google.common.primitives.Ints;
 import dev.fdrepair.core.Value;
 import dev.fdrepair.repair.count.CountMessage.Answer;
 import dev.fdrepair.repair.count.CountMessage.Lookup;
@@ -10,6 +11,7 @@ import dev.fdrepair.repair.screen.Screen;
 import dev.fdrepair.repair.screen.TallyFormat;
 import dev.fdrepair.repair.screen.Worker;
 import dev.fdrepair.repair.table.RowCells;
+import dev.fdrepair.repair.table.WorkingTable;
 import dev.fdrepair.repair.wire.Channel;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
@@ -68,16 +70,21 @@ final class ScanCounter {
   private void sendMatches(Screen screen, KeyFilter filter) {
     Projection projection = context.getProjection();
     var updates = new UpdateBuilder(context);
-    screen.countTuples(projection, context.getTallyFormat(), filter).forEach(updates::countRows);
-    int[] rewrittenRows = context.getWorker().table().findRewrittenRows(projection.getColumns());
-    for (int row : rewrittenRows) {
-      if (isMatch(context.getSnapshotRow(row), filter)) {
-        updates.countRow(row, context.getSnapshotRow(row), -1);
-      }
-      if (isMatch(context.getCurrentRow(row), filter)) {
-        updates.countRow(row, context.getCurrentRow(row), 1);
-      }
-    }
+    updates.addTuples(screen.countTuples(projection, context.getTallyFormat(), filter), null);
+    WorkingTable table = context.getWorker().table();
+    context.readRows(
+        context.getValueColumns(),
+        Ints.asList(table.findRewrittenRows(projection.getColumns())),
+        row -> row,
+        (row, snapshotCells) -> {
+          if (isMatch(snapshotCells, filter)) {
+            updates.countRow(row, snapshotCells, -1);
+          }
+          RowCells currentCells = table.applyPatch(row, snapshotCells);
+          if (isMatch(currentCells, filter)) {
+            updates.countRow(row, currentCells, 1);
+          }
+        });
     updates.buildUpdates().forEach(this::sendToOwner);
   }
 

@@ -18,6 +18,11 @@ final class SplitGroup extends ResolvedGroup {
   }
 
   @Override
+  boolean isLarge() {
+    return true;
+  }
+
+  @Override
   boolean isViolated(GroupingContext context) {
     return getSummary(context).columns().stream().anyMatch(ColumnSummary::isViolated);
   }

@@ -41,26 +41,35 @@ final class UpdateBuilder {
     this.context = context;
   }
 
-  /** Moves a rewritten row from its previous variant to its current one, at a new address. */
-  void moveRow(RowChange change, RowLists rowLists) {
-    int row = change.row();
-    RowCells currentRow = context.getCurrentRow(row);
-    addTally(change.getPreviousRow(currentRow), getRowTally(row, -1));
-    Delta addition = addTally(currentRow, getRowTally(row, 1));
-    rowLists.moveRow(row, addition == null ? null : addition.addRow(row, rowLists));
+  /** Moves rewritten rows from their previous variants to their current ones, at new addresses. */
+  void moveRows(List<RowChange> changes, RowLists rowLists) {
+    context.readRows(
+        context.getValueColumns(),
+        changes,
+        RowChange::row,
+        (change, snapshotCells) -> {
+          int row = change.row();
+          RowCells currentCells = context.getWorker().table().applyPatch(row, snapshotCells);
+          countRow(row, change.getPreviousRow(currentCells), -1);
+          Delta addition = addTally(currentCells, getRowTally(row, 1));
+          rowLists.moveRow(row, addition == null ? null : addition.addRow(row, rowLists));
+        });
   }
 
-  /** Adds snapshot rows that no index has, at a new address. */
-  void addRows(TupleRows rows, RowLists rowLists) {
-    Delta addition = addTally(context.getSnapshotRow(rows.firstRow()), rows.tally());
-    if (addition != null) {
-      rows.rowVisitor().accept(row -> addition.addRow(row, rowLists));
-    }
-  }
-
-  /** Counts snapshot rows, without an address. */
-  void countRows(TupleRows rows) {
-    addTally(context.getSnapshotRow(rows.firstRow()), rows.tally());
+  /**
+   * Adds snapshot rows. Unless {@code rowLists} is null, each tuple's rows get an address there.
+   */
+  void addTuples(List<TupleRows> tuples, @Nullable RowLists rowLists) {
+    context.readRows(
+        context.getValueColumns(),
+        tuples,
+        TupleRows::firstRow,
+        (tuple, cells) -> {
+          Delta addition = addTally(cells, tuple.tally());
+          if (addition != null && rowLists != null) {
+            tuple.rowVisitor().accept(row -> addition.addRow(row, rowLists));
+          }
+        });
   }
 
   /**

@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
 
 /** A group as its distinct tuples of values, each with a tally and the addresses of its rows. */
 final class VariantGroup extends ResolvedGroup {
-  private static final int MAX_LINEAR_SEARCH_SIZE = 8;
+  private static final int MAX_SMALL_VARIANT_COUNT = 8;
 
   private final List<Variant> variants = new ArrayList<>(2);
   private @Nullable Map<Tuple, Variant> variantsByValues;
@@ -64,6 +64,11 @@ final class VariantGroup extends ResolvedGroup {
       }
     }
     return addresses;
+  }
+
+  @Override
+  boolean isLarge() {
+    return variants.size() > MAX_SMALL_VARIANT_COUNT;
   }
 
   @Override
@@ -132,7 +137,7 @@ final class VariantGroup extends ResolvedGroup {
   }
 
   private @Nullable Variant findVariant(Tuple values) {
-    if (variants.size() <= MAX_LINEAR_SEARCH_SIZE) {
+    if (!isLarge()) {
       for (Variant variant : variants) {
         if (variant.values.equals(values)) {
           return variant;

@@ -103,6 +103,18 @@ public final class WorkingTable {
     return cell == null ? snapshot.getValue(row, column) : cell.value();
   }
 
+  /** Returns the current cells of {@code row}, given its snapshot cells. */
+  public RowCells applyPatch(int row, RowCells snapshotCells) {
+    if (!patchedRows.get(row)) {
+      return snapshotCells;
+    }
+    List<PatchedCell> patchedCells = patchByRow.get(row);
+    return column -> {
+      PatchedCell cell = findCell(patchedCells, column);
+      return cell == null ? snapshotCells.getValue(column) : cell.value();
+    };
+  }
+
   /** Returns why the cell differs from its snapshot value, or null if it does not. */
   public @Nullable RewriteCause getCause(int row, int column) {
     PatchedCell cell = findPatchedCell(row, column);
@@ -258,11 +270,13 @@ public final class WorkingTable {
   }
 
   private @Nullable PatchedCell findPatchedCell(int row, int column) {
-    if (patchedRows.get(row)) {
-      for (PatchedCell cell : patchByRow.get(row)) {
-        if (cell.column() == column) {
-          return cell;
-        }
+    return patchedRows.get(row) ? findCell(patchByRow.get(row), column) : null;
+  }
+
+  private static @Nullable PatchedCell findCell(List<PatchedCell> cells, int column) {
+    for (PatchedCell cell : cells) {
+      if (cell.column() == column) {
+        return cell;
       }
     }
     return null;
