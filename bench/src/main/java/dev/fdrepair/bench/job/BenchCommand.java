@@ -1,6 +1,7 @@
 package dev.fdrepair.bench.job;
 
 import dev.fdrepair.bench.engine.EngineBenchmarks;
+import dev.fdrepair.bench.quality.QualityCommand;
 import dev.fdrepair.cli.PluginCommand;
 import dev.fdrepair.cli.cluster.LocalCluster;
 import dev.fdrepair.cli.cluster.NodeOptions;
@@ -21,7 +22,12 @@ import picocli.CommandLine.Option;
 @Command(
     name = "bench",
     description = "Time one full pass over a generated table under load, and check the result.",
-    subcommands = {AuditCommand.class, ChurnCommand.class, EngineBenchmarks.class})
+    subcommands = {
+      AuditCommand.class,
+      QualityCommand.class,
+      ChurnCommand.class,
+      EngineBenchmarks.class
+    })
 public final class BenchCommand implements PluginCommand {
   @Mixin WorkloadOptions workload = new WorkloadOptions();
   @Mixin JobOptions job = new JobOptions();

@@ -56,16 +56,19 @@ record CellSupport(
    */
   private static boolean confirmsCell(
       RowEvidence evidence, Hypothesis hypothesis, Group group, int column) {
+    boolean isEdited = hypothesis.findEdit(column) != null;
+    if (!hypothesis.isMoved(group.getDeterminant().index())) {
+      return isEdited
+          ? evidence.findCurrentConflict(group, column) != null
+          : evidence.getOwnWeight(group, column) > evidence.getCohortWeight();
+    }
     long weight = group.getWeight(column, hypothesis.getValue(column));
-    if (hypothesis.findEdit(column) != null) {
+    if (isEdited || evidence.hasConflict(column)) {
       return weight > 0;
     }
-    if (!hypothesis.isMoved(group.getDeterminant().index())) {
-      return weight > evidence.getCohortWeight();
-    }
     long dependentWeight = 0;
-    for (int keyColumn : group.getKey().grouping().getKeyColumns()) {
-      if (hypothesis.findEdit(keyColumn) != null && !evidence.hasConflict(column)) {
+    for (int keyColumn : group.getKeyColumns()) {
+      if (hypothesis.findEdit(keyColumn) != null) {
         dependentWeight = Math.max(dependentWeight, evidence.getCompetingWeight(keyColumn));
       }
     }

@@ -10,6 +10,10 @@ import org.jspecify.annotations.Nullable;
  * @param weight the weight of the rows that hold it
  */
 record Conflict(Group group, int column, @Nullable Value value, long weight) {
+  int getDeterminant() {
+    return group.getDeterminant().index();
+  }
+
   /** Whether a {@code prefer} directive selects the value, whatever the counts are. */
   boolean isDecidedByPreference() {
     return group.getSummary().getColumn(column).preferred() != null;

@@ -36,10 +36,10 @@ final class CostFunction {
 
   private final RowEvidence evidence;
   private final ErrorModel errors;
-  private final Hypothesis unedited;
+  private final Baseline baseline;
   private final Hypothesis hypothesis;
-  private final ErrorSet ownErrors = new ErrorSet();
-  private final ErrorSet otherErrors = new ErrorSet();
+  private final ErrorSet ownErrors;
+  private final ErrorSet otherErrors;
 
   /** The formerly conflicting values of a row that has left its group. */
   private final CorrelatedValues detachedValues = new CorrelatedValues();
@@ -49,16 +49,18 @@ final class CostFunction {
   private double dispersion;
   private boolean contradictsAgreeingRows;
 
-  private CostFunction(RowEvidence evidence, Hypothesis unedited, Hypothesis hypothesis) {
+  private CostFunction(RowEvidence evidence, Baseline baseline, Hypothesis hypothesis) {
     this.evidence = evidence;
     this.errors = evidence.getModel().errors();
-    this.unedited = unedited;
+    this.baseline = baseline;
     this.hypothesis = hypothesis;
+    ownErrors = new ErrorSet(errors.getSubstitutionCost());
+    otherErrors = new ErrorSet(errors.getSubstitutionCost());
   }
 
   static Evaluation evaluateHypothesis(
-      RowEvidence evidence, Hypothesis unedited, Hypothesis hypothesis) {
-    return new CostFunction(evidence, unedited, hypothesis).evaluateColumns();
+      RowEvidence evidence, Baseline baseline, Hypothesis hypothesis) {
+    return new CostFunction(evidence, baseline, hypothesis).evaluateColumns();
   }
 
   private Evaluation evaluateColumns() {
@@ -77,7 +79,7 @@ final class CostFunction {
   }
 
   private void chargeColumn(int column) {
-    CellSupport before = CellSupport.assessCell(evidence, unedited, column);
+    CellSupport before = baseline.getSupport(column);
     CellSupport after = CellSupport.assessCell(evidence, hypothesis, column);
     Edit edit = hypothesis.findEdit(column);
     if (before.isUnconstrained()) {
@@ -105,18 +107,15 @@ final class CostFunction {
     int column = edit.column();
     Value oldValue = evidence.getValue(column);
     double valueCost = getWrongValueCost(column, oldValue);
-    double corruptionCost = errors.getCorruptionCost(column, oldValue, edit.value());
+    double corruptionCost = errors.getCorruptionCost(oldValue, edit.value());
     if (before.isUnconstrained()) {
       // No other row shows that the value belongs to a block, so it gets no discount.
       independentCost += valueCost;
       corruptionCost -= valueCost;
     }
     // A value that the row's old groups confirm was copied together with their key, and is free.
-    ownErrors.addCell(
-        errors.getSubstitutionCost(column),
-        before.conflict() == null ? 0 : valueCost,
-        corruptionCost,
-        weight);
+    ownErrors.addCell(before.conflict() == null ? 0 : valueCost, corruptionCost, weight);
+
     if (!edit.changesKey()) {
       dispersion = Math.max(dispersion, computeDispersion(edit.conflict()));
     }
@@ -129,14 +128,11 @@ final class CostFunction {
     double frequencyCost =
         before.isUnconstrained() ? 0 : errors.getValueModel(column).getFrequencyCost(value);
     double wrongValueCost = getWrongValueCost(column, conflict.value());
-    double corruptionCost = errors.getCorruptionCost(column, conflict.value(), value);
+    double corruptionCost = errors.getCorruptionCost(conflict.value(), value);
     // The row's own values are the correlated ones, so they take the wrong value's position.
     double offset = wrongValueCost - frequencyCost;
-    otherErrors.addCell(
-        errors.getSubstitutionCost(column),
-        frequencyCost,
-        corruptionCost - offset,
-        conflict.weight());
+    otherErrors.addCell(frequencyCost, corruptionCost - offset, conflict.weight());
+
     independentCost +=
         offset + getPriorCost(column, value) - getPriorCost(column, conflict.value());
     dispersion = Math.max(dispersion, computeDispersion(conflict));

@@ -26,21 +26,25 @@ final class ErrorSet {
 
   private final Block allCells = new Block();
   private final Block substitutedCells = new Block();
+  private final double substitutionCost;
   private double corruptionCost;
+
+  ErrorSet(double substitutionCost) {
+    this.substitutionCost = substitutionCost;
+  }
 
   /**
    * Adds a wrong cell that rows of {@code weight} hold.
    *
-   * @param rateCost the cost of a substitution in its column
    * @param valueCost the cost of the substituted value
    * @param typoOrOmissionCost the cost of the cell as an error of its own; may be infinite
    */
-  void addCell(double rateCost, double valueCost, double typoOrOmissionCost, long weight) {
-    allCells.addCell(rateCost, valueCost, weight);
-    if (typoOrOmissionCost < rateCost + valueCost) {
+  void addCell(double valueCost, double typoOrOmissionCost, long weight) {
+    allCells.addCell(valueCost, weight);
+    if (typoOrOmissionCost < substitutionCost + valueCost) {
       corruptionCost += typoOrOmissionCost + computeRepeatCost(weight) - SAME_ROW_DISCOUNT;
     } else {
-      substitutedCells.addCell(rateCost, valueCost, weight);
+      substitutedCells.addCell(valueCost, weight);
     }
   }
 
@@ -61,21 +65,21 @@ final class ErrorSet {
             + REPEAT_ROW_COST * Math.min(weight, MAX_LINEAR_WEIGHT);
   }
 
-  private static final class Block {
+  private final class Block {
     private final CorrelatedValues values = new CorrelatedValues();
     private int cellCount;
-    private double rateCostSum;
+
     private long maxWeight;
 
-    void addCell(double rateCost, double valueCost, long weight) {
+    void addCell(double valueCost, long weight) {
       cellCount++;
-      rateCostSum += rateCost;
+
       values.addValue(valueCost);
       maxWeight = Math.max(maxWeight, weight);
     }
 
     double computeCost() {
-      double cost = rateCostSum / cellCount + values.computeCost();
+      double cost = substitutionCost + values.computeCost();
       if (cellCount == 1) {
         return cost + computeRepeatCost(maxWeight);
       }

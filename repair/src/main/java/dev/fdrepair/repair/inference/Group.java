@@ -19,6 +19,8 @@ import org.jspecify.annotations.Nullable;
 
 /** One row's view of a group that it is in, or would be in after some edits. */
 final class Group {
+  private static final int MAX_CONTESTED_ROW_COUNT = 64;
+
   private final Determinant determinant;
   private final GroupKey key;
   private @Nullable GroupSummary summary;
@@ -39,6 +41,15 @@ final class Group {
 
   GroupKey getKey() {
     return key;
+  }
+
+  List<Integer> getKeyColumns() {
+    return key.grouping().getKeyColumns();
+  }
+
+  /** Whether this is the set of rows with given dependents, and not with a given key. */
+  boolean isReverseLookup() {
+    return !getKeyColumns().equals(determinant.grouping().getKeyColumns());
   }
 
   /** Whether the row has received the summary, which the remaining methods require. */
@@ -66,6 +77,14 @@ final class Group {
       }
     }
     return 0;
+  }
+
+  /** Whether evidence may overturn the majority: in a small group that no directive decides. */
+  boolean isContestable(int column) {
+    GroupSummary counts = getSummary();
+    return counts.rowCount() <= MAX_CONTESTED_ROW_COUNT
+        && counts.weight() == counts.rowCount()
+        && counts.getColumn(column).preferred() == null;
   }
 
   /** Returns the cause of a rewrite that this group's counts of {@code dependent} justify. */

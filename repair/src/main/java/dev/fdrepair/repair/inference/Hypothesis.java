@@ -26,11 +26,6 @@ final class Hypothesis implements RowCells {
     newGroups = new Group[evidence.getModel().rules().getDeterminantCount()];
   }
 
-  Hypothesis(Hypothesis original) {
-    this(original.evidence);
-    original.edits.forEach(this::addEdit);
-  }
-
   List<Edit> getEdits() {
     return edits;
   }

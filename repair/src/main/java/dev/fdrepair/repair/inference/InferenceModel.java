@@ -8,7 +8,12 @@ import org.jspecify.annotations.Nullable;
 /**
  * What the examinations of all rows share. Any thread may read it while the table is unchanged.
  *
+ * @param tableRowCount the number of rows of all workers
  * @param sources null if no column identifies sources of different reliability
  */
 record InferenceModel(
-    WorkingTable table, RuleIndex rules, ErrorModel errors, @Nullable SourceReliability sources) {}
+    WorkingTable table,
+    long tableRowCount,
+    RuleIndex rules,
+    ErrorModel errors,
+    @Nullable SourceReliability sources) {}

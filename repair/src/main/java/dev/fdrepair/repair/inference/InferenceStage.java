@@ -1,5 +1,6 @@
 package dev.fdrepair.repair.inference;
 
+import com.google.common.collect.Iterables;
 import dev.fdrepair.core.env.Scheduler;
 import dev.fdrepair.core.exchange.Exchange;
 import dev.fdrepair.core.rules.Condition;
@@ -8,7 +9,6 @@ import dev.fdrepair.core.rules.RuleGraph;
 import dev.fdrepair.repair.count.GroupCounter;
 import dev.fdrepair.repair.count.GroupKey;
 import dev.fdrepair.repair.count.GroupRows;
-import dev.fdrepair.repair.count.GroupSummary;
 import dev.fdrepair.repair.count.RowSelection;
 import dev.fdrepair.repair.count.Violations;
 import dev.fdrepair.repair.inference.statistics.Dissent;
@@ -18,14 +18,14 @@ import dev.fdrepair.repair.inference.statistics.RuleReliability;
 import dev.fdrepair.repair.inference.statistics.SourceReliability;
 import dev.fdrepair.repair.inference.statistics.ValueSample;
 import dev.fdrepair.repair.table.WorkingTable;
-import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import java.util.function.Predicate;
 
 /** Runs the inference stage on one worker. The pass task owns it. */
 public final class InferenceStage {
-  /** The majority of a larger group is never examined. */
-  private static final int MAX_CONTESTED_ROW_COUNT = 64;
 
   private final InferenceContext context;
   private final WorkingTable table;
@@ -81,6 +81,7 @@ public final class InferenceStage {
       Dissent dissent, ValueSample values, RuleReliability reliability) {
     return new InferenceModel(
         table,
+        values.getRowSample().getTableRowCount(),
         new RuleIndex(
             table.getSchema().getColumnCount(),
             table.getRuleSet(),
@@ -100,7 +101,9 @@ public final class InferenceStage {
     var graph = new RuleGraph(table.getSchema().getColumnCount(), rules);
     Predicate<Rule> isNoisy =
         rule ->
-            !reliability.isReliable(rule) && graph.getUpstreamRules(rule.dependent()).size() == 1;
+            !reliability.isReliable(rule)
+                && table.isRewritable(rule.dependent())
+                && graph.getUpstreamRules(rule.dependent()).size() == 1;
     List<Rule> noisyRules = rules.stream().filter(isNoisy).toList();
     if (noisyRules.isEmpty() || !table.getRuleSet().trusts().isEmpty()) {
       return false;
@@ -118,6 +121,7 @@ public final class InferenceStage {
   }
 
   private void runSweeps(InferenceModel model, List<Rule> reliableRules) {
+    Set<GroupKey> contestedGroups = Set.of();
     for (Sweep sweep : Sweep.values()) {
       if (sweep != Sweep.CONFIDENT) {
         violations = findViolations(context.counter(), reliableRules);
@@ -126,25 +130,21 @@ public final class InferenceStage {
         return;
       }
       List<GroupRows> groups = violations.localGroups();
-      new SweepRunner(context, model, sweep)
-          .examineRows(sweep == Sweep.CONTESTED ? addMajorityRows(groups) : groups);
+      contestedGroups =
+          new SweepRunner(context, model, sweep)
+              .examineRows(
+                  sweep == Sweep.CONTESTED ? addMajorityRows(groups, contestedGroups) : groups);
     }
   }
 
-  /** Extends the small groups to all their rows. A vote that trusted rows take part in stands. */
-  private List<GroupRows> addMajorityRows(List<GroupRows> groups) {
-    List<GroupKey> contestedKeys = new ArrayList<>();
-    List<GroupRows> extended = new ArrayList<>();
-    for (GroupRows group : groups) {
-      GroupSummary summary = group.summary();
-      if (summary.rowCount() <= MAX_CONTESTED_ROW_COUNT && summary.weight() == summary.rowCount()) {
-        contestedKeys.add(group.key());
-      } else {
-        extended.add(group);
-      }
+  /** Extends each group that a row of any worker contests to all of its rows. */
+  private List<GroupRows> addMajorityRows(List<GroupRows> groups, Set<GroupKey> contestedGroups) {
+    Map<GroupKey, GroupRows> groupsByKey = new LinkedHashMap<>();
+    for (GroupRows group :
+        Iterables.concat(groups, context.counter().findGroupRows(contestedGroups))) {
+      groupsByKey.put(group.key(), group);
     }
-    extended.addAll(context.counter().findGroupRows(contestedKeys));
-    return extended;
+    return List.copyOf(groupsByKey.values());
   }
 
   private static Violations findViolations(GroupCounter counter, List<Rule> rules) {

@@ -5,12 +5,12 @@ import dev.fdrepair.repair.count.Determinant;
 import dev.fdrepair.repair.count.GroupKey;
 import dev.fdrepair.repair.count.Grouping;
 import dev.fdrepair.repair.count.ValueTally;
-import it.unimi.dsi.fastutil.ints.Int2ObjectArrayMap;
-import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,22 +18,24 @@ import org.jspecify.annotations.Nullable;
  * the same dependents. A reverse lookup scans the table, so a row requests few of them.
  */
 final class KeyRecovery {
-  private static final int MAX_MATCHED_DEPENDENTS = 4;
+  private static final int MAX_MATCHED_DEPENDENTS = 3;
 
   /** The share of the matching rows that a key needs unless the row's key is a typo of it. */
   private static final double MIN_MATCH_SHARE = 0.6;
 
-  private static final double MAX_MISSING_ENTROPY = 4;
+  /** The matched columns may have this much less entropy than the key. */
+  private static final double MAX_MISSING_ENTROPY = 2;
 
   private final RowEvidence evidence;
-  private final Int2ObjectMap<Group> lookupsByDeterminant = new Int2ObjectArrayMap<>();
+  private final Map<Conflict, Group> pendingLookups = new LinkedHashMap<>();
 
   KeyRecovery(RowEvidence evidence) {
     this.evidence = evidence;
   }
 
-  /** Returns the reverse lookup of {@code determinant}, or null if a matched cell is NULL. */
-  @Nullable Group requestLookup(Determinant determinant) {
+  /** Returns the reverse lookup for the group of {@code conflict}, or null if it has none. */
+  @Nullable Group requestLookup(Conflict conflict) {
+    Determinant determinant = conflict.group().getDeterminant();
     InferenceModel model = evidence.getModel();
     List<Integer> matchedColumns =
         Arrays.stream(model.rules().getDependents(determinant.index()))
@@ -52,24 +54,34 @@ final class KeyRecovery {
     var reverse =
         new Grouping(matchedColumns, forward.getConditions(), forward.getKeyColumns(), List.of());
     Group lookup = evidence.getOtherGroup(determinant.index(), new GroupKey(reverse, values));
-    lookupsByDeterminant.put(determinant.index(), lookup);
+    pendingLookups.put(conflict, lookup);
     return lookup;
   }
 
-  /** Returns the plausible other values of the key cell {@code column} of {@code group}. */
-  List<Value> getCandidates(Group group, int column) {
-    Group lookup = lookupsByDeterminant.get(group.getDeterminant().index());
-    if (lookup == null || !lookup.isKnown()) {
-      return List.of();
-    }
+  /** Returns the moves that the lookups which have been answered since the last call suggest. */
+  List<Move> drainMoves() {
+    List<Move> moves = new ArrayList<>();
+    pendingLookups.forEach((conflict, lookup) -> {
+      for (int column : conflict.group().getKeyColumns()) {
+        if (lookup.isKnown() && evidence.isEditable(column)) {
+          listCandidates(lookup, column)
+              .forEach(key -> moves.add(new Move.RecoverKey(conflict, column, key)));
+        }
+      }
+    });
+    pendingLookups.clear();
+    return moves;
+  }
+
+  /** Returns the plausible other values of the key cell {@code column}. */
+  private List<Value> listCandidates(Group lookup, int column) {
     Value ownKey = evidence.getValue(column);
     long otherRowCount =
         lookup.getSummary().rowCount() - Math.max(1, lookup.getWeight(column, ownKey));
     List<Value> candidates = new ArrayList<>();
     for (ValueTally tally : lookup.getSummary().getColumn(column).topValues()) {
       boolean isTypo =
-          Double.isFinite(
-              evidence.getModel().errors().getCorruptionCost(column, ownKey, tally.value()));
+          Double.isFinite(evidence.getModel().errors().getCorruptionCost(ownKey, tally.value()));
       if (!tally.value().equals(ownKey)
           && (isTypo || tally.rowCount() >= MIN_MATCH_SHARE * otherRowCount)) {
         candidates.add(tally.value());

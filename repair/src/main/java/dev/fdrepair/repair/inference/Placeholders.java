@@ -1,26 +1,21 @@
 package dev.fdrepair.repair.inference;
 
-import com.google.common.collect.Iterables;
 import dev.fdrepair.core.rules.Condition;
 import dev.fdrepair.repair.collective.RecordCodec;
 import dev.fdrepair.repair.collective.Reduction;
-import dev.fdrepair.repair.count.ColumnSummary;
 import dev.fdrepair.repair.count.GroupKey;
 import dev.fdrepair.repair.count.GroupRows;
-import dev.fdrepair.repair.count.GroupSummary;
 import dev.fdrepair.repair.inference.statistics.Dissent;
 import dev.fdrepair.repair.inference.statistics.PlaceholderDetector;
 import dev.fdrepair.repair.table.RewriteCause;
 import dev.fdrepair.repair.table.WorkingTable;
 import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Set;
 import java.util.stream.Stream;
 
 /** Sets keys that identify nothing to NULL, which keeps the dependents of their rows. */
-public final class Placeholders {
+final class Placeholders {
   private static final Comparator<Condition> ORDER =
       Comparator.comparingInt(Condition::column).thenComparing(Condition::value);
   private static final RecordCodec<Condition> CODEC =
@@ -36,23 +31,14 @@ public final class Placeholders {
 
   private Placeholders() {}
 
-  /** Whether the key of a group with {@code summary} looks like a placeholder. */
-  public static boolean isPlaceholder(GroupSummary summary) {
-    return PlaceholderDetector.isPlaceholder(summary);
-  }
-
   /** Rewrites the placeholders that {@code dissent} shows, and returns them. Collective. */
   static List<Condition> removePlaceholders(InferenceContext context, Dissent dissent) {
     WorkingTable table = context.table();
-    Set<GroupKey> keys = new LinkedHashSet<>();
-    for (Dissent.Cell cell : dissent.getCells()) {
-      GroupRows group = cell.group();
-      if (PlaceholderDetector.isPlaceholder(group)
-          && PlaceholderDetector.isDispersed(group.summary(), cell.getCounts())
-          && isRewritable(table, getKeyColumn(group))) {
-        keys.add(group.key());
-      }
-    }
+    List<GroupKey> keys =
+        dissent.getPlaceholderGroups().stream()
+            .filter(group -> table.isRewritable(getKeyColumn(group)))
+            .map(GroupRows::key)
+            .toList();
     List<Condition> placeholders = new ArrayList<>();
     for (GroupRows group : context.counter().findGroupRows(keys)) {
       RewriteCause cause = createCause(group);
@@ -66,17 +52,9 @@ public final class Placeholders {
   }
 
   private static RewriteCause createCause(GroupRows rows) {
-    GroupSummary summary = rows.summary();
-    ColumnSummary dispersed =
-        Iterables.find(
-            summary.columns(), counts -> PlaceholderDetector.isDispersed(summary, counts));
-    return new Group(rows.determinant(), rows.key(), summary)
-        .createCause(dispersed.column(), null, Decision.PLACEHOLDER);
-  }
-
-  private static boolean isRewritable(WorkingTable table, int column) {
-    return !table.getSchema().isKeyColumn(column)
-        && !table.getRuleSet().protectedColumns().contains(column);
+    int dependent = PlaceholderDetector.listDispersedRules(rows).getFirst().dependent();
+    return new Group(rows.determinant(), rows.key(), rows.summary())
+        .createCause(dependent, null, Decision.PLACEHOLDER);
   }
 
   private static int getKeyColumn(GroupRows group) {

@@ -10,8 +10,6 @@ import dev.fdrepair.repair.count.ValueTally;
 import dev.fdrepair.repair.table.Recency;
 import dev.fdrepair.repair.table.RowCells;
 import dev.fdrepair.repair.table.WorkingTable;
-import it.unimi.dsi.fastutil.ints.Int2ObjectArrayMap;
-import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
@@ -31,10 +29,11 @@ final class RowEvidence {
   private final InferenceModel model;
   private final int row;
   private final int weight;
-  private final Int2ObjectMap<@Nullable Value> cells = new Int2ObjectArrayMap<>();
+  private final @Nullable Value[] cells;
   private final @Nullable Group[] currentGroups;
   private final Map<GroupKey, Group> otherGroups = new HashMap<>();
   private final List<Conflict> conflicts = new ArrayList<>();
+  private final List<List<Conflict>> conflictsByGroup = new ArrayList<>();
   private final BitSet conflictColumns = new BitSet();
   private final BitSet conflictDeterminants = new BitSet();
   private long cohortWeight = Long.MAX_VALUE;
@@ -49,11 +48,16 @@ final class RowEvidence {
     this.model = model;
     this.row = row;
     weight = model.table().getWeight(row);
+    cells = new Value[model.rules().getColumnCount()];
     currentGroups = new Group[model.rules().getDeterminantCount()];
     for (GroupRows violating : violatingGroups) {
       var group = new Group(violating.determinant(), violating.key(), violating.summary());
       currentGroups[violating.determinant().index()] = group;
+      int firstIndex = conflicts.size();
       addConflicts(group, includesMajorities);
+      if (conflicts.size() > firstIndex) {
+        conflictsByGroup.add(List.copyOf(conflicts.subList(firstIndex, conflicts.size())));
+      }
     }
   }
 
@@ -67,6 +71,10 @@ final class RowEvidence {
 
   List<Conflict> getConflicts() {
     return conflicts;
+  }
+
+  List<List<Conflict>> getConflictsByGroup() {
+    return conflictsByGroup;
   }
 
   boolean hasConflict(int column) {
@@ -98,31 +106,41 @@ final class RowEvidence {
   }
 
   @Nullable Value getValue(int column) {
-    Value value = cells.get(column);
+    Value value = cells[column];
     if (value == null) {
       value = model.table().getValue(row, column);
-      cells.put(column, value);
+      cells[column] = value;
     }
     return value;
   }
 
   /** Returns the weight of the rows of a current, known group that hold this row's value. */
   long getOwnWeight(Group group, int column) {
-    return Math.max(weight, group.getWeight(column, getValue(column)));
+    GroupSummary summary = group.getSummary();
+    return summary.columns().isEmpty()
+        ? summary.weight()
+        : Math.max(weight, group.getWeight(column, getValue(column)));
   }
 
   /** Whether the cell is neither protected nor a candidate of a {@code prefer} directive. */
   boolean isEditable(int column) {
     WorkingTable table = model.table();
-    return !table.getSchema().isKeyColumn(column)
-        && !table.getRuleSet().protectedColumns().contains(column)
-        && table.getRecency(row, column) == Recency.NONE;
+    return table.isRewritable(column) && table.getRecency(row, column) == Recency.NONE;
   }
 
-  /** Returns the row's group under {@code determinant}, or null if it is in none. */
+  /**
+   * Returns the row's group under {@code determinant}, or null if it is in none. Of a group that
+   * the row agrees with, only the size is looked up, unless a cohort may have outvoted the correct
+   * value.
+   */
   @Nullable Group findCurrentGroup(int determinant) {
     if (currentGroups[determinant] == null) {
-      GroupKey key = findKey(determinant, this::getValue);
+      GroupKey key =
+          findKey(
+              cohortWeight == 1
+                  ? model.rules().getSizeGrouping(determinant)
+                  : model.rules().getDeterminant(determinant).grouping(),
+              this::getValue);
       currentGroups[determinant] =
           key == null ? null : new Group(model.rules().getDeterminant(determinant), key);
     }
@@ -131,7 +149,7 @@ final class RowEvidence {
 
   /** Returns the group of {@code editedCells}, which differ from the row's in the determinant. */
   @Nullable Group findNewGroup(int determinant, RowCells editedCells) {
-    GroupKey key = findKey(determinant, editedCells);
+    GroupKey key = findKey(model.rules().getDeterminant(determinant).grouping(), editedCells);
     return key == null ? null : getOtherGroup(determinant, key);
   }
 
@@ -141,7 +159,29 @@ final class RowEvidence {
         key, _ -> new Group(model.rules().getDeterminant(determinant), key));
   }
 
+  /**
+   * Adds a conflict for each group that a lookup has shown to hold a minority value in {@code
+   * column}, and returns these conflicts.
+   */
+  List<Conflict> addMinorityConflicts(int column) {
+    int firstIndex = conflicts.size();
+    for (int determinant : model.rules().getUpstreamDeterminants(column)) {
+      Group group = currentGroups[determinant];
+      if (group != null
+          && group.isKnown()
+          && getOwnWeight(group, column) < group.getSummary().weight()
+          && findCurrentConflict(group, column) == null
+          && group.isContestable(column)) {
+        addConflict(group, column);
+      }
+    }
+    return List.copyOf(conflicts.subList(firstIndex, conflicts.size()));
+  }
+
   @Nullable Conflict findCurrentConflict(Group group, int column) {
+    if (!hasConflict(column)) {
+      return null;
+    }
     for (Conflict conflict : conflicts) {
       if (conflict.column() == column && conflict.group().equals(group)) {
         return conflict;
@@ -172,11 +212,16 @@ final class RowEvidence {
     return model.errors().getValueModel(column).getFrequencyCost(null) < NULLABLE_COLUMN_COST;
   }
 
-  private @Nullable GroupKey findKey(int determinant, RowCells rowCells) {
-    Grouping grouping = model.rules().getDeterminant(determinant).grouping();
+  private @Nullable GroupKey findKey(Grouping grouping, RowCells rowCells) {
     List<Value> values =
         model.table().getKey(rowCells, grouping.getKeyColumns(), grouping.getConditions());
     return values == null ? null : new GroupKey(grouping, values);
+  }
+
+  private void addConflict(Group group, int column) {
+    conflicts.add(Objects.requireNonNull(findCompetitor(group, column, getValue(column))));
+    conflictColumns.set(column);
+    conflictDeterminants.set(group.getDeterminant().index());
   }
 
   private void addConflicts(Group group, boolean includesMajorities) {
@@ -184,9 +229,7 @@ final class RowEvidence {
     for (int column : model.rules().getDependents(group.getDeterminant().index())) {
       if (summary.getColumn(column).isViolated()
           && (includesMajorities || summary.isDissenting(column, getValue(column)))) {
-        conflicts.add(Objects.requireNonNull(findCompetitor(group, column, getValue(column))));
-        conflictColumns.set(column);
-        conflictDeterminants.set(group.getDeterminant().index());
+        addConflict(group, column);
         cohortWeight = Math.min(cohortWeight, getOwnWeight(group, column));
       }
     }

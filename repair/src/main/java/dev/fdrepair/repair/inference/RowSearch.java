@@ -1,7 +1,5 @@
 package dev.fdrepair.repair.inference;
 
-import com.google.common.collect.LinkedHashMultiset;
-import com.google.common.collect.Multiset;
 import dev.fdrepair.repair.inference.CostFunction.Evaluation;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -12,35 +10,49 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A bounded best-first search for the cheapest hypothesis about one row. It runs on the summaries
- * that the row has so far, names the ones that could change its result, and is repeated when they
- * have arrived. One thread uses it at a time.
+ * A lazy search for the cheapest hypothesis about one row. It runs on the summaries that the row
+ * has so far, names the ones that could change its result, and resumes when they have arrived. One
+ * thread uses it at a time.
  */
 final class RowSearch {
-  private static final int MAX_EXPANSIONS = 6;
-  private static final int MAX_GROUPS_PER_EXPANSION = 12;
-
-  /** Hypotheses that cost this much more than the best are not expanded. */
-  private static final double EXPANSION_MARGIN = 15;
+  /** A move that cost this much more than the best is not evaluated again. */
+  private static final double REEVALUATION_MARGIN = 20;
 
   /** Hypotheses that cost this much more than the best cause no lookups. */
-  private static final double LOOKUP_MARGIN = 12;
+  private static final double LOOKUP_MARGIN = 10;
 
   private static final int MAX_VERIFIED_HYPOTHESES = 3;
 
+  /** Bounds the work for a row that conflicts with very many groups. */
+  private static final int MAX_MOVE_COUNT = 40;
+
+  /** A move with the cost of its hypothesis at the latest evaluation. */
+  private record RatedMove(Move move, double cost) {
+    RatedMove(Move move) {
+      this(move, Double.NEGATIVE_INFINITY);
+    }
+  }
+
   private final RowEvidence evidence;
   private final KeyRecovery keyRecovery;
-  private final Moves moves;
-  private final Hypothesis unedited;
+  private final HypothesisBuilder builder;
+  private final List<RatedMove> moves = new ArrayList<>();
 
   /** In ascending order of cost after a search; equal costs keep the order of generation. */
   private final List<Evaluation> evaluations = new ArrayList<>();
 
+  private double bestCost;
+
   RowSearch(RowEvidence evidence) {
     this.evidence = evidence;
     keyRecovery = new KeyRecovery(evidence);
-    moves = new Moves(evidence, keyRecovery);
-    unedited = new Hypothesis(evidence);
+    builder = new HypothesisBuilder(evidence);
+    var detachedColumns = new BitSet();
+    for (List<Conflict> conflicts : evidence.getConflictsByGroup()) {
+      if (moves.size() < MAX_MOVE_COUNT) {
+        addMoves(conflicts, detachedColumns);
+      }
+    }
   }
 
   RowEvidence getEvidence() {
@@ -52,17 +64,24 @@ final class RowSearch {
     return evaluations;
   }
 
+  /** Evaluates the moves that are new, or that were close to the best. */
   void searchHypotheses() {
+    addMovesFromLookups();
+    moves.sort(Comparator.comparingDouble(RatedMove::cost));
     evaluations.clear();
-    addHypothesis(unedited);
-    List<Hypothesis> expanded = new ArrayList<>();
-    Evaluation next = evaluations.getFirst();
-    while (next != null && expanded.size() < MAX_EXPANSIONS) {
-      expanded.add(next.hypothesis());
-      expandHypothesis(next);
-      evaluations.sort(Comparator.comparingDouble(Evaluation::cost));
-      next = findUnexpanded(expanded);
-    }
+    bestCost = Double.POSITIVE_INFINITY;
+    var baseline = new Baseline(evidence);
+    evaluations.add(CostFunction.evaluateHypothesis(evidence, baseline, baseline.getHypothesis()));
+    moves.replaceAll(rated ->
+        rated.cost() < bestCost + REEVALUATION_MARGIN
+            ? new RatedMove(rated.move(), evaluateMove(rated.move(), baseline))
+            : rated);
+    evaluations.sort(Comparator.comparingDouble(Evaluation::cost));
+  }
+
+  /** Frees the memory of the latest search while the row waits for summaries. */
+  void discardHypotheses() {
+    evaluations.clear();
   }
 
   /** Returns the groups without a summary on which the costs of the best hypotheses depend. */
@@ -76,9 +95,7 @@ final class RowSearch {
           column >= 0;
           column = columns.nextSetBit(column + 1)) {
         for (int determinant : evidence.getModel().rules().getUpstreamDeterminants(column)) {
-          if (contenders.size() > 1
-              || hypothesis.isMoved(determinant)
-              || hypothesis.findEdit(column) != null) {
+          if (hypothesis.isMoved(determinant) || hypothesis.findEdit(column) != null) {
             addIfMissing(hypothesis.findGroup(determinant), missing);
           }
           if (contenders.size() > 1) {
@@ -94,24 +111,73 @@ final class RowSearch {
   Set<Group> listReverseLookups() {
     Set<Group> missing = new LinkedHashSet<>();
     Evaluation best = evaluations.getFirst();
-    List<Edit> edits = best.hypothesis().getEdits();
-    if (edits.size() + best.conflicts().size() > 1 || edits.stream().anyMatch(Edit::detachesRow)) {
-      evidence.getConflicts().stream()
-          .map(Conflict::group)
-          .distinct()
-          .filter(group -> hasSuspectKey(best.hypothesis(), group))
-          .forEach(
-              group -> addIfMissing(keyRecovery.requestLookup(group.getDeterminant()), missing));
+    Hypothesis hypothesis = best.hypothesis();
+    if (hypothesis.getEdits().size() + best.conflicts().size() > 1 || hypothesis.detachesRow()) {
+      for (List<Conflict> conflicts : evidence.getConflictsByGroup()) {
+        if (hasSuspectKey(hypothesis, conflicts)) {
+          addIfMissing(keyRecovery.requestLookup(conflicts.getFirst()), missing);
+        }
+      }
     }
     return missing;
   }
 
-  /** Whether a key cell is detached, or else is unedited and without an upstream witness. */
-  private boolean hasSuspectKey(Hypothesis hypothesis, Group group) {
-    for (int column : group.getKey().grouping().getKeyColumns()) {
+  /** Other values for a key come from a reverse lookup, or from a minority in an upstream group. */
+  private void addMovesFromLookups() {
+    keyRecovery.drainMoves().forEach(move -> moves.add(new RatedMove(move)));
+    for (List<Conflict> conflicts : evidence.getConflictsByGroup()) {
+      for (int column : conflicts.getFirst().group().getKeyColumns()) {
+        for (Conflict minority : evidence.addMinorityConflicts(column)) {
+          moves.add(new RatedMove(new Move.AdoptValues(List.of(minority))));
+        }
+      }
+    }
+  }
+
+  /** A key cell that has a conflict itself is not detached, because a group suggests its value. */
+  private void addMoves(List<Conflict> conflicts, BitSet detachedColumns) {
+    moves.add(new RatedMove(new Move.AdoptValues(conflicts)));
+    if (conflicts.size() == 2) {
+      conflicts.forEach(
+          conflict -> moves.add(new RatedMove(new Move.AdoptValues(List.of(conflict)))));
+    }
+    for (int column : conflicts.getFirst().group().getKeyColumns()) {
+      if (evidence.isEditable(column)
+          && !detachedColumns.get(column)
+          && !evidence.hasConflict(column)) {
+        detachedColumns.set(column);
+        moves.add(new RatedMove(new Move.DetachRow(conflicts.getFirst(), column)));
+      }
+    }
+  }
+
+  /** Returns the cost of {@code move} with its consequences. */
+  private double evaluateMove(Move move, Baseline baseline) {
+    Hypothesis hypothesis = builder.buildHypothesis(move);
+    double cost =
+        hypothesis == null
+            ? Double.POSITIVE_INFINITY
+            : evaluateHypothesis(hypothesis, baseline).cost();
+    bestCost = Math.min(bestCost, cost);
+    return cost;
+  }
+
+  private Evaluation evaluateHypothesis(Hypothesis hypothesis, Baseline baseline) {
+    for (Evaluation evaluation : evaluations) {
+      if (evaluation.hypothesis().hasSameCells(hypothesis)) {
+        return evaluation;
+      }
+    }
+    evaluations.add(CostFunction.evaluateHypothesis(evidence, baseline, hypothesis));
+    return evaluations.getLast();
+  }
+
+  /** Whether a key cell is detached, or else is unedited and confirmed by no upstream group. */
+  private boolean hasSuspectKey(Hypothesis hypothesis, List<Conflict> conflicts) {
+    for (int column : conflicts.getFirst().group().getKeyColumns()) {
       Edit edit = hypothesis.findEdit(column);
       if (edit == null
-          ? CellSupport.assessCell(evidence, unedited, column).isUnconstrained()
+          ? CellSupport.assessCell(evidence, hypothesis, column).isUnconstrained()
           : edit.detachesRow()) {
         return true;
       }
@@ -127,43 +193,6 @@ final class RowSearch {
       count++;
     }
     return evaluations.subList(0, count);
-  }
-
-  private @Nullable Evaluation findUnexpanded(List<Hypothesis> expanded) {
-    double costLimit = evaluations.getFirst().cost() + EXPANSION_MARGIN;
-    for (Evaluation evaluation : evaluations) {
-      if (evaluation.cost() < costLimit
-          && !evaluation.conflicts().isEmpty()
-          && !expanded.contains(evaluation.hypothesis())) {
-        return evaluation;
-      }
-    }
-    return null;
-  }
-
-  private void expandHypothesis(Evaluation evaluation) {
-    Multiset<Group> groups = LinkedHashMultiset.create();
-    for (Conflict conflict : evaluation.conflicts()) {
-      int previousCount = groups.add(conflict.group(), 1);
-      if (groups.elementSet().size() > MAX_GROUPS_PER_EXPANSION) {
-        return;
-      }
-      if (previousCount < 2) {
-        moves.adoptValues(evaluation.hypothesis(), conflict, this::addHypothesis);
-      }
-      if (previousCount == 0) {
-        moves.changeKey(evaluation.hypothesis(), conflict, this::addHypothesis);
-      }
-    }
-  }
-
-  private void addHypothesis(Hypothesis hypothesis) {
-    for (Evaluation evaluation : evaluations) {
-      if (evaluation.hypothesis().hasSameCells(hypothesis)) {
-        return;
-      }
-    }
-    evaluations.add(CostFunction.evaluateHypothesis(evidence, unedited, hypothesis));
   }
 
   private static void addIfMissing(@Nullable Group group, Set<Group> missing) {

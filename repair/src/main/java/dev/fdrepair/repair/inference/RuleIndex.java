@@ -4,6 +4,7 @@ import dev.fdrepair.core.rules.Rule;
 import dev.fdrepair.core.rules.RuleGraph;
 import dev.fdrepair.core.rules.RuleSet;
 import dev.fdrepair.repair.count.Determinant;
+import dev.fdrepair.repair.count.Grouping;
 import it.unimi.dsi.fastutil.ints.IntArrays;
 import java.util.List;
 import java.util.function.Function;
@@ -13,6 +14,7 @@ import java.util.stream.IntStream;
 /** The reliable rules as adjacency arrays between columns and determinant indexes. Immutable. */
 final class RuleIndex {
   private final List<Determinant> determinants;
+  private final List<Grouping> sizeGroupings;
   private final int[][] dependentsByDeterminant;
   private final int[][] upstreamByColumn;
   private final int[][] downstreamByColumn;
@@ -24,6 +26,10 @@ final class RuleIndex {
       List<Determinant> determinants,
       Predicate<Rule> isReliable) {
     this.determinants = determinants;
+    sizeGroupings =
+        determinants.stream()
+            .map(determinant -> determinant.grouping().withValueColumns(List.of()))
+            .toList();
     int[] determinantByRule = new int[ruleSet.rules().size()];
     dependentsByDeterminant = new int[determinants.size()][];
     for (Determinant determinant : determinants) {
@@ -76,6 +82,11 @@ final class RuleIndex {
 
   Determinant getDeterminant(int determinant) {
     return determinants.get(determinant);
+  }
+
+  /** Returns the grouping that counts only the rows of the groups of {@code determinant}. */
+  Grouping getSizeGrouping(int determinant) {
+    return sizeGroupings.get(determinant);
   }
 
   int[] getDependents(int determinant) {

@@ -2,6 +2,7 @@ package dev.fdrepair.repair.inference;
 
 import com.google.common.collect.Iterables;
 import dev.fdrepair.core.Value;
+import dev.fdrepair.repair.count.GroupKey;
 import dev.fdrepair.repair.inference.CostFunction.Evaluation;
 import dev.fdrepair.repair.inference.statistics.SourceReliability;
 import java.util.List;
@@ -13,11 +14,11 @@ import java.util.Optional;
  */
 enum Sweep {
   /** Dissenting rows take a clearly better explanation, unless it detaches them. */
-  CONFIDENT(3, 1),
-  /** All rows of small violating groups decide, so a majority can yield to a correct minority. */
-  CONTESTED(4, 0.2),
+  CONFIDENT(2, 1),
+  /** Rows may recover a key or detach, and a majority that a minority contests is examined. */
+  CONTESTED(3, 0.2),
   /** Outvoted rows take their cheapest way out, even if they would rather stay. */
-  FINAL(3, 0.2);
+  FINAL(2, 0.2);
 
   /** The smallest saving for which a row gives up a value that holds the plurality. */
   private static final double MAJORITY_MARGIN = 1;
@@ -64,6 +65,19 @@ enum Sweep {
       return List.of();
     }
     return best.hypothesis().getEdits();
+  }
+
+  /** Returns the groups that outvote the row, if the row is probably right. */
+  static List<GroupKey> listContestedGroups(RowSearch search) {
+    RowEvidence evidence = search.getEvidence();
+    if (!search.getEvaluations().getFirst().hypothesis().getEdits().isEmpty()
+        || !isOutvoted(evidence)) {
+      return List.of();
+    }
+    return evidence.getConflicts().stream()
+        .filter(conflict -> conflict.group().isContestable(conflict.column()))
+        .map(conflict -> conflict.group().getKey())
+        .toList();
   }
 
   /** Whether the row should first see the other rows' rewrites or a reverse lookup. */

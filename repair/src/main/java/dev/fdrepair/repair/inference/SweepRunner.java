@@ -1,14 +1,15 @@
 package dev.fdrepair.repair.inference;
 
 import com.google.common.collect.Lists;
-import dev.fdrepair.core.Value;
+import dev.fdrepair.repair.count.GroupKey;
 import dev.fdrepair.repair.count.GroupRows;
 import dev.fdrepair.repair.count.GroupSummary;
-import dev.fdrepair.repair.table.RewriteCause;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.LinkedHashSet;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
+import java.util.Set;
 
 /**
  * Runs the searches of one sweep on this worker, and batches their lookups into collective calls.
@@ -20,10 +21,6 @@ final class SweepRunner {
 
   private static final int ROWS_PER_TASK = 256;
 
-  private record PendingRewrite(int row, int column, @Nullable Value value, RewriteCause cause) {}
-
-  private record Membership(int row, GroupRows group) {}
-
   private final InferenceContext context;
   private final InferenceModel model;
   private final Sweep sweep;
@@ -34,28 +31,38 @@ final class SweepRunner {
     this.sweep = sweep;
   }
 
-  /** Examines the rows of {@code groups}, and rewrites them after all have decided. Collective. */
-  void examineRows(List<GroupRows> groups) {
-    List<List<List<Membership>>> chunks = Lists.partition(groupByRow(groups), MAX_ROWS_PER_CHUNK);
-    List<PendingRewrite> rewrites = new ArrayList<>();
+  /**
+   * Examines the rows of {@code groups}, and rewrites them after all have decided. Collective.
+   *
+   * @return the groups in which a row of this worker contests the majority
+   */
+  Set<GroupKey> examineRows(List<GroupRows> groups) {
+    List<List<SelectedRow>> chunks = Lists.partition(groupByRow(groups), MAX_ROWS_PER_CHUNK);
+    List<SweepTask> finishedTasks = new ArrayList<>();
     boolean hasMoreChunks = true;
     for (int index = 0; hasMoreChunks; index++) {
-      List<List<Membership>> rows = index < chunks.size() ? chunks.get(index) : List.of();
-      List<Task> tasks = Lists.partition(rows, ROWS_PER_TASK).stream().map(Task::new).toList();
+      List<SelectedRow> rows = index < chunks.size() ? chunks.get(index) : List.of();
+      List<SweepTask> tasks =
+          Lists.partition(rows, ROWS_PER_TASK).stream()
+              .map(part -> new SweepTask(model, sweep, part))
+              .toList();
       hasMoreChunks = runTasks(tasks, index + 1 < chunks.size());
-      tasks.forEach(task -> rewrites.addAll(task.rewrites));
+      finishedTasks.addAll(tasks);
     }
-    for (PendingRewrite rewrite : rewrites) {
-      model.table().setValue(rewrite.row(), rewrite.column(), rewrite.value(), rewrite.cause());
+    Set<GroupKey> contestedGroups = new LinkedHashSet<>();
+    for (SweepTask task : finishedTasks) {
+      task.applyRewrites();
+      contestedGroups.addAll(task.getContestedGroups());
     }
+    return contestedGroups;
   }
 
   /** Returns whether {@code hasMoreChunks} is true on any worker. */
-  private boolean runTasks(List<Task> tasks, boolean hasMoreChunks) {
+  private boolean runTasks(List<SweepTask> tasks, boolean hasMoreChunks) {
     boolean anyHasMoreChunks = false;
     for (int batchIndex = 0; batchIndex < sweep.getLookupBatchCount(); batchIndex++) {
       List<Group> requests = advanceTasks(tasks, batchIndex);
-      long waitingCount = tasks.stream().mapToLong(task -> task.searches.size()).sum();
+      long waitingCount = tasks.stream().mapToLong(SweepTask::getWaitingRowCount).sum();
       long[] totals =
           context.exchange().sumLongs(waitingCount, requests.size(), hasMoreChunks ? 1 : 0);
       anyHasMoreChunks = totals[2] > 0;
@@ -63,18 +70,30 @@ final class SweepRunner {
         return anyHasMoreChunks;
       }
       if (totals[1] > 0) {
-        lookUpGroups(requests);
+        lookUpGroups(sweep.hasReverseLookups(batchIndex) ? applyBudget(requests) : requests);
       }
     }
     advanceTasks(tasks, sweep.getLookupBatchCount());
     return anyHasMoreChunks;
   }
 
-  private List<Group> advanceTasks(List<Task> tasks, int batchIndex) {
+  private List<Group> advanceTasks(List<SweepTask> tasks, int batchIndex) {
     context
         .scheduler()
         .runInParallel(tasks.size(), index -> tasks.get(index).advanceSearches(batchIndex));
-    return tasks.stream().flatMap(task -> task.requests.stream()).toList();
+    return tasks.stream().flatMap(task -> task.getRequests().stream()).toList();
+  }
+
+  private List<Group> applyBudget(List<Group> requests) {
+    long[] counts = new long[model.rules().getDeterminantCount()];
+    requests.stream()
+        .filter(Group::isReverseLookup)
+        .forEach(lookup -> counts[lookup.getDeterminant().index()]++);
+    var budget =
+        new ReverseLookupBudget(context.exchange().sumLongs(counts), model.tableRowCount());
+    return requests.stream()
+        .filter(group -> !group.isReverseLookup() || budget.allowsLookup(group))
+        .toList();
   }
 
   private void lookUpGroups(List<Group> groups) {
@@ -85,87 +104,28 @@ final class SweepRunner {
     }
   }
 
-  /** Returns one list per row, in the order of the determinants. */
-  private List<List<Membership>> groupByRow(List<GroupRows> groups) {
-    List<Membership> memberships = new ArrayList<>();
-    for (GroupRows group : groups) {
-      if (model.rules().getDependents(group.determinant().index()).length > 0) {
-        for (int row : group.rows()) {
-          memberships.add(new Membership(row, group));
-        }
+  /** Returns the rows in ascending order, each with its groups in the order of the determinants. */
+  private List<SelectedRow> groupByRow(List<GroupRows> groups) {
+    List<GroupRows> sortedGroups =
+        groups.stream()
+            .filter(group -> model.rules().getDependents(group.determinant().index()).length > 0)
+            .sorted(Comparator.comparingInt(group -> group.determinant().index()))
+            .toList();
+    var rowAndGroupIndexes = new LongArrayList();
+    for (int index = 0; index < sortedGroups.size(); index++) {
+      for (long row : sortedGroups.get(index).rows()) {
+        rowAndGroupIndexes.add((row << Integer.SIZE) | index);
       }
     }
-    memberships.sort(
-        Comparator.comparingInt(Membership::row)
-            .thenComparingInt(membership -> membership.group().determinant().index()));
-    List<List<Membership>> rows = new ArrayList<>();
-    int start = 0;
-    for (int end = 1; end <= memberships.size(); end++) {
-      if (end == memberships.size() || memberships.get(end).row() != memberships.get(start).row()) {
-        rows.add(memberships.subList(start, end));
-        start = end;
+    rowAndGroupIndexes.unstableSort(null);
+    List<SelectedRow> rows = new ArrayList<>();
+    for (long pair : rowAndGroupIndexes.toLongArray()) {
+      int row = (int) (pair >>> Integer.SIZE);
+      if (rows.isEmpty() || rows.getLast().row() != row) {
+        rows.add(new SelectedRow(row, new ArrayList<>(2)));
       }
+      rows.getLast().groups().add(sortedGroups.get((int) pair));
     }
     return rows;
-  }
-
-  /** The searches that one thread advances between two lookup batches. */
-  private final class Task {
-    private final List<List<Membership>> rows;
-    private final List<Group> requests = new ArrayList<>();
-    private final List<PendingRewrite> rewrites = new ArrayList<>();
-    private List<RowSearch> searches = new ArrayList<>();
-
-    Task(List<List<Membership>> rows) {
-      this.rows = rows;
-    }
-
-    void advanceSearches(int batchIndex) {
-      List<RowSearch> active = batchIndex == 0 ? createSearches() : searches;
-      searches = new ArrayList<>();
-      requests.clear();
-      for (RowSearch search : active) {
-        search.searchHypotheses();
-        if (batchIndex < sweep.getLookupBatchCount() && requestLookups(search, batchIndex)) {
-          searches.add(search);
-        } else {
-          for (Edit edit : sweep.chooseEdits(search)) {
-            rewrites.add(
-                new PendingRewrite(
-                    search.getEvidence().getRow(),
-                    edit.column(),
-                    edit.value(),
-                    edit.createCause()));
-          }
-        }
-      }
-    }
-
-    /** Returns whether {@code search} waits for this batch or for a later one. */
-    private boolean requestLookups(RowSearch search, int batchIndex) {
-      boolean isWaiting = requests.addAll(search.listMissingGroups());
-      if (sweep.hasReverseLookups(batchIndex)) {
-        isWaiting |= requests.addAll(search.listReverseLookups());
-      }
-      return isWaiting
-          || (sweep.hasReverseLookups(batchIndex + 1) && !search.listReverseLookups().isEmpty());
-    }
-
-    private List<RowSearch> createSearches() {
-      List<RowSearch> created = new ArrayList<>();
-      for (List<Membership> memberships : rows) {
-        List<GroupRows> groups = Lists.transform(memberships, Membership::group);
-        int row = memberships.getFirst().row();
-        var evidence = new RowEvidence(model, row, groups, false);
-        if (evidence.getConflicts().isEmpty() && sweep == Sweep.CONTESTED) {
-          evidence = new RowEvidence(model, row, groups, true);
-        }
-        if (!evidence.getConflicts().isEmpty()
-            && evidence.getConflicts().stream().noneMatch(Conflict::isDecidedByPreference)) {
-          created.add(new RowSearch(evidence));
-        }
-      }
-      return created;
-    }
   }
 }

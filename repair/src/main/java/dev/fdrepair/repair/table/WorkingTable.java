@@ -181,6 +181,11 @@ public final class WorkingTable {
     return rewritesByBatch;
   }
 
+  /** Whether {@code column} is neither protected nor part of the primary key. */
+  public boolean isRewritable(int column) {
+    return !schema.isKeyColumn(column) && !ruleSet.protectedColumns().contains(column);
+  }
+
   /** Whether an {@code ignore} directive names {@code value} in {@code column}. */
   public boolean isIgnored(int column, Value value) {
     return !ignoredValues.isEmpty() && ignoredValues.contains(new Condition(column, value));

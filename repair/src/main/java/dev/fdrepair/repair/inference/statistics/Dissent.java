@@ -2,7 +2,6 @@ package dev.fdrepair.repair.inference.statistics;
 
 import dev.fdrepair.core.Value;
 import dev.fdrepair.core.rules.Rule;
-import dev.fdrepair.repair.count.ColumnSummary;
 import dev.fdrepair.repair.count.GroupRows;
 import dev.fdrepair.repair.table.WorkingTable;
 import java.util.ArrayList;
@@ -11,7 +10,11 @@ import java.util.List;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
-/** This worker's cells that differ from the undisputed value of one of their groups. */
+/**
+ * This worker's cells that differ from the undisputed value of one of their groups. The groups of
+ * suspected placeholders, in which nearly every cell does, are listed separately and their cells
+ * are not read.
+ */
 public final class Dissent {
   /** A cell that dissents under one rule. */
   public record Cell(int row, @Nullable Value value, Rule rule, GroupRows group) {
@@ -21,36 +24,33 @@ public final class Dissent {
     }
 
     Value getTopValue() {
-      return getCounts().topValues().getFirst().value();
-    }
-
-    public ColumnSummary getCounts() {
-      return group.summary().getColumn(rule.dependent());
+      return group.summary().getColumn(rule.dependent()).topValues().getFirst().value();
     }
   }
 
   private final List<Cell> cells;
+  private final List<GroupRows> placeholderGroups;
 
-  private Dissent(List<Cell> cells) {
+  private Dissent(List<Cell> cells, List<GroupRows> placeholderGroups) {
+    this.placeholderGroups = placeholderGroups;
     this.cells = cells;
   }
 
   /** Finds the dissenting cells among the rows of {@code groups}. */
   public static Dissent collectCells(WorkingTable table, List<GroupRows> groups) {
-    List<Cell> cells = new ArrayList<>();
+    var dissent = new Dissent(new ArrayList<>(), new ArrayList<>());
     for (GroupRows group : groups) {
-      for (Rule rule : group.determinant().rules()) {
-        if (group.summary().getColumn(rule.dependent()).isViolated()) {
-          for (int row : group.rows()) {
-            Value value = table.getValue(row, rule.dependent());
-            if (group.summary().isDissenting(rule.dependent(), value)) {
-              cells.add(new Cell(row, value, rule, group));
-            }
-          }
-        }
+      if (PlaceholderDetector.isPlaceholder(group)) {
+        dissent.placeholderGroups.add(group);
+      } else {
+        group.determinant().rules().forEach(rule -> dissent.addCells(table, group, rule));
       }
     }
-    return new Dissent(cells);
+    return dissent;
+  }
+
+  public List<GroupRows> getPlaceholderGroups() {
+    return placeholderGroups;
   }
 
   public List<Cell> getCells() {
@@ -59,7 +59,12 @@ public final class Dissent {
 
   /** Returns the cells that dissent under a rule that satisfies {@code predicate}. */
   public Dissent filterByRule(Predicate<Rule> predicate) {
-    return new Dissent(cells.stream().filter(cell -> predicate.test(cell.rule())).toList());
+    return new Dissent(
+        cells.stream().filter(cell -> predicate.test(cell.rule())).toList(),
+        placeholderGroups.stream()
+            .filter(
+                group -> PlaceholderDetector.listDispersedRules(group).stream().anyMatch(predicate))
+            .toList());
   }
 
   /** Returns the rows that have a dissenting cell. */
@@ -67,6 +72,17 @@ public final class Dissent {
     var rows = new BitSet();
     cells.forEach(cell -> rows.set(cell.row()));
     return rows;
+  }
+
+  private void addCells(WorkingTable table, GroupRows group, Rule rule) {
+    if (group.summary().getColumn(rule.dependent()).isViolated()) {
+      for (int row : group.rows()) {
+        Value value = table.getValue(row, rule.dependent());
+        if (group.summary().isDissenting(rule.dependent(), value)) {
+          cells.add(new Cell(row, value, rule, group));
+        }
+      }
+    }
   }
 
   static long packCell(int row, int column) {

@@ -12,42 +12,38 @@ import java.util.List;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/** The costs of correct values and of errors, for each column. Thread-safe. */
+/** The costs of the correct values of each column, and of errors. Thread-safe. */
 public final class ErrorModel {
   private static final List<ErrorType> TYPES = List.of(ErrorType.values());
 
   /** Correct rows that are added to the table's own, so that errors are rare in a tiny table. */
   private static final double PRIOR_ROW_COUNT = 1000;
 
-  /** The weight of a column's own error count against the mean count of all columns. */
-  private static final double COLUMN_WEIGHT = 0.5;
-
   /** The number of plausible edits at one position of a value. */
   private static final double EDITS_PER_POSITION = 12;
 
+  /** A typo of n edits costs this multiple of ln n more than one of a single edit. */
   private static final double EXTRA_EDIT_COST = 4;
 
   private final List<Supplier<ValueModel>> valueModels = new ArrayList<>();
-  private final double[][] rateCosts;
+
+  /** The cost of an error in a given cell, by error type. */
+  private final double[] rateCosts;
 
   private ErrorModel(ValueSample sample, long rowCount, long[][] errorCounts) {
-    double[] meanCounts = new double[TYPES.size()];
     long dirtyColumnCount =
         Arrays.stream(errorCounts).filter(counts -> Longs.max(counts) > 0).count();
+    double cellCount = (rowCount + PRIOR_ROW_COUNT) * (dirtyColumnCount + 1);
+    rateCosts = new double[TYPES.size()];
     Arrays.setAll(
-        meanCounts,
+        rateCosts,
         type ->
-            (Arrays.stream(errorCounts).mapToLong(counts -> counts[type]).sum() + 1.0)
-                / (dirtyColumnCount + 1));
-    rateCosts = new double[errorCounts.length][TYPES.size()];
+            StrictMath.log(
+                cellCount
+                    / (Arrays.stream(errorCounts).mapToLong(counts -> counts[type]).sum() + 1)));
     for (int column = 0; column < errorCounts.length; column++) {
       ValueSample.ColumnCounts counts = sample.getCounts(column);
       valueModels.add(Suppliers.memoize(() -> new ValueModel(counts, rowCount)));
-      for (int type = 0; type < TYPES.size(); type++) {
-        double count =
-            COLUMN_WEIGHT * errorCounts[column][type] + (1 - COLUMN_WEIGHT) * meanCounts[type];
-        rateCosts[column][type] = StrictMath.log((rowCount + PRIOR_ROW_COUNT) / count);
-      }
     }
   }
 
@@ -73,30 +69,30 @@ public final class ErrorModel {
     return valueModels.get(column).get();
   }
 
-  /** Returns the cost of a substitution in {@code column}, without the cost of its value. */
-  public double getSubstitutionCost(int column) {
-    return getRateCost(column, ErrorType.SUBSTITUTION);
+  /** Returns the cost of a substitution, without the cost of its value. */
+  public double getSubstitutionCost() {
+    return getRateCost(ErrorType.SUBSTITUTION);
   }
 
   /**
    * Returns the cost of the omission or the typo that turns {@code correct} into {@code wrong}, or
    * infinity if neither does.
    */
-  public double getCorruptionCost(int column, @Nullable Value wrong, @Nullable Value correct) {
+  public double getCorruptionCost(@Nullable Value wrong, @Nullable Value correct) {
     if (wrong == null) {
-      return getRateCost(column, ErrorType.OMISSION);
+      return getRateCost(ErrorType.OMISSION);
     }
     int editCount = correct == null ? 0 : ErrorType.countTypoEdits(wrong, correct);
     if (correct == null || editCount == 0) {
       return Double.POSITIVE_INFINITY;
     }
     int length = Math.max(wrong.getLength(), correct.getLength());
-    return getRateCost(column, ErrorType.TYPO)
+    return getRateCost(ErrorType.TYPO)
         + StrictMath.log(length * EDITS_PER_POSITION)
         + EXTRA_EDIT_COST * StrictMath.log(editCount);
   }
 
-  private double getRateCost(int column, ErrorType type) {
-    return rateCosts[column][TYPES.indexOf(type)];
+  private double getRateCost(ErrorType type) {
+    return rateCosts[TYPES.indexOf(type)];
   }
 }

@@ -1,8 +1,11 @@
 package dev.fdrepair.repair.inference.statistics;
 
+import com.google.common.collect.Iterables;
+import dev.fdrepair.core.rules.Rule;
 import dev.fdrepair.repair.count.ColumnSummary;
 import dev.fdrepair.repair.count.GroupRows;
 import dev.fdrepair.repair.count.GroupSummary;
+import java.util.List;
 
 /** Recognizes a key that identifies nothing, such as a default phone number, by its group. */
 public final class PlaceholderDetector {
@@ -11,25 +14,32 @@ public final class PlaceholderDetector {
 
   private PlaceholderDetector() {}
 
-  /** Whether a dependent of the group has many distinct values and no dominant one. */
-  public static boolean isPlaceholder(GroupSummary summary) {
-    for (ColumnSummary counts : summary.columns()) {
-      if (isDispersed(summary, counts)) {
-        return true;
-      }
-    }
-    return false;
+  /**
+   * Whether a dependent of the group is dispersed. A composite key never qualifies, because it does
+   * not show which of its columns holds the placeholder.
+   */
+  static boolean isPlaceholder(GroupRows group) {
+    GroupSummary summary = group.summary();
+    return group.key().values().size() == 1
+        && Iterables.any(summary.columns(), counts -> isDispersed(summary, counts));
   }
 
-  /** A composite key does not show which of its columns holds the placeholder. */
-  public static boolean isPlaceholder(GroupRows group) {
-    return group.key().values().size() == 1 && isPlaceholder(group.summary());
-  }
-
-  /** Whether the column of {@code counts} has many distinct values and no dominant one. */
+  /**
+   * Whether the column of {@code counts} has many distinct values and no dominant one. A majority
+   * of NULL cells is dominant.
+   */
   public static boolean isDispersed(GroupSummary summary, ColumnSummary counts) {
     return counts.distinctCount() >= MIN_DISTINCT_COUNT
+        && 2 * counts.nullRowCount() < summary.rowCount()
         && counts.topValues().getFirst().rowCount()
             <= MAX_TOP_SHARE * (summary.rowCount() - counts.nullRowCount());
+  }
+
+  /** Returns the rules of {@code group} whose dependent is dispersed. */
+  public static List<Rule> listDispersedRules(GroupRows group) {
+    GroupSummary summary = group.summary();
+    return group.determinant().rules().stream()
+        .filter(rule -> isDispersed(summary, summary.getColumn(rule.dependent())))
+        .toList();
   }
 }

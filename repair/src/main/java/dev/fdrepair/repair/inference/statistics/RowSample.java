@@ -44,7 +44,7 @@ public final class RowSample {
         tableRowCount, totals[1], rowsByBatch.stream().flatMap(List::stream).toList());
   }
 
-  long getTableRowCount() {
+  public long getTableRowCount() {
     return tableRowCount;
   }
 

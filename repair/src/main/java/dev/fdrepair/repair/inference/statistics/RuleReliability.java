@@ -3,6 +3,7 @@ package dev.fdrepair.repair.inference.statistics;
 import dev.fdrepair.core.exchange.Exchange;
 import dev.fdrepair.core.rules.Rule;
 import dev.fdrepair.repair.count.Determinant;
+import dev.fdrepair.repair.count.GroupRows;
 import dev.fdrepair.repair.count.Grouping;
 import dev.fdrepair.repair.table.WorkingTable;
 import java.util.ArrayList;
@@ -81,9 +82,11 @@ public final class RuleReliability {
         counts.addCount(rule.index(), SAMPLED_APPLICABLE, applicableCount);
       }
     }
-    for (Dissent.Cell cell : dissent.getCells()) {
-      boolean isPlaceholder = PlaceholderDetector.isPlaceholder(cell.group());
-      counts.addCount(cell.rule().index(), isPlaceholder ? IN_PLACEHOLDERS : DISSENTING, 1);
+    dissent.getCells().forEach(cell -> counts.addCount(cell.rule().index(), DISSENTING, 1));
+    for (GroupRows group : dissent.getPlaceholderGroups()) {
+      for (Rule rule : PlaceholderDetector.listDispersedRules(group)) {
+        counts.addCount(rule.index(), IN_PLACEHOLDERS, group.rows().length);
+      }
     }
     List<RowCounts> countsByRule = new ArrayList<>();
     for (long[] totals : counts.sumOverWorkers(exchange)) {

@@ -2,10 +2,7 @@ package dev.fdrepair.repair.inference.statistics;
 
 import dev.fdrepair.core.Hashes;
 import dev.fdrepair.core.Value;
-import it.unimi.dsi.fastutil.ints.IntArraySet;
-import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
-import it.unimi.dsi.fastutil.ints.IntSet;
-import java.util.Arrays;
+import java.util.function.IntPredicate;
 
 /** A kind of trait that the correct values of a column may have in common. */
 enum ValueFeature {
@@ -21,36 +18,40 @@ enum ValueFeature {
 
   private static final int MAX_POSITION_COUNT = 16;
 
-  /** Returns the distinct codes of the traits of this kind that {@code value} has. */
-  IntSet extractCodes(Value value) {
+  /** Whether {@code predicate} holds for the code of every trait of this kind in {@code value}. */
+  boolean matchesAllTraits(Value value, IntPredicate predicate) {
     byte[] bytes = value.getBytes();
     return switch (this) {
-      case IDENTITY -> IntSet.of(value.hashCode());
-      case LENGTH -> IntSet.of(bytes.length);
-      case SHAPE -> IntSet.of(hashShape(bytes));
-      case POSITION -> extractPositions(bytes);
-      case BIGRAM -> extractNgrams(bytes, 2);
-      case TRIGRAM -> extractNgrams(bytes, 3);
+      case IDENTITY -> predicate.test(value.hashCode());
+      case LENGTH -> predicate.test(bytes.length);
+      case SHAPE -> predicate.test(hashShape(bytes));
+      case POSITION -> matchesAllPositions(bytes, predicate);
+      case BIGRAM -> matchesAllNgrams(bytes, 2, predicate);
+      case TRIGRAM -> matchesAllNgrams(bytes, 3, predicate);
     };
   }
 
-  private static IntSet extractPositions(byte[] bytes) {
-    int[] codes = new int[Math.min(bytes.length, MAX_POSITION_COUNT)];
-    Arrays.setAll(codes, index -> (index << Byte.SIZE) | Byte.toUnsignedInt(bytes[index]));
-    return new IntArraySet(codes);
+  private static boolean matchesAllPositions(byte[] bytes, IntPredicate predicate) {
+    for (int index = 0; index < Math.min(bytes.length, MAX_POSITION_COUNT); index++) {
+      if (!predicate.test((index << Byte.SIZE) | Byte.toUnsignedInt(bytes[index]))) {
+        return false;
+      }
+    }
+    return true;
   }
 
   /** Zero bytes stand for the positions before and after the value. */
-  private static IntSet extractNgrams(byte[] bytes, int length) {
-    IntSet codes = new IntOpenHashSet(bytes.length + 1);
+  private static boolean matchesAllNgrams(byte[] bytes, int length, IntPredicate predicate) {
     int mask = (1 << (length * Byte.SIZE)) - 1;
     int window = 0;
     for (int index = 0; index <= bytes.length; index++) {
       int next = index < bytes.length ? Byte.toUnsignedInt(bytes[index]) : 0;
       window = ((window << Byte.SIZE) | next) & mask;
-      codes.add(window);
+      if (!predicate.test(window)) {
+        return false;
+      }
     }
-    return codes;
+    return true;
   }
 
   private static int hashShape(byte[] bytes) {

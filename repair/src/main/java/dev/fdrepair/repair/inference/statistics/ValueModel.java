@@ -2,9 +2,8 @@ package dev.fdrepair.repair.inference.statistics;
 
 import com.google.common.collect.Multiset;
 import dev.fdrepair.core.Value;
-import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
@@ -22,7 +21,7 @@ public final class ValueModel {
   private static final double PSEUDOCOUNT = 0.5;
 
   /** A feature whose unknown traits cost less than this is not evaluated. */
-  private static final double MIN_TRAIT_COST = 1.5;
+  private static final double MIN_TRAIT_COST = 3;
 
   /** The traits of one kind in the sample, and the cost of having a trait outside them. */
   private record KnownTraits(ValueFeature feature, IntSet codes, double unknownTraitCost) {}
@@ -74,7 +73,7 @@ public final class ValueModel {
       return 0;
     }
     for (KnownTraits known : traits) {
-      if (!known.codes().containsAll(known.feature().extractCodes(value))) {
+      if (!known.feature().matchesAllTraits(value, known.codes()::contains)) {
         return known.unknownTraitCost();
       }
     }
@@ -93,20 +92,24 @@ public final class ValueModel {
 
   /** Estimates the probability of an unknown trait by leaving out one sampled cell at a time. */
   private KnownTraits collectTraits(ValueFeature feature) {
-    var cellCountByCode = new Int2IntOpenHashMap();
-    List<IntSet> codesOfUniqueValues = new ArrayList<>();
+    var codes = new IntOpenHashSet();
+    var repeatedCodes = new IntOpenHashSet();
     for (Multiset.Entry<Value> entry : values.entrySet()) {
-      IntSet codes = feature.extractCodes(entry.getElement());
-      codes.forEach(code -> cellCountByCode.addTo(code, entry.getCount()));
-      if (entry.getCount() == 1) {
-        codesOfUniqueValues.add(codes);
-      }
+      boolean isRepeated = entry.getCount() > 1;
+      feature.matchesAllTraits(
+          entry.getElement(),
+          code -> {
+            if (!codes.add(code) || isRepeated) {
+              repeatedCodes.add(code);
+            }
+            return true;
+          });
     }
     long exceptionCount =
-        codesOfUniqueValues.stream()
-            .filter(codes -> codes.intStream().anyMatch(code -> cellCountByCode.get(code) == 1))
+        values.elementSet().stream()
+            .filter(value -> !feature.matchesAllTraits(value, repeatedCodes::contains))
             .count();
     double cost = StrictMath.log((values.size() + PSEUDOCOUNT) / (exceptionCount + PSEUDOCOUNT));
-    return new KnownTraits(feature, cellCountByCode.keySet(), cost);
+    return new KnownTraits(feature, codes, cost);
   }
 }

@@ -20,6 +20,7 @@ import java.util.stream.IntStream;
 /** The value counts of each column in a sample of the rows. Immutable. */
 public final class ValueSample {
   private static final int MIN_SIZE = 256;
+  private static final int MAX_SIZE = 1024;
 
   /** Keeps the sample's traffic proportional to the errors, as an incremental pass requires. */
   private static final int DISSENTING_ROWS_PER_SAMPLED_ROW = 2;
@@ -75,7 +76,10 @@ public final class ValueSample {
       WorkingTable table, Dissent dissent, RowSample sample, Exchange exchange) {
     int[] rows =
         sample.getRows(
-            Math.max(MIN_SIZE, sample.getDissentingRowCount() / DISSENTING_ROWS_PER_SAMPLED_ROW));
+            Math.clamp(
+                sample.getDissentingRowCount() / DISSENTING_ROWS_PER_SAMPLED_ROW,
+                MIN_SIZE,
+                MAX_SIZE));
     var sampledRows = new IntOpenHashSet(rows);
     var dissentingCells = new LongOpenHashSet();
     for (Dissent.Cell cell : dissent.getCells()) {
@@ -90,7 +94,7 @@ public final class ValueSample {
     return new ValueSample(sample, REDUCTION.reduceAll(exchange, columns));
   }
 
-  RowSample getRowSample() {
+  public RowSample getRowSample() {
     return rows;
   }
 

@@ -1,0 +1,57 @@
+package dev.fdrepair.bench.quality;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
+
+import dev.fdrepair.core.env.Environment;
+import dev.fdrepair.core.env.Scheduler;
+import dev.fdrepair.repair.RepairPolicy;
+import dev.fdrepair.workload.Workload;
+import dev.fdrepair.workload.Workloads;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Map;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class RepairQualityTest {
+  private static final Path DATASET_DIRECTORY = Path.of("../../shared/datasets");
+
+  @ParameterizedTest
+  @CsvSource({
+    "insurer, placeholder-share, 0.0075, 0.98, 0.96",
+    "insurer, repeated-error-rate, 0.002, 0.93, 0.88",
+    "insurer, error-rate, 0.1, 0.97, 0.94",
+    "logistics, error-rate, 0.05, 0.95, 0.8",
+    "random, error-rate, 0.02, 0.8, 0.5"
+  })
+  void generatedTableKeepsItsQuality(
+      String name, String parameter, String value, double minPrecision, double minErrorReduction) {
+    QualityScore score =
+        evaluatePass(Workloads.createWorkload(name, 40_000, 1, Map.of(parameter, value)), 2);
+    assertThat(score.getPrecision()).isGreaterThanOrEqualTo(minPrecision);
+    assertThat(score.getErrorReduction()).isGreaterThanOrEqualTo(minErrorReduction);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"insurer, repeated-error-rate", "random, error-rate", "logistics, error-rate"})
+  void scoreOfASampledTableIsIndependentOfTheWorkerCount(String name, String parameter) {
+    Workload workload = Workloads.createWorkload(name, 15_000, 4, Map.of(parameter, "0.1"));
+    assertThat(evaluatePass(workload, 7)).isEqualTo(evaluatePass(workload, 1));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"hospital, 0.923", "flights, 0.8", "beers, 0.097", "tax, 0.016"})
+  void publicDatasetKeepsItsF1(String name, double minF1) throws IOException {
+    assumeTrue(Files.isDirectory(DATASET_DIRECTORY));
+    assertThat(evaluatePass(new DatasetWorkload(DATASET_DIRECTORY.resolve(name)), 2).getF1())
+        .isGreaterThanOrEqualTo(minF1);
+  }
+
+  private static QualityScore evaluatePass(Workload workload, int workerCount) {
+    try (Scheduler scheduler = Environment.createReal().scheduler()) {
+      return QualityScore.evaluatePass(workload, RepairPolicy.GUARDED, workerCount, scheduler);
+    }
+  }
+}
