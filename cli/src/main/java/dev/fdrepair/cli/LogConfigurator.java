@@ -34,6 +34,8 @@ public final class LogConfigurator extends ContextAwareBase implements Configura
     Logger root = loggerContext.getLogger(Logger.ROOT_LOGGER_NAME);
     root.setLevel(Level.toLevel(System.getProperty(LEVEL_PROPERTY), Level.ERROR));
     root.addAppender(appender);
+    // The Raft adapter logs state and leader changes itself, in one line each.
+    loggerContext.getLogger("io.microraft").setLevel(Level.ERROR);
     return ExecutionStatus.DO_NOT_INVOKE_NEXT_IF_ANY;
   }
 }

@@ -87,6 +87,14 @@ public final class LocalCluster implements AutoCloseable {
     return IntStream.range(0, config.getNodeCount()).mapToObj(this::getNode).toList();
   }
 
+  /** Whether this class has started the nodes before, and now none runs, whoever started it. */
+  public boolean isStopped() {
+    return getNodes().stream().allMatch(node -> node.wasEverStarted() && !node.isRunning())
+        && config.nodes().stream()
+            .map(NodeConfig::address)
+            .noneMatch(address -> address.requiresTls() || Ports.isListening(address));
+  }
+
   /** Starts the nodes that are down, and returns when the cluster is ready. */
   public void start(NodeOptions options) {
     start(options, _ -> {});
@@ -126,6 +134,17 @@ public final class LocalCluster implements AutoCloseable {
     if (!Polling.waitUntil(
         () -> nodes.stream().noneMatch(LocalNode::isRunning), SHUTDOWN_TIMEOUT)) {
       kill();
+    }
+  }
+
+  /**
+   * Throws FAILED_PRECONDITION if a node that this class did not start remains after {@link #stop}.
+   */
+  public void checkStopped() {
+    if (!Polling.waitUntil(this::isStopped, LocalNode.PORT_RELEASE_TIMEOUT)) {
+      throw new FdRepairException(
+          ErrorCode.FAILED_PRECONDITION,
+          "a node that `cluster start` did not start may still run; `cluster status` shows its pid");
     }
   }
 

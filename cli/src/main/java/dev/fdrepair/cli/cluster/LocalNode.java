@@ -22,7 +22,7 @@ import java.util.stream.Stream;
  */
 public record LocalNode(ClusterDirectory directory, int nodeId) {
   private static final Path SETSID = Path.of("/usr/bin/setsid");
-  private static final Duration PORT_RELEASE_TIMEOUT = Duration.ofSeconds(3);
+  static final Duration PORT_RELEASE_TIMEOUT = Duration.ofSeconds(3);
   private static final Duration PROCESS_TIMEOUT = Duration.ofSeconds(30);
 
   public Path getDataDirectory() {

@@ -5,6 +5,7 @@ import dev.fdrepair.core.FdRepairException;
 import dev.fdrepair.rpc.NodeAddress;
 import java.io.IOException;
 import java.net.ServerSocket;
+import java.net.Socket;
 import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.IntStream;
@@ -53,6 +54,16 @@ final class Ports {
       }
     }
     return true;
+  }
+
+  /** Whether a process accepts connections at {@code address}, which is on this machine. */
+  static boolean isListening(NodeAddress address) {
+    try (var socket = new Socket()) {
+      socket.connect(address.getBindAddress(address.port()));
+      return true;
+    } catch (IOException _) {
+      return false;
+    }
   }
 
   private static NodeAddress getAddress(int basePort, int index) {

@@ -1,7 +1,6 @@
 package dev.fdrepair.cli.command;
 
 import dev.fdrepair.cli.ExitCodes;
-import dev.fdrepair.cli.cluster.Clients;
 import dev.fdrepair.cli.result.ViolationJson;
 import dev.fdrepair.cli.result.ViolationText;
 import dev.fdrepair.cli.run.KeyedInput;
@@ -55,7 +54,7 @@ final class CheckCommand implements Callable<Integer> {
 
   private ViolationReport createReport() {
     if (table != null && inputPath == null && rulesPath == null) {
-      try (FdRepairClient client = Clients.connect(cluster.getDirectory())) {
+      try (FdRepairClient client = cluster.connect()) {
         return checkTable(client, table);
       }
     }

@@ -1,6 +1,5 @@
 package dev.fdrepair.cli.command;
 
-import dev.fdrepair.cli.cluster.Clients;
 import dev.fdrepair.cli.terminal.Terminal;
 import dev.fdrepair.client.FdRepairClient;
 import java.util.concurrent.Callable;
@@ -13,7 +12,7 @@ abstract class ClientCommand implements Callable<Integer> {
 
   @Override
   public final Integer call() {
-    try (var client = Clients.connect(cluster.getDirectory())) {
+    try (var client = cluster.connect()) {
       return runCommand(client);
     }
   }

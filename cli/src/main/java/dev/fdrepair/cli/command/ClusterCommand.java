@@ -1,6 +1,7 @@
 package dev.fdrepair.cli.command;
 
 import dev.fdrepair.cli.ExitCodes;
+import dev.fdrepair.cli.cluster.Clients;
 import dev.fdrepair.cli.cluster.HostsFile;
 import dev.fdrepair.cli.cluster.LocalCluster;
 import dev.fdrepair.cli.cluster.LocalNode;
@@ -38,13 +39,22 @@ final class ClusterCommand {
   @Command(
       name = "status",
       description = {"Show each node's state.", "Exits with 3 if no node answers."})
-  static final class StatusCommand extends ClientCommand {
+  static final class StatusCommand implements Callable<Integer> {
+    @Mixin ClusterOption cluster;
+    @Mixin Terminal terminal;
+
     @Override
-    int runCommand(FdRepairClient client) {
-      var view =
-          new ClusterView(cluster.getDirectory(), client.getAdminClient().getClusterStatus());
+    public Integer call() {
+      ClusterView view =
+          cluster.isStopped() ? ClusterView.ofStoppedCluster(cluster.getDirectory()) : fetchView();
       terminal.printResult(view.toJson(), view.toText());
       return view.isDown() ? ExitCodes.ABORTED_OR_UNAVAILABLE : ExitCodes.SUCCESS;
+    }
+
+    private ClusterView fetchView() {
+      try (FdRepairClient client = Clients.connect(cluster.getDirectory())) {
+        return new ClusterView(cluster.getDirectory(), client.getAdminClient().getClusterStatus());
+      }
     }
   }
 
@@ -63,6 +73,7 @@ final class ClusterCommand {
             "`cluster start` did not start these nodes; stop each `node` process on its machine");
       }
       localCluster.stop();
+      localCluster.checkStopped();
       terminal.printResult(
           ClusterView.ofStoppedCluster(directory).toJson(),
           "The cluster is stopped. Its data stays in " + directory.path() + ".");

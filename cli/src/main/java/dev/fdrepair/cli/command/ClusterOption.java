@@ -1,6 +1,9 @@
 package dev.fdrepair.cli.command;
 
 import com.google.common.base.Strings;
+import dev.fdrepair.cli.cluster.Clients;
+import dev.fdrepair.cli.cluster.LocalCluster;
+import dev.fdrepair.client.FdRepairClient;
 import dev.fdrepair.core.ErrorCode;
 import dev.fdrepair.core.FdRepairException;
 import dev.fdrepair.rpc.ClusterDirectory;
@@ -18,6 +21,20 @@ final class ClusterOption {
       order = 99,
       description = "The directory with the addresses and credentials. Default: $" + VARIABLE + ".")
   @Nullable Path path;
+
+  /** Connects, or for a stopped local cluster, fails without waiting for a request to time out. */
+  FdRepairClient connect() {
+    if (isStopped()) {
+      throw new FdRepairException(
+          ErrorCode.UNAVAILABLE,
+          "the cluster in " + getDirectory().path() + " is stopped; run `fdrepair cluster start`");
+    }
+    return Clients.connect(getDirectory());
+  }
+
+  boolean isStopped() {
+    return LocalCluster.open(getDirectory().path()).isStopped();
+  }
 
   ClusterDirectory getDirectory() {
     if (path != null) {

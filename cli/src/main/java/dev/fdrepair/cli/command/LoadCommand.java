@@ -93,8 +93,11 @@ final class LoadCommand extends TableCommand {
   }
 
   static LongConsumer createProgressListener(Terminal terminal) {
-    return rowCount ->
+    return rowCount -> {
+      if (rowCount > 0) {
         terminal.printProgress("load: " + TerminalText.formatCount(rowCount, "row") + " read");
+      }
+    };
   }
 
   private LoadResult loadFiles(FdRepairClient client) {

@@ -1,6 +1,7 @@
 package dev.fdrepair.cli.command;
 
 import dev.fdrepair.cli.ExitCodes;
+import dev.fdrepair.cli.file.TextFiles;
 import dev.fdrepair.cli.terminal.TerminalText;
 import dev.fdrepair.client.FdRepairClient;
 import dev.fdrepair.client.load.ColumnNames;
@@ -74,6 +75,11 @@ final class PutCommand extends TableCommand {
   }
 
   private static @Nullable String parseValue(String text) {
+    if (text.indexOf(TextFiles.REPLACEMENT_CHARACTER) >= 0) {
+      throw new FdRepairException(
+          ErrorCode.INVALID_INPUT,
+          "the locale cannot decode the value '" + text + "'; set LC_ALL=C.UTF-8");
+    }
     return switch (text) {
       case "" -> null;
       case "\"\"" -> "";

@@ -7,17 +7,21 @@ import java.util.List;
 
 /** A CSV input file. A row's position is the line on which it starts. Blank rows are skipped. */
 final class CsvFile implements TableFile {
+  static final long DEFAULT_SPLIT_BYTES = 32 << 20;
+
   private final CsvInput input;
+  private final CsvSplitter splitter;
   private final CsvFormat format;
   private final CsvHeader header;
   private final List<String> columnNames;
 
-  CsvFile(Path path, CsvOptions options) {
+  CsvFile(Path path, CsvOptions options, long splitBytes) {
     input = new CsvInput(path, options);
     boolean hasByteOrderMark = input.hasByteOrderMark();
     header = CsvHeader.readHeader(input);
     format = new CsvFormat(header.delimiter(), options.encoding(), hasByteOrderMark);
     columnNames = header.getColumnNames();
+    splitter = new CsvSplitter(input, format, splitBytes);
   }
 
   @Override
@@ -36,35 +40,42 @@ final class CsvFile implements TableFile {
   }
 
   @Override
-  public void readRows(RowSink sink) {
-    var handler = new CsvRowHandler(columnNames.size());
+  public int getSplitCount() {
+    return splitter.getSplitCount();
+  }
+
+  @Override
+  public void readSplit(int split, RowSink sink) {
+    CsvRange range = splitter.findRange(split);
+    var handler = new CsvRowHandler(columnNames.size(), range.precedingLineCount());
     try {
       input.parseRecords(
+          range,
           header.delimiter(),
           handler,
           row -> {
-            long line = handler.getStartingLineNumber();
-            if (line > header.line() && !handler.isBlank()) {
+            if (handler.getLine() > header.line() && !handler.isBlank()) {
               checkFields(handler);
-              row.emitRow(sink, line);
+              row.emitRow(sink, handler.getLine());
             }
             return true;
           });
     } catch (CsvParseException failure) {
+      // The parser counts lines from the start of the range.
+      String cause = String.valueOf(failure.getMessage()).replaceFirst(" \\(record starting.*", "");
       throw FileErrors.createError(
-          describePosition(handler.getStartingLineNumber()),
-          "malformed quotes: " + failure.getMessage());
+          input.describeLine(handler.getLine()), "malformed quotes: " + cause);
     }
   }
 
   @Override
-  public String describePosition(long position) {
+  public String describePosition(int split, long position) {
     return input.describeLine(position);
   }
 
   @Override
   public String describeHeader() {
-    return describePosition(header.line());
+    return input.describeLine(header.line());
   }
 
   @Override
@@ -86,7 +97,6 @@ final class CsvFile implements TableFile {
     } else {
       return;
     }
-    throw FileErrors.createError(
-        describePosition(row.getStartingLineNumber()), cause + header.getLayoutHint());
+    throw FileErrors.createError(input.describeLine(row.getLine()), cause + header.getLayoutHint());
   }
 }

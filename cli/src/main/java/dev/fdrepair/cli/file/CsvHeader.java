@@ -119,6 +119,7 @@ record CsvHeader(
     List<CsvRecord> sample = new ArrayList<>();
     try {
       input.parseRecords(
+          CsvRange.WHOLE_FILE,
           delimiter,
           CsvRecordHandler.of(),
           row -> {

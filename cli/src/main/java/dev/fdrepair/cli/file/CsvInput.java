@@ -2,12 +2,15 @@ package dev.fdrepair.cli.file;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.io.ByteStreams;
 import de.siegmar.fastcsv.reader.CsvCallbackHandler;
 import de.siegmar.fastcsv.reader.CsvReader;
 import de.siegmar.fastcsv.reader.FieldMismatchStrategy;
 import dev.fdrepair.core.FdRepairException;
 import java.io.BufferedReader;
 import java.io.IOException;
+import java.io.InputStream;
+import java.io.InputStreamReader;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -25,12 +28,21 @@ record CsvInput(Path path, CsvOptions options) {
         .missingFieldStrategy(FieldMismatchStrategy.IGNORE);
   }
 
-  /** Parses records for as long as {@code visitor} returns true. */
-  <T> void parseRecords(char delimiter, CsvCallbackHandler<T> handler, Predicate<T> visitor) {
-    try (BufferedReader text = Files.newBufferedReader(path, options.encoding())) {
-      skipByteOrderMark(text);
+  /** Parses the records of {@code range} for as long as {@code visitor} returns true. */
+  <T> void parseRecords(
+      CsvRange range, char delimiter, CsvCallbackHandler<T> handler, Predicate<T> visitor) {
+    try (InputStream bytes = Files.newInputStream(path)) {
+      bytes.skipNBytes(range.start());
+      var text =
+          new BufferedReader(
+              new InputStreamReader(
+                  ByteStreams.limit(bytes, range.end() - range.start()),
+                  options.encoding().newDecoder()));
       CsvReader<T> reader = createParser(delimiter).build(handler, text);
-      reader.skipLines(options.skippedLineCount().orElse(0));
+      if (range.start() == 0) {
+        skipByteOrderMark(text);
+        reader.skipLines(options.skippedLineCount().orElse(0));
+      }
       Iterator<T> records = reader.iterator();
       while (hasNextRecord(records)) {
         if (!visitor.test(records.next())) {

@@ -8,18 +8,20 @@ import java.nio.CharBuffer;
 /** Copies the parser's current record into a {@link RowBuilder} without creating strings. */
 final class CsvRowHandler extends AbstractBaseCsvCallbackHandler<RowBuilder> {
   private final int columnCount;
+  private final long precedingLineCount;
   private final RowBuilder row;
   private boolean isBlank;
   private boolean hasExtraValue;
 
-  CsvRowHandler(int columnCount) {
+  CsvRowHandler(int columnCount, long precedingLineCount) {
+    this.precedingLineCount = precedingLineCount;
     this.columnCount = columnCount;
     this.row = new RowBuilder(columnCount);
   }
 
-  @Override
-  public long getStartingLineNumber() {
-    return super.getStartingLineNumber();
+  /** Returns the line of the file on which the record starts. */
+  long getLine() {
+    return precedingLineCount + getStartingLineNumber();
   }
 
   @Override

@@ -20,7 +20,7 @@ public final class FileFormats {
   static TableFile openFile(Path path, CsvOptions options) {
     return hasExtension(path, PARQUET_EXTENSIONS)
         ? new ParquetFile(path)
-        : new CsvFile(path, options);
+        : new CsvFile(path, options, CsvFile.DEFAULT_SPLIT_BYTES);
   }
 
   public static boolean hasParquetExtension(Path path) {

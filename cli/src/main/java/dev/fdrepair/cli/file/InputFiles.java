@@ -15,11 +15,12 @@ import java.util.function.Consumer;
 import java.util.stream.Stream;
 
 /**
- * The files that a list of paths names, as a row source with one split per file. All files have the
- * same columns in any order and letter case. Rows have the first file's column order.
+ * The files that a list of paths names, as one row source. All files have the same columns in any
+ * order and letter case. Rows have the first file's column order.
  */
 public final class InputFiles implements RowSource {
   private final List<TableFile> files = new ArrayList<>();
+  private final List<FileSplit> splits = new ArrayList<>();
   private final List<String> notices = new ArrayList<>();
 
   /** For each file, the index in the first file of each of its columns. */
@@ -33,6 +34,9 @@ public final class InputFiles implements RowSource {
       for (Path file : listFiles(path, notices::add)) {
         files.add(FileFormats.openFile(file, options));
         notices.addAll(files.getLast().getNotices());
+        for (int split = 0; split < files.getLast().getSplitCount(); split++) {
+          splits.add(new FileSplit(files.size() - 1, split));
+        }
       }
     }
     columnMappings =
@@ -67,9 +71,14 @@ public final class InputFiles implements RowSource {
     return Collections.unmodifiableList(notices);
   }
 
-  /** Returns the index in {@link #getColumnNames} of each column of file number {@code split}. */
-  public List<Integer> getColumnMapping(int split) {
-    return columnMappings.get(split);
+  /** Returns the index in {@link #getFiles} of the file that holds {@code split}. */
+  public int getFileIndex(int split) {
+    return splits.get(split).fileIndex();
+  }
+
+  /** Returns the index in {@link #getColumnNames} of each column of a file. */
+  public List<Integer> getColumnMapping(int fileIndex) {
+    return columnMappings.get(fileIndex);
   }
 
   @Override
@@ -79,17 +88,23 @@ public final class InputFiles implements RowSource {
 
   @Override
   public int getSplitCount() {
-    return files.size();
+    return splits.size();
   }
 
   @Override
   public void readSplit(int split, RowSink sink) {
-    files.get(split).readRows(new ReorderingSink(getColumnMapping(split), sink));
+    int fileIndex = getFileIndex(split);
+    files
+        .get(fileIndex)
+        .readSplit(
+            splits.get(split).splitInFile(), new ReorderingSink(getColumnMapping(fileIndex), sink));
   }
 
   @Override
   public String describePosition(int split, long position) {
-    return files.get(split).describePosition(position);
+    return files
+        .get(getFileIndex(split))
+        .describePosition(splits.get(split).splitInFile(), position);
   }
 
   @Override
@@ -138,4 +153,6 @@ public final class InputFiles implements RowSource {
       throw FileErrors.createAccessError(directory, failure);
     }
   }
+
+  private record FileSplit(int fileIndex, int splitInFile) {}
 }

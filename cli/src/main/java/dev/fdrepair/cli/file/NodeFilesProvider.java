@@ -72,15 +72,16 @@ public final class NodeFilesProvider implements RowSourceProvider {
     }
     List<String> hosts = Splitter.on(SEPARATOR).splitToList(requireNonNull(arguments.get(HOSTS)));
     String host = hosts.get(part);
-    return new InterleavedSplits(
+    long rank = Collections.frequency(hosts.subList(0, part), host);
+    int hostNodeCount = Collections.frequency(hosts, host);
+    return new SplitRange(
         files,
-        Collections.frequency(hosts.subList(0, part), host),
-        Collections.frequency(hosts, host));
+        (int) (rank * files.getSplitCount() / hostNodeCount),
+        (int) ((rank + 1) * files.getSplitCount() / hostNodeCount));
   }
 
-  /** Every {@code stride}-th split of {@code source}, from {@code firstSplit}. */
-  private record InterleavedSplits(RowSource source, int firstSplit, int stride)
-      implements RowSource {
+  /** The splits of {@code source} from {@code firstSplit} to {@code endSplit}, exclusive. */
+  private record SplitRange(RowSource source, int firstSplit, int endSplit) implements RowSource {
     @Override
     public List<String> getColumnNames() {
       return source.getColumnNames();
@@ -88,17 +89,17 @@ public final class NodeFilesProvider implements RowSourceProvider {
 
     @Override
     public int getSplitCount() {
-      return Math.ceilDiv(source.getSplitCount() - firstSplit, stride);
+      return endSplit - firstSplit;
     }
 
     @Override
     public void readSplit(int split, RowSink sink) {
-      source.readSplit(firstSplit + split * stride, sink);
+      source.readSplit(firstSplit + split, sink);
     }
 
     @Override
     public String describePosition(int split, long position) {
-      return source.describePosition(firstSplit + split * stride, position);
+      return source.describePosition(firstSplit + split, position);
     }
 
     @Override

@@ -14,20 +14,28 @@ import org.apache.parquet.column.page.PageReadStore;
 import org.apache.parquet.conf.PlainParquetConfiguration;
 import org.apache.parquet.example.DummyRecordConverter;
 import org.apache.parquet.hadoop.ParquetFileReader;
+import org.apache.parquet.hadoop.metadata.BlockMetaData;
 import org.apache.parquet.hadoop.metadata.FileMetaData;
+import org.apache.parquet.hadoop.metadata.ParquetMetadata;
 import org.apache.parquet.io.LocalInputFile;
 import org.apache.parquet.schema.MessageType;
 import org.apache.parquet.schema.Type;
 
-/** A Parquet input file with flat columns. A row's position is its number, from 1. */
+/**
+ * A Parquet input file with flat columns and one split per row group. A row's position is its
+ * number, from 1.
+ */
 final class ParquetFile implements TableFile {
   private final Path path;
+  private final ParquetMetadata footer;
   private final MessageType schema;
   private final List<ParquetCodec> codecs;
 
   ParquetFile(Path path) {
     this.path = path;
-    try (ParquetFileReader reader = openReader(path)) {
+    try (ParquetFileReader reader =
+        ParquetFileReader.open(new LocalInputFile(path), createOptions())) {
+      footer = reader.getFooter();
       schema = reader.getFileMetaData().getSchema();
     } catch (IOException | RuntimeException failure) {
       throw new FdRepairException(
@@ -62,31 +70,38 @@ final class ParquetFile implements TableFile {
   }
 
   @Override
-  public void readRows(RowSink sink) {
+  public int getSplitCount() {
+    return Math.max(1, footer.getBlocks().size());
+  }
+
+  @Override
+  public void readSplit(int split, RowSink sink) {
+    List<BlockMetaData> groups = footer.getBlocks();
+    if (groups.isEmpty() || groups.get(split).getRowCount() == 0) {
+      return;
+    }
     var row = new RowBuilder(codecs.size());
-    long rowNumber = 1;
-    try (ParquetFileReader reader = openReader(path)) {
-      for (PageReadStore group = reader.readNextRowGroup();
-          group != null;
-          group = reader.readNextRowGroup()) {
-        List<ColumnReader> columns = openColumns(group, reader.getFileMetaData());
-        for (long end = rowNumber + group.getRowCount(); rowNumber < end; rowNumber++) {
-          readCells(columns, row);
-          row.emitRow(sink, rowNumber);
-        }
+    var file = new LocalInputFile(path);
+    long rowNumber = 1 + groups.stream().limit(split).mapToLong(BlockMetaData::getRowCount).sum();
+    try (var reader = new ParquetFileReader(file, footer, createOptions(), file.newStream());
+        PageReadStore group = reader.readRowGroup(split)) {
+      List<ColumnReader> columns = openColumns(group, footer.getFileMetaData());
+      for (long end = rowNumber + group.getRowCount(); rowNumber < end; rowNumber++) {
+        readCells(columns, row);
+        row.emitRow(sink, rowNumber);
       }
     } catch (FdRepairException sinkFailure) {
       throw sinkFailure;
     } catch (IOException | RuntimeException failure) {
       throw new FdRepairException(
           ErrorCode.INVALID_INPUT,
-          describePosition(rowNumber) + ": " + failure.getMessage(),
+          describePosition(split, rowNumber) + ": " + failure.getMessage(),
           failure);
     }
   }
 
   @Override
-  public String describePosition(long position) {
+  public String describePosition(int split, long position) {
     return path + ", row " + position;
   }
 
@@ -95,13 +110,11 @@ final class ParquetFile implements TableFile {
     return path.toString();
   }
 
-  private static ParquetFileReader openReader(Path path) throws IOException {
-    return ParquetFileReader.open(
-        new LocalInputFile(path),
-        ParquetReadOptions.builder(new PlainParquetConfiguration())
-            .withCodecFactory(new ParquetCompression())
-            .usePageChecksumVerification()
-            .build());
+  private static ParquetReadOptions createOptions() {
+    return ParquetReadOptions.builder(new PlainParquetConfiguration())
+        .withCodecFactory(new ParquetCompression())
+        .usePageChecksumVerification()
+        .build();
   }
 
   private List<ColumnReader> openColumns(PageReadStore group, FileMetaData metadata) {

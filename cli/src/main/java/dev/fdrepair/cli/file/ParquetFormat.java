@@ -1,5 +1,6 @@
 package dev.fdrepair.cli.file;
 
+import blue.strategic.parquet.ParquetReader;
 import dev.fdrepair.core.FdRepairException;
 import dev.fdrepair.core.Value;
 import java.io.IOException;
@@ -14,7 +15,6 @@ import org.apache.parquet.hadoop.ParquetFileWriter;
 import org.apache.parquet.hadoop.ParquetWriter;
 import org.apache.parquet.hadoop.api.WriteSupport;
 import org.apache.parquet.hadoop.metadata.CompressionCodecName;
-import org.apache.parquet.io.LocalInputFile;
 import org.apache.parquet.io.LocalOutputFile;
 import org.apache.parquet.schema.LogicalTypeAnnotation;
 import org.apache.parquet.schema.MessageType;
@@ -74,7 +74,8 @@ record ParquetFormat(Map<String, Type> columnTypes) implements FileFormat {
             ParquetProperties.builder().build())) {
       writer.start();
       for (Path part : parts) {
-        writer.appendFile(new LocalInputFile(part));
+        // With LocalInputFile, this copy would make one system call per byte.
+        writer.appendFile(ParquetReader.makeInputFile(part.toFile()));
         Files.delete(part);
       }
       writer.end(Map.of());

@@ -1,27 +1,15 @@
 package dev.fdrepair.cli.file;
 
-import dev.fdrepair.client.load.RowSink;
+import dev.fdrepair.client.load.RowSource;
 import java.nio.file.Path;
 import java.util.List;
 
-/** An input file whose header has been read. Any thread may read its rows, any number of times. */
-public interface TableFile {
+/** An input file whose header has been read. A large file has several splits. */
+public interface TableFile extends RowSource {
   Path getPath();
-
-  List<String> getColumnNames();
 
   /** Returns the format that writes rows the way this file stores them. */
   FileFormat getFormat();
-
-  /**
-   * Passes every row to {@code sink}, or throws INVALID_INPUT with the malformed row's position.
-   */
-  void readRows(RowSink sink);
-
-  /** Names the row that {@link #readRows} passed with {@code position}. */
-  String describePosition(long position);
-
-  String describeHeader();
 
   /** Returns what was inferred about the file that the user should know. */
   default List<String> getNotices() {

@@ -13,7 +13,7 @@ import java.nio.file.Path;
 /** Decodes text files strictly: a byte that is invalid in the encoding is an error. */
 public final class TextFiles {
   static final char BYTE_ORDER_MARK = 0xFEFF;
-  private static final char REPLACEMENT_CHARACTER = 0xFFFD;
+  public static final char REPLACEMENT_CHARACTER = 0xFFFD;
 
   private TextFiles() {}
 

@@ -86,7 +86,7 @@ public final class HtmlReport {
         new Total("cells rewritten", formatCount(statistics.getRewrites())),
         new Total("cells set to NULL", formatCount(statistics.getCellsNulled())),
         new Total("client edits rewritten", formatCount(statistics.getClientEditsRewritten())),
-        new Total("superseded by later writes", formatCount(statistics.getRewritesSuperseded())),
+        new Total("superseded by writes", formatCount(statistics.getRewritesSuperseded())),
         new Total("duration", formatSeconds(pass.getSeconds())));
   }
 

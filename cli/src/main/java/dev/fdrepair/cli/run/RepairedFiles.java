@@ -6,6 +6,7 @@ import com.google.common.collect.Lists;
 import dev.fdrepair.cli.export.PassLog;
 import dev.fdrepair.cli.file.FileFormat;
 import dev.fdrepair.cli.file.FileFormats;
+import dev.fdrepair.cli.file.InputFiles;
 import dev.fdrepair.cli.file.RowWriter;
 import dev.fdrepair.cli.file.StagedOutput;
 import dev.fdrepair.cli.file.TableFile;
@@ -17,6 +18,8 @@ import dev.fdrepair.core.ErrorCode;
 import dev.fdrepair.core.FdRepairException;
 import dev.fdrepair.core.Value;
 import dev.fdrepair.core.env.Scheduler;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -25,6 +28,7 @@ import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.IntConsumer;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** The input's rows with one pass's rewrites applied. It holds the rewrite log in memory. */
@@ -68,14 +72,18 @@ public final class RepairedFiles {
   /** Writes one file per input file, with the same name, format and column order. */
   public void writeDirectory(Path directory) {
     try (StagedOutput output = StagedOutput.createDirectory(directory)) {
+      InputFiles files = input.files();
+      List<Path> parts = output.getPartFiles(files.getSplitCount());
       writeSplits(split -> {
-        TableFile file = input.files().getFiles().get(split);
-        Path path = output.getPath().resolve(FileFormats.getFileName(file.getPath()));
+        int fileIndex = files.getFileIndex(split);
+        TableFile file = files.getFiles().get(fileIndex);
         writeSplit(
             split,
-            file.getFormat().createWriter(path, file.getColumnNames()),
-            input.files().getColumnMapping(split));
+            file.getFormat().createWriter(parts.get(split), file.getColumnNames()),
+            files.getColumnMapping(fileIndex));
       });
+      scheduler.runInParallel(
+          files.getFiles().size(), fileIndex -> mergeParts(fileIndex, parts, output.getPath()));
       output.commit();
     }
   }
@@ -90,6 +98,24 @@ public final class RepairedFiles {
             .forEach(entry -> writer.writeRow(log.toRow(entry)));
       }
       output.commit();
+    }
+  }
+
+  private void mergeParts(int fileIndex, List<Path> allParts, Path directory) {
+    TableFile file = input.files().getFiles().get(fileIndex);
+    List<Path> parts =
+        IntStream.range(0, allParts.size())
+            .filter(split -> input.files().getFileIndex(split) == fileIndex)
+            .mapToObj(allParts::get)
+            .toList();
+    try {
+      file.getFormat()
+          .mergeFiles(
+              parts,
+              directory.resolve(FileFormats.getFileName(file.getPath())),
+              file.getColumnNames());
+    } catch (IOException failure) {
+      throw new UncheckedIOException(failure);
     }
   }
 

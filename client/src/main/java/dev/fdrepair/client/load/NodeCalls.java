@@ -22,7 +22,7 @@ public record NodeCalls(Scheduler scheduler, Transport transport) {
   /** For work that the shard's next leader can repeat. */
   static final Duration SHARD_RETRY_TIMEOUT = Duration.ofSeconds(1);
 
-  private static final Duration CALL_TIMEOUT = Duration.ofSeconds(60);
+  private static final Duration CALL_TIMEOUT = Duration.ofSeconds(30);
   private static final Duration RETRY_DELAY = Duration.ofMillis(100);
 
   /** Retries for {@code retryTimeout}, and for as long as the node reports a full queue. */

@@ -14,7 +14,7 @@ import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.atomic.AtomicReference;
+import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -36,6 +36,8 @@ public final class PartSender {
   private final RowPartitioner partitioner;
   private final Map<Integer, Integer> nodeByShard;
   private final int blockBytes;
+  private final ConcurrentSkipListMap<Integer, RuntimeException> failuresBySplit =
+      new ConcurrentSkipListMap<>();
   private volatile boolean isCancelled;
 
   /** {@code nodeByShard} has the shards to load, and the node that takes each one's rows. */
@@ -49,13 +51,14 @@ public final class PartSender {
   }
 
   /**
-   * Blocks until every row is acknowledged, and returns the number of rows of each shard.
+   * Blocks until every row is acknowledged, and returns the number of rows of each shard. A failure
+   * stops only the later splits, so the error names the first bad row of the source.
    *
    * @param progressListener receives, on any thread, the number of rows read since its last call
    */
   public long[] sendRows(RowSource source, int part, LongConsumer progressListener) {
     long[] rowCounts = new long[partitioner.getShardCount()];
-    var firstFailure = new AtomicReference<@Nullable RuntimeException>();
+
     calls
         .scheduler()
         .runInParallel(
@@ -68,13 +71,11 @@ public final class PartSender {
                   Arrays.setAll(rowCounts, shard -> rowCounts[shard] + sender.rowCounts[shard]);
                 }
               } catch (RuntimeException failure) {
-                firstFailure.compareAndSet(null, failure);
-                cancel();
+                failuresBySplit.put(split, failure);
               }
             });
-    RuntimeException failure = firstFailure.get();
-    if (failure != null) {
-      throw failure;
+    if (!failuresBySplit.isEmpty()) {
+      throw failuresBySplit.firstEntry().getValue();
     }
     return rowCounts;
   }
@@ -176,7 +177,7 @@ public final class PartSender {
     }
 
     private void reportProgress() {
-      if (isCancelled) {
+      if (isCancelled || failuresBySplit.lowerKey(split) != null) {
         throw new FdRepairException(ErrorCode.ABORTED, "the load was cancelled");
       }
       progressListener.accept(unreportedRowCount);

@@ -183,7 +183,10 @@ final class ShardLoad {
           if (failure == null) {
             outcome.complete(createProgress().setStagedRowCount(load.rowCount()).build());
           } else {
-            outcome.completeExceptionally(failure);
+            // Staging again is safe whatever the outcome was, and the next attempt detects an
+            // abort.
+            outcome.completeExceptionally(
+                new FdRepairException(ErrorCode.UNAVAILABLE, failure.getMessage(), failure));
           }
         });
   }

@@ -1,0 +1,72 @@
+package dev.fdrepair.testkit.scenario;
+
+import static dev.fdrepair.testkit.scenario.ClusterFixture.TABLE;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.fdrepair.client.table.Scan;
+import dev.fdrepair.client.table.wire.RowLimits;
+import dev.fdrepair.core.ErrorCode;
+import dev.fdrepair.testkit.sim.SimulatedProcess;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class BulkLoadTest {
+  private static final List<String> COLUMNS = List.of("id", "note");
+
+  /** Enough bytes for several blocks per shard. */
+  private static final List<List<String>> ROWS =
+      IntStream.range(0, 2000)
+          .mapToObj(id -> List.of(Integer.toString(id), id + "x".repeat(2000)))
+          .toList();
+
+  @ParameterizedTest
+  @CsvSource({
+    "load.open_shard,false",
+    "load.append_block,false",
+    "load.append_block,true",
+    "load.finish_shard,false",
+    "load.finish_shard,true"
+  })
+  void commitsEveryRowAfterANodeIsKilled(String methodName, boolean restarts) {
+    try (var fixture = new ClusterFixture(1, 3)) {
+      SimulatedProcess killedProcess = fixture.cluster.getProcess(0);
+      fixture.runOnNextRequest(
+          methodName,
+          () -> {
+            killedProcess.kill();
+            if (restarts) {
+              fixture.cluster.startNode(0);
+            }
+          });
+
+      fixture.loadRows(COLUMNS, ROWS);
+
+      assertThat(killedProcess.isAlive()).isFalse();
+      assertThat(
+              fixture.client.openTable(TABLE).scan(Scan.ALL).toList().stream()
+                  .map(row -> List.of(row.getText(0), row.getText(1)))
+                  .sorted(Comparator.comparingInt(row -> Integer.parseInt(row.getFirst())))
+                  .toList())
+          .isEqualTo(ROWS);
+    }
+  }
+
+  @Test
+  void createsNoTableIfTheLastRowHasAnOversizedCell() {
+    try (var fixture = new ClusterFixture(2, 3)) {
+      List<List<String>> rows = new ArrayList<>(ROWS);
+      rows.add(List.of("last", "x".repeat(RowLimits.MAX_CELL_BYTES + 1)));
+
+      assertThatThrownBy(() -> fixture.loadRows(COLUMNS, rows))
+          .hasFieldOrPropertyWithValue("code", ErrorCode.LIMIT_EXCEEDED)
+          .hasMessageContainingAll("row 2001", "\"note\"");
+      assertThat(fixture.admin.listTables()).isEmpty();
+    }
+  }
+}
