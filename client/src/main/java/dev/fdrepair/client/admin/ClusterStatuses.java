@@ -4,6 +4,7 @@ import dev.fdrepair.client.admin.proto.ClusterStatus;
 import dev.fdrepair.client.admin.proto.NodeStatus;
 import dev.fdrepair.client.admin.proto.ReplicaStatus;
 import dev.fdrepair.client.controller.ShardMap;
+import dev.fdrepair.client.controller.proto.GroupPlacement;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -23,7 +24,7 @@ public final class ClusterStatuses {
   public static ClusterStatus assembleStatus(ShardMap shardMap, List<NodeStatus> nodes) {
     ClusterStatus.Builder cluster = ClusterStatus.newBuilder();
     Map<Integer, Integer> leaderByGroup = new HashMap<>();
-    for (NodeStatus node : nodes) {
+    for (NodeStatus node : addMissingReplicas(shardMap, nodes)) {
       cluster.addNodes(
           node.toBuilder()
               .setAddress(shardMap.getAddress(node.getId()).toString())
@@ -41,7 +42,25 @@ public final class ClusterStatuses {
         .setReady(
             leaderByGroup.containsKey(ShardMap.CONTROLLER_GROUP)
                 && cluster.getLeaderlessShardsCount() == 0
-                && nodes.stream().allMatch(node -> node.getState() == NodeStatus.State.UP))
+                && cluster.getNodesList().stream()
+                    .allMatch(node -> node.getState() == NodeStatus.State.UP))
         .build();
+  }
+
+  /** A node with a new disk does not know at first which replicas have been moved to it. */
+  private static List<NodeStatus> addMissingReplicas(ShardMap shardMap, List<NodeStatus> nodes) {
+    List<NodeStatus.Builder> builders = nodes.stream().map(NodeStatus::toBuilder).toList();
+    for (GroupPlacement placement : shardMap.getChanges().getPlacementsList()) {
+      int group = placement.getGroup();
+      for (int nodeId : shardMap.getReplicas(group)) {
+        NodeStatus.Builder node = builders.get(nodeId);
+        if (node.getState() != NodeStatus.State.DOWN
+            && node.getReplicasList().stream().noneMatch(replica -> replica.getGroup() == group)) {
+          node.setState(NodeStatus.State.RECOVERING)
+              .addReplicas(ReplicaStatus.newBuilder().setGroup(group).setDetail("not created yet"));
+        }
+      }
+    }
+    return builders.stream().map(NodeStatus.Builder::build).toList();
   }
 }

@@ -23,7 +23,14 @@ final class CatalogWatch {
     return catalog;
   }
 
+  /**
+   * Ignores a catalog that is older than the published one. A replica that restarts replays its
+   * log, and a reader that has passed a read barrier must not see those earlier states.
+   */
   void publishCatalog(Catalog newCatalog) {
+    if (newCatalog.state().getPosition() <= catalog.state().getPosition()) {
+      return;
+    }
     catalog = newCatalog;
     waiters.forEach(waiter -> waiter.testCatalog(newCatalog));
   }

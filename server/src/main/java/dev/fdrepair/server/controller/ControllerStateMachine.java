@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
 final class ControllerStateMachine implements StateMachine<ControllerStateMachine.Result> {
   private final CatalogWatch watch;
   private final Consumer<OptionalInt> leaderTermListener;
+  private Catalog catalog = Catalog.EMPTY;
 
   /** The catalog directly after a command, and the reason if the command was rejected. */
   record Result(Catalog catalog, @Nullable FdRepairException rejection) {
@@ -40,21 +41,22 @@ final class ControllerStateMachine implements StateMachine<ControllerStateMachin
     CatalogCommand command = Messages.parseMessage(CatalogCommand.parser(), bytes);
     checkFormatVersion(command.getFormatVersion());
     try {
-      watch.publishCatalog(watch.getCatalog().applyCommand(position, command));
-      return new Result(watch.getCatalog(), null);
+      catalog = catalog.applyCommand(position, command);
+      watch.publishCatalog(catalog);
+      return new Result(catalog, null);
     } catch (FdRepairException rejection) {
-      return new Result(watch.getCatalog(), rejection);
+      return new Result(catalog, rejection);
     }
   }
 
   @Override
   public Checkpoint getCheckpoint(long appliedPosition) {
-    return new Checkpoint(appliedPosition, watch.getCatalog().state().toByteString(), List.of());
+    return new Checkpoint(appliedPosition, catalog.state().toByteString(), List.of());
   }
 
   @Override
   public void restore(Checkpoint checkpoint) {
-    Catalog catalog =
+    catalog =
         checkpoint.manifest().isEmpty()
             ? Catalog.EMPTY
             : new Catalog(Messages.parseMessage(CatalogState.parser(), checkpoint.manifest()));

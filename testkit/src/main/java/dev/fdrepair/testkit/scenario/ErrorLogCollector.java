@@ -12,10 +12,13 @@ import org.slf4j.LoggerFactory;
 
 /** Collects logged errors, each of which is a bug that no client may have seen. */
 final class ErrorLogCollector extends AppenderBase<ILoggingEvent> implements AutoCloseable {
-  /** The Raft library logs these consequences of injected faults as errors. */
+  /**
+   * The Raft library logs these consequences of injected faults as errors. The last is the retry of
+   * a transfer that has already ended.
+   */
   private static final Pattern INJECTED_FAULT =
       Pattern.compile(
-          "No space left|ProcessKilledError|CorruptFileException|terminating after a fatal failure|the replica has stopped");
+          "No space left|ProcessKilledError|CorruptFileException|terminating after a fatal failure|the replica has stopped|no leadership transfer state");
 
   private final Logger productLogger = (Logger) LoggerFactory.getLogger("dev.fdrepair");
   private final Logger raftLogger = (Logger) LoggerFactory.getLogger("io.microraft");

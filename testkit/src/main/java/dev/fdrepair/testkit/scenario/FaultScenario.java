@@ -103,7 +103,11 @@ public final class FaultScenario {
     simulation.schedule(
         SCENARIO_TIMEOUT,
         () -> {
-          throw new AssertionError("the scenario has not ended after " + SCENARIO_TIMEOUT);
+          throw new AssertionError(
+              "the scenario has not ended after "
+                  + SCENARIO_TIMEOUT
+                  + ": "
+                  + cluster.describeProblems());
         });
     cluster.awaitReady();
     FdRepairClient client = cluster.connectClient(cluster.startClientProcess());

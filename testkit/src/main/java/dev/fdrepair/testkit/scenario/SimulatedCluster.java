@@ -16,8 +16,10 @@ import dev.fdrepair.testkit.sim.Simulation;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** Real nodes and clients on simulated machines. The thread that drives the simulation owns it. */
 public final class SimulatedCluster {
@@ -96,7 +98,10 @@ public final class SimulatedCluster {
   /** Reads the status from the nodes' memory, so it is current and needs no network. */
   public ClusterStatus getStatus() {
     return ClusterStatuses.assembleStatus(
-        ShardMap.createInitial(config),
+        Stream.of(nodes)
+            .map(node -> node.getControllerClient().getShardMap())
+            .max(Comparator.comparingLong(ShardMap::getEpoch))
+            .orElseThrow(),
         IntStream.range(0, nodes.length)
             .mapToObj(id ->
                 processes[id].isAlive()
@@ -117,7 +122,7 @@ public final class SimulatedCluster {
     }
   }
 
-  private String describeProblems() {
+  String describeProblems() {
     ClusterStatus status = getStatus();
     List<String> problems =
         new ArrayList<>(List.of("leaderless shards " + status.getLeaderlessShardsList()));
