@@ -6,11 +6,17 @@ import dev.fdrepair.repair.count.CountOptions;
  * The settings of a pass, which are equal on all workers.
  *
  * @param maxRewriteShare the share of a rule's rows in which the rule may rewrite one column
+ * @param dryRun whether the result is needed even if it exceeds the rewrite limit
  * @param countOptions settings that change the cost of the pass but never its result
  */
 public record RepairOptions(
-    RepairPolicy policy, double maxRewriteShare, CountOptions countOptions) {
+    RepairPolicy policy, double maxRewriteShare, boolean dryRun, CountOptions countOptions) {
   public static final double DEFAULT_MAX_REWRITE_SHARE = 0.1;
+
+  /** Creates the options of a pass that is not a dry run. */
+  public RepairOptions(RepairPolicy policy, double maxRewriteShare, CountOptions countOptions) {
+    this(policy, maxRewriteShare, false, countOptions);
+  }
 
   /** Uses the default count options with the fingerprint {@code seed}. */
   public RepairOptions(RepairPolicy policy, double maxRewriteShare, long seed) {

@@ -6,12 +6,14 @@ import dev.fdrepair.core.exchange.Exchange;
 import dev.fdrepair.core.rules.Condition;
 import dev.fdrepair.core.rules.Rule;
 import dev.fdrepair.core.table.Rewrite;
+import dev.fdrepair.repair.check.ConflictLimit;
 import dev.fdrepair.repair.check.RewriteLimit;
 import dev.fdrepair.repair.classes.GuardedRepair;
 import dev.fdrepair.repair.classes.MergeRepair;
 import dev.fdrepair.repair.classes.ProtectedConflicts;
 import dev.fdrepair.repair.count.GroupCounter;
 import dev.fdrepair.repair.count.RowSelection;
+import dev.fdrepair.repair.count.Violations;
 import dev.fdrepair.repair.inference.InferenceStage;
 import dev.fdrepair.repair.table.TouchedCells;
 import dev.fdrepair.repair.table.WorkingTable;
@@ -54,8 +56,8 @@ public final class RepairPass {
     context.phaseListener().accept("screen");
     counter.screenSnapshot();
     context.phaseListener().accept("count");
-    // With no column to report, this call only brings the suspects' values to their resolvers.
-    counter.findViolations(List.of(), RowSelection.DISSENTING);
+    Violations violations = findViolations();
+    List<String> earlyBreaches = ConflictLimit.checkConflicts(context, options, table, violations);
     new ProtectedConflicts(table, counter, exchange).checkRepairExists();
     List<Condition> placeholders = List.of();
     if (options.policy() == RepairPolicy.GUARDED) {
@@ -72,18 +74,24 @@ public final class RepairPass {
     recheckGroups();
     List<List<Rewrite>> rewritesByBatch = table.getRewrites();
     List<String> breaches =
-        new RewriteLimit(options.maxRewriteShare()).findBreaches(table, rewritesByBatch, exchange);
+        !earlyBreaches.isEmpty()
+            ? earlyBreaches
+            : new RewriteLimit(options.maxRewriteShare())
+                .findBreaches(table, rewritesByBatch, exchange);
     return new RepairResult(
         rewritesByBatch, table.getSnapshot().getLiveRowCount(), breaches, placeholders);
   }
 
+  private Violations findViolations() {
+    List<Integer> dependents =
+        context.rules().rules().stream().map(Rule::dependent).distinct().toList();
+    return counter.findViolations(dependents, RowSelection.DISSENTING);
+  }
+
   /** Aborts unless the exact counts of every violating or rewritten group are now uniform. */
   private void recheckGroups() {
-    List<Rule> rules = context.rules().rules();
-    List<Integer> dependents = rules.stream().map(Rule::dependent).distinct().toList();
-    long[] groupCounts =
-        counter.findViolations(dependents, RowSelection.DISSENTING).groupCountsByRule();
-    for (Rule rule : rules) {
+    long[] groupCounts = findViolations().groupCountsByRule();
+    for (Rule rule : context.rules().rules()) {
       if (groupCounts[rule.index()] > 0) {
         throw new FdRepairException(
             ErrorCode.ABORTED,

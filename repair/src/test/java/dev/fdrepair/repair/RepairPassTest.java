@@ -9,8 +9,11 @@ import dev.fdrepair.core.ErrorCode;
 import dev.fdrepair.core.Value;
 import dev.fdrepair.core.table.Rewrite;
 import dev.fdrepair.core.table.ValueCount;
+import dev.fdrepair.repair.count.CountOptions;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Function;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -153,6 +156,22 @@ class RepairPassTest {
                 .asString()
                 .contains("state -> city", "400 of the 600 rows"));
     assertThat(table.runPass(policy, 0.7).getFirst().limitBreaches()).isEmpty();
+  }
+
+  @Test
+  void largeFalseRuleAbortsBeforeAnyRewriteExceptInADryRunThatFitsInMemory() {
+    var table = new TextTable("state city", "state -> city").addRows(18_000, i -> "S C" + i % 3);
+    var dryRun = new RepairOptions(GUARDED, 0.1, true, CountOptions.createDefault(1));
+    Function<WorkerContext, RepairResult> dryPass =
+        context -> RepairPass.runFullPass(context, dryRun);
+
+    assertThatThrownBy(() -> table.runPass(GUARDED, 0.1))
+        .hasMessageContainingAll("state -> city", "12,000 of the table's 18,000 rows");
+    List<RepairResult> results = table.runJob(dryPass);
+    assertThat(results.getFirst().limitBreaches()).hasSize(1);
+    assertThat(results).flatMap(result -> result.rewritesByBatch().getFirst()).hasSize(12_000);
+    table.setMemoryBudget(1 << 20);
+    assertThatThrownBy(() -> table.runJob(dryPass)).hasMessageContaining("the dry run stopped");
   }
 
   @Test

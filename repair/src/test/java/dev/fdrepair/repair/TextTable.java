@@ -29,12 +29,12 @@ import java.util.stream.Stream;
  */
 final class TextTable {
   private static final int WORKER_COUNT = 3;
-  private static final long MEMORY_BUDGET_BYTES = 16 << 10;
 
   private final Schema schema;
   private final RuleSet rules;
   private final List<Value[]> rows = new ArrayList<>();
   private final BitSet editedRows = new BitSet();
+  private long memoryBudgetBytes = 64 << 20;
 
   TextTable(String header, String... ruleLines) {
     schema = Schema.of(List.of(("id " + header).split(" ")), List.of("id"), List.of());
@@ -63,6 +63,10 @@ final class TextTable {
     return addRows(line);
   }
 
+  void setMemoryBudget(long bytes) {
+    memoryBudgetBytes = bytes;
+  }
+
   /** Returns each worker's result. */
   <T> List<T> runJob(Function<WorkerContext, T> job) {
     try (Scheduler scheduler = Environment.createReal().scheduler()) {
@@ -75,7 +79,7 @@ final class TextTable {
                       List.of(createBatch(exchange.getWorkerIndex())),
                       exchange,
                       scheduler,
-                      MEMORY_BUDGET_BYTES,
+                      memoryBudgetBytes,
                       _ -> {})));
     }
   }

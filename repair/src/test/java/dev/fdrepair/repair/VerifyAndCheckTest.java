@@ -19,6 +19,7 @@ class VerifyAndCheckTest {
         new TextTable("key left right", "key -> left, right")
             .addRows(9000, i -> "K" + i / 2 + " L" + i / 4 + " R")
             .addRows("K17 L8 -");
+    table.setMemoryBudget(16 << 10);
 
     assertThat(table.runJob(Verifier::verifyTable))
         .containsOnly(List.of(new RuleViolations(0, 0, 0), new RuleViolations(1, 1, 3)));

@@ -110,13 +110,23 @@ public record RewriteLimit(double maxShare) {
   }
 
   private String describeBreach(WorkingTable table, Counter counter, long applicableRowCount) {
-    return String.format(
-        Locale.ROOT,
-        "rule \"%s\" exceeds the rewrite limit: it would rewrite column \"%s\" in %,d of the %,d rows that it applies to; correct the rule, or raise --max-rewrite-share from %s",
-        table.getRuleSet().rules().get(counter.target().ruleIndex()).text(),
-        table.getSchema().getColumnName(counter.target().column()),
-        counter.rewriteCount(),
-        applicableRowCount,
-        maxShare);
+    Target target = counter.target();
+    String cause =
+        String.format(
+            Locale.ROOT,
+            "it would rewrite column \"%s\" in %,d of the %,d rows that it applies to",
+            table.getSchema().getColumnName(target.column()),
+            counter.rewriteCount(),
+            applicableRowCount);
+    return formatBreach(table.getRuleSet().rules().get(target.ruleIndex()), cause);
+  }
+
+  String formatBreach(Rule rule, String cause) {
+    return "rule \""
+        + rule.text()
+        + "\" exceeds the rewrite limit: "
+        + cause
+        + "; correct the rule, or raise --max-rewrite-share from "
+        + maxShare;
   }
 }

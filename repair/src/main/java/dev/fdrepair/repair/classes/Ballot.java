@@ -16,6 +16,7 @@ import java.util.List;
  * @param nominees the best nominee of a tied group; otherwise empty
  */
 record Ballot(long withdrawnWeight, long bridgeWeight, List<Nominee> nominees) {
+  static final Ballot EMPTY = new Ballot(0, 0, List.of());
   static final Reduction<Ballot> REDUCTION =
       new Reduction<>(new RecordCodec<>(Ballot::writeTo, Ballot::readFrom), Ballot::combineWith);
 

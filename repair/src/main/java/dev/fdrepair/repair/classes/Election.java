@@ -27,7 +27,7 @@ import java.util.function.IntPredicate;
  */
 final class Election {
 
-  private static final int BYTES_PER_ACTIVE_ROW = 8192;
+  private static final int BYTES_PER_ACTIVE_ROW = 32 << 10;
 
   private final WorkingTable table;
   private final RuleGraph graph;

@@ -36,7 +36,7 @@ final class GroupVote {
   private final long rowCount;
   private final ColumnSummary counts;
   private final @Nullable Value leader;
-  private Ballot ballot = new Ballot(0, 0, List.of());
+  private Ballot ballot = Ballot.EMPTY;
   private @Nullable RewriteCause voteCause;
 
   GroupVote(Rule rule, List<Value> key, GroupSummary summary) {

@@ -42,7 +42,8 @@ final class EngineOptions {
     }
     RepairPolicy policy =
         options.getPolicy() == PassOptions.Policy.MERGE ? RepairPolicy.MERGE : RepairPolicy.GUARDED;
-    return new RepairOptions(policy, options.getMaxRewriteShare(), countOptions);
+    return new RepairOptions(
+        policy, options.getMaxRewriteShare(), options.getDryRun(), countOptions);
   }
 
   private static <T> Optional<T> removeChoice(

@@ -41,6 +41,11 @@ record RandomTable(Schema schema, String rulesText, List<Value[]> rows) {
         LongStream.range(0, workload.getRowCount()).mapToObj(workload::getDirtyRow).toList());
   }
 
+  /** Returns this table without the lines of its rules file in which {@code pattern} occurs. */
+  RandomTable removeRules(String pattern) {
+    return new RandomTable(schema, rulesText.replaceAll(".*(" + pattern + ").*", ""), rows);
+  }
+
   RuleSet parseRules() {
     return RulesParser.parseRules("rules", rulesText, schema);
   }
@@ -58,7 +63,7 @@ record RandomTable(Schema schema, String rulesText, List<Value[]> rows) {
 
   private static String generateRules(SplittableRandom random, List<String> names) {
     List<String> columns = new ArrayList<>(names);
-    Set<String> lines = new LinkedHashSet<>();
+    Set<String> lines = new LinkedHashSet<>(List.of("c1 -> c2"));
     for (int i = random.nextInt(1, 2 * names.size()); i > 0; i--) {
       Collections.shuffle(columns, random);
       String determinant =

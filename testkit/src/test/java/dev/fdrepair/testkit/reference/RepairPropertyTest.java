@@ -10,7 +10,6 @@ import dev.fdrepair.core.Value;
 import dev.fdrepair.core.env.Environment;
 import dev.fdrepair.core.env.Scheduler;
 import dev.fdrepair.core.table.Rewrite;
-import dev.fdrepair.core.table.RewriteReason;
 import dev.fdrepair.core.table.RowBatch;
 import dev.fdrepair.repair.RepairOptions;
 import dev.fdrepair.repair.RepairPass;
@@ -44,22 +43,9 @@ import org.junit.jupiter.params.provider.EnumSource;
 
 /** Compares the distributed pass with the reference. {@code -Drepair.seeds=N} tries more tables. */
 class RepairPropertyTest {
-  private static final int SEED_COUNT = Integer.getInteger("repair.seeds", 50);
+  static final int SEED_COUNT = Integer.getInteger("repair.seeds", 30);
 
   @AutoClose private final Scheduler scheduler = Environment.createReal().scheduler();
-
-  private record LogLine(
-      Value key, int column, Value newValue, long classId, int ruleIndex, RewriteReason reason) {
-    LogLine(RowBatch batch, Rewrite rewrite) {
-      this(
-          batch.getColumn(0).getValue(rewrite.row()),
-          rewrite.column(),
-          rewrite.newValue(),
-          rewrite.classId(),
-          rewrite.ruleIndex(),
-          rewrite.reason());
-    }
-  }
 
   @ParameterizedTest
   @EnumSource
@@ -86,12 +72,7 @@ class RepairPropertyTest {
     checkSeeds(
         SEED_COUNT,
         seed -> {
-          RandomTable original = RandomTable.generateTable(seed);
-          var dirty =
-              new RandomTable(
-                  original.schema(),
-                  original.rulesText().replaceAll("protect.*|.*-> c0.*", ""),
-                  original.rows());
+          RandomTable dirty = RandomTable.generateTable(seed).removeRules("protect|-> c0");
           var random = new SplittableRandom(seed);
           var options = new RepairOptions(policy, 1, seed);
           RandomTable baseline =

@@ -1,0 +1,117 @@
+package dev.fdrepair.repair.check;
+
+import com.google.common.primitives.Longs;
+import dev.fdrepair.core.ErrorCode;
+import dev.fdrepair.core.FdRepairException;
+import dev.fdrepair.core.Value;
+import dev.fdrepair.core.exchange.Exchange;
+import dev.fdrepair.core.rules.Rule;
+import dev.fdrepair.repair.RepairOptions;
+import dev.fdrepair.repair.WorkerContext;
+import dev.fdrepair.repair.count.ColumnSummary;
+import dev.fdrepair.repair.count.GroupRows;
+import dev.fdrepair.repair.count.ValueTally;
+import dev.fdrepair.repair.count.Violations;
+import dev.fdrepair.repair.table.WorkingTable;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Locale;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Applies the {@link RewriteLimit} to the first count, before any cell is rewritten. Repairing a
+ * false rule touches most rows of the table, so waiting for the result would cost far more time and
+ * memory than a normal pass.
+ *
+ * <p>At least one of a rule's columns must be rewritten in as many rows as differ from their
+ * group's most frequent value. If that exceeds the limit even when spread evenly over those
+ * columns, the rule is reported.
+ */
+public final class ConflictLimit {
+  /** A row that conflicts with a false rule typically causes about ten rewrites. */
+  private static final int PATCH_BYTES_PER_CONFLICT = 2048;
+
+  /** A table with fewer conflicts is repaired quickly, and judged by its exact rewrite counts. */
+  private static final int MIN_CONFLICT_COUNT = 10_000;
+
+  private ConflictLimit() {}
+
+  /**
+   * Throws ABORTED on every worker if a rule is reported, unless the pass is a dry run whose
+   * rewrites fit in the memory budget. In that case it returns a message for each such rule.
+   */
+  public static List<String> checkConflicts(
+      WorkerContext context, RepairOptions options, WorkingTable table, Violations violations) {
+    long[] localCounts = countConflictingRows(table, violations);
+    List<String> breaches =
+        findBreaches(table, localCounts, options.maxRewriteShare(), context.exchange());
+    if (breaches.isEmpty()) {
+      return breaches;
+    }
+    String message = String.join("; ", breaches);
+    if (!options.dryRun()) {
+      throw new FdRepairException(ErrorCode.ABORTED, message);
+    }
+    boolean exceedsBudget =
+        Longs.max(localCounts) * PATCH_BYTES_PER_CONFLICT > context.memoryBudgetBytes();
+    if (context.exchange().sumLongs(exceedsBudget ? 1 : 0)[0] > 0) {
+      throw new FdRepairException(
+          ErrorCode.ABORTED,
+          message + " (the dry run stopped, because its rewrites would exceed a node's memory)");
+    }
+    return breaches;
+  }
+
+  private static long[] countConflictingRows(WorkingTable table, Violations violations) {
+    long[] rowCounts = new long[table.getRuleSet().rules().size()];
+    for (GroupRows group : violations.localGroups()) {
+      for (Rule rule : group.determinant().rules()) {
+        ColumnSummary counts = group.summary().getColumn(rule.dependent());
+        if (counts.isViolated()) {
+          Value mostFrequent = findMostFrequentValue(counts);
+          for (int row : group.rows()) {
+            rowCounts[rule.index()] +=
+                Objects.equals(table.getValue(row, rule.dependent()), mostFrequent) ? 0 : 1;
+          }
+        }
+      }
+    }
+    return rowCounts;
+  }
+
+  private static @Nullable Value findMostFrequentValue(ColumnSummary counts) {
+    ValueTally top =
+        Collections.max(counts.topValues(), Comparator.comparingLong(ValueTally::rowCount));
+    return counts.nullRowCount() > top.rowCount() ? null : top.value();
+  }
+
+  /** The table's row count bounds the rows that any rule applies to. */
+  private static List<String> findBreaches(
+      WorkingTable table, long[] localCounts, double maxShare, Exchange exchange) {
+    long[] totals =
+        exchange.sumLongs(
+            Longs.concat(localCounts, new long[] {table.getSnapshot().getLiveRowCount()}));
+    long rowCount = totals[localCounts.length];
+    var limit = new RewriteLimit(maxShare);
+    List<String> breaches = new ArrayList<>();
+    for (Rule rule : table.getRuleSet().rules()) {
+      long conflictCount = totals[rule.index()];
+      int columnCount = rule.determinant().size() + rule.conditions().size() + 1;
+      if (conflictCount >= MIN_CONFLICT_COUNT
+          && limit.isExceeded(conflictCount / columnCount, rowCount)) {
+        breaches.add(
+            limit.formatBreach(
+                rule,
+                String.format(
+                    Locale.ROOT,
+                    "%,d of the table's %,d rows contradict it",
+                    conflictCount,
+                    rowCount)));
+      }
+    }
+    return breaches;
+  }
+}
