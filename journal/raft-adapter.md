@@ -29,3 +29,14 @@ The rejected options were judged from the library's source and not built. The ch
   needed one timeout to step down, and its followers then needed another. It now tells them.
 - **Nothing read a follower's files,** so corruption could collect on all three replicas. The process
   fault suite showed this, and replicas now scrub their files.
+- **A substitute that led after a move blocked its shard.** Clients try only the placement's nodes, the
+  open pass could not finish without the shard, and a busy leader did not hand over. The whole-cluster
+  simulator found this. A leader outside the placement now hands over at once.
+
+## Idle cost
+
+A process with six idle groups and only the C1 compiler used 2.3 to 2.7% of a core (two processes, three
+alternating runs of 20 s, busy machine). Firing all of a node's timers together lowered that to 2.0 to
+2.2%; the guess had been a third less. One heartbeat per pair of nodes would not help, because a
+node's two leaders already send to four different nodes. Stopping heartbeats in idle groups would, but a
+failure would then go unnoticed until the next request, so it was not built.

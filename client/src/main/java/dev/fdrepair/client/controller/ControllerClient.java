@@ -71,13 +71,14 @@ public final class ControllerClient {
   /** Caches the map with {@code changes}, and redirects the transport, if their epoch is newer. */
   public synchronized void updateShardMap(ShardMapChanges changes) {
     if (changes.getEpoch() > shardMap.getEpoch()) {
+      ShardMap newMap = shardMap.withChanges(changes);
       for (AddressChange change : changes.getAddressesList()) {
-        NodeAddress address = NodeAddress.parse(change.getAddress());
+        NodeAddress address = newMap.getAddress(change.getNodeId());
         if (!address.equals(shardMap.getAddress(change.getNodeId()))) {
           transport.setAddress(change.getNodeId(), address);
         }
       }
-      shardMap = shardMap.withChanges(changes);
+      shardMap = newMap;
     }
   }
 

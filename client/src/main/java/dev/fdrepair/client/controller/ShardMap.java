@@ -84,11 +84,13 @@ public final class ShardMap {
 
   /** Returns the node's current address, which differs from the initial one after a replacement. */
   public NodeAddress getAddress(int nodeId) {
+    NodeAddress configured = config.getNode(nodeId).address();
     return changes.getAddressesList().stream()
         .filter(change -> change.getNodeId() == nodeId)
+        .filter(change -> change.getFormerAddressesList().contains(configured.toString()))
         .map(change -> NodeAddress.parse(change.getAddress()))
         .findFirst()
-        .orElse(config.getNode(nodeId).address());
+        .orElse(configured);
   }
 
   public String getZone(int nodeId) {

@@ -73,7 +73,11 @@ class ShardMapTest {
         initial.withChanges(
             ShardMapChanges.newBuilder()
                 .addPlacements(placement)
-                .addAddresses(AddressChange.newBuilder().setNodeId(1).setAddress("other:9"))
+                .addAddresses(
+                    AddressChange.newBuilder()
+                        .setNodeId(1)
+                        .setAddress("other:9")
+                        .addFormerAddresses("host:2"))
                 .build());
 
     assertThat(changed.getReplicas(0)).containsExactly(0, 3, 2);

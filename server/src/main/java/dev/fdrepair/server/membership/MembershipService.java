@@ -22,6 +22,8 @@ import dev.fdrepair.server.raft.RaftService;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 
 /** Starts this package's work on a node, and serves {@link MembershipClient}. */
@@ -85,7 +87,16 @@ public final class MembershipService {
           "node %d is running at %s; stop it before you replace it"
               .formatted(change.getNodeId(), currentAddress));
     }
-    return controller.executeCommand(CatalogCommand.newBuilder().setSetAddress(change));
+    return controller.executeCommand(
+        CatalogCommand.newBuilder().setSetAddress(addFormerAddresses(change, currentAddress)));
+  }
+
+  private AddressChange addFormerAddresses(AddressChange change, NodeAddress currentAddress) {
+    Set<String> addresses = new TreeSet<>(List.of(currentAddress.toString()));
+    controller.getShardMap().getChanges().getAddressesList().stream()
+        .filter(earlier -> earlier.getNodeId() == change.getNodeId())
+        .forEach(earlier -> addresses.addAll(earlier.getFormerAddressesList()));
+    return change.toBuilder().clearFormerAddresses().addAllFormerAddresses(addresses).build();
   }
 
   private void checkAddress(AddressChange change) {

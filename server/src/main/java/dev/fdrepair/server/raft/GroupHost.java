@@ -143,9 +143,7 @@ final class GroupHost<R> {
   private void checkPlacement(Replica<R> target) {
     OptionalInt leader = target.getStatus().leader();
     if (leader.isEmpty() || isReplaced(target, peers.getPlacement())) {
-      for (int node : peers.getOtherNodes()) {
-        peers.probeNode(node, report -> deleteIfRemoved(target, report));
-      }
+      peers.probeLeader(report -> deleteIfRemoved(target, report));
     } else if (!peers.getPlacement().getNodes().contains(leader.getAsInt())) {
       peers.probeNode(leader.getAsInt(), _ -> {});
     }
@@ -154,8 +152,7 @@ final class GroupHost<R> {
   private void deleteIfRemoved(Replica<R> target, Report report) {
     ReplicaId id = target.getReplicaId();
     boolean isRemoved =
-        report.getIsLeader()
-            && isReplaced(target, Placement.fromMessages(report.getPlacementList()))
+        isReplaced(target, Placement.fromMessages(report.getPlacementList()))
             && !report.getCurrentMembersList().contains(id.toMessage());
     if (isRemoved && isCurrent(target)) {
       LOGGER.info("Deleting the replica of {}, which has been replaced", context.group());

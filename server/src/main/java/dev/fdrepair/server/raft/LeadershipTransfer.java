@@ -1,5 +1,6 @@
 package dev.fdrepair.server.raft;
 
+import dev.fdrepair.server.raft.proto.Envelope;
 import io.microraft.RaftEndpoint;
 import io.microraft.impl.RaftNodeImpl;
 import io.microraft.impl.state.FollowerState;
@@ -13,17 +14,19 @@ import java.util.Queue;
  * proposals are deferred until the target has the whole log and the transfer has ended.
  */
 final class LeadershipTransfer {
-  private static final Duration POLL_INTERVAL = Duration.ofMillis(2);
-  private static final Duration DRAIN_TIMEOUT = Duration.ofMillis(200);
+  private static final Duration POLL_INTERVAL = Duration.ofMillis(5);
+  private static final Duration TRANSFER_TIMEOUT = Duration.ofMillis(300);
 
   private final GroupContext context;
   private final RaftNodeImpl node;
+  private final MessageSender sender;
   private final Queue<Runnable> deferredActions = new ArrayDeque<>();
   private boolean isRunning;
 
-  LeadershipTransfer(GroupContext context, RaftNodeImpl node) {
+  LeadershipTransfer(GroupContext context, RaftNodeImpl node, MessageSender sender) {
     this.context = context;
     this.node = node;
+    this.sender = sender;
   }
 
   boolean isRunning() {
@@ -37,22 +40,27 @@ final class LeadershipTransfer {
 
   void start(RaftEndpoint target) {
     isRunning = true;
-    transferWhenDrained(target, context.getNanoTime());
+    continueTransfer(target, context.getNanoTime());
   }
 
-  private void transferWhenDrained(RaftEndpoint target, long startNanos) {
+  /** Polls until the target's candidacy has deposed this leader, or until the timeout. */
+  private void continueTransfer(RaftEndpoint target, long startNanos) {
     LeaderState leaderState = node.state().leaderState();
     FollowerState follower =
         leaderState == null ? null : leaderState.getFollowerStateOrNull(target);
-    long lastPosition = node.state().log().lastLogOrSnapshotIndex();
-    if (follower == null || context.hasElapsed(startNanos, DRAIN_TIMEOUT)) {
+    if (follower == null || context.hasElapsed(startNanos, TRANSFER_TIMEOUT)) {
       finish();
-    } else if (follower.matchIndex() == lastPosition
-        && node.state().commitIndex() == lastPosition) {
-      context.onCompletion(node.transferLeadership(target), (_, _) -> finish());
-    } else {
-      context.schedule(POLL_INTERVAL, () -> transferWhenDrained(target, startNanos));
+      return;
     }
+    long lastPosition = node.state().log().lastLogOrSnapshotIndex();
+    if (follower.matchIndex() == lastPosition && node.state().commitIndex() == lastPosition) {
+      // The target ignores a repeated trigger, because it is then in a later term.
+      int term = node.state().term();
+      sender.sendEnvelope(
+          target,
+          Envelope.newBuilder().setTerm(term).setElectionTrigger(EntryIds.of(term, lastPosition)));
+    }
+    context.schedule(POLL_INTERVAL, () -> continueTransfer(target, startNanos));
   }
 
   private void finish() {

@@ -90,15 +90,16 @@ final class MembershipReconciler {
         placed.stream()
             .filter(member -> !state.isVotingMember(member) && isCaughtUp(member))
             .findFirst();
-    if (removable.isPresent()) {
+    Optional<RaftEndpoint> successor = findSuccessor(placed);
+    if (successor.isPresent()) {
+      lastTransferNanos = parts.context().getNanoTime();
+      leadershipTransfer.start(successor.get());
+    } else if (removable.isPresent()) {
       changeMembership(removable.get(), MembershipChangeMode.REMOVE_MEMBER);
     } else if (promotable.isPresent()) {
       changeMembership(promotable.get(), MembershipChangeMode.ADD_OR_PROMOTE_TO_FOLLOWER);
     } else if (addable.isPresent()) {
       changeMembership(addable.get(), MembershipChangeMode.ADD_LEARNER);
-    } else {
-      // A leader that is not placed hands over to any placed voter, which then removes it.
-      balanceLeadership(placed.contains(node.getLocalEndpoint()) ? placed.subList(0, 1) : placed);
     }
   }
 
@@ -117,15 +118,20 @@ final class MembershipReconciler {
     return isObsolete && remainingCount > Math.max(placed.size(), voters.size() - 1) / 2;
   }
 
-  private void balanceLeadership(List<RaftEndpoint> candidates) {
-    Optional<RaftEndpoint> target = candidates.stream().filter(this::isCaughtUp).findFirst();
-    if (target.isPresent()
-        && !target.get().equals(node.getLocalEndpoint())
-        && parts.context().hasElapsed(lastTransferNanos, MIN_TRANSFER_INTERVAL)
-        && !parts.stateMachine().isBusy()) {
-      lastTransferNanos = parts.context().getNanoTime();
-      leadershipTransfer.start(target.get());
+  /**
+   * Clients look for a leader only in the placement, so one outside it hands over to any placed
+   * voter, even when busy. Any other leader hands over to the preferred one.
+   */
+  private Optional<RaftEndpoint> findSuccessor(List<RaftEndpoint> placed) {
+    boolean isPlaced = placed.contains(node.getLocalEndpoint());
+    if (!parts.context().hasElapsed(lastTransferNanos, MIN_TRANSFER_INTERVAL)
+        || (isPlaced && parts.stateMachine().isBusy())) {
+      return Optional.empty();
     }
+    List<RaftEndpoint> candidates = isPlaced ? placed.subList(0, 1) : placed;
+    return candidates.stream()
+        .filter(member -> node.state().remoteVotingMembers().contains(member) && isCaughtUp(member))
+        .findFirst();
   }
 
   /** A change that fails is attempted again by a later reconciliation. */

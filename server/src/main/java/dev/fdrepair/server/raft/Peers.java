@@ -5,7 +5,9 @@ import dev.fdrepair.server.raft.proto.Report;
 import dev.fdrepair.server.raft.proto.StoredPlacement;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
@@ -70,6 +72,31 @@ final class Peers {
                   context.executor().execute(() -> listener.accept(report));
                 },
                 context.executor());
+  }
+
+  /**
+   * Passes the leader's report to {@code listener} if one arrives. During a move the leader may be
+   * outside the placement, so the voters that the placed nodes name are probed too.
+   */
+  void probeLeader(Consumer<Report> listener) {
+    probeForLeader(getOtherNodes(), new HashSet<>(List.of(context.localNode())), listener);
+  }
+
+  private void probeForLeader(
+      List<Integer> nodes, Set<Integer> probedNodes, Consumer<Report> listener) {
+    for (int node : nodes) {
+      if (probedNodes.add(node)) {
+        probeNode(
+            node,
+            report -> {
+              if (report.getIsLeader()) {
+                listener.accept(report);
+              } else {
+                probeForLeader(report.getVoterNodesList(), probedNodes, listener);
+              }
+            });
+      }
+    }
   }
 
   /** Offers {@code offeredPlacement} to {@code node}. Thread-safe. */

@@ -69,7 +69,7 @@ final class RaftInstance<R> {
     this.node = createNode();
     this.receiver = new MessageReceiver(parts, node, clock, guard, this::receiveMessage);
     this.proposer = new Proposer<>(parts.context(), node);
-    this.leadershipTransfer = new LeadershipTransfer(parts.context(), node);
+    this.leadershipTransfer = new LeadershipTransfer(parts.context(), node, sender);
     this.reconciler = new MembershipReconciler(parts, node, leadershipTransfer);
   }
 

@@ -136,9 +136,7 @@ final class ReplicaLifecycle<R> implements RaftInstance.Listener {
       guard.refreshReports(this::checkReports);
       checkReports();
     } else if (isDamaged) {
-      for (int node : parts.peers().getOtherNodes()) {
-        parts.peers().probeNode(node, report -> canDiscardLog |= isDamaged && report.getIsLeader());
-      }
+      parts.peers().probeLeader(_ -> canDiscardLog = isDamaged);
     }
   }
 

@@ -50,7 +50,8 @@ class PlacementChangeTest {
   }
 
   @Test
-  void liveLeaderIsMovedAwayAndBack() {
+  void busyLeaderIsMovedAwayAndBack() {
+    cluster.replicas[0].isBusy = true;
     Placement away = cluster.initialPlacement.replaceReplica(0, 3);
     cluster.assertConvergence(away);
     cluster.assertConvergence(away.replaceReplica(0, 0));
