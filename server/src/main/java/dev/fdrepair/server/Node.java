@@ -25,6 +25,7 @@ import dev.fdrepair.server.pass.InspectionWorker;
 import dev.fdrepair.server.pass.LocalSnapshots;
 import dev.fdrepair.server.pass.PassScheduler;
 import dev.fdrepair.server.pass.PassService;
+import dev.fdrepair.server.pass.PatchStager;
 import dev.fdrepair.server.pass.RepairStager;
 import dev.fdrepair.server.pass.RepairWorker;
 import dev.fdrepair.server.raft.GroupId;
@@ -125,7 +126,10 @@ public final class Node implements AutoCloseable {
     var exchanges = new ExchangeService(scheduler, transport, dispatcher);
     var workers = new WorkerService(options.getNodeId(), scheduler, transport, exchanges);
     var snapshots = new LocalSnapshots(scheduler, shards, options.jobMemoryBytes());
-    RepairWorker.registerFunction(workers, snapshots);
+    var patches =
+        new PatchStager(environment, options.getNodeId(), shards, controllerClient.getRouter());
+    patches.registerHandlers(dispatcher);
+    RepairWorker.registerFunction(workers, snapshots, patches);
     InspectionWorker.registerFunctions(workers, snapshots);
     workers.registerHandlers(dispatcher);
     shards.registerHandlers(dispatcher, raft);

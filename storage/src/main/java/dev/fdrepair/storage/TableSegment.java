@@ -11,6 +11,7 @@ import dev.fdrepair.storage.segment.SegmentBuilder;
 import java.util.BitSet;
 import java.util.List;
 import java.util.function.IntConsumer;
+import java.util.stream.Stream;
 
 /**
  * A segment of table rows as one layer stack sees it. Immutable.
@@ -100,6 +101,21 @@ record TableSegment(
               row, !hasHistory(row) || parseHistory(row).getChangePosition() > position));
     }
     return changedRows;
+  }
+
+  /** Returns for each column the live rows whose cell was written after {@code position}. */
+  List<BitSet> findCellsWrittenAfter(long position) {
+    List<BitSet> rowsByColumn = Stream.generate(BitSet::new).limit(columnCount).toList();
+    findRowsChangedAfter(position).stream()
+        .forEach(row -> {
+          RowHistory history = readHistory(row);
+          for (int column = 0; column < columnCount; column++) {
+            if (history.getStamp(column).writePosition() > position) {
+              rowsByColumn.get(column).set(row);
+            }
+          }
+        });
+    return rowsByColumn;
   }
 
   TableSegment withDeletedRows(BitSet rows) {

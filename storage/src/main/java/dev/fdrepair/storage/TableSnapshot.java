@@ -57,6 +57,14 @@ public final class TableSnapshot {
   }
 
   /**
+   * Returns, for each of {@link #getBatches} and each column, the live rows whose cell a client or
+   * a load wrote after {@code position}. An insert writes every cell, and a patch writes none.
+   */
+  public List<List<BitSet>> getCellsWrittenAfter(long position) {
+    return segments.get().stream().map(segment -> segment.findCellsWrittenAfter(position)).toList();
+  }
+
+  /**
    * Writes the patch that reverts {@code log} in this snapshot. A cell stays if a client or a load
    * wrote it after the log's marker, even with the same value, or if another patch has changed it.
    */

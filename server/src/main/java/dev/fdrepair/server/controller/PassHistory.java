@@ -54,6 +54,13 @@ public record PassHistory(TableRecord table) {
         .filter(Pass::getSnapshotRetained);
   }
 
+  public boolean hasUndoAfter(Pass earlierPass) {
+    return table.getPassesList().stream()
+        .skip(getIndex(earlierPass.getNumber()))
+        .anyMatch(pass ->
+            pass.getKind() == OperationKind.UNDO && pass.getState() == Pass.State.COMMITTED);
+  }
+
   public List<Long> listRetainedOperationIds() {
     return table.getPassesList().stream()
         .filter(Pass::getSnapshotRetained)

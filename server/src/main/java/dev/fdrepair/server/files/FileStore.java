@@ -78,7 +78,7 @@ public final class FileStore implements ReplicatedFiles {
     return names.stream().allMatch(downloads::isDurable);
   }
 
-  /** Downloads each missing file from the first of {@code sourceNodes} that can deliver it. */
+  @Override
   public CompletableFuture<Void> fetchFiles(Collection<String> names, List<Integer> sourceNodes) {
     names.forEach(garbageCollector::renewLease);
     return CompletableFuture.allOf(

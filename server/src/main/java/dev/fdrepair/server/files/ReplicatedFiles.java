@@ -1,6 +1,7 @@
 package dev.fdrepair.server.files;
 
 import java.nio.file.Path;
+import java.util.Collection;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
@@ -29,6 +30,9 @@ public interface ReplicatedFiles {
    * with other work.
    */
   CompletableFuture<Void> replicate(List<String> names);
+
+  /** Downloads each missing file from the first of {@code sourceNodes} that can deliver it. */
+  CompletableFuture<Void> fetchFiles(Collection<String> names, List<Integer> sourceNodes);
 
   /** Lets all replicas delete these files as soon as nothing references them. */
   void release(List<String> names);

@@ -1,6 +1,7 @@
 package dev.fdrepair.server.pass;
 
 import dev.fdrepair.client.controller.Schemas;
+import dev.fdrepair.client.table.proto.ViewSelector;
 import dev.fdrepair.core.FdRepairException;
 import dev.fdrepair.core.Schema;
 import dev.fdrepair.core.env.Scheduler;
@@ -26,7 +27,7 @@ public final class LocalSnapshots {
   private final long memoryBudgetBytes;
 
   /** One shard's rows. */
-  record Part(LocalShard shard, TableSnapshot snapshot) {}
+  record Part(int shardNumber, LocalShard shard, TableSnapshot snapshot) {}
 
   /** {@code context.batches()} is the concatenation of the batches of {@code parts}. */
   record WorkerInput(WorkerContext context, List<Part> parts, Cancellation cancellation) {}
@@ -53,15 +54,14 @@ public final class LocalSnapshots {
     }
   }
 
+  private CompletableFuture<Part> openPart(int shardNumber, ViewSelector view) {
+    LocalShard shard = host.getLocalShard(shardNumber);
+    return shard.openSnapshot(view).thenApply(snapshot -> new Part(shardNumber, shard, snapshot));
+  }
+
   private WorkerInput openInput(JobContext job, TableInput input) {
     List<CompletableFuture<Part>> openingParts =
-        job.shards().stream()
-            .map(host::getLocalShard)
-            .map(shard ->
-                shard
-                    .openSnapshot(input.getView())
-                    .thenApply(snapshot -> new Part(shard, snapshot)))
-            .toList();
+        job.shards().stream().map(shardNumber -> openPart(shardNumber, input.getView())).toList();
     Schema schema = Schemas.fromMessage(input.getSchema());
     RuleSet rules =
         RulesParser.parseRules(ControllerService.RULES_SOURCE_NAME, input.getRulesText(), schema);

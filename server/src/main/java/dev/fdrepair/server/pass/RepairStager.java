@@ -77,6 +77,7 @@ public final class RepairStager implements Stager {
         .setOperation(Participants.describeAttempt(operation))
         .setOptions(options)
         .setBaselineOperationId(baseline.map(Pass::getOperationId).orElse(0L))
+        .setUndoSinceBaseline(baseline.filter(history::hasUndoAfter).isPresent())
         .build();
   }
 }

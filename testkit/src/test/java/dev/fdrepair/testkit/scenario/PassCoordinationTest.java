@@ -17,9 +17,11 @@ import dev.fdrepair.client.table.Table;
 import dev.fdrepair.core.Schema;
 import dev.fdrepair.server.controller.Controller;
 import dev.fdrepair.testkit.sim.SimulatedProcess;
+import dev.fdrepair.testkit.sim.SimulatedScheduler;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -83,6 +85,29 @@ class PassCoordinationTest {
     assertThat(pass.getStatistics().getRewrites()).isEqualTo(GROUP_COUNT);
     assertThat(table.get(Key.of("0")).orElseThrow().getText("city")).isEqualTo("later");
     assertThat(passes.verifyTable(TABLE, number, _ -> {}).getViolations()).isZero();
+  }
+
+  @Test
+  void pauseThatCostsAWorkerItsLeadershipDoesNotRestartThePass() {
+    fixture.loadDirtyTable(GROUP_COUNT);
+    SimulatedScheduler paused = fixture.cluster.getProcess(WORKER_ONLY_NODE).getScheduler();
+    var isForwarded = new AtomicBoolean();
+    fixture.runOnNextRequest(
+        "exchange.deliver",
+        () ->
+            fixture.simulation.schedule(
+                Duration.ofMillis(10),
+                () -> {
+                  paused.pause();
+                  fixture.simulation.schedule(Duration.ofSeconds(4), paused::resume);
+                  fixture.runOnNextRequest("pass.forwardPatch", () -> isForwarded.set(true));
+                }));
+
+    Pass pass = passes.repairTable(TABLE, DEFAULTS);
+
+    assertThat(isForwarded).isTrue();
+    assertThat(pass.getAttemptCount()).isEqualTo(1);
+    assertThat(fixture.countViolations()).isZero();
   }
 
   @Test

@@ -1,0 +1,78 @@
+package dev.fdrepair.server.pass;
+
+import dev.fdrepair.repair.WorkerContext;
+import dev.fdrepair.repair.table.TouchedCells;
+import dev.fdrepair.server.controller.Cancellation;
+import dev.fdrepair.server.pass.proto.RepairParameters;
+import dev.fdrepair.storage.RewriteLog;
+import dev.fdrepair.storage.TableSnapshot;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Optional;
+
+/** Finds what has changed since a pass's baseline, and decides whether the pass is incremental. */
+final class BaselineChanges {
+  /**
+   * Above this share of changed rows a full pass is cheaper; see journal/incremental-baseline.md.
+   */
+  private static final double MAX_INCREMENTAL_SHARE = 0.02;
+
+  /** Up to this many changed rows, a pass is incremental in a table of any size. */
+  private static final long ALWAYS_INCREMENTAL_ROW_COUNT = 1_000;
+
+  private BaselineChanges() {}
+
+  /** Returns the changed cells, or on every worker nothing if the pass must be a full one. */
+  static Optional<TouchedCells> findTouchedCells(
+      RepairParameters parameters, LocalSnapshots.WorkerInput input) {
+    if (parameters.getBaselineOperationId() == 0) {
+      return Optional.empty();
+    }
+    List<Baseline> baselines =
+        input.parts().stream()
+            .map(part -> findBaseline(parameters, part, input.cancellation()))
+            .toList();
+    List<BitSet> changedRows =
+        baselines.stream()
+            .flatMap(baseline ->
+                baseline.snapshot().getRowsChangedAfter(baseline.markerPosition()).stream())
+            .toList();
+    if (!isIncrementalCheaper(input.context(), changedRows)) {
+      return Optional.empty();
+    }
+    if (parameters.getUndoSinceBaseline()) {
+      return Optional.of((batch, _) -> changedRows.get(batch));
+    }
+    List<List<BitSet>> writtenCells =
+        baselines.stream()
+            .flatMap(baseline ->
+                baseline.snapshot().getCellsWrittenAfter(baseline.markerPosition()).stream())
+            .toList();
+    return Optional.of((batch, column) -> writtenCells.get(batch).get(column));
+  }
+
+  private static Baseline findBaseline(
+      RepairParameters parameters, LocalSnapshots.Part part, Cancellation cancellation) {
+    long tableId = parameters.getOperation().getTableId();
+    Optional<RewriteLog> log =
+        cancellation.await(
+            part.shard().findRewriteLog(tableId, parameters.getBaselineOperationId()));
+    return new Baseline(part.snapshot(), log.orElseThrow().getMarkerPosition());
+  }
+
+  private static boolean isIncrementalCheaper(WorkerContext context, List<BitSet> changedRows) {
+    long[] totals =
+        context
+            .exchange()
+            .sumLongs(
+                changedRows.stream().mapToLong(BitSet::cardinality).sum(),
+                LocalSnapshots.countRows(context));
+    long changedRowCount = totals[0];
+    long rowCount = totals[1];
+    return changedRowCount
+        <= Math.max(ALWAYS_INCREMENTAL_ROW_COUNT, (long) (rowCount * MAX_INCREMENTAL_SHARE));
+  }
+
+  /** One shard's snapshot, and the log position of the baseline's marker on that shard. */
+  private record Baseline(TableSnapshot snapshot, long markerPosition) {}
+}

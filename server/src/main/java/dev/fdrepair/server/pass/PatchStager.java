@@ -1,0 +1,117 @@
+package dev.fdrepair.server.pass;
+
+import com.google.protobuf.Empty;
+import dev.fdrepair.client.routing.LeaderRouter;
+import dev.fdrepair.core.ErrorCode;
+import dev.fdrepair.core.FdRepairException;
+import dev.fdrepair.core.env.Environment;
+import dev.fdrepair.core.table.Rewrite;
+import dev.fdrepair.core.table.RowBatch;
+import dev.fdrepair.repair.RepairResult;
+import dev.fdrepair.rpc.Dispatcher;
+import dev.fdrepair.rpc.Method;
+import dev.fdrepair.rpc.Role;
+import dev.fdrepair.server.pass.proto.ForwardedPatch;
+import dev.fdrepair.server.shard.LocalShard;
+import dev.fdrepair.server.shard.ShardHost;
+import dev.fdrepair.server.shard.proto.OperationAttempt;
+import dev.fdrepair.storage.PatchWriter;
+import dev.fdrepair.storage.TableFiles;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Writes a worker's patches and stages them. If a shard has elected another leader during the pass,
+ * that leader fetches the patch, so a short pause of one node does not restart the whole pass.
+ * Thread-safe.
+ */
+public final class PatchStager {
+  private static final Method<ForwardedPatch, Empty> FORWARD_PATCH =
+      Method.of("pass.forwardPatch", Role.NODE, ForwardedPatch.parser(), Empty.parser());
+  private static final Duration FORWARD_TIMEOUT = Duration.ofSeconds(40);
+
+  private final Environment environment;
+  private final int nodeId;
+  private final ShardHost host;
+  private final LeaderRouter router;
+
+  public PatchStager(Environment environment, int nodeId, ShardHost host, LeaderRouter router) {
+    this.environment = environment;
+    this.nodeId = nodeId;
+    this.host = host;
+    this.router = router;
+  }
+
+  public void registerHandlers(Dispatcher dispatcher) {
+    dispatcher.register(FORWARD_PATCH, this::stageForwardedPatch);
+  }
+
+  /** Stages one patch for each of the worker's shards, concurrently. */
+  CompletableFuture<?> stagePatches(
+      LocalSnapshots.WorkerInput input, OperationAttempt operation, RepairResult result) {
+    List<CompletableFuture<?>> stagings = new ArrayList<>();
+    int firstBatch = 0;
+    for (LocalSnapshots.Part part : input.parts()) {
+      List<RowBatch> batches = part.snapshot().getBatches();
+      List<List<Rewrite>> rewrites =
+          result.rewritesByBatch().subList(firstBatch, firstBatch + batches.size());
+      var files =
+          new TableFiles(
+              environment, part.shard().getFiles().getDirectory(), input.context().schema());
+      stagings.add(
+          environment
+              .scheduler()
+              .startBackgroundTask("write-patch", () -> writePatch(files, batches, rewrites))
+              .thenCompose(fileName -> stageFile(part, operation, fileName)));
+      firstBatch += batches.size();
+    }
+    return CompletableFuture.allOf(stagings.toArray(CompletableFuture<?>[]::new));
+  }
+
+  private CompletableFuture<?> stageFile(
+      LocalSnapshots.Part part, OperationAttempt operation, String fileName) {
+    if (part.shard().isLeader()) {
+      return part.shard().stagePatch(operation, fileName);
+    }
+    var request =
+        ForwardedPatch.newBuilder()
+            .setShard(part.shardNumber())
+            .setOperation(operation)
+            .setFileName(fileName)
+            .setSourceNode(nodeId);
+    return router
+        .callLeader(part.shardNumber(), FORWARD_PATCH, request.build(), FORWARD_TIMEOUT)
+        .whenComplete((_, _) -> part.shard().getFiles().release(List.of(fileName)))
+        .exceptionally(failure -> {
+          // Whatever the cause, another attempt writes the patch again on the new leader.
+          throw new FdRepairException(
+              ErrorCode.UNAVAILABLE, FdRepairException.from(failure).getMessage(), failure);
+        });
+  }
+
+  private CompletableFuture<Empty> stageForwardedPatch(ForwardedPatch patch) {
+    LocalShard shard = host.getLocalShard(patch.getShard());
+    if (!shard.isLeader()) {
+      throw new FdRepairException(
+          ErrorCode.NOT_LEADER,
+          "node %d does not lead shard %d".formatted(nodeId, patch.getShard()));
+    }
+    return shard
+        .getFiles()
+        .fetchFiles(List.of(patch.getFileName()), List.of(patch.getSourceNode()))
+        .thenCompose(_ -> shard.stagePatch(patch.getOperation(), patch.getFileName()))
+        .thenApply(_ -> Empty.getDefaultInstance());
+  }
+
+  private static String writePatch(
+      TableFiles files, List<RowBatch> batches, List<List<Rewrite>> rewrites) {
+    try (var writer = new PatchWriter(files)) {
+      for (int index = 0; index < batches.size(); index++) {
+        writer.addRewrites(batches.get(index), rewrites.get(index));
+      }
+      return writer.finish();
+    }
+  }
+}
