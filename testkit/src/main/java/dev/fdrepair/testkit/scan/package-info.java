@@ -1,0 +1,2 @@
+/** Measures scans. */
+package dev.fdrepair.testkit.scan;
