@@ -3,13 +3,13 @@ package dev.fdrepair.client.table;
 import static com.google.common.base.Preconditions.checkState;
 
 import com.google.common.collect.AbstractIterator;
+import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Streams;
-import com.google.protobuf.ByteString;
 import dev.fdrepair.client.table.proto.ScanPage;
 import dev.fdrepair.client.table.proto.ScanRequest;
-import dev.fdrepair.client.table.wire.CellReader;
 import java.util.ArrayDeque;
+import java.util.Collections;
 import java.util.Deque;
 import java.util.Iterator;
 import java.util.List;
@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  * and must be closed. Iteration blocks and throws FdRepairException. Not thread-safe.
  */
 public final class RowCursor implements Iterable<Row>, AutoCloseable {
-  /** The shards whose first pages are requested together, which speeds up a selective scan. */
+  /** The shards that compute pages in parallel. The cursor reads their pages in turn. */
   private static final int MAX_OPEN_SHARDS = 8;
 
   private final TableContext table;
@@ -30,8 +30,7 @@ public final class RowCursor implements Iterable<Row>, AutoCloseable {
   private final Deque<ShardScan> openScans = new ArrayDeque<>();
   private final Iterator<Row> rows = new RowIterator();
   private Runnable closeAction = () -> {};
-  private CellReader pageReader = new CellReader(ByteString.EMPTY);
-  private long remainingPageRows;
+  private Iterator<Row> pageRows = Collections.emptyIterator();
   private long remainingLimit;
   private boolean closed;
 
@@ -73,7 +72,7 @@ public final class RowCursor implements Iterable<Row>, AutoCloseable {
 
   /** Advances to a page that has unread rows, and returns false if there is none. */
   private boolean advanceToRow() {
-    while (remainingPageRows == 0) {
+    while (!pageRows.hasNext()) {
       while (openScans.size() < MAX_OPEN_SHARDS && requests.hasNext()) {
         openScans.add(
             new ShardScan(table, requests.next().toBuilder().setLimit(remainingLimit).build()));
@@ -85,8 +84,10 @@ public final class RowCursor implements Iterable<Row>, AutoCloseable {
       if (page == null) {
         openScans.removeFirst().close();
       } else {
-        pageReader = new CellReader(page.getCells());
-        remainingPageRows = page.getRowCount();
+        openScans.addLast(openScans.removeFirst());
+        pageRows =
+            Iterables.concat(Lists.transform(page.getChunksList(), projection::decodeChunk))
+                .iterator();
       }
     }
     return true;
@@ -100,9 +101,9 @@ public final class RowCursor implements Iterable<Row>, AutoCloseable {
         close();
         return endOfData();
       }
-      remainingPageRows--;
+
       remainingLimit--;
-      return projection.readRow(pageReader);
+      return pageRows.next();
     }
   }
 }

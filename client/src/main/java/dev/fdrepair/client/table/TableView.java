@@ -3,6 +3,7 @@ package dev.fdrepair.client.table;
 import static com.google.common.base.Preconditions.checkState;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import dev.fdrepair.client.table.proto.RowChunk;
 import dev.fdrepair.client.table.proto.ScanPage;
 import dev.fdrepair.client.table.proto.ScanRequest;
 import dev.fdrepair.client.table.proto.ViewSelector;
@@ -89,7 +90,7 @@ public final class TableView implements AutoCloseable {
                 .getRouter()
                 .callLeader(
                     request.getShard(), RowMethods.START_SCAN, request, table.getPageTimeout());
-        total = total.thenCombine(page.thenApply(ScanPage::getRowCount), Long::sum);
+        total = total.thenCombine(page.thenApply(TableView::countRows), Long::sum);
       }
       return total;
     });
@@ -114,6 +115,10 @@ public final class TableView implements AutoCloseable {
     if (lease != null) {
       lease.close();
     }
+  }
+
+  private static long countRows(ScanPage page) {
+    return page.getChunksList().stream().mapToLong(RowChunk::getRowCount).sum();
   }
 
   private List<Integer> selectShards(Filter filter) {

@@ -1,5 +1,8 @@
 package dev.fdrepair.server.shard;
 
+import dev.fdrepair.client.table.proto.ColumnChunk;
+import org.jspecify.annotations.Nullable;
+import dev.fdrepair.client.table.proto.RowChunk;
 import dev.fdrepair.client.table.proto.ScanPage;
 import dev.fdrepair.client.table.proto.ScanRequest;
 import dev.fdrepair.client.table.wire.CellWriter;
@@ -11,16 +14,30 @@ import java.util.BitSet;
 import java.util.Iterator;
 import java.util.List;
 
-/** Filters and encodes the rows of one snapshot, page by page. One task uses it at a time. */
+/**
+ * Filters and encodes the rows of one snapshot, page by page. It decodes a chunk of rows column by
+ * column, which keeps one dictionary in the cache at a time and allocates nothing per cell. One
+ * task uses it at a time.
+ */
 final class SnapshotScanner {
   private static final int PAGE_BYTES = 512 << 10;
+  private static final int MAX_CHUNK_ROWS = 1_024;
+
+  /** A larger chunk of several rows is encoded again with fewer rows. */
+  private static final int MAX_CHUNK_BYTES = 2 * PAGE_BYTES;
 
   private final Iterator<RowBatch> batches;
   private final RowFilter filter;
   private final List<Integer> columns;
   private final ColumnVector[] vectors;
+  private final int[] chunkRows = new int[MAX_CHUNK_ROWS];
+  private final ColumnChunkEncoder encoder = new ColumnChunkEncoder(MAX_CHUNK_ROWS);
+
+  /** The matching rows of the current batch. Those before {@code nextRow} have been returned. */
   private final BitSet matchingRows = new BitSet();
+
   private int nextRow = -1;
+  private int chunkRowLimit = MAX_CHUNK_ROWS;
   private long remainingLimit;
 
   SnapshotScanner(List<RowBatch> batches, Schema schema, ScanRequest request) {
@@ -34,17 +51,15 @@ final class SnapshotScanner {
 
   /** Returns the next rows. A scan without columns is a count, which has a single page. */
   ScanPage.Builder readPage() {
-    var cells = new CellWriter();
-    long rowCount = 0;
-    while (cells.getByteCount() < PAGE_BYTES && advanceToRow()) {
-      for (ColumnVector vector : vectors) {
-        cells.writeCell(vector.getValue(nextRow));
-      }
-      nextRow = matchingRows.nextSetBit(nextRow + 1);
-      remainingLimit--;
-      rowCount++;
+    ScanPage.Builder page = ScanPage.newBuilder();
+    int byteCount = 0;
+    while (byteCount < PAGE_BYTES && advanceToRow()) {
+      RowChunk chunk = columns.isEmpty() ? countBatch() : readChunk();
+      page.addChunks(chunk);
+      remainingLimit -= chunk.getRowCount();
+      byteCount += chunk.getColumnsList().stream().mapToInt(ColumnChunk::getSerializedSize).sum();
     }
-    return ScanPage.newBuilder().setRowCount(rowCount).setCells(cells.finish());
+    return page;
   }
 
   /** Moves to the next matching row, and returns false if there is none. */
@@ -62,4 +77,40 @@ final class SnapshotScanner {
     }
     return remainingLimit > 0 && nextRow >= 0;
   }
+
+  private RowChunk countBatch() {
+    nextRow = -1;
+    return RowChunk.newBuilder()
+        .setRowCount((int) Math.min(matchingRows.cardinality(), remainingLimit))
+        .build();
+  }
+
+  private RowChunk readChunk() {
+    RowChunk chunk = encodeChunk(selectChunkRows());
+while (chunk == null) { chunkRowLimit = Math.ceilDiv(chunkRowLimit, 2); chunk = encodeChunk(selectChunkRows()); }
+if (chunk.getSerializedSize() < MAX_CHUNK_BYTES / 4) { chunkRowLimit = Math.min(2 * chunkRowLimit, MAX_CHUNK_ROWS); }
+nextRow = matchingRows.nextSetBit(chunkRows[chunk.getRowCount() - 1] + 1);
+return chunk; }
+
+  private int selectChunkRows() {
+    long maxRowCount = Math.min(chunkRowLimit, remainingLimit);
+    int rowCount = 0;
+    for (int row = nextRow;
+        row >= 0 && rowCount < maxRowCount;
+        row = matchingRows.nextSetBit(row + 1)) {
+      chunkRows[rowCount++] = row;
+    }
+    return rowCount;
+  }
+
+  /** Returns null if the chunk has several rows and is too large. */
+private @Nullable RowChunk encodeChunk(int rowCount) {
+RowChunk.Builder chunk = RowChunk.newBuilder().setRowCount(rowCount);
+int remainingBytes = rowCount == 1 ? Integer.MAX_VALUE : MAX_CHUNK_BYTES;
+for (ColumnVector vector : vectors) {
+ColumnChunk column = encoder.encodeColumn(vector, chunkRows, rowCount, remainingBytes);
+if (column == null) { return null; }
+chunk.addColumns(column);
+remainingBytes -= column.getCells().size(); }
+return chunk.build(); }
 }

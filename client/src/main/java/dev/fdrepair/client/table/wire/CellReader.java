@@ -47,17 +47,19 @@ public final class CellReader {
   /** Reads the next {@code cellCount} cells. */
   public List<@Nullable Value> readCells(int cellCount) {
     List<@Nullable Value> cells = new ArrayList<>(cellCount);
-    try {
-      for (int i = 0; i < cellCount; i++) {
-        int header = input.readUInt32();
-        cells.add(header == 0 ? null : Value.wrap(input.readRawBytes(header - 1)));
-      }
-    } catch (IOException failure) {
-      throw new FdRepairException(
-          ErrorCode.INVALID_INPUT,
-          "malformed cell list: expected " + cellCount + " cells",
-          failure);
+    for (int i = 0; i < cellCount; i++) {
+      cells.add(readCell());
     }
     return cells;
+  }
+
+  public @Nullable Value readCell() {
+    try {
+      int header = input.readUInt32();
+      return header == 0 ? null : Value.wrap(input.readRawBytes(header - 1));
+    } catch (IOException failure) {
+      throw new FdRepairException(
+          ErrorCode.INVALID_INPUT, "the cell list is malformed or has too few cells", failure);
+    }
   }
 }

@@ -1,19 +1,21 @@
 package dev.fdrepair.client.table.wire;
 
 import com.google.protobuf.ByteString;
-import com.google.protobuf.CodedOutputStream;
+import com.google.protobuf.UnsafeByteOperations;
 import dev.fdrepair.core.Value;
-import java.io.IOException;
-import java.io.UncheckedIOException;
+import it.unimi.dsi.fastutil.bytes.ByteArrays;
 import java.util.Collection;
 import org.jspecify.annotations.Nullable;
 
 /** Encodes a cell list, as {@code rows.proto} defines it. Not thread-safe. */
 public final class CellWriter {
-  private static final int BUFFER_BYTES = 256;
+  private static final int INITIAL_BYTES = 64;
+  private static final int MAX_VARINT_BYTES = 5;
+  private static final int VARINT_PAYLOAD_BITS = 7;
+  private static final int VARINT_CONTINUATION = 1 << VARINT_PAYLOAD_BITS;
 
-  private final ByteString.Output bytes = ByteString.newOutput();
-  private final CodedOutputStream output = CodedOutputStream.newInstance(bytes, BUFFER_BYTES);
+  private byte[] buffer = new byte[INITIAL_BYTES];
+  private int byteCount;
 
   public static ByteString encodeCells(Collection<? extends @Nullable Value> cells) {
     var writer = new CellWriter();
@@ -22,29 +24,32 @@ public final class CellWriter {
   }
 
   public void writeCell(@Nullable Value cell) {
-    try {
-      if (cell == null) {
-        output.writeUInt32NoTag(0);
-      } else {
-        output.writeUInt32NoTag(cell.getLength() + 1);
-        output.writeRawBytes(cell.getBytes());
-      }
-    } catch (IOException failure) {
-      throw new UncheckedIOException(failure);
+    if (cell == null) {
+      buffer = ByteArrays.grow(buffer, byteCount + 1);
+      buffer[byteCount++] = 0;
+    } else {
+      writeBytes(cell.getBytes(), 0, cell.getLength());
     }
   }
 
+  /** Writes a cell that is not NULL. */
+  public void writeBytes(byte[] bytes, int offset, int length) {
+    buffer = ByteArrays.grow(buffer, byteCount + MAX_VARINT_BYTES + length);
+    int header = length + 1;
+    for (; header >= VARINT_CONTINUATION; header >>>= VARINT_PAYLOAD_BITS) {
+      buffer[byteCount++] = (byte) (header | VARINT_CONTINUATION);
+    }
+    buffer[byteCount++] = (byte) header;
+    System.arraycopy(bytes, offset, buffer, byteCount, length);
+    byteCount += length;
+  }
+
   public int getByteCount() {
-    return output.getTotalBytesWritten();
+    return byteCount;
   }
 
   /** Returns the cells that have been written. */
   public ByteString finish() {
-    try {
-      output.flush();
-    } catch (IOException failure) {
-      throw new UncheckedIOException(failure);
-    }
-    return bytes.toByteString();
+    return UnsafeByteOperations.unsafeWrap(buffer, 0, byteCount);
   }
 }

@@ -1,0 +1,32 @@
+# Client failover and retried writes
+
+## Finding the new leader
+
+A killed leader refuses connections, so the client moves on at once. A paused or partitioned leader
+says nothing. Shards must take writes again within 3 s, of which the election needs about 2.
+
+| Option | Result |
+|---|---|
+| A short timeout per attempt | Not built. It would cut off long polls, load blocks and selective scans, and repeat every request when the cluster is merely slow. |
+| Send a copy of an overdue request to the other replicas | Not built. It triples the traffic under overload. |
+| Probe the replicas every 200 ms while a response is overdue, and move when another one leads | Chosen. One small probe per group serves all waiting calls. |
+
+In the first runs of the process fault suite, the slowest write took 2.3 to 2.4 s after a kill and 2.1
+to 2.3 s after a pause, so a silent leader costs no more than a dead one.
+
+The suite also found a case that the client cannot fix. A leader that could send but not receive kept
+its followers from starting an election until it stepped down, and writes waited 3.3 and 5.4 s. The Raft
+adapter now announces the step-down.
+
+## Applying a retry once
+
+Each shard keeps the responses that a client may still ask for, as part of its replicated state.
+
+- Expiry by time was rejected, because one leader with a wrong clock would discard every session.
+  The shard evicts the least recently used of 4,096 clients instead.
+- After an eviction, the shard must not execute a retry that it may have executed before. The first
+  rule trusted a new session from its first sequence number on. That is wrong: write 6 can be executed
+  and evicted before a delayed write 5 opens the new session.
+- Now each write carries a log position that the client had seen before its first attempt. A retry is
+  executed only if no evicted session wrote after that position. Otherwise the client gets
+  `OUTCOME_UNKNOWN`.
