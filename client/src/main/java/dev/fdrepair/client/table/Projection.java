@@ -23,17 +23,23 @@ record Projection(List<String> names, List<Integer> columns) {
   }
 
   List<Row> decodeChunk(RowChunk chunk) {
-    
+
     List<Row> rows = new ArrayList<>(chunk.getRowCount());
     for (int i = 0; i < chunk.getRowCount(); i++) {
       rows.add(new Row(names, Arrays.<@Nullable Value>asList(new Value[columns.size()])));
     }
     for (int column = 0; column < columns.size(); column++) {
-ColumnChunk encoded = chunk.getColumns(column);
-List<@Nullable Value> cells = CellReader.decodeCells(encoded.getCells(), encoded.getCellCount());
-byte[] cellIndexes = encoded.getCellIndexes().toByteArray();
-for (int row = 0; row < rows.size(); row++) { int cellIndex = cellIndexes.length == 0 ? row : Byte.toUnsignedInt(cellIndexes[row]); rows.get(row).values().set(column, cells.get(cellIndex)); } }
-return rows; }
+      ColumnChunk encoded = chunk.getColumns(column);
+      List<@Nullable Value> cells =
+          CellReader.decodeCells(encoded.getCells(), encoded.getCellCount());
+      byte[] cellIndexes = encoded.getCellIndexes().toByteArray();
+      for (int row = 0; row < rows.size(); row++) {
+        int cellIndex = cellIndexes.length == 0 ? row : Byte.toUnsignedInt(cellIndexes[row]);
+        rows.get(row).values().set(column, cells.get(cellIndex));
+      }
+    }
+    return rows;
+  }
 
   Row readRow(CellReader reader) {
     return new Row(names, reader.readCells(columns.size()));

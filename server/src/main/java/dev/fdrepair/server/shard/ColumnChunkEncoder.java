@@ -1,11 +1,12 @@
 package dev.fdrepair.server.shard;
 
-import java.util.Arrays;
-import dev.fdrepair.client.table.wire.CellWriter;
-import dev.fdrepair.client.table.proto.ColumnChunk;
-import dev.fdrepair.core.table.ColumnVector;
-import org.jspecify.annotations.Nullable;
 import com.google.protobuf.UnsafeByteOperations;
+import dev.fdrepair.client.table.proto.ColumnChunk;
+import dev.fdrepair.client.table.wire.CellWriter;
+import dev.fdrepair.core.table.ColumnVector;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
 /** Encodes some rows of one column. Cells of a small dictionary are sent once. Not thread-safe. */
 final class ColumnChunkEncoder {
   private static final int MAX_INDEXED_DICTIONARY_SIZE = 1 << Byte.SIZE;
@@ -25,27 +26,39 @@ final class ColumnChunkEncoder {
     ColumnChunk.Builder chunk = ColumnChunk.newBuilder().setCellCount(rowCount);
     if (vector.getDictionarySize() <= MAX_INDEXED_DICTIONARY_SIZE) {
       byte[] cellIndexes = new byte[rowCount];
-      chunk.setCellCount(deduplicateCodes(cellIndexes)).setCellIndexes(UnsafeByteOperations.unsafeWrap(cellIndexes));
+      chunk
+          .setCellCount(deduplicateCodes(cellIndexes))
+          .setCellIndexes(UnsafeByteOperations.unsafeWrap(cellIndexes));
     }
     var cells = new CellWriter();
-    vector.visitValues(codes, chunk.getCellCount(), (index, bytes, offset, length) -> {
-      if (codes[index] == ColumnVector.NULL_CODE) {
-        cells.writeCell(null);
-      } else if (cells.getByteCount() <= maxBytes) {
-        cells.writeBytes(bytes, offset, length);
-      }
-    });
+    vector.visitValues(
+        codes,
+        chunk.getCellCount(),
+        (index, bytes, offset, length) -> {
+          if (codes[index] == ColumnVector.NULL_CODE) {
+            cells.writeCell(null);
+          } else if (cells.getByteCount() <= maxBytes) {
+            cells.writeBytes(bytes, offset, length);
+          }
+        });
     return cells.getByteCount() > maxBytes ? null : chunk.setCells(cells.finish()).build();
   }
 
   private void readCodes(ColumnVector vector, int[] rows, int rowCount) {
     int rangeLength = rows[rowCount - 1] - rows[0] + 1;
     boolean isDense = rangeLength <= codes.length;
-    if (isDense) { vector.readCodes(rows[0], rangeLength, codes); }
-    for (int i = 0; i < rowCount; i++) { codes[i] = isDense ? codes[rows[i] - rows[0]] : vector.getCode(rows[i]); }
+    if (isDense) {
+      vector.readCodes(rows[0], rangeLength, codes);
+    }
+    for (int i = 0; i < rowCount; i++) {
+      codes[i] = isDense ? codes[rows[i] - rows[0]] : vector.getCode(rows[i]);
+    }
   }
 
-  /** Moves the distinct codes to the front, sets each row's index among them and returns their count. */
+  /**
+   * Moves the distinct codes to the front, sets each row's index among them and returns their
+   * count.
+   */
   private int deduplicateCodes(byte[] cellIndexes) {
     Arrays.fill(cellIndexesByCode, NO_INDEX);
     int distinctCount = 0;

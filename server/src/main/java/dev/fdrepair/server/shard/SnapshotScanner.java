@@ -1,11 +1,9 @@
 package dev.fdrepair.server.shard;
 
 import dev.fdrepair.client.table.proto.ColumnChunk;
-import org.jspecify.annotations.Nullable;
 import dev.fdrepair.client.table.proto.RowChunk;
 import dev.fdrepair.client.table.proto.ScanPage;
 import dev.fdrepair.client.table.proto.ScanRequest;
-import dev.fdrepair.client.table.wire.CellWriter;
 import dev.fdrepair.core.Schema;
 import dev.fdrepair.core.table.ColumnVector;
 import dev.fdrepair.core.table.RowBatch;
@@ -13,6 +11,7 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Iterator;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Filters and encodes the rows of one snapshot, page by page. It decodes a chunk of rows column by
@@ -87,10 +86,16 @@ final class SnapshotScanner {
 
   private RowChunk readChunk() {
     RowChunk chunk = encodeChunk(selectChunkRows());
-while (chunk == null) { chunkRowLimit = Math.ceilDiv(chunkRowLimit, 2); chunk = encodeChunk(selectChunkRows()); }
-if (chunk.getSerializedSize() < MAX_CHUNK_BYTES / 4) { chunkRowLimit = Math.min(2 * chunkRowLimit, MAX_CHUNK_ROWS); }
-nextRow = matchingRows.nextSetBit(chunkRows[chunk.getRowCount() - 1] + 1);
-return chunk; }
+    while (chunk == null) {
+      chunkRowLimit = Math.ceilDiv(chunkRowLimit, 2);
+      chunk = encodeChunk(selectChunkRows());
+    }
+    if (chunk.getSerializedSize() < MAX_CHUNK_BYTES / 4) {
+      chunkRowLimit = Math.min(2 * chunkRowLimit, MAX_CHUNK_ROWS);
+    }
+    nextRow = matchingRows.nextSetBit(chunkRows[chunk.getRowCount() - 1] + 1);
+    return chunk;
+  }
 
   private int selectChunkRows() {
     long maxRowCount = Math.min(chunkRowLimit, remainingLimit);
@@ -104,13 +109,17 @@ return chunk; }
   }
 
   /** Returns null if the chunk has several rows and is too large. */
-private @Nullable RowChunk encodeChunk(int rowCount) {
-RowChunk.Builder chunk = RowChunk.newBuilder().setRowCount(rowCount);
-int remainingBytes = rowCount == 1 ? Integer.MAX_VALUE : MAX_CHUNK_BYTES;
-for (ColumnVector vector : vectors) {
-ColumnChunk column = encoder.encodeColumn(vector, chunkRows, rowCount, remainingBytes);
-if (column == null) { return null; }
-chunk.addColumns(column);
-remainingBytes -= column.getCells().size(); }
-return chunk.build(); }
+  private @Nullable RowChunk encodeChunk(int rowCount) {
+    RowChunk.Builder chunk = RowChunk.newBuilder().setRowCount(rowCount);
+    int remainingBytes = rowCount == 1 ? Integer.MAX_VALUE : MAX_CHUNK_BYTES;
+    for (ColumnVector vector : vectors) {
+      ColumnChunk column = encoder.encodeColumn(vector, chunkRows, rowCount, remainingBytes);
+      if (column == null) {
+        return null;
+      }
+      chunk.addColumns(column);
+      remainingBytes -= column.getCells().size();
+    }
+    return chunk.build();
+  }
 }

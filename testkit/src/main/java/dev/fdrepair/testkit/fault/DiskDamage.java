@@ -1,19 +1,14 @@
 package dev.fdrepair.testkit.fault;
 
 import static com.google.common.base.Preconditions.checkState;
-import static java.util.Objects.requireNonNull;
 
 import dev.fdrepair.core.env.FileSystemDisk;
-import dev.fdrepair.storage.file.FileKind;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
-import java.util.Comparator;
 import java.util.List;
-import java.util.Map;
-import java.util.TreeMap;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
 
@@ -36,12 +31,9 @@ final class DiskDamage {
     new FileSystemDisk().deleteRecursively(directory);
   }
 
-  /** Replaces the last bytes of each replica's newest log file by fewer random bytes. */
+  /** Replaces the last bytes of each replica's active log file by fewer random bytes. */
   static void tearLogTails(Path dataDirectory, RandomGenerator random) throws IOException {
-    Map<Path, Path> newestLogByDirectory = new TreeMap<>();
-    findFiles(dataDirectory, ".raftlog")
-        .forEach(log -> newestLogByDirectory.put(requireNonNull(log.getParent()), log));
-    for (Path log : newestLogByDirectory.values()) {
+    for (Path log : findFiles(dataDirectory, ".activelog")) {
       try (var file = new RandomAccessFile(log.toFile(), "rw")) {
         int removedByteCount = 1 + random.nextInt(MAX_TORN_BYTES);
         byte[] garbage = new byte[random.nextInt(removedByteCount)];
@@ -53,25 +45,26 @@ final class DiskDamage {
     }
   }
 
-  /** Inverts one byte in every segment file. */
-  static void corruptSegments(Path dataDirectory, RandomGenerator random) throws IOException {
-    for (Path segment : findFiles(dataDirectory, FileKind.SEGMENT.getSuffix())) {
-      byte[] bytes = Files.readAllBytes(segment);
+  /** Inverts one byte in every file whose name ends with {@code suffix}. */
+  static void corruptFiles(Path directory, String suffix, RandomGenerator random)
+      throws IOException {
+    for (Path file : findFiles(directory, suffix)) {
+      byte[] bytes = Files.readAllBytes(file);
       if (bytes.length > 0) {
         int offset = random.nextInt(bytes.length);
         bytes[offset] = (byte) ~bytes[offset];
-        Files.write(segment, bytes);
+        Files.write(file, bytes);
       }
     }
   }
 
-  /** Returns the files from the oldest to the newest, and throws if there is none. */
+  /** Returns the matching files, and throws if there is none. */
   private static List<Path> findFiles(Path directory, String suffix) throws IOException {
     try (Stream<Path> paths = Files.walk(directory)) {
       List<Path> files =
           paths
-              .filter(path -> path.toString().endsWith(suffix))
-              .sorted(Comparator.comparingLong(path -> path.toFile().lastModified()))
+              .filter(path -> Files.isRegularFile(path) && path.toString().endsWith(suffix))
+              .sorted()
               .toList();
       checkState(!files.isEmpty(), "%s has no %s file", directory, suffix);
       return files;

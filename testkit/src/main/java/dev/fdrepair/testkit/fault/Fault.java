@@ -20,6 +20,8 @@ public enum Fault {
   TORN_LOG_TAIL,
   /** A restart after every segment file was damaged. */
   CORRUPT_SEGMENTS,
+  /** A restart after every file of every replica, logs and patches included, was damaged. */
+  CORRUPT_ALL_FILES,
   /** Every write of the process to a file fails, because its file size limit is zero. */
   FULL_DISK,
   /** SIGKILL of all nodes at once, then a restart. */

@@ -3,6 +3,7 @@ package dev.fdrepair.testkit.fault;
 import static com.google.common.base.Preconditions.checkState;
 
 import dev.fdrepair.cli.cluster.LocalNode;
+import dev.fdrepair.storage.file.FileKind;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -28,7 +29,8 @@ final class FaultInjector {
 
   void startFault(Fault fault, LocalNode node) throws IOException {
     switch (fault) {
-      case KILL, EMPTY_DISK, OLD_DISK, TORN_LOG_TAIL, CORRUPT_SEGMENTS -> node.kill();
+      case KILL, EMPTY_DISK, OLD_DISK, TORN_LOG_TAIL, CORRUPT_SEGMENTS, CORRUPT_ALL_FILES ->
+          node.kill();
       case PAUSE -> sendSignal(node, "STOP");
       case PARTITION, OUTBOUND_PARTITION, INBOUND_PARTITION -> partitionNode(fault, node.nodeId());
       case FULL_DISK -> setFileSizeLimit(node, "0");
@@ -42,7 +44,7 @@ final class FaultInjector {
       case PARTITION, OUTBOUND_PARTITION, INBOUND_PARTITION -> cluster.getNetwork().unblockAll();
       case FULL_DISK -> setFileSizeLimit(node, "unlimited");
       case KILL, CLUSTER_RESTART -> cluster.startNodes();
-      case EMPTY_DISK, OLD_DISK, TORN_LOG_TAIL, CORRUPT_SEGMENTS -> {
+      case EMPTY_DISK, OLD_DISK, TORN_LOG_TAIL, CORRUPT_SEGMENTS, CORRUPT_ALL_FILES -> {
         damageDisk(fault, node);
         cluster.startNodes();
       }
@@ -54,7 +56,9 @@ final class FaultInjector {
     if (fault == Fault.TORN_LOG_TAIL) {
       DiskDamage.tearLogTails(dataDirectory, random);
     } else if (fault == Fault.CORRUPT_SEGMENTS) {
-      DiskDamage.corruptSegments(dataDirectory, random);
+      DiskDamage.corruptFiles(dataDirectory, FileKind.SEGMENT.getSuffix(), random);
+    } else if (fault == Fault.CORRUPT_ALL_FILES) {
+      DiskDamage.corruptFiles(dataDirectory.resolve("groups"), "", random);
     } else {
       DiskDamage.deleteDirectory(dataDirectory);
       if (fault == Fault.OLD_DISK) {

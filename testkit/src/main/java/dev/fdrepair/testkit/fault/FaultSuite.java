@@ -42,7 +42,6 @@ public final class FaultSuite {
   private final FdRepairClient client;
   private final RandomGenerator random;
   private final FaultInjector injector;
-  private final PhaseSelector phases;
 
   /** The suite's cluster, in the empty directory {@code root}, and its load. */
   public record Options(Path root, int nodeCount, int writesPerSecond, long seed) {}
@@ -60,7 +59,6 @@ public final class FaultSuite {
     this.client = client;
     this.random = new SplittableRandom(options.seed());
     this.injector = new FaultInjector(cluster, random);
-    this.phases = new PhaseSelector(client, TABLE.name());
   }
 
   /** Injects {@code faults} in order, and passes each to {@code listener} when it ends. */
@@ -88,9 +86,10 @@ public final class FaultSuite {
     for (LocalNode node : cluster.getNodes()) {
       injector.backUpDisk(node);
     }
+    var phases = new PhaseSelector(client, workload, TABLE.name());
     List<InjectedFault> injectedFaults = new ArrayList<>();
     for (int index = 0; index < faults.size() && !workload.hasFailed(); index++) {
-      InjectedFault injected = injectFault(faults.get(index), workload);
+      InjectedFault injected = injectFault(faults.get(index), workload, phases);
       injectedFaults.add(injected);
       listener.accept(injected);
       awaitReady();
@@ -99,7 +98,8 @@ public final class FaultSuite {
     return new Result(workload.finish(), injectedFaults);
   }
 
-  private InjectedFault injectFault(Fault fault, HistoryWorkload workload) throws IOException {
+  private InjectedFault injectFault(Fault fault, HistoryWorkload workload, PhaseSelector phases)
+      throws IOException {
     int coordinatorId = awaitReady().getControllerLeader();
     int nodeId =
         random.nextInt(COORDINATOR_FAULT_PERIOD) == 0

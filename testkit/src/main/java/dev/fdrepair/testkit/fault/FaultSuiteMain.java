@@ -32,7 +32,7 @@ public final class FaultSuiteMain implements Callable<Integer> {
   private Path directory = Path.of("");
 
   @Option(names = "--faults")
-  private int faultCount = 110;
+  private int faultCount = 120;
 
   @Option(names = "--kinds", split = ",", description = "Any of ${COMPLETION-CANDIDATES}.")
   private Fault[] kinds = Fault.values();

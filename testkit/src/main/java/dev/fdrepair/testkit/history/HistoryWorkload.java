@@ -30,12 +30,14 @@ public final class HistoryWorkload {
 
   private final Scheduler scheduler;
   private final HistoryRecorder recorder;
+  private final OperationDriver driver;
   private final List<CompletableFuture<?>> tasks = new ArrayList<>();
   private volatile boolean isStopping;
 
-  private HistoryWorkload(Scheduler scheduler, HistoryRecorder recorder) {
+  private HistoryWorkload(Scheduler scheduler, HistoryRecorder recorder, OperationDriver driver) {
     this.scheduler = scheduler;
     this.recorder = recorder;
+    this.driver = driver;
   }
 
   /**
@@ -54,7 +56,7 @@ public final class HistoryWorkload {
     var random = new SplittableRandom(options.seed());
     var generator = new RequestGenerator(recorder, random.split());
     var driver = new OperationDriver(client, table, recorder, random.split());
-    var workload = new HistoryWorkload(scheduler, recorder);
+    var workload = new HistoryWorkload(scheduler, recorder, driver);
     workload.startTask("history-requests", () -> workload.sendRequests(generator, options));
     workload.startTask(
         "history-scans", () -> workload.repeatAction(recorder::scanRows, options.operationDelay()));
@@ -67,6 +69,10 @@ public final class HistoryWorkload {
   /** Returns the current time on the history's clock. */
   public long getElapsedNanos() {
     return recorder.getElapsedNanos();
+  }
+
+  public boolean isLoading() {
+    return driver.isLoading();
   }
 
   /** Whether an unexpected error has ended a task. {@link #finish} throws that error. */

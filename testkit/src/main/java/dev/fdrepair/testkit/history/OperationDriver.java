@@ -55,6 +55,7 @@ final class OperationDriver {
   private int lastPassNumber;
   private int undoablePassNumber = NO_PASS;
   private boolean hasDirtyWitnessRows;
+  private volatile boolean isLoading;
 
   OperationDriver(
       FdRepairClient client, Table table, HistoryRecorder recorder, RandomGenerator random) {
@@ -94,8 +95,15 @@ final class OperationDriver {
     } else if (undoablePassNumber != NO_PASS && random.nextBoolean()) {
       runPass(() -> passes.startUndo(tableName, undoablePassNumber));
     } else {
+      isLoading = true;
       runLoad();
+      isLoading = false;
     }
+  }
+
+  /** Whether a load is running. Any thread may call this. */
+  boolean isLoading() {
+    return isLoading;
   }
 
   private void runLoad() {

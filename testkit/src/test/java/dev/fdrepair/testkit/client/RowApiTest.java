@@ -28,6 +28,7 @@ import dev.fdrepair.testkit.sim.Simulation;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.jspecify.annotations.Nullable;
@@ -178,8 +179,9 @@ class RowApiTest {
 
   @Test
   void aScanOfManyPagesReturnsEachRowOnceAndObeysItsLimit() {
-    loadClaims(600, "x".repeat(20_000));
+    loadLargeClaims();
     assertThat(table.scan(Scan.ALL).toList())
+        .allSatisfy(row -> assertThat(row.getText("city")).startsWith(row.getText("amount") + "x"))
         .extracting(row -> row.getText("policy"))
         .hasSize(600)
         .doesNotHaveDuplicates();
@@ -188,7 +190,7 @@ class RowApiTest {
 
   @Test
   void aScanFailsInsteadOfEndingEarlyIfItsNodeDies() {
-    loadClaims(600, "x".repeat(20_000));
+    loadLargeClaims();
     try (RowCursor cursor = table.scan(Scan.ALL)) {
       assertThat(cursor.iterator()).hasNext();
       cluster.getProcess(client.getControllerClient().getRouter().getPresumedLeader(0)).kill();
@@ -252,10 +254,20 @@ class RowApiTest {
         .toList();
   }
 
+  /** The cells are distinct, because a page holds a repeated cell only once. */
+  private void loadLargeClaims() {
+    loadClaims(600, index -> index + "x".repeat(40_000));
+  }
+
   private void loadClaims(int rowCount, String city) {
+    loadClaims(rowCount, _ -> city);
+  }
+
+  private void loadClaims(int rowCount, IntFunction<String> cities) {
     List<List<String>> rows =
         IntStream.range(0, rowCount)
-            .mapToObj(index -> List.of("P" + index, "1", city, Integer.toString(index)))
+            .mapToObj(
+                index -> List.of("P" + index, "1", cities.apply(index), Integer.toString(index)))
             .toList();
     var _ =
         client
