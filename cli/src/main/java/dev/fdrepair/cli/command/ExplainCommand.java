@@ -3,9 +3,9 @@ package dev.fdrepair.cli.command;
 import static java.util.stream.Collectors.joining;
 
 import dev.fdrepair.cli.ExitCodes;
-import dev.fdrepair.cli.export.PassLog;
 import dev.fdrepair.cli.result.RewriteView;
 import dev.fdrepair.client.FdRepairClient;
+import dev.fdrepair.client.PassLog;
 import dev.fdrepair.client.load.ColumnNames;
 import dev.fdrepair.client.table.Key;
 import dev.fdrepair.client.table.RewriteEntry;

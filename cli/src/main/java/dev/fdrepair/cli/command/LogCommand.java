@@ -2,12 +2,12 @@ package dev.fdrepair.cli.command;
 
 import dev.fdrepair.cli.ExitCodes;
 import dev.fdrepair.cli.export.Exporter;
-import dev.fdrepair.cli.export.PassLog;
 import dev.fdrepair.cli.export.ShardedRows;
 import dev.fdrepair.cli.file.CsvOptions;
 import dev.fdrepair.cli.file.FileFormats;
 import dev.fdrepair.cli.terminal.TerminalText;
 import dev.fdrepair.client.FdRepairClient;
+import dev.fdrepair.client.PassLog;
 import java.nio.file.Path;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;

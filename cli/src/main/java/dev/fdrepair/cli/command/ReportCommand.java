@@ -1,9 +1,9 @@
 package dev.fdrepair.cli.command;
 
 import dev.fdrepair.cli.ExitCodes;
-import dev.fdrepair.cli.export.PassLog;
 import dev.fdrepair.cli.report.HtmlReport;
 import dev.fdrepair.client.FdRepairClient;
+import dev.fdrepair.client.PassLog;
 import java.nio.file.Path;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;

@@ -1,7 +1,6 @@
 package dev.fdrepair.cli.command;
 
 import dev.fdrepair.cli.ExitCodes;
-import dev.fdrepair.cli.export.PassLog;
 import dev.fdrepair.cli.file.CsvOptions;
 import dev.fdrepair.cli.file.FileFormat;
 import dev.fdrepair.cli.file.FileFormats;
@@ -14,6 +13,7 @@ import dev.fdrepair.cli.run.KeyedInput;
 import dev.fdrepair.cli.run.RepairedFiles;
 import dev.fdrepair.cli.terminal.Terminal;
 import dev.fdrepair.client.FdRepairClient;
+import dev.fdrepair.client.PassLog;
 import dev.fdrepair.client.admin.PassClient;
 import dev.fdrepair.client.admin.proto.Pass;
 import dev.fdrepair.client.admin.proto.PassOptions;

@@ -1,5 +1,6 @@
 package dev.fdrepair.cli.export;
 
+import dev.fdrepair.client.PassLog;
 import dev.fdrepair.client.table.RowCursor;
 import dev.fdrepair.client.table.Scan;
 import dev.fdrepair.client.table.Table;

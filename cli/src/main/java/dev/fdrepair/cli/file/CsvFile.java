@@ -80,11 +80,7 @@ final class CsvFile implements TableFile {
 
   @Override
   public List<String> getNotices() {
-    return header.hasTitle()
-        ? List.of(
-            describeHeader()
-                + ": reading this line as the header and the lines above it as a title")
-        : List.of();
+    return header.notices().stream().map(notice -> describeHeader() + ": " + notice).toList();
   }
 
   private void checkFields(CsvRowHandler row) {

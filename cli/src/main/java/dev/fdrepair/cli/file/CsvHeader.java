@@ -3,6 +3,7 @@ package dev.fdrepair.cli.file;
 import de.siegmar.fastcsv.reader.CsvParseException;
 import de.siegmar.fastcsv.reader.CsvRecord;
 import de.siegmar.fastcsv.reader.CsvRecordHandler;
+import de.siegmar.fastcsv.reader.FieldModifier;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashSet;
@@ -16,10 +17,11 @@ import java.util.stream.IntStream;
  * title. The delimiter is the one that splits this record and the following ones equally.
  *
  * @param fields the header's fields without surrounding spaces; the last ones may be empty
+ * @param notices the properties of the file whose effect the user may not expect
  * @param isConsistent whether the records that follow have as many fields as the header
  */
 record CsvHeader(
-    char delimiter, long line, List<String> fields, boolean hasTitle, boolean isConsistent) {
+    char delimiter, long line, List<String> fields, List<String> notices, boolean isConsistent) {
 
   private static final List<Character> USUAL_DELIMITERS = List.of(',', ';', '\t', '|');
   private static final int MAX_TITLE_RECORDS = 5;
@@ -90,7 +92,8 @@ record CsvHeader(
   }
 
   private static Optional<CsvHeader> findHeader(CsvInput input, char delimiter) {
-    List<CsvRecord> sample = readSample(input, delimiter);
+    var quoting = new QuotingObserver();
+    List<CsvRecord> sample = readSample(input, delimiter, quoting);
     if (sample.isEmpty()) {
       return Optional.empty();
     }
@@ -109,19 +112,35 @@ record CsvHeader(
             .skip(headerIndex)
             .allMatch(row -> row.getFieldCount() == header.getFieldCount());
     List<String> fields = header.getFields().stream().map(String::strip).toList();
+    List<String> notices = listNotices(header, headerIndex > 0, quoting.hasUnquotedField);
     return Optional.of(
-        new CsvHeader(
-            delimiter, header.getStartingLineNumber(), fields, headerIndex > 0, isConsistent));
+        new CsvHeader(delimiter, header.getStartingLineNumber(), fields, notices, isConsistent));
+  }
+
+  private static List<String> listNotices(
+      CsvRecord header, boolean hasTitle, boolean hasUnquotedField) {
+    List<String> notices = new ArrayList<>();
+    if (hasTitle) {
+      notices.add("reading this line as the header and the lines above it as a title");
+    }
+    if (header.getFields().stream().anyMatch(field -> !field.equals(field.strip()))) {
+      notices.add("the spaces around column names are removed, but those around cells are kept");
+    }
+    if (!hasUnquotedField) {
+      notices.add("every field is quoted, so an empty one is the empty string and not NULL");
+    }
+    return notices;
   }
 
   /** Returns the first records that are not blank, up to the first malformed one. */
-  private static List<CsvRecord> readSample(CsvInput input, char delimiter) {
+  private static List<CsvRecord> readSample(
+      CsvInput input, char delimiter, FieldModifier fieldObserver) {
     List<CsvRecord> sample = new ArrayList<>();
     try {
       input.parseRecords(
           CsvRange.WHOLE_FILE,
           delimiter,
-          CsvRecordHandler.of(),
+          CsvRecordHandler.builder().fieldModifier(fieldObserver).build(),
           row -> {
             if (countValues(row) > 0) {
               sample.add(row);
@@ -136,5 +155,15 @@ record CsvHeader(
 
   private static long countValues(CsvRecord row) {
     return row.getFields().stream().filter(field -> !field.isBlank()).count();
+  }
+
+  private static final class QuotingObserver implements FieldModifier {
+    private boolean hasUnquotedField;
+
+    @Override
+    public String modify(long line, int index, boolean isQuoted, String field) {
+      hasUnquotedField |= !isQuoted;
+      return field;
+    }
   }
 }

@@ -4,11 +4,11 @@ import static dev.fdrepair.cli.terminal.TerminalText.formatCount;
 import static dev.fdrepair.cli.terminal.TerminalText.formatSeconds;
 
 import com.github.mustachejava.DefaultMustacheFactory;
-import dev.fdrepair.cli.export.PassLog;
 import dev.fdrepair.cli.file.StagedOutput;
 import dev.fdrepair.cli.result.PassText;
 import dev.fdrepair.cli.result.RewriteView;
 import dev.fdrepair.cli.terminal.TerminalText;
+import dev.fdrepair.client.PassLog;
 import dev.fdrepair.client.admin.proto.NamedCount;
 import dev.fdrepair.client.admin.proto.Pass;
 import dev.fdrepair.client.admin.proto.PassStatistics;

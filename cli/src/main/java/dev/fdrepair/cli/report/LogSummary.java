@@ -1,6 +1,6 @@
 package dev.fdrepair.cli.report;
 
-import dev.fdrepair.cli.export.PassLog;
+import dev.fdrepair.client.PassLog;
 import dev.fdrepair.client.table.RewriteEntry;
 import java.util.Comparator;
 import java.util.List;

@@ -2,8 +2,8 @@ package dev.fdrepair.cli.result;
 
 import static dev.fdrepair.cli.terminal.TerminalText.quoteCell;
 
-import dev.fdrepair.cli.export.PassLog;
 import dev.fdrepair.cli.terminal.TerminalText;
+import dev.fdrepair.client.PassLog;
 import dev.fdrepair.client.table.RewriteEntry;
 import dev.fdrepair.core.Value;
 import dev.fdrepair.core.table.Explanation;

@@ -3,13 +3,13 @@ package dev.fdrepair.cli.run;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Lists;
-import dev.fdrepair.cli.export.PassLog;
 import dev.fdrepair.cli.file.FileFormat;
 import dev.fdrepair.cli.file.FileFormats;
 import dev.fdrepair.cli.file.InputFiles;
 import dev.fdrepair.cli.file.RowWriter;
 import dev.fdrepair.cli.file.StagedOutput;
 import dev.fdrepair.cli.file.TableFile;
+import dev.fdrepair.client.PassLog;
 import dev.fdrepair.client.admin.proto.PassStatistics;
 import dev.fdrepair.client.load.RowBuilder;
 import dev.fdrepair.client.table.Key;

@@ -84,6 +84,21 @@ class CsvFileTest {
         .hasFieldOrPropertyWithValue("code", ErrorCode.INVALID_INPUT);
   }
 
+  @ParameterizedTest
+  @CsvSource(
+      delimiterString = " => ",
+      value = {
+        "Contacts/id,a/1,x/ => input.csv:2: reading this line as the header",
+        "id, a/1, x/ => those around cells are kept",
+        "\"id\",\"a\"/\"1\",\"\"/ => the empty string and not NULL"
+      })
+  void givesNoticeOfAReadingThatMaySurprise(String lines, String expectedNotice)
+      throws IOException {
+    var input = new InputFiles(List.of(writeFile(lines.replace('/', '\n'))), CsvOptions.DEFAULT);
+
+    assertThat(input.getNotices()).singleElement().asString().contains(expectedNotice);
+  }
+
   @Test
   void skipsStatedLinesAndStillCountsThem() throws IOException {
     Path file = writeFile("Export, March\nid,a,b\n1,x,y\n2\n");

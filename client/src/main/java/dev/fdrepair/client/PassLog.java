@@ -1,7 +1,6 @@
-package dev.fdrepair.cli.export;
+package dev.fdrepair.client;
 
 import com.google.common.collect.Comparators;
-import dev.fdrepair.client.FdRepairClient;
 import dev.fdrepair.client.admin.proto.Pass;
 import dev.fdrepair.client.controller.proto.OperationKind;
 import dev.fdrepair.client.table.RewriteEntry;
