@@ -3,6 +3,7 @@ package dev.fdrepair.bench.engine;
 import dev.fdrepair.repair.count.ResolverAssignment;
 import dev.fdrepair.repair.count.ResolverAssignment.Group;
 import dev.fdrepair.repair.count.ResolverStrategy;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.random.RandomGenerator;
@@ -34,17 +35,21 @@ record AssignmentInstance(int workerCount, List<Group> groups, int[] owners) {
 
   /** Lets each owner assign its own groups, as in a pass. */
   int[] assignResolvers(ResolverStrategy strategy) {
+    List<int[]> groupsByOwner =
+        IntStream.range(0, workerCount).mapToObj(this::listOwnedGroups).toList();
+    List<ResolverAssignment> assignments = new ArrayList<>();
+    for (int[] owned : groupsByOwner) {
+      List<Group> ownedGroups = Arrays.stream(owned).mapToObj(groups::get).toList();
+      assignments.add(new ResolverAssignment(assignments.size(), workerCount, ownedGroups));
+    }
+    long[] demands = ResolverAssignment.sumDemands(workerCount, assignments);
     int[] resolvers = new int[groups.size()];
-    IntStream.range(0, workerCount)
-        .forEach(owner -> {
-          int[] owned = IntStream.range(0, owners.length).filter(i -> owners[i] == owner).toArray();
-          int[] chosen =
-              new ResolverAssignment(owner, workerCount)
-                  .assignResolvers(strategy, Arrays.stream(owned).mapToObj(groups::get).toList());
-          for (int i = 0; i < owned.length; i++) {
-            resolvers[owned[i]] = chosen[i];
-          }
-        });
+    for (int owner = 0; owner < workerCount; owner++) {
+      int[] chosen = assignments.get(owner).assignResolvers(strategy, demands);
+      for (int i = 0; i < chosen.length; i++) {
+        resolvers[groupsByOwner.get(owner)[i]] = chosen[i];
+      }
+    }
     return resolvers;
   }
 
@@ -68,6 +73,10 @@ record AssignmentInstance(int workerCount, List<Group> groups, int[] owners) {
 
   double computeMeanLoad() {
     return (double) groups.stream().mapToLong(Group::totalBytes).sum() / workerCount;
+  }
+
+  private int[] listOwnedGroups(int owner) {
+    return IntStream.range(0, owners.length).filter(i -> owners[i] == owner).toArray();
   }
 
   private static Group drawGroup(RandomGenerator random, Placement placement, int workerCount) {

@@ -15,7 +15,6 @@ import dev.fdrepair.repair.count.CountMessage.SplitUpdate;
 import dev.fdrepair.repair.count.CountMessage.Unrouted;
 import dev.fdrepair.repair.count.CountMessage.Update;
 import dev.fdrepair.repair.screen.Projection;
-import dev.fdrepair.repair.screen.ProjectionIndex;
 import dev.fdrepair.repair.screen.RowAddress;
 import dev.fdrepair.repair.screen.RowScanner;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
@@ -23,7 +22,6 @@ import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
-import java.util.function.LongPredicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -67,9 +65,8 @@ final class DeterminantCounter {
     return screenedKeys;
   }
 
-  /** Takes the result of a screen, and starts the exact count of its suspects. */
-  void addIndex(ProjectionIndex index, LongPredicate coversKeyHash, ResolverStrategy strategy) {
-    owner.resolveSuspects(screenedKeys.addIndex(index, coversKeyHash), strategy);
+  KeyOwner getOwner() {
+    return owner;
   }
 
   /** Starts the count of the heavy groups that a screen has withheld. */

@@ -1,5 +1,6 @@
 package dev.fdrepair.repair.count;
 
+import dev.fdrepair.repair.count.KeyOwner.SuspectList;
 import dev.fdrepair.repair.screen.KeyFilter;
 import dev.fdrepair.repair.screen.Projection;
 import dev.fdrepair.repair.screen.ProjectionIndex;
@@ -93,6 +94,9 @@ final class Indexer {
             .filter(i -> !filters.get(i).isEmpty())
             .mapToObj(i -> new Coverage(counters.get(i), filters.get(i)::containsKey))
             .toList();
+    if (coverages.isEmpty()) {
+      return;
+    }
     List<int[]> rows = worker.mapInParallel(coverages, this::findUnscreenedRows);
     addIndexes(coverages, screen.screenRows(listProjections(coverages), rows));
   }
@@ -104,16 +108,29 @@ final class Indexer {
         keyHash -> coverage.coversKeyHash().test(keyHash) && !screenedKeys.isScreened(keyHash));
   }
 
+  /** Takes the results of a screen, and starts the exact counts of its suspects and heavy keys. */
   private void addIndexes(List<Coverage> coverages, List<ProjectionIndex> indexes) {
-    worker
-        .scheduler()
-        .runInParallel(
-            coverages.size(),
-            i -> {
-              DeterminantCounter counter = coverages.get(i).counter();
-              counter.addIndex(indexes.get(i), coverages.get(i).coversKeyHash(), strategy);
-              counter.splitGroups(indexes.get(i).getWithheldKeyHashes(), scanner);
-            });
+    List<Integer> positions = IntStream.range(0, coverages.size()).boxed().toList();
+    List<SuspectList> suspects =
+        worker.mapInParallel(positions, i -> addIndex(coverages.get(i), indexes.get(i)));
+    var assignments = suspects.stream().map(SuspectList::assignment).toList();
+    long[] demands =
+        worker
+            .exchange()
+            .sumLongs(ResolverAssignment.sumDemands(worker.getWorkerCount(), assignments));
+    worker.runInParallel(
+        positions,
+        i -> {
+          int[] resolvers = assignments.get(i).assignResolvers(strategy, demands);
+          coverages.get(i).counter().getOwner().resolveSuspects(suspects.get(i), resolvers);
+        });
+  }
+
+  private SuspectList addIndex(Coverage coverage, ProjectionIndex index) {
+    DeterminantCounter counter = coverage.counter();
+    int screenNumber = counter.getScreenedKeys().addIndex(index, coverage.coversKeyHash());
+    counter.splitGroups(index.getWithheldKeyHashes(), scanner);
+    return counter.getOwner().listSuspects(screenNumber);
   }
 
   private LongSet hashTouchedKeys(DeterminantCounter counter, TouchedCells touchedCells) {

@@ -24,6 +24,9 @@ final class KeyOwner {
   private final int workerIndex;
   private final Long2IntOpenHashMap resolversByPrefix = new Long2IntOpenHashMap();
 
+  /** The suspects of one index, in the order of the groups of {@code assignment}. */
+  record SuspectList(int screenNumber, List<Suspect> suspects, ResolverAssignment assignment) {}
+
   KeyOwner(GroupingContext context, ScreenedKeys screenedKeys, Resolver localResolver) {
     this.context = context;
     this.screenedKeys = screenedKeys;
@@ -32,16 +35,22 @@ final class KeyOwner {
     resolversByPrefix.defaultReturnValue(NO_RESOLVER);
   }
 
-  /** Gives every suspect of a new index a resolver, and has its variants sent there. */
-  void resolveSuspects(int screenNumber, ResolverStrategy strategy) {
+  /** Lists the suspects of a new index, and estimates their traffic. */
+  SuspectList listSuspects(int screenNumber) {
     VariantDirectory directory = screenedKeys.getIndex(screenNumber).getDirectory();
     List<Suspect> suspects = Suspect.listSuspects(directory);
     var traffic = suspects.stream().map(suspect -> suspect.estimateTraffic(directory, workerIndex));
-    int[] resolvers =
-        new ResolverAssignment(workerIndex, context.getWorker().getWorkerCount())
-            .assignResolvers(strategy, traffic.toList());
+    int workerCount = context.getWorker().getWorkerCount();
+    return new SuspectList(
+        screenNumber, suspects, new ResolverAssignment(workerIndex, workerCount, traffic.toList()));
+  }
+
+  /** Records each suspect's resolver, and has its variants sent there. */
+  void resolveSuspects(SuspectList list, int[] resolvers) {
+    int screenNumber = list.screenNumber();
+    VariantDirectory directory = screenedKeys.getIndex(screenNumber).getDirectory();
     for (int i = 0; i < resolvers.length; i++) {
-      Suspect suspect = suspects.get(i);
+      Suspect suspect = list.suspects().get(i);
       int prefix = directory.getPrefix(suspect.firstVariant());
       resolversByPrefix.put(qualifyPrefix(screenNumber, prefix), resolvers[i]);
       for (int variant = suspect.firstVariant(); variant < suspect.endVariant(); variant++) {

@@ -1,19 +1,27 @@
 package dev.fdrepair.repair.count;
 
-import it.unimi.dsi.fastutil.ints.IntArrays;
+import dev.fdrepair.core.Hashes;
 import java.util.Arrays;
 import java.util.List;
+import java.util.SplittableRandom;
 import java.util.function.IntPredicate;
 
 /**
  * Chooses a resolver for each suspect group of one owner. Choosing the cheapest resolvers under a
- * load cap is a generalized assignment problem, which is NP-hard. The owners do not coordinate:
- * each may fill an equal share of every worker's cap.
+ * load cap is a generalized assignment problem, which is NP-hard.
+ *
+ * <p>The greedy strategy needs no central list of groups. Each owner adds up the load that it would
+ * put on each largest holder, by <em>priority</em>: the share of a group's bytes that this holder
+ * saves over the next best resolver. From the sum of these <em>demands</em>, every owner knows down
+ * to which priority a worker accepts groups.
  */
 public final class ResolverAssignment {
   /** A worker's load cap, as a multiple of the mean load. */
   public static final double LOAD_CAP_FACTOR = 1.3;
 
+  private static final int PRIORITY_COUNT = 8;
+
+  private final List<Group> groups;
   private final int owner;
   private final int workerCount;
 
@@ -35,53 +43,79 @@ public final class ResolverAssignment {
     }
   }
 
-  public ResolverAssignment(int owner, int workerCount) {
+  public ResolverAssignment(int owner, int workerCount, List<Group> groups) {
     this.owner = owner;
     this.workerCount = workerCount;
+    this.groups = groups;
   }
 
-  /** Returns the resolver of each of this owner's {@code groups}. */
-  public int[] assignResolvers(ResolverStrategy strategy, List<Group> groups) {
+  /** Returns the sum of the demands of {@code assignments}, indexed by worker and priority. */
+  public static long[] sumDemands(int workerCount, List<ResolverAssignment> assignments) {
+    long[] demands = new long[workerCount * PRIORITY_COUNT];
+    for (ResolverAssignment assignment : assignments) {
+      assignment.groups.forEach(
+          group -> demands[assignment.getDemandIndex(group)] += group.totalBytes());
+    }
+    return demands;
+  }
+
+  /**
+   * Returns the resolver of each group.
+   *
+   * @param demands the sum of all owners' demands
+   */
+  public int[] assignResolvers(ResolverStrategy strategy, long[] demands) {
     return switch (strategy) {
       case HASH_OWNER -> groups.stream().mapToInt(_ -> owner).toArray();
       case LARGEST_HOLDER ->
           groups.stream().mapToInt(group -> findLargestHolder(group, _ -> true)).toArray();
-      case GREEDY -> assignUnderLoadCap(groups);
+      case GREEDY -> assignUnderLoadCap(computeAcceptedShares(demands));
     };
   }
 
-  /** A share may be smaller than any group, so a worker's last group may exceed it. */
-  private int[] assignUnderLoadCap(List<Group> groups) {
-    long ownedBytes = groups.stream().mapToLong(Group::totalBytes).sum();
-    long capShare = (long) Math.ceil(LOAD_CAP_FACTOR * (double) ownedBytes / workerCount);
-    long[] loads = new long[workerCount];
+  /** Returns the share of each demand that fits under its worker's cap, highest priority first. */
+  private double[] computeAcceptedShares(long[] demands) {
+    double loadCap = LOAD_CAP_FACTOR * (double) Arrays.stream(demands).sum() / workerCount;
+    double[] acceptedShares = new double[demands.length];
+    for (int worker = 0; worker < workerCount; worker++) {
+      double freeLoad = loadCap;
+      for (int priority = PRIORITY_COUNT - 1; priority >= 0; priority--) {
+        int index = worker * PRIORITY_COUNT + priority;
+        acceptedShares[index] = Math.clamp(freeLoad / (double) Math.max(1, demands[index]), 0, 1);
+        freeLoad -= (double) demands[index];
+      }
+    }
+    return acceptedShares;
+  }
+
+  /** A partly accepted demand is sampled. A rejected group avoids every worker that rejects any. */
+  private int[] assignUnderLoadCap(double[] acceptedShares) {
+    var random = new SplittableRandom(Hashes.combineHashes(owner, groups.size()));
+    IntPredicate acceptsAllGroups = worker -> acceptedShares[worker * PRIORITY_COUNT] == 1;
     int[] resolvers = new int[groups.size()];
-    for (int groupIndex : sortBySavingPerLoad(groups)) {
-      Group group = groups.get(groupIndex);
-      int resolver = findLargestHolder(group, worker -> loads[worker] < capShare);
-      loads[resolver] += group.totalBytes();
-      resolvers[groupIndex] = resolver;
+    for (int i = 0; i < resolvers.length; i++) {
+      boolean isAccepted = random.nextDouble() < acceptedShares[getDemandIndex(groups.get(i))];
+      resolvers[i] = findLargestHolder(groups.get(i), isAccepted ? _ -> true : acceptsAllGroups);
     }
     return resolvers;
   }
 
-  private int[] sortBySavingPerLoad(List<Group> groups) {
-    double[] savings = groups.stream().mapToDouble(this::computeSavingPerLoad).toArray();
-    int[] order = new int[savings.length];
-    Arrays.setAll(order, groupIndex -> groupIndex);
-    IntArrays.stableSort(order, (left, right) -> Double.compare(savings[right], savings[left]));
-    return order;
+  private int getDemandIndex(Group group) {
+    int largest = findLargestHolder(group, _ -> true);
+    int runnerUp = findLargestHolder(group, worker -> worker != largest);
+    long savedBytes =
+        group.getLocalBytes(largest) - (runnerUp == largest ? 0 : group.getLocalBytes(runnerUp));
+    return largest * PRIORITY_COUNT
+        + Math.clamp(PRIORITY_COUNT * savedBytes / group.totalBytes(), 0, PRIORITY_COUNT - 1);
   }
 
-  private double computeSavingPerLoad(Group group) {
-    long largestLocalBytes = group.getLocalBytes(findLargestHolder(group, _ -> true));
-    return (double) (largestLocalBytes - group.getLocalBytes(owner)) / (double) group.totalBytes();
-  }
-
-  /** Returns the owner, unless an eligible worker would ship fewer bytes. */
+  /**
+   * Returns the eligible worker that ships the fewest bytes. The owner wins ties, and is the
+   * default.
+   */
   private int findLargestHolder(Group group, IntPredicate isEligible) {
     int largestHolder = owner;
-    long largestLocalBytes = group.getLocalBytes(owner);
+    long largestLocalBytes = isEligible.test(owner) ? group.getLocalBytes(owner) : 0;
     for (int i = 0; i < group.workers().length; i++) {
       if (group.localBytes()[i] > largestLocalBytes && isEligible.test(group.workers()[i])) {
         largestHolder = group.workers()[i];

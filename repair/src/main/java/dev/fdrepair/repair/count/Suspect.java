@@ -39,16 +39,15 @@ record Suspect(int firstVariant, int endVariant) {
    */
   ResolverAssignment.Group estimateTraffic(VariantDirectory directory, int owner) {
     int majority = findMajorityVariant(directory);
-    var fetchBytes = new Int2LongOpenHashMap();
+    var localBytes = new Int2LongOpenHashMap();
     var updateBytes = new Int2LongOpenHashMap(2);
     for (int variant = firstVariant; variant < endVariant; variant++) {
-      directory.visitEntries(variant, (holder, _) -> fetchBytes.addTo(holder, TUPLE_BYTES));
+      directory.visitEntries(variant, (holder, _) -> localBytes.addTo(holder, TUPLE_BYTES));
       if (variant != majority) {
         directory.visitEntries(variant, (holder, _) -> updateBytes.addTo(holder, UPDATE_BYTES));
       }
     }
     long forwardedBytes = REQUEST_BYTES_PER_ROW * directory.getTally(majority).rowCount();
-    Int2LongOpenHashMap localBytes = fetchBytes;
     for (var update : updateBytes.int2LongEntrySet()) {
       localBytes.addTo(update.getIntKey(), 2 * update.getLongValue());
       forwardedBytes += update.getLongValue();
