@@ -18,5 +18,9 @@
       <groupId>dev.fdrepair</groupId>
       <artifactId>fdrepair-cli</artifactId>
     </dependency>
+    <dependency>
+      <groupId>org.postgresql</groupId>
+      <artifactId>postgresql</artifactId>
+    </dependency>
   </dependencies>
 </project>

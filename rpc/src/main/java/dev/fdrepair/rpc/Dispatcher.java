@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.MessageLite;
 import dev.fdrepair.core.ErrorCode;
 import dev.fdrepair.core.FdRepairException;
+import dev.fdrepair.core.env.Futures;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -31,6 +32,14 @@ public final class Dispatcher {
     }
   }
 
+  /**
+   * Reports each later request of {@code method}, which must be registered, to {@code observer}.
+   */
+  public void observeMethod(Method<?, ?> method, RequestObserver observer) {
+    registrations.computeIfPresent(
+        method.id(), (_, registration) -> registration.withObserver(observer));
+  }
+
   /** Parses and handles one request. Every failure is reported through the future. */
   public CompletableFuture<? extends MessageLite> dispatch(
       int methodId, Role role, ByteString payload) {
@@ -53,6 +62,22 @@ public final class Dispatcher {
 
   private record Registration<Q extends MessageLite, R extends MessageLite>(
       Method<Q, R> method, Function<Q, CompletableFuture<R>> handler) {
+    Registration<Q, R> withObserver(RequestObserver observer) {
+      return new Registration<>(
+          method,
+          request -> {
+            long startNanos = System.nanoTime();
+            CompletableFuture<R> response =
+                CompletableFuture.completedFuture(request).thenCompose(handler);
+            Futures.onCompletion(
+                response,
+                (_, failure) ->
+                    observer.recordRequest(
+                        method.name(), System.nanoTime() - startNanos, failure == null));
+            return response;
+          });
+    }
+
     CompletableFuture<R> handleRequest(Role role, ByteString payload) {
       if (!role.includes(method.requiredRole())) {
         throw new FdRepairException(

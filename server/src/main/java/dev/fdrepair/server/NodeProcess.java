@@ -10,8 +10,12 @@ import dev.fdrepair.core.env.Environment;
 import dev.fdrepair.rpc.ClusterDirectory;
 import dev.fdrepair.rpc.Dispatcher;
 import dev.fdrepair.rpc.Transport;
+import dev.fdrepair.rpc.netty.Listeners;
 import dev.fdrepair.rpc.netty.NettyTransport;
+import dev.fdrepair.server.metrics.HttpEndpoint;
+import dev.fdrepair.server.metrics.Metrics;
 import dev.fdrepair.server.raft.RaftOptions;
+import dev.fdrepair.server.sql.wire.SqlServer;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.channels.FileChannel;
@@ -91,6 +95,14 @@ public final class NodeProcess implements AutoCloseable {
     Node node = Node.start(environment, transport, dispatcher, options);
     resources.register(node::close);
     client = FdRepairClient.create(environment, transport, node.getControllerClient());
+
+    var listeners = new Listeners(cluster, options.config().getNode(options.getNodeId()).address());
+    resources.register(listeners::close);
+    var metrics = new Metrics(client, node::getStatus);
+    metrics.observeRowRequests(dispatcher);
+    HttpEndpoint.start(listeners, cluster, metrics);
+    SqlServer.start(
+        new SqlServer.Context(listeners, cluster, client, options.dataDirectory(), metrics));
   }
 
   /** The operating system releases the lock when the process ends, however it ends. */

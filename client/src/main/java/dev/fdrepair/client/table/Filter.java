@@ -112,7 +112,8 @@ public final class Filter {
     return new Filter(operator, Lists.transform(operands, Filter::asNumeric), column, values, true);
   }
 
-  FilterExpression toMessage(Schema schema) {
+  /** Returns the wire form, in which columns are indexes into {@code schema}. */
+  public FilterExpression toMessage(Schema schema) {
     var message = FilterExpression.newBuilder().setOperator(operator).setNumeric(numeric);
     if (operator == Operator.AND || operator == Operator.OR) {
       operands.forEach(operand -> message.addOperands(operand.toMessage(schema)));
@@ -126,7 +127,7 @@ public final class Filter {
   /**
    * Returns values of which {@code columnName} has one in every matching row, if there are such.
    */
-  Optional<List<Value>> findPossibleValues(String columnName) {
+  public Optional<List<Value>> findPossibleValues(String columnName) {
     if (operator == Operator.IN && !numeric && column.equals(columnName)) {
       return Optional.of(values.stream().map(Value::of).toList());
     }

@@ -47,12 +47,7 @@ final class ChannelResources implements AutoCloseable {
                 SslContextBuilder.forClient()
                     .trustManager(directory.getCertificateFile().toFile())
                     .endpointIdentificationAlgorithm(null)));
-    serverTlsContext =
-        Suppliers.memoize(() ->
-            buildTlsContext(
-                SslContextBuilder.forServer(
-                    directory.getCertificateFile().toFile(),
-                    directory.getPrivateKeyFile().toFile())));
+    serverTlsContext = Suppliers.memoize(() -> buildServerTlsContext(directory));
   }
 
   /** Large transfers have their own threads, so that they never delay interactive messages. */
@@ -99,6 +94,12 @@ final class ChannelResources implements AutoCloseable {
         .forEach(termination -> termination.awaitUninterruptibly(timeoutMillis));
   }
 
+  static SslContext buildServerTlsContext(ClusterDirectory directory) {
+    return buildTlsContext(
+        SslContextBuilder.forServer(
+            directory.getCertificateFile().toFile(), directory.getPrivateKeyFile().toFile()));
+  }
+
   private static SslContext buildTlsContext(SslContextBuilder builder) {
     try {
       return builder.protocols("TLSv1.3").build();
@@ -110,7 +111,7 @@ final class ChannelResources implements AutoCloseable {
     }
   }
 
-  private static EventLoopGroup createGroup(String name) {
+  static EventLoopGroup createGroup(String name) {
     int threadCount =
         Math.clamp(
             Runtime.getRuntime().availableProcessors() / PROCESSORS_PER_THREAD,

@@ -12,7 +12,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** A validated filter, which is evaluated on one row or on a batch, column by column. Immutable. */
-sealed interface RowFilter {
+public sealed interface RowFilter {
   /** Evaluates the filter on a row that has one cell per column of the schema. */
   boolean matchesRow(List<@Nullable Value> row);
 

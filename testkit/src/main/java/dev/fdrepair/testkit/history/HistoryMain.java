@@ -1,8 +1,10 @@
 package dev.fdrepair.testkit.history;
 
 import dev.fdrepair.client.FdRepairClient;
+import dev.fdrepair.rpc.ClusterDirectory;
 import dev.fdrepair.rpc.Role;
 import java.nio.file.Path;
+import java.sql.SQLException;
 import java.time.Duration;
 import java.util.concurrent.Callable;
 import picocli.CommandLine;
@@ -38,17 +40,25 @@ public final class HistoryMain implements Callable<Integer> {
   @Option(names = "--seed", description = "Also names the table. Default: the time.")
   private long seed = System.currentTimeMillis();
 
+  @Option(names = "--client", description = "Sends the row requests: java, sql or mixed.")
+  private ClientKind clientKind = ClientKind.JAVA;
+
   public static void main(String[] arguments) {
-    System.exit(new CommandLine(new HistoryMain()).execute(arguments));
+    System.exit(
+        new CommandLine(new HistoryMain())
+            .setCaseInsensitiveEnumValuesAllowed(true)
+            .execute(arguments));
   }
 
   @Override
-  public Integer call() {
+  public Integer call() throws SQLException {
     var table = new HistoryTable("history_" + Long.toUnsignedString(seed), groupCount);
     var options =
         new HistoryOptions(table, seed, writesPerSecond, readsPerSecond, Duration.ofMillis(500));
-    try (var client = FdRepairClient.connect(clusterDirectory, Role.ADMIN)) {
-      HistoryWorkload workload = HistoryWorkload.start(client, options, JavaHistoryClient::new);
+    try (var client = FdRepairClient.connect(clusterDirectory, Role.ADMIN);
+        var pool = new JdbcConnectionPool(new ClusterDirectory(clusterDirectory))) {
+      HistoryWorkload workload =
+          HistoryWorkload.start(client, options, handle -> clientKind.createClient(handle, pool));
       System.out.printf(
           "recording table %s for %d s from Unix time %d ms%n",
           table.name(), seconds, System.currentTimeMillis());

@@ -1,0 +1,70 @@
+package dev.fdrepair.rpc.netty;
+
+import com.google.common.base.Suppliers;
+import dev.fdrepair.core.ErrorCode;
+import dev.fdrepair.core.FdRepairException;
+import dev.fdrepair.rpc.ClusterDirectory;
+import dev.fdrepair.rpc.NodeAddress;
+import io.netty.bootstrap.ServerBootstrap;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelInitializer;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.socket.nio.NioServerSocketChannel;
+import io.netty.handler.ssl.SslContext;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+
+/**
+ * A node's listening sockets other than RPC, which share threads and a TLS context. Thread-safe.
+ */
+public final class Listeners implements AutoCloseable {
+  private final NodeAddress address;
+  private final Supplier<SslContext> tlsContext;
+  private final EventLoopGroup group = ChannelResources.createGroup("listener");
+
+  public Listeners(ClusterDirectory directory, NodeAddress address) {
+    this.address = address;
+    this.tlsContext = Suppliers.memoize(() -> ChannelResources.buildServerTlsContext(directory));
+  }
+
+  public NodeAddress getAddress() {
+    return address;
+  }
+
+  /** Listens on {@code port}, and passes each accepted connection to {@code initializer}. */
+  public void bindPort(int port, Consumer<Channel> initializer) {
+    ChannelFuture binding =
+        new ServerBootstrap()
+            .group(group)
+            .channel(NioServerSocketChannel.class)
+            .childOption(ChannelOption.SO_KEEPALIVE, true)
+            .childHandler(
+                new ChannelInitializer<>() {
+                  @Override
+                  protected void initChannel(Channel channel) {
+                    initializer.accept(channel);
+                  }
+                })
+            .bind(address.getBindAddress(port))
+            .awaitUninterruptibly();
+    if (!binding.isSuccess()) {
+      throw new FdRepairException(
+          ErrorCode.INVALID_INPUT,
+          "cannot listen on port %d: %s".formatted(port, binding.cause().getMessage()),
+          binding.cause());
+    }
+  }
+
+  /** Makes {@code channel} the server of a TLS connection that uses the cluster's certificate. */
+  public void startTls(Channel channel) {
+    channel.pipeline().addFirst(tlsContext.get().newHandler(channel.alloc()));
+  }
+
+  @Override
+  public void close() {
+    var _ = group.shutdownGracefully(0, 0, TimeUnit.SECONDS);
+  }
+}

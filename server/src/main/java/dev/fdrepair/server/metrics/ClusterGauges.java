@@ -1,0 +1,142 @@
+package dev.fdrepair.server.metrics;
+
+import com.google.common.base.Ascii;
+import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.ListMultimap;
+import com.google.protobuf.Empty;
+import com.google.protobuf.MessageLite;
+import dev.fdrepair.client.FdRepairClient;
+import dev.fdrepair.client.admin.AdminMethods;
+import dev.fdrepair.client.admin.proto.ClusterStatus;
+import dev.fdrepair.client.admin.proto.NodeStatus;
+import dev.fdrepair.client.admin.proto.Pass;
+import dev.fdrepair.client.controller.ControllerMethods;
+import dev.fdrepair.client.controller.proto.OperationKind;
+import dev.fdrepair.client.controller.proto.TableDescriptor;
+import dev.fdrepair.client.controller.proto.TableName;
+import dev.fdrepair.core.ErrorCode;
+import dev.fdrepair.core.FdRepairException;
+import dev.fdrepair.rpc.Method;
+import io.micrometer.core.instrument.MeterRegistry;
+import io.micrometer.core.instrument.MultiGauge;
+import io.micrometer.core.instrument.Tags;
+import java.util.EnumMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+
+/** The gauges whose values come from the controller's leader. One thread at a time uses it. */
+final class ClusterGauges {
+  private static final double MILLIS_PER_SECOND = 1_000;
+
+  private enum Family {
+    CONTROLLER_AVAILABLE("1 if the controller's leader has answered during this scrape"),
+    CLUSTER_NODES("The number of nodes in each state"),
+    CLUSTER_LEADERLESS_SHARDS("The number of shards that have no leader"),
+    PASS_PHASE("1 for the phase of the table's running pass, or for idle"),
+    PASS_RUNNING_SECONDS("The duration so far of the table's running pass"),
+    LAST_PASS_ABORTED("1 if the table's latest finished pass was aborted"),
+    LAST_COMMITTED_PASS_AGE_SECONDS("The time since the table's latest repair committed"),
+    LAST_COMMITTED_PASS_DURATION_SECONDS("The duration of the table's latest committed repair"),
+    LAST_COMMITTED_PASS_REWRITES("The cells that the table's latest committed repair rewrote");
+
+    private final String description;
+
+    Family(String description) {
+      this.description = description;
+    }
+  }
+
+  private final FdRepairClient client;
+  private final Map<Family, MultiGauge> gauges = new EnumMap<>(Family.class);
+  private final ListMultimap<Family, MultiGauge.Row<?>> samples = ArrayListMultimap.create();
+
+  ClusterGauges(FdRepairClient client, MeterRegistry registry) {
+    this.client = client;
+    for (Family family : Family.values()) {
+      gauges.put(
+          family,
+          MultiGauge.builder("fdrepair_" + Ascii.toLowerCase(family.name()))
+              .description(family.description)
+              .register(registry));
+    }
+  }
+
+  /** Blocks. Removes every earlier value, and adds the current ones if {@code isReported}. */
+  void updateGauges(boolean isReported) {
+    samples.clear();
+    if (isReported) {
+      addSample(Family.CONTROLLER_AVAILABLE, Tags.empty(), trySampleController() ? 1 : 0);
+    }
+    gauges.forEach((family, gauge) -> gauge.register(samples.get(family), true));
+  }
+
+  private boolean trySampleController() {
+    try {
+      sampleCluster(callController(AdminMethods.GET_CLUSTER_STATUS, Empty.getDefaultInstance()));
+      for (TableDescriptor table :
+          callController(ControllerMethods.LIST_TABLES, Empty.getDefaultInstance())
+              .getTablesList()) {
+        TableName name = TableName.newBuilder().setName(table.getName()).build();
+        samplePasses(
+            Tags.of("table", table.getName()),
+            callController(AdminMethods.LIST_PASSES, name).getPassesList().reversed());
+      }
+      return true;
+    } catch (FdRepairException failure) {
+      return failure.getCode() == ErrorCode.TABLE_NOT_FOUND;
+    }
+  }
+
+  private void sampleCluster(ClusterStatus status) {
+    for (NodeStatus.State state :
+        List.of(NodeStatus.State.UP, NodeStatus.State.RECOVERING, NodeStatus.State.DOWN)) {
+      addSample(
+          Family.CLUSTER_NODES,
+          Tags.of("state", Ascii.toLowerCase(state.name())),
+          status.getNodesList().stream().filter(node -> node.getState() == state).count());
+    }
+    addSample(Family.CLUSTER_LEADERLESS_SHARDS, Tags.empty(), status.getLeaderlessShardsCount());
+  }
+
+  /** {@code passes} begins with the newest. */
+  private void samplePasses(Tags tags, List<Pass> passes) {
+    Optional<Pass> running =
+        passes.stream().filter(pass -> pass.getState() == Pass.State.RUNNING).findFirst();
+    addSample(Family.PASS_PHASE, tags.and("phase", running.map(Pass::getPhase).orElse("idle")), 1);
+    addSample(Family.PASS_RUNNING_SECONDS, tags, running.map(Pass::getSeconds).orElse(0.0));
+    passes.stream()
+        .filter(pass -> pass.getState() != Pass.State.RUNNING)
+        .findFirst()
+        .ifPresent(pass ->
+            addSample(
+                Family.LAST_PASS_ABORTED, tags, pass.getState() == Pass.State.ABORTED ? 1 : 0));
+    passes.stream()
+        .filter(pass ->
+            pass.getState() == Pass.State.COMMITTED && pass.getKind() == OperationKind.REPAIR)
+        .findFirst()
+        .ifPresent(pass -> sampleCommittedRepair(tags, pass));
+  }
+
+  private void sampleCommittedRepair(Tags tags, Pass pass) {
+    addSample(
+        Family.LAST_COMMITTED_PASS_AGE_SECONDS,
+        tags,
+        (System.currentTimeMillis() - pass.getEndTimeMillis()) / MILLIS_PER_SECOND);
+    addSample(Family.LAST_COMMITTED_PASS_DURATION_SECONDS, tags, pass.getSeconds());
+    addSample(Family.LAST_COMMITTED_PASS_REWRITES, tags, pass.getStatistics().getRewrites());
+  }
+
+  private void addSample(Family family, Tags tags, Number value) {
+    samples.put(family, MultiGauge.Row.of(tags, value));
+  }
+
+  private <Q extends MessageLite, R extends MessageLite> R callController(
+      Method<Q, R> method, Q request) {
+    return client
+        .getEnvironment()
+        .scheduler()
+        .await(
+            client.getControllerClient().callLeader(method, request, Metrics.CONTROLLER_TIMEOUT));
+  }
+}

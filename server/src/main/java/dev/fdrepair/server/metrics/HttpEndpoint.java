@@ -1,0 +1,155 @@
+package dev.fdrepair.server.metrics;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.fdrepair.rpc.ClusterDirectory;
+import dev.fdrepair.rpc.Role;
+import dev.fdrepair.rpc.netty.Listeners;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFutureListener;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.handler.codec.http.DefaultFullHttpResponse;
+import io.netty.handler.codec.http.FullHttpResponse;
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpHeaderValues;
+import io.netty.handler.codec.http.HttpMethod;
+import io.netty.handler.codec.http.HttpRequest;
+import io.netty.handler.codec.http.HttpResponseStatus;
+import io.netty.handler.codec.http.HttpServerCodec;
+import io.netty.handler.codec.http.HttpVersion;
+import io.netty.handler.codec.http.QueryStringDecoder;
+import java.security.MessageDigest;
+import java.time.Duration;
+import java.util.Base64;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Answers one authenticated HTTP request and closes the connection. Runs on the Netty thread. */
+public final class HttpEndpoint extends SimpleChannelInboundHandler<HttpRequest> {
+  private static final Logger LOGGER = LoggerFactory.getLogger(HttpEndpoint.class);
+  private static final int MAX_CONNECTIONS = 64;
+  private static final Duration CONNECTION_TIMEOUT = Duration.ofSeconds(20);
+  private static final String CONTENT_TYPE = "text/plain; version=0.0.4; charset=utf-8";
+
+  private final ClusterDirectory cluster;
+  private final Metrics metrics;
+  private CompletableFuture<?> response = CompletableFuture.completedFuture(null);
+  private boolean hasRequest;
+
+  private HttpEndpoint(ClusterDirectory cluster, Metrics metrics) {
+    this.cluster = cluster;
+    this.metrics = metrics;
+  }
+
+  /** Listens on the node's HTTP port, with TLS unless its address is a loopback address. */
+  public static void start(Listeners listeners, ClusterDirectory cluster, Metrics metrics) {
+    var permits = new Semaphore(MAX_CONNECTIONS);
+    listeners.bindPort(
+        listeners.getAddress().getHttpPort(),
+        channel -> {
+          if (!permits.tryAcquire()) {
+            var _ = channel.close();
+            return;
+          }
+          new HttpEndpoint(cluster, metrics).serveChannel(channel, permits::release);
+          if (listeners.getAddress().requiresTls()) {
+            listeners.startTls(channel);
+          }
+        });
+  }
+
+  @Override
+  protected void channelRead0(ChannelHandlerContext context, HttpRequest request) {
+    if (!hasRequest) {
+      hasRequest = true;
+      response =
+          CompletableFuture.supplyAsync(() -> handleRequest(request), Thread::startVirtualThread)
+              .exceptionally(failure -> {
+                LOGGER.error("An HTTP request failed", failure);
+                return createResponse(
+                    HttpResponseStatus.INTERNAL_SERVER_ERROR, "see the node's log\n");
+              })
+              .thenAccept(message ->
+                  context.writeAndFlush(message).addListener(ChannelFutureListener.CLOSE));
+    }
+  }
+
+  @Override
+  public void exceptionCaught(ChannelHandlerContext context, Throwable failure) {
+    var _ = context.close();
+  }
+
+  /** {@code endAction} runs once the connection is closed and its request is no longer running. */
+  private void serveChannel(Channel channel, Runnable endAction) {
+    Future<?> timeout =
+        channel
+            .eventLoop()
+            .schedule(
+                () -> channel.close().isDone(),
+                CONNECTION_TIMEOUT.toMillis(),
+                TimeUnit.MILLISECONDS);
+    channel
+        .closeFuture()
+        .addListener(_ -> {
+          timeout.cancel(false);
+          var _ = response.whenComplete((_, _) -> endAction.run());
+        });
+    channel.pipeline().addLast(new HttpServerCodec(), this);
+  }
+
+  private FullHttpResponse handleRequest(HttpRequest request) {
+    if (request.decoderResult().isFailure()) {
+      return createResponse(HttpResponseStatus.BAD_REQUEST, "malformed request\n");
+    }
+    if (!isAuthenticated(request.headers().get(HttpHeaderNames.AUTHORIZATION, ""))) {
+      FullHttpResponse challenge =
+          createResponse(
+              HttpResponseStatus.UNAUTHORIZED,
+              "expected the user reader and the password in reader.password\n");
+      challenge.headers().set(HttpHeaderNames.WWW_AUTHENTICATE, "Basic realm=\"fdrepair\"");
+      return challenge;
+    }
+    if (!request.method().equals(HttpMethod.GET) && !request.method().equals(HttpMethod.HEAD)) {
+      return createResponse(HttpResponseStatus.METHOD_NOT_ALLOWED, "expected GET\n");
+    }
+    return switch (new QueryStringDecoder(request.uri()).rawPath()) {
+      case "/metrics" -> createResponse(HttpResponseStatus.OK, metrics.formatMetrics());
+      case "/health" -> {
+        Metrics.Health health = metrics.checkHealth();
+        yield createResponse(
+            health.isHealthy() ? HttpResponseStatus.OK : HttpResponseStatus.SERVICE_UNAVAILABLE,
+            health.summary() + "\n");
+      }
+      default -> createResponse(HttpResponseStatus.NOT_FOUND, "expected /metrics or /health\n");
+    };
+  }
+
+  private boolean isAuthenticated(String authorization) {
+    return Stream.of(Role.READER, Role.WRITER, Role.ADMIN)
+        .filter(cluster::hasPassword)
+        .map(role -> role.getUserName() + ":" + cluster.readPassword(role))
+        .map(credentials ->
+            "Basic " + Base64.getEncoder().encodeToString(credentials.getBytes(UTF_8)))
+        .anyMatch(expected ->
+            MessageDigest.isEqual(expected.getBytes(UTF_8), authorization.getBytes(UTF_8)));
+  }
+
+  private static FullHttpResponse createResponse(HttpResponseStatus status, String text) {
+    var message =
+        new DefaultFullHttpResponse(
+            HttpVersion.HTTP_1_1, status, Unpooled.copiedBuffer(text, UTF_8));
+    message
+        .headers()
+        .set(HttpHeaderNames.CONTENT_TYPE, CONTENT_TYPE)
+        .set(HttpHeaderNames.CONNECTION, HttpHeaderValues.CLOSE)
+        .setInt(HttpHeaderNames.CONTENT_LENGTH, message.content().readableBytes());
+    return message;
+  }
+}

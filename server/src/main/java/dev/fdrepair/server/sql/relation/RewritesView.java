@@ -1,0 +1,102 @@
+package dev.fdrepair.server.sql.relation;
+
+import com.google.common.base.Ascii;
+import com.google.common.collect.FluentIterable;
+import com.google.common.collect.Lists;
+import de.siegmar.fastcsv.writer.CsvWriter;
+import de.siegmar.fastcsv.writer.LineDelimiter;
+import dev.fdrepair.client.FdRepairClient;
+import dev.fdrepair.client.PassLog;
+import dev.fdrepair.client.admin.proto.Pass;
+import dev.fdrepair.client.controller.proto.TableDescriptor;
+import dev.fdrepair.client.table.Filter;
+import dev.fdrepair.client.table.Key;
+import dev.fdrepair.client.table.RewriteEntry;
+import dev.fdrepair.client.table.Table;
+import dev.fdrepair.core.Value;
+import dev.fdrepair.server.sql.type.Field;
+import dev.fdrepair.server.sql.type.SqlType;
+import java.io.StringWriter;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** {@code fdrepair.rewrites}: the rewrite logs of the committed passes and the dry runs. */
+final class RewritesView extends PerTableView {
+  private static final String KEY_COLUMN = "key";
+  private static final Columns COLUMNS =
+      Columns.ofView(
+          List.of(
+              Field.ofText(TABLE_COLUMN),
+              new Field(PASS_COLUMN, SqlType.BIGINT),
+              Field.ofText("state"),
+              Field.ofText(KEY_COLUMN),
+              Field.ofText("column"),
+              Field.ofText("old_value"),
+              Field.ofText("new_value"),
+              Field.ofText("class_id"),
+              Field.ofText("rule"),
+              Field.ofText("reason"),
+              new Field("superseded", SqlType.BOOLEAN)));
+
+  RewritesView(FdRepairClient client) {
+    super(client);
+  }
+
+  @Override
+  public Columns getColumns() {
+    return COLUMNS;
+  }
+
+  @Override
+  Iterable<List<@Nullable Value>> listRows(TableDescriptor descriptor, Filter filter) {
+    Table table = client.openTable(descriptor);
+    List<Integer> shards = selectShards(table, filter);
+    return listPasses(descriptor, filter)
+        .filter(pass ->
+            pass.getState() == Pass.State.COMMITTED || pass.getState() == Pass.State.DRY_RUN)
+        .transform(pass -> PassLog.openLog(client, table, pass.getNumber()))
+        .transformAndConcat(log ->
+            FluentIterable.from(shards)
+                .transformAndConcat(log::readShard)
+                .transform(entry -> formatEntry(log, entry)));
+  }
+
+  private static List<Integer> selectShards(Table table, Filter filter) {
+    return filter
+        .findPossibleValues(KEY_COLUMN)
+        .filter(_ -> table.getSchema().keyColumns().size() == 1)
+        .map(keys ->
+            keys.stream().map(key -> table.getShard(new Key(List.of(key)))).distinct().toList())
+        .orElseGet(() -> IntStream.range(0, table.getShardCount()).boxed().toList());
+  }
+
+  private static List<@Nullable Value> formatEntry(PassLog log, RewriteEntry entry) {
+    return SqlType.formatRow(
+        log.table().getDescriptor().getName(),
+        entry.pass(),
+        Ascii.toLowerCase(log.pass().getState().name()),
+        formatKey(entry.key()),
+        log.table().getSchema().getColumnName(entry.column()),
+        entry.oldValue(),
+        entry.newValue(),
+        PassLog.formatClassId(entry.classId()),
+        log.getRuleText(entry.ruleIndex()),
+        entry.reason().getLabel(),
+        entry.superseded());
+  }
+
+  /** A composite key is one CSV record, as on the command line. */
+  private static Value formatKey(Key key) {
+    if (key.values().size() == 1) {
+      return key.values().getFirst();
+    }
+    var line = new StringWriter();
+    CsvWriter.builder()
+        .bufferSize(0)
+        .lineDelimiter(LineDelimiter.LF)
+        .build(line)
+        .writeRecord(Lists.transform(key.values(), Value::toString));
+    return Value.of(line.getBuffer().substring(0, line.getBuffer().length() - 1));
+  }
+}

@@ -1,0 +1,27 @@
+package dev.fdrepair.server.sql.session;
+
+import dev.fdrepair.client.table.Key;
+import dev.fdrepair.client.table.Row;
+import dev.fdrepair.client.table.Table;
+import dev.fdrepair.server.sql.relation.Columns;
+import java.util.Map;
+
+/** A table's handle and its columns. */
+public record OpenTable(Table table, Columns columns) {
+  OpenTable(Table table) {
+    this(table, Columns.ofTable(table.getSchema()));
+  }
+
+  public String getName() {
+    return table.getDescriptor().getName();
+  }
+
+  long getId() {
+    return table.getDescriptor().getTableId();
+  }
+
+  /** Like {@link Table#getAll} for one key, but without pinning a version at the controller. */
+  Map<Key, Row> fetchRow(Key key, String... columnNames) {
+    return table.get(key, columnNames).map(row -> Map.of(key, row)).orElse(Map.of());
+  }
+}

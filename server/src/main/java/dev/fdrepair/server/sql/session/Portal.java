@@ -1,0 +1,73 @@
+package dev.fdrepair.server.sql.session;
+
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import dev.fdrepair.server.sql.type.Datum;
+import dev.fdrepair.server.sql.type.Field;
+import dev.fdrepair.server.sql.type.SqlException;
+import dev.fdrepair.server.sql.type.SqlState;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A statement with its arguments, and its unread rows once it has started. A cursor is a portal.
+ */
+public final class Portal implements AutoCloseable {
+  private final Statement statement;
+  private final List<Datum> arguments;
+  private final FormatCodes resultFormats;
+  private @Nullable Result result;
+
+  public Portal(ParsedStatement parsed, List<Datum> parameters, FormatCodes resultFormats) {
+    this.statement = parsed.statement();
+    this.arguments = parsed.bindParameters(parameters);
+    this.resultFormats = resultFormats;
+  }
+
+  /** Creates the portal of a cursor. */
+  public Portal(Query query, List<Datum> arguments) {
+    this.statement = query;
+    this.arguments = arguments;
+    this.resultFormats = FormatCodes.TEXT;
+  }
+
+  public FormatCodes getResultFormats() {
+    return resultFormats;
+  }
+
+  public List<Field> describeResult(Session session) {
+    return result instanceof Result.Rows rows
+        ? rows.fields()
+        : session.describeResult(statement, arguments);
+  }
+
+  /** Executes the statement on the first call. A later call returns the remaining rows. */
+  @CanIgnoreReturnValue
+  public Result execute(Session session) {
+    session.getTransaction().checkAccepts(statement);
+    if (result == null) {
+      result = session.executeStatement(statement, arguments);
+    } else if (!(result instanceof Result.Rows)) {
+      throw new SqlException(
+          SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE, "the portal has already been executed");
+    }
+    return result;
+  }
+
+  /** Returns the remaining rows of a query that has started. */
+  public Result.Rows getOpenRows() {
+    if (result instanceof Result.Rows rows) {
+      return rows;
+    }
+    throw new SqlException(
+        SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE, "the portal is not an open cursor");
+  }
+
+  @Override
+  public void close() {
+    if (result instanceof Result.Rows rows) {
+      rows.stream().close();
+    } else if (result instanceof Result.CopyOut copy) {
+      copy.rows().stream().close();
+    }
+  }
+}

@@ -1,0 +1,180 @@
+package dev.fdrepair.server.sql.session;
+
+import dev.fdrepair.client.FdRepairClient;
+import dev.fdrepair.core.FdRepairException;
+import dev.fdrepair.rpc.Role;
+import dev.fdrepair.server.sql.copy.Spool;
+import dev.fdrepair.server.sql.relation.Relation;
+import dev.fdrepair.server.sql.relation.RelationName;
+import dev.fdrepair.server.sql.relation.View;
+import dev.fdrepair.server.sql.type.Datum;
+import dev.fdrepair.server.sql.type.Field;
+import dev.fdrepair.server.sql.type.SqlException;
+import dev.fdrepair.server.sql.type.SqlState;
+import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Supplier;
+
+/**
+ * One authenticated connection. Its client has the node's privileges, so every statement that
+ * writes must call {@link #checkWriteAccess}.
+ */
+public final class Session implements AutoCloseable {
+  public static final String DATABASE_NAME = "fdrepair";
+
+  private final FdRepairClient client;
+  private final Path spoolDirectory;
+  private final Role role;
+  private final Settings initialSettings;
+  private final Cancellation cancellation = new Cancellation();
+  private final Transaction transaction;
+  private final NamedObjects<PreparedStatement> statements = NamedObjects.forStatements();
+  private final NamedObjects<Portal> portals = NamedObjects.forPortals();
+
+  /** Keeps the controller off the path of row requests. The shards refuse a dropped table's id. */
+  private final Map<String, OpenTable> tablesByName = new HashMap<>();
+
+  public Session(FdRepairClient client, Path spoolDirectory, Role role, Settings initialSettings) {
+    this.client = client;
+    this.spoolDirectory = spoolDirectory;
+    this.role = role;
+    this.initialSettings = initialSettings;
+    this.transaction =
+        new Transaction(client.getEnvironment().scheduler(), cancellation, initialSettings);
+  }
+
+  public FdRepairClient getClient() {
+    return client;
+  }
+
+  public Role getRole() {
+    return role;
+  }
+
+  public Settings getInitialSettings() {
+    return initialSettings;
+  }
+
+  public Cancellation getCancellation() {
+    return cancellation;
+  }
+
+  public Transaction getTransaction() {
+    return transaction;
+  }
+
+  public NamedObjects<PreparedStatement> getStatements() {
+    return statements;
+  }
+
+  public NamedObjects<Portal> getPortals() {
+    return portals;
+  }
+
+  public void checkWriteAccess(String command, Role requiredRole) {
+    if (!role.includes(requiredRole)) {
+      throw new SqlException(
+          SqlState.INSUFFICIENT_PRIVILEGE,
+          "permission denied: %s requires the role %s",
+          command,
+          requiredRole.getUserName());
+    }
+    if (transaction.isReadOnly()) {
+      throw new SqlException(
+          SqlState.READ_ONLY_SQL_TRANSACTION,
+          "cannot execute %s in a read-only transaction",
+          command);
+    }
+    transaction.getWrites().checkNoOperation();
+  }
+
+  public OpenTable openTable(RelationName name) {
+    transaction.getWrites().checkNoOperation();
+    return tablesByName.computeIfAbsent(
+        name.getTableName(), table -> new OpenTable(client.openTable(table)));
+  }
+
+  public void clearTableCache() {
+    tablesByName.clear();
+  }
+
+  public Relation openRelation(RelationName name) {
+    return View.findView(name)
+        .map(view -> view.openRelation(client))
+        .orElseGet(() -> new TableReader(transaction, openTable(name)));
+  }
+
+  /** Makes {@code changes} in the transaction, and returns the number whose conditions held. */
+  public int changeRows(OpenTable table, List<RowChange> changes) {
+    var writer = new TableWriter(transaction, table);
+    if (!transaction.isSingleStatement()) {
+      return writer.bufferChanges(changes);
+    }
+    cancellation.beginWrite();
+    return writer.writeChanges(changes);
+  }
+
+  /** Returns an empty spool that lasts until the transaction ends. */
+  public Spool createSpool() {
+    var spool = new Spool(spoolDirectory);
+    transaction.addEndAction(spool::close);
+    return spool;
+  }
+
+  public void commit() {
+    portals.clear();
+    transaction.commit();
+  }
+
+  public void rollBack() {
+    portals.clear();
+    transaction.rollBack();
+  }
+
+  /** Commits the implicit transaction, if there is one. */
+  public void endBatch() {
+    if (transaction.getState() == Transaction.State.IMPLICIT) {
+      commit();
+    }
+  }
+
+  public void failTransaction() {
+    clearTableCache();
+    if (transaction.getState() == Transaction.State.IMPLICIT) {
+      rollBack();
+    } else {
+      transaction.markAsFailed();
+    }
+  }
+
+  @Override
+  public void close() {
+    rollBack();
+  }
+
+  List<Field> describeResult(Statement statement, List<Datum> arguments) {
+    return retryIfTableIsStale(() -> statement.describeResult(this, arguments));
+  }
+
+  Result executeStatement(Statement statement, List<Datum> arguments) {
+    return retryIfTableIsStale(() -> statement.execute(this, arguments));
+  }
+
+  /** Another session may have replaced a cached table. Both errors precede any effect. */
+  private <T> T retryIfTableIsStale(Supplier<T> action) {
+    boolean hasCachedTables = !tablesByName.isEmpty();
+    try {
+      return action.get();
+    } catch (SqlException | FdRepairException failure) {
+      SqlState state = SqlException.from(failure).getState();
+      if (!hasCachedTables
+          || (state != SqlState.UNDEFINED_TABLE && state != SqlState.UNDEFINED_COLUMN)) {
+        throw failure;
+      }
+      clearTableCache();
+      return action.get();
+    }
+  }
+}

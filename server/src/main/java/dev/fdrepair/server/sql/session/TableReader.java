@@ -1,0 +1,115 @@
+package dev.fdrepair.server.sql.session;
+
+import com.google.common.collect.Iterators;
+import com.google.common.collect.Lists;
+import com.google.common.collect.Streams;
+import dev.fdrepair.client.table.Filter;
+import dev.fdrepair.client.table.Key;
+import dev.fdrepair.client.table.Row;
+import dev.fdrepair.client.table.RowCursor;
+import dev.fdrepair.client.table.Scan;
+import dev.fdrepair.client.table.TableView;
+import dev.fdrepair.core.Value;
+import dev.fdrepair.server.sql.relation.Columns;
+import dev.fdrepair.server.sql.relation.Relation;
+import dev.fdrepair.server.sql.relation.RowStream;
+import dev.fdrepair.server.sql.relation.Selection;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/** Reads a table at its transaction's pinned version, with the transaction's pending writes. */
+record TableReader(Transaction transaction, OpenTable table) implements Relation {
+  @Override
+  public Columns getColumns() {
+    return table.columns();
+  }
+
+  @Override
+  public RowStream readRows(Selection selection, List<Integer> columns, long limit) {
+    Optional<List<Key>> keys = findKeys(selection);
+    if (keys.isEmpty()) {
+      return scanRows(selection.filter(), columns, limit);
+    }
+    if (selection.isKeyOnly() && getChangedKeys().isEmpty()) {
+      Collection<Row> rows =
+          fetchRows(keys.get(), getColumns().getNames(columns).toArray(String[]::new)).values();
+      return RowStream.of(Iterators.transform(rows.iterator(), Row::values)).limitRows(limit);
+    }
+    return RowStream.of(lookUpRows(keys.get(), columns, selection.filter())).limitRows(limit);
+  }
+
+  @Override
+  public long countRows(Selection selection) {
+    if (findKeys(selection).isPresent()) {
+      return Relation.super.countRows(selection);
+    }
+    return pinVersion().count(excludeChangedRows(selection.filter()))
+        + Iterators.size(lookUpRows(getChangedKeys(), List.of(), selection.filter()));
+  }
+
+  private Optional<List<Key>> findKeys(Selection selection) {
+    return selection.findKeys(getColumns().getSchema());
+  }
+
+  private RowStream scanRows(Filter filter, List<Integer> columns, long limit) {
+    RowCursor cursor =
+        pinVersion()
+            .scan(new Scan(getColumns().getNames(columns), excludeChangedRows(filter), limit));
+    Iterator<List<@Nullable Value>> storedRows =
+        Iterators.transform(cursor.iterator(), Row::values);
+    if (getChangedKeys().isEmpty()) {
+      return new RowStream(storedRows, cursor::close);
+    }
+    return new RowStream(
+            Iterators.concat(lookUpRows(getChangedKeys(), columns, filter), storedRows),
+            cursor::close)
+        .limitRows(limit);
+  }
+
+  /** Fetches whole rows, applies the pending writes, and evaluates the filter on this node. */
+  private Iterator<List<@Nullable Value>> lookUpRows(
+      List<Key> keys, List<Integer> columns, Filter filter) {
+    Map<Key, Row> storedRows = fetchRows(keys);
+    List<List<@Nullable Value>> rows = new ArrayList<>();
+    for (Key key : keys) {
+      List<@Nullable Value> row =
+          transaction.getWrites().applyChanges(table, key, storedRows.get(key));
+      if (row != null) {
+        rows.add(row);
+      }
+    }
+    return getColumns().scanRows(rows.iterator(), columns, filter);
+  }
+
+  /** A transaction that only reads one row needs no pin, and so does not involve the controller. */
+  private Map<Key, Row> fetchRows(List<Key> keys, String... columns) {
+    if (keys.size() == 1 && transaction.isSingleStatement()) {
+      return table.fetchRow(keys.getFirst(), columns);
+    }
+    return pinVersion().getAll(keys, columns);
+  }
+
+  private Filter excludeChangedRows(Filter filter) {
+    return filter.and(Filter.anyOf(Lists.transform(getChangedKeys(), this::matchKey)).negate());
+  }
+
+  private Filter matchKey(Key key) {
+    List<String> names = getColumns().getNames(getColumns().getSchema().keyColumns());
+    return Filter.allOf(
+        Streams.zip(names.stream(), key.values().stream().map(Value::toString), Filter::equalTo)
+            .toList());
+  }
+
+  private List<Key> getChangedKeys() {
+    return List.copyOf(transaction.getWrites().getChangedKeys(table));
+  }
+
+  private TableView pinVersion() {
+    return transaction.getVersions().pinVersion(table);
+  }
+}

@@ -1,0 +1,59 @@
+package dev.fdrepair.server.sql.statement;
+
+import dev.fdrepair.client.table.Key;
+import dev.fdrepair.client.table.wire.RowLimits;
+import dev.fdrepair.core.Value;
+import dev.fdrepair.rpc.Role;
+import dev.fdrepair.server.sql.relation.Columns;
+import dev.fdrepair.server.sql.relation.RelationName;
+import dev.fdrepair.server.sql.relation.Selection;
+import dev.fdrepair.server.sql.session.OpenTable;
+import dev.fdrepair.server.sql.session.Result;
+import dev.fdrepair.server.sql.session.RowChange;
+import dev.fdrepair.server.sql.session.Session;
+import dev.fdrepair.server.sql.session.Statement;
+import dev.fdrepair.server.sql.type.Datum;
+import dev.fdrepair.server.sql.type.SqlException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * UPDATE or DELETE of rows whose keys the WHERE clause lists. Any further condition makes it a
+ * compare-and-set.
+ *
+ * @param assignments null for DELETE
+ */
+public record ChangeByKeyStatement(
+    RelationName target, @Nullable Assignments assignments, WhereClause where)
+    implements Statement {
+  @Override
+  public Result execute(Session session, List<Datum> arguments) {
+    RowChange.Kind kind = assignments == null ? RowChange.Kind.DELETE : RowChange.Kind.UPDATE;
+    session.checkWriteAccess(kind.name(), Role.WRITER);
+    OpenTable table = session.openTable(target);
+    Columns columns = table.columns();
+    Selection selection = where.toSelection(columns, arguments);
+    List<Key> keys =
+        selection
+            .findKeys(columns.getSchema())
+            .orElseThrow(() ->
+                SqlException.ofUnsupported(
+                    kind + " without the primary key",
+                    "WHERE must give %s with = or IN, for at most %d rows"
+                        .formatted(
+                            columns.getNames(columns.getSchema().keyColumns()),
+                            RowLimits.MAX_KEYS_PER_REQUEST)));
+    List<RowChange> changes = new ArrayList<>();
+    for (Key key : keys) {
+      Map<Integer, @Nullable Value> cells =
+          assignments == null
+              ? Map.of()
+              : assignments.evaluateCells(columns, key, Map.of(), arguments);
+      changes.add(
+          new RowChange(kind, key, cells, selection.isKeyOnly() ? null : selection.filter()));
+    }
+    return new Result.Completion(kind + " " + session.changeRows(table, changes));
+  }
+}

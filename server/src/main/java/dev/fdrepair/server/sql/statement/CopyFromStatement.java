@@ -1,0 +1,39 @@
+package dev.fdrepair.server.sql.statement;
+
+import dev.fdrepair.client.load.LoadRequest;
+import dev.fdrepair.rpc.Role;
+import dev.fdrepair.server.sql.copy.CopyFormat;
+import dev.fdrepair.server.sql.copy.CopySource;
+import dev.fdrepair.server.sql.relation.RelationName;
+import dev.fdrepair.server.sql.session.OpenTable;
+import dev.fdrepair.server.sql.session.Result;
+import dev.fdrepair.server.sql.session.Session;
+import dev.fdrepair.server.sql.session.Statement;
+import dev.fdrepair.server.sql.type.Datum;
+import java.util.List;
+
+/** COPY FROM STDIN: a bulk load, and so an atomic upsert that raises the table's version. */
+public record CopyFromStatement(RelationName target, List<String> columnNames, CopyFormat format)
+    implements Statement {
+  @Override
+  public Result execute(Session session, List<Datum> arguments) {
+    session.checkWriteAccess("COPY FROM", Role.WRITER);
+    session.clearTableCache();
+    OpenTable table = session.openTable(target);
+    List<Integer> targetColumns = table.columns().resolveDistinctColumns(columnNames);
+    return new Result.CopyIn(
+        targetColumns.size(),
+        chunks -> {
+          var source =
+              new CopySource(session.createSpool(), format, table.columns(), targetColumns);
+          chunks.forEachRemaining(source.spool()::appendChunk);
+          long rowCount = source.validateRows();
+          LoadRequest request = LoadRequest.of(table.getName(), List.of(), List.of());
+          session
+              .getTransaction()
+              .submitOperation(
+                  () -> session.getClient().getLoader().loadRows(request, source, _ -> {}));
+          return rowCount;
+        });
+  }
+}

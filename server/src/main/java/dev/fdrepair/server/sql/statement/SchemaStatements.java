@@ -1,0 +1,77 @@
+package dev.fdrepair.server.sql.statement;
+
+import dev.fdrepair.client.admin.AdminClient;
+import dev.fdrepair.core.ErrorCode;
+import dev.fdrepair.core.FdRepairException;
+import dev.fdrepair.core.Schema;
+import dev.fdrepair.rpc.Role;
+import dev.fdrepair.server.sql.relation.RelationName;
+import dev.fdrepair.server.sql.session.Result;
+import dev.fdrepair.server.sql.session.Session;
+import dev.fdrepair.server.sql.session.Statement;
+import dev.fdrepair.server.sql.type.SqlException;
+import dev.fdrepair.server.sql.type.SqlState;
+import org.jspecify.annotations.Nullable;
+
+/** CREATE TABLE and DROP TABLE. */
+public final class SchemaStatements {
+  private SchemaStatements() {}
+
+  public static Statement ofCreateTable(RelationName name, Schema schema, boolean ifNotExists) {
+    return (session, _) -> {
+      session.checkWriteAccess("CREATE TABLE", Role.ADMIN);
+      AdminClient admin = session.getClient().getAdminClient();
+      if (admin.findTable(name.getTableName()).isEmpty()) {
+        submitChange(
+            session,
+            () -> admin.createTable(name.getTableName(), schema),
+            ifNotExists ? ErrorCode.TABLE_EXISTS : null);
+      } else if (!ifNotExists) {
+        throw new SqlException(
+            SqlState.DUPLICATE_TABLE, "relation \"%s\" already exists", name.name());
+      }
+      return new Result.Completion("CREATE TABLE");
+    };
+  }
+
+  public static Statement ofDropTable(RelationName name, boolean ifExists) {
+    return (session, _) -> {
+      session.checkWriteAccess("DROP TABLE", Role.ADMIN);
+      AdminClient admin = session.getClient().getAdminClient();
+      if (admin.findTable(name.getTableName()).isPresent()) {
+        submitChange(
+            session,
+            () -> admin.dropTable(name.getTableName()),
+            ifExists ? ErrorCode.TABLE_NOT_FOUND : null);
+      } else if (!ifExists) {
+        throw new SqlException(
+            SqlState.UNDEFINED_TABLE, "table \"%s\" does not exist", name.name());
+      }
+      return new Result.Completion("DROP TABLE");
+    };
+  }
+
+  /** {@code toleratedCode} means that another session has made the change in the meantime. */
+  private static void submitChange(
+      Session session, Runnable change, @Nullable ErrorCode toleratedCode) {
+    session.clearTableCache();
+    session
+        .getTransaction()
+        .submitOperation(() -> {
+          try {
+            change.run();
+          } catch (FdRepairException failure) {
+            ErrorCode code = failure.getCode();
+            if (code.isRetryable() && code != ErrorCode.TABLE_LOCKED) {
+              throw new SqlException(
+                  SqlState.STATEMENT_COMPLETION_UNKNOWN,
+                  "the change may or may not commit: %s",
+                  failure.getMessage());
+            }
+            if (code != toleratedCode) {
+              throw failure;
+            }
+          }
+        });
+  }
+}

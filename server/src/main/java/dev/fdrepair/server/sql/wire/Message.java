@@ -1,0 +1,100 @@
+package dev.fdrepair.server.sql.wire;
+
+import dev.fdrepair.server.sql.type.SqlException;
+import dev.fdrepair.server.sql.type.SqlState;
+import dev.fdrepair.server.sql.type.TextDecoding;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** A message from the client. Its body is read once, from left to right. */
+record Message(char type, ByteBuffer body) {
+  /** Stands for the missing type of a startup message or a cancel request. */
+  static final char STARTUP = '\0';
+
+  static final char BIND = 'B';
+  static final char CLOSE = 'C';
+  static final char DESCRIBE = 'D';
+  static final char EXECUTE = 'E';
+  static final char FLUSH = 'H';
+  static final char PARSE = 'P';
+  static final char QUERY = 'Q';
+  static final char SYNC = 'S';
+  static final char TERMINATE = 'X';
+  static final char COPY_DONE = 'c';
+  static final char COPY_DATA = 'd';
+  static final char COPY_FAIL = 'f';
+  static final char SASL_RESPONSE = 'p';
+
+  static final int NULL_LENGTH = -1;
+
+  int getSize() {
+    return body.capacity();
+  }
+
+  byte readByte() {
+    return readBytes(Byte.BYTES).get();
+  }
+
+  int readUnsignedShort() {
+    return Short.toUnsignedInt(readBytes(Short.BYTES).getShort());
+  }
+
+  int readInt() {
+    return readBytes(Integer.BYTES).getInt();
+  }
+
+  /** Reads a string that a zero byte terminates. */
+  String readString() {
+    int length = 0;
+    while (length < body.remaining() && body.get(body.position() + length) != 0) {
+      length++;
+    }
+    return TextDecoding.decodeUtf8(readBytes(length + 1).limit(length));
+  }
+
+  /** Reads a length and that many bytes, or NULL. */
+  @Nullable ByteBuffer readValue() {
+    int length = readInt();
+    return length == NULL_LENGTH ? null : readBytes(length);
+  }
+
+  ByteBuffer readBytes(int length) {
+    if (length < 0 || length > body.remaining()) {
+      throw createFormatError();
+    }
+    ByteBuffer bytes = body.slice(body.position(), length);
+    body.position(body.position() + length);
+    return bytes;
+  }
+
+  /** Reads a 16-bit count and that many elements. */
+  <T extends @Nullable Object> List<T> readList(Supplier<T> elementReader) {
+    List<T> elements = new ArrayList<>();
+    for (int count = readUnsignedShort(); count > 0; count--) {
+      elements.add(elementReader.get());
+    }
+    return elements;
+  }
+
+  void expectEnd() {
+    if (body.hasRemaining()) {
+      throw createFormatError();
+    }
+  }
+
+  SqlException createFormatError() {
+    return new SqlException(
+        SqlState.PROTOCOL_VIOLATION,
+        "invalid format of a message of type 0x%02X at offset %d",
+        (int) type,
+        body.position());
+  }
+
+  SqlException createTypeError() {
+    return new SqlException(
+        SqlState.PROTOCOL_VIOLATION, "unexpected message of type 0x%02X", (int) type);
+  }
+}

@@ -1,0 +1,129 @@
+package dev.fdrepair.server.sql.wire;
+
+import dev.fdrepair.core.Value;
+import dev.fdrepair.rpc.RequestObserver;
+import dev.fdrepair.server.sql.copy.CopyEncoder;
+import dev.fdrepair.server.sql.relation.RowStream;
+import dev.fdrepair.server.sql.session.FormatCodes;
+import dev.fdrepair.server.sql.session.Portal;
+import dev.fdrepair.server.sql.session.Result;
+import dev.fdrepair.server.sql.session.Session;
+import dev.fdrepair.server.sql.type.Field;
+import dev.fdrepair.server.sql.type.SqlType;
+import io.netty.buffer.ByteBuf;
+import java.util.List;
+import java.util.function.BiConsumer;
+import org.jspecify.annotations.Nullable;
+
+/** Executes portals and sends their results. Runs on the session's thread. */
+record PortalRunner(
+    Session session, MessageQueue input, MessageWriter output, RequestObserver observer) {
+  private static final String REQUEST_NAME = "sql.execute";
+
+  void describePortal(Portal portal) {
+    List<Field> fields = portal.describeResult(session);
+    if (fields.isEmpty()) {
+      output.writeMessage(Response.NO_DATA);
+    } else {
+      output.writeMessage(
+          Response.ROW_DESCRIPTION,
+          new RowEncoder(fields, portal.getResultFormats())::encodeDescription);
+    }
+  }
+
+  void runSimple(Portal portal, boolean isLastOfBatch) {
+    runStatement(
+        isLastOfBatch,
+        () -> {
+          Result result = portal.execute(session);
+          if (result instanceof Result.Rows) {
+            describePortal(portal);
+          }
+          sendResult(result, FormatCodes.TEXT, Long.MAX_VALUE);
+        });
+  }
+
+  /** Waits for the next message first. A client sends Sync or Flush before it expects a result. */
+  void runExtended(Portal portal, long maxRowCount) {
+    runStatement(
+        input.peekMessage().type() == Message.SYNC,
+        () -> sendResult(portal.execute(session), portal.getResultFormats(), maxRowCount));
+  }
+
+  private void runStatement(boolean isLastOfBatch, Runnable statement) {
+    long startNanos = System.nanoTime();
+    boolean isSuccess = false;
+    try {
+      session.getTransaction().beginStatement(isLastOfBatch);
+      session.getCancellation().runCancellably(statement);
+      isSuccess = true;
+    } finally {
+      observer.recordRequest(REQUEST_NAME, System.nanoTime() - startNanos, isSuccess);
+    }
+  }
+
+  private void sendResult(Result result, FormatCodes formats, long maxRowCount) {
+    switch (result) {
+      case Result.Completion(String tag) -> sendCompletion(tag);
+      case Result.Rows rows -> {
+        long rowCount =
+            sendRows(
+                rows.stream().limitRows(maxRowCount),
+                Response.DATA_ROW,
+                new RowEncoder(rows.fields(), formats)::encodeRow);
+        if (rowCount == maxRowCount) {
+          output.writeMessage(Response.PORTAL_SUSPENDED);
+        } else {
+          sendCompletion(rows.command() + " " + rowCount);
+        }
+      }
+      case Result.CopyOut copy -> sendCopyData(copy);
+      case Result.CopyIn copy -> {
+        beginCopy(Response.COPY_IN, copy.columnCount());
+        output.flush();
+        sendCompletion("COPY " + copy.consumer().applyAsLong(new CopyChunks(input)));
+      }
+    }
+  }
+
+  private void sendCopyData(Result.CopyOut copy) {
+    List<Field> fields = copy.rows().fields();
+    var encoder = new CopyEncoder(copy.format());
+    beginCopy(Response.COPY_OUT, fields.size());
+    if (copy.format().hasHeader()) {
+      output.writeMessage(
+          Response.COPY_DATA,
+          body ->
+              encoder.encodeRow(
+                  SqlType.formatRow(fields.stream().map(Field::name).toArray()), body));
+    }
+    long rowCount = sendRows(copy.rows().stream(), Response.COPY_DATA, encoder::encodeRow);
+    output.writeMessage(Response.COPY_DONE);
+    sendCompletion("COPY " + rowCount);
+  }
+
+  /** The overall format and the format of every column are 0, which is text. */
+  private void beginCopy(Response response, int columnCount) {
+    output.writeMessage(
+        response,
+        body -> body.writeByte(0).writeShort(columnCount).writeZero(Short.BYTES * columnCount));
+  }
+
+  private long sendRows(
+      RowStream rows, Response response, BiConsumer<List<@Nullable Value>, ByteBuf> encoder) {
+    long rowCount = 0;
+    for (; rows.iterator().hasNext(); rowCount++) {
+      List<@Nullable Value> row = rows.iterator().next();
+      output.writeMessage(response, body -> encoder.accept(row, body));
+    }
+    return rowCount;
+  }
+
+  private void sendCompletion(String tag) {
+    if (tag.isEmpty()) {
+      output.writeMessage(Response.EMPTY_QUERY);
+    } else {
+      output.writeMessage(Response.COMMAND_COMPLETE, body -> MessageWriter.writeString(body, tag));
+    }
+  }
+}

@@ -1,0 +1,125 @@
+package dev.fdrepair.testkit.history;
+
+import com.google.common.base.Strings;
+import dev.fdrepair.core.ErrorCode;
+import dev.fdrepair.core.FdRepairException;
+import dev.fdrepair.rpc.ClusterDirectory;
+import dev.fdrepair.rpc.Role;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/** Connections to every node, each of which runs one request at a time. Thread-safe. */
+public final class JdbcConnectionPool implements AutoCloseable {
+  private static final int CONNECTIONS_PER_NODE = 16;
+
+  /** Longer than the server's request timeout, so it only ends a request to an unreachable node. */
+  private static final String TIMEOUT_OPTIONS = "?socketTimeout=35&loginTimeout=5";
+
+  private static final Duration QUEUE_TIMEOUT = Duration.ofSeconds(5);
+  private static final Executor RECONNECT_DELAY =
+      CompletableFuture.delayedExecutor(1, TimeUnit.SECONDS);
+
+  private final ClusterDirectory cluster;
+  private final BlockingQueue<Slot> idleSlots = new LinkedBlockingQueue<>();
+
+  /** A request on a connection that nothing else uses in the meantime. */
+  interface Request<T> {
+    T execute(Connection connection) throws SQLException;
+  }
+
+  public JdbcConnectionPool(ClusterDirectory cluster) {
+    this.cluster = cluster;
+    int nodeCount = cluster.readConfig().getNodeCount();
+    for (int index = 0; index < CONNECTIONS_PER_NODE * nodeCount; index++) {
+      idleSlots.add(new Slot(index % nodeCount));
+    }
+  }
+
+  /** Blocks. Throws OUTCOME_UNKNOWN only for SQLSTATE 40003 and for a connection that was lost. */
+  <T> T executeRequest(Request<T> request) {
+    Slot slot = takeSlot();
+    try {
+      return request.execute(slot.openConnection());
+    } catch (SQLException failure) {
+      throw new FdRepairException(
+          translateState(Strings.nullToEmpty(failure.getSQLState())), failure.toString(), failure);
+    } finally {
+      if (slot.isConnected()) {
+        idleSlots.add(slot);
+      } else {
+        RECONNECT_DELAY.execute(() -> idleSlots.add(slot));
+      }
+    }
+  }
+
+  @Override
+  public void close() throws SQLException {
+    for (Slot slot : idleSlots) {
+      if (slot.connection != null) {
+        slot.connection.close();
+      }
+    }
+  }
+
+  private Slot takeSlot() {
+    try {
+      Slot slot = idleSlots.poll(QUEUE_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS);
+      if (slot == null) {
+        throw new FdRepairException(ErrorCode.OVERLOADED, "every SQL connection is in use");
+      }
+      return slot;
+    } catch (InterruptedException interrupted) {
+      Thread.currentThread().interrupt();
+      throw FdRepairException.from(interrupted);
+    }
+  }
+
+  private static ErrorCode translateState(String sqlState) {
+    return switch (sqlState) {
+      case "40003", "08006" -> ErrorCode.OUTCOME_UNKNOWN;
+      case "40001" -> ErrorCode.UNAVAILABLE;
+      case "53000" -> ErrorCode.OVERLOADED;
+      case "58030" -> ErrorCode.IO_ERROR;
+      case "XX001" -> ErrorCode.CORRUPT_DATA;
+      default -> ErrorCode.INTERNAL;
+    };
+  }
+
+  private final class Slot {
+    private final int nodeId;
+    private @Nullable Connection connection;
+
+    Slot(int nodeId) {
+      this.nodeId = nodeId;
+    }
+
+    boolean isConnected() {
+      try {
+        return connection != null && !connection.isClosed();
+      } catch (SQLException _) {
+        return false;
+      }
+    }
+
+    Connection openConnection() {
+      try {
+        if (connection == null || connection.isClosed()) {
+          connection =
+              JdbcConnections.connect(
+                  cluster, JdbcConnections.getUrl(cluster, nodeId) + TIMEOUT_OPTIONS, Role.WRITER);
+        }
+        return connection;
+      } catch (SQLException failure) {
+        throw new FdRepairException(
+            ErrorCode.UNAVAILABLE, "cannot connect to node " + nodeId, failure);
+      }
+    }
+  }
+}
