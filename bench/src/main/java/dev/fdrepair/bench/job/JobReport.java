@@ -1,5 +1,7 @@
 package dev.fdrepair.bench.job;
 
+import dev.fdrepair.client.table.Table;
+import org.jspecify.annotations.Nullable;
 import com.google.common.collect.Maps;
 import dev.fdrepair.cli.ExitCodes;
 import dev.fdrepair.cli.result.PassJson;
@@ -15,7 +17,7 @@ import java.util.Locale;
 import java.util.Map;
 
 /** The figures of one run of the main job. */
-record JobReport(Setup setup, Measurement measurement, Checks checks) {
+record JobReport(Setup setup, Measurement measurement, @Nullable Checks checks) {
   record Setup(
       Map<String, String> workload, String table, int nodes, int cores, double loadSeconds) {}
 
@@ -25,6 +27,17 @@ record JobReport(Setup setup, Measurement measurement, Checks checks) {
 
   record Checks(
       long violations, double verifySeconds, long missingRows, long lostWrites, AuditCounts audit) {
+    String formatSummary() {
+      return String.format(
+          Locale.ROOT,
+          """
+          Verified in %.1f s: %,d violations, %,d missing rows, %,d lost writes
+          Audited %s
+          %s
+          """,
+          verifySeconds, violations, missingRows, lostWrites, audit.formatSummary(), isPassed() ? "All checks passed." : "A CHECK FAILED.");
+    }
+
     /** Whether the pass's time counts. */
     public boolean isPassed() {
       boolean isImproved =
@@ -42,7 +55,7 @@ record JobReport(Setup setup, Measurement measurement, Checks checks) {
     terminal.printResult(
         toJson(),
         String.join("\n", formatSummary(), formatPhases(), formatLatencies(), formatChecks()));
-    return checks.isPassed() ? ExitCodes.SUCCESS : ExitCodes.VIOLATIONS_FOUND;
+    return checks == null || checks.isPassed() ? ExitCodes.SUCCESS : ExitCodes.VIOLATIONS_FOUND;
   }
 
   private Map<String, Object> toJson() {
@@ -112,23 +125,11 @@ record JobReport(Setup setup, Measurement measurement, Checks checks) {
   }
 
   private String formatChecks() {
-    List<String> warmupTimes =
-        measurement.warmupSeconds().stream().map(TerminalText::formatSeconds).toList();
-    return String.format(
-        Locale.ROOT,
-        """
-        Verified in %.1f s: %,d violations, %,d missing rows, %,d lost writes
-        Audited %s
-        The pass took %.2f s%s. %s
-        """,
-        checks.verifySeconds(),
-        checks.violations(),
-        checks.missingRows(),
-        checks.lostWrites(),
-        checks.audit().formatSummary(),
-        measurement.seconds(),
+    List<String> warmupTimes = measurement.warmupSeconds().stream().map(TerminalText::formatSeconds).toList();
+    return "The pass took %s%s.\n%s".formatted(
+        TerminalText.formatSeconds(measurement.seconds()),
         warmupTimes.isEmpty() ? "" : ", after dry runs of " + String.join(", ", warmupTimes),
-        checks.isPassed() ? "All checks passed." : "A CHECK FAILED.");
+        checks == null ? "The result was not checked." : checks.formatSummary());
   }
 
   private PassStatistics getStatistics() {
