@@ -59,7 +59,9 @@ final class JobOptions {
           "Use a table that an earlier run with the same workload loaded, after undoing its pass.")
   boolean skipsLoad;
 
-  @Option(names = "--skip-checks", description = "Leave the result unchecked, for quick tuning runs.")
+  @Option(
+      names = "--skip-checks",
+      description = "Leave the result unchecked, for quick tuning runs.")
   boolean skipsChecks;
 
   PassOptions.Builder createPassOptions() {

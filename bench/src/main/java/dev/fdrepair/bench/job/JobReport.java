@@ -1,7 +1,5 @@
 package dev.fdrepair.bench.job;
 
-import dev.fdrepair.client.table.Table;
-import org.jspecify.annotations.Nullable;
 import com.google.common.collect.Maps;
 import dev.fdrepair.cli.ExitCodes;
 import dev.fdrepair.cli.result.PassJson;
@@ -15,6 +13,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** The figures of one run of the main job. */
 record JobReport(Setup setup, Measurement measurement, @Nullable Checks checks) {
@@ -35,7 +34,12 @@ record JobReport(Setup setup, Measurement measurement, @Nullable Checks checks) 
           Audited %s
           %s
           """,
-          verifySeconds, violations, missingRows, lostWrites, audit.formatSummary(), isPassed() ? "All checks passed." : "A CHECK FAILED.");
+          verifySeconds,
+          violations,
+          missingRows,
+          lostWrites,
+          audit.formatSummary(),
+          isPassed() ? "All checks passed." : "A CHECK FAILED.");
     }
 
     /** Whether the pass's time counts. */
@@ -125,11 +129,13 @@ record JobReport(Setup setup, Measurement measurement, @Nullable Checks checks) 
   }
 
   private String formatChecks() {
-    List<String> warmupTimes = measurement.warmupSeconds().stream().map(TerminalText::formatSeconds).toList();
-    return "The pass took %s%s.\n%s".formatted(
-        TerminalText.formatSeconds(measurement.seconds()),
-        warmupTimes.isEmpty() ? "" : ", after dry runs of " + String.join(", ", warmupTimes),
-        checks == null ? "The result was not checked." : checks.formatSummary());
+    List<String> warmupTimes =
+        measurement.warmupSeconds().stream().map(TerminalText::formatSeconds).toList();
+    return "The pass took %s%s.\n%s"
+        .formatted(
+            TerminalText.formatSeconds(measurement.seconds()),
+            warmupTimes.isEmpty() ? "" : ", after dry runs of " + String.join(", ", warmupTimes),
+            checks == null ? "The result was not checked." : checks.formatSummary());
   }
 
   private PassStatistics getStatistics() {

@@ -61,7 +61,10 @@ final class MainJob {
     var traffic = new LiveTraffic(table, workload);
     JobReport.Measurement measurement = measurePass(traffic);
     terminal.printNotice(PassText.formatPass(measurement.pass()).lines().findFirst().orElseThrow());
-    return new JobReport(setup, measurement, options.skipsChecks ? null : checkResult(table, traffic, measurement.pass()));
+    return new JobReport(
+        setup,
+        measurement,
+        options.skipsChecks ? null : checkResult(table, traffic, measurement.pass()));
   }
 
   void loadTable() {

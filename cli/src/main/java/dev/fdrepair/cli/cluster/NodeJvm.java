@@ -30,8 +30,6 @@ public final class NodeJvm {
   /** Below the size at which object references stop being compressed. */
   private static final long MAX_DEFAULT_HEAP_BYTES = 30L << 30;
 
-  private static final long MAX_INITIAL_HEAP_BYTES = 1L << 30;
-
   /** A smaller heap has short pauses under the serial collector, which needs no threads. */
   private static final long MIN_G1_HEAP_BYTES = 768L << 20;
 
@@ -91,14 +89,15 @@ public final class NodeJvm {
     }
     List<String> options = new ArrayList<>();
     options.add("-Xmx" + (heapBytes >> 20) + "m");
-    options.add("-Xms" + (Math.min(heapBytes / 4, MAX_INITIAL_HEAP_BYTES) >> 20) + "m");
     options.add("-XX:+UseCompactObjectHeaders");
     options.add("-XX:+ExitOnOutOfMemoryError");
     // A collection would otherwise write to a mapped statistics file, and stall on a busy disk.
     options.add("-XX:+PerfDisableSharedMem");
     if (heapBytes < MIN_G1_HEAP_BYTES) {
-      options.add("-XX:+UseSerialGC");
+      Collections.addAll(options, "-XX:+UseSerialGC", "-Xms" + ((heapBytes / 4) >> 20) + "m");
     } else {
+      // A heap that shrinks between passes is collected more often, and faulted in again.
+      options.add("-Xms" + (heapBytes >> 20) + "m");
       Collections.addAll(options, "-XX:+UseG1GC", "-XX:MaxGCPauseMillis=15");
       if (System.getProperty("os.name").equals("Linux")) {
         options.add("-XX:+UseTransparentHugePages");
@@ -114,7 +113,11 @@ public final class NodeJvm {
             + Math.max(MIN_PROCESSOR_COUNT, Math.ceilDiv(coreCount, localNodeCount));
     return localNodeCount > MAX_OPTIMIZED_NODES_PER_CORE * coreCount
         ? List.of(processorCount, "-XX:TieredStopAtLevel=1")
-        : List.of(processorCount);
+        : List.of(
+            processorCount,
+            // Less inlining shortens the compilation that competes with a process's first pass.
+            "-XX:FreqInlineSize=120",
+            "-XX:InlineSmallCode=1000");
   }
 
   /** A node uses the start-up cache that the launcher script has given to this process. */

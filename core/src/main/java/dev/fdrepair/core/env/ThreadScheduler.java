@@ -30,10 +30,11 @@ final class ThreadScheduler implements Scheduler {
   private final ExecutorService foregroundPool =
       Executors.newCachedThreadPool(createThreadFactory("foreground"));
   private final ExecutorService backgroundPool =
-      Executors.newCachedThreadPool(createThreadFactory("background"));
+      Executors.newCachedThreadPool(BackgroundThread::new);
 
   ThreadScheduler() {
     timerExecutor.setRemoveOnCancelPolicy(true);
+    timerExecutor.prestartCoreThread();
   }
 
   @Override
@@ -57,7 +58,7 @@ final class ThreadScheduler implements Scheduler {
   public Executor createSerialExecutor(String name) {
     return MoreExecutors.newSequentialExecutor(action -> {
       try {
-        foregroundPool.execute(action);
+        executeInForeground(action);
       } catch (RejectedExecutionException closed) {
         LOGGER.debug("Executor {} dropped an action after shutdown", name, closed);
       }
@@ -67,7 +68,7 @@ final class ThreadScheduler implements Scheduler {
   @Override
   public <T extends @Nullable Object> CompletableFuture<T> startTask(
       String name, Callable<T> task) {
-    return submitTask(foregroundPool, name, task);
+    return submitTask(this::executeInForeground, name, task);
   }
 
   @Override
@@ -98,6 +99,15 @@ final class ThreadScheduler implements Scheduler {
     timerExecutor.shutdownNow();
     foregroundPool.shutdownNow();
     backgroundPool.shutdownNow();
+  }
+
+  /** A pool thread that a background thread started would inherit its low priority. */
+  private void executeInForeground(Runnable action) {
+    if (Thread.currentThread() instanceof BackgroundThread) {
+      timerExecutor.execute(() -> foregroundPool.execute(action));
+    } else {
+      foregroundPool.execute(action);
+    }
   }
 
   private static <T extends @Nullable Object> CompletableFuture<T> submitTask(
@@ -135,5 +145,18 @@ final class ThreadScheduler implements Scheduler {
 
   private static ThreadFactory createThreadFactory(String name) {
     return Thread.ofPlatform().daemon().name(name + "-", 0).factory();
+  }
+
+  private static final class BackgroundThread extends Thread {
+    BackgroundThread(Runnable body) {
+      super(body, "background");
+      setDaemon(true);
+    }
+
+    @Override
+    public void run() {
+      ThreadPriorities.lowerCurrentThreadPriority();
+      super.run();
+    }
   }
 }

@@ -55,6 +55,12 @@ final class ChannelResources implements AutoCloseable {
     return trafficClass == TrafficClass.INTERACTIVE ? interactiveGroup : bulkGroup;
   }
 
+  /** Starts every thread now, so that none inherits the low priority of a background task. */
+  void startThreads() {
+    Stream.of(interactiveGroup, bulkGroup)
+        .forEach(group -> group.forEach(eventLoop -> eventLoop.execute(() -> {})));
+  }
+
   TrafficCounter getCounter(TrafficClass trafficClass) {
     return counters.computeIfAbsent(trafficClass, _ -> new TrafficCounter());
   }

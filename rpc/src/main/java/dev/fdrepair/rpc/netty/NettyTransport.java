@@ -147,6 +147,7 @@ public final class NettyTransport implements Transport {
   }
 
   private void startListening(int nodeId, Dispatcher dispatcher) {
+    resources.startThreads();
     NodeAddress address = getAddress(nodeId);
     SslContext tlsContext = resources.getServerTlsContext(address);
     var initializer =
