@@ -13,7 +13,7 @@ fsyncs and socket calls back to back, whatever the load.
 ## Measurements
 
 Three processes, each pinned to two cores, with six groups, 2,500 writes/s of 150 bytes and 1,000
-reads/s per node, open loop, generated in the process. Three alternating runs of 10 s, after 10 s of
+reads/s per node, open loop, from a throwaway driver in the process. Three alternating runs of 10 s, after 10 s of
 warm-up. The machine (32 EPYC cores, ext4) had a load average of 40 to 67, so p99 (17 to 82 ms) was
 noise. CPU is that of one node's executor, network and timer threads.
 

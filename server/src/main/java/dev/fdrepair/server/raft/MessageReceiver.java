@@ -1,5 +1,6 @@
 package dev.fdrepair.server.raft;
 
+import dev.fdrepair.core.ErrorCode;
 import dev.fdrepair.core.FdRepairException;
 import dev.fdrepair.server.files.FileStore;
 import dev.fdrepair.server.raft.proto.Append;
@@ -13,6 +14,7 @@ import io.microraft.impl.state.FollowerState;
 import io.microraft.impl.state.LeaderState;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -33,6 +35,8 @@ final class MessageReceiver {
 
   /** The newest message that waits for its files. */
   private @Nullable Envelope withheldMessage;
+
+  private Optional<String> diskFailure = Optional.empty();
 
   MessageReceiver(
       ReplicaParts<?> parts,
@@ -65,6 +69,11 @@ final class MessageReceiver {
     }
   }
 
+  /** Returns the disk error that currently keeps this replica from fetching its leader's files. */
+  Optional<String> getDiskFailure() {
+    return diskFailure;
+  }
+
   private void receiveStepDown(Envelope message) {
     if (message.getTerm() == node.state().term()) {
       clock.skipFailureTimeout();
@@ -92,6 +101,7 @@ final class MessageReceiver {
         return;
       }
     }
+    diskFailure = Optional.empty();
     deliverMessage(message);
   }
 
@@ -131,6 +141,8 @@ final class MessageReceiver {
     withheldMessage = null;
     if (failure == null) {
       redelivery.accept(message);
+    } else if (failure.getCode() == ErrorCode.IO_ERROR) {
+      diskFailure = Optional.of(failure.getMessage());
     } else {
       LOGGER.warn("{} cannot fetch its leader's files: {}", context.group(), failure.getMessage());
     }

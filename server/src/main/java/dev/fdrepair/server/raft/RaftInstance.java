@@ -114,14 +114,14 @@ final class RaftInstance<R> {
   GroupStatus getStatus() {
     RaftEndpoint leader = node.getLeaderEndpoint();
     Collection<RaftEndpoint> voters = node.state().votingMembers();
-    boolean isActive = isActive();
+    boolean isActive = isActive() && (isLeader() || receiver.getDiskFailure().isEmpty());
     return new GroupStatus(
         isActive ? ReplicaState.ACTIVE : ReplicaState.CATCHING_UP,
         node.state().term(),
         leader == null ? OptionalInt.empty() : OptionalInt.of(Endpoint.getReplica(leader).node()),
         isLeader(),
         voters.stream().map(voter -> Endpoint.getReplica(voter).node()).toList(),
-        isActive ? "" : "catching up with the other replicas");
+        isActive ? "" : receiver.getDiskFailure().orElse("catching up with the other replicas"));
   }
 
   boolean isActive() {
@@ -154,6 +154,7 @@ final class RaftInstance<R> {
         || node.getCommittedMembers().getLogIndex() > log.getSnapshot().getPosition()) {
       takeSnapshot();
     }
+    notifyStatusChange();
   }
 
   /** Takes a snapshot if an entry has been applied since the previous one. */

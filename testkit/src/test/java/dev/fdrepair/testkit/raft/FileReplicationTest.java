@@ -52,6 +52,7 @@ class FileReplicationTest {
 
     assertThat(cluster.replicas[2].commands).hasSize(1);
     assertThat(cluster.getStatus(2).leader()).hasValue(0);
+    assertThat(cluster.getStatus(2).detail()).contains("the disk of node 2 is full");
     assertThat(cluster.getStatus(0).term()).isEqualTo(term);
     cluster.disks[2].setCapacityBytes(Long.MAX_VALUE);
     cluster.assertConvergence();
