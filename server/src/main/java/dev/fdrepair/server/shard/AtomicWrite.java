@@ -6,11 +6,12 @@ import dev.fdrepair.core.Schema;
 import dev.fdrepair.core.Value;
 import dev.fdrepair.storage.TableStore;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,16 +26,19 @@ final class AtomicWrite {
   /** The rows as the accepted mutations leave them. An empty value is an absent row. */
   private final Map<List<Value>, Optional<List<@Nullable Value>>> pendingRows = new HashMap<>();
 
-  /** The columns to read: all if any mutation has a filter, otherwise none. */
+  /** The columns that the conditions test. The other cells of a pending row are not read. */
   private final List<Integer> readColumns;
 
   AtomicWrite(TableStore store, Schema schema, List<DecodedMutation> mutations) {
     this.store = store;
     this.schema = schema;
     this.mutations = mutations;
-    boolean hasFilter = mutations.stream().anyMatch(mutation -> mutation.condition() != null);
     this.readColumns =
-        hasFilter ? IntStream.range(0, schema.getColumnCount()).boxed().toList() : List.of();
+        mutations.stream()
+            .flatMap(mutation -> Stream.ofNullable(mutation.condition()))
+            .flatMap(RowFilter::streamColumns)
+            .distinct()
+            .toList();
   }
 
   WriteResponse execute(long position, long timeMillis) {
@@ -65,8 +69,7 @@ final class AtomicWrite {
   /** Records the mutation's effect for later conditions, or returns false if its own fails. */
   private boolean acceptMutation(DecodedMutation mutation) {
     Optional<List<@Nullable Value>> row =
-        pendingRows.computeIfAbsent(
-            mutation.key(), key -> Optional.ofNullable(store.getRow(key, readColumns)));
+        pendingRows.computeIfAbsent(mutation.key(), this::readRow);
     if (!isConditionMet(mutation, row)) {
       return false;
     }
@@ -76,6 +79,26 @@ final class AtomicWrite {
             ? Optional.empty()
             : Optional.of(getUpdatedRow(mutation, row)));
     return true;
+  }
+
+  private Optional<List<@Nullable Value>> readRow(List<Value> key) {
+    List<@Nullable Value> values = store.getRow(key, readColumns);
+    if (values == null) {
+      return Optional.empty();
+    }
+    List<@Nullable Value> row = createRow(key);
+    for (int i = 0; i < values.size(); i++) {
+      row.set(readColumns.get(i), values.get(i));
+    }
+    return Optional.of(row);
+  }
+
+  private List<@Nullable Value> createRow(List<Value> key) {
+    List<@Nullable Value> row = Arrays.<@Nullable Value>asList(new Value[schema.getColumnCount()]);
+    for (int i = 0; i < key.size(); i++) {
+      row.set(schema.keyColumns().get(i), key.get(i));
+    }
+    return row;
   }
 
   private static boolean isConditionMet(
@@ -89,16 +112,7 @@ final class AtomicWrite {
 
   private List<@Nullable Value> getUpdatedRow(
       DecodedMutation mutation, Optional<List<@Nullable Value>> row) {
-    List<@Nullable Value> cells = new ArrayList<>();
-    if (readColumns.isEmpty()) {
-      return cells;
-    }
-    for (int column : readColumns) {
-      cells.add(row.isPresent() ? row.get().get(column) : null);
-    }
-    for (int i = 0; i < mutation.key().size(); i++) {
-      cells.set(schema.keyColumns().get(i), mutation.key().get(i));
-    }
+    List<@Nullable Value> cells = row.orElseGet(() -> createRow(mutation.key()));
     mutation.cells().forEach(cell -> cells.set(cell.column(), cell.value()));
     return cells;
   }

@@ -35,7 +35,9 @@ final class OperationParticipant {
 
   private final TableStore store;
   private final RetainedOperations retained;
-  private OperationProgress latest;
+
+  /** Volatile, because any thread may call {@link #findInDoubtOperation}. */
+  private volatile OperationProgress latest;
 
   OperationParticipant(TableStore store, OperationProgress latest, StoredRetention retention) {
     this.store = store;

@@ -30,8 +30,10 @@ final class ParticipantService {
   }
 
   void registerHandlers(Dispatcher dispatcher) {
-    dispatcher.register(ShardOperations.APPEND_COMMAND, this::appendCommand);
-    dispatcher.register(ShardOperations.STAGE_UNDO, this::stageUndo);
+    dispatcher.register(
+        ShardOperations.APPEND_COMMAND, new SharedRequests<>(this::appendCommand)::handleRequest);
+    dispatcher.register(
+        ShardOperations.STAGE_UNDO, new SharedRequests<>(this::stageUndo)::handleRequest);
   }
 
   private CompletableFuture<Empty> stageUndo(StageUndoRequest request) {

@@ -9,6 +9,7 @@ import dev.fdrepair.core.table.ColumnVector;
 import dev.fdrepair.core.table.RowBatch;
 import java.util.BitSet;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** A validated filter, which is evaluated on one row or on a batch, column by column. Immutable. */
@@ -18,6 +19,9 @@ public sealed interface RowFilter {
 
   /** Removes from {@code rows} those rows of {@code batch} that do not match. */
   void retainMatchingRows(RowBatch batch, BitSet rows);
+
+  /** Returns the columns that the filter tests, possibly with repetitions. */
+  Stream<Integer> streamColumns();
 
   /** Compiles {@code expression}, or throws INVALID_INPUT or LIMIT_EXCEEDED. */
   static RowFilter compile(FilterExpression expression, Schema schema) {
@@ -49,6 +53,11 @@ public sealed interface RowFilter {
   /** Tests one column. On a batch, it tests each dictionary entry at most once. */
   record Term(int column, CellPredicate predicate) implements RowFilter {
     @Override
+    public Stream<Integer> streamColumns() {
+      return Stream.of(column);
+    }
+
+    @Override
     public boolean matchesRow(List<@Nullable Value> row) {
       return predicate.matches(row.get(column));
     }
@@ -74,6 +83,11 @@ public sealed interface RowFilter {
   /** Matches the rows that every operand matches. */
   record Conjunction(List<RowFilter> operands) implements RowFilter {
     @Override
+    public Stream<Integer> streamColumns() {
+      return operands.stream().flatMap(RowFilter::streamColumns);
+    }
+
+    @Override
     public boolean matchesRow(List<@Nullable Value> row) {
       return operands.stream().allMatch(operand -> operand.matchesRow(row));
     }
@@ -86,6 +100,11 @@ public sealed interface RowFilter {
 
   /** Matches the rows that at least one operand matches. */
   record Disjunction(List<RowFilter> operands) implements RowFilter {
+    @Override
+    public Stream<Integer> streamColumns() {
+      return operands.stream().flatMap(RowFilter::streamColumns);
+    }
+
     @Override
     public boolean matchesRow(List<@Nullable Value> row) {
       return operands.stream().anyMatch(operand -> operand.matchesRow(row));

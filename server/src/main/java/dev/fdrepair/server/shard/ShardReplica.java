@@ -62,7 +62,9 @@ final class ShardReplica {
 
   /** Calls {@code reader} on the Raft executor, at a time when {@code view} is up to date. */
   <T> CompletableFuture<T> readTable(ViewSelector view, Function<ShardTable, T> reader) {
-    return reportCorruption(readAfterBarrier(view, reader, NO_OPERATION));
+    return reportCorruption(
+        resolveKnownOperation(view)
+            .thenCompose(operationId -> readAfterBarrier(view, reader, operationId)));
   }
 
   /** Like {@link #readTable}, for the live table. */
@@ -84,20 +86,17 @@ final class ShardReplica {
   /** Validates, replicates and executes a write. */
   CompletableFuture<WriteResponse> writeRows(WriteRequest request, long timeMillis) {
     long tableId = request.getTableId();
-    ShardState state = stateMachine.getState();
-    if (state.isWriteBacklogFull(tableId) && group.getStatus().isLeader()) {
-      throw new FdRepairException(
-          ErrorCode.OVERLOADED, "compaction of " + group.getId() + " is behind its writes");
-    }
-    return state
-        .findSchema(tableId)
+    return stateMachine
+        .getState()
+        .findTable(tableId)
         .map(CompletableFuture::completedFuture)
-        .orElseGet(() -> readLiveTable(tableId, ShardTable::getSchema))
-        .thenCompose(schema -> {
-          var _ = DecodedMutation.decodeAll(request, schema);
-          return proposeWrite(
-              WriteCommand.newBuilder().setRequest(request).setTimeMillis(timeMillis).build());
-        });
+        .orElseGet(() -> readLiveTable(tableId, Function.identity()))
+        .thenAccept(table -> admitWrite(table, request))
+        .thenCompose(_ -> resolveKnownOperation(selectLiveTable(tableId)))
+        .thenCompose(operationId ->
+            proposeWrite(
+                WriteCommand.newBuilder().setRequest(request).setTimeMillis(timeMillis),
+                operationId));
   }
 
   /** Appends {@code command}. The future fails if the state machine rejects it. */
@@ -149,16 +148,36 @@ final class ShardReplica {
         .thenCompose(operationId -> readAfterBarrier(view, reader, operationId));
   }
 
-  private CompletableFuture<WriteResponse> proposeWrite(WriteCommand write) {
+  private void admitWrite(ShardTable table, WriteRequest request) {
+    var _ = DecodedMutation.decodeAll(request, table.getSchema());
+    if (table.store().isWriteBacklogFull() && group.getStatus().isLeader()) {
+      throw new FdRepairException(
+          ErrorCode.OVERLOADED, "compaction of " + group.getId() + " is behind its writes");
+    }
+  }
+
+  private CompletableFuture<WriteResponse> proposeWrite(
+      WriteCommand.Builder write, long undecidedOperationId) {
+    write.setUndecidedOperationId(undecidedOperationId);
     return proposeCommand(ShardCommand.newBuilder().setWrite(write), List.of())
         .thenCompose(result -> {
           if (result instanceof CommandResult.DecisionRequired required) {
             return resolveOperation(required.operation())
-                .thenCompose(operationId ->
-                    proposeWrite(write.toBuilder().setUndecidedOperationId(operationId).build()));
+                .thenCompose(operationId -> proposeWrite(write, operationId));
           }
           return CompletableFuture.completedFuture(((CommandResult.Written) result).response());
         });
+  }
+
+  /** Saves a Raft round trip if the leader already knows that it is prepared. */
+  private CompletableFuture<Long> resolveKnownOperation(ViewSelector view) {
+    return stateMachine
+        .getState()
+        .findTable(view.getTableId())
+        .flatMap(table -> table.findInDoubtOperation(view, NO_OPERATION))
+        .filter(_ -> group.getStatus().isLeader())
+        .map(this::resolveOperation)
+        .orElseGet(() -> CompletableFuture.completedFuture(NO_OPERATION));
   }
 
   /** Applies the operation's decision if there is one, and yields the operation's id. */

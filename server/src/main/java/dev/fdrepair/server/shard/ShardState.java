@@ -29,8 +29,7 @@ import java.util.function.Function;
 
 /**
  * The replicated state of one shard: a deterministic function of its commands. It knows nothing of
- * Raft. Only {@link #findSchema} and {@link #isWriteBacklogFull} may be called outside the shard's
- * Raft executor.
+ * Raft. Only {@link #findTable} may be called outside the shard's Raft executor.
  */
 final class ShardState implements AutoCloseable {
   /** The version of {@link ShardCommand} and of {@link ShardManifest}. */
@@ -76,13 +75,8 @@ final class ShardState implements AutoCloseable {
     return table;
   }
 
-  Optional<Schema> findSchema(long tableId) {
-    return Optional.ofNullable(tables.get(tableId)).map(ShardTable::getSchema);
-  }
-
-  boolean isWriteBacklogFull(long tableId) {
-    ShardTable table = tables.get(tableId);
-    return table != null && table.store().isWriteBacklogFull();
+  Optional<ShardTable> findTable(long tableId) {
+    return Optional.ofNullable(tables.get(tableId));
   }
 
   boolean isAnyOperationOpen() {

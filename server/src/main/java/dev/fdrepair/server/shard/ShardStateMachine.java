@@ -2,6 +2,7 @@ package dev.fdrepair.server.shard;
 
 import com.google.protobuf.ByteString;
 import dev.fdrepair.client.controller.Schemas;
+import dev.fdrepair.core.FdRepairException;
 import dev.fdrepair.core.env.Environment;
 import dev.fdrepair.core.env.Futures;
 import dev.fdrepair.rpc.Messages;
@@ -47,9 +48,18 @@ final class ShardStateMachine implements StateMachine<CommandResult> {
   }
 
   @Override
-  public CommandResult apply(long position, ByteString command) {
+  public CommandResult apply(long position, ByteString entry) {
+    ShardCommand command;
     try {
-      return state.applyCommand(position, Messages.parseMessage(ShardCommand.parser(), command));
+      command = Messages.parseMessage(ShardCommand.parser(), entry);
+    } catch (FdRepairException failure) {
+      // A request at the parser's nesting limit exceeds it inside a command, on every replica
+      // alike.
+      return new CommandResult.Rejected(failure.getCode(), failure.getMessage());
+    }
+
+    try {
+      return state.applyCommand(position, command);
     } catch (CorruptFileException failure) {
       group.reportCorruptFile(failure.getFileName());
       throw failure;

@@ -15,7 +15,7 @@ import dev.fdrepair.storage.TableSnapshot;
 import dev.fdrepair.storage.TableStore;
 import java.util.Optional;
 
-/** One table on one replica. Only the shard's Raft executor may use {@code participant}. */
+/** One table on one replica. Only the shard's Raft executor may change it. */
 record ShardTable(TableFiles files, TableStore store, OperationParticipant participant) {
   /** Opens a checkpointed table, or an empty one if {@code stored} has no store manifest. */
   static ShardTable open(TableFiles files, FileListener listener, StoredTable stored) {
