@@ -12,13 +12,10 @@ import org.slf4j.LoggerFactory;
 
 /** Collects logged errors, each of which is a bug that no client may have seen. */
 final class ErrorLogCollector extends AppenderBase<ILoggingEvent> implements AutoCloseable {
-  /**
-   * The Raft library logs these consequences of injected faults as errors. The last is the retry of
-   * a transfer that has already ended.
-   */
+  /** The Raft library logs these consequences of injected faults as errors. */
   private static final Pattern INJECTED_FAULT =
       Pattern.compile(
-          "No space left|ProcessKilledError|CorruptFileException|terminating after a fatal failure|the replica has stopped|no leadership transfer state");
+          "No space left|ProcessKilledError|CorruptFileException|terminating after a fatal failure|the replica has stopped");
 
   private final Logger productLogger = (Logger) LoggerFactory.getLogger("dev.fdrepair");
   private final Logger raftLogger = (Logger) LoggerFactory.getLogger("io.microraft");

@@ -1,0 +1,41 @@
+# Coordinating a pass
+
+## Problem
+
+A pass over 10 million rows has a budget of 2.5 s, so its fixed cost must be tens of milliseconds. At
+400 nodes the coordinator must notice a lost node quickly, and yet must not restart the pass whenever
+one of 400 JVMs pauses.
+
+## Detecting completion and loss
+
+| Option | Result |
+|---|---|
+| One long RPC per worker | A lost response or a power loss goes unnoticed until a timeout as long as the pass. Not built |
+| Job state in the node heartbeats | Completion waits for the next heartbeat, 250 ms to 1 s. Not built |
+| **One long poll per worker, renewed every 400 ms** | The result arrives at once, a closed connection shows a crash at once, and the same poll is the worker's lease and the progress report |
+
+The silence timeout is 5 s and grows with each attempt. A fixed one would restart a pass for ever on a
+machine whose pauses exceed it.
+
+## Where a shard is read
+
+The first assignment balanced shards over all caught-up replicas. It was removed before it ran:
+followers learn of a commit up to 0.7 s late, which would have been the pass's largest fixed cost.
+Shards are read on their leaders. Preferred leaders are even, and from five nodes on the two shards of
+one leader have no follower in common, so after a loss the busiest node has three shards, not four.
+
+Reading on the leader first meant that the leader also had to stage. One election during a pass, after
+a pause of about two seconds on any node, failed that worker with `NOT_LEADER` at the very end and
+repeated the whole pass. Now the worker writes the patch anyway and the new leader fetches it.
+`PassCoordinationTest` pauses a node for 4 s in mid-pass and expects one attempt.
+
+## What is not done
+
+A lost node restarts the computation from the beginning, because there are no checkpoints. So does a
+change of the controller's leader, although the workers are unharmed: the new leader could adopt the
+running job if the job's id and assignment were in the attempt's record.
+
+## Fixed cost
+
+A pass makes four controller commits (open, attempt, decide, close), four commits on each shard in
+parallel (marker, stage, prepare, finish) and two calls to each worker.
