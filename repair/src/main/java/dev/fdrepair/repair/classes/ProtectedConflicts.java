@@ -103,7 +103,7 @@ public final class ProtectedConflicts {
   private Stream<Witness> streamWitnesses(Rule rule, Violations violations) {
     return violations.localGroups().stream()
         .filter(group -> group.determinant().rules().contains(rule))
-        .filter(group -> group.summary().getColumn(rule.dependent()).isViolated())
+        .filter(group -> group.summary().isViolated(rule.dependent()))
         .flatMap(group ->
             Arrays.stream(group.rows()).mapToObj(row -> createWitness(rule, group.key(), row)));
   }

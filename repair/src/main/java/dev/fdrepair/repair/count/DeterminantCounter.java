@@ -2,10 +2,12 @@ package dev.fdrepair.repair.count;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Lists;
 import dev.fdrepair.core.rules.Rule;
 import dev.fdrepair.repair.count.CountMessage.Answer;
 import dev.fdrepair.repair.count.CountMessage.Delivery;
 import dev.fdrepair.repair.count.CountMessage.Fetch;
+import dev.fdrepair.repair.count.CountMessage.Lookup;
 import dev.fdrepair.repair.count.CountMessage.PartialSummary;
 import dev.fdrepair.repair.count.CountMessage.Probe;
 import dev.fdrepair.repair.count.CountMessage.Request;
@@ -30,6 +32,9 @@ import org.jspecify.annotations.Nullable;
  * share no mutable state, so each step runs for all of them in parallel.
  */
 final class DeterminantCounter {
+  /** The changes of a chunk are added up while their objects are still in the CPU cache. */
+  private static final int CHANGES_PER_CHUNK = 512;
+
   private final Determinant determinant;
   private final GroupingContext context;
   private final ScreenedKeys screenedKeys = new ScreenedKeys();
@@ -42,7 +47,7 @@ final class DeterminantCounter {
   private final SplitCounter splitCounter;
 
   // The state of the current call.
-  private List<Request> queuedRequests = new ArrayList<>();
+  private List<Request> unscreenedRequests = new ArrayList<>();
   private @Nullable Requester requester;
   private RowSelector selector = RowSelector.selectAllRows();
 
@@ -76,63 +81,56 @@ final class DeterminantCounter {
       int[] rows = scanner.findRows(projection, keyHashes::contains);
       var updates = new UpdateBuilder(context);
       updates.addTuples(scanner.groupRows(projection, context.getTallyFormat(), rows), rowLists);
-      queuedRequests.addAll(updates.buildUpdates());
+      updates.buildUpdates().forEach(this::submitRequest);
     }
   }
 
-  void queueChanges(List<RowChange> changes) {
+  void submitChanges(List<RowChange> changes) {
     BitSet columns = context.getProjection().getColumns();
-    var updates = new UpdateBuilder(context);
-    updates.moveRows(
-        changes.stream().filter(change -> change.columns().intersects(columns)).toList(), rowLists);
-    queuedRequests.addAll(updates.buildUpdates());
+    List<RowChange> relevantChanges =
+        changes.stream().filter(change -> change.columns().intersects(columns)).toList();
+    for (List<RowChange> chunk : Lists.partition(relevantChanges, CHANGES_PER_CHUNK)) {
+      var updates = new UpdateBuilder(context);
+      updates.moveRows(chunk, rowLists);
+      updates.buildUpdates().forEach(this::submitRequest);
+    }
   }
 
-  /** Queues the keys of {@code batch} that this determinant's index serves. */
-  void queueLookups(LookupBatch batch) {
+  /** Looks up the keys of {@code batch} that this determinant's index serves. */
+  void submitLookups(LookupBatch batch) {
     List<Grouping> groupings = batch.getGroupings();
     int[] groupingNumbers =
         IntStream.range(0, groupings.size())
             .filter(number -> determinant.grouping().subsumes(groupings.get(number)))
             .toArray();
     requester = new Requester(context, batch, groupingNumbers);
-    queuedRequests.addAll(requester.getLookups());
+    requester.getLookups().forEach(this::submitRequest);
   }
 
-  void queueRowRequest(GroupKey key) {
-    queuedRequests.add(new RowRequest(Tuple.ofKey(key.values())));
+  void submitRowRequest(GroupKey key) {
+    submitRequest(new RowRequest(Tuple.ofKey(key.values())));
   }
 
-  /** Returns the key hashes of the queued requests that no index covers. */
-  LongSet findUnscreenedKeys() {
+  /** Returns the key hashes of the submitted requests that wait for an index. */
+  LongSet listUnscreenedKeys() {
     return LongOpenHashSet.toSet(
-        queuedRequests.stream()
-            .mapToLong(request -> context.hashKey(request.key()))
-            .filter(keyHash -> !screenedKeys.isScreened(keyHash)));
+        unscreenedRequests.stream().mapToLong(request -> context.hashKey(request.key())));
   }
 
-  /** Starts the first phase. */
-  void sendQueuedRequests() {
-    for (Request request : queuedRequests) {
-      long keyHash = context.hashKey(request.key());
-      boolean isSplit = splitKeyHashes.contains(keyHash);
-      if (isSplit && request instanceof Update update) {
-        splitCounter.scatterUpdate(update, keyHash);
-      } else if (resolver.hasGroup(request.key())) {
-        resolver.handleRequest(request);
-      } else {
-        context.sendMessage(context.getOwner(keyHash), isSplit ? request : new Unrouted(request));
-      }
-    }
-    queuedRequests = new ArrayList<>();
+  /** Sends the requests that waited for an index. */
+  void resubmitRequests() {
+    List<Request> requests = unscreenedRequests;
+    unscreenedRequests = new ArrayList<>();
+    requests.forEach(this::submitRequest);
   }
 
   /** Handles the messages of the last round. */
   void receiveMessages() {
-    List<Request> unroutedRequests = new ArrayList<>();
+    List<Lookup> unroutedLookups = new ArrayList<>();
     context.receiveMessages((message, sender) -> {
       switch (message) {
-        case Unrouted unrouted -> unroutedRequests.add(unrouted.request());
+        case Unrouted(Lookup lookup) -> unroutedLookups.add(lookup);
+        case Unrouted(Request request) -> owner.routeRequest(request);
         case Request request -> resolver.handleRequest(request);
         case Fetch fetch -> holder.queueFetch(fetch, sender);
         case Probe probe ->
@@ -145,7 +143,7 @@ final class DeterminantCounter {
       }
     });
     holder.answerQueuedMessages();
-    owner.routeRequests(unroutedRequests);
+    unroutedLookups.forEach(owner::routeRequest);
     splitCounter.sendPartialSummaries();
   }
 
@@ -168,45 +166,58 @@ final class DeterminantCounter {
     if (rules.isEmpty()) {
       return;
     }
-    for (ResolvedGroup group : resolver.findViolatingGroups()) {
-      GroupSummary summary = group.getSummary(context);
+    resolver.visitViolatingGroups((key, group) -> {
       boolean isSelected = false;
       for (Rule rule : rules) {
-        if (summary.getColumn(rule.dependent()).isViolated()) {
+        if (group.getSummary(context).isViolated(rule.dependent())) {
           groupCountsByRule[rule.index()]++;
           isSelected = true;
         }
       }
       if (isSelected) {
-        deliverGroup(group, summary);
+        deliverGroup(key, group);
       }
-    }
+    });
   }
 
   /** Starts the second phase for the groups that have a row request. */
   void deliverRequestedGroups() {
     selector = RowSelector.selectAllRows();
-    resolver
-        .drainRequestedGroups()
-        .forEach(group -> deliverGroup(group, group.getSummary(context)));
+    resolver.drainRequestedGroups(this::deliverGroup);
   }
 
   List<GroupRows> drainDeliveredGroups() {
     return collector.drainGroups(determinant);
   }
 
-  private void deliverGroup(ResolvedGroup group, GroupSummary summary) {
+  /** Writes a request into the first round of the first phase. */
+  private void submitRequest(Request request) {
+    long keyHash = context.hashKey(request.key());
+    boolean isSplit = splitKeyHashes.contains(keyHash);
+    if (!screenedKeys.isScreened(keyHash)) {
+      unscreenedRequests.add(request);
+    } else if (isSplit && request instanceof Update update) {
+      splitCounter.scatterUpdate(update, keyHash);
+    } else if (resolver.hasGroup(request.key())) {
+      resolver.handleRequest(request);
+    } else {
+      context.sendMessage(context.getOwner(keyHash), isSplit ? request : new Unrouted(request));
+    }
+  }
+
+  private void deliverGroup(Tuple key, ResolvedGroup group) {
+    GroupSummary summary = group.getSummary(context);
     SummaryCodec codec = context.getSummaryCodec();
     List<Integer> columns = context.getValueColumns();
     switch (group) {
       case VariantGroup variants ->
           startDelivery(
-              group.getKey(),
+              key,
               codec.encodeForHolder(summary, columns),
-              variants.selectAddresses(values -> selector.isSelected(summary, values)));
+              variants.selectAddresses(
+                  values -> selector.isSelected(summary, context.getValueColumns(), values)));
       case SplitGroup _ ->
-          broadcastMessage(
-              new SplitDelivery(group.getKey(), codec.encodeSummary(summary, columns)));
+          broadcastMessage(new SplitDelivery(key, codec.encodeSummary(summary, columns)));
     }
   }
 
@@ -217,7 +228,8 @@ final class DeterminantCounter {
         delivery.key(),
         delivery.summary(),
         splitCounter.selectAddresses(
-            delivery.key(), values -> selector.isSelected(summary, values)));
+            delivery.key(),
+            values -> selector.isSelected(summary, context.getValueColumns(), values)));
   }
 
   private void startDelivery(Tuple key, byte[] summary, List<RowAddress> addresses) {

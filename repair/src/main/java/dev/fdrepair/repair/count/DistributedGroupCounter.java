@@ -52,7 +52,7 @@ public final class DistributedGroupCounter implements GroupCounter {
 
   @Override
   public Violations findViolations(Collection<Integer> columns, RowSelection selection) {
-    sendRequests();
+    submitChanges();
     boolean hasMessages = channels.stream().anyMatch(Channel::hasOutgoingMessages);
     if (isTrueOnAnyWorker(hasMessages)) {
       runPhase();
@@ -70,6 +70,7 @@ public final class DistributedGroupCounter implements GroupCounter {
 
   @Override
   public List<GroupSummary> lookUpGroups(List<GroupKey> keys) {
+    screenSnapshot();
     var batch = new LookupBatch(worker.exchange(), keys);
     List<Grouping> groupings = batch.getGroupings();
     List<Integer> unindexedNumbers =
@@ -78,8 +79,8 @@ public final class DistributedGroupCounter implements GroupCounter {
             .boxed()
             .toList();
     if (unindexedNumbers.size() < groupings.size()) {
-      worker.runInParallel(counters, counter -> counter.queueLookups(batch));
-      sendRequests();
+      worker.runInParallel(counters, counter -> counter.submitLookups(batch));
+      submitChanges();
       runPhase();
       worker.runInParallel(counters, DeterminantCounter::answerLookups);
       runPhase();
@@ -93,6 +94,7 @@ public final class DistributedGroupCounter implements GroupCounter {
 
   @Override
   public List<GroupRows> findGroupRows(Collection<GroupKey> keys) {
+    screenSnapshot();
     if (!isTrueOnAnyWorker(!keys.isEmpty())) {
       return List.of();
     }
@@ -100,9 +102,9 @@ public final class DistributedGroupCounter implements GroupCounter {
     for (GroupKey key : keys) {
       int determinantIndex = groupings.indexOf(key.grouping());
       checkArgument(determinantIndex >= 0, "no determinant has the grouping %s", key.grouping());
-      counters.get(determinantIndex).queueRowRequest(key);
+      counters.get(determinantIndex).submitRowRequest(key);
     }
-    sendRequests();
+    submitChanges();
     runPhase();
     worker.runInParallel(counters, DeterminantCounter::deliverRequestedGroups);
     return collectDeliveredRows();
@@ -113,15 +115,14 @@ public final class DistributedGroupCounter implements GroupCounter {
         determinant, new GroupingContext(worker, determinant.grouping(), tallyFormat));
   }
 
-  /** Writes the first phase's first round: the queued requests and the table's changes. */
-  private void sendRequests() {
+  /** Completes the first phase's first round with the table's changes. */
+  private void submitChanges() {
     Indexer readyIndexer = getIndexer();
     List<RowChange> changes = RowChange.groupByRow(worker.table().drainChanges());
     if (!changes.isEmpty()) {
-      worker.runInParallel(counters, counter -> counter.queueChanges(changes));
+      worker.runInParallel(counters, counter -> counter.submitChanges(changes));
     }
     readyIndexer.screenRequestedKeys();
-    worker.runInParallel(counters, DeterminantCounter::sendQueuedRequests);
   }
 
   /** Screens the snapshot on the first call. */

@@ -55,6 +55,10 @@ final class GroupingContext {
     return tallyFormat;
   }
 
+  MessageCodec getMessageCodec() {
+    return messageCodec;
+  }
+
   SummaryCodec getSummaryCodec() {
     return summaryCodec;
   }

@@ -73,10 +73,11 @@ final class Indexer {
     addIndexes(coverages, screen.screenAllRows(listProjections(coverages)));
   }
 
-  /** Screens the keys of all workers' queued requests that no index covers yet. */
+  /** Screens the keys of all workers' requests that wait for an index, and sends those requests. */
   void screenRequestedKeys() {
     if (!coversAllKeys) {
-      screenKeys(worker.mapInParallel(counters, DeterminantCounter::findUnscreenedKeys));
+      screenKeys(worker.mapInParallel(counters, DeterminantCounter::listUnscreenedKeys));
+      worker.runInParallel(counters, DeterminantCounter::resubmitRequests);
     }
   }
 

@@ -59,21 +59,8 @@ final class KeyOwner {
     }
   }
 
-  /** Routes all requests of one call. Lookups go last, so that they see every update. */
-  void routeRequests(List<Request> requests) {
-    for (Request request : requests) {
-      if (!(request instanceof Lookup)) {
-        routeRequest(request);
-      }
-    }
-    for (Request request : requests) {
-      if (request instanceof Lookup) {
-        routeRequest(request);
-      }
-    }
-  }
-
-  private void routeRequest(Request request) {
+  /** A round's lookups must be routed after its other requests, which may assign a resolver. */
+  void routeRequest(Request request) {
     long keyHash = context.hashKey(request.key());
     int screenNumber = screenedKeys.findScreenNumber(keyHash);
     ProjectionIndex index = screenedKeys.getIndex(screenNumber);

@@ -167,7 +167,7 @@ final class MessageCodec {
     writer.writeByteString(summary);
   }
 
-  private void writeVariantDelta(MessageWriter writer, VariantDelta delta) {
+  void writeVariantDelta(MessageWriter writer, VariantDelta delta) {
     delta.values().writeTo(writer);
     tallyFormat.writeTally(writer, delta.tally());
     writer.writeBoolean(delta.address() != null);
@@ -176,7 +176,7 @@ final class MessageCodec {
     }
   }
 
-  private VariantDelta readVariantDelta(MessageReader reader) {
+  VariantDelta readVariantDelta(MessageReader reader) {
     return new VariantDelta(
         Tuple.readFrom(reader),
         tallyFormat.readTally(reader),

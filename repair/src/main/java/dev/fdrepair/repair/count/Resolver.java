@@ -12,8 +12,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.function.Function;
-import java.util.stream.Stream;
+import java.util.function.BiConsumer;
 
 /**
  * The resolver's role for one grouping: it keeps the exact counts of its groups. Lookups and row
@@ -21,10 +20,10 @@ import java.util.stream.Stream;
  */
 final class Resolver {
   private final GroupingContext context;
-  private final Map<Tuple, ResolvedGroup> groups = new HashMap<>();
+  private final Map<Tuple, StoredGroup> groups = new HashMap<>();
 
   /** The groups that violated a rule when they were last checked, or have changed since. */
-  private List<ResolvedGroup> suspects = new ArrayList<>();
+  private List<StoredGroup> suspects = new ArrayList<>();
 
   private final List<Lookup> pendingLookups = new ArrayList<>();
   private final Set<Tuple> pendingRowRequests = new LinkedHashSet<>();
@@ -39,27 +38,24 @@ final class Resolver {
 
   void handleRequest(Request request) {
     switch (request) {
-      case Update update -> {
-        var group = (VariantGroup) getGroupForChange(update.key(), VariantGroup::new);
-        update.deltas().forEach(group::addDelta);
-      }
+      case Update update ->
+          getGroupForChange(update.key()).addDeltas(update.deltas(), context.getMessageCodec());
       case Lookup lookup -> pendingLookups.add(lookup);
       case RowRequest(Tuple key) -> pendingRowRequests.add(key);
     }
   }
 
   void handlePartialSummary(PartialSummary part, int sender) {
-    var group = (SplitGroup) getGroupForChange(part.key(), SplitGroup::new);
-    group.replacePart(
-        sender, context.getSummaryCodec().decodeSummary(part.summary(), context.getValueColumns()));
+    getGroupForChange(part.key())
+        .replacePart(
+            sender,
+            context.getSummaryCodec().decodeSummary(part.summary(), context.getValueColumns()));
   }
 
   /** Answers the pending lookups, whose grouping numbers refer to {@code callGroupings}. */
   void answerLookups(List<Grouping> callGroupings) {
     for (Lookup lookup : pendingLookups) {
-      ResolvedGroup group = groups.get(lookup.key());
-      GroupSummary summary =
-          (group == null ? new VariantGroup(lookup.key()) : group).getSummary(context);
+      GroupSummary summary = loadGroup(lookup.key()).getSummary(context);
       List<Integer> columns = callGroupings.get(lookup.groupingNumber()).getValueColumns();
       byte[] encoded = context.getSummaryCodec().encodeSummary(summary, columns);
       context.sendMessage(lookup.requester(), new Answer(lookup.lookupId(), encoded));
@@ -67,33 +63,37 @@ final class Resolver {
     pendingLookups.clear();
   }
 
-  /** Returns the existing groups of the pending row requests, and forgets the requests. */
-  List<ResolvedGroup> drainRequestedGroups() {
-    List<ResolvedGroup> requested =
-        pendingRowRequests.stream().flatMap(key -> Stream.ofNullable(groups.get(key))).toList();
+  /** Visits the key and the group of each pending row request, and forgets the requests. */
+  void drainRequestedGroups(BiConsumer<Tuple, ResolvedGroup> visitor) {
+    pendingRowRequests.forEach(key -> visitor.accept(key, loadGroup(key)));
     pendingRowRequests.clear();
-    return requested;
   }
 
-  /** Returns the groups that are violated in any value column. */
-  List<ResolvedGroup> findViolatingGroups() {
-    List<ResolvedGroup> violating = new ArrayList<>();
-    for (ResolvedGroup group : suspects) {
-      if (group.isViolated(context)) {
-        violating.add(group);
-      } else {
-        group.markConsistent();
+  /** Visits the groups that are violated in any value column. */
+  void visitViolatingGroups(BiConsumer<Tuple, ResolvedGroup> visitor) {
+    List<StoredGroup> violating = new ArrayList<>();
+    for (StoredGroup stored : suspects) {
+      ResolvedGroup group = stored.loadGroup(context.getMessageCodec());
+      stored.setSuspect(group.isViolated(context));
+      if (stored.isSuspect()) {
+        violating.add(stored);
+        visitor.accept(stored.getKey(), group);
       }
     }
     suspects = violating;
-    return List.copyOf(violating);
   }
 
-  private ResolvedGroup getGroupForChange(Tuple key, Function<Tuple, ResolvedGroup> factory) {
-    ResolvedGroup group = groups.computeIfAbsent(key, factory);
-    if (group.markSuspect()) {
-      suspects.add(group);
+  private ResolvedGroup loadGroup(Tuple key) {
+    StoredGroup stored = groups.get(key);
+    return stored == null ? new VariantGroup() : stored.loadGroup(context.getMessageCodec());
+  }
+
+  private StoredGroup getGroupForChange(Tuple key) {
+    StoredGroup stored = groups.computeIfAbsent(key, StoredGroup::new);
+    if (!stored.isSuspect()) {
+      stored.setSuspect(true);
+      suspects.add(stored);
     }
-    return group;
+    return stored;
   }
 }

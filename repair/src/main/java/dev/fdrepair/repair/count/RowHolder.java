@@ -65,7 +65,7 @@ final class RowHolder {
 
   private void answerProbe(Probe probe, List<Integer> columns, RowCells cells) {
     Lookup lookup = probe.lookup();
-    var group = new VariantGroup(lookup.key());
+    var group = new VariantGroup();
     if (context.readKey(cells).equals(lookup.key())) {
       group.addDelta(new VariantDelta(Tuple.ofCells(cells, columns), probe.tally(), null));
     }

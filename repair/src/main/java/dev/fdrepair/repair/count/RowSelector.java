@@ -11,14 +11,13 @@ record RowSelector(BitSet columns, RowSelection selection) {
     return new RowSelector(new BitSet(), RowSelection.ALL);
   }
 
-  boolean isSelected(GroupSummary summary, Tuple values) {
+  boolean isSelected(GroupSummary summary, List<Integer> valueColumns, Tuple values) {
     if (selection == RowSelection.ALL) {
       return true;
     }
-    List<ColumnSummary> summaries = summary.columns();
-    @Nullable Value[] cells = values.decodeCells(summaries.size());
+    @Nullable Value[] cells = values.decodeCells(valueColumns.size());
     for (int position = 0; position < cells.length; position++) {
-      int column = summaries.get(position).column();
+      int column = valueColumns.get(position);
       if (columns.get(column) && summary.isDissenting(column, cells[position])) {
         return true;
       }

@@ -38,7 +38,7 @@ final class SplitCounter {
   /** Applies an update of this worker's rows, and sends each value's change to its counter. */
   void scatterUpdate(Update update, long keyHash) {
     VariantGroup localVariants =
-        localVariantsByKey.computeIfAbsent(update.key(), VariantGroup::new);
+        localVariantsByKey.computeIfAbsent(update.key(), _ -> new VariantGroup());
     List<ValueHistogram> changes = createHistograms();
     for (VariantDelta delta : update.deltas()) {
       localVariants.addDelta(delta);

@@ -4,31 +4,32 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** A split group at its owner: the summaries of disjoint sets of values, one for each worker. */
-final class SplitGroup extends ResolvedGroup {
+final class SplitGroup implements ResolvedGroup {
   private final Map<Integer, GroupSummary> partsByWorker = new HashMap<>();
-
-  SplitGroup(Tuple key) {
-    super(key);
-  }
+  private @Nullable GroupSummary cachedSummary;
 
   void replacePart(int worker, GroupSummary part) {
     partsByWorker.put(worker, part);
+    cachedSummary = null;
   }
 
   @Override
-  boolean isLarge() {
-    return true;
-  }
-
-  @Override
-  boolean isViolated(GroupingContext context) {
+  public boolean isViolated(GroupingContext context) {
     return getSummary(context).columns().stream().anyMatch(ColumnSummary::isViolated);
   }
 
   @Override
-  GroupSummary computeSummary(GroupingContext context) {
+  public GroupSummary getSummary(GroupingContext context) {
+    if (cachedSummary == null) {
+      cachedSummary = mergeParts(context);
+    }
+    return cachedSummary;
+  }
+
+  private GroupSummary mergeParts(GroupingContext context) {
     return new GroupSummary(
         partsByWorker.values().stream().mapToLong(GroupSummary::rowCount).sum(),
         partsByWorker.values().stream().mapToLong(GroupSummary::weight).sum(),

@@ -5,6 +5,7 @@ import dev.fdrepair.repair.table.RowCells;
 import dev.fdrepair.repair.wire.MessageReader;
 import dev.fdrepair.repair.wire.MessageWriter;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Encodes a {@link GroupSummary}: its row count and weight, then for each column a layout tag and
@@ -56,17 +57,16 @@ final class SummaryCodec {
     var reader = new MessageReader(encoded);
     long rowCount = reader.readVarint();
     long weight = readWeight(reader, rowCount);
-    var summaries = new ColumnSummary[columns.size()];
-    for (int position = 0; position < summaries.length; position++) {
-      int column = columns.get(position);
-      summaries[position] =
-          switch (reader.readInt()) {
-            case UNIFORM -> ColumnSummary.ofUniform(column, reader.readValue(), rowCount, weight);
-            case IMPLIED -> ColumnSummary.ofUniform(column, row.getValue(column), rowCount, weight);
-            default -> readCompleteColumn(reader, column);
-          };
+    @Nullable ColumnSummary[] mixedColumns = new ColumnSummary[columns.size()];
+    @Nullable Value[] uniformValues = new Value[columns.size()];
+    for (int position = 0; position < mixedColumns.length; position++) {
+      switch (reader.readInt()) {
+        case UNIFORM -> uniformValues[position] = reader.readValue();
+        case IMPLIED -> uniformValues[position] = row.getValue(columns.get(position));
+        default -> mixedColumns[position] = readCompleteColumn(reader, columns.get(position));
+      }
     }
-    return new GroupSummary(rowCount, weight, List.of(summaries));
+    return new GroupSummary(rowCount, weight, columns, mixedColumns, uniformValues);
   }
 
   private byte[] encodeColumns(GroupSummary summary, List<Integer> columns, int uniformLayout) {

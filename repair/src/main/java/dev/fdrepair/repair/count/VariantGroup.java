@@ -16,11 +16,12 @@ import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** A group as its distinct tuples of values, each with a tally and the addresses of its rows. */
-final class VariantGroup extends ResolvedGroup {
-  private static final int MAX_SMALL_VARIANT_COUNT = 8;
+final class VariantGroup implements ResolvedGroup {
+  private static final int MAX_LINEAR_SEARCH_SIZE = 8;
 
   private final List<Variant> variants = new ArrayList<>(2);
   private @Nullable Map<Tuple, Variant> variantsByValues;
+  private @Nullable GroupSummary cachedSummary;
 
   private static final class Variant {
     final Tuple values;
@@ -35,11 +36,8 @@ final class VariantGroup extends ResolvedGroup {
     }
   }
 
-  VariantGroup(Tuple key) {
-    super(key);
-  }
-
   void addDelta(VariantDelta delta) {
+    cachedSummary = null;
     Variant variant = findVariant(delta.values());
     if (variant == null) {
       variant = new Variant(delta.values(), delta.tally());
@@ -67,12 +65,7 @@ final class VariantGroup extends ResolvedGroup {
   }
 
   @Override
-  boolean isLarge() {
-    return variants.size() > MAX_SMALL_VARIANT_COUNT;
-  }
-
-  @Override
-  boolean isViolated(GroupingContext context) {
+  public boolean isViolated(GroupingContext context) {
     removeEmptyVariants(context.getTallyFormat());
     int heldVariantCount = 0;
     for (Variant variant : variants) {
@@ -84,8 +77,11 @@ final class VariantGroup extends ResolvedGroup {
   }
 
   @Override
-  GroupSummary computeSummary(GroupingContext context) {
-    return summarizeVariants(context.getValueColumns(), context.getTallyFormat());
+  public GroupSummary getSummary(GroupingContext context) {
+    if (cachedSummary == null) {
+      cachedSummary = summarizeVariants(context.getValueColumns(), context.getTallyFormat());
+    }
+    return cachedSummary;
   }
 
   /** Summarizes variants whose tuples hold the cells of {@code columns}. */
@@ -97,18 +93,19 @@ final class VariantGroup extends ResolvedGroup {
       total = total.addTally(variant.tally);
       cellsByVariant.add(variant.values.decodeCells(columns.size()));
     }
-    var summaries = new ColumnSummary[columns.size()];
-    for (int position = 0; position < summaries.length; position++) {
+    @Nullable ColumnSummary[] mixedColumns = new ColumnSummary[columns.size()];
+    for (int position = 0; position < mixedColumns.length; position++) {
       int column = columns.get(position);
-      if (isUniform(cellsByVariant, position) && !format.getPreferredColumns().contains(column)) {
-        Value value = total.rowCount() == 0 ? null : cellsByVariant.getFirst()[position];
-        summaries[position] =
-            ColumnSummary.ofUniform(column, value, total.rowCount(), total.weight());
-      } else {
-        summaries[position] = countValues(cellsByVariant, position).summarizeColumn(column, format);
+      if (!isUniform(cellsByVariant, position) || format.getPreferredColumns().contains(column)) {
+        mixedColumns[position] =
+            countValues(cellsByVariant, position).summarizeColumn(column, format);
       }
     }
-    return new GroupSummary(total.rowCount(), total.weight(), List.of(summaries));
+    @Nullable Value[] uniformValues = new Value[columns.size()];
+    if (total.rowCount() > 0) {
+      uniformValues = cellsByVariant.getFirst();
+    }
+    return new GroupSummary(total.rowCount(), total.weight(), columns, mixedColumns, uniformValues);
   }
 
   private void removeEmptyVariants(TallyFormat format) {
@@ -137,7 +134,7 @@ final class VariantGroup extends ResolvedGroup {
   }
 
   private @Nullable Variant findVariant(Tuple values) {
-    if (!isLarge()) {
+    if (variants.size() <= MAX_LINEAR_SEARCH_SIZE) {
       for (Variant variant : variants) {
         if (variant.values.equals(values)) {
           return variant;

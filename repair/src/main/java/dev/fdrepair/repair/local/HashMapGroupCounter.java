@@ -70,9 +70,7 @@ public final class HashMapGroupCounter implements GroupCounter {
       for (GroupKey key : getGroups(determinant.grouping()).keySet()) {
         GroupSummary summary = getSummary(key);
         List<Rule> violatedRules =
-            rules.stream()
-                .filter(rule -> summary.getColumn(rule.dependent()).isViolated())
-                .toList();
+            rules.stream().filter(rule -> summary.isViolated(rule.dependent())).toList();
         violatedRules.forEach(rule -> groupCounts[rule.index()]++);
         IntPredicate isSelected =
             row -> selection == RowSelection.ALL || isDissenting(row, summary, violatedRules);

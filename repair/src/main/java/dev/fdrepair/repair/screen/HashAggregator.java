@@ -1,6 +1,5 @@
 package dev.fdrepair.repair.screen;
 
-import dev.fdrepair.repair.screen.RowHasher.RowRange;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
@@ -38,10 +37,12 @@ final class HashAggregator {
 
   /** Returns the sorted entries, or null if there are more than {@link #MAX_ENTRY_COUNT}. */
   @Nullable Entries aggregateRows(Worker worker, Projection projection) {
-    var hasher = RowHasher.forTuples(worker, projection, RowRange.ofAll(sources.rows()));
-    while (hasher.hashNextBlock()) {
-      if (!addBlock(hasher)) {
-        return null;
+    for (RowRange range : RowRange.splitByBatch(worker.table().getSnapshot(), sources.rows())) {
+      var hasher = RowHasher.forTuples(worker, projection, range);
+      while (hasher.hashNextBlock()) {
+        if (!addBlock(hasher)) {
+          return null;
+        }
       }
     }
     return sortEntries();

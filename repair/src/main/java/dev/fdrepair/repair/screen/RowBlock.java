@@ -7,10 +7,15 @@ import org.jspecify.annotations.Nullable;
 final class RowBlock {
   static final int MAX_ROW_COUNT = 4_096;
 
-  private final int[] batchRows = new int[MAX_ROW_COUNT];
-  private final int[] codes = new int[MAX_ROW_COUNT];
+  private final int[] batchRows;
+  private final int[] codes;
   private int rowCount;
   private @Nullable ColumnVector lastReadColumn;
+
+  RowBlock(int capacity) {
+    batchRows = new int[capacity];
+    codes = new int[capacity];
+  }
 
   /**
    * Selects as many of the ascending {@code rows[start..end)} as fit.
@@ -19,7 +24,7 @@ final class RowBlock {
    */
   void selectRows(int[] rows, int start, int end, int batchFirstRow) {
     lastReadColumn = null;
-    rowCount = Math.min(end - start, MAX_ROW_COUNT);
+    rowCount = Math.min(end - start, codes.length);
     for (int i = 0; i < rowCount; i++) {
       batchRows[i] = rows[start + i] - batchFirstRow;
     }

@@ -3,11 +3,9 @@ package dev.fdrepair.repair.screen;
 import dev.fdrepair.core.Hashes;
 import dev.fdrepair.core.rules.Condition;
 import dev.fdrepair.core.table.RowBatch;
-import dev.fdrepair.repair.table.Snapshot;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.function.Function;
 import java.util.stream.LongStream;
 
 /**
@@ -22,40 +20,41 @@ final class RowHasher {
 
   private final Worker worker;
   private final Projection projection;
-  private final int[] rows;
-  private final int end;
-  private final RowBlock block = new RowBlock();
-  private final long[] keyHashes = new long[RowBlock.MAX_ROW_COUNT];
-  private final long[] fingerprints = new long[RowBlock.MAX_ROW_COUNT];
-  private final long[] cellHashes = new long[RowBlock.MAX_ROW_COUNT];
-  private final IntArrayList excludedIndexes = new IntArrayList();
+  private final RowRange range;
   private final boolean computesFingerprints;
+  private final RowBlock block;
+  private final long[] keyHashes;
+  private final long[] fingerprints;
+  private final long[] cellHashes;
+  private final IntArrayList excludedIndexes = new IntArrayList();
   private final List<long[]> excludedCellHashes;
-  private List<ColumnHasher> keyHashers = List.of();
-  private List<ColumnHasher> conditionHashers = List.of();
-  private List<ColumnHasher> secondKeyHashers = List.of();
-  private List<ColumnHasher> valueHashers = List.of();
+  private final List<ColumnHasher> keyHashers;
+  private final List<ColumnHasher> conditionHashers;
+  private final List<ColumnHasher> secondKeyHashers;
+  private final List<ColumnHasher> valueHashers;
   private int blockStart;
   private int blockEnd;
-  private int batchEnd;
-
-  /** The rows at the indexes {@code [start, end)} of an ascending array. */
-  record RowRange(int[] rows, int start, int end) {
-    static RowRange ofAll(int[] rows) {
-      return new RowRange(rows, 0, rows.length);
-    }
-  }
 
   private RowHasher(
       Worker worker, Projection projection, RowRange range, boolean computesFingerprints) {
     this.worker = worker;
     this.projection = projection;
+    this.range = range;
     this.computesFingerprints = computesFingerprints;
-    rows = range.rows();
-    end = range.end();
+    int capacity = Math.min(range.getRowCount(), RowBlock.MAX_ROW_COUNT);
+    block = new RowBlock(capacity);
+    keyHashes = new long[capacity];
+    fingerprints = new long[capacity];
+    cellHashes = new long[capacity];
     blockEnd = range.start();
-    batchEnd = range.start();
-    excludedCellHashes = projection.keyColumns().stream().map(this::hashExcludedCells).toList();
+    List<Integer> keyColumns = projection.keyColumns();
+    excludedCellHashes = keyColumns.stream().map(this::hashExcludedCells).toList();
+    keyHashers = openHashers(keyColumns);
+    conditionHashers =
+        openHashers(projection.conditions().stream().map(Condition::column).toList());
+    secondKeyHashers =
+        computesFingerprints ? keyColumns.stream().map(this::openSecondHasher).toList() : List.of();
+    valueHashers = computesFingerprints ? openHashers(projection.valueColumns()) : List.of();
   }
 
   static RowHasher forKeys(Worker worker, Projection projection, RowRange range) {
@@ -69,18 +68,11 @@ final class RowHasher {
   /** Hashes the next block, or returns false if no row is left. */
   boolean hashNextBlock() {
     blockStart = blockEnd;
-    if (blockStart == end) {
+    if (blockStart == range.end()) {
       return false;
     }
-    Snapshot snapshot = worker.table().getSnapshot();
-    int batchIndex = snapshot.findBatchIndex(rows[blockStart]);
-    if (blockStart == batchEnd) {
-      int batchStart = findSource(snapshot.getFirstRow(batchIndex));
-      int nextBatchStart = findSource(snapshot.getFirstRow(batchIndex + 1));
-      batchEnd = Math.min(end, nextBatchStart);
-      openBatch(batchIndex, nextBatchStart - batchStart);
-    }
-    block.selectRows(rows, blockStart, batchEnd, snapshot.getFirstRow(batchIndex));
+    int batchFirstRow = worker.table().getSnapshot().getFirstRow(range.batchIndex());
+    block.selectRows(range.rows(), blockStart, range.end(), batchFirstRow);
     blockEnd = blockStart + block.getRowCount();
     hashBlock(block.getRowCount());
     return true;
@@ -105,30 +97,17 @@ final class RowHasher {
     return fingerprints;
   }
 
-  /** Returns the first source whose row is at least {@code row}. */
-  private int findSource(int row) {
-    int index = Arrays.binarySearch(rows, row);
-    return index < 0 ? -index - 1 : index;
+  private List<ColumnHasher> openHashers(List<Integer> columns) {
+    return columns.stream()
+        .map(column ->
+            worker.hashCache().openHasher(range.batchIndex(), column, range.getRowCount()))
+        .toList();
   }
 
-  /** {@code cellCount} includes the rows of other ranges, which share the cached hashes. */
-  private void openBatch(int batchIndex, int cellCount) {
-    Function<Integer, ColumnHasher> cellHasher =
-        column -> worker.hashCache().openHasher(batchIndex, column, cellCount);
-    keyHashers = projection.keyColumns().stream().map(cellHasher).toList();
-    conditionHashers =
-        projection.conditions().stream().map(Condition::column).map(cellHasher).toList();
-    if (computesFingerprints) {
-      RowBatch batch = worker.table().getSnapshot().getBatch(batchIndex);
-      Function<Integer, ColumnHasher> secondHasher =
-          column ->
-              ColumnHasher.create(
-                  batch.getColumn(column),
-                  worker.keySpace().getSecondSeed(column),
-                  batchEnd - blockStart);
-      secondKeyHashers = projection.keyColumns().stream().map(secondHasher).toList();
-      valueHashers = projection.valueColumns().stream().map(cellHasher).toList();
-    }
+  private ColumnHasher openSecondHasher(int column) {
+    RowBatch batch = worker.table().getSnapshot().getBatch(range.batchIndex());
+    return ColumnHasher.create(
+        batch.getColumn(column), worker.keySpace().getSecondSeed(column), range.getRowCount());
   }
 
   private void hashBlock(int rowCount) {

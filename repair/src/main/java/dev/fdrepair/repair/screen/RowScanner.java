@@ -1,6 +1,5 @@
 package dev.fdrepair.repair.screen;
 
-import dev.fdrepair.repair.screen.RowHasher.RowRange;
 import dev.fdrepair.repair.table.Snapshot;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
@@ -39,27 +38,31 @@ public final class RowScanner {
   /** Returns the indexes of the ascending {@code rows} whose key hash satisfies the filter. */
   int[] findSources(Projection projection, int[] rows, LongPredicate keyFilter) {
     var sources = new IntArrayList();
-    var hasher = RowHasher.forKeys(worker, projection, RowRange.ofAll(rows));
-    while (hasher.hashNextBlock()) {
-      long[] keyHashes = hasher.getKeyHashes();
-      for (int i = 0; i < hasher.getBlockSize(); i++) {
-        if (keyHashes[i] != RowHasher.EXCLUDED && keyFilter.test(keyHashes[i])) {
-          sources.add(hasher.getBlockStart() + i);
-        }
-      }
-    }
+    visitKeyBlocks(
+        projection,
+        rows,
+        hasher -> {
+          long[] keyHashes = hasher.getKeyHashes();
+          for (int i = 0; i < hasher.getBlockSize(); i++) {
+            if (keyHashes[i] != RowHasher.EXCLUDED && keyFilter.test(keyHashes[i])) {
+              sources.add(hasher.getBlockStart() + i);
+            }
+          }
+        });
     return sources.toIntArray();
   }
 
   /** Returns the snapshot key hashes of the ascending {@code rows}. */
   public LongSet hashKeys(Projection projection, int[] rows) {
     var distinctHashes = new LongOpenHashSet();
-    var hasher = RowHasher.forKeys(worker, projection, RowRange.ofAll(rows));
-    while (hasher.hashNextBlock()) {
-      for (int i = 0; i < hasher.getBlockSize(); i++) {
-        distinctHashes.add(hasher.getKeyHashes()[i]);
-      }
-    }
+    visitKeyBlocks(
+        projection,
+        rows,
+        hasher -> {
+          for (int i = 0; i < hasher.getBlockSize(); i++) {
+            distinctHashes.add(hasher.getKeyHashes()[i]);
+          }
+        });
     distinctHashes.remove(RowHasher.EXCLUDED);
     return distinctHashes;
   }
@@ -97,6 +100,15 @@ public final class RowScanner {
       }
     }
     return new SortAggregator(sources).aggregateRows(worker, projection, 1).getFirst();
+  }
+
+  private void visitKeyBlocks(Projection projection, int[] rows, Consumer<RowHasher> visitor) {
+    for (RowRange range : RowRange.splitByBatch(worker.table().getSnapshot(), rows)) {
+      var hasher = RowHasher.forKeys(worker, projection, range);
+      while (hasher.hashNextBlock()) {
+        visitor.accept(hasher);
+      }
+    }
   }
 
   private boolean mayHaveFewTuples(Projection projection, RowSet sources) {

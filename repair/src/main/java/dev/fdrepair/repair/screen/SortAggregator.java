@@ -1,8 +1,8 @@
 package dev.fdrepair.repair.screen;
 
-import dev.fdrepair.repair.screen.RowHasher.RowRange;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 
 /**
@@ -27,18 +27,18 @@ final class SortAggregator {
    * Returns the sorted entries of each <em>slice</em>. A tuple's fingerprint selects its slice, so
    * the slices can be aggregated, and then screened, in parallel.
    *
-   * @param sliceCount a power of two
+   * @param sliceCount a power of two; with 1, all work stays on the calling thread
    */
   List<Entries> aggregateRows(Worker worker, Projection projection, int sliceCount) {
     List<Integer> slices = IntStream.range(0, sliceCount).boxed().toList();
-    worker.runInParallel(
-        slices,
-        part -> {
-          int start = (int) ((long) nextSources.length * part / sliceCount);
-          int end = (int) (nextSources.length * (part + 1L) / sliceCount);
-          hashRows(
-              RowHasher.forTuples(worker, projection, new RowRange(sources.rows(), start, end)));
-        });
+    List<RowRange> batches = RowRange.splitByBatch(worker.table().getSnapshot(), sources.rows());
+    Consumer<RowRange> hashBatch =
+        range -> hashRows(RowHasher.forTuples(worker, projection, range));
+    if (sliceCount == 1) {
+      batches.forEach(hashBatch);
+    } else {
+      worker.runInParallel(batches, hashBatch);
+    }
     return worker.mapInParallel(slices, slice -> aggregateSlice(listSources(slice, sliceCount)));
   }
 
