@@ -32,6 +32,10 @@ data, which ends the exposure about a minute after the loss.
   run. Reports are now refreshed until the replica has caught up.
 - **Every rebuild caused an election,** since the new replica also took a new term. A leader now adds
   a replica only once it runs, and a replica that the current leader does not know keeps the term.
+- **A learner can hold the greatest log,** if the leader that sent it uncommitted entries then gets an
+  old disk. No voter could reach that log, and the learner could not campaign: 2 of 2,100 seeds hung.
+  Ignoring learners is safe only if no entry before a promotion commits with the learner's help, so
+  the leader now drains its writes before it promotes.
 
 ## A data-loss bug that the guard did not cover
 

@@ -106,24 +106,28 @@ final class LogStore implements RaftStore, AutoCloseable {
     return log.getWrittenBytes() > MAX_LOG_BYTES;
   }
 
-  /** Returns what the stale-disk guard of another replica needs to know about this log. */
-  Report.Builder createReport() {
-    return Report.newBuilder()
-        .setTerm(metadata.getTerm())
-        .setLogEnd(getLogEnd())
-        .setMemberListPosition(getSnapshot().getMemberList().getPosition())
-        .addAllVoterNodes(getPossibleVoterNodes());
+  /**
+   * Returns what a stale-disk guard needs to know about this log. The end of a learner's log is
+   * omitted: no commit depends on it, and no candidate might be able to reach it.
+   */
+  Report.Builder createReport(ReplicaId owner) {
+    List<Member> voters = getPossibleVoters();
+    Report.Builder report =
+        Report.newBuilder()
+            .setTerm(metadata.getTerm())
+            .setMemberListPosition(getSnapshot().getMemberList().getPosition())
+            .addAllVoterNodes(voters.stream().map(Member::getNode).toList());
+    return voters.contains(owner.toMessage()) ? report.setLogEnd(getLogEnd()) : report;
   }
 
-  /** Returns the nodes that vote under the snapshot's member list or under a later one. */
-  private List<Integer> getPossibleVoterNodes() {
+  /** Returns the voters of the snapshot's member list and of all later ones. */
+  private List<Member> getPossibleVoters() {
     Stream<MemberList> laterLists =
         getEntries().stream()
             .filter(Entry::hasMemberChange)
             .map(entry -> entry.getMemberChange().getNewList());
     return Stream.concat(Stream.of(getSnapshot().getMemberList()), laterLists)
         .flatMap(list -> list.getVotersList().stream())
-        .map(Member::getNode)
         .distinct()
         .toList();
   }

@@ -28,7 +28,7 @@ final class MembershipReconciler {
 
   private final ReplicaParts<?> parts;
   private final RaftNodeImpl node;
-  private final LeadershipTransfer leadershipTransfer;
+  private final WriteDrain writeDrain;
 
   /** A follower has caught up if it has what was committed at the previous reconciliation. */
   private long catchUpPosition = Long.MAX_VALUE;
@@ -38,11 +38,10 @@ final class MembershipReconciler {
   /** A replica joins only once it runs, so that it need not assume that it was a member before. */
   private final Set<RaftEndpoint> startedReplicas = new HashSet<>();
 
-  MembershipReconciler(
-      ReplicaParts<?> parts, RaftNodeImpl node, LeadershipTransfer leadershipTransfer) {
+  MembershipReconciler(ReplicaParts<?> parts, RaftNodeImpl node, WriteDrain writeDrain) {
     this.parts = parts;
     this.node = node;
-    this.leadershipTransfer = leadershipTransfer;
+    this.writeDrain = writeDrain;
     this.lastTransferNanos = parts.context().getNanoTime() - MIN_TRANSFER_INTERVAL.toNanos();
   }
 
@@ -65,7 +64,7 @@ final class MembershipReconciler {
         .filter(member -> isPlacementStale || !isResponsive(member))
         .forEach(member ->
             parts.peers().probeNode(Endpoint.getReplica(member).node(), this::recordReport));
-    if (!isPlacementStale && !isChangeUncommitted() && !leadershipTransfer.isRunning()) {
+    if (!isPlacementStale && !isChangeUncommitted() && !writeDrain.isRunning()) {
       takeNextStep(placed);
     }
     catchUpPosition = node.state().commitIndex();
@@ -93,11 +92,11 @@ final class MembershipReconciler {
     Optional<RaftEndpoint> successor = findSuccessor(placed);
     if (successor.isPresent()) {
       lastTransferNanos = parts.context().getNanoTime();
-      leadershipTransfer.start(successor.get());
+      writeDrain.transferLeadership(successor.get());
     } else if (removable.isPresent()) {
       changeMembership(removable.get(), MembershipChangeMode.REMOVE_MEMBER);
     } else if (promotable.isPresent()) {
-      changeMembership(promotable.get(), MembershipChangeMode.ADD_OR_PROMOTE_TO_FOLLOWER);
+      writeDrain.promoteLearner(promotable.get());
     } else if (addable.isPresent()) {
       changeMembership(addable.get(), MembershipChangeMode.ADD_LEARNER);
     }

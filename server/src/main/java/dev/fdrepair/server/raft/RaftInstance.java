@@ -42,7 +42,7 @@ final class RaftInstance<R> {
   private final RaftNodeImpl node;
   private final MessageReceiver receiver;
   private final Proposer<R> proposer;
-  private final LeadershipTransfer leadershipTransfer;
+  private final WriteDrain writeDrain;
   private final MembershipReconciler reconciler;
   private boolean isCaughtUp;
 
@@ -69,8 +69,8 @@ final class RaftInstance<R> {
     this.node = createNode();
     this.receiver = new MessageReceiver(parts, node, clock, guard, this::receiveMessage);
     this.proposer = new Proposer<>(parts.context(), node);
-    this.leadershipTransfer = new LeadershipTransfer(parts.context(), node, sender);
-    this.reconciler = new MembershipReconciler(parts, node, leadershipTransfer);
+    this.writeDrain = new WriteDrain(parts.context(), node, sender);
+    this.reconciler = new MembershipReconciler(parts, node, writeDrain);
   }
 
   /** Restores the state machine and starts to take part in the group. */
@@ -99,8 +99,8 @@ final class RaftInstance<R> {
   void proposeBatch(List<Proposal<R>> proposals) {
     if (!isLeader()) {
       Proposal.failAll(proposals, parts.context().createNotLeaderError());
-    } else if (leadershipTransfer.isRunning()) {
-      leadershipTransfer.deferAction(() -> proposeBatch(proposals));
+    } else if (writeDrain.isRunning()) {
+      writeDrain.deferAction(() -> proposeBatch(proposals));
     } else {
       proposer.appendBatch(proposals);
     }

@@ -118,7 +118,7 @@ final class ReplicaLifecycle<R> implements RaftInstance.Listener {
       throw new FdRepairException(
           ErrorCode.UNAVAILABLE, "cannot open the log of " + context.group());
     }
-    Report.Builder report = log.createReport();
+    Report.Builder report = log.createReport(parts.id());
     if (phase instanceof Running<R>(var instance)) {
       instance.completeReport(report);
     }
@@ -186,7 +186,8 @@ final class ReplicaLifecycle<R> implements RaftInstance.Listener {
     canDiscardLog = false;
     phase =
         new AwaitingReports<>(
-            openLog, new StaleDiskGuard(context, parts.peers(), openLog.createReport().build()));
+            openLog,
+            new StaleDiskGuard(context, parts.peers(), openLog.createReport(parts.id()).build()));
     runMaintenance();
   }
 

@@ -4,9 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.fdrepair.server.raft.Placement;
 import dev.fdrepair.server.raft.ReplicaState;
+import dev.fdrepair.testkit.sim.SimulatedDisk;
 import dev.fdrepair.testkit.sim.SimulatedProcess;
 import java.nio.file.Path;
 import java.util.Arrays;
+import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -70,6 +72,23 @@ class PlacementChangeTest {
     cluster.runForSeconds(15);
 
     assertThat(cluster.replicas[3].commands).isEqualTo(cluster.acknowledgedCommands);
+  }
+
+  @Test
+  void uncommittedEntriesThatOnlyALearnerHasDoNotBlockAnElection() {
+    cluster.processes[1].kill();
+    Placement placement = cluster.initialPlacement.replaceReplica(1, 3);
+    cluster.awaitResult(cluster.announcePlacement(0, placement));
+    cluster.waitUntil(() -> cluster.replicas[3].commands.equals(cluster.acknowledgedCommands));
+    SimulatedDisk oldDisk = cluster.disks[0].copy();
+    cluster.processes[2].kill();
+    var _ = cluster.proposeCommand(0);
+    cluster.runForSeconds(2);
+    cluster.processes[0].kill();
+    cluster.disks[0] = oldDisk;
+    List.of(0, 2).forEach(cluster::startNode);
+
+    cluster.assertConvergence(placement);
   }
 
   @Test
