@@ -14,6 +14,7 @@ import dev.fdrepair.repair.classes.ProtectedConflicts;
 import dev.fdrepair.repair.count.GroupCounter;
 import dev.fdrepair.repair.count.RowSelection;
 import dev.fdrepair.repair.count.Violations;
+import dev.fdrepair.repair.inference.InferenceContext;
 import dev.fdrepair.repair.inference.InferenceStage;
 import dev.fdrepair.repair.table.TouchedCells;
 import dev.fdrepair.repair.table.WorkingTable;
@@ -62,7 +63,9 @@ public final class RepairPass {
     List<Condition> placeholders = List.of();
     if (options.policy() == RepairPolicy.GUARDED) {
       context.phaseListener().accept("inference");
-      placeholders = InferenceStage.repairRows(table, counter, exchange, context.scheduler());
+      placeholders =
+          InferenceStage.repairRows(
+              new InferenceContext(table, counter, exchange, context.scheduler()), violations);
     }
     context.phaseListener().accept("classes");
     switch (options.policy()) {

@@ -36,6 +36,26 @@ class InferenceTest {
   }
 
   @Test
+  void addressOfAnotherPhoneIsRewrittenAndThePhoneStays() {
+    var table =
+        new TextTable("phone street zip", "phone -> street, zip")
+            .addRows("555 Oak 20002")
+            .addRows(2, _ -> "555 Elm 10001")
+            .addRows(3, _ -> "777 Oak 20002");
+    assertThat(table.repairRows(GUARDED)).containsOnlyKeys("0 street=Elm vote", "0 zip=10001 vote");
+  }
+
+  @Test
+  void partOfACompositeKeyIsRecovered() {
+    var table =
+        new TextTable("zip status a b c", "zip, status -> a, b, c")
+            .addRows("Z0 married 10 10 10")
+            .addRows(
+                600, i -> "Z" + i / 6 + (i % 2 == 0 ? " single 10 10 10" : " married 25 25 25"));
+    assertThat(table.repairRows(GUARDED)).containsOnlyKeys("0 status=single key_recovery");
+  }
+
+  @Test
   void protectedKeyIsNotRecovered() {
     assertThat(
             createCustomers("protect customer", "C3 name7 born7 mail7 city7").repairRows(GUARDED))

@@ -17,8 +17,8 @@ final class HypothesisBuilder {
 
   /**
    * Returns the row after {@code move} and the edits that make it agree with all of its groups.
-   * Returns null if the move may not edit its cells, or takes values from a group that the row then
-   * leaves.
+   * Returns null if the move may not edit its cells, recovers a key that no row has, or takes
+   * values from a group that the row then leaves.
    */
   @Nullable Hypothesis buildHypothesis(Move move) {
     Hypothesis hypothesis = applyMove(move);
@@ -37,8 +37,13 @@ final class HypothesisBuilder {
     switch (move) {
       case Move.AdoptValues(List<Conflict> conflicts) ->
           conflicts.forEach(conflict -> adoptValue(hypothesis, conflict));
-      case Move.RecoverKey(Conflict conflict, int column, Value value) ->
-          hypothesis.addEdit(new Edit(column, value, conflict));
+      case Move.RecoverKey(Conflict conflict, int column, Value value) -> {
+        hypothesis.addEdit(new Edit(column, value, conflict));
+        Group group = hypothesis.findGroup(conflict.getDeterminant());
+        if (group == null || (group.isKnown() && group.getSummary().rowCount() == 0)) {
+          return null;
+        }
+      }
       case Move.DetachRow(Conflict conflict, int column) -> {
         if (!detachCell(hypothesis, column, conflict)) {
           return null;

@@ -6,5 +6,5 @@ import dev.fdrepair.repair.count.GroupCounter;
 import dev.fdrepair.repair.table.WorkingTable;
 
 /** One worker's table and its means of computing and communicating. */
-record InferenceContext(
+public record InferenceContext(
     WorkingTable table, GroupCounter counter, Exchange exchange, Scheduler scheduler) {}

@@ -1,5 +1,6 @@
 package dev.fdrepair.repair.inference;
 
+import dev.fdrepair.repair.inference.statistics.BlockFrequency;
 import dev.fdrepair.repair.inference.statistics.ErrorModel;
 import dev.fdrepair.repair.inference.statistics.SourceReliability;
 import dev.fdrepair.repair.table.WorkingTable;
@@ -16,4 +17,5 @@ record InferenceModel(
     long tableRowCount,
     RuleIndex rules,
     ErrorModel errors,
+    BlockFrequency blocks,
     @Nullable SourceReliability sources) {}

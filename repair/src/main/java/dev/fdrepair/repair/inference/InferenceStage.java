@@ -1,7 +1,6 @@
 package dev.fdrepair.repair.inference;
 
 import com.google.common.collect.Iterables;
-import dev.fdrepair.core.env.Scheduler;
 import dev.fdrepair.core.exchange.Exchange;
 import dev.fdrepair.core.rules.Condition;
 import dev.fdrepair.core.rules.Rule;
@@ -11,6 +10,7 @@ import dev.fdrepair.repair.count.GroupKey;
 import dev.fdrepair.repair.count.GroupRows;
 import dev.fdrepair.repair.count.RowSelection;
 import dev.fdrepair.repair.count.Violations;
+import dev.fdrepair.repair.inference.statistics.BlockFrequency;
 import dev.fdrepair.repair.inference.statistics.Dissent;
 import dev.fdrepair.repair.inference.statistics.ErrorModel;
 import dev.fdrepair.repair.inference.statistics.RowSample;
@@ -35,23 +35,24 @@ public final class InferenceStage {
   /** The violations of the table as it is now. */
   private Violations violations;
 
-  private InferenceStage(InferenceContext context) {
+  private InferenceStage(InferenceContext context, Violations violations) {
     this.context = context;
     table = context.table();
     exchange = context.exchange();
     rules = table.getRuleSet().rules();
-    violations = findViolations(context.counter(), rules);
+    this.violations = violations;
   }
 
   /**
-   * Rewrites the cells of {@code table} that are probably wrong. Collective.
+   * Rewrites the cells that are probably wrong. Collective.
    *
+   * @param violations the dissenting rows of all rules
    * @return the placeholders that were set to NULL, equal on all workers
    */
-  public static List<Condition> repairRows(
-      WorkingTable table, GroupCounter counter, Exchange exchange, Scheduler scheduler) {
-    var stage = new InferenceStage(new InferenceContext(table, counter, exchange, scheduler));
-    return stage.violations.isTableConsistent() ? List.of() : stage.repairViolations();
+  public static List<Condition> repairRows(InferenceContext context, Violations violations) {
+    return violations.isTableConsistent()
+        ? List.of()
+        : new InferenceStage(context, violations).repairViolations();
   }
 
   private List<Condition> repairViolations() {
@@ -88,6 +89,7 @@ public final class InferenceStage {
             context.counter().getDeterminants(),
             reliability::isReliable),
         ErrorModel.estimateModel(dissent, values, exchange),
+        BlockFrequency.countBlocks(rules.size(), dissent, exchange),
         SourceReliability.findSources(
             table, dissent.getRows().stream().toArray(), values, exchange));
   }

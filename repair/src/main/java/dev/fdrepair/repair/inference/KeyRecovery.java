@@ -11,6 +11,7 @@ import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,11 +27,42 @@ final class KeyRecovery {
   /** The matched columns may have this much less entropy than the key. */
   private static final double MAX_MISSING_ENTROPY = 2;
 
+  /** So many contradicting dependents make a key suspect even where blocks are frequent. */
+  private static final int CONCLUSIVE_CONFLICT_COUNT = 3;
+
+  private static final int MAX_ENUMERATED_VALUES = 4;
+
   private final RowEvidence evidence;
   private final Map<Conflict, Group> pendingLookups = new LinkedHashMap<>();
 
   KeyRecovery(RowEvidence evidence) {
     this.evidence = evidence;
+  }
+
+  /**
+   * Whether another key is worth considering instead of adopting the values of {@code conflicts}.
+   */
+  boolean mayExplain(List<Conflict> conflicts) {
+    return conflicts.size() >= CONCLUSIVE_CONFLICT_COUNT
+        || !evidence.getModel().blocks().areFrequent(conflicts.getFirst().getDeterminant());
+  }
+
+  /** Returns a move for every other value of a part of a composite key that has very few. */
+  List<Move> enumerateKeys(List<Conflict> conflicts, int column) {
+    Conflict conflict = conflicts.getFirst();
+    if (conflicts.size() == 1
+        || conflict.group().getKeyColumns().size() == 1
+        || !mayExplain(conflicts)) {
+      return List.of();
+    }
+    Set<Value> values = evidence.getModel().errors().getValueModel(column).getSampledValues();
+    return values.size() > MAX_ENUMERATED_VALUES
+        ? List.of()
+        : values.stream()
+            .filter(value -> !value.equals(evidence.getValue(column)))
+            .sorted()
+            .<Move>map(value -> new Move.RecoverKey(conflict, column, value))
+            .toList();
   }
 
   /** Returns the reverse lookup for the group of {@code conflict}, or null if it has none. */

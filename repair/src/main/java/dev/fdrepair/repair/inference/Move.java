@@ -11,6 +11,6 @@ sealed interface Move {
   /** Sets the key cell {@code column} to NULL. */
   record DetachRow(Conflict conflict, int column) implements Move {}
 
-  /** Sets the key cell {@code column} to a value that a reverse lookup has found. */
+  /** Sets the key cell {@code column} to another value. */
   record RecoverKey(Conflict conflict, int column, Value value) implements Move {}
 }

@@ -114,7 +114,8 @@ final class RowSearch {
     Hypothesis hypothesis = best.hypothesis();
     if (hypothesis.getEdits().size() + best.conflicts().size() > 1 || hypothesis.detachesRow()) {
       for (List<Conflict> conflicts : evidence.getConflictsByGroup()) {
-        if (hasSuspectKey(hypothesis, conflicts)) {
+        if (hasSuspectKey(hypothesis, conflicts)
+            && (hypothesis.detachesRow() || keyRecovery.mayExplain(conflicts))) {
           addIfMissing(keyRecovery.requestLookup(conflicts.getFirst()), missing);
         }
       }
@@ -147,6 +148,9 @@ final class RowSearch {
           && !evidence.hasConflict(column)) {
         detachedColumns.set(column);
         moves.add(new RatedMove(new Move.DetachRow(conflicts.getFirst(), column)));
+        keyRecovery
+            .enumerateKeys(conflicts, column)
+            .forEach(move -> moves.add(new RatedMove(move)));
       }
     }
   }

@@ -3,10 +3,14 @@ package dev.fdrepair.testkit.reference;
 import dev.fdrepair.core.Schema;
 import dev.fdrepair.core.env.Environment;
 import dev.fdrepair.core.env.Scheduler;
+import dev.fdrepair.core.rules.Rule;
 import dev.fdrepair.core.rules.RuleSet;
 import dev.fdrepair.core.table.Rewrite;
 import dev.fdrepair.core.table.RowBatch;
 import dev.fdrepair.repair.RepairPolicy;
+import dev.fdrepair.repair.count.RowSelection;
+import dev.fdrepair.repair.count.Violations;
+import dev.fdrepair.repair.inference.InferenceContext;
 import dev.fdrepair.repair.inference.InferenceStage;
 import dev.fdrepair.repair.local.HashMapGroupCounter;
 import dev.fdrepair.repair.local.InMemoryCluster;
@@ -38,12 +42,15 @@ public final class ReferenceRepair {
   }
 
   private static void runInference(WorkingTable table) {
+    var counter = new HashMapGroupCounter(table);
+    List<Integer> dependents = table.getRuleSet().rules().stream().map(Rule::dependent).toList();
+    Violations violations = counter.findViolations(dependents, RowSelection.DISSENTING);
     try (Scheduler scheduler = Environment.createReal().scheduler()) {
       var _ =
           new InMemoryCluster(scheduler, 1)
               .runJob(exchange ->
                   InferenceStage.repairRows(
-                      table, new HashMapGroupCounter(table), exchange, scheduler));
+                      new InferenceContext(table, counter, exchange, scheduler), violations));
     }
   }
 }

@@ -1,18 +1,21 @@
 package dev.fdrepair.repair.inference.statistics;
 
+import com.google.common.collect.Iterables;
 import com.google.common.collect.Multiset;
 import dev.fdrepair.core.Value;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** The prior probability that a correct cell of one column holds a value. Immutable. */
 public final class ValueModel {
-  /** Up to this many sampled NULLs are taken for undetected errors and not for correct values. */
-  private static final int NULL_COUNT_DISCOUNT = 3;
+  /** Fewer sampled NULLs are taken for undetected errors and not for correct values. */
+  private static final int MIN_NULL_COUNT = 10;
 
   /** The cost of a correct NULL in a column whose sample has none. */
   private static final double MAX_NULL_COST = 14;
@@ -23,6 +26,9 @@ public final class ValueModel {
   /** A feature whose unknown traits cost less than this is not evaluated. */
   private static final double MIN_TRAIT_COST = 3;
 
+  /** Ranks two anomalous values by how many unknown bigrams they have. */
+  private static final double UNKNOWN_BIGRAM_FACTOR = 1;
+
   /** The traits of one kind in the sample, and the cost of having a trait outside them. */
   private record KnownTraits(ValueFeature feature, IntSet codes, double unknownTraitCost) {}
 
@@ -30,25 +36,31 @@ public final class ValueModel {
   private final double nullCost;
   private final double rareValueCost;
   private final double entropy;
+  private final IntSet bigrams;
 
   /** In descending order of cost. */
   private final List<KnownTraits> traits;
 
   ValueModel(ValueSample.ColumnCounts counts, long tableRowCount) {
     values = counts.values();
-    double nullShare =
-        Math.max(0, counts.nullCount() - NULL_COUNT_DISCOUNT)
-            / (values.size() + counts.nullCount() + 1.0);
+    int nullCount = counts.nullCount() < MIN_NULL_COUNT ? 0 : counts.nullCount();
+    double nullShare = nullCount / (values.size() + nullCount + 1.0);
     nullCost = Math.min(MAX_NULL_COST, -StrictMath.log(nullShare));
     rareValueCost = -StrictMath.log(Math.max(estimateRareShare(), 1.0 / tableRowCount));
     // Sorting makes the rounding of the sum independent of the hash order.
     entropy = values.stream().mapToDouble(this::getFrequencyCost).sorted().average().orElse(0);
+    List<KnownTraits> allTraits =
+        Arrays.stream(ValueFeature.values()).map(this::collectTraits).toList();
+    bigrams = Iterables.find(allTraits, known -> known.feature() == ValueFeature.BIGRAM).codes();
     traits =
-        Arrays.stream(ValueFeature.values())
-            .map(this::collectTraits)
+        allTraits.stream()
             .filter(known -> known.unknownTraitCost() >= MIN_TRAIT_COST)
             .sorted(Comparator.comparingDouble(KnownTraits::unknownTraitCost).reversed())
             .toList();
+  }
+
+  public Set<Value> getSampledValues() {
+    return values.elementSet();
   }
 
   /** Returns the mean frequency cost of the column's non-NULL cells. */
@@ -74,10 +86,18 @@ public final class ValueModel {
     }
     for (KnownTraits known : traits) {
       if (!known.feature().matchesAllTraits(value, known.codes()::contains)) {
-        return known.unknownTraitCost();
+        return known.unknownTraitCost()
+            + UNKNOWN_BIGRAM_FACTOR * StrictMath.log1p(countUnknownBigrams(value));
       }
     }
     return 0;
+  }
+
+  private int countUnknownBigrams(Value value) {
+    var unknown = new IntArrayList();
+    ValueFeature.BIGRAM.matchesAllTraits(
+        value, code -> bigrams.contains(code) || unknown.add(code));
+    return unknown.size();
   }
 
   /** The Good-Turing estimate of the share of a value that the sample holds at most once. */

@@ -22,7 +22,10 @@ public final class ValueSample {
   private static final int MIN_SIZE = 256;
   private static final int MAX_SIZE = 1024;
 
-  /** Keeps the sample's traffic proportional to the errors, as an incremental pass requires. */
+  /**
+   * In a large table, keeps the sample's traffic proportional to the errors, as an incremental pass
+   * requires.
+   */
   private static final int DISSENTING_ROWS_PER_SAMPLED_ROW = 2;
 
   private static final Reduction<List<ColumnCounts>> REDUCTION =
@@ -74,11 +77,12 @@ public final class ValueSample {
   /** Counts the sampled cells that do not dissent, so that the counts describe correct values. */
   public static ValueSample collectValues(
       WorkingTable table, Dissent dissent, RowSample sample, Exchange exchange) {
+    int minSize = sample.getTableRowCount() <= RowSample.MAX_SIZE ? MAX_SIZE : MIN_SIZE;
     int[] rows =
         sample.getRows(
             Math.clamp(
                 sample.getDissentingRowCount() / DISSENTING_ROWS_PER_SAMPLED_ROW,
-                MIN_SIZE,
+                minSize,
                 MAX_SIZE));
     var sampledRows = new IntOpenHashSet(rows);
     var dissentingCells = new LongOpenHashSet();
