@@ -43,4 +43,16 @@ sealed interface ColumnHasher {
       }
     }
   }
+
+  /** Reads the hashes of the cells of one range, which have been computed before. */
+  record BySource(RowRange range, long[] hashes) implements ColumnHasher {
+    @Override
+    public void addHashes(RowBlock block, long[] sums) {
+      int offset = block.getFirstSource() - range.start();
+      int rowCount = block.getRowCount();
+      for (int i = 0; i < rowCount; i++) {
+        sums[i] += hashes[offset + i];
+      }
+    }
+  }
 }

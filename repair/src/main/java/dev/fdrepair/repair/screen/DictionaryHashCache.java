@@ -1,10 +1,13 @@
 package dev.fdrepair.repair.screen;
 
 import dev.fdrepair.core.table.ColumnVector;
+import dev.fdrepair.repair.screen.ColumnHasher.ByDictionary;
+import dev.fdrepair.repair.screen.ColumnHasher.BySource;
 import dev.fdrepair.repair.table.Snapshot;
 import dev.fdrepair.repair.table.WorkingTable;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.concurrent.atomic.AtomicReferenceArray;
 
 /**
  * Keeps the cell hashes of as many dictionaries as fit in a budget, because a pass scans most
@@ -14,35 +17,65 @@ import java.util.concurrent.atomic.AtomicReferenceArray;
 public final class DictionaryHashCache {
   private final Snapshot snapshot;
   private final KeySpace keySpace;
-  private final int columnCount;
-  private final AtomicReferenceArray<long[]> hashesByDictionary;
+  private final Map<Dictionary, ByDictionary> wholeDictionaries = new ConcurrentHashMap<>();
+  private final Map<Dictionary, BySource> narrowedDictionaries = new ConcurrentHashMap<>();
   private final AtomicLong freeBytes;
+
+  private record Dictionary(int batchIndex, int column) {}
 
   DictionaryHashCache(WorkingTable table, KeySpace keySpace, long budgetBytes) {
     this.keySpace = keySpace;
     snapshot = table.getSnapshot();
-    columnCount = table.getSchema().getColumnCount();
-    hashesByDictionary = new AtomicReferenceArray<>(snapshot.getBatchCount() * columnCount);
     freeBytes = new AtomicLong(budgetBytes);
   }
 
-  /** Returns a hasher, under the column's cell seed, for a scan of {@code cellCount} cells. */
-  ColumnHasher openHasher(int batchIndex, int column, int cellCount) {
-    ColumnVector vector = snapshot.getBatch(batchIndex).getColumn(column);
-    int dictionary = batchIndex * columnCount + column;
-    long[] cached = hashesByDictionary.get(dictionary);
+  /** Returns a hasher, under the column's cell seed, for a scan of {@code range}. */
+  ColumnHasher openHasher(RowRange range, int column) {
+    var dictionary = new Dictionary(range.batchIndex(), column);
+    BySource narrowed = narrowedDictionaries.get(dictionary);
+    ColumnHasher cached =
+        narrowed != null && narrowed.range().equals(range)
+            ? narrowed
+            : wholeDictionaries.get(dictionary);
     if (cached != null) {
-      return new ColumnHasher.ByDictionary(vector, cached);
+      return cached;
     }
-    ColumnHasher hasher = ColumnHasher.create(vector, keySpace.getCellSeed(column), cellCount);
-    if (hasher instanceof ColumnHasher.ByDictionary(_, long[] hashes)
-        && reserveBytes((long) hashes.length * Long.BYTES)) {
-      hashesByDictionary.set(dictionary, hashes);
+    ColumnVector vector = snapshot.getBatch(range.batchIndex()).getColumn(column);
+    var hasher = ColumnHasher.create(vector, keySpace.getCellSeed(column), range.getRowCount());
+    if (hasher instanceof ByDictionary whole && reserveHashes(whole.hashesByCode().length)) {
+      wholeDictionaries.put(dictionary, whole);
     }
     return hasher;
   }
 
-  private boolean reserveBytes(long byteCount) {
+  /**
+   * Keeps only the hashes of the cells of {@code range}, if those are fewer than the dictionary's.
+   */
+  void narrowDictionary(RowRange range, int column) {
+    var dictionary = new Dictionary(range.batchIndex(), column);
+    ByDictionary whole = wholeDictionaries.get(dictionary);
+    int rowCount = range.getRowCount();
+    if (whole != null && whole.hashesByCode().length > rowCount) {
+      var block = new RowBlock(rowCount);
+      block.selectRows(
+          range.rows(), range.start(), range.end(), snapshot.getFirstRow(range.batchIndex()));
+      long[] hashes = new long[rowCount];
+      whole.addHashes(block, hashes);
+      narrowedDictionaries.put(dictionary, new BySource(range, hashes));
+      wholeDictionaries.remove(dictionary);
+      freeBytes.addAndGet((long) (whole.hashesByCode().length - rowCount) * Long.BYTES);
+    }
+  }
+
+  /** Frees all hashes and stops caching. */
+  void disableCaching() {
+    freeBytes.set(0);
+    wholeDictionaries.clear();
+    narrowedDictionaries.clear();
+  }
+
+  private boolean reserveHashes(int hashCount) {
+    long byteCount = (long) hashCount * Long.BYTES;
     return freeBytes.getAndUpdate(free -> free >= byteCount ? free - byteCount : free) >= byteCount;
   }
 }

@@ -107,10 +107,9 @@ final class EntryHolder {
     return followerTallies;
   }
 
-  /** Returns what is needed to find an entry's sources later, without any hash. */
-  HeldEntries createHeldEntries() {
-    int[] firstSources = Arrays.copyOf(entries.firstSources(), entries.size());
-    return new HeldEntries(ownerBounds, firstSources, entries.nextSources());
+  /** The entries {@code [bounds[w], bounds[w + 1])} were sent to worker w. */
+  int[] getOwnerBounds() {
+    return ownerBounds;
   }
 
   private void writeEntries(BitWriter stream, int start, int end) {

@@ -189,11 +189,7 @@ final class EntryOwner {
     int leader = electLeader(start, end);
     variantStarts.set(start);
     leaderArrivals.set(leader);
-    for (int position = start; position < end; position++) {
-      if (arrivals[position] != leader) {
-        followerTalliesByArrival.addTally(leader, talliesByArrival, arrivals[position]);
-      }
-    }
+    followerTalliesByArrival.sumOtherTallies(leader, talliesByArrival, arrivals, start, end);
   }
 
   /** Chooses pseudo-randomly, so that every holder gets its share of the representatives. */

@@ -10,7 +10,7 @@ import it.unimi.dsi.fastutil.longs.LongSet;
  * entries, and as a holder, from entries to snapshot rows. Immutable.
  */
 public final class ProjectionIndex {
-  private final Worker worker;
+  private final KeySpace keySpace;
   private final ScreenInput input;
   private final LongSet withheldKeyHashes;
   private final int prefixBitCount;
@@ -18,12 +18,15 @@ public final class ProjectionIndex {
   private final VariantDirectory directory;
 
   ProjectionIndex(
-      Worker worker, ScreenInput input, LongSet withheldKeyHashes, ScreenRounds rounds) {
-    this.worker = worker;
+      Screen screen, ScreenInput input, LongSet withheldKeyHashes, ScreenRounds rounds) {
+    keySpace = screen.getWorker().keySpace();
     this.input = input;
     this.withheldKeyHashes = withheldKeyHashes;
     prefixBitCount = rounds.getFormat().prefixBitCount();
-    heldEntries = rounds.getHolder().createHeldEntries();
+    heldEntries =
+        HeldEntries.withSmallLists(
+            rounds.getHolder(),
+            () -> screen.getScanner().aggregateRows(input.projection(), input.sources()));
     directory = rounds.getOwner().createDirectory();
   }
 
@@ -37,7 +40,7 @@ public final class ProjectionIndex {
   }
 
   public int getPrefix(long keyHash) {
-    return worker.keySpace().getPrefix(keyHash, prefixBitCount);
+    return keySpace.getPrefix(keyHash, prefixBitCount);
   }
 
   /** Returns a row that has the tuple of an entry that this worker sent to {@code owner}. */

@@ -15,6 +15,11 @@ final class RankedSet {
     }
   }
 
+  boolean contains(int number) {
+    int wordIndex = number / Long.SIZE;
+    return wordIndex < words.length && (words[wordIndex] & (1L << number)) != 0;
+  }
+
   /** Returns the number of members below {@code member}. */
   int getRank(int member) {
     int wordIndex = member / Long.SIZE;

@@ -19,6 +19,7 @@ final class Representatives {
 
   private final int workerIndex;
   private final int[] liveRows;
+  private final SourceLinks localDuplicates;
   private final List<Slice> slices;
   private final RowSet rowSet;
 
@@ -34,11 +35,15 @@ final class Representatives {
   Representatives(Worker worker, int[] liveRows, List<ScreenRounds> screens) {
     this.liveRows = liveRows;
     workerIndex = worker.getIndex();
+    localDuplicates =
+        SourceLinks.ofAllLists(screens.getFirst().getHolder().getEntries().nextSources());
     slices =
         worker.mapInParallel(
             screens,
             screen ->
-                new Slice(screen.getHolder().createHeldEntries(), screen.getOwner().createRings()));
+                new Slice(
+                    HeldEntries.withAllLists(screen.getHolder(), localDuplicates),
+                    screen.getOwner().createRings()));
     var leaderSources = new BitSet(liveRows.length);
     screens.forEach(screen -> addLeaderSources(screen.getHolder(), leaderSources));
     var ranks = new RankedSet(leaderSources);
@@ -59,10 +64,8 @@ final class Representatives {
 
   /** Visits the representative at index {@code source} of the row set, and its duplicates. */
   void visitRepresentedRows(int source, RowAddress.Visitor visitor) {
-    Entries.visitSources(
-        firstSources[source],
-        slices.getFirst().heldEntries().nextSources(),
-        duplicate -> visitor.visitRow(liveRows[duplicate]));
+    localDuplicates.visitSources(
+        firstSources[source], duplicate -> visitor.visitRow(liveRows[duplicate]));
     if (leaderEntries[source] != NO_FOLLOWERS) {
       int slice = leaderEntries[source] % SLICE_COUNT;
       int entry = leaderEntries[source] / SLICE_COUNT;

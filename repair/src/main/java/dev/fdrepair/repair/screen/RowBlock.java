@@ -9,6 +9,7 @@ final class RowBlock {
 
   private final int[] batchRows;
   private final int[] codes;
+  private int firstSource;
   private int rowCount;
   private @Nullable ColumnVector lastReadColumn;
 
@@ -24,10 +25,15 @@ final class RowBlock {
    */
   void selectRows(int[] rows, int start, int end, int batchFirstRow) {
     lastReadColumn = null;
+    firstSource = start;
     rowCount = Math.min(end - start, codes.length);
     for (int i = 0; i < rowCount; i++) {
       batchRows[i] = rows[start + i] - batchFirstRow;
     }
+  }
+
+  int getFirstSource() {
+    return firstSource;
   }
 
   int getRowCount() {

@@ -98,10 +98,7 @@ final class RowHasher {
   }
 
   private List<ColumnHasher> openHashers(List<Integer> columns) {
-    return columns.stream()
-        .map(column ->
-            worker.hashCache().openHasher(range.batchIndex(), column, range.getRowCount()))
-        .toList();
+    return columns.stream().map(column -> worker.hashCache().openHasher(range, column)).toList();
   }
 
   private ColumnHasher openSecondHasher(int column) {

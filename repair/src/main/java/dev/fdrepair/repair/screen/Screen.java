@@ -77,7 +77,10 @@ public final class Screen {
       inputs.add(
           new ScreenInput(projection, family == null ? allRows : family.getRowSet(), family));
     }
-    return screenInWaves(inputs);
+    List<ProjectionIndex> indexes = screenInWaves(inputs);
+    // The few scans that follow a full screen do not justify the memory.
+    worker.hashCache().disableCaching();
+    return indexes;
   }
 
   /**
@@ -115,11 +118,19 @@ public final class Screen {
     while (largest.isPresent()) {
       Projection duplicates = largest.get().getDuplicateProjection();
       findDuplicates(duplicates, allRows)
-          .ifPresent(elected -> familiesByColumns.put(duplicates.getColumns(), elected));
+          .ifPresent(elected -> addFamily(duplicates.getColumns(), elected));
       candidates.remove(largest.get().root());
       candidates.removeIf(candidate -> findFamily(candidate) != null);
       largest = Family.findLargest(candidates, projections);
     }
+  }
+
+  private void addFamily(BitSet columns, Representatives family) {
+    familiesByColumns.put(columns, family);
+    worker.runInParallel(
+        RowRange.splitByBatch(worker.table().getSnapshot(), family.getRowSet().rows()),
+        range ->
+            columns.stream().forEach(column -> worker.hashCache().narrowDictionary(range, column)));
   }
 
   /** Returns representatives that equal their duplicates in all columns of {@code projection}. */
@@ -173,8 +184,7 @@ public final class Screen {
             });
     ScreenRounds.findVariants(worker, rounds);
     return worker.mapInParallel(
-        positions,
-        i -> new ProjectionIndex(worker, inputs.get(i), heavyKeys.get(i), rounds.get(i)));
+        positions, i -> new ProjectionIndex(this, inputs.get(i), heavyKeys.get(i), rounds.get(i)));
   }
 
   private List<LongSet> findHeavyKeys(List<Entries> entries) {

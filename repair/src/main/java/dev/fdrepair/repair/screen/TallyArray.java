@@ -91,6 +91,25 @@ final class TallyArray {
     addWeightAndRecencies(index, addends, addendIndex);
   }
 
+  /**
+   * Sets the empty tally at {@code index} to the sum of the other {@code addends} at the given
+   * indexes.
+   */
+  void sumOtherTallies(int index, TallyArray addends, int[] indexes, int start, int end) {
+    long rowCount = 0;
+    for (int i = start; i < end; i++) {
+      rowCount += addends.getRowCount(indexes[i]);
+    }
+    setRowCount(index, rowCount - addends.getRowCount(index));
+    if (!hasOnlyRowCounts()) {
+      for (int i = start; i < end; i++) {
+        if (indexes[i] != index) {
+          addWeightAndRecencies(index, addends, indexes[i]);
+        }
+      }
+    }
+  }
+
   /** Like {@link #addTally}, for a caller that accumulates large row counts itself. */
   void addWeightAndRecencies(int index, TallyArray addends, int addendIndex) {
     if (isWeighted) {
