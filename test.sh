@@ -19,5 +19,10 @@ shell_scripts=(fdrepair testkit/run test.sh .ci/run bench/*.sh distribution/src/
 run_checker shfmt --indent 2 --diff "${shell_scripts[@]}"
 run_checker shellcheck "${shell_scripts[@]}"
 
+python_files=(examples/*.py distribution/src/test/python/*.py)
+run_checker black --quiet --check --diff "${python_files[@]}"
+run_checker pyflakes3 "${python_files[@]}"
+run_checker mypy --strict --cache-dir=/dev/null "${python_files[@]}"
+
 # Without clean, classes that ./fdrepair compiled would escape the static checks.
 ./mvnw -B --no-transfer-progress clean spotless:check verify "$@"

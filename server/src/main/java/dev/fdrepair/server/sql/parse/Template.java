@@ -25,7 +25,8 @@ record Template(String text, List<String> names) {
 
   private static final Pattern NAME_PLACEHOLDER = Pattern.compile("\\bn(\\d+)\\b");
   private static final Pattern VALUE_PLACEHOLDER = Pattern.compile("\\b\\d+\\b");
-  private static final Set<String> NESTING_OPERATORS = splitWords("and or not - :: .");
+  private static final Set<String> NESTING_OPERATORS =
+      splitWords("select and or not in is between - * :: .");
   private static final Set<String> KEYWORDS =
       splitWords(
           """

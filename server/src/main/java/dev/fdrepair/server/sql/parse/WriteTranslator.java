@@ -52,9 +52,7 @@ final class WriteTranslator {
             .withConflictAction(insert.getConflictAction()));
     return new InsertStatement(
         values.getSourceName(),
-        insert.getColumns() == null
-            ? List.of()
-            : insert.getColumns().stream().map(values::translateColumn).toList(),
+        insert.getColumns() == null ? List.of() : translateColumns(insert.getColumns()),
         rows instanceof ParenthesedExpressionList<?>
             ? List.of(values.translateOperands(rows))
             : rows.stream().map(values::translateOperands).toList(),
@@ -101,11 +99,16 @@ final class WriteTranslator {
         where == null ? null : conditions.translateWhere(where));
   }
 
+  /** A list that JSqlParser declares to hold columns can hold any expression. */
+  private List<String> translateColumns(List<? extends Expression> columns) {
+    return columns.stream().map(values::translateColumn).toList();
+  }
+
   private Assignments translateAssignments(List<UpdateSet> sets, boolean allowsExcluded) {
     List<String> columnNames = new ArrayList<>();
     List<Assignments.Source> sources = new ArrayList<>();
     for (UpdateSet set : sets) {
-      set.getColumns().forEach(column -> columnNames.add(values.translateColumn(column)));
+      columnNames.addAll(translateColumns(set.getColumns()));
       for (Expression value : set.getValues()) {
         sources.add(
             values

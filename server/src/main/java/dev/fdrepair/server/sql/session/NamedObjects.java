@@ -14,7 +14,7 @@ public final class NamedObjects<T> {
   /** Each open scan holds several pages. */
   private static final int MAX_PORTALS = 16;
 
-  private static final long MAX_TOTAL_BYTES = 8 << 20;
+  private static final long MAX_TOTAL_BYTES = 2 << 20;
 
   private final Kind kind;
   private final Consumer<T> closeAction;
@@ -46,11 +46,17 @@ public final class NamedObjects<T> {
         Portal::close);
   }
 
-  /** Adds an object that came from {@code byteCount} bytes. Only the unnamed one is replaced. */
+  /**
+   * Adds an object that came from {@code byteCount} bytes. The unnamed one is replaced, and has no
+   * size limit of its own.
+   */
   public void add(String name, T object, long byteCount) {
     if (name.isEmpty()) {
       remove(name);
-    } else if (objects.containsKey(name)) {
+      objects.put(name, new SizedObject<>(object, 0));
+      return;
+    }
+    if (objects.containsKey(name)) {
       throw new SqlException(kind.duplicateState(), "%s \"%s\" already exists", kind.label(), name);
     }
     if (objects.size() >= kind.maxCount() || totalBytes + byteCount > MAX_TOTAL_BYTES) {

@@ -1,10 +1,11 @@
 package dev.fdrepair.server.sql.session;
 
-import com.google.common.collect.Lists;
+import dev.fdrepair.client.table.wire.RowLimits;
 import dev.fdrepair.server.sql.type.Datum;
 import dev.fdrepair.server.sql.type.Operand;
 import dev.fdrepair.server.sql.type.SqlException;
 import dev.fdrepair.server.sql.type.SqlState;
+import java.util.ArrayList;
 import java.util.List;
 
 /**
@@ -14,6 +15,9 @@ import java.util.List;
  */
 public record ParsedStatement(Statement statement, List<Operand> operands, int parameterCount) {
   public static final ParsedStatement EMPTY = of((_, _) -> new Result.Completion(""));
+
+  /** Counts a parameter once for each reference to it. */
+  private static final int MAX_TOTAL_VALUE_LENGTH = 8 << 20;
 
   public static ParsedStatement of(Statement statement) {
     return new ParsedStatement(statement, List.of(), 0);
@@ -28,6 +32,14 @@ public record ParsedStatement(Statement statement, List<Operand> operands, int p
       throw new SqlException(
           SqlState.UNDEFINED_PARAMETER, "there is no parameter $%d", parameterCount);
     }
-    return List.copyOf(Lists.transform(operands, operand -> operand.evaluate(parameters)));
+    List<Datum> arguments = new ArrayList<>(operands.size());
+    long totalLength = 0;
+    for (Operand operand : operands) {
+      arguments.add(operand.evaluate(parameters));
+      totalLength += arguments.getLast().getLength();
+    }
+    RowLimits.checkLimit(
+        "the total length of the statement's values", totalLength, MAX_TOTAL_VALUE_LENGTH);
+    return arguments;
   }
 }

@@ -74,10 +74,12 @@ public record RowChange(
         schema.partitionColumns(), column -> key.values().get(schema.keyColumns().indexOf(column)));
   }
 
-  long getByteCount() {
-    return Stream.concat(key.values().stream(), cells.values().stream())
-        .mapToLong(value -> value == null ? 1 : 1 + value.getLength())
-        .sum();
+  long getByteCount(Schema schema) {
+    int conditionBytes = condition == null ? 0 : condition.toMessage(schema).getSerializedSize();
+    return conditionBytes
+        + Stream.concat(key.values().stream(), cells.values().stream())
+            .mapToLong(value -> value == null ? 1 : 1 + value.getLength())
+            .sum();
   }
 
   SqlException createDuplicateKeyError() {

@@ -107,13 +107,13 @@ public final class Session implements AutoCloseable {
   }
 
   /** Makes {@code changes} in the transaction, and returns the number whose conditions held. */
-  public int changeRows(OpenTable table, List<RowChange> changes) {
-    var writer = new TableWriter(transaction, table);
+  public int changeRows(ChangeSet changes) {
+    var writer = new TableWriter(transaction, changes.getTable());
     if (!transaction.isSingleStatement()) {
-      return writer.bufferChanges(changes);
+      return writer.bufferChanges(changes.getChanges());
     }
     cancellation.beginWrite();
-    return writer.writeChanges(changes);
+    return writer.writeChanges(changes.getChanges());
   }
 
   /** Returns an empty spool that lasts until the transaction ends. */

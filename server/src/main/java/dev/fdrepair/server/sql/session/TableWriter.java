@@ -12,9 +12,7 @@ import java.util.Map;
 record TableWriter(Transaction transaction, OpenTable table) {
   /** Lets the shard evaluate the conditions, in one atomic write. */
   int writeChanges(List<RowChange> changes) {
-    if (changes.size() > 1) {
-      PendingWrites.checkSamePartition(table, changes.getFirst(), changes);
-    }
+
     List<Mutation> mutations = new ArrayList<>();
     for (RowChange change : changes) {
       Mutation mutation = change.toMutation(table.columns().getSchema());

@@ -7,6 +7,7 @@ import dev.fdrepair.rpc.Role;
 import dev.fdrepair.server.sql.relation.Columns;
 import dev.fdrepair.server.sql.relation.RelationName;
 import dev.fdrepair.server.sql.relation.Selection;
+import dev.fdrepair.server.sql.session.ChangeSet;
 import dev.fdrepair.server.sql.session.OpenTable;
 import dev.fdrepair.server.sql.session.Result;
 import dev.fdrepair.server.sql.session.RowChange;
@@ -14,7 +15,6 @@ import dev.fdrepair.server.sql.session.Session;
 import dev.fdrepair.server.sql.session.Statement;
 import dev.fdrepair.server.sql.type.Datum;
 import dev.fdrepair.server.sql.type.SqlException;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -38,22 +38,24 @@ public record ChangeByKeyStatement(
     List<Key> keys =
         selection
             .findKeys(columns.getSchema())
-            .orElseThrow(() ->
-                SqlException.ofUnsupported(
-                    kind + " without the primary key",
-                    "WHERE must give %s with = or IN, for at most %d rows"
-                        .formatted(
-                            columns.getNames(columns.getSchema().keyColumns()),
-                            RowLimits.MAX_KEYS_PER_REQUEST)));
-    List<RowChange> changes = new ArrayList<>();
+            .orElseThrow(() -> createMissingKeyError(kind, columns));
+    var changes = new ChangeSet(table);
     for (Key key : keys) {
       Map<Integer, @Nullable Value> cells =
           assignments == null
               ? Map.of()
               : assignments.evaluateCells(columns, key, Map.of(), arguments);
-      changes.add(
+      changes.addChange(
           new RowChange(kind, key, cells, selection.isKeyOnly() ? null : selection.filter()));
     }
-    return new Result.Completion(kind + " " + session.changeRows(table, changes));
+    return new Result.Completion(kind + " " + session.changeRows(changes));
+  }
+
+  private static SqlException createMissingKeyError(RowChange.Kind kind, Columns columns) {
+    List<String> keyNames = columns.getNames(columns.getSchema().keyColumns());
+    return SqlException.ofUnsupported(
+        kind + " without the primary key",
+        "WHERE must give %s with = or IN, for at most %d rows"
+            .formatted(keyNames, RowLimits.MAX_KEYS_PER_REQUEST));
   }
 }

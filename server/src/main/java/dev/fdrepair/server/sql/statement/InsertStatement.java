@@ -6,6 +6,7 @@ import dev.fdrepair.core.Value;
 import dev.fdrepair.rpc.Role;
 import dev.fdrepair.server.sql.relation.Columns;
 import dev.fdrepair.server.sql.relation.RelationName;
+import dev.fdrepair.server.sql.session.ChangeSet;
 import dev.fdrepair.server.sql.session.OpenTable;
 import dev.fdrepair.server.sql.session.Result;
 import dev.fdrepair.server.sql.session.RowChange;
@@ -50,7 +51,7 @@ public record InsertStatement(
     Columns columns = table.columns();
     checkConflictTarget(columns);
     List<Integer> targetColumns = resolveTargetColumns(columns);
-    List<RowChange> changes = new ArrayList<>();
+    var changes = new ChangeSet(table);
     Set<Key> keys = new HashSet<>();
     for (List<Operand> row : rows) {
       Map<Integer, @Nullable Value> cells = evaluateRow(row, targetColumns, arguments);
@@ -61,9 +62,9 @@ public record InsertStatement(
             "ON CONFLICT DO UPDATE cannot affect the row %s a second time",
             key);
       }
-      changes.addAll(createChanges(columns, key, cells, arguments));
+      createChanges(columns, key, cells, arguments).forEach(changes::addChange);
     }
-    return new Result.Completion("INSERT 0 " + session.changeRows(table, changes));
+    return new Result.Completion("INSERT 0 " + session.changeRows(changes));
   }
 
   private List<Integer> resolveTargetColumns(Columns columns) {

@@ -1,5 +1,6 @@
 package dev.fdrepair.server.sql.statement;
 
+import com.google.common.collect.Lists;
 import com.google.common.primitives.Longs;
 import dev.fdrepair.client.table.wire.RowLimits;
 import dev.fdrepair.core.Value;
@@ -10,7 +11,7 @@ import dev.fdrepair.server.sql.type.SqlException;
 import dev.fdrepair.server.sql.type.SqlState;
 import dev.fdrepair.server.sql.type.SqlType;
 import java.util.ArrayList;
-import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -21,17 +22,22 @@ import org.jspecify.annotations.Nullable;
  */
 final class SelectList {
   private final List<Field> fields = new ArrayList<>();
-  private final List<Integer> sourceColumns = new ArrayList<>();
-  private final Map<Integer, @Nullable Value> constantsByField = new HashMap<>();
+  private final List<CellSource> cellSources = new ArrayList<>();
+  private final Map<Integer, Integer> sourceIndexesByColumn = new LinkedHashMap<>();
   private boolean hasRowCount;
 
+  private interface CellSource {
+    @Nullable Value getCell(List<@Nullable Value> sourceRow);
+  }
+
   void addColumn(Field field, int column) {
-    fields.add(field);
-    sourceColumns.add(column);
+    int sourceIndex =
+        sourceIndexesByColumn.computeIfAbsent(column, _ -> sourceIndexesByColumn.size());
+    addField(field, sourceRow -> sourceRow.get(sourceIndex));
   }
 
   void addRowCount(String name) {
-    fields.add(new Field(name, SqlType.BIGINT));
+    addField(new Field(name, SqlType.BIGINT), List::getFirst);
     hasRowCount = true;
   }
 
@@ -40,16 +46,15 @@ final class SelectList {
     if (text != null && datum.isNumber() && Longs.tryParse(text) == null) {
       throw SqlException.ofUnsupported("selecting a number that is not a bigint");
     }
-    constantsByField.put(fields.size(), Value.ofNullable(text));
-    fields.add(new Field(name, datum.isNumber() ? SqlType.BIGINT : SqlType.TEXT));
+    Value value = Value.ofNullable(text);
+    addField(new Field(name, datum.isNumber() ? SqlType.BIGINT : SqlType.TEXT), _ -> value);
   }
 
-  void validate() {
-    if (hasRowCount && !sourceColumns.isEmpty()) {
+  void checkAggregation() {
+    if (hasRowCount && !sourceIndexesByColumn.isEmpty()) {
       throw new SqlException(
           SqlState.GROUPING_ERROR, "a column cannot be selected together with count(*)");
     }
-    RowLimits.checkLimit("the number of selected columns", fields.size(), Short.MAX_VALUE);
   }
 
   List<Field> getFields() {
@@ -62,25 +67,25 @@ final class SelectList {
 
   /** A read needs at least one column, even if only constants are selected. */
   List<Integer> getSourceColumns() {
-    return sourceColumns.isEmpty() ? List.of(0) : sourceColumns;
+    return sourceIndexesByColumn.isEmpty()
+        ? List.of(0)
+        : List.copyOf(sourceIndexesByColumn.keySet());
   }
 
   RowStream projectRows(RowStream sourceRows) {
-    return sourceColumns.size() == fields.size()
+    return sourceIndexesByColumn.size() == fields.size()
         ? sourceRows
         : sourceRows.mapRows(this::projectRow);
   }
 
   private List<@Nullable Value> projectRow(List<@Nullable Value> sourceRow) {
-    List<@Nullable Value> row = new ArrayList<>(fields.size());
-    int sourceIndex = 0;
-    for (int field = 0; field < fields.size(); field++) {
-      if (constantsByField.containsKey(field)) {
-        row.add(constantsByField.get(field));
-      } else {
-        row.add(sourceRow.get(hasRowCount ? 0 : sourceIndex++));
-      }
-    }
-    return row;
+    return Lists.<CellSource, @Nullable Value>transform(
+        cellSources, source -> source.getCell(sourceRow));
+  }
+
+  private void addField(Field field, CellSource source) {
+    RowLimits.checkLimit("the number of selected columns", fields.size() + 1L, Short.MAX_VALUE);
+    fields.add(field);
+    cellSources.add(source);
   }
 }

@@ -89,7 +89,7 @@ public record SelectStatement(
             selectList.addConstant(constant.name(), constant.function().apply(session, arguments));
       }
     }
-    selectList.validate();
+    selectList.checkAggregation();
     return selectList;
   }
 

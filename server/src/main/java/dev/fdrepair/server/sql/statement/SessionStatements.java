@@ -1,6 +1,5 @@
 package dev.fdrepair.server.sql.statement;
 
-import com.google.common.base.Strings;
 import dev.fdrepair.server.sql.relation.RowStream;
 import dev.fdrepair.server.sql.session.Portal;
 import dev.fdrepair.server.sql.session.Query;
@@ -93,12 +92,7 @@ public final class SessionStatements {
       var portal = new Portal(query, arguments);
       session
           .getPortals()
-          .add(
-              cursor,
-              portal,
-              arguments.stream()
-                  .mapToLong(argument -> Strings.nullToEmpty(argument.text()).length())
-                  .sum());
+          .add(cursor, portal, arguments.stream().mapToLong(Datum::getLength).sum());
       try {
         portal.execute(session);
       } catch (RuntimeException failure) {

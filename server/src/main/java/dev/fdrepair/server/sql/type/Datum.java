@@ -18,4 +18,8 @@ public record Datum(@Nullable String text, boolean isNumber) {
   public static Datum ofNumber(@Nullable String text) {
     return new Datum(text, true);
   }
+
+  public int getLength() {
+    return text == null ? 0 : text.length();
+  }
 }

@@ -2,6 +2,7 @@ package dev.fdrepair.server.sql.wire;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.common.base.Ascii;
 import dev.fdrepair.server.sql.type.SqlException;
 import dev.fdrepair.server.sql.type.SqlState;
 import io.netty.buffer.ByteBuf;
@@ -18,11 +19,13 @@ import java.util.function.Consumer;
 final class MessageWriter implements AutoCloseable {
   private static final int FLUSH_BYTES = 64 << 10;
   private static final int INITIAL_BYTES = 2 << 10;
+  private static final int MAX_MESSAGE_BYTES = 16 << 20;
+  private static final int MAX_ERROR_LENGTH = 2_000;
   private static final Duration CLOSE_TIMEOUT = Duration.ofSeconds(5);
 
   private final Channel channel;
   private final Duration timeout;
-  private final ByteBuf buffer = Unpooled.buffer(INITIAL_BYTES);
+  private final ByteBuf buffer = Unpooled.buffer(INITIAL_BYTES, FLUSH_BYTES + MAX_MESSAGE_BYTES);
   private ChannelFuture previousWrite;
 
   /** The connection ends if the client reads nothing for {@code timeout}. */
@@ -46,7 +49,13 @@ final class MessageWriter implements AutoCloseable {
       flush();
     }
     int lengthIndex = buffer.writeByte(response.getType()).writerIndex();
-    bodyWriter.accept(buffer.writeInt(0));
+    try {
+      bodyWriter.accept(buffer.writeInt(0));
+    } catch (IndexOutOfBoundsException _) {
+      buffer.writerIndex(lengthIndex - 1);
+      throw new SqlException(
+          SqlState.PROGRAM_LIMIT_EXCEEDED, "a result row exceeds %d bytes", MAX_MESSAGE_BYTES);
+    }
     buffer.setInt(lengthIndex, buffer.writerIndex() - lengthIndex);
   }
 
@@ -58,7 +67,8 @@ final class MessageWriter implements AutoCloseable {
           writeString(body.writeByte('S'), severity);
           writeString(body.writeByte('V'), severity);
           writeString(body.writeByte('C'), error.getState().getCode());
-          writeString(body.writeByte('M'), error.getMessage());
+          writeString(
+              body.writeByte('M'), Ascii.truncate(error.getMessage(), MAX_ERROR_LENGTH, "..."));
           body.writeByte(0);
         });
   }

@@ -1,0 +1,135 @@
+package dev.fdrepair.distribution.sql;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.fdrepair.cli.cluster.LocalCluster;
+import dev.fdrepair.rpc.ClusterConfig;
+import dev.fdrepair.rpc.ClusterDirectory;
+import dev.fdrepair.rpc.NodeAddress;
+import dev.fdrepair.rpc.Role;
+import dev.fdrepair.server.NodeProcess;
+import dev.fdrepair.testkit.history.JdbcConnections;
+import io.netty.handler.ssl.JdkSslContext;
+import io.netty.handler.ssl.SslContextBuilder;
+import io.netty.handler.ssl.SslProvider;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.Socket;
+import java.nio.file.Path;
+import java.util.Base64;
+import java.util.OptionalInt;
+import javax.net.ssl.SSLContext;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The HTTP endpoint, and how both endpoints behave with TLS and without a quorum. */
+@Timeout(120)
+class EndpointsProcessTest {
+  @RegisterExtension static final SharedCluster CLUSTER = new SharedCluster();
+
+  /** Resolves to 127.0.0.1, but is not a canonical literal, so it requires TLS. */
+  private static final String TLS_HOST = "127.1";
+
+  @Test
+  void metricsReportLatencyReplicasAndPassesWithoutCellValues() throws Exception {
+    CLUSTER.createDirtyTable("measured");
+    CLUSTER.repairTable("measured");
+
+    assertThat(requestAsReader(CLUSTER.getDirectory(), "/metrics"))
+        .contains(
+            "fdrepair_request_latency_seconds_bucket{method=\"sql.execute\",outcome=\"success\"",
+            "fdrepair_replica_active{group=\"shard-0\"} 1",
+            "fdrepair_pass_phase{phase=\"idle\",table=\"measured\"} 1",
+            "fdrepair_last_committed_pass_age_seconds{table=\"measured\"}",
+            "fdrepair_last_committed_pass_rewrites{table=\"measured\"} 1")
+        .doesNotContain("Bost");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"/metrics", "/health"})
+  void httpRequiresAPassword(String path) throws IOException {
+    assertThat(sendRequest(openHttpSocket(CLUSTER.getDirectory()), path, "wrong"))
+        .startsWith("HTTP/1.1 401");
+    assertThat(requestAsReader(CLUSTER.getDirectory(), path)).startsWith("HTTP/1.1 200");
+  }
+
+  @Test
+  void bothEndpointsRequireTlsBeyondLoopback(@TempDir Path path) throws Exception {
+    ClusterDirectory cluster = LocalCluster.create(path, 1, OptionalInt.empty()).getDirectory();
+    String url = JdbcConnections.getUrl(cluster, 0);
+    ClusterConfig config = cluster.readConfig();
+    cluster.writeConfig(
+        config.withAddress(0, new NodeAddress(TLS_HOST, config.getNode(0).address().port())));
+    SSLContext tls =
+        ((JdkSslContext)
+                SslContextBuilder.forClient()
+                    .sslProvider(SslProvider.JDK)
+                    .trustManager(cluster.getCertificateFile().toFile())
+                    .build())
+            .context();
+
+    try (var _ = NodeProcess.start(cluster, 0, path.resolve("data"), false);
+        var sql =
+            new SqlClient(
+                JdbcConnections.connect(
+                    cluster,
+                    url + "?sslmode=verify-full&sslrootcert=" + cluster.getCertificateFile(),
+                    Role.READER))) {
+      assertThat(sql.selectRows("SELECT current_user")).containsExactly("reader");
+      SqlClient.assertSqlState(
+          "28000", () -> JdbcConnections.connect(cluster, url + "?sslmode=disable", Role.READER));
+      assertThat(requestAsReader(cluster, "/metrics")).doesNotContain("HTTP");
+      Socket tlsSocket =
+          tls.getSocketFactory().createSocket(openHttpSocket(cluster), null, 0, true);
+      assertThat(sendRequest(tlsSocket, "/metrics", cluster.readPassword(Role.READER)))
+          .startsWith("HTTP/1.1 200");
+    }
+  }
+
+  @Test
+  void withoutAQuorumHealthFailsAndAWriteHasAnUnknownOutcome(@TempDir Path path) throws Exception {
+    try (LocalCluster cluster = SharedCluster.startCluster(path);
+        SqlClient sql = SqlClient.connect(cluster.getDirectory(), 0, Role.ADMIN)) {
+      sql.execute("CREATE TABLE notes (id text PRIMARY KEY)");
+      sql.execute("INSERT INTO notes VALUES (1)");
+      // A stopped process keeps its connections, so the write is sent whichever node leads.
+      for (int nodeId = 1; nodeId <= 2; nodeId++) {
+        long pid = cluster.getNode(nodeId).findProcess().orElseThrow().pid();
+        assertThat(new ProcessBuilder("sh", "-c", "kill -STOP " + pid).start().waitFor()).isZero();
+      }
+
+      sql.assertFailure("40003", "DELETE FROM notes WHERE id = 1");
+      assertThat(requestAsReader(cluster.getDirectory(), "/health")).startsWith("HTTP/1.1 503");
+      cluster.kill();
+    }
+  }
+
+  private static String requestAsReader(ClusterDirectory cluster, String path) throws IOException {
+    return sendRequest(openHttpSocket(cluster), path, cluster.readPassword(Role.READER));
+  }
+
+  private static Socket openHttpSocket(ClusterDirectory cluster) throws IOException {
+    return new Socket(
+        InetAddress.getLoopbackAddress(), cluster.readConfig().getNode(0).address().getHttpPort());
+  }
+
+  private static String sendRequest(Socket socket, String path, String password)
+      throws IOException {
+    try (socket) {
+      String credentials =
+          Base64.getEncoder().encodeToString(("reader:" + password).getBytes(UTF_8));
+      socket
+          .getOutputStream()
+          .write(
+              "GET %s HTTP/1.1\r\nAuthorization: Basic %s\r\n\r\n"
+                  .formatted(path, credentials)
+                  .getBytes(UTF_8));
+      return new String(socket.getInputStream().readAllBytes(), UTF_8);
+    }
+  }
+}

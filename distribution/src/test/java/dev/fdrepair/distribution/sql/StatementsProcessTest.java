@@ -1,0 +1,211 @@
+package dev.fdrepair.distribution.sql;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.fdrepair.rpc.ClusterDirectory;
+import dev.fdrepair.rpc.Role;
+import dev.fdrepair.testkit.history.JdbcConnections;
+import java.math.BigDecimal;
+import java.sql.DriverManager;
+import java.sql.SQLException;
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+@Timeout(120)
+class StatementsProcessTest {
+  @RegisterExtension static final SharedCluster CLUSTER = new SharedCluster();
+
+  @AutoClose private SqlClient sql;
+
+  @BeforeEach
+  void connect() throws SQLException {
+    sql = CLUSTER.connect(0, Role.ADMIN);
+    sql.execute("CREATE TABLE IF NOT EXISTS cells (id text PRIMARY KEY, a text, b text)");
+  }
+
+  @Test
+  void insertRefusesDuplicateAndMissingKeys() throws SQLException {
+    assertThat(sql.execute("INSERT INTO cells VALUES ('insert', 'first')")).isOne();
+    sql.assertFailure("23505", "INSERT INTO cells VALUES ('insert', 'second')");
+    sql.assertFailure("23502", "INSERT INTO cells (a) VALUES ('second')");
+    assertThat(sql.execute("INSERT INTO cells VALUES ('insert') ON CONFLICT DO NOTHING")).isZero();
+    assertThat(sql.selectRows("SELECT a, 7, b FROM cells WHERE id = 'insert'"))
+        .containsExactly("first,7,null");
+  }
+
+  @Test
+  void upsertChangesOnlyAssignedCellsOfAnExistingRow() throws SQLException {
+    String upsert =
+        "INSERT INTO cells VALUES ('upsert', ?, ?) ON CONFLICT (id) DO UPDATE SET a = excluded.a WHERE cells.b = ?";
+    assertThat(sql.execute(upsert, "a1", "b1", "other")).isOne();
+    assertThat(sql.execute(upsert, "a2", "b2", "b1")).isOne();
+    assertThat(sql.execute(upsert, "a3", "b3", "other")).isZero();
+    assertThat(sql.selectRows("SELECT a, b FROM cells WHERE id = 'upsert'"))
+        .containsExactly("a2,b1");
+  }
+
+  @Test
+  void furtherConditionsMakeACompareAndSet() throws SQLException {
+    sql.execute("INSERT INTO cells VALUES ('cas', 'old')");
+    assertThat(sql.execute("UPDATE cells SET a = 'new' WHERE id = 'cas' AND a = 'old'")).isOne();
+    assertThat(sql.execute("UPDATE cells SET a = 'lost' WHERE id = 'cas' AND a = 'old'")).isZero();
+    assertThat(sql.selectRows("SELECT a FROM cells WHERE id = 'cas' AND a = 'old'")).isEmpty();
+    assertThat(sql.execute("DELETE FROM cells WHERE id = 'cas' AND a = 'old'")).isZero();
+    assertThat(sql.execute("DELETE FROM cells WHERE id = 'cas' AND a = 'new'")).isOne();
+    assertThat(sql.execute("UPDATE cells SET a = 'new' WHERE id = 'cas'")).isZero();
+  }
+
+  @Test
+  void binaryNumbersAreStoredAsText() throws SQLException {
+    sql.execute("INSERT INTO cells VALUES (?, ?, ?)", 1L << 40, new BigDecimal("-12345.0670"), 0.5);
+    assertThat(
+            sql.selectRows("SELECT * FROM cells WHERE id = ANY(?)", (Object) new long[] {1L << 40}))
+        .containsExactly("1099511627776,-12345.0670,0.5");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      textBlock =
+          """
+          42P01 | SELECT * FROM absent
+          42P01 | DROP TABLE absent
+          42P07 | CREATE TABLE cells (id text PRIMARY KEY)
+          42703 | SELECT c FROM cells
+          42701 | UPDATE cells SET a = 1, a = 2 WHERE id = 1
+          42803 | SELECT a, count(*) FROM cells
+          42809 | DELETE FROM fdrepair.passes
+          42P10 | INSERT INTO cells VALUES (1) ON CONFLICT (a) DO NOTHING
+          2201W | SELECT a FROM cells LIMIT -1
+          0A000 | DELETE FROM cells
+          0A000 | UPDATE cells SET a = 1 WHERE id = 1 OR b = 2
+          0A000 | UPDATE cells SET id = 2 WHERE id = 1
+          0A000 | INSERT INTO cells VALUES (1), (2)
+          0A000 | SET statement_timeout = 5
+          """)
+  void reportsSqlState(String expectedState, String statement) {
+    sql.assertFailure(expectedState, statement);
+  }
+
+  @Test
+  void refusesStatementsThatMultiplyALargeValue() throws SQLException {
+    String largeText = "x".repeat(1 << 20);
+    sql.execute(
+        "CREATE TABLE large (id text, part text, a text, PRIMARY KEY (id, part)) PARTITION BY HASH (id)");
+    sql.execute("INSERT INTO large VALUES (1, 1, ?)", largeText);
+
+    sql.assertFailure("54000", "SELECT a" + ", a".repeat(1_000) + " FROM large");
+    int[] parts = IntStream.range(0, 1_000).toArray();
+    SqlClient.assertSqlState(
+        "54000",
+        () ->
+            sql.execute("UPDATE large SET a = ? WHERE id = 1 AND part = ANY(?)", largeText, parts));
+  }
+
+  @Test
+  void rolesLimitWrites() throws SQLException {
+    try (SqlClient reader = CLUSTER.connect(1, Role.READER);
+        SqlClient writer = CLUSTER.connect(1, Role.WRITER)) {
+      writer.execute("INSERT INTO cells VALUES ('role')");
+      writer.assertFailure("42501", "DROP TABLE cells");
+      writer.assertFailure("42501", "CREATE TABLE other (id text PRIMARY KEY)");
+      reader.assertFailure("42501", "INSERT INTO cells VALUES ('reader')");
+      reader.assertFailure("42501", "DELETE FROM cells WHERE id = 'role'");
+      reader.assertFailure("42501", "COPY cells FROM STDIN");
+      assertThat(reader.selectRows("SELECT count(*) FROM cells WHERE id = 'role'"))
+          .containsExactly("1");
+    }
+  }
+
+  @Test
+  void refusesWrongPasswordAndTheNodeRole() {
+    ClusterDirectory directory = CLUSTER.getDirectory();
+    SqlClient.assertSqlState(
+        "28P01",
+        () ->
+            DriverManager.getConnection(
+                JdbcConnections.getUrl(directory, 0),
+                "admin",
+                directory.readPassword(Role.READER)));
+    SqlClient.assertSqlState("28000", () -> CLUSTER.connect(0, Role.NODE));
+  }
+
+  @Test
+  void preparedStatementSeesATableThatAnotherNodeHasReplaced() throws SQLException {
+    sql.execute("CREATE TABLE replaced (id text PRIMARY KEY)");
+    for (int execution = 0; execution < 10; execution++) {
+      assertThat(sql.selectRows("SELECT * FROM replaced WHERE id = 1")).isEmpty();
+    }
+    try (SqlClient other = CLUSTER.connect(1, Role.ADMIN)) {
+      other.execute("DROP TABLE replaced");
+      other.execute("CREATE TABLE replaced (a text, id text PRIMARY KEY)");
+      other.execute("INSERT INTO replaced VALUES ('new', 1)");
+    }
+    assertThat(sql.selectRows("SELECT * FROM replaced WHERE id = 1")).containsExactly("new,1");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"", "CSV HEADER", "(FORMAT csv, DELIMITER ';', NULL 'none')"})
+  void copyRoundTripKeepsEveryCell(String options) throws Exception {
+    List<String> cells = Arrays.asList("", null, "none", "\\N", "\\.", " a,b;c\t\"é😀\"\r\n\\");
+    for (int index = 0; index < cells.size(); index++) {
+      sql.execute("INSERT INTO cells VALUES (?, ?, ?)", options + index, cells.get(index), options);
+    }
+    String query = "SELECT * FROM cells WHERE b = $$" + options + "$$";
+    List<String> expectedRows = sql.selectRows(query);
+    String data = sql.copyOut("COPY (" + query + ") TO STDOUT " + options);
+    for (int index = 0; index < cells.size(); index++) {
+      sql.execute("DELETE FROM cells WHERE id = ?", options + index);
+    }
+
+    assertThat(sql.copyIn("COPY cells FROM STDIN " + options, data)).isEqualTo(cells.size());
+    assertThat(sql.selectRows(query)).isEqualTo(expectedRows);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          22P04 | bad-2,a
+          22P04 | bad-2,a,b,c
+          22P04 | bad-2,a,"b
+          22021 | bad-2,a,é
+          23502 | ,a,b
+          23505 | bad-1,a,b
+          """)
+  void copyWithABadRowLoadsNothing(String expectedState, String line) throws SQLException {
+    SqlClient.assertSqlState(
+        expectedState,
+        () ->
+            sql.copyIn(
+                "COPY cells FROM STDIN CSV", ("bad-1,a,b\n" + line + "\n").getBytes(ISO_8859_1)));
+    assertThat(sql.selectRows("SELECT * FROM cells WHERE id = 'bad-1'")).isEmpty();
+  }
+
+  @Test
+  void viewsShowPassesAndRewrites() throws Exception {
+    CLUSTER.createDirtyTable("viewed");
+    CLUSTER.repairTable("viewed");
+
+    assertThat(
+            sql.selectRows(
+                "SELECT pass, state, rows, rewrites FROM fdrepair.passes WHERE table_name = 'viewed'"))
+        .containsExactly("1,committed,3,1");
+    String query =
+        "SELECT \"column\", old_value, new_value, rule FROM fdrepair.rewrites WHERE table_name = 'viewed' AND pass = 1 AND superseded = false AND key = ?";
+    assertThat(sql.selectRows(query, "3")).containsExactly("city,Bostn,Boston,zip -> city");
+    assertThat(sql.selectRows(query, "2")).isEmpty();
+  }
+}

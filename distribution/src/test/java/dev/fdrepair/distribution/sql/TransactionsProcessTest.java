@@ -1,0 +1,152 @@
+package dev.fdrepair.distribution.sql;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.fdrepair.client.FdRepairClient;
+import dev.fdrepair.core.ErrorCode;
+import dev.fdrepair.rpc.Role;
+import dev.fdrepair.testkit.history.ClientKind;
+import dev.fdrepair.testkit.history.History;
+import dev.fdrepair.testkit.history.HistoryChecker;
+import dev.fdrepair.testkit.history.HistoryOptions;
+import dev.fdrepair.testkit.history.HistoryTable;
+import dev.fdrepair.testkit.history.HistoryWorkload;
+import dev.fdrepair.testkit.history.JdbcConnectionPool;
+import dev.fdrepair.testkit.history.WriteRecord;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.time.Duration;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.extension.RegisterExtension;
+
+@Timeout(120)
+class TransactionsProcessTest {
+  @RegisterExtension static final SharedCluster CLUSTER = new SharedCluster();
+
+  @AutoClose private SqlClient sql;
+  @AutoClose private SqlClient other;
+
+  @BeforeEach
+  void connect() throws SQLException {
+    other = CLUSTER.connect(1, Role.ADMIN);
+    other.execute(
+        "CREATE TABLE IF NOT EXISTS items (owner text, item text, note text, PRIMARY KEY (owner, item)) PARTITION BY HASH (owner)");
+    sql = CLUSTER.connect(0, Role.WRITER);
+    sql.connection().setAutoCommit(false);
+  }
+
+  @Test
+  void pendingWritesAreVisibleOnlyToTheirTransaction() throws SQLException {
+    String query = "SELECT item, note FROM items WHERE owner = 'a'";
+    other.execute("INSERT INTO items VALUES ('a', 1, 'old'), ('a', 2, 'old'), ('a', 3, 'old')");
+    sql.execute("UPDATE items SET note = 'new' WHERE owner = 'a' AND item = 1");
+    sql.execute("DELETE FROM items WHERE owner = 'a' AND item = 2");
+    sql.execute("INSERT INTO items VALUES ('a', 4, 'new')");
+
+    assertThat(sql.selectRows(query)).containsExactly("1,new", "3,old", "4,new");
+    assertThat(sql.selectRows("SELECT count(*) FROM items WHERE owner = 'a' AND note = 'new'"))
+        .containsExactly("2");
+    assertThat(other.selectRows(query)).containsExactly("1,old", "2,old", "3,old");
+    sql.connection().commit();
+    assertThat(other.selectRows(query)).containsExactly("1,new", "3,old", "4,new");
+  }
+
+  @Test
+  void commitWritesNothingIfAConditionNoLongerHolds() throws SQLException {
+    other.execute("INSERT INTO items VALUES ('b', 1, 'old')");
+    sql.execute("INSERT INTO items VALUES ('b', 2, 'new')");
+    String update = "UPDATE items SET note = ? WHERE owner = 'b' AND item = 1 AND note = 'old'";
+    assertThat(sql.execute(update, "second")).isOne();
+    assertThat(other.execute(update, "first")).isOne();
+
+    SqlClient.assertSqlState("40001", sql.connection()::commit);
+    assertThat(sql.selectRows("SELECT note FROM items WHERE owner = 'b'")).containsExactly("first");
+  }
+
+  @Test
+  void writeToASecondPartitionFailsTheWholeTransaction() throws SQLException {
+    sql.execute("INSERT INTO items VALUES ('c', 1)");
+    sql.assertFailure("0A000", "INSERT INTO items VALUES ('d', 1)");
+    sql.assertFailure("25P02", "SELECT 1");
+    sql.execute("COMMIT");
+    assertThat(other.selectRows("SELECT * FROM items WHERE owner IN ('c', 'd')")).isEmpty();
+  }
+
+  @Test
+  void statementAndBatchWithADuplicateKeyWriteNothing() throws SQLException {
+    other.assertFailure("23505", "INSERT INTO items VALUES ('e', 1), ('e', 1)");
+    other.assertFailure(
+        "23505", "INSERT INTO items VALUES ('e', 1); INSERT INTO items VALUES ('e', 1)");
+    assertThat(other.selectRows("SELECT * FROM items WHERE owner = 'e'")).isEmpty();
+  }
+
+  @Test
+  void rollbackDiscardsCopy() throws Exception {
+    assertThat(sql.copyIn("COPY items FROM STDIN CSV", "f,1,new\n")).isOne();
+    sql.assertFailure("0A000", "SELECT * FROM items");
+    sql.connection().rollback();
+    assertThat(sql.selectRows("SELECT * FROM items WHERE owner = 'f'")).isEmpty();
+  }
+
+  @Test
+  void driverCannotSelectAModeThatIsNotEnforced() throws SQLException {
+    assertThat(sql.connection().getTransactionIsolation())
+        .isEqualTo(Connection.TRANSACTION_READ_COMMITTED);
+    SqlClient.assertSqlState(
+        "0A000",
+        () -> sql.connection().setTransactionIsolation(Connection.TRANSACTION_SERIALIZABLE));
+    sql.connection().setReadOnly(true);
+    sql.assertFailure("25006", "INSERT INTO items VALUES ('g', 1)");
+  }
+
+  @Test
+  void transactionReadsOneVersionAndCannotWriteAfterAPass() throws Exception {
+    CLUSTER.createDirtyTable("pinned");
+    assertThat(sql.selectRows("SELECT city FROM pinned WHERE id = 1")).containsExactly("Boston");
+    CLUSTER.repairTable("pinned");
+
+    assertThat(other.selectRows("SELECT city FROM pinned WHERE id = 3")).containsExactly("Boston");
+    assertThat(sql.selectRows("SELECT city FROM pinned WHERE id = 3")).containsExactly("Bostn");
+    assertThat(sql.selectRows("SELECT id FROM pinned WHERE city = 'Bostn'")).containsExactly("3");
+    sql.execute("DELETE FROM pinned WHERE id = 3");
+    SqlClient.assertSqlState("40001", sql.connection()::commit);
+  }
+
+  @Test
+  void transactionWithoutSelectCommitsAfterAPass() throws Exception {
+    CLUSTER.createDirtyTable("unpinned");
+    sql.execute("UPDATE unpinned SET city = 'Allston' WHERE id = 3");
+    CLUSTER.repairTable("unpinned");
+    sql.connection().commit();
+    assertThat(other.selectRows("SELECT city FROM unpinned WHERE id = 3"))
+        .containsExactly("Allston");
+  }
+
+  @Test
+  void historyOfSqlAndJavaClientsKeepsEveryPromise() throws SQLException {
+    var options =
+        new HistoryOptions(new HistoryTable("history", 50), 1, 150, 150, Duration.ofMillis(100));
+    try (var client = FdRepairClient.connect(CLUSTER.getDirectory().path(), Role.ADMIN);
+        var pool = new JdbcConnectionPool(CLUSTER.getDirectory())) {
+      HistoryWorkload workload =
+          HistoryWorkload.start(
+              client, options, table -> ClientKind.MIXED.createClient(table, pool));
+      while (!workload.hasFailed()
+          && other
+                  .selectRows(
+                      "SELECT pass FROM fdrepair.passes WHERE table_name = 'history' AND state = 'committed'")
+                  .size()
+              < 2) {
+        client.getEnvironment().scheduler().sleep(options.operationDelay());
+      }
+      History history = workload.finish();
+
+      assertThat(history.writes()).anyMatch(WriteRecord::isApplied);
+      assertThat(history.readErrorCounts()).doesNotContainKey(ErrorCode.INTERNAL);
+      assertThat(HistoryChecker.findViolations(history)).isEmpty();
+    }
+  }
+}
