@@ -32,6 +32,8 @@ The rejected options were judged from the library's source and not built. The ch
 - **A substitute that led after a move blocked its shard.** Clients try only the placement's nodes, the
   open pass could not finish without the shard, and a busy leader did not hand over. The whole-cluster
   simulator found this. A leader outside the placement now hands over at once.
+- **A damaged replica waited for a leader before it discarded its state.** With two voters, as in the
+  middle of a rebuild, there is no leader without it. The other voter's log now suffices.
 
 ## Idle cost
 

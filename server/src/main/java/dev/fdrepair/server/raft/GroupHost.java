@@ -143,7 +143,7 @@ final class GroupHost<R> {
   private void checkPlacement(Replica<R> target) {
     OptionalInt leader = target.getStatus().leader();
     if (leader.isEmpty() || isReplaced(target, peers.getPlacement())) {
-      peers.probeLeader(report -> deleteIfRemoved(target, report));
+      peers.probeMembers(report -> deleteIfRemoved(target, report));
     } else if (!peers.getPlacement().getNodes().contains(leader.getAsInt())) {
       peers.probeNode(leader.getAsInt(), _ -> {});
     }
@@ -152,7 +152,8 @@ final class GroupHost<R> {
   private void deleteIfRemoved(Replica<R> target, Report report) {
     ReplicaId id = target.getReplicaId();
     boolean isRemoved =
-        isReplaced(target, Placement.fromMessages(report.getPlacementList()))
+        report.getIsLeader()
+            && isReplaced(target, Placement.fromMessages(report.getPlacementList()))
             && !report.getCurrentMembersList().contains(id.toMessage());
     if (isRemoved && isCurrent(target)) {
       LOGGER.info("Deleting the replica of {}, which has been replaced", context.group());

@@ -75,25 +75,22 @@ final class Peers {
   }
 
   /**
-   * Passes the leader's report to {@code listener} if one arrives. During a move the leader may be
-   * outside the placement, so the voters that the placed nodes name are probed too.
+   * Probes the other placed nodes, and the voters that they name, because during a move the leader
+   * may be outside the placement.
    */
-  void probeLeader(Consumer<Report> listener) {
-    probeForLeader(getOtherNodes(), new HashSet<>(List.of(context.localNode())), listener);
+  void probeMembers(Consumer<Report> listener) {
+    probeTransitively(getOtherNodes(), new HashSet<>(List.of(context.localNode())), listener);
   }
 
-  private void probeForLeader(
+  private void probeTransitively(
       List<Integer> nodes, Set<Integer> probedNodes, Consumer<Report> listener) {
     for (int node : nodes) {
       if (probedNodes.add(node)) {
         probeNode(
             node,
             report -> {
-              if (report.getIsLeader()) {
-                listener.accept(report);
-              } else {
-                probeForLeader(report.getVoterNodesList(), probedNodes, listener);
-              }
+              listener.accept(report);
+              probeTransitively(report.getVoterNodesList(), probedNodes, listener);
             });
       }
     }

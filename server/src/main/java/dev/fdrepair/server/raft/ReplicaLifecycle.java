@@ -26,7 +26,7 @@ import org.slf4j.LoggerFactory;
  * </pre>
  *
  * <p>A replica is <em>damaged</em> if its log is corrupt, or names a file that no peer can supply.
- * It then reports an empty log, and discards its own only after the others have elected a leader.
+ * It then reports an empty log, and discards its own only once a peer is known to have all commits.
  */
 final class ReplicaLifecycle<R> implements RaftInstance.Listener {
   private static final Logger LOGGER = LoggerFactory.getLogger(ReplicaLifecycle.class);
@@ -136,7 +136,7 @@ final class ReplicaLifecycle<R> implements RaftInstance.Listener {
       guard.refreshReports(this::checkReports);
       checkReports();
     } else if (isDamaged) {
-      parts.peers().probeLeader(_ -> canDiscardLog = isDamaged);
+      parts.peers().probeMembers(report -> canDiscardLog |= isDamaged && hasAllCommits(report));
     }
   }
 
@@ -156,6 +156,13 @@ final class ReplicaLifecycle<R> implements RaftInstance.Listener {
     if (phase instanceof Running<R>(var instance) && instance.equals(failedInstance)) {
       fail(failure);
     }
+  }
+
+  /** The only other voter cannot lead without this one, but no entry commits without it. */
+  private boolean hasAllCommits(Report report) {
+    long otherVoterCount =
+        report.getVoterNodesList().stream().filter(node -> node != context.localNode()).count();
+    return report.getIsLeader() || (report.getIsActive() && otherVoterCount == 1);
   }
 
   private void openLog() {

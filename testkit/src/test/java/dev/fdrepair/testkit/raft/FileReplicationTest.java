@@ -142,6 +142,18 @@ class FileReplicationTest {
   }
 
   @Test
+  void oneOfTwoReplicasRecoversFromTheOther() {
+    try (var pair = new RaftCluster(1, 2)) {
+      pair.commitCommands(120);
+      pair.processes[0].kill();
+      pair.listFiles(0, ".checkpoint").forEach(file -> pair.corruptFile(0, file));
+      pair.startNode(0);
+
+      pair.assertConvergence();
+    }
+  }
+
+  @Test
   void onlyReplicaNeverDiscardsItsCorruptState() {
     try (var single = new RaftCluster(1, 1)) {
       single.commitCommands(120);
