@@ -33,8 +33,16 @@ final class TableOptions {
       description = "Put rows that are equal in this column on the same worker.")
   @Nullable String partitionColumn;
 
+  @Option(
+      names = "--first-of",
+      paramLabel = "N",
+      description = "Take the rows from a table of N rows, which makes their keys nearly unique.")
+  long wholeRowCount;
+
   Workload createWorkload() {
-    return Workloads.createWorkload(name, rowCount, seed, parameters);
+    return new WorkloadPrefix(
+        Workloads.createWorkload(name, Math.max(rowCount, wholeRowCount), seed, parameters),
+        rowCount);
   }
 
   WorkloadTable buildTable(Workload workload, Scheduler scheduler) {

@@ -1,0 +1,121 @@
+package dev.fdrepair.repair.count;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.collect.Lists;
+import com.google.common.primitives.Longs;
+import dev.fdrepair.core.Schema;
+import dev.fdrepair.core.Value;
+import dev.fdrepair.core.env.Environment;
+import dev.fdrepair.core.rules.RulesParser;
+import dev.fdrepair.core.table.RowBatch;
+import dev.fdrepair.repair.local.HeapRowBatch;
+import dev.fdrepair.repair.local.InMemoryCluster;
+import dev.fdrepair.repair.screen.ScreenOptions;
+import java.util.BitSet;
+import java.util.List;
+import java.util.function.IntFunction;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+
+/** Every replay also compares each worker's results with the reference. */
+final class CountTrafficTest {
+  private static final int WORKER_COUNT = 16;
+  private static final int ROWS_PER_WORKER = 2_000;
+  private static final int ROW_COUNT = WORKER_COUNT * ROWS_PER_WORKER;
+  private static final List<Integer> DEPENDENTS = List.of(1, 2, 3);
+  private static final Schema SCHEMA =
+      Schema.of(List.of("a", "b", "c", "d"), List.of("a"), List.of());
+
+  @AutoClose private final Environment environment = Environment.createReal();
+
+  /** "loser" leads on 15 workers with 100 rows each, and "winner" has 1,501 rows on the last. */
+  @Test
+  void splittingSpreadsAHeavyGroupAndKeepsACloseVoteExact() {
+    IntFunction<String> dependent =
+        row -> {
+          if (row >= ROW_COUNT - ROWS_PER_WORKER) {
+            return row % ROWS_PER_WORKER <= 1_500 ? "winner" : "street " + row;
+          }
+          return row % ROWS_PER_WORKER < 100 ? "loser" : "street " + row;
+        };
+    CounterComparison comparison =
+        createComparison("a -> b", row -> List.of("hot", dependent.apply(row), "", ""));
+
+    Violations violations = comparison.findViolations(DEPENDENTS, RowSelection.DISSENTING);
+
+    assertThat(violations.localGroups().getFirst().summary().getColumn(1).topValues())
+        .startsWith(
+            new ValueTally(Value.of("winner"), 1_501, 1_501),
+            new ValueTally(Value.of("loser"), 1_500, 1_500));
+    assertThat(getImbalance(replayCalls(comparison, true, true))).isLessThan(1.2);
+    assertThat(getImbalance(replayCalls(comparison, true, false))).isGreaterThan(8);
+  }
+
+  @Test
+  void uniformGroupsShipAFewBytesPerEntryAndNoValues() {
+    CounterComparison comparison =
+        createComparison("a -> b", row -> List.of("key " + row % 8_000, "x".repeat(100), "", ""));
+    comparison.findViolations(DEPENDENTS, RowSelection.DISSENTING);
+
+    assertThat(replayCalls(comparison, true, true).getTotalByteCount()).isLessThan(5L * ROW_COUNT);
+  }
+
+  @Test
+  void representativesShipDuplicatesOnceForAllDeterminants() {
+    CounterComparison comparison = createCleanChain();
+
+    assertThat(replayCalls(comparison, true, true).getTotalByteCount())
+        .isLessThan(replayCalls(comparison, false, true).getTotalByteCount() * 2 / 3);
+  }
+
+  @Test
+  void incrementalCountShipsOnlyTheTouchedGroups() {
+    CounterComparison comparison = createCleanChain();
+    long fullByteCount = replayCalls(comparison, true, true).getTotalByteCount();
+
+    comparison.setTouchedCells((_, _) -> BitSet.valueOf(new long[] {1}));
+
+    assertThat(replayCalls(comparison, true, true).getTotalByteCount())
+        .isLessThan(fullByteCount / 3);
+  }
+
+  private static CounterComparison createCleanChain() {
+    CounterComparison comparison =
+        createComparison(
+            "a -> b\nb -> c\nc -> d",
+            row -> List.of("a" + row % 3_000, "b" + row % 3_000, "c" + row % 3_000, "d"));
+    comparison.findViolations(DEPENDENTS, RowSelection.DISSENTING);
+    return comparison;
+  }
+
+  private static CounterComparison createComparison(String rules, IntFunction<List<String>> cells) {
+    List<Value[]> rows =
+        IntStream.range(0, ROW_COUNT)
+            .mapToObj(row -> cells.apply(row).stream().map(Value::of).toArray(Value[]::new))
+            .toList();
+    List<RowBatch> batches =
+        Lists.partition(rows, ROWS_PER_WORKER / CounterComparison.BATCHES_PER_WORKER).stream()
+            .<RowBatch>map(batchRows -> HeapRowBatch.of(SCHEMA.getColumnCount(), batchRows))
+            .toList();
+    return new CounterComparison(SCHEMA, RulesParser.parseRules("rules", rules, SCHEMA), batches);
+  }
+
+  private InMemoryCluster replayCalls(
+      CounterComparison comparison, boolean usesRepresentatives, boolean splitsHeavyGroups) {
+    var options =
+        new ScreenOptions(
+            ScreenOptions.DEFAULT_SHORT_FINGERPRINT_BITS,
+            usesRepresentatives,
+            splitsHeavyGroups,
+            CountOptions.DEFAULT_MEMORY_BUDGET_BYTES);
+    return comparison.replayCalls(environment.scheduler(), 1, options, ResolverStrategy.GREEDY);
+  }
+
+  private static double getImbalance(InMemoryCluster cluster) {
+    return (double) Longs.max(cluster.getReceivedByteCounts())
+        * WORKER_COUNT
+        / (double) cluster.getTotalByteCount();
+  }
+}
