@@ -67,3 +67,9 @@ at most one group per 10,000 rewrites is left, which by that rate costs at most 
 
 An id per true class would need the connected components of every rewritten column, in O(log n)
 further rounds, only to label the log. An id therefore names the group whose vote rewrote the cell.
+
+## Rounds of the count
+
+Each search for violations had two reductions: one asked whether any worker had changes, and one
+added up the violating groups. The first is gone, and the second travels in the round that delivers
+the rows. A whole pass over 500,000 insurer rows on 8 workers fell from 137 to 125 rounds.

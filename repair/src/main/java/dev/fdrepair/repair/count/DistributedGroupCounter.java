@@ -9,10 +9,12 @@ import dev.fdrepair.repair.screen.ScreenOptions;
 import dev.fdrepair.repair.screen.TallyFormat;
 import dev.fdrepair.repair.screen.Worker;
 import dev.fdrepair.repair.wire.Channel;
+import dev.fdrepair.repair.wire.ChannelSum;
 import java.util.BitSet;
 import java.util.Collection;
 import java.util.List;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Runs the two phases of each call for all determinants together. The pass task owns it. */
@@ -23,6 +25,7 @@ public final class DistributedGroupCounter implements GroupCounter {
   private final TallyFormat tallyFormat;
   private final List<Determinant> determinants;
   private final List<DeterminantCounter> counters;
+  private final ChannelSum groupCounts = new ChannelSum();
   private final List<Channel> channels;
   private @Nullable Indexer indexer;
 
@@ -37,7 +40,11 @@ public final class DistributedGroupCounter implements GroupCounter {
     tallyFormat = TallyFormat.create(ruleSet, ruleSet.trusts(), dependents);
     determinants = Determinant.listDeterminants(ruleSet);
     counters = determinants.stream().map(this::createCounter).toList();
-    channels = counters.stream().map(counter -> counter.getContext().getChannel()).toList();
+    channels =
+        Stream.concat(
+                counters.stream().map(counter -> counter.getContext().getChannel()),
+                Stream.of(groupCounts.getChannel()))
+            .toList();
   }
 
   @Override
@@ -53,19 +60,15 @@ public final class DistributedGroupCounter implements GroupCounter {
   @Override
   public Violations findViolations(Collection<Integer> columns, RowSelection selection) {
     submitChanges();
-    boolean hasMessages = channels.stream().anyMatch(Channel::hasOutgoingMessages);
-    if (isTrueOnAnyWorker(hasMessages)) {
-      runPhase();
-    }
+    runPhase();
     var selector = new RowSelector(new BitSet(), selection);
     columns.forEach(selector.columns()::set);
     long[] localCounts = new long[worker.table().getRuleSet().rules().size()];
     worker.runInParallel(
         counters, counter -> counter.deliverViolatingGroups(selector, localCounts));
-    var counts = new Violations(worker.exchange().sumLongs(localCounts), List.of());
-    return counts.isTableConsistent()
-        ? counts
-        : new Violations(counts.groupCountsByRule(), collectDeliveredRows());
+    groupCounts.sendCounts(localCounts, worker.getWorkerCount());
+    List<GroupRows> localGroups = collectDeliveredRows();
+    return new Violations(groupCounts.receiveSums(localCounts.length), localGroups);
   }
 
   @Override
