@@ -7,9 +7,13 @@ import java.util.TreeMap;
 
 /**
  * Aggregates the inputs of a screen in order, on all cores, and stops while the entries that have
- * not been taken exceed a limit. Its monitor guards the state that the aggregating tasks share.
+ * not been taken exceed a memory budget. Its monitor guards the state that the aggregating tasks
+ * share.
  */
 final class AggregationQueue {
+  /** The temporary arrays and messages of an entry, at its holder and at its owner. */
+  private static final long BYTES_PER_ENTRY = 56;
+
   private final Worker worker;
   private final RowScanner scanner;
   private final List<ScreenInput> inputs;
@@ -23,9 +27,9 @@ final class AggregationQueue {
   }
 
   /** Returns the number of inputs whose entries are ready: at least one, unless all were taken. */
-  int aggregateAhead(long maxEntryCount) {
+  int aggregateAhead(long budgetBytes) {
     int taskCount = Math.min(inputs.size(), worker.scheduler().getParallelism());
-    worker.scheduler().runInParallel(taskCount, _ -> aggregateInputs(maxEntryCount));
+    worker.scheduler().runInParallel(taskCount, _ -> aggregateInputs(budgetBytes));
     return countReadyInputs();
   }
 
@@ -38,18 +42,19 @@ final class AggregationQueue {
     return taken;
   }
 
-  private void aggregateInputs(long maxEntryCount) {
-    OptionalInt claimed = claimInput(maxEntryCount);
+  private void aggregateInputs(long budgetBytes) {
+    OptionalInt claimed = claimInput(budgetBytes);
     while (claimed.isPresent()) {
       ScreenInput input = inputs.get(claimed.getAsInt());
       addEntries(claimed.getAsInt(), scanner.aggregateRows(input.projection(), input.sources()));
-      claimed = claimInput(maxEntryCount);
+      claimed = claimInput(budgetBytes);
     }
   }
 
-  private synchronized OptionalInt claimInput(long maxEntryCount) {
-    long entryCount = readyEntries.values().stream().mapToLong(Entries::size).sum();
-    return nextInput == inputs.size() || entryCount > maxEntryCount
+  private synchronized OptionalInt claimInput(long budgetBytes) {
+    long byteCount =
+        readyEntries.values().stream().mapToLong(AggregationQueue::estimateBytes).sum();
+    return nextInput == inputs.size() || byteCount > budgetBytes
         ? OptionalInt.empty()
         : OptionalInt.of(nextInput++);
   }
@@ -60,5 +65,9 @@ final class AggregationQueue {
 
   private synchronized int countReadyInputs() {
     return readyEntries.size();
+  }
+
+  private static long estimateBytes(Entries entries) {
+    return entries.size() * BYTES_PER_ENTRY + (long) entries.nextSources().length * Integer.BYTES;
   }
 }

@@ -23,9 +23,6 @@ import org.jspecify.annotations.Nullable;
  * worker could aggregate within its memory budget.
  */
 public final class Screen {
-  /** The temporary arrays and messages of an entry, at its holder and at its owner. */
-  private static final int BYTES_PER_ENTRY = 48;
-
   /** Representatives are elected only if there are at most this many of them per row. */
   private static final double MAX_REPRESENTATIVE_SHARE = 0.7;
 
@@ -163,7 +160,7 @@ public final class Screen {
     List<ProjectionIndex> indexes = new ArrayList<>();
     var queue = new AggregationQueue(worker, scanner, inputs);
     while (indexes.size() < inputs.size()) {
-      int readyCount = queue.aggregateAhead(options.memoryBudgetBytes() / BYTES_PER_ENTRY);
+      int readyCount = queue.aggregateAhead(options.memoryBudgetBytes());
       int waveSize = (int) worker.exchange().reduceLongs(new long[] {readyCount}, Math::min)[0];
       List<ScreenInput> wave = inputs.subList(indexes.size(), indexes.size() + waveSize);
       indexes.addAll(screenWave(wave, queue.takeEntries(waveSize)));
