@@ -50,7 +50,7 @@ public final class Main {
     var commandLine = new CommandLine(new Main());
     selectCommands(arguments.length == 0 ? "" : arguments[0]).forEach(commandLine::addSubcommand);
     var reporter = new FailureReporter(stdout, stderr, List.of(arguments).contains("--json"));
-    return commandLine
+    commandLine
         .setOut(stdout)
         .setErr(stderr)
         .setExpandAtFiles(false)
@@ -58,8 +58,12 @@ public final class Main {
         .setUsageHelpWidth(HELP_WIDTH)
         .registerConverter(Duration.class, Quantities::parseDuration)
         .setParameterExceptionHandler((failure, _) -> reporter.reportUsageError(failure))
-        .setExecutionExceptionHandler((failure, _, _) -> reporter.reportFailure(failure))
-        .execute(arguments);
+        .setExecutionExceptionHandler((failure, _, _) -> reporter.reportFailure(failure));
+    if (arguments.length == 0) {
+      commandLine.usage(stderr);
+      return ExitCodes.BAD_INPUT;
+    }
+    return commandLine.execute(arguments);
   }
 
   /** Returns only the named command if it exists, because picocli's reflection slows start-up. */

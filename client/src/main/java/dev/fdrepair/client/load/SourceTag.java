@@ -17,7 +17,7 @@ public record SourceTag(int part, int split, long position) {
     if (split > MAX_SPLIT || position > MAX_POSITION) {
       throw new FdRepairException(
           ErrorCode.LIMIT_EXCEEDED,
-          "a load reads at most %d files per machine and %d lines per file"
+          "a load reads at most %d files or file ranges per machine and %d lines per file"
               .formatted(MAX_SPLIT + 1, MAX_POSITION));
     }
     return ((((long) part << SPLIT_BITS) | split) << POSITION_BITS) | position;

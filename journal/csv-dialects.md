@@ -1,0 +1,18 @@
+# CSV as people save it
+
+**Problem.** Feed files come from spreadsheets. Each must give the clean file's result or a message
+that names the option to use. A wrong guess is worse than an error, because a pass then spreads it.
+
+| Question | Choice | Rejected |
+|---|---|---|
+| Encoding | Strict UTF-8; the error names the line and `--encoding` | Falling back to Windows-1252, which accepts almost any bytes and so misreads other code pages silently |
+| Delimiter | The one that splits the header; an error if two fit the first 20 records | The most frequent character: decimal commas can outnumber the semicolons |
+| Title | Up to five one-field lines, with a notice; otherwise `--skip-lines` | The first line with the most common field count: after a malformed header, that is a data row |
+| Unparsable `--if-newer` value | An error with the line | Treating it as the oldest, which would drop every update in a file with `01/07/2026` dates |
+
+52 generated variants of `examples/contacts.csv` were loaded and exported. 29 gave the clean result,
+19 differed only in the cells or columns that the variant had changed, and an empty file and a file
+in a Markdown fence were rejected with their line. Two were read as specified but would surprise:
+quoting every field turns NULL into the empty string, and a space after each delimiter stays in the
+cell. Both now print a notice. Of 23 variants of the rules file, 21 gave the same rules, and an empty
+file and one with terminal colour codes were rejected.
