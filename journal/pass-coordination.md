@@ -14,7 +14,7 @@ one of 400 JVMs pauses.
 | Job state in the node heartbeats | Completion waits for the next heartbeat, 250 ms to 1 s. Not built |
 | **One long poll per worker, renewed every 400 ms** | The result arrives at once, a closed connection shows a crash at once, and the same poll is the worker's lease and the progress report |
 
-The silence timeout is 5 s and grows with each attempt. A fixed one would restart a pass for ever on a
+The silence timeout is 8 s and grows with each attempt. A fixed one would restart a pass for ever on a
 machine whose pauses exceed it.
 
 ## Where a shard is read
@@ -27,13 +27,17 @@ one leader have no follower in common, so after a loss the busiest node has thre
 Reading on the leader first meant that the leader also had to stage. One election during a pass, after
 a pause of about two seconds on any node, failed that worker with `NOT_LEADER` at the very end and
 repeated the whole pass. Now the worker writes the patch anyway and the new leader fetches it.
-`PassCoordinationTest` pauses a node for 4 s in mid-pass and expects one attempt.
+`PassCoordinationTest` pauses a node for 6 s in mid-pass and expects one attempt.
 
-## What is not done
+## A change of coordinator
 
-A lost node restarts the computation from the beginning, because there are no checkpoints. So does a
-change of the controller's leader, although the workers are unharmed: the new leader could adopt the
-running job if the job's id and assignment were in the attempt's record.
+At first a new controller leader cancelled its predecessor's workers and started again. With 400 nodes on
+64 busy machines, leaders that stepped down after a stall restarted passes although no worker was lost.
+Now a job's id is a hash of the operation id and the attempt number, so the new leader can derive it, ask
+any worker for the list of workers and poll them. It needs no extra record. The cost: if the old leader's
+machine is really gone, the new one waits for its silence timeout before it restarts the pass.
+
+A lost node still restarts the computation from the beginning, because there are no checkpoints.
 
 ## Fixed cost
 

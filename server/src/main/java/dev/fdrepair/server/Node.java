@@ -102,7 +102,7 @@ public final class Node implements AutoCloseable {
   /** These services act only while this node leads the controller. */
   private void registerControllerServices(Dispatcher dispatcher) {
     Scheduler scheduler = environment.scheduler();
-    var jobs = new JobCoordinator(environment, transport, options.config());
+    var jobs = new JobCoordinator(scheduler, transport, options.config());
     var participants =
         new Participants(controllerClient.getRouter(), options.config().shardCount());
     var operations =

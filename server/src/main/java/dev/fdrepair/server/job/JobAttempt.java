@@ -1,5 +1,6 @@
 package dev.fdrepair.server.job;
 
+import dev.fdrepair.core.Hashes;
 import dev.fdrepair.server.controller.Cancellation;
 import dev.fdrepair.server.controller.Leadership;
 import java.time.Duration;
@@ -8,15 +9,22 @@ import java.util.function.Consumer;
 /**
  * The circumstances of one execution of a job.
  *
+ * @param seriesId unique in the cluster, and shared by all attempts of the same work
  * @param number counts from 1; later attempts tolerate longer pauses of a worker
  * @param phaseListener receives what the job is doing or waiting for, on any thread
  */
 public record JobAttempt(
     Leadership leadership,
+    long seriesId,
     int number,
     Availability availability,
     Cancellation cancellation,
     Consumer<String> phaseListener) {
+  /** Any coordinator can derive the id, and so find the workers of its predecessor. */
+  long getJobId() {
+    return Hashes.combineHashes(Hashes.mixBits(seriesId), number);
+  }
+
   /**
    * What a job waits for before it starts, and for how long.
    *

@@ -2,15 +2,20 @@ package dev.fdrepair.server.job;
 
 import com.google.protobuf.MessageLite;
 import dev.fdrepair.client.admin.proto.NodeStatus;
+import dev.fdrepair.core.ErrorCode;
 import dev.fdrepair.core.FdRepairException;
-import dev.fdrepair.core.env.Environment;
+import dev.fdrepair.core.env.Futures;
+import dev.fdrepair.core.env.Scheduler;
 import dev.fdrepair.rpc.ClusterConfig;
 import dev.fdrepair.rpc.Transport;
+import dev.fdrepair.server.controller.Cancellation;
+import dev.fdrepair.server.job.proto.JobId;
 import dev.fdrepair.server.job.proto.StartJobRequest;
 import dev.fdrepair.server.job.proto.WorkerOutput;
 import dev.fdrepair.server.job.proto.WorkerTraffic;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.List;
 import java.util.SortedMap;
 import java.util.concurrent.CompletableFuture;
@@ -23,18 +28,19 @@ import java.util.stream.IntStream;
  */
 public final class JobCoordinator {
   private static final Duration AVAILABILITY_CHECK_INTERVAL = Duration.ofMillis(100);
+  private static final Duration DESCRIBE_TIMEOUT = Duration.ofSeconds(2);
 
   /** Grows with the attempt number, so that an overloaded cluster still completes the job. */
-  private static final Duration SILENCE_TIMEOUT_PER_ATTEMPT = Duration.ofSeconds(5);
+  private static final Duration SILENCE_TIMEOUT_PER_ATTEMPT = Duration.ofSeconds(8);
 
-  private static final int MAX_SILENCE_MULTIPLIER = 6;
+  private static final int MAX_SILENCE_MULTIPLIER = 4;
 
-  private final Environment environment;
+  private final Scheduler scheduler;
   private final Transport transport;
   private final ClusterConfig config;
 
-  public JobCoordinator(Environment environment, Transport transport, ClusterConfig config) {
-    this.environment = environment;
+  public JobCoordinator(Scheduler scheduler, Transport transport, ClusterConfig config) {
+    this.scheduler = scheduler;
     this.transport = transport;
     this.config = config;
   }
@@ -45,37 +51,59 @@ public final class JobCoordinator {
    */
   public <P extends MessageLite, R extends MessageLite> JobResult<R> runJob(
       JobType<P, R> type, P parameters, JobAttempt attempt) {
+    SortedMap<Integer, List<Integer>> shardsByNode = awaitAssignment(attempt);
     var request =
         StartJobRequest.newBuilder()
-            .setJobId(environment.random().nextLong())
+            .setJobId(attempt.getJobId())
+            .setSeriesId(attempt.seriesId())
+            .setAttempt(attempt.number())
             .setJobType(type.name())
             .setParameters(parameters.toByteString())
-            .setNodeCount(config.getNodeCount())
-            .setCoordinatorTerm(attempt.leadership().getTerm());
-    List<WorkerMonitor> monitors = createMonitors(request, awaitAssignment(attempt), attempt);
-    List<WorkerOutput> outputs;
-    List<CompletableFuture<WorkerTraffic>> traffic;
+            .setNodeCount(config.getNodeCount());
+    IntStream.range(0, config.getNodeCount())
+        .filter(node -> !shardsByNode.containsKey(node))
+        .forEach(request::addExcludedNodes);
+    List<WorkerMonitor> monitors = createMonitors(List.copyOf(shardsByNode.keySet()), attempt);
+    Iterator<List<Integer>> shards = shardsByNode.values().iterator();
+    monitors.forEach(
+        monitor -> monitor.startWorker(request.clearShards().addAllShards(shards.next()).build()));
+    return awaitWorkers(type, monitors, attempt);
+  }
+
+  /** Like {@link #runJob}, for an attempt whose workers an earlier leader has started. */
+  public <R extends MessageLite> JobResult<R> adoptJob(JobType<?, R> type, JobAttempt attempt) {
+    StartJobRequest request = attempt.cancellation().await(findAnyWorker(attempt.getJobId()));
+    List<WorkerMonitor> monitors = createMonitors(JobMethods.listWorkerNodes(request), attempt);
+    monitors.forEach(WorkerMonitor::pollWorker);
+    return awaitWorkers(type, monitors, attempt);
+  }
+
+  private <R extends MessageLite> JobResult<R> awaitWorkers(
+      JobType<?, R> type, List<WorkerMonitor> monitors, JobAttempt attempt) {
+    Cancellation cancellation = attempt.cancellation();
     try {
-      monitors.forEach(WorkerMonitor::pollWorker);
-      outputs =
-          attempt.cancellation().awaitAll(monitors.stream().map(WorkerMonitor::getOutput).toList());
-    } finally {
-      traffic = monitors.stream().map(WorkerMonitor::finishWorker).toList();
+      List<WorkerOutput> outputs =
+          cancellation.awaitAll(monitors.stream().map(WorkerMonitor::getOutput).toList());
+      List<WorkerTraffic> traffic =
+          cancellation.awaitAll(monitors.stream().map(WorkerMonitor::finishWorker).toList());
+      return JobResult.combineOutputs(type.resultParser(), outputs, traffic);
+    } catch (FdRepairException failure) {
+      // A deposed leader leaves the workers to its successor.
+      boolean isDeposed = attempt.leadership().getCancellation().isCancelled();
+      monitors.forEach(isDeposed ? WorkerMonitor::stopPolling : WorkerMonitor::cancelWorker);
+      throw failure;
     }
-    return JobResult.combineOutputs(
-        type.resultParser(), outputs, attempt.cancellation().awaitAll(traffic));
   }
 
   private SortedMap<Integer, List<Integer>> awaitAssignment(JobAttempt attempt) {
-    long deadlineNanos =
-        environment.scheduler().getNanoTime() + attempt.availability().timeout().toNanos();
+    long deadlineNanos = scheduler.getNanoTime() + attempt.availability().timeout().toNanos();
     while (true) {
       List<NodeStatus> nodes = attempt.leadership().getLiveness().getStatuses();
       try {
         return ShardAssignment.assignShards(
             config.shardCount(), nodes, attempt.availability().requireAllNodes());
       } catch (FdRepairException unavailable) {
-        if (environment.scheduler().getNanoTime() - deadlineNanos > 0) {
+        if (scheduler.getNanoTime() - deadlineNanos > 0) {
           throw unavailable;
         }
         attempt.phaseListener().accept("waiting: " + unavailable.getMessage());
@@ -84,27 +112,37 @@ public final class JobCoordinator {
     }
   }
 
+  /** Yields the start request of the first node that still has a worker of the job. */
+  private CompletableFuture<StartJobRequest> findAnyWorker(long jobId) {
+    JobId job = JobId.newBuilder().setId(jobId).build();
+    var found = new CompletableFuture<StartJobRequest>();
+    CompletableFuture<?>[] calls =
+        IntStream.range(0, config.getNodeCount())
+            .mapToObj(node ->
+                transport
+                    .call(node, JobMethods.DESCRIBE, job, DESCRIBE_TIMEOUT)
+                    .thenAccept(found::complete))
+            .toArray(CompletableFuture<?>[]::new);
+    var notFound = new FdRepairException(ErrorCode.UNAVAILABLE, "the last attempt has no workers");
+    Futures.onCompletion(
+        CompletableFuture.allOf(calls), (_, _) -> found.completeExceptionally(notFound));
+    return found;
+  }
+
   /** Workers advance in lockstep, so the first one's phase stands for the job's. */
-  private List<WorkerMonitor> createMonitors(
-      StartJobRequest.Builder request,
-      SortedMap<Integer, List<Integer>> shardsByNode,
-      JobAttempt attempt) {
-    IntStream.range(0, config.getNodeCount())
-        .filter(node -> !shardsByNode.containsKey(node))
-        .forEach(request::addExcludedNodes);
+  private List<WorkerMonitor> createMonitors(List<Integer> nodes, JobAttempt attempt) {
     var context =
         new WorkerMonitor.Context(
-            environment.scheduler(),
+            scheduler,
             transport,
             attempt.leadership().getLiveness(),
             SILENCE_TIMEOUT_PER_ATTEMPT.multipliedBy(
                 Math.min(attempt.number(), MAX_SILENCE_MULTIPLIER)));
     List<WorkerMonitor> monitors = new ArrayList<>();
-    shardsByNode.forEach((node, shards) -> {
+    for (int node : nodes) {
       Consumer<String> phaseListener = monitors.isEmpty() ? attempt.phaseListener() : _ -> {};
-      request.clearShards().addAllShards(shards);
-      monitors.add(new WorkerMonitor(context, node, request.build(), phaseListener));
-    });
+      monitors.add(new WorkerMonitor(context, node, attempt.getJobId(), phaseListener));
+    }
     return monitors;
   }
 }

@@ -6,6 +6,10 @@ import dev.fdrepair.server.job.proto.JobId;
 import dev.fdrepair.server.job.proto.StartJobRequest;
 import dev.fdrepair.server.job.proto.WorkerStatus;
 import dev.fdrepair.server.job.proto.WorkerTraffic;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.IntStream;
 
 /** The methods of {@code job.proto}, all of which are idempotent. */
 final class JobMethods {
@@ -21,5 +25,18 @@ final class JobMethods {
   static final Method<JobId, WorkerTraffic> FINISH =
       Method.of("job.finish", Role.NODE, JobId.parser(), WorkerTraffic.parser());
 
+  /** Responds with the request that started the worker, or fails with NOT_FOUND. */
+  static final Method<JobId, StartJobRequest> DESCRIBE =
+      Method.of("job.describe", Role.NODE, JobId.parser(), StartJobRequest.parser());
+
   private JobMethods() {}
+
+  /** Returns the node of each worker, in order of worker index. */
+  static List<Integer> listWorkerNodes(StartJobRequest request) {
+    Set<Integer> excludedNodes = new HashSet<>(request.getExcludedNodesList());
+    return IntStream.range(0, request.getNodeCount())
+        .filter(node -> !excludedNodes.contains(node))
+        .boxed()
+        .toList();
+  }
 }

@@ -56,6 +56,10 @@ final class Worker {
         .build();
   }
 
+  StartJobRequest getRequest() {
+    return request;
+  }
+
   WorkerOutput runFunction(BiFunction<JobContext, ByteString, MessageLite> function) {
     var context =
         new JobContext(request.getShardsList(), exchange, phaseTimer::startPhase, cancellation);

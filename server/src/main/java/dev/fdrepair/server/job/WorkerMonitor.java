@@ -17,36 +17,42 @@ import dev.fdrepair.server.job.proto.WorkerTraffic;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The coordinator's connection to one worker. It starts the worker and keeps a long poll open until
  * {@link #getOutput} completes. One call is outstanding at a time, and its callback owns the state.
  */
 final class WorkerMonitor {
-  private static final Duration CALL_TIMEOUT = Duration.ofMillis(2_500);
+  private static final Duration CALL_TIMEOUT = Duration.ofSeconds(2);
   private static final Duration RETRY_DELAY = Duration.ofMillis(20);
 
   private final Context context;
   private final int nodeId;
-  private final StartJobRequest request;
+
   private final JobId jobId;
   private final Consumer<String> phaseListener;
   private final CompletableFuture<WorkerOutput> output = new CompletableFuture<>();
-  private boolean isStarted;
+  private @Nullable StartJobRequest unacknowledgedRequest;
   private long lastResponseNanos;
+  private int consecutiveFailureCount;
 
   /** What a job's monitors share. A worker that is silent for {@code silenceTimeout} is lost. */
   record Context(
       Scheduler scheduler, Transport transport, NodeLiveness liveness, Duration silenceTimeout) {}
 
-  WorkerMonitor(
-      Context context, int nodeId, StartJobRequest request, Consumer<String> phaseListener) {
+  WorkerMonitor(Context context, int nodeId, long jobId, Consumer<String> phaseListener) {
     this.context = context;
     this.nodeId = nodeId;
-    this.request = request;
-    this.jobId = JobId.newBuilder().setId(request.getJobId()).build();
+
+    this.jobId = JobId.newBuilder().setId(jobId).build();
     this.phaseListener = phaseListener;
     this.lastResponseNanos = context.scheduler().getNanoTime();
+  }
+
+  void startWorker(StartJobRequest request) {
+    unacknowledgedRequest = request;
+    pollWorker();
   }
 
   CompletableFuture<WorkerOutput> getOutput() {
@@ -57,7 +63,9 @@ final class WorkerMonitor {
   void pollWorker() {
     if (!output.isDone()) {
       Futures.onCompletion(
-          isStarted ? callWorker(JobMethods.POLL, jobId) : callWorker(JobMethods.START, request),
+          unacknowledgedRequest == null
+              ? callWorker(JobMethods.POLL, jobId)
+              : callWorker(JobMethods.START, unacknowledgedRequest),
           (status, failure) -> {
             if (failure == null) {
               handleStatus(status);
@@ -68,9 +76,18 @@ final class WorkerMonitor {
     }
   }
 
-  /** Stops polling and releases the worker. An unreachable worker yields no traffic. */
-  CompletableFuture<WorkerTraffic> finishWorker() {
+  void stopPolling() {
     output.cancel(false);
+  }
+
+  /** If the request is lost, the worker ends with its lease or when the next attempt starts. */
+  void cancelWorker() {
+    stopPolling();
+    context.transport().send(nodeId, JobMethods.FINISH, jobId);
+  }
+
+  /** Releases a worker that has delivered its output. An unreachable one yields no traffic. */
+  CompletableFuture<WorkerTraffic> finishWorker() {
     return callWorker(JobMethods.FINISH, jobId)
         .exceptionally(_ -> WorkerTraffic.getDefaultInstance());
   }
@@ -81,25 +98,39 @@ final class WorkerMonitor {
   }
 
   private void handleStatus(WorkerStatus status) {
-    isStarted = true;
+    unacknowledgedRequest = null;
+    consecutiveFailureCount = 0;
     lastResponseNanos = context.scheduler().getNanoTime();
     if (status.hasOutput()) {
       output.complete(status.getOutput());
     } else if (status.hasFailure()) {
-      WorkerFailure failure = status.getFailure();
-      output.completeExceptionally(
-          new FdRepairException(ErrorCode.valueOf(failure.getCode()), failure.getMessage()));
+      handleWorkerFailure(status.getFailure());
     } else {
       phaseListener.accept(status.getPhase());
       pollWorker();
     }
   }
 
-  /** A refused connection shows at once that the process is gone. Silence may be a pause. */
+  private void handleWorkerFailure(WorkerFailure failure) {
+    ErrorCode code = ErrorCode.valueOf(failure.getCode());
+    if (code == ErrorCode.NOT_LEADER) {
+      // The next assignment must not rely on the same outdated heartbeat.
+      context.liveness().markDown(nodeId);
+    }
+    output.completeExceptionally(new FdRepairException(code, failure.getMessage()));
+  }
+
+  /**
+   * Refused connections show at once that the process is gone. Silence may be a pause, and a single
+   * failure may be a pause of this node.
+   */
   private void handleCallFailure(FdRepairException failure) {
     long silentNanos = context.scheduler().getNanoTime() - lastResponseNanos;
-    if (failure.getCode() != ErrorCode.UNAVAILABLE
-        && silentNanos < context.silenceTimeout().toNanos()) {
+    boolean appearsLost =
+        failure.getCode() == ErrorCode.UNAVAILABLE
+            || silentNanos >= context.silenceTimeout().toNanos();
+    consecutiveFailureCount++;
+    if (!appearsLost || consecutiveFailureCount == 1) {
       context.scheduler().schedule(RETRY_DELAY, this::pollWorker);
     } else if (!output.isDone()) {
       context.liveness().markDown(nodeId);

@@ -4,6 +4,7 @@ import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.MessageLite;
 import dev.fdrepair.core.ErrorCode;
+import dev.fdrepair.core.FdRepairException;
 import dev.fdrepair.core.env.Futures;
 import dev.fdrepair.core.env.Scheduler;
 import dev.fdrepair.rpc.Dispatcher;
@@ -11,20 +12,18 @@ import dev.fdrepair.rpc.Messages;
 import dev.fdrepair.rpc.Transport;
 import dev.fdrepair.rpc.exchange.ExchangeService;
 import dev.fdrepair.rpc.exchange.NetworkExchange;
+import dev.fdrepair.server.job.proto.JobId;
 import dev.fdrepair.server.job.proto.StartJobRequest;
 import dev.fdrepair.server.job.proto.WorkerStatus;
 import dev.fdrepair.server.job.proto.WorkerTraffic;
 import java.time.Duration;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
-import java.util.stream.IntStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -33,7 +32,9 @@ import org.slf4j.LoggerFactory;
  */
 public final class WorkerService {
   private static final Logger LOGGER = LoggerFactory.getLogger(WorkerService.class);
-  private static final Duration LEASE_CHECK_INTERVAL = Duration.ofSeconds(10);
+
+  /** Longer than an election, so that a new coordinator finds the workers still running. */
+  private static final Duration LEASE_CHECK_INTERVAL = Duration.ofSeconds(20);
 
   private final int nodeId;
   private final Scheduler scheduler;
@@ -45,8 +46,6 @@ public final class WorkerService {
 
   /** A new worker waits for this, so that two attempts of a pass never share the heap. */
   private CompletableFuture<?> cancelledWorkersEnded = CompletableFuture.allOf();
-
-  private int coordinatorTerm;
 
   public WorkerService(
       int nodeId, Scheduler scheduler, Transport transport, ExchangeService exchanges) {
@@ -67,18 +66,22 @@ public final class WorkerService {
 
   public void registerHandlers(Dispatcher dispatcher) {
     dispatcher.register(JobMethods.START, this::startWorker);
+    dispatcher.register(JobMethods.DESCRIBE, this::describeWorker);
     dispatcher.register(JobMethods.POLL, job -> pollWorker(job.getId()));
     dispatcher.register(
         JobMethods.FINISH, job -> CompletableFuture.completedFuture(finishWorker(job.getId())));
   }
 
   private synchronized CompletableFuture<WorkerStatus> startWorker(StartJobRequest request) {
-    if (request.getCoordinatorTerm() > coordinatorTerm) {
-      coordinatorTerm = request.getCoordinatorTerm();
-      List.copyOf(workers.keySet()).forEach(this::finishWorker);
+    for (Worker worker : List.copyOf(workers.values())) {
+      StartJobRequest other = worker.getRequest();
+      if (other.getSeriesId() == request.getSeriesId()
+          && other.getAttempt() < request.getAttempt()) {
+        finishWorker(other.getJobId());
+      }
     }
     long jobId = request.getJobId();
-    if (request.getCoordinatorTerm() == coordinatorTerm && !workers.containsKey(jobId)) {
+    if (!workers.containsKey(jobId)) {
       var worker = new Worker(request, scheduler, transport, openExchange(request));
       startWorkerTask(request.getJobType(), worker);
       workers.put(jobId, worker);
@@ -88,12 +91,7 @@ public final class WorkerService {
   }
 
   private NetworkExchange openExchange(StartJobRequest request) {
-    Set<Integer> excludedNodes = new HashSet<>(request.getExcludedNodesList());
-    List<Integer> workerNodes =
-        IntStream.range(0, request.getNodeCount())
-            .filter(node -> !excludedNodes.contains(node))
-            .boxed()
-            .toList();
+    List<Integer> workerNodes = JobMethods.listWorkerNodes(request);
     return exchanges.openExchange(request.getJobId(), workerNodes, workerNodes.indexOf(nodeId));
   }
 
@@ -119,6 +117,14 @@ public final class WorkerService {
               ErrorCode.UNAVAILABLE, "node " + nodeId + " has restarted or cancelled the job"));
     }
     return worker.pollStatus(scheduler);
+  }
+
+  private synchronized CompletableFuture<StartJobRequest> describeWorker(JobId job) {
+    Worker worker = workers.get(job.getId());
+    if (worker == null) {
+      throw new FdRepairException(ErrorCode.NOT_FOUND, "node " + nodeId + " has no such job");
+    }
+    return CompletableFuture.completedFuture(worker.getRequest());
   }
 
   @CanIgnoreReturnValue

@@ -125,7 +125,7 @@ final class OperationDriver {
   private DecideOperation.Builder runAttempts() {
     for (int failureCount = 1; ; failureCount++) {
       try {
-        return runAttempt();
+        return runAttempt(failureCount == 1 && getOperation().getAttempt() > 0);
       } catch (FdRepairException failure) {
         stagingCancellation.throwIfCancelled();
         if (!failure.getCode().isRetryable() && !ATTEMPT_FAILURES.contains(failure.getCode())) {
@@ -139,14 +139,14 @@ final class OperationDriver {
     }
   }
 
-  private DecideOperation.Builder runAttempt() {
+  private DecideOperation.Builder runAttempt(boolean isInherited) {
     Participants participants = dependencies.participants();
     PassStatistics.Builder statistics = PassStatistics.newBuilder();
     if (getOperation().getAttempt() == 0) {
       runPhase(
           "snapshot", statistics, () -> participants.beginAll(getOperation(), stagingCancellation));
     }
-    StagingAttempt attempt = startAttempt();
+    StagingAttempt attempt = openAttempt(isInherited);
     Stager.Result staged = dependencies.stager().stageChange(attempt);
     statistics.mergeFrom(staged.statistics());
     if (staged.outcome() == Outcome.COMMITTED) {
@@ -162,13 +162,20 @@ final class OperationDriver {
         .setStatistics(statistics);
   }
 
-  private StagingAttempt startAttempt() {
-    Catalog catalog = executeCommand(CatalogCommand.newBuilder().setStartAttempt(operationId));
+  private StagingAttempt openAttempt(boolean isInherited) {
+    Catalog catalog =
+        isInherited
+            ? dependencies.controller().getLocalCatalog()
+            : executeCommand(CatalogCommand.newBuilder().setStartAttempt(operationId));
     OperationRecord operation = catalog.getOperation(operationId);
-    TableRecord table = catalog.findTable(operation.getTable().getName()).orElseThrow();
+    TableRecord table =
+        catalog
+            .findTable(operation.getTable().getName())
+            .orElseThrow(
+                () -> new FdRepairException(ErrorCode.ABORTED, "the operation is decided"));
     phase = "stage";
     return new StagingAttempt(
-        operation, table, leadership, stagingCancellation, name -> phase = name);
+        operation, table, isInherited, leadership, stagingCancellation, name -> phase = name);
   }
 
   /** An APPLY records no phases, because its pass already has those of the dry run. */

@@ -11,12 +11,15 @@ import java.util.function.Consumer;
  *
  * @param operation the record directly after the attempt started, which has the attempt's number
  * @param table the table at the same moment
+ * @param isInherited whether an earlier leader started this attempt, whose work may still be
+ *     running
  * @param cancellation fires on an abort, at the operation's deadline and when the leadership ends
  * @param phaseListener receives what the attempt is doing or waiting for, on any thread
  */
 public record StagingAttempt(
     OperationRecord operation,
     TableRecord table,
+    boolean isInherited,
     Leadership leadership,
     Cancellation cancellation,
     Consumer<String> phaseListener) {}

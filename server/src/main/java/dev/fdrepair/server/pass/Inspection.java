@@ -85,7 +85,8 @@ final class Inspection {
     for (int number = 1; ; number++) {
       try {
         var attempt =
-            new JobAttempt(leadership, number, AVAILABILITY, cancellation, name -> phase = name);
+            new JobAttempt(
+                leadership, seed, number, AVAILABILITY, cancellation, name -> phase = name);
         return jobs
             .runJob(type, createParameters(controller), attempt)
             .workerResults()

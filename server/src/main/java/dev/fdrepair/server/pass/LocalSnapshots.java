@@ -66,6 +66,8 @@ public final class LocalSnapshots {
     RuleSet rules =
         RulesParser.parseRules(ControllerService.RULES_SOURCE_NAME, input.getRulesText(), schema);
     List<Part> parts = job.cancellation().awaitAll(openingParts);
+    // The first call merges a snapshot's recent writes into batches.
+    scheduler.runInParallel(parts.size(), index -> parts.get(index).snapshot().getBatches());
     List<RowBatch> batches =
         parts.stream().flatMap(part -> part.snapshot().getBatches().stream()).toList();
     return new WorkerInput(

@@ -11,6 +11,7 @@ import dev.fdrepair.repair.RepairResult;
 import dev.fdrepair.rpc.Dispatcher;
 import dev.fdrepair.rpc.Method;
 import dev.fdrepair.rpc.Role;
+import dev.fdrepair.server.controller.Cancellation;
 import dev.fdrepair.server.pass.proto.ForwardedPatch;
 import dev.fdrepair.server.shard.LocalShard;
 import dev.fdrepair.server.shard.ShardHost;
@@ -21,6 +22,8 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executors;
+import java.util.function.Supplier;
 
 /**
  * Writes a worker's patches and stages them. If a shard has elected another leader during the pass,
@@ -30,7 +33,9 @@ import java.util.concurrent.CompletableFuture;
 public final class PatchStager {
   private static final Method<ForwardedPatch, Empty> FORWARD_PATCH =
       Method.of("pass.forwardPatch", Role.NODE, ForwardedPatch.parser(), Empty.parser());
-  private static final Duration FORWARD_TIMEOUT = Duration.ofSeconds(40);
+  private static final int MAX_TRY_COUNT = 5;
+  private static final Duration RETRY_DELAY = Duration.ofMillis(200);
+  private static final Duration FORWARD_TIMEOUT = Duration.ofSeconds(20);
 
   private final Environment environment;
   private final int nodeId;
@@ -60,14 +65,35 @@ public final class PatchStager {
       var files =
           new TableFiles(
               environment, part.shard().getFiles().getDirectory(), input.context().schema());
+      Supplier<CompletableFuture<?>> staging =
+          () -> stageFile(part, operation, writePatch(files, batches, rewrites));
       stagings.add(
           environment
               .scheduler()
-              .startBackgroundTask("write-patch", () -> writePatch(files, batches, rewrites))
-              .thenCompose(fileName -> stageFile(part, operation, fileName)));
+              .startBackgroundTask(
+                  "stage-patch",
+                  Executors.callable(() -> retryStaging(staging, input.cancellation()))));
       firstBatch += batches.size();
     }
     return CompletableFuture.allOf(stagings.toArray(CompletableFuture<?>[]::new));
+  }
+
+  /** A failed staging releases its file, so {@code staging} writes a new one each time. */
+  private static void retryStaging(
+      Supplier<CompletableFuture<?>> staging, Cancellation cancellation) {
+    for (int tryCount = 1; ; tryCount++) {
+      CompletableFuture<?> staged = staging.get();
+      try {
+        cancellation.await(staged);
+        return;
+      } catch (FdRepairException failure) {
+        if (tryCount == MAX_TRY_COUNT) {
+          // Whatever the cause, the next attempt writes the patch on the shard's current leader.
+          throw new FdRepairException(ErrorCode.UNAVAILABLE, failure.getMessage(), failure);
+        }
+      }
+      cancellation.sleep(RETRY_DELAY);
+    }
   }
 
   private CompletableFuture<?> stageFile(
@@ -83,12 +109,7 @@ public final class PatchStager {
             .setSourceNode(nodeId);
     return router
         .callLeader(part.shardNumber(), FORWARD_PATCH, request.build(), FORWARD_TIMEOUT)
-        .whenComplete((_, _) -> part.shard().getFiles().release(List.of(fileName)))
-        .exceptionally(failure -> {
-          // Whatever the cause, another attempt writes the patch again on the new leader.
-          throw new FdRepairException(
-              ErrorCode.UNAVAILABLE, FdRepairException.from(failure).getMessage(), failure);
-        });
+        .whenComplete((_, _) -> part.shard().getFiles().release(List.of(fileName)));
   }
 
   private CompletableFuture<Empty> stageForwardedPatch(ForwardedPatch patch) {

@@ -34,17 +34,12 @@ public final class RepairStager implements Stager {
   public Stager.Result stageChange(StagingAttempt attempt) {
     var history = new PassHistory(attempt.table());
     PassOptions options = history.getPass(attempt.operation().getPassNumber()).getOptions();
+    JobAttempt job = describeJobAttempt(attempt, options);
     JobResult<PassStatistics> result =
-        jobs.runJob(
-            RepairWorker.JOB,
-            createParameters(attempt.operation(), history, options),
-            new JobAttempt(
-                attempt.leadership(),
-                attempt.operation().getAttempt(),
-                new JobAttempt.Availability(
-                    options.getRequireAllNodes(), Duration.ofMillis(options.getTimeoutMillis())),
-                attempt.cancellation(),
-                attempt.phaseListener()));
+        attempt.isInherited()
+            ? jobs.adoptJob(RepairWorker.JOB, job)
+            : jobs.runJob(
+                RepairWorker.JOB, createParameters(attempt.operation(), history, options), job);
     PassStatistics statistics =
         RewriteStatistics.sumWorkerStatistics(result.workerResults())
             .mergeFrom(result.statistics())
@@ -57,6 +52,17 @@ public final class RepairStager implements Stager {
           Outcome.ABORTED, statistics, String.join("; ", statistics.getLimitViolationsList()));
     }
     return Stager.Result.forCommit(statistics);
+  }
+
+  private static JobAttempt describeJobAttempt(StagingAttempt attempt, PassOptions options) {
+    return new JobAttempt(
+        attempt.leadership(),
+        attempt.operation().getId(),
+        attempt.operation().getAttempt(),
+        new JobAttempt.Availability(
+            options.getRequireAllNodes(), Duration.ofMillis(options.getTimeoutMillis())),
+        attempt.cancellation(),
+        attempt.phaseListener());
   }
 
   private RepairParameters createParameters(

@@ -19,9 +19,10 @@ import dev.fdrepair.server.controller.Controller;
 import dev.fdrepair.testkit.sim.SimulatedProcess;
 import dev.fdrepair.testkit.sim.SimulatedScheduler;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.Set;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -87,26 +88,28 @@ class PassCoordinationTest {
     assertThat(passes.verifyTable(TABLE, number, _ -> {}).getViolations()).isZero();
   }
 
-  @Test
-  void pauseThatCostsAWorkerItsLeadershipDoesNotRestartThePass() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void pauseThatCausesElectionsDoesNotRestartThePass(boolean isCoordinatorPaused) {
     fixture.loadDirtyTable(GROUP_COUNT);
-    SimulatedScheduler paused = fixture.cluster.getProcess(WORKER_ONLY_NODE).getScheduler();
-    var isForwarded = new AtomicBoolean();
+    int nodeId =
+        isCoordinatorPaused ? fixture.cluster.getStatus().getControllerLeader() : WORKER_ONLY_NODE;
+    SimulatedScheduler paused = fixture.cluster.getProcess(nodeId).getScheduler();
+    Set<String> calledMethods = new HashSet<>();
+    Runnable pause =
+        () -> {
+          paused.pause();
+          fixture.simulation.schedule(Duration.ofSeconds(6), paused::resume);
+          fixture.simulation.getNetwork().setRequestListener(calledMethods::add);
+        };
     fixture.runOnNextRequest(
-        "exchange.deliver",
-        () ->
-            fixture.simulation.schedule(
-                Duration.ofMillis(10),
-                () -> {
-                  paused.pause();
-                  fixture.simulation.schedule(Duration.ofSeconds(4), paused::resume);
-                  fixture.runOnNextRequest("pass.forwardPatch", () -> isForwarded.set(true));
-                }));
+        "exchange.deliver", () -> fixture.simulation.schedule(Duration.ofMillis(10), pause));
 
     Pass pass = passes.repairTable(TABLE, DEFAULTS);
 
-    assertThat(isForwarded).isTrue();
+    assertThat(calledMethods).contains(isCoordinatorPaused ? "job.describe" : "pass.forwardPatch");
     assertThat(pass.getAttemptCount()).isEqualTo(1);
+    assertThat(pass.getStatistics().getRewrites()).isEqualTo(GROUP_COUNT);
     assertThat(fixture.countViolations()).isZero();
   }
 
