@@ -1,86 +1,105 @@
 package dev.fdrepair.client.routing;
 
-import dev.fdrepair.client.routing.proto.LeaderClaim;
-import dev.fdrepair.client.routing.proto.LeaderProbe;
-import dev.fdrepair.core.env.Futures;
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import java.time.Duration;
+import dev.fdrepair.core.env.Futures;
+import java.util.function.IntConsumer;
+import dev.fdrepair.client.routing.proto.LeaderProbe;
+import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
-import org.jspecify.annotations.Nullable;
-
-/** What one process knows about the leader of one group. Thread-safe. */
+import dev.fdrepair.core.env.Scheduler;
+import java.util.Set;
+/**
+ * What one process knows about the leader of one group, and the calls that wait for a leader.
+ *
+ * <p>While any call waits, all replicas are probed periodically. The traffic to a group without a
+ * leader therefore does not grow with the number of calls. Thread-safe.
+ */
 final class LeaderHint {
-  /** How long a response may take before the group is probed, and the time between probes. */
-  static final Duration PROBE_INTERVAL = Duration.ofMillis(200);
-
-  private static final Duration PROBE_TIMEOUT = Duration.ofSeconds(1);
+  private static final Duration PROBE_INTERVAL = Duration.ofMillis(50);
+  private static final int MAX_PROBE_INTERVAL_FACTOR = 3;
+  private static final Duration PROBE_TIMEOUT = Duration.ofSeconds(5);
   private static final int NO_NODE = -1;
 
   private final LeaderRouter router;
   private final int group;
+  private final Set<IntConsumer> waiters = new LinkedHashSet<>();
   private volatile int leader = NO_NODE;
+
+  /** The rounds of probes since a leader last answered; 0 if no search is running. */
+  private int roundCount;
+
   private int highestTerm;
-  private long probeStartNanos;
-  private @Nullable CompletableFuture<Integer> probeResult;
+  private Scheduler.Timer roundTimer = () -> {};
 
   LeaderHint(LeaderRouter router, int group) {
     this.router = router;
     this.group = group;
   }
 
-  String getGroupName() {
-    return group < 0 ? "the controller" : "shard " + group;
-  }
-
-  List<Integer> getReplicas() {
-    return router.getReplicas(group);
-  }
+  String describeGroup() { return (group < 0 ? "the controller" : "shard " + group) + " (nodes " + router.getReplicas(group) + ")"; }
 
   int getPresumedLeader() {
-    List<Integer> replicas = getReplicas();
+    List<Integer> replicas = router.getReplicas(group);
     int nodeId = leader;
     return replicas.contains(nodeId) ? nodeId : replicas.getFirst();
   }
 
-  void setLeader(int nodeId) {
-    leader = nodeId;
-  }
+  /** Whether a whole round of probes has found no leader. */
+  synchronized boolean isLeaderless() { return roundCount > 1; }
 
-  /**
-   * Asks all replicas, and yields the first that claims to lead in the highest known term. The
-   * future stays incomplete if none does. Calls within one probe interval share a result.
-   */
-  CompletableFuture<Integer> probeLeader() {
-    var result = new CompletableFuture<Integer>();
+  /** Passes the next replica that claims to lead to {@code waiter}, unless it is removed before. */
+  void addWaiter(IntConsumer waiter) {
     synchronized (this) {
-      long now = router.getScheduler().getNanoTime();
-      if (probeResult != null && now - probeStartNanos < PROBE_INTERVAL.toNanos()) {
-        return probeResult;
-      }
-      probeStartNanos = now;
-      probeResult = result;
+      waiters.add(waiter);
+      if (roundCount > 0) { return; }
+      beginRound();
     }
-    LeaderProbe probe = LeaderProbe.newBuilder().setGroup(group).build();
-    for (int nodeId : getReplicas()) {
-      Futures.onCompletion(
-          router.getTransport().call(nodeId, LeaderRouter.PROBE_LEADER, probe, PROBE_TIMEOUT),
-          (claim, failure) -> {
-            if (failure != null) {
-              router.refreshReplicas();
-            } else if (acceptClaim(nodeId, claim)) {
-              result.complete(nodeId);
-            }
-          });
-    }
-    return result;
+    sendProbes();
   }
 
-  private synchronized boolean acceptClaim(int nodeId, LeaderClaim claim) {
-    if (!claim.getLeader() || claim.getTerm() < highestTerm) {
-      return false;
+  /** Returns whether {@code waiter} was still waiting, in which case it will not be called. */
+  @CanIgnoreReturnValue
+  synchronized boolean removeWaiter(IntConsumer waiter) { return waiters.remove(waiter); }
+
+  private synchronized void beginRound() {
+    roundCount++;
+    roundTimer = router.getScheduler().schedule(PROBE_INTERVAL.multipliedBy(Math.min(roundCount, MAX_PROBE_INTERVAL_FACTOR)), this::repeatRound);
+  }
+
+  private void repeatRound() {
+    synchronized (this) {
+      roundTimer.cancel();
+      if (waiters.isEmpty()) {
+        roundCount = 0;
+        return;
+      }
+      // A cluster that was restored from a backup has lower terms than before.
+      highestTerm = 0;
+      beginRound();
     }
-    highestTerm = claim.getTerm();
+    router.refreshReplicas();
+    sendProbes();
+  }
+
+  private void sendProbes() {
+    LeaderProbe probe = LeaderProbe.newBuilder().setGroup(group).build();
+    for (int nodeId : router.getReplicas(group)) {
+      Futures.onCompletion(router.getTransport().call(nodeId, LeaderRouter.PROBE_LEADER, probe, PROBE_TIMEOUT), (claim, failure) -> {
+        if (failure == null && claim.getLeader()) { acceptClaim(nodeId, claim.getTerm()).forEach(waiter -> waiter.accept(nodeId)); }
+      });
+    }
+  }
+
+  /** Ends the search and returns its waiters, unless the claim is that of a deposed leader. */
+  private synchronized List<IntConsumer> acceptClaim(int nodeId, int term) {
+    if (term < highestTerm) { return List.of(); }
+    highestTerm = term;
     leader = nodeId;
-    return true;
+    roundCount = 0;
+    roundTimer.cancel();
+    List<IntConsumer> releasedWaiters = List.copyOf(waiters);
+    waiters.clear();
+    return releasedWaiters;
   }
 }

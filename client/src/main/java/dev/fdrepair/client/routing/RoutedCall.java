@@ -1,22 +1,21 @@
 package dev.fdrepair.client.routing;
 
-import com.google.protobuf.MessageLite;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.CompletableFuture;
+import java.time.Duration;
 import dev.fdrepair.core.ErrorCode;
 import dev.fdrepair.core.FdRepairException;
 import dev.fdrepair.core.env.Futures;
-import dev.fdrepair.core.env.Scheduler;
-import java.time.Duration;
-import java.util.List;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.IntConsumer;
+import com.google.protobuf.MessageLite;
 import org.jspecify.annotations.Nullable;
-
+import dev.fdrepair.core.env.Scheduler;
 /**
  * The attempts of one call to a group's leader.
  *
- * <p>Exactly one attempt is current. It ends once, by its response or because a probe has found
- * another leader, and the thread that ends it owns this object's fields until the next attempt
- * starts. The response of an abandoned attempt is ignored.
+ * <p>The call is in one state at a time: an attempt, a backoff, or waiting for a leader. Each state
+ * ends exactly once, and the thread that ends it owns this object's fields until the next begins. The
+ * response of an abandoned attempt is ignored.
  */
 final class RoutedCall<Q extends MessageLite, R extends MessageLite> {
   private static final long MIN_ATTEMPT_TIMEOUT_NANOS = Duration.ofSeconds(2).toNanos();
@@ -24,8 +23,11 @@ final class RoutedCall<Q extends MessageLite, R extends MessageLite> {
   /** One attempt gets this fraction of the timeout, so that a lost message is sent again. */
   private static final int ATTEMPT_TIMEOUT_DIVISOR = 4;
 
-  private static final long BACKOFF_STEP_MILLIS = 20;
-  private static final long MAX_BACKOFF_MILLIS = 160;
+  /** How often an attempt without a response checks that its node still leads. */
+  private static final Duration LEADER_CHECK_INTERVAL = Duration.ofMillis(200);
+
+  private static final long MIN_BACKOFF_MILLIS = 10;
+  private static final long MAX_BACKOFF_MILLIS = 320;
 
   private final LeaderRouter router;
   private final Scheduler scheduler;
@@ -33,8 +35,9 @@ final class RoutedCall<Q extends MessageLite, R extends MessageLite> {
   private final RoutedRequest<Q, R> request;
   private final long deadlineNanos;
   private final CompletableFuture<R> result = new CompletableFuture<>();
-  private int failureCount;
-  private int backoffCount;
+  private volatile Scheduler.Timer deadlineTimer = () -> {};
+  private @Nullable FdRepairException lastFailure;
+  private long backoffMillis;
   private boolean mayHaveExecuted;
 
   RoutedCall(LeaderRouter router, LeaderHint hint, RoutedRequest<Q, R> request) {
@@ -45,141 +48,101 @@ final class RoutedCall<Q extends MessageLite, R extends MessageLite> {
     this.deadlineNanos = scheduler.getNanoTime() + request.timeout().toNanos();
   }
 
-  /** Starts the first attempt. Cancelling the returned future prevents further attempts. */
+  /** Starts the call. Cancelling the returned future prevents further attempts. */
   CompletableFuture<R> start() {
-    startAttempt(hint.getPresumedLeader());
+    if (hint.isLeaderless()) { waitForLeader(); } else { startAttempt(hint.getPresumedLeader()); }
     return result;
   }
 
   private void startAttempt(int nodeId) {
-    if (result.isDone()) {
+    deadlineTimer.cancel();
+    long remainingNanos = getRemainingNanos();
+    if (remainingNanos <= 0 || result.isDone()) {
+      failAtDeadline();
       return;
     }
-    long limitNanos =
-        Math.max(MIN_ATTEMPT_TIMEOUT_NANOS, request.timeout().toNanos() / ATTEMPT_TIMEOUT_DIVISOR);
-    Duration timeout = Duration.ofNanos(Math.clamp(getRemainingNanos(), 1, limitNanos));
+    long limitNanos = Math.max(MIN_ATTEMPT_TIMEOUT_NANOS, request.timeout().toNanos() / ATTEMPT_TIMEOUT_DIVISOR);
+    Duration timeout = Duration.ofNanos(Math.min(remainingNanos, limitNanos));
     Q message = request.getMessage(mayHaveExecuted);
     var attempt = new Attempt(nodeId);
-    attempt.scheduleProbe();
-    Futures.onCompletion(
-        router.getTransport().call(nodeId, request.method(), message, timeout),
-        attempt::handleResponse);
+    attempt.scheduleLeaderCheck();
+    Futures.onCompletion(router.getTransport().call(nodeId, request.method(), message, timeout), attempt::handleResponse);
   }
 
-  private void handleFailure(int nodeId, FdRepairException failure) {
+  private void handleFailure(FdRepairException failure) {
     ErrorCode code = failure.getCode();
+    lastFailure = failure;
     mayHaveExecuted |= isAmbiguous(code);
-    if (!code.isRetryable() && code != ErrorCode.OUTCOME_UNKNOWN) {
+    Duration backoff = Duration.ofMillis(backoffMillis);
+    backoffMillis = Math.clamp(2 * backoffMillis, MIN_BACKOFF_MILLIS, MAX_BACKOFF_MILLIS);
+    if (isFinal(code)) {
       failCall(failure);
-    } else if (code == ErrorCode.TABLE_LOCKED) {
-      // The leader has answered, and the caller decides how long to wait for a lock.
-      failCall(failure);
-    } else if (code == ErrorCode.OVERLOADED && nodeId == hint.getPresumedLeader()) {
-      var _ = hint.probeLeader();
-      retryAfterBackoff(nodeId, failure);
+    } else if (backoff.toNanos() >= getRemainingNanos()) {
+      failAtDeadline();
     } else {
-      retryOnNextReplica(nodeId, failure);
+      scheduler.schedule(backoff, this::waitForLeader);
     }
   }
 
-  private void retryOnNextReplica(int failedNodeId, FdRepairException failure) {
-    List<Integer> replicas = hint.getReplicas();
-    int nextNodeId = replicas.get((replicas.indexOf(failedNodeId) + 1) % replicas.size());
-    failureCount++;
-    if (failureCount % replicas.size() != 0 && getRemainingNanos() > 0) {
-      startAttempt(nextNodeId);
-    } else {
-      router.refreshReplicas();
-      retryAfterBackoff(nextNodeId, failure);
-    }
+  private void waitForLeader() {
+    IntConsumer waiter = this::startAttempt;
+    hint.addWaiter(waiter);
+    deadlineTimer = scheduler.schedule(Duration.ofNanos(getRemainingNanos()), () -> { if (hint.removeWaiter(waiter)) { failAtDeadline(); } });
   }
 
-  private void retryAfterBackoff(int nodeId, FdRepairException failure) {
-    backoffCount++;
-    Duration backoff =
-        Duration.ofMillis(Math.min(backoffCount * BACKOFF_STEP_MILLIS, MAX_BACKOFF_MILLIS));
-    if (backoff.toNanos() < getRemainingNanos()) {
-      scheduler.schedule(backoff, () -> startAttempt(nodeId));
-      return;
-    }
-    failCall(
-        new FdRepairException(
-            failure.getCode() == ErrorCode.OVERLOADED
-                ? ErrorCode.OVERLOADED
-                : ErrorCode.UNAVAILABLE,
-            "%s (nodes %s) did not serve %s within %d ms: %s"
-                .formatted(
-                    hint.getGroupName(),
-                    hint.getReplicas(),
-                    request.method().name(),
-                    request.timeout().toMillis(),
-                    failure.getMessage()),
-            failure));
+  private void failAtDeadline() {
+    boolean isOverloaded = lastFailure != null && lastFailure.getCode() == ErrorCode.OVERLOADED;
+    failCall(new FdRepairException(isOverloaded ? ErrorCode.OVERLOADED : ErrorCode.UNAVAILABLE,
+        "%s did not serve %s within %d ms: %s".formatted(hint.describeGroup(), request.method().name(), request.timeout().toMillis(), lastFailure == null ? "it has no reachable leader" : lastFailure.getMessage()), lastFailure));
   }
 
   private void failCall(FdRepairException failure) {
     if (request.isWrite() && mayHaveExecuted) {
       String message = "the write may or may not have been applied: " + failure.getMessage();
-      result.completeExceptionally(
-          new FdRepairException(ErrorCode.OUTCOME_UNKNOWN, message, failure));
+      result.completeExceptionally(new FdRepairException(ErrorCode.OUTCOME_UNKNOWN, message, failure));
     } else {
       result.completeExceptionally(failure);
     }
   }
 
-  private long getRemainingNanos() {
-    return deadlineNanos - scheduler.getNanoTime();
-  }
+  private long getRemainingNanos() { return deadlineNanos - scheduler.getNanoTime(); }
+
+  /** TABLE_LOCKED is the leader's answer, and the caller decides how long to wait for a lock. */
+  private static boolean isFinal(ErrorCode code) { return code == ErrorCode.TABLE_LOCKED || (!code.isRetryable() && code != ErrorCode.OUTCOME_UNKNOWN); }
 
   /** Whether a request that failed with {@code code} may nevertheless have been executed. */
   private static boolean isAmbiguous(ErrorCode code) {
     return switch (code) {
-      case CONNECTION_LOST, TIMEOUT, OUTCOME_UNKNOWN, CORRUPT_DATA, IO_ERROR, ABORTED, INTERNAL ->
-          true;
+      case CONNECTION_LOST, TIMEOUT, OUTCOME_UNKNOWN, CORRUPT_DATA, IO_ERROR, ABORTED, INTERNAL -> true;
       default -> false;
     };
   }
 
-  /** One request to one node. */
+  /** One request to one node. It ends with the response, or when another node leads. */
   private final class Attempt {
     private final int nodeId;
     private final AtomicBoolean ended = new AtomicBoolean();
-    private volatile Scheduler.Timer probeTimer = () -> {};
+    private final IntConsumer leaderWaiter = this::handleLeader;
+    private volatile Scheduler.Timer checkTimer = () -> {};
 
-    Attempt(int nodeId) {
-      this.nodeId = nodeId;
-    }
+    Attempt(int nodeId) { this.nodeId = nodeId; }
 
-    void scheduleProbe() {
-      probeTimer = scheduler.schedule(LeaderHint.PROBE_INTERVAL, this::probeGroup);
-    }
+    void scheduleLeaderCheck() { checkTimer = scheduler.schedule(LEADER_CHECK_INTERVAL, () -> hint.addWaiter(leaderWaiter)); }
 
     void handleResponse(R response, @Nullable FdRepairException failure) {
-      probeTimer.cancel();
-      if (!ended.compareAndSet(false, true)) {
-        return;
-      }
-      if (failure == null) {
-        hint.setLeader(nodeId);
-        result.complete(response);
-      } else {
-        handleFailure(nodeId, failure);
-      }
+      if (!ended.compareAndSet(false, true)) { return; }
+      checkTimer.cancel();
+      hint.removeWaiter(leaderWaiter);
+      if (failure == null) { result.complete(response); } else { handleFailure(failure); }
     }
 
-    private void probeGroup() {
-      if (ended.get() || result.isDone()) {
-        return;
+    private void handleLeader(int leader) {
+      if (leader != nodeId && ended.compareAndSet(false, true)) {
+        mayHaveExecuted = true;
+        startAttempt(leader);
+      } else if (!ended.get()) {
+        scheduleLeaderCheck();
       }
-      Futures.onCompletion(
-          hint.probeLeader(),
-          (leader, _) -> {
-            if (leader != nodeId && ended.compareAndSet(false, true)) {
-              mayHaveExecuted = true;
-              startAttempt(leader);
-            }
-          });
-      scheduleProbe();
     }
   }
 }

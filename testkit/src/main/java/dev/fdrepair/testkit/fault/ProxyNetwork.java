@@ -32,10 +32,10 @@ final class ProxyNetwork implements AutoCloseable {
 
   /** Returns the address at which node {@code callerId} reaches node {@code targetId}. */
   NodeAddress addProxy(int callerId, int targetId, NodeAddress target) throws IOException {
-    var listener = new ServerSocket(0, 0, InetAddress.getLoopbackAddress());
+    var listener = new ServerSocket(0, 0, target.getBindAddress(0).getAddress());
     listeners.add(listener);
     threads.execute(
-        () -> acceptConnections(listener, new Direction(callerId, targetId), target.port()));
+        () -> acceptConnections(listener, new Direction(callerId, targetId), target));
     return new NodeAddress(target.host(), listener.getLocalPort());
   }
 
@@ -56,20 +56,20 @@ final class ProxyNetwork implements AutoCloseable {
     }
   }
 
-  private void acceptConnections(ServerSocket listener, Direction direction, int targetPort) {
+  private void acceptConnections(ServerSocket listener, Direction direction, NodeAddress address) {
     try {
       while (true) {
         Socket caller = listener.accept();
-        threads.execute(() -> relayConnection(caller, direction, targetPort));
+        threads.execute(() -> relayConnection(caller, direction, address));
       }
     } catch (IOException _) {
       // The listener was closed.
     }
   }
 
-  private void relayConnection(Socket caller, Direction direction, int targetPort) {
+  private void relayConnection(Socket caller, Direction direction, NodeAddress address) {
     try (caller;
-        var target = new Socket(InetAddress.getLoopbackAddress(), targetPort)) {
+        var target = new Socket(address.host(), address.port())) {
       caller.setTcpNoDelay(true);
       target.setTcpNoDelay(true);
       threads.execute(() -> copyBytes(target, caller, direction.getReverse()));

@@ -1,5 +1,6 @@
 package dev.fdrepair.testkit.client;
 
+import java.util.stream.Stream;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -41,7 +42,7 @@ class LeaderRouterTest {
           client.getTransport(),
           _ -> List.of(0, 1, 2),
           () -> CompletableFuture.completedFuture(true));
-  private int leaderId;
+  private int leaderId; private int refusalCount;
   private @Nullable ErrorCode leaderError;
 
   @AfterEach
@@ -68,7 +69,17 @@ class LeaderRouterTest {
     assertThat(executedRequests).containsExactly(RETRY);
   }
 
-  @Test
+  @Test void sendsNoRetriesWhileTheGroupHasNoLeader() {
+leaderId = NO_LEADER;
+List<CompletableFuture<Int32Value>> responses = Stream.generate(() -> router.callLeader(0, GET_NODE_ID, FIRST_ATTEMPT, TIMEOUT)).limit(100).toList();
+simulation.runFor(Duration.ofSeconds(10));
+assertThat(refusalCount).isEqualTo(responses.size());
+
+leaderId = 1;
+simulation.runFor(Duration.ofMillis(200));
+assertThat(responses).allSatisfy(response -> assertThat(response).isCompletedWithValue(Int32Value.of(1))); }
+
+@Test
   void reportsUnavailableIfNoAttemptWasExecuted() {
     leaderId = NO_LEADER;
     assertWriteFails(ErrorCode.UNAVAILABLE);
@@ -123,7 +134,7 @@ class LeaderRouterTest {
         .register(
             GET_NODE_ID,
             request -> {
-              if (nodeId != leaderId) {
+              if (nodeId != leaderId) { refusalCount++;
                 throw new FdRepairException(ErrorCode.NOT_LEADER, "a follower");
               }
               executedRequests.add(request);
