@@ -61,11 +61,27 @@ record CommittedPatch(Patch patch, long position) implements Overlay {
     var superseded = new BitSet();
     int entryCount = patch.getEntryCount();
     for (int index = 0; index < entryCount; index++) {
-      Patch.Entry entry = patch.getEntry(index);
-      MergedRow row = layers.findRow(entry.segment().getKey(entry.row()));
-      int column = PatchFormat.readCause(entry.segment(), entry.row()).getColumn();
-      superseded.set(index, row == null || row.isWrittenAfter(column, position));
+      superseded.set(index, isSuperseded(patch.getEntry(index), layers));
     }
     return superseded;
+  }
+
+  /** The same result, in time proportional to the changes since the marker's {@code snapshot}. */
+  BitSet findSupersededEntries(LayerStack layers, LayerStack snapshot) {
+    var superseded = new BitSet();
+    snapshot.forEachPossiblyChangedKey(
+        layers,
+        key -> {
+          for (Patch.Entry entry : patch.findEntries(key)) {
+            superseded.set(entry.index(), isSuperseded(entry, layers));
+          }
+        });
+    return superseded;
+  }
+
+  private boolean isSuperseded(Patch.Entry entry, LayerStack layers) {
+    MergedRow row = layers.findRow(entry.segment().getKey(entry.row()));
+    int column = PatchFormat.readCause(entry.segment(), entry.row()).getColumn();
+    return row == null || row.isWrittenAfter(column, position);
   }
 }

@@ -1,9 +1,15 @@
 package dev.fdrepair.storage;
 
+import com.google.common.collect.Iterables;
+import com.google.common.collect.Sets;
 import dev.fdrepair.storage.segment.PrimaryKey;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.function.Consumer;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -49,6 +55,30 @@ record LayerStack(SegmentList base, List<Overlay> overlays) {
     return new LayerStack(mergedBase, overlays.subList(mergedOverlayCount, overlays.size()));
   }
 
+  /**
+   * Calls {@code action}, possibly more than once, for at least those keys of this stack whose rows
+   * differ in its successor {@code later}. Such a change is still in an overlay, or a compaction
+   * has merged it and thereby removed the row's old layer or masked its old base row.
+   */
+  void forEachPossiblyChangedKey(LayerStack later, Consumer<PrimaryKey> action) {
+    Set<String> commonOverlays = Sets.intersection(getOverlayNames(), later.getOverlayNames());
+    for (Overlay overlay : Iterables.concat(overlays, later.overlays)) {
+      if (!commonOverlays.contains(overlay.fileName())) {
+        overlay.forEachKey(action);
+      }
+    }
+    Map<String, BitSet> laterDeletedRows =
+        later.base.segments().stream()
+            .collect(Collectors.toMap(TableSegment::fileName, TableSegment::deletedRows));
+    for (TableSegment segment : base.segments()) {
+      var removedRows = new BitSet();
+      removedRows.set(0, segment.getRowCount());
+      removedRows.and(laterDeletedRows.getOrDefault(segment.fileName(), removedRows));
+      removedRows.andNot(segment.deletedRows());
+      removedRows.stream().forEach(row -> action.accept(segment.segment().getKey(row)));
+    }
+  }
+
   Stream<Memtable> streamMemtables() {
     return overlays.stream().filter(Memtable.class::isInstance).map(Memtable.class::cast);
   }
@@ -56,5 +86,9 @@ record LayerStack(SegmentList base, List<Overlay> overlays) {
   void collectFileNames(Set<String> names) {
     base.collectFileNames(names);
     overlays.forEach(overlay -> overlay.collectFileNames(names));
+  }
+
+  private Set<String> getOverlayNames() {
+    return overlays.stream().map(Overlay::fileName).collect(Collectors.toSet());
   }
 }

@@ -54,7 +54,11 @@ final class OperationState {
     LayerStack layers = layersAtCommit;
     String fileName = supersededFileName;
     if (layers != null) {
-      return () -> patch.findSupersededEntries(layers);
+      LayerStack markerLayers = snapshot;
+      return () ->
+          markerLayers == null
+              ? patch.findSupersededEntries(layers)
+              : patch.findSupersededEntries(layers, markerLayers);
     }
     if (fileName == null) {
       return BitSet::new;

@@ -1,14 +1,15 @@
 package dev.fdrepair.client.routing;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
-import java.time.Duration;
-import dev.fdrepair.core.env.Futures;
-import java.util.function.IntConsumer;
 import dev.fdrepair.client.routing.proto.LeaderProbe;
+import dev.fdrepair.core.env.Futures;
+import dev.fdrepair.core.env.Scheduler;
+import java.time.Duration;
 import java.util.LinkedHashSet;
 import java.util.List;
-import dev.fdrepair.core.env.Scheduler;
 import java.util.Set;
+import java.util.function.IntConsumer;
+
 /**
  * What one process knows about the leader of one group, and the calls that wait for a leader.
  *
@@ -37,7 +38,12 @@ final class LeaderHint {
     this.group = group;
   }
 
-  String describeGroup() { return (group < 0 ? "the controller" : "shard " + group) + " (nodes " + router.getReplicas(group) + ")"; }
+  String describeGroup() {
+    return (group < 0 ? "the controller" : "shard " + group)
+        + " (nodes "
+        + router.getReplicas(group)
+        + ")";
+  }
 
   int getPresumedLeader() {
     List<Integer> replicas = router.getReplicas(group);
@@ -46,13 +52,17 @@ final class LeaderHint {
   }
 
   /** Whether a whole round of probes has found no leader. */
-  synchronized boolean isLeaderless() { return roundCount > 1; }
+  synchronized boolean isLeaderless() {
+    return roundCount > 1;
+  }
 
   /** Passes the next replica that claims to lead to {@code waiter}, unless it is removed before. */
   void addWaiter(IntConsumer waiter) {
     synchronized (this) {
       waiters.add(waiter);
-      if (roundCount > 0) { return; }
+      if (roundCount > 0) {
+        return;
+      }
       beginRound();
     }
     sendProbes();
@@ -60,11 +70,18 @@ final class LeaderHint {
 
   /** Returns whether {@code waiter} was still waiting, in which case it will not be called. */
   @CanIgnoreReturnValue
-  synchronized boolean removeWaiter(IntConsumer waiter) { return waiters.remove(waiter); }
+  synchronized boolean removeWaiter(IntConsumer waiter) {
+    return waiters.remove(waiter);
+  }
 
   private synchronized void beginRound() {
     roundCount++;
-    roundTimer = router.getScheduler().schedule(PROBE_INTERVAL.multipliedBy(Math.min(roundCount, MAX_PROBE_INTERVAL_FACTOR)), this::repeatRound);
+    roundTimer =
+        router
+            .getScheduler()
+            .schedule(
+                PROBE_INTERVAL.multipliedBy(Math.min(roundCount, MAX_PROBE_INTERVAL_FACTOR)),
+                this::repeatRound);
   }
 
   private void repeatRound() {
@@ -85,15 +102,21 @@ final class LeaderHint {
   private void sendProbes() {
     LeaderProbe probe = LeaderProbe.newBuilder().setGroup(group).build();
     for (int nodeId : router.getReplicas(group)) {
-      Futures.onCompletion(router.getTransport().call(nodeId, LeaderRouter.PROBE_LEADER, probe, PROBE_TIMEOUT), (claim, failure) -> {
-        if (failure == null && claim.getLeader()) { acceptClaim(nodeId, claim.getTerm()).forEach(waiter -> waiter.accept(nodeId)); }
-      });
+      Futures.onCompletion(
+          router.getTransport().call(nodeId, LeaderRouter.PROBE_LEADER, probe, PROBE_TIMEOUT),
+          (claim, failure) -> {
+            if (failure == null && claim.getLeader()) {
+              acceptClaim(nodeId, claim.getTerm()).forEach(waiter -> waiter.accept(nodeId));
+            }
+          });
     }
   }
 
   /** Ends the search and returns its waiters, unless the claim is that of a deposed leader. */
   private synchronized List<IntConsumer> acceptClaim(int nodeId, int term) {
-    if (term < highestTerm) { return List.of(); }
+    if (term < highestTerm) {
+      return List.of();
+    }
     highestTerm = term;
     leader = nodeId;
     roundCount = 0;

@@ -21,7 +21,10 @@ import java.util.function.UnaryOperator;
 /**
  * Calls the leader of any Raft group: a shard or the controller.
  *
- * <p>A call goes to the last known leader. After a refusal or a connection failure it waits until a probe of the replicas finds a leader. The group is also probed while a response is overdue, so a paused or partitioned leader costs no more time than the election. Methods are thread-safe and do not block.
+ * <p>A call goes to the last known leader. After a refusal or a connection failure it waits until a
+ * probe of the replicas finds a leader. The group is also probed while a response is overdue, so a
+ * paused or partitioned leader costs no more time than the election. Methods are thread-safe and do
+ * not block.
  */
 public final class LeaderRouter {
   /** Asks a node whether it leads a group. Every node serves it. */

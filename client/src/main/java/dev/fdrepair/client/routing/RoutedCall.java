@@ -1,21 +1,22 @@
 package dev.fdrepair.client.routing;
 
-import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.concurrent.CompletableFuture;
-import java.time.Duration;
+import com.google.protobuf.MessageLite;
 import dev.fdrepair.core.ErrorCode;
 import dev.fdrepair.core.FdRepairException;
 import dev.fdrepair.core.env.Futures;
-import java.util.function.IntConsumer;
-import com.google.protobuf.MessageLite;
-import org.jspecify.annotations.Nullable;
 import dev.fdrepair.core.env.Scheduler;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.IntConsumer;
+import org.jspecify.annotations.Nullable;
+
 /**
  * The attempts of one call to a group's leader.
  *
  * <p>The call is in one state at a time: an attempt, a backoff, or waiting for a leader. Each state
- * ends exactly once, and the thread that ends it owns this object's fields until the next begins. The
- * response of an abandoned attempt is ignored.
+ * ends exactly once, and the thread that ends it owns this object's fields until the next begins.
+ * The response of an abandoned attempt is ignored.
  */
 final class RoutedCall<Q extends MessageLite, R extends MessageLite> {
   private static final long MIN_ATTEMPT_TIMEOUT_NANOS = Duration.ofSeconds(2).toNanos();
@@ -50,7 +51,11 @@ final class RoutedCall<Q extends MessageLite, R extends MessageLite> {
 
   /** Starts the call. Cancelling the returned future prevents further attempts. */
   CompletableFuture<R> start() {
-    if (hint.isLeaderless()) { waitForLeader(); } else { startAttempt(hint.getPresumedLeader()); }
+    if (hint.isLeaderless()) {
+      waitForLeader();
+    } else {
+      startAttempt(hint.getPresumedLeader());
+    }
     return result;
   }
 
@@ -61,12 +66,15 @@ final class RoutedCall<Q extends MessageLite, R extends MessageLite> {
       failAtDeadline();
       return;
     }
-    long limitNanos = Math.max(MIN_ATTEMPT_TIMEOUT_NANOS, request.timeout().toNanos() / ATTEMPT_TIMEOUT_DIVISOR);
+    long limitNanos =
+        Math.max(MIN_ATTEMPT_TIMEOUT_NANOS, request.timeout().toNanos() / ATTEMPT_TIMEOUT_DIVISOR);
     Duration timeout = Duration.ofNanos(Math.min(remainingNanos, limitNanos));
     Q message = request.getMessage(mayHaveExecuted);
     var attempt = new Attempt(nodeId);
     attempt.scheduleLeaderCheck();
-    Futures.onCompletion(router.getTransport().call(nodeId, request.method(), message, timeout), attempt::handleResponse);
+    Futures.onCompletion(
+        router.getTransport().call(nodeId, request.method(), message, timeout),
+        attempt::handleResponse);
   }
 
   private void handleFailure(FdRepairException failure) {
@@ -87,33 +95,55 @@ final class RoutedCall<Q extends MessageLite, R extends MessageLite> {
   private void waitForLeader() {
     IntConsumer waiter = this::startAttempt;
     hint.addWaiter(waiter);
-    deadlineTimer = scheduler.schedule(Duration.ofNanos(getRemainingNanos()), () -> { if (hint.removeWaiter(waiter)) { failAtDeadline(); } });
+    deadlineTimer =
+        scheduler.schedule(
+            Duration.ofNanos(getRemainingNanos()),
+            () -> {
+              if (hint.removeWaiter(waiter)) {
+                failAtDeadline();
+              }
+            });
   }
 
   private void failAtDeadline() {
     boolean isOverloaded = lastFailure != null && lastFailure.getCode() == ErrorCode.OVERLOADED;
-    failCall(new FdRepairException(isOverloaded ? ErrorCode.OVERLOADED : ErrorCode.UNAVAILABLE,
-        "%s did not serve %s within %d ms: %s".formatted(hint.describeGroup(), request.method().name(), request.timeout().toMillis(), lastFailure == null ? "it has no reachable leader" : lastFailure.getMessage()), lastFailure));
+    failCall(
+        new FdRepairException(
+            isOverloaded ? ErrorCode.OVERLOADED : ErrorCode.UNAVAILABLE,
+            "%s did not serve %s within %d ms: %s"
+                .formatted(
+                    hint.describeGroup(),
+                    request.method().name(),
+                    request.timeout().toMillis(),
+                    lastFailure == null ? "it has no reachable leader" : lastFailure.getMessage()),
+            lastFailure));
   }
 
   private void failCall(FdRepairException failure) {
     if (request.isWrite() && mayHaveExecuted) {
       String message = "the write may or may not have been applied: " + failure.getMessage();
-      result.completeExceptionally(new FdRepairException(ErrorCode.OUTCOME_UNKNOWN, message, failure));
+      result.completeExceptionally(
+          new FdRepairException(ErrorCode.OUTCOME_UNKNOWN, message, failure));
     } else {
       result.completeExceptionally(failure);
     }
   }
 
-  private long getRemainingNanos() { return deadlineNanos - scheduler.getNanoTime(); }
+  private long getRemainingNanos() {
+    return deadlineNanos - scheduler.getNanoTime();
+  }
 
   /** TABLE_LOCKED is the leader's answer, and the caller decides how long to wait for a lock. */
-  private static boolean isFinal(ErrorCode code) { return code == ErrorCode.TABLE_LOCKED || (!code.isRetryable() && code != ErrorCode.OUTCOME_UNKNOWN); }
+  private static boolean isFinal(ErrorCode code) {
+    return code == ErrorCode.TABLE_LOCKED
+        || (!code.isRetryable() && code != ErrorCode.OUTCOME_UNKNOWN);
+  }
 
   /** Whether a request that failed with {@code code} may nevertheless have been executed. */
   private static boolean isAmbiguous(ErrorCode code) {
     return switch (code) {
-      case CONNECTION_LOST, TIMEOUT, OUTCOME_UNKNOWN, CORRUPT_DATA, IO_ERROR, ABORTED, INTERNAL -> true;
+      case CONNECTION_LOST, TIMEOUT, OUTCOME_UNKNOWN, CORRUPT_DATA, IO_ERROR, ABORTED, INTERNAL ->
+          true;
       default -> false;
     };
   }
@@ -125,15 +155,25 @@ final class RoutedCall<Q extends MessageLite, R extends MessageLite> {
     private final IntConsumer leaderWaiter = this::handleLeader;
     private volatile Scheduler.Timer checkTimer = () -> {};
 
-    Attempt(int nodeId) { this.nodeId = nodeId; }
+    Attempt(int nodeId) {
+      this.nodeId = nodeId;
+    }
 
-    void scheduleLeaderCheck() { checkTimer = scheduler.schedule(LEADER_CHECK_INTERVAL, () -> hint.addWaiter(leaderWaiter)); }
+    void scheduleLeaderCheck() {
+      checkTimer = scheduler.schedule(LEADER_CHECK_INTERVAL, () -> hint.addWaiter(leaderWaiter));
+    }
 
     void handleResponse(R response, @Nullable FdRepairException failure) {
-      if (!ended.compareAndSet(false, true)) { return; }
+      if (!ended.compareAndSet(false, true)) {
+        return;
+      }
       checkTimer.cancel();
       hint.removeWaiter(leaderWaiter);
-      if (failure == null) { result.complete(response); } else { handleFailure(failure); }
+      if (failure == null) {
+        result.complete(response);
+      } else {
+        handleFailure(failure);
+      }
     }
 
     private void handleLeader(int leader) {

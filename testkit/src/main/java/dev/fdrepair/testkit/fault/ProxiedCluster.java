@@ -1,6 +1,5 @@
 package dev.fdrepair.testkit.fault;
 
-import dev.fdrepair.rpc.NodeAddress;
 import com.google.common.collect.Lists;
 import dev.fdrepair.cli.cluster.LocalCluster;
 import dev.fdrepair.cli.cluster.LocalNode;
@@ -9,6 +8,7 @@ import dev.fdrepair.client.admin.proto.ClusterStatus;
 import dev.fdrepair.client.admin.proto.NodeStatus;
 import dev.fdrepair.rpc.ClusterConfig;
 import dev.fdrepair.rpc.ClusterDirectory;
+import dev.fdrepair.rpc.NodeAddress;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -28,9 +28,9 @@ final class ProxiedCluster implements AutoCloseable {
           .withJvmOptions(List.of("-XX:ActiveProcessorCount=2", "-XX:TieredStopAtLevel=1"));
 
   /** Outgoing connections use 127.0.0.1, so none of them can occupy the port of a stopped node. */
-private static final String NODE_HOST = "127.0.0.2";
+  private static final String NODE_HOST = "127.0.0.2";
 
-private final ProxyNetwork network = new ProxyNetwork();
+  private final ProxyNetwork network = new ProxyNetwork();
   private final ClusterDirectory clientDirectory;
   private final List<LocalCluster> viewsByNode = new ArrayList<>();
 
@@ -38,9 +38,13 @@ private final ProxyNetwork network = new ProxyNetwork();
   ProxiedCluster(Path root, int nodeCount) throws IOException {
     clientDirectory =
         LocalCluster.create(root.resolve("client"), nodeCount, OptionalInt.empty()).getDirectory();
-ClusterConfig config = clientDirectory.readConfig();
-for (int nodeId = 0; nodeId < nodeCount; nodeId++) { config = config.withAddress(nodeId, new NodeAddress(NODE_HOST, config.getNode(nodeId).address().port())); }
-clientDirectory.writeConfig(config);
+    ClusterConfig config = clientDirectory.readConfig();
+    for (int nodeId = 0; nodeId < nodeCount; nodeId++) {
+      config =
+          config.withAddress(
+              nodeId, new NodeAddress(NODE_HOST, config.getNode(nodeId).address().port()));
+    }
+    clientDirectory.writeConfig(config);
     for (int nodeId = 0; nodeId < nodeCount; nodeId++) {
       Path view = root.resolve("host-" + nodeId);
       DiskDamage.copyDirectory(clientDirectory.path(), view);

@@ -2,7 +2,6 @@ package dev.fdrepair.testkit.fault;
 
 import dev.fdrepair.rpc.NodeAddress;
 import java.io.IOException;
-import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
 import java.util.HashSet;
@@ -34,8 +33,7 @@ final class ProxyNetwork implements AutoCloseable {
   NodeAddress addProxy(int callerId, int targetId, NodeAddress target) throws IOException {
     var listener = new ServerSocket(0, 0, target.getBindAddress(0).getAddress());
     listeners.add(listener);
-    threads.execute(
-        () -> acceptConnections(listener, new Direction(callerId, targetId), target));
+    threads.execute(() -> acceptConnections(listener, new Direction(callerId, targetId), target));
     return new NodeAddress(target.host(), listener.getLocalPort());
   }
 

@@ -1,6 +1,5 @@
 package dev.fdrepair.testkit.client;
 
-import java.util.stream.Stream;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -18,6 +17,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -42,7 +42,8 @@ class LeaderRouterTest {
           client.getTransport(),
           _ -> List.of(0, 1, 2),
           () -> CompletableFuture.completedFuture(true));
-  private int leaderId; private int refusalCount;
+  private int leaderId;
+  private int refusalCount;
   private @Nullable ErrorCode leaderError;
 
   @AfterEach
@@ -69,17 +70,23 @@ class LeaderRouterTest {
     assertThat(executedRequests).containsExactly(RETRY);
   }
 
-  @Test void sendsNoRetriesWhileTheGroupHasNoLeader() {
-leaderId = NO_LEADER;
-List<CompletableFuture<Int32Value>> responses = Stream.generate(() -> router.callLeader(0, GET_NODE_ID, FIRST_ATTEMPT, TIMEOUT)).limit(100).toList();
-simulation.runFor(Duration.ofSeconds(10));
-assertThat(refusalCount).isEqualTo(responses.size());
+  @Test
+  void sendsNoRetriesWhileTheGroupHasNoLeader() {
+    leaderId = NO_LEADER;
+    List<CompletableFuture<Int32Value>> responses =
+        Stream.generate(() -> router.callLeader(0, GET_NODE_ID, FIRST_ATTEMPT, TIMEOUT))
+            .limit(100)
+            .toList();
+    simulation.runFor(Duration.ofSeconds(10));
+    assertThat(refusalCount).isEqualTo(responses.size());
 
-leaderId = 1;
-simulation.runFor(Duration.ofMillis(200));
-assertThat(responses).allSatisfy(response -> assertThat(response).isCompletedWithValue(Int32Value.of(1))); }
+    leaderId = 1;
+    simulation.runFor(Duration.ofMillis(200));
+    assertThat(responses)
+        .allSatisfy(response -> assertThat(response).isCompletedWithValue(Int32Value.of(1)));
+  }
 
-@Test
+  @Test
   void reportsUnavailableIfNoAttemptWasExecuted() {
     leaderId = NO_LEADER;
     assertWriteFails(ErrorCode.UNAVAILABLE);
@@ -134,7 +141,8 @@ assertThat(responses).allSatisfy(response -> assertThat(response).isCompletedWit
         .register(
             GET_NODE_ID,
             request -> {
-              if (nodeId != leaderId) { refusalCount++;
+              if (nodeId != leaderId) {
+                refusalCount++;
                 throw new FdRepairException(ErrorCode.NOT_LEADER, "a follower");
               }
               executedRequests.add(request);
