@@ -1,6 +1,7 @@
 package dev.fdrepair.server.metrics;
 
 import com.google.common.base.Ascii;
+import com.google.common.base.Splitter;
 import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.ListMultimap;
 import com.google.protobuf.Empty;
@@ -103,7 +104,10 @@ final class ClusterGauges {
   private void samplePasses(Tags tags, List<Pass> passes) {
     Optional<Pass> running =
         passes.stream().filter(pass -> pass.getState() == Pass.State.RUNNING).findFirst();
-    addSample(Family.PASS_PHASE, tags.and("phase", running.map(Pass::getPhase).orElse("idle")), 1);
+    addSample(
+        Family.PASS_PHASE,
+        tags.and("phase", running.map(ClusterGauges::getPhaseLabel).orElse("idle")),
+        1);
     addSample(Family.PASS_RUNNING_SECONDS, tags, running.map(Pass::getSeconds).orElse(0.0));
     passes.stream()
         .filter(pass -> pass.getState() != Pass.State.RUNNING)
@@ -116,6 +120,11 @@ final class ClusterGauges {
             pass.getState() == Pass.State.COMMITTED && pass.getKind() == OperationKind.REPAIR)
         .findFirst()
         .ifPresent(pass -> sampleCommittedRepair(tags, pass));
+  }
+
+  /** Omits the cause in "waiting: CAUSE", which would give the label unboundedly many values. */
+  private static String getPhaseLabel(Pass pass) {
+    return Splitter.on(':').splitToList(pass.getPhase()).getFirst();
   }
 
   private void sampleCommittedRepair(Tags tags, Pass pass) {

@@ -22,7 +22,7 @@ import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.LongStream;
 
-/** A node's Micrometer registry. Gauges are computed during a scrape. Thread-safe. */
+/** A node's Micrometer registry. Gauges are computed during a scrape. */
 final class Meters {
   private static final List<Duration> BUCKET_BOUNDS =
       LongStream.of(1, 2, 5, 10, 25, 50, 100, 250, 1_000, 3_000, 10_000)
@@ -53,13 +53,15 @@ final class Meters {
     new DiskSpaceMetrics(new File(statusSupplier.get().getDataDirectory())).bindTo(registry);
   }
 
+  /** Thread-safe. */
   void recordRequest(String method, long durationNanos, boolean isSuccess) {
     timers
         .computeIfAbsent(new Series(method, isSuccess), this::createTimer)
         .record(durationNanos, TimeUnit.NANOSECONDS);
   }
 
-  synchronized String formatMetrics() {
+  /** Blocks. One thread at a time may call it. */
+  String formatMetrics() {
     List<ReplicaStatus> replicas = statusSupplier.get().getReplicasList();
     updateFlags(activeReplicas, replicas, ReplicaStatus::getActive);
     updateFlags(leaderReplicas, replicas, ReplicaStatus::getLeader);

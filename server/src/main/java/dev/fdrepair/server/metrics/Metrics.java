@@ -1,6 +1,7 @@
 package dev.fdrepair.server.metrics;
 
-import com.google.common.base.Suppliers;
+import com.google.common.collect.EvictingQueue;
+import com.google.common.collect.Queues;
 import com.google.protobuf.Empty;
 import dev.fdrepair.client.FdRepairClient;
 import dev.fdrepair.client.admin.proto.NodeStatus;
@@ -10,20 +11,27 @@ import dev.fdrepair.core.FdRepairException;
 import dev.fdrepair.rpc.Dispatcher;
 import dev.fdrepair.rpc.RequestObserver;
 import java.time.Duration;
-import java.util.concurrent.CompletableFuture;
+import java.util.Objects;
+import java.util.Queue;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
- * A node's metrics and health. Micrometer is loaded in the background at the first row request or
- * scrape, so it delays neither the start of the node nor that request. Thread-safe.
+ * A node's metrics and health. Micrometer is loaded by the first scrape, so a node that nobody
+ * monitors does not pay for it. Until then only the latest requests are kept. Thread-safe.
  */
 public final class Metrics implements RequestObserver {
   static final Duration CONTROLLER_TIMEOUT = Duration.ofSeconds(2);
 
+  private static final int MAX_EARLY_REQUESTS = 4_096;
+
   private final FdRepairClient client;
   private final Supplier<NodeStatus> statusSupplier;
-  private final Supplier<CompletableFuture<Meters>> meters;
+  private final Queue<Consumer<Meters>> earlyRequests =
+      Queues.synchronizedQueue(EvictingQueue.create(MAX_EARLY_REQUESTS));
+  private volatile @Nullable Meters meters;
 
   /** The result of a health check. {@code summary} is {@code up} or names the problem. */
   record Health(boolean isHealthy, String summary) {}
@@ -31,12 +39,6 @@ public final class Metrics implements RequestObserver {
   public Metrics(FdRepairClient client, Supplier<NodeStatus> statusSupplier) {
     this.client = client;
     this.statusSupplier = statusSupplier;
-    this.meters =
-        Suppliers.memoize(() ->
-            client
-                .getEnvironment()
-                .scheduler()
-                .startTask("metrics", () -> new Meters(client, statusSupplier)));
   }
 
   public void observeRowRequests(Dispatcher dispatcher) {
@@ -50,13 +52,23 @@ public final class Metrics implements RequestObserver {
 
   @Override
   public void recordRequest(String method, long durationNanos, boolean isSuccess) {
-    var _ =
-        meters.get().thenAccept(loaded -> loaded.recordRequest(method, durationNanos, isSuccess));
+    Meters loadedMeters = meters;
+    if (loadedMeters == null) {
+      earlyRequests.add(laterMeters -> laterMeters.recordRequest(method, durationNanos, isSuccess));
+    } else {
+      loadedMeters.recordRequest(method, durationNanos, isSuccess);
+    }
   }
 
   /** Blocks, and returns every metric in Prometheus's text format. */
-  String formatMetrics() {
-    return client.getEnvironment().scheduler().await(meters.get()).formatMetrics();
+  synchronized String formatMetrics() {
+    Meters loadedMeters =
+        Objects.requireNonNullElseGet(meters, () -> new Meters(client, statusSupplier));
+    meters = loadedMeters;
+    while (!earlyRequests.isEmpty()) {
+      earlyRequests.remove().accept(loadedMeters);
+    }
+    return loadedMeters.formatMetrics();
   }
 
   /** Blocks. A node is healthy if all its replicas are active and it can reach the controller. */
