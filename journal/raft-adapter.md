@@ -34,6 +34,10 @@ The rejected options were judged from the library's source and not built. The ch
   simulator found this. A leader outside the placement now hands over at once.
 - **A damaged replica waited for a leader before it discarded its state.** With two voters, as in the
   middle of a rebuild, there is no leader without it. The other voter's log now suffices.
+- **Elections livelocked on busy disks.** During a load on 400 nodes, two shards had no leader for 28 s
+  while their terms rose by 30 or more. The 300 ms election timeout assumed fast fsyncs, and the
+  simulator's disk takes no time. The timeout now backs off, and a voter waits for its candidate. A
+  blocked executor also no longer counts as a failure, because the network thread vouches for it.
 
 ## Idle cost
 

@@ -4,6 +4,7 @@ import dev.fdrepair.core.FdRepairException;
 import io.microraft.exception.RaftNodeFatalException;
 import io.microraft.executor.RaftNodeExecutor;
 import io.microraft.impl.task.HeartbeatTask;
+import io.microraft.impl.task.LeaderElectionTimeoutTask;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -14,10 +15,18 @@ import java.util.function.Consumer;
  */
 final class InstanceExecutor implements RaftNodeExecutor {
   private final GroupContext context;
+  private final ElectionTimer electionTimer;
+  private final Runnable tickListener;
   private final Consumer<FdRepairException> failureListener;
   private volatile boolean isStopped;
 
-  InstanceExecutor(GroupContext context, Consumer<FdRepairException> failureListener) {
+  InstanceExecutor(
+      GroupContext context,
+      ElectionTimer electionTimer,
+      Runnable tickListener,
+      Consumer<FdRepairException> failureListener) {
+    this.electionTimer = electionTimer;
+    this.tickListener = tickListener;
     this.context = context;
     this.failureListener = failureListener;
   }
@@ -58,7 +67,14 @@ final class InstanceExecutor implements RaftNodeExecutor {
   public void schedule(Runnable task, long delay, TimeUnit unit) {
     Runnable action = () -> executeUnlessStopped(task);
     if (task instanceof HeartbeatTask) {
-      context.scheduleTick(RaftTiming.HEARTBEAT_PERIOD, action);
+      context.scheduleTick(
+          RaftTiming.HEARTBEAT_PERIOD,
+          () -> {
+            executeUnlessStopped(tickListener);
+            action.run();
+          });
+    } else if (task instanceof LeaderElectionTimeoutTask) {
+      electionTimer.scheduleTimeout(action);
     } else {
       context.schedule(RaftTiming.fromRaftMillis(unit.toMillis(delay)), action);
     }

@@ -3,6 +3,7 @@ package dev.fdrepair.server.raft;
 import dev.fdrepair.core.ErrorCode;
 import dev.fdrepair.core.FdRepairException;
 import dev.fdrepair.server.raft.proto.Envelope;
+import dev.fdrepair.server.raft.proto.LivenessCheck;
 import dev.fdrepair.server.raft.proto.Report;
 import io.microraft.RaftConfig;
 import io.microraft.RaftEndpoint;
@@ -38,6 +39,8 @@ final class RaftInstance<R> {
   private final long startNanos;
   private final InstanceExecutor executor;
   private final RaftClock clock;
+  private final ElectionTimer electionTimer;
+  private final LivenessMonitor liveness;
   private final MessageSender sender;
   private final RaftNodeImpl node;
   private final MessageReceiver receiver;
@@ -62,11 +65,17 @@ final class RaftInstance<R> {
     this.guard = guard;
     this.listener = listener;
     this.startNanos = parts.context().getNanoTime();
+    this.electionTimer = new ElectionTimer(parts.context());
     this.executor =
-        new InstanceExecutor(parts.context(), failure -> listener.onFailure(this, failure));
+        new InstanceExecutor(
+            parts.context(),
+            electionTimer,
+            this::onTick,
+            failure -> listener.onFailure(this, failure));
     this.clock = new RaftClock(parts.context());
     this.sender = new MessageSender(parts, log, executor, this::canCampaign);
     this.node = createNode();
+    this.liveness = new LivenessMonitor(parts.context(), node, clock);
     this.receiver = new MessageReceiver(parts, node, clock, guard, this::receiveMessage);
     this.proposer = new Proposer<>(parts.context(), node);
     this.writeDrain = new WriteDrain(parts.context(), node, sender);
@@ -91,6 +100,12 @@ final class RaftInstance<R> {
   void receiveMessage(Envelope message) {
     if (!executor.isStopped()) {
       receiver.receiveMessage(message, isCaughtUp);
+      if (message.hasAppend()) {
+        liveness.recordAppend();
+      } else if (message.hasVoteRequest()
+          && Endpoint.fromMessage(message.getSender()).equals(node.state().votedEndpoint())) {
+        electionTimer.recordVote();
+      }
       checkCatchUp();
     }
   }
@@ -109,6 +124,11 @@ final class RaftInstance<R> {
   /** Whether this replica has not seen, and so has not voted in, a later term. Thread-safe. */
   boolean acceptsTerm(int term) {
     return node.getTerm().getTerm() <= term && !executor.isStopped();
+  }
+
+  /** Thread-safe. */
+  boolean confirmsLiveness(LivenessCheck check) {
+    return liveness.confirmsCheck(check) && !executor.isStopped();
   }
 
   GroupStatus getStatus() {
@@ -184,7 +204,16 @@ final class RaftInstance<R> {
     boolean isPreferredLeader =
         parts.peers().getPlacement().replicas().getFirst().equals(parts.id());
     return isCaughtUp
+        && !electionTimer.isAwaitingWinner()
         && (isPreferredLeader || parts.context().hasElapsed(startNanos, CAMPAIGN_DELAY));
+  }
+
+  private void onTick() {
+    clock.recordTick();
+    liveness.checkSilentPeers();
+    if (node.getLeaderEndpoint() != null) {
+      electionTimer.reset();
+    }
   }
 
   private void checkCatchUp() {

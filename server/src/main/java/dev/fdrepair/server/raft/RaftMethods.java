@@ -4,6 +4,7 @@ import com.google.protobuf.Empty;
 import dev.fdrepair.rpc.Method;
 import dev.fdrepair.rpc.Role;
 import dev.fdrepair.server.raft.proto.Envelope;
+import dev.fdrepair.server.raft.proto.LivenessCheck;
 import dev.fdrepair.server.raft.proto.Probe;
 import dev.fdrepair.server.raft.proto.Report;
 import dev.fdrepair.server.raft.proto.TermCheck;
@@ -14,6 +15,8 @@ final class RaftMethods {
       Method.of("raft.deliver", Role.NODE, Envelope.parser(), Empty.parser());
   static final Method<TermCheck, Empty> CHECK_TERM =
       Method.of("raft.checkTerm", Role.NODE, TermCheck.parser(), Empty.parser());
+  static final Method<LivenessCheck, Empty> CHECK_LIVENESS =
+      Method.of("raft.checkLiveness", Role.NODE, LivenessCheck.parser(), Empty.parser());
   static final Method<Probe, Report> PROBE =
       Method.of("raft.probe", Role.NODE, Probe.parser(), Report.parser());
 

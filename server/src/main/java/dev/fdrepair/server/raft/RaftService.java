@@ -9,7 +9,6 @@ import dev.fdrepair.rpc.Transport;
 import dev.fdrepair.server.files.FileService;
 import dev.fdrepair.server.raft.proto.Envelope;
 import dev.fdrepair.server.raft.proto.Report;
-import dev.fdrepair.server.raft.proto.TermCheck;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -17,6 +16,7 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
+import java.util.function.Predicate;
 
 /** A node's Raft groups, and the handlers of their messages. Thread-safe. */
 public final class RaftService implements AutoCloseable {
@@ -38,7 +38,13 @@ public final class RaftService implements AutoCloseable {
 
   public void registerHandlers(Dispatcher dispatcher) {
     dispatcher.register(RaftMethods.DELIVER, this::handleMessage);
-    dispatcher.register(RaftMethods.CHECK_TERM, this::handleTermCheck);
+    dispatcher.register(
+        RaftMethods.CHECK_TERM,
+        check ->
+            checkInstance(check.getGroup(), instance -> instance.acceptsTerm(check.getTerm())));
+    dispatcher.register(
+        RaftMethods.CHECK_LIVENESS,
+        check -> checkInstance(check.getGroup(), instance -> instance.confirmsLiveness(check)));
     dispatcher.register(RaftMethods.PROBE, probe -> getHost(probe.getGroup()).receiveProbe(probe));
     fileService.registerHandlers(dispatcher);
   }
@@ -107,12 +113,13 @@ public final class RaftService implements AutoCloseable {
     return EMPTY_RESPONSE;
   }
 
-  private CompletableFuture<Empty> handleTermCheck(TermCheck check) {
-    Replica<?> replica = getHost(check.getGroup()).getReplica();
-    if (replica == null || !replica.getLifecycle().acceptsTerm(check.getTerm())) {
+  private CompletableFuture<Empty> checkInstance(int group, Predicate<RaftInstance<?>> condition) {
+    Replica<?> replica = getHost(group).getReplica();
+    if (replica == null || !replica.getLifecycle().testInstance(condition)) {
       throw new FdRepairException(
           ErrorCode.NOT_LEADER,
-          "node %d does not accept term %d".formatted(options.nodeId(), check.getTerm()));
+          "node %d does not confirm the leader of %s"
+              .formatted(options.nodeId(), new GroupId(group)));
     }
     return EMPTY_RESPONSE;
   }

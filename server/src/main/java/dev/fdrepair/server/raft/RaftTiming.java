@@ -17,7 +17,7 @@ final class RaftTiming {
   /** The golden section of a period, which keeps the ticks of nodes with nearby ids apart. */
   static final Duration PHASE_SHIFT_PER_NODE = Duration.ofMillis(172);
 
-  /** The time after which an election without a winner is repeated. */
+  /** The shortest time after which an election without a winner is repeated. */
   static final Duration ELECTION_TIMEOUT = Duration.ofMillis(300);
 
   private static final long MILLIS_PER_SECOND = 1000;

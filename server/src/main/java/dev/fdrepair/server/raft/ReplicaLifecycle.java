@@ -10,6 +10,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -95,9 +96,9 @@ final class ReplicaLifecycle<R> implements RaftInstance.Listener {
     }
   }
 
-  /** Thread-safe. */
-  boolean acceptsTerm(int term) {
-    return phase instanceof Running<R>(var instance) && instance.acceptsTerm(term);
+  /** Whether an instance is running and satisfies {@code condition}. Thread-safe. */
+  boolean testInstance(Predicate<RaftInstance<?>> condition) {
+    return phase instanceof Running<R>(var instance) && condition.test(instance);
   }
 
   /** Reads a whole file. Thread-safe. */

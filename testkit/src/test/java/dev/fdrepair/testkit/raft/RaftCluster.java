@@ -41,6 +41,7 @@ final class RaftCluster implements AutoCloseable {
   final SimulatedDisk[] disks;
   final SimulatedProcess[] processes;
   final ListStateMachine[] replicas;
+  final StallingScheduler[] schedulers;
   private final RaftService[] services;
   private final int snapshotInterval;
   private final Map<Long, String> commandsByPosition = new HashMap<>();
@@ -59,6 +60,7 @@ final class RaftCluster implements AutoCloseable {
     this.disks = new SimulatedDisk[nodeCount];
     this.processes = new SimulatedProcess[nodeCount];
     this.replicas = new ListStateMachine[nodeCount];
+    this.schedulers = new StallingScheduler[nodeCount];
     this.services = new RaftService[nodeCount];
     Arrays.setAll(disks, _ -> simulation.createDisk());
     IntStream.range(0, nodeCount).forEach(this::startNode);
@@ -71,7 +73,10 @@ final class RaftCluster implements AutoCloseable {
   void startNode(int node, boolean trustDisk) {
     processes[node] = simulation.startProcess(node, disks[node]);
     replicas[node] = null;
-    Environment environment = processes[node].getEnvironment();
+    Environment simulated = processes[node].getEnvironment();
+    schedulers[node] = new StallingScheduler(simulated.scheduler());
+    var environment =
+        new Environment(schedulers[node].asScheduler(), simulated.disk(), simulated.random());
     var options = new RaftOptions(node, Path.of("/groups"), trustDisk, snapshotInterval);
     services[node] = new RaftService(environment, processes[node].getTransport(), options);
     services[node].registerHandlers(processes[node].getDispatcher());

@@ -64,7 +64,7 @@ class RandomFaultTest {
   private void injectFault(int node) {
     SimulatedProcess process = cluster.processes[node];
     SimulatedNetwork network = cluster.simulation.getNetwork();
-    switch (random.nextInt(14)) {
+    switch (random.nextInt(15)) {
       case 0 -> process.kill();
       case 1 -> process.losePower();
       case 2 -> process.losePowerAfterDiskWrites(random.nextInt(100));
@@ -82,6 +82,7 @@ class RandomFaultTest {
               cluster.disks[node].getUsedBytes() + random.nextInt(2000));
       case 9 -> oldDisks[node] = cluster.disks[node].copy();
       case 10 -> moveReplicaTo(node);
+      case 11 -> cluster.schedulers[node].stallExecutors(Duration.ofMillis(random.nextInt(10_000)));
       default -> removeFaults();
     }
   }

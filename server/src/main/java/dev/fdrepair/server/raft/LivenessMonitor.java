@@ -1,0 +1,84 @@
+package dev.fdrepair.server.raft;
+
+import dev.fdrepair.server.raft.proto.LivenessCheck;
+import io.microraft.RaftEndpoint;
+import io.microraft.impl.RaftNodeImpl;
+import io.microraft.impl.state.FollowerState;
+import io.microraft.impl.state.LeaderState;
+import io.microraft.report.RaftTerm;
+import java.time.Duration;
+import java.util.Objects;
+
+/**
+ * Tells a stalled replica from a dead one. A slow fsync blocks the executor that sends and answers
+ * heartbeats, so a silent peer is asked again through a call that its network thread answers.
+ */
+final class LivenessMonitor {
+  /** A replica that has been blocked for longer counts as failed, for example by its disk. */
+  private static final Duration MAX_STALL = Duration.ofSeconds(8);
+
+  /** Longer than any interval between the heartbeats of a healthy leader. */
+  private static final long SILENCE_RAFT_MILLIS =
+      RaftTiming.toRaftMillis(RaftTiming.HEARTBEAT_PERIOD) * 7 / 4;
+
+  /** Matches no request, so that a confirmation does not count as a response to one. */
+  private static final long NO_FLOW_SEQUENCE = -1;
+
+  private final GroupContext context;
+  private final RaftNodeImpl node;
+  private final RaftClock clock;
+  private long lastAppendRaftMillis;
+
+  LivenessMonitor(GroupContext context, RaftNodeImpl node, RaftClock clock) {
+    this.context = context;
+    this.node = node;
+    this.clock = clock;
+  }
+
+  void recordAppend() {
+    lastAppendRaftMillis = clock.millis();
+  }
+
+  /** Whether this replica works, and has the term and the leader of {@code check}. Thread-safe. */
+  boolean confirmsCheck(LivenessCheck check) {
+    RaftTerm term = node.getTerm();
+    return term.getTerm() == check.getTerm()
+        && Endpoint.fromMessage(check.getLeader()).equals(term.getLeaderEndpoint())
+        && !clock.isStalledFor(MAX_STALL);
+  }
+
+  void checkSilentPeers() {
+    long oldestRaftMillis = clock.millis() - SILENCE_RAFT_MILLIS;
+    LeaderState leaderState = node.state().leaderState();
+    if (leaderState != null) {
+      for (RaftEndpoint voter : node.state().remoteVotingMembers()) {
+        FollowerState follower = leaderState.getFollowerState(voter);
+        if (follower.responseTimestamp() < oldestRaftMillis) {
+          checkPeer(voter, () -> follower.responseReceived(NO_FLOW_SEQUENCE, clock.millis()));
+        }
+      }
+    } else if (node.getLeaderEndpoint() != null && lastAppendRaftMillis < oldestRaftMillis) {
+      checkPeer(node.getLeaderEndpoint(), node::leaderHeartbeatReceived);
+    }
+  }
+
+  private void checkPeer(RaftEndpoint peer, Runnable confirmationListener) {
+    RaftEndpoint leader = Objects.requireNonNull(node.getLeaderEndpoint());
+    LivenessCheck check =
+        LivenessCheck.newBuilder()
+            .setGroup(context.group().value())
+            .setTerm(node.state().term())
+            .setLeader(Endpoint.getReplica(leader).toMessage())
+            .build();
+    int peerNode = Endpoint.getReplica(peer).node();
+    context.onCompletion(
+        context
+            .transport()
+            .call(peerNode, RaftMethods.CHECK_LIVENESS, check, RaftTiming.FAILURE_TIMEOUT),
+        (_, failure) -> {
+          if (failure == null) {
+            confirmationListener.run();
+          }
+        });
+  }
+}

@@ -1,0 +1,77 @@
+package dev.fdrepair.testkit.raft;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Duration;
+import java.util.Arrays;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+class StallTest {
+  private final RaftCluster cluster = new RaftCluster(1, 3);
+  private int initialTerm;
+
+  @BeforeEach
+  void startGroup() {
+    cluster.assertConvergence();
+    cluster.runForSeconds(2);
+    initialTerm = cluster.getStatus(0).term();
+  }
+
+  @AfterEach
+  void closeCluster() {
+    cluster.close();
+  }
+
+  @Test
+  void leaderThatIsBlockedForSecondsKeepsLeading() {
+    cluster.schedulers[0].stallExecutors(Duration.ofSeconds(5));
+
+    assertLeaderStays();
+  }
+
+  @Test
+  void leaderWaitsForFollowersThatAreBlockedForSeconds() {
+    cluster.schedulers[1].stallExecutors(Duration.ofSeconds(5));
+    cluster.schedulers[2].stallExecutors(Duration.ofSeconds(5));
+
+    assertLeaderStays();
+  }
+
+  @Test
+  void pauseOfAllNodesCausesNoElection() {
+    Arrays.stream(cluster.processes).forEach(process -> process.getScheduler().pause());
+    cluster.runForSeconds(5);
+    Arrays.stream(cluster.processes).forEach(process -> process.getScheduler().resume());
+
+    assertLeaderStays();
+  }
+
+  @Test
+  void leaderThatStaysBlockedIsReplaced() {
+    cluster.schedulers[0].stallExecutors(Duration.ofHours(1));
+    cluster.runForSeconds(12);
+
+    assertThat(cluster.streamLeaders()).containsAnyOf(1, 2);
+  }
+
+  @Test
+  void electionEndsAlthoughAVoteTakesLongerThanTheInitialTimeout() {
+    cluster.processes[0].kill();
+    // The survivors run in turn, so that every round trip takes a second.
+    for (int step = 0; step < 40 && cluster.streamLeaders().count() == 0; step++) {
+      cluster.schedulers[1 + step % 2].stallExecutors(Duration.ofMillis(990));
+      cluster.simulation.runFor(Duration.ofMillis(500));
+    }
+
+    assertThat(cluster.streamLeaders()).hasSize(1);
+  }
+
+  private void assertLeaderStays() {
+    cluster.commitCommands(1);
+    cluster.runForSeconds(10);
+    assertThat(cluster.streamLeaders()).containsExactly(0);
+    assertThat(cluster.getStatus(0).term()).isEqualTo(initialTerm);
+  }
+}
