@@ -2,6 +2,8 @@ package dev.fdrepair.bench.job;
 
 import dev.fdrepair.core.env.Futures;
 import dev.fdrepair.core.env.Scheduler;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
@@ -13,14 +15,21 @@ import java.util.function.Supplier;
  * latency from the time at which the request was due.
  */
 final class OpenLoopDriver {
+  /** Waking a network thread can take 50 microseconds, so one thread falls behind at high rates. */
+  private static final int MAX_RATE_PER_THREAD = 5_000;
+
   private final Semaphore completions = new Semaphore(0);
-  private final CompletableFuture<Integer> sentCount;
+  private final List<CompletableFuture<Integer>> sentCounts = new ArrayList<>();
   private volatile LatencyWindow window = new LatencyWindow();
   private volatile boolean isStopped;
 
   OpenLoopDriver(
       Scheduler scheduler, int requestsPerSecond, Supplier<CompletableFuture<?>> sender) {
-    sentCount = scheduler.startTask("open-loop", () -> sendRequests(requestsPerSecond, sender));
+    int threadCount = Math.ceilDiv(requestsPerSecond, MAX_RATE_PER_THREAD);
+    for (int thread = 0; thread < threadCount; thread++) {
+      int threadRate = (requestsPerSecond + thread) / threadCount;
+      sentCounts.add(scheduler.startTask("open-loop", () -> sendRequests(threadRate, sender)));
+    }
   }
 
   /** Returns a new window, which receives the requests from now until the next call. */
@@ -33,13 +42,13 @@ final class OpenLoopDriver {
   /** Stops sending, and returns when every request has completed. */
   void stopAndDrain() {
     isStopped = true;
-    completions.acquireUninterruptibly(sentCount.join());
+    sentCounts.forEach(sentCount -> completions.acquireUninterruptibly(sentCount.join()));
   }
 
   private int sendRequests(int requestsPerSecond, Supplier<CompletableFuture<?>> sender) {
     long startNanos = System.nanoTime();
     int count = 0;
-    while (!isStopped && requestsPerSecond > 0) {
+    while (!isStopped) {
       long dueNanos = startNanos + TimeUnit.SECONDS.toNanos(count) / requestsPerSecond;
       long remainingNanos = dueNanos - System.nanoTime();
       if (remainingNanos > 0) {
