@@ -2,8 +2,16 @@ package dev.fdrepair.workload;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.common.base.Strings;
+import com.google.common.math.LongMath;
+import com.google.common.primitives.Ints;
 import dev.fdrepair.core.Value;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.math.RoundingMode;
+import java.nio.ByteOrder;
 import java.util.Arrays;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -15,6 +23,17 @@ import org.jspecify.annotations.Nullable;
 public final class RowBuffer {
   private static final int INITIAL_CAPACITY = 1024;
   private static final int INITIAL_CELL_CAPACITY = 128;
+  private static final int DIGITS_PER_WORD = Integer.BYTES;
+  private static final VarHandle INT_VIEW =
+      MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.BIG_ENDIAN);
+
+  /** The four ASCII digits of each number below 10,000, as a big-endian int. */
+  private static final int[] DIGIT_WORDS =
+      IntStream.range(0, 10_000)
+          .map(number ->
+              Ints.fromByteArray(
+                  Strings.padStart(Integer.toString(number), DIGITS_PER_WORD, '0').getBytes(UTF_8)))
+          .toArray();
 
   private byte[] bytes = new byte[INITIAL_CAPACITY];
   private int[] offsets = new int[INITIAL_CELL_CAPACITY];
@@ -98,17 +117,17 @@ public final class RowBuffer {
 
   /** Appends a non-negative decimal number, padded with zeros to at least {@code minWidth}. */
   public RowBuffer appendDecimal(long number, int minWidth) {
-    int width = 1;
-    for (long limit = 10; limit <= number; limit *= 10) {
-      width++;
+    int width = Math.max(minWidth, LongMath.log10(number | 1, RoundingMode.FLOOR) + 1);
+    if (width > DIGITS_PER_WORD) {
+      return appendDecimal(number / DIGIT_WORDS.length, width - DIGITS_PER_WORD)
+          .appendDigits((int) (number % DIGIT_WORDS.length), DIGITS_PER_WORD);
     }
-    width = Math.max(width, minWidth);
-    reserve(width);
-    long rest = number;
-    for (int index = size + width - 1; index >= size; index--) {
-      bytes[index] = (byte) ('0' + rest % 10);
-      rest /= 10;
-    }
+    return appendDigits((int) number, width);
+  }
+
+  private RowBuffer appendDigits(int number, int width) {
+    reserve(DIGITS_PER_WORD);
+    INT_VIEW.set(bytes, size, DIGIT_WORDS[number] << (Byte.SIZE * (DIGITS_PER_WORD - width)));
     size += width;
     return this;
   }

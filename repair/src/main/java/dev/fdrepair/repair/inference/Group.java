@@ -9,6 +9,7 @@ import dev.fdrepair.repair.count.Determinant;
 import dev.fdrepair.repair.count.GroupKey;
 import dev.fdrepair.repair.count.GroupSummary;
 import dev.fdrepair.repair.count.ValueTally;
+import dev.fdrepair.repair.inference.statistics.PlaceholderDetector;
 import dev.fdrepair.repair.table.ClassIds;
 import dev.fdrepair.repair.table.RewriteCause;
 import java.util.ArrayList;
@@ -24,6 +25,7 @@ final class Group {
   private final Determinant determinant;
   private final GroupKey key;
   private @Nullable GroupSummary summary;
+  private boolean isPlaceholder;
 
   Group(Determinant determinant, GroupKey key) {
     this(determinant, key, null);
@@ -59,6 +61,12 @@ final class Group {
 
   void setSummary(GroupSummary summary) {
     this.summary = summary;
+    isPlaceholder = PlaceholderDetector.isPlaceholder(key, summary);
+  }
+
+  /** Whether a lookup has shown that the key identifies nothing. */
+  boolean isPlaceholder() {
+    return isPlaceholder;
   }
 
   GroupSummary getSummary() {

@@ -110,7 +110,9 @@ final class Hypothesis implements RowCells {
       return conflict == null || Objects.equals(conflict.value(), value) ? null : conflict;
     }
     Conflict conflict = evidence.findCompetitor(group, column, value);
-    return conflict == null || conflict.weight() <= group.getWeight(column, value)
+    return conflict == null
+            || conflict.weight() <= group.getWeight(column, value)
+            || group.isPlaceholder()
         ? null
         : conflict;
   }

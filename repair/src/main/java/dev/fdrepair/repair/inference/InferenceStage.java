@@ -1,11 +1,11 @@
 package dev.fdrepair.repair.inference;
 
 import com.google.common.collect.Iterables;
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.fdrepair.core.exchange.Exchange;
 import dev.fdrepair.core.rules.Condition;
 import dev.fdrepair.core.rules.Rule;
 import dev.fdrepair.core.rules.RuleGraph;
-import dev.fdrepair.repair.count.GroupCounter;
 import dev.fdrepair.repair.count.GroupKey;
 import dev.fdrepair.repair.count.GroupRows;
 import dev.fdrepair.repair.count.RowSelection;
@@ -56,25 +56,34 @@ public final class InferenceStage {
   }
 
   private List<Condition> repairViolations() {
-    Dissent dissent = Dissent.collectCells(table, violations.localGroups());
+    Dissent dissent = Dissent.collectCells(table, violations.localGroups(), context.scheduler());
     RowSample rows = RowSample.drawSample(table, dissent, exchange, context.scheduler());
     RuleReliability reliability =
         RuleReliability.estimateReliability(table, dissent, rows, exchange);
     List<Rule> reliableRules = rules.stream().filter(reliability::isReliable).toList();
-    List<Condition> placeholders = List.of();
-    if (reliableRules.stream().anyMatch(reliability::hasPlaceholders)) {
-      placeholders =
-          Placeholders.removePlaceholders(context, dissent.filterByRule(reliability::isReliable));
-      violations = findViolations(context.counter(), rules);
-      dissent = Dissent.collectCells(table, violations.localGroups());
-    }
+    Dissent reliableDissent = dissent.filterByRule(reliability::isReliable);
     ValueSample values = ValueSample.collectValues(table, dissent, rows, exchange);
-    InferenceModel model =
-        estimateModel(dissent.filterByRule(reliability::isReliable), values, reliability);
+    InferenceModel model = estimateModel(reliableDissent, values, reliability);
+    List<GroupRows> placeholderGroups = reliableDissent.getPlaceholderGroups();
     if (voteOnNoisyRules(dissent, values, reliability)) {
-      violations = findViolations(context.counter(), reliableRules);
+      findViolations(reliableRules);
     }
-    runSweeps(model, reliableRules);
+    Set<GroupKey> contestedGroups =
+        new SweepRunner(context, model, Sweep.CONFIDENT)
+            .examineRows(violations.localGroups(), placeholderGroups);
+    // The placeholders follow the first sweep, so that one recount serves both.
+    List<Condition> placeholders =
+        reliableRules.stream().anyMatch(reliability::hasPlaceholders)
+            ? Placeholders.removePlaceholders(context, placeholderGroups)
+            : List.of();
+    if (findViolations(reliableRules)) {
+      new SweepRunner(context, model, Sweep.CONTESTED)
+          .examineRows(addMajorityRows(violations.localGroups(), contestedGroups), List.of());
+      if (findViolations(reliableRules)) {
+        new SweepRunner(context, model, Sweep.FINAL)
+            .examineRows(violations.localGroups(), List.of());
+      }
+    }
     return placeholders;
   }
 
@@ -122,23 +131,6 @@ public final class InferenceStage {
     return sources != null;
   }
 
-  private void runSweeps(InferenceModel model, List<Rule> reliableRules) {
-    Set<GroupKey> contestedGroups = Set.of();
-    for (Sweep sweep : Sweep.values()) {
-      if (sweep != Sweep.CONFIDENT) {
-        violations = findViolations(context.counter(), reliableRules);
-      }
-      if (violations.isTableConsistent()) {
-        return;
-      }
-      List<GroupRows> groups = violations.localGroups();
-      contestedGroups =
-          new SweepRunner(context, model, sweep)
-              .examineRows(
-                  sweep == Sweep.CONTESTED ? addMajorityRows(groups, contestedGroups) : groups);
-    }
-  }
-
   /** Extends each group that a row of any worker contests to all of its rows. */
   private List<GroupRows> addMajorityRows(List<GroupRows> groups, Set<GroupKey> contestedGroups) {
     Map<GroupKey, GroupRows> groupsByKey = new LinkedHashMap<>();
@@ -149,8 +141,11 @@ public final class InferenceStage {
     return List.copyOf(groupsByKey.values());
   }
 
-  private static Violations findViolations(GroupCounter counter, List<Rule> rules) {
-    return counter.findViolations(
-        rules.stream().map(Rule::dependent).distinct().sorted().toList(), RowSelection.DISSENTING);
+  /** Updates {@link #violations}, and returns whether there are any. */
+  @CanIgnoreReturnValue
+  private boolean findViolations(List<Rule> checkedRules) {
+    List<Integer> columns = checkedRules.stream().map(Rule::dependent).distinct().sorted().toList();
+    violations = context.counter().findViolations(columns, RowSelection.DISSENTING);
+    return !violations.isTableConsistent();
   }
 }

@@ -5,7 +5,6 @@ import dev.fdrepair.repair.collective.RecordCodec;
 import dev.fdrepair.repair.collective.Reduction;
 import dev.fdrepair.repair.count.GroupKey;
 import dev.fdrepair.repair.count.GroupRows;
-import dev.fdrepair.repair.inference.statistics.Dissent;
 import dev.fdrepair.repair.inference.statistics.PlaceholderDetector;
 import dev.fdrepair.repair.table.RewriteCause;
 import dev.fdrepair.repair.table.WorkingTable;
@@ -31,16 +30,21 @@ final class Placeholders {
 
   private Placeholders() {}
 
-  /** Rewrites the placeholders that {@code dissent} shows, and returns them. Collective. */
-  static List<Condition> removePlaceholders(InferenceContext context, Dissent dissent) {
+  /**
+   * Rewrites the keys of {@code groups} that are still placeholders, and returns them. Collective.
+   */
+  static List<Condition> removePlaceholders(InferenceContext context, List<GroupRows> groups) {
     WorkingTable table = context.table();
     List<GroupKey> keys =
-        dissent.getPlaceholderGroups().stream()
+        groups.stream()
             .filter(group -> table.isRewritable(getKeyColumn(group)))
             .map(GroupRows::key)
             .toList();
     List<Condition> placeholders = new ArrayList<>();
     for (GroupRows group : context.counter().findGroupRows(keys)) {
+      if (!PlaceholderDetector.isPlaceholder(group.key(), group.summary())) {
+        continue;
+      }
       RewriteCause cause = createCause(group);
       for (int row : group.rows()) {
         table.setValue(row, getKeyColumn(group), null, cause);

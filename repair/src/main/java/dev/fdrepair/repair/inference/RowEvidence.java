@@ -117,7 +117,7 @@ final class RowEvidence {
   /** Returns the weight of the rows of a current, known group that hold this row's value. */
   long getOwnWeight(Group group, int column) {
     GroupSummary summary = group.getSummary();
-    return summary.columns().isEmpty()
+    return group.getKey().grouping().getValueColumns().isEmpty()
         ? summary.weight()
         : Math.max(weight, group.getWeight(column, getValue(column)));
   }
@@ -227,7 +227,7 @@ final class RowEvidence {
   private void addConflicts(Group group, boolean includesMajorities) {
     GroupSummary summary = group.getSummary();
     for (int column : model.rules().getDependents(group.getDeterminant().index())) {
-      if (summary.getColumn(column).isViolated()
+      if (summary.isViolated(column)
           && (includesMajorities || summary.isDissenting(column, getValue(column)))) {
         addConflict(group, column);
         cohortWeight = Math.min(cohortWeight, getOwnWeight(group, column));

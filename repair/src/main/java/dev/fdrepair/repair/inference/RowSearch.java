@@ -42,6 +42,7 @@ final class RowSearch {
   private final List<Evaluation> evaluations = new ArrayList<>();
 
   private double bestCost;
+  private @Nullable Evaluation unedited;
 
   RowSearch(RowEvidence evidence) {
     this.evidence = evidence;
@@ -71,11 +72,15 @@ final class RowSearch {
     evaluations.clear();
     bestCost = Double.POSITIVE_INFINITY;
     var baseline = new Baseline(evidence);
-    evaluations.add(CostFunction.evaluateHypothesis(evidence, baseline, baseline.getHypothesis()));
+
     moves.replaceAll(rated ->
         rated.cost() < bestCost + REEVALUATION_MARGIN
             ? new RatedMove(rated.move(), evaluateMove(rated.move(), baseline))
             : rated);
+    if (unedited == null || unedited.cost() < bestCost + REEVALUATION_MARGIN) {
+      unedited = CostFunction.evaluateHypothesis(evidence, baseline, baseline.getHypothesis());
+    }
+    evaluations.addFirst(unedited);
     evaluations.sort(Comparator.comparingDouble(Evaluation::cost));
   }
 

@@ -12,6 +12,7 @@ import dev.fdrepair.repair.count.GroupSummary;
 import dev.fdrepair.repair.count.Grouping;
 import dev.fdrepair.repair.count.RowSelection;
 import dev.fdrepair.repair.count.ValueTally;
+import dev.fdrepair.repair.inference.statistics.PlaceholderDetector;
 import dev.fdrepair.repair.inference.statistics.SourceReliability;
 import dev.fdrepair.repair.table.RewriteCause;
 import dev.fdrepair.repair.table.WorkingTable;
@@ -56,7 +57,10 @@ final class SourceVote {
                     .toList());
     for (int index = 0; index < groups.size(); index++) {
       for (ColumnSummary counts : summaries.get(index).columns()) {
-        if (columns.contains(counts.column()) && counts.isViolated()) {
+        if (columns.contains(counts.column())
+            && counts.isViolated()
+            && !PlaceholderDetector.isPlaceholder(
+                groups.get(index).key(), groups.get(index).summary())) {
           applyWinner(context.table(), groups.get(index), summaries.get(index), counts.column());
         }
       }

@@ -6,6 +6,8 @@ import dev.fdrepair.repair.count.GroupRows;
 import dev.fdrepair.repair.count.GroupSummary;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
 import java.util.Comparator;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -34,10 +36,12 @@ final class SweepRunner {
   /**
    * Examines the rows of {@code groups}, and rewrites them after all have decided. Collective.
    *
+   * @param excludedGroups groups whose rows are left to the next sweep
    * @return the groups in which a row of this worker contests the majority
    */
-  Set<GroupKey> examineRows(List<GroupRows> groups) {
-    List<List<SelectedRow>> chunks = Lists.partition(groupByRow(groups), MAX_ROWS_PER_CHUNK);
+  Set<GroupKey> examineRows(List<GroupRows> groups, List<GroupRows> excludedGroups) {
+    List<List<SelectedRow>> chunks =
+        Lists.partition(groupByRow(groups, excludedGroups), MAX_ROWS_PER_CHUNK);
     List<SweepTask> finishedTasks = new ArrayList<>();
     boolean hasMoreChunks = true;
     for (int index = 0; hasMoreChunks; index++) {
@@ -105,16 +109,20 @@ final class SweepRunner {
   }
 
   /** Returns the rows in ascending order, each with its groups in the order of the determinants. */
-  private List<SelectedRow> groupByRow(List<GroupRows> groups) {
+  private List<SelectedRow> groupByRow(List<GroupRows> groups, List<GroupRows> excludedGroups) {
     List<GroupRows> sortedGroups =
         groups.stream()
             .filter(group -> model.rules().getDependents(group.determinant().index()).length > 0)
             .sorted(Comparator.comparingInt(group -> group.determinant().index()))
             .toList();
+    var excludedRows = new BitSet();
+    excludedGroups.forEach(group -> Arrays.stream(group.rows()).forEach(excludedRows::set));
     var rowAndGroupIndexes = new LongArrayList();
     for (int index = 0; index < sortedGroups.size(); index++) {
-      for (long row : sortedGroups.get(index).rows()) {
-        rowAndGroupIndexes.add((row << Integer.SIZE) | index);
+      for (int row : sortedGroups.get(index).rows()) {
+        if (!excludedRows.get(row)) {
+          rowAndGroupIndexes.add(((long) row << Integer.SIZE) | index);
+        }
       }
     }
     rowAndGroupIndexes.unstableSort(null);

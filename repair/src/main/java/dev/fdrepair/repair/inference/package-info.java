@@ -1,5 +1,5 @@
 /**
- * The first stage of policy {@code guarded}: placeholders, then the most probable explanation of
+ * The first stage of policy {@code guarded}: placeholders, and the most probable explanation of
  * each row that disagrees with one of its groups. {@code docs/quality.md} describes the model.
  *
  * <ul>

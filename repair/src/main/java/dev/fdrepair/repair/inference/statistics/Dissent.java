@@ -1,10 +1,13 @@
 package dev.fdrepair.repair.inference.statistics;
 
+import com.google.common.collect.Lists;
 import dev.fdrepair.core.Value;
+import dev.fdrepair.core.env.Scheduler;
 import dev.fdrepair.core.rules.Rule;
 import dev.fdrepair.repair.count.GroupRows;
 import dev.fdrepair.repair.table.WorkingTable;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.function.Predicate;
@@ -16,6 +19,8 @@ import org.jspecify.annotations.Nullable;
  * are not read.
  */
 public final class Dissent {
+  private static final int GROUPS_PER_TASK = 1024;
+
   /** A cell that dissents under one rule. */
   public record Cell(int row, @Nullable Value value, Rule rule, GroupRows group) {
     /** Whether the cell differs from its group's most frequent non-NULL value. */
@@ -37,10 +42,21 @@ public final class Dissent {
   }
 
   /** Finds the dissenting cells among the rows of {@code groups}. */
-  public static Dissent collectCells(WorkingTable table, List<GroupRows> groups) {
+  public static Dissent collectCells(
+      WorkingTable table, List<GroupRows> groups, Scheduler scheduler) {
+    List<List<GroupRows>> slices = Lists.partition(groups, GROUPS_PER_TASK);
+    var parts = new Dissent[slices.size()];
+    scheduler.runInParallel(
+        parts.length, index -> parts[index] = collectSlice(table, slices.get(index)));
+    return new Dissent(
+        Arrays.stream(parts).flatMap(part -> part.cells.stream()).toList(),
+        Arrays.stream(parts).flatMap(part -> part.placeholderGroups.stream()).toList());
+  }
+
+  private static Dissent collectSlice(WorkingTable table, List<GroupRows> groups) {
     var dissent = new Dissent(new ArrayList<>(), new ArrayList<>());
     for (GroupRows group : groups) {
-      if (PlaceholderDetector.isPlaceholder(group)) {
+      if (PlaceholderDetector.isPlaceholder(group.key(), group.summary())) {
         dissent.placeholderGroups.add(group);
       } else {
         group.determinant().rules().forEach(rule -> dissent.addCells(table, group, rule));
@@ -75,7 +91,7 @@ public final class Dissent {
   }
 
   private void addCells(WorkingTable table, GroupRows group, Rule rule) {
-    if (group.summary().getColumn(rule.dependent()).isViolated()) {
+    if (group.summary().isViolated(rule.dependent())) {
       for (int row : group.rows()) {
         Value value = table.getValue(row, rule.dependent());
         if (group.summary().isDissenting(rule.dependent(), value)) {

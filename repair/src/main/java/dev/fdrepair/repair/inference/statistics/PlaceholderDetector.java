@@ -3,6 +3,7 @@ package dev.fdrepair.repair.inference.statistics;
 import com.google.common.collect.Iterables;
 import dev.fdrepair.core.rules.Rule;
 import dev.fdrepair.repair.count.ColumnSummary;
+import dev.fdrepair.repair.count.GroupKey;
 import dev.fdrepair.repair.count.GroupRows;
 import dev.fdrepair.repair.count.GroupSummary;
 import java.util.List;
@@ -18,10 +19,13 @@ public final class PlaceholderDetector {
    * Whether a dependent of the group is dispersed. A composite key never qualifies, because it does
    * not show which of its columns holds the placeholder.
    */
-  static boolean isPlaceholder(GroupRows group) {
-    GroupSummary summary = group.summary();
-    return group.key().values().size() == 1
-        && Iterables.any(summary.columns(), counts -> isDispersed(summary, counts));
+  public static boolean isPlaceholder(GroupKey key, GroupSummary summary) {
+    return key.values().size() == 1
+        && summary.rowCount() >= MIN_DISTINCT_COUNT
+        && Iterables.any(
+            key.grouping().getValueColumns(),
+            column ->
+                summary.isViolated(column) && isDispersed(summary, summary.getColumn(column)));
   }
 
   /**
