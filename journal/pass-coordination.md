@@ -43,3 +43,10 @@ A lost node still restarts the computation from the beginning, because there are
 
 A pass makes four controller commits (open, attempt, decide, close), four commits on each shard in
 parallel (marker, stage, prepare, finish) and two calls to each worker.
+
+On 16 two-core machines the marker and the prepare took 0.02 s each. A whole pass over three rows on 8 nodes
+took a median of 0.18 s, but on a machine with a load average of 97, where no phase exceeded 26 ms.
+
+The finish step first took 0.9 to 1.7 s at 10 million rows per node, because its response counts the
+superseded rewrites, and each shard looked up every rewritten row to do so. It now looks only at the rows
+that have changed since the marker.

@@ -13,7 +13,8 @@ import java.util.Optional;
 /** Finds what has changed since a pass's baseline, and decides whether the pass is incremental. */
 final class BaselineChanges {
   /**
-   * Above this share of changed rows a full pass is cheaper; see journal/incremental-baseline.md.
+   * Above this share of changed rows, less than half of the bytes are saved; see
+   * journal/incremental-baseline.md.
    */
   private static final double MAX_INCREMENTAL_SHARE = 0.02;
 

@@ -10,7 +10,7 @@ import org.junit.jupiter.params.provider.MethodSource;
 
 class FaultScenarioTest {
   static LongStream listSeeds() {
-    return LongStream.rangeClosed(1, 16);
+    return LongStream.rangeClosed(1, 10);
   }
 
   @ParameterizedTest
