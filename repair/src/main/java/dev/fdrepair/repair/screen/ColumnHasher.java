@@ -30,6 +30,15 @@ sealed interface ColumnHasher {
         sums[i] += hashesByCode[codes[i]];
       }
     }
+
+    /** Stores the hash of the cell in the block's i-th row at {@code firstIndex + i}. */
+    void copyHashes(RowBlock block, long[] hashes, int firstIndex) {
+      int[] codes = block.readCodes(column);
+      int rowCount = block.getRowCount();
+      for (int i = 0; i < rowCount; i++) {
+        hashes[firstIndex + i] = hashesByCode[codes[i]];
+      }
+    }
   }
 
   /** Hashes each cell's dictionary entry. */
@@ -45,10 +54,10 @@ sealed interface ColumnHasher {
   }
 
   /** Reads the hashes of the cells of one range, which have been computed before. */
-  record BySource(RowRange range, long[] hashes) implements ColumnHasher {
+  record BySource(RowRange range, long[] hashes, int firstIndex) implements ColumnHasher {
     @Override
     public void addHashes(RowBlock block, long[] sums) {
-      int offset = block.getFirstSource() - range.start();
+      int offset = firstIndex + block.getFirstSource() - range.start();
       int rowCount = block.getRowCount();
       for (int i = 0; i < rowCount; i++) {
         sums[i] += hashes[offset + i];

@@ -1,10 +1,13 @@
 package dev.fdrepair.repair.screen;
 
+import com.google.common.collect.Maps;
 import dev.fdrepair.core.table.ColumnVector;
 import dev.fdrepair.repair.screen.ColumnHasher.ByDictionary;
 import dev.fdrepair.repair.screen.ColumnHasher.BySource;
 import dev.fdrepair.repair.table.Snapshot;
 import dev.fdrepair.repair.table.WorkingTable;
+import java.util.BitSet;
+import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
@@ -15,6 +18,12 @@ import java.util.concurrent.atomic.AtomicLong;
  * Thread-safe; two threads may hash the same dictionary, of which one keeps its result.
  */
 public final class DictionaryHashCache {
+  /** Reserved for electing representatives. Any excess over the budget comes out of the cache. */
+  private static final long ELECTION_BYTES_PER_ROW = 110;
+
+  /** The small dictionaries are always worth caching. */
+  private static final int MAX_BUDGET_DIVISOR = 16;
+
   private final Snapshot snapshot;
   private final KeySpace keySpace;
   private final Map<Dictionary, ByDictionary> wholeDictionaries = new ConcurrentHashMap<>();
@@ -26,7 +35,10 @@ public final class DictionaryHashCache {
   DictionaryHashCache(WorkingTable table, KeySpace keySpace, long budgetBytes) {
     this.keySpace = keySpace;
     snapshot = table.getSnapshot();
-    freeBytes = new AtomicLong(budgetBytes);
+    long excessBytes =
+        Math.max(0, ELECTION_BYTES_PER_ROW * snapshot.getLiveRowCount() - budgetBytes);
+    freeBytes =
+        new AtomicLong(Math.max(budgetBytes / MAX_BUDGET_DIVISOR, budgetBytes - excessBytes));
   }
 
   /** Returns a hasher, under the column's cell seed, for a scan of {@code range}. */
@@ -49,21 +61,31 @@ public final class DictionaryHashCache {
   }
 
   /**
-   * Keeps only the hashes of the cells of {@code range}, if those are fewer than the dictionary's.
+   * Replaces each dictionary of {@code columns} that has more entries than {@code range} has rows
+   * by the hashes of those rows' cells. They share one array, because G1 rounds each large array up
+   * to whole regions.
    */
-  void narrowDictionary(RowRange range, int column) {
-    var dictionary = new Dictionary(range.batchIndex(), column);
-    ByDictionary whole = wholeDictionaries.get(dictionary);
+  void narrowDictionaries(RowRange range, BitSet columns) {
     int rowCount = range.getRowCount();
-    if (whole != null && whole.hashesByCode().length > rowCount) {
-      var block = new RowBlock(rowCount);
-      block.selectRows(
-          range.rows(), range.start(), range.end(), snapshot.getFirstRow(range.batchIndex()));
-      long[] hashes = new long[rowCount];
-      whole.addHashes(block, hashes);
-      narrowedDictionaries.put(dictionary, new BySource(range, hashes));
-      wholeDictionaries.remove(dictionary);
-      freeBytes.addAndGet((long) (whole.hashesByCode().length - rowCount) * Long.BYTES);
+    Map<Dictionary, ByDictionary> large =
+        new HashMap<>(
+            Maps.filterEntries(
+                wholeDictionaries,
+                entry ->
+                    entry.getKey().batchIndex() == range.batchIndex()
+                        && columns.get(entry.getKey().column())
+                        && entry.getValue().hashesByCode().length > rowCount));
+    var block = new RowBlock(rowCount);
+    block.selectRows(
+        range.rows(), range.start(), range.end(), snapshot.getFirstRow(range.batchIndex()));
+    long[] hashes = new long[Math.multiplyExact(large.size(), rowCount)];
+    int offset = 0;
+    for (Map.Entry<Dictionary, ByDictionary> entry : large.entrySet()) {
+      entry.getValue().copyHashes(block, hashes, offset);
+      narrowedDictionaries.put(entry.getKey(), new BySource(range, hashes, offset));
+      wholeDictionaries.remove(entry.getKey());
+      freeBytes.addAndGet((long) (entry.getValue().hashesByCode().length - rowCount) * Long.BYTES);
+      offset += rowCount;
     }
   }
 

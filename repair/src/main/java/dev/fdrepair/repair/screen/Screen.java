@@ -23,6 +23,9 @@ import org.jspecify.annotations.Nullable;
  * worker could aggregate within its memory budget.
  */
 public final class Screen {
+  /** The part of the memory budget that the indexes of earlier waves occupy. */
+  private static final long INDEX_BYTES_PER_ROW = 32;
+
   /** Representatives are elected only if there are at most this many of them per row. */
   private static final double MAX_REPRESENTATIVE_SHARE = 0.7;
 
@@ -126,8 +129,7 @@ public final class Screen {
     familiesByColumns.put(columns, family);
     worker.runInParallel(
         RowRange.splitByBatch(worker.table().getSnapshot(), family.getRowSet().rows()),
-        range ->
-            columns.stream().forEach(column -> worker.hashCache().narrowDictionary(range, column)));
+        range -> worker.hashCache().narrowDictionaries(range, columns));
   }
 
   /** Returns representatives that equal their duplicates in all columns of {@code projection}. */
@@ -158,9 +160,11 @@ public final class Screen {
 
   private List<ProjectionIndex> screenInWaves(List<ScreenInput> inputs) {
     List<ProjectionIndex> indexes = new ArrayList<>();
+    long indexBytes = INDEX_BYTES_PER_ROW * scanner.getLiveRows().length;
+    long waveBudgetBytes = Math.max(0, options.memoryBudgetBytes() - indexBytes);
     var queue = new AggregationQueue(worker, scanner, inputs);
     while (indexes.size() < inputs.size()) {
-      int readyCount = queue.aggregateAhead(options.memoryBudgetBytes());
+      int readyCount = queue.aggregateAhead(waveBudgetBytes);
       int waveSize = (int) worker.exchange().reduceLongs(new long[] {readyCount}, Math::min)[0];
       List<ScreenInput> wave = inputs.subList(indexes.size(), indexes.size() + waveSize);
       indexes.addAll(screenWave(wave, queue.takeEntries(waveSize)));
