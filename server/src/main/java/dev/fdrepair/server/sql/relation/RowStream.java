@@ -23,12 +23,6 @@ public record RowStream(Iterator<List<@Nullable Value>> iterator, Runnable close
     return new RowStream(Iterators.transform(iterator, function::apply), closeAction);
   }
 
-  /** Returns the same rows, which another thread reads from this stream ahead of the caller. */
-  public RowStream readAhead() {
-    var rows = new ReadAheadIterator(this);
-    return new RowStream(rows, rows::close);
-  }
-
   public RowStream limitRows(long limit) {
     if (limit == Long.MAX_VALUE) {
       return this;

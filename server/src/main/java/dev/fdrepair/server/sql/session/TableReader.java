@@ -63,7 +63,7 @@ record TableReader(Transaction transaction, OpenTable table) implements Relation
     Iterator<List<@Nullable Value>> storedRows =
         Iterators.transform(cursor.iterator(), Row::values);
     if (getChangedKeys().isEmpty()) {
-      return new RowStream(storedRows, cursor::close).readAhead();
+      return new RowStream(storedRows, cursor::close);
     }
     return new RowStream(
             Iterators.concat(lookUpRows(getChangedKeys(), columns, filter), storedRows),
