@@ -18,11 +18,18 @@ is the median CPU time of three warm scans in one JVM.
 | Dictionaries decoded in blocks; an array instead of a hash table for local groups (4813a97) | 12.4, 15.0, 14.9 |
 | Records sorted into exactly sized messages and compared in place (0df9f25) | 8.8, 10.7, 10.0 |
 
-The first scan of a JVM took 17 to 49 CPU seconds in all versions. The profile is now flat. One
+The first scan of a JVM took 17 to 49 CPU seconds in all versions. One
 worker with 10 million rows and a 3.5 GB heap took 77 and 81 CPU seconds, without a network.
+
+## A wrong guess
+
+On 64 machines with 10 million rows each, that version took 192 s. The suspected cause was that
+every key range regrouped and rehashed its batch. Grouping once per determinant, at 12 retained
+bytes per group, gained little: 80.6, 74.8 and 71.0 CPU seconds against 83.2, 77.6 and 78.8, for one
+worker with 10 million rows, both versions running at the same time. What remains looks like cache
+misses: 37% in decoding and sorting the records, and 35% in the owner's comparison.
 
 ## Not built
 
 - Shipping a 128-bit hash of the dependents would save most bytes, but `verify` would then be
   probabilistic like the screen that it checks.
-- Keeping key hashes between ranges would save rehashing, but its memory grows with the table.

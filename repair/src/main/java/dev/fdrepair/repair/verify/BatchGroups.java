@@ -1,5 +1,6 @@
 package dev.fdrepair.repair.verify;
 
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.fdrepair.core.Hashes;
 import dev.fdrepair.core.Value;
 import dev.fdrepair.core.rules.Condition;
@@ -11,13 +12,14 @@ import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.List;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 
 /**
- * The groups of one batch under one rule and in one key range, found on dictionary codes. Groups
- * are numbered in the order of their first rows. One thread owns an instance.
+ * The groups of one batch under one rule, found on dictionary codes. Groups are numbered in the
+ * order of their first rows. One thread owns an instance.
  */
 final class BatchGroups {
   private static final long HASH_SEED = 0x5EED;
@@ -26,23 +28,15 @@ final class BatchGroups {
 
   private final RowBatch batch;
   private final int[] codes;
-  private final long[] keyHashesByRow;
+
   private final int[] rows;
   private final int[] groupsOfRows;
   private final IntArrayList firstRows = new IntArrayList();
 
-  /**
-   * One column of all groups.
-   *
-   * @param firstCodes the code in each group's first row
-   * @param mixedGroups the groups in which another row has a different code
-   */
-  record GroupColumn(ColumnVector vector, int[] firstCodes, BitSet mixedGroups) {}
-
-  BatchGroups(RowBatch batch, RuleSet ruleSet, Rule rule, KeyRange range) {
+  BatchGroups(RowBatch batch, RuleSet ruleSet, Rule rule) {
     this.batch = batch;
     codes = new int[batch.getRowCount()];
-    keyHashesByRow = new long[codes.length];
+
     var excludedRows = (BitSet) batch.getDeletedRows().clone();
     for (Condition condition : rule.conditions()) {
       ColumnVector vector = readCodes(condition.column());
@@ -58,20 +52,29 @@ final class BatchGroups {
       excludeRows(
           ignoredValues.isEmpty() ? new BitSet() : findCodes(vector, ignoredValues::contains),
           excludedRows);
-      addToKeyHashes(vector);
     }
-    rows = selectRows(range, excludedRows);
+    rows = listOtherRows(excludedRows);
     groupsOfRows = new int[rows.length];
     rule.determinant().forEach(this::splitGroups);
   }
 
-  /** Returns the chunk of each group's record. */
-  int[] getChunkIndexes(KeyRange range) {
-    int[] chunkIndexes = new int[firstRows.size()];
-    for (int group = 0; group < chunkIndexes.length; group++) {
-      chunkIndexes[group] = range.getChunkIndex(keyHashesByRow[firstRows.getInt(group)]);
+  int[] getFirstRows() {
+    return firstRows.toIntArray();
+  }
+
+  /** Returns the high half of each group's key hash. */
+  int[] hashKeys(List<Integer> keyColumns) {
+    int groupCount = firstRows.size();
+    long[] keyHashes = new long[groupCount];
+    long[] valueHashes = new long[groupCount];
+    for (int column : keyColumns) {
+      batch.getColumn(column).gatherCodes(firstRows.elements(), groupCount, codes);
+      batch.getColumn(column).hashCodes(HASH_SEED, codes, groupCount, valueHashes);
+      for (int group = 0; group < groupCount; group++) {
+        keyHashes[group] = Hashes.combineHashes(keyHashes[group], valueHashes[group]);
+      }
     }
-    return chunkIndexes;
+    return Arrays.stream(keyHashes).mapToInt(hash -> (int) (hash >>> Integer.SIZE)).toArray();
   }
 
   /** Returns the number of rows of each group. */
@@ -83,8 +86,9 @@ final class BatchGroups {
     return rowCounts;
   }
 
-  GroupColumn readColumn(int column) {
-    ColumnVector vector = readCodes(column);
+  /** Returns the groups whose rows differ in {@code column}. */
+  BitSet findMixedGroups(int column) {
+    readCodes(column);
     int[] firstCodes = new int[firstRows.size()];
     for (int group = 0; group < firstCodes.length; group++) {
       firstCodes[group] = codes[firstRows.getInt(group)];
@@ -95,9 +99,10 @@ final class BatchGroups {
         mixedGroups.set(groupsOfRows[i]);
       }
     }
-    return new GroupColumn(vector, firstCodes, mixedGroups);
+    return mixedGroups;
   }
 
+  @CanIgnoreReturnValue
   private ColumnVector readCodes(int column) {
     ColumnVector vector = batch.getColumn(column);
     vector.readCodes(0, codes.length, codes);
@@ -122,22 +127,14 @@ final class BatchGroups {
     }
   }
 
-  private void addToKeyHashes(ColumnVector vector) {
-    long[] valueHashes = new long[vector.getDictionarySize()];
-    vector.hashDictionary(HASH_SEED, valueHashes);
-    for (int row = 0; row < codes.length; row++) {
-      keyHashesByRow[row] = Hashes.combineHashes(keyHashesByRow[row], valueHashes[codes[row]]);
+  private int[] listOtherRows(BitSet excludedRows) {
+    int[] otherRows = new int[codes.length - excludedRows.cardinality()];
+    int row = -1;
+    for (int i = 0; i < otherRows.length; i++) {
+      row = excludedRows.nextClearBit(row + 1);
+      otherRows[i] = row;
     }
-  }
-
-  private int[] selectRows(KeyRange range, BitSet excludedRows) {
-    var selectedRows = new IntArrayList(codes.length);
-    for (int row = 0; row < codes.length; row++) {
-      if (range.containsHash(keyHashesByRow[row]) && !excludedRows.get(row)) {
-        selectedRows.add(row);
-      }
-    }
-    return selectedRows.toIntArray();
+    return otherRows;
   }
 
   /** Refines the groups by one more key column. */

@@ -12,7 +12,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 
-/** Encodes a batch's groups under the rules that share a determinant and conditions. Immutable. */
+/** Finds a batch's groups under the rules that share a determinant and conditions. Immutable. */
 final class GroupScanner {
   private static final int SAMPLE_ROW_COUNT = 64;
 
@@ -70,12 +70,9 @@ final class GroupScanner {
     return sample.getSize() / Math.max(1, sampleCount) + RECORD_OVERHEAD_BYTES;
   }
 
-  /** Returns the records of the batch's groups in {@code range}, by chunk index. */
-  List<Chunk> encodeGroups(RowBatch batch, KeyRange range) {
-    var groups = new BatchGroups(batch, ruleSet, rules.getFirst(), range);
-    int[] chunkIndexes = groups.getChunkIndexes(range);
-    var records = new MessageWriter(chunkIndexes.length * estimateRecordBytes(batch));
-    int[] offsets = new RecordEncoder(groups, keyColumns, dependents).writeRecords(records);
-    return Chunk.sortRecords(records, offsets, chunkIndexes, range.getChunkCount());
+  /** Groups the batch's rows. */
+  RecordEncoder scanBatch(RowBatch batch) {
+    var groups = new BatchGroups(batch, ruleSet, rules.getFirst());
+    return new RecordEncoder(batch, groups, keyColumns, dependents, estimateRecordBytes(batch));
   }
 }

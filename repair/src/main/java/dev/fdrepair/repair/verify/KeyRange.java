@@ -9,8 +9,8 @@ import dev.fdrepair.core.Hashes;
 record KeyRange(int index, int rangeCount, int workerCount) {
   static final int PARTITION_COUNT = 32;
 
-  boolean containsHash(long keyHash) {
-    return Hashes.getBucket(keyHash << Integer.SIZE, rangeCount) == index;
+  boolean containsHash(int keyHash) {
+    return Hashes.getBucket((long) keyHash << Integer.SIZE, rangeCount) == index;
   }
 
   int getChunkCount() {
@@ -18,7 +18,7 @@ record KeyRange(int index, int rangeCount, int workerCount) {
   }
 
   /** Returns {@code owner * PARTITION_COUNT + partition}. */
-  int getChunkIndex(long keyHash) {
-    return Hashes.getBucket(keyHash, getChunkCount());
+  int getChunkIndex(int keyHash) {
+    return Integer.remainderUnsigned(keyHash, getChunkCount());
   }
 }

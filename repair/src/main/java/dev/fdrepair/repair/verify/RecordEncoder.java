@@ -1,43 +1,78 @@
 package dev.fdrepair.repair.verify;
 
 import dev.fdrepair.core.table.ColumnVector;
+import dev.fdrepair.core.table.RowBatch;
 import dev.fdrepair.repair.wire.MessageWriter;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.stream.Stream;
 
 /**
- * Encodes one record for each group of a batch. It decodes a block of groups one column at a time,
- * which reads each dictionary sequentially and allocates nothing per cell. One thread owns it.
+ * Encodes one record for each group of a batch, a key range at a time. Between ranges it retains 12
+ * bytes per group. It decodes a block of groups one column at a time, which allocates nothing per
+ * cell. One thread uses it at a time.
  */
 final class RecordEncoder {
   private static final int BLOCK_GROUP_COUNT = 128;
   private static final byte[] EMPTY_BIT_SET = {};
 
-  private final List<BatchGroups.GroupColumn> keyColumns;
-  private final List<BatchGroups.GroupColumn> dependents;
+  private final List<ColumnVector> keyColumns;
+  private final List<ColumnVector> dependents;
+  private final int estimatedRecordBytes;
+  private final int[] firstRows;
   private final int[] rowCounts;
+  private final int[] keyHashes;
+  private final List<BitSet> mixedGroupsByDependent;
   private final BitSet mixedGroups = new BitSet();
+  private final int[] blockRows = new int[BLOCK_GROUP_COUNT];
   private final int[] codes = new int[BLOCK_GROUP_COUNT];
 
-  RecordEncoder(BatchGroups groups, List<Integer> keyColumns, List<Integer> dependents) {
-    this.keyColumns = keyColumns.stream().map(groups::readColumn).toList();
-    this.dependents = dependents.stream().map(groups::readColumn).toList();
-    this.dependents.forEach(column -> mixedGroups.or(column.mixedGroups()));
+  RecordEncoder(
+      RowBatch batch,
+      BatchGroups groups,
+      List<Integer> keyColumns,
+      List<Integer> dependents,
+      int estimatedRecordBytes) {
+    this.keyColumns = keyColumns.stream().map(batch::getColumn).toList();
+    this.dependents = dependents.stream().map(batch::getColumn).toList();
+    this.estimatedRecordBytes = estimatedRecordBytes;
+    firstRows = groups.getFirstRows();
     rowCounts = groups.countRows();
+    keyHashes = groups.hashKeys(keyColumns);
+    mixedGroupsByDependent = dependents.stream().map(groups::findMixedGroups).toList();
+    mixedGroupsByDependent.forEach(mixedGroups::or);
   }
 
-  /** Appends the records in group order, and returns their offsets followed by the end offset. */
-  int[] writeRecords(MessageWriter output) {
+  /** Returns the records of the groups in {@code range}, by chunk index. */
+  List<Chunk> encodeRange(KeyRange range) {
+    var groups = new IntArrayList();
+    var chunkIndexes = new IntArrayList();
+    for (int group = 0; group < keyHashes.length; group++) {
+      if (range.containsHash(keyHashes[group])) {
+        groups.add(group);
+        chunkIndexes.add(range.getChunkIndex(keyHashes[group]));
+      }
+    }
+    var records = new MessageWriter(groups.size() * estimatedRecordBytes);
+    int[] offsets = writeRecords(groups.toIntArray(), records);
+    return Chunk.sortRecords(records, offsets, chunkIndexes.toIntArray(), range.getChunkCount());
+  }
+
+  /** Returns the records' offsets, followed by the end offset. */
+  private int[] writeRecords(int[] groups, MessageWriter output) {
     MessageWriter[] keys = createTupleWriters();
     MessageWriter[] values = createTupleWriters();
-    int[] offsets = new int[rowCounts.length + 1];
-    for (int start = 0; start < rowCounts.length; start += BLOCK_GROUP_COUNT) {
-      int groupCount = Math.min(BLOCK_GROUP_COUNT, rowCounts.length - start);
-      encodeTuples(keyColumns, start, groupCount, keys);
-      encodeTuples(dependents, start, groupCount, values);
+    int[] offsets = new int[groups.length + 1];
+    for (int start = 0; start < groups.length; start += BLOCK_GROUP_COUNT) {
+      int groupCount = Math.min(BLOCK_GROUP_COUNT, groups.length - start);
       for (int i = 0; i < groupCount; i++) {
-        writeRecord(start + i, keys[i], values[i], output);
+        blockRows[i] = firstRows[groups[start + i]];
+      }
+      encodeTuples(keyColumns, groupCount, keys);
+      encodeTuples(dependents, groupCount, values);
+      for (int i = 0; i < groupCount; i++) {
+        writeRecord(groups[start + i], keys[i], values[i], output);
         offsets[start + i + 1] = output.getSize();
       }
     }
@@ -51,25 +86,19 @@ final class RecordEncoder {
   }
 
   /** Writes the cells in the format of {@link MessageWriter#writeValue}. */
-  private void encodeTuples(
-      List<BatchGroups.GroupColumn> columns,
-      int firstGroup,
-      int groupCount,
-      MessageWriter[] tuples) {
+  private void encodeTuples(List<ColumnVector> columns, int groupCount, MessageWriter[] tuples) {
     for (MessageWriter tuple : tuples) {
       tuple.clear();
     }
-    for (BatchGroups.GroupColumn column : columns) {
-      System.arraycopy(column.firstCodes(), firstGroup, codes, 0, groupCount);
-      column
-          .vector()
-          .visitValues(
-              codes,
-              groupCount,
-              (i, bytes, offset, length) -> {
-                tuples[i].writeVarint(codes[i] == ColumnVector.NULL_CODE ? 0 : length + 1L);
-                tuples[i].writeRawBytes(bytes, offset, length);
-              });
+    for (ColumnVector column : columns) {
+      column.gatherCodes(blockRows, groupCount, codes);
+      column.visitValues(
+          codes,
+          groupCount,
+          (i, bytes, offset, length) -> {
+            tuples[i].writeVarint(codes[i] == ColumnVector.NULL_CODE ? 0 : length + 1L);
+            tuples[i].writeRawBytes(bytes, offset, length);
+          });
     }
   }
 
@@ -84,7 +113,7 @@ final class RecordEncoder {
   private byte[] encodeMixedDependents(int group) {
     var mixedDependents = new BitSet();
     for (int i = 0; i < dependents.size(); i++) {
-      mixedDependents.set(i, dependents.get(i).mixedGroups().get(group));
+      mixedDependents.set(i, mixedGroupsByDependent.get(i).get(group));
     }
     return mixedDependents.toByteArray();
   }

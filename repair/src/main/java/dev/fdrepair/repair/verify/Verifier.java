@@ -1,7 +1,6 @@
 package dev.fdrepair.repair.verify;
 
 import dev.fdrepair.core.exchange.Exchange;
-import dev.fdrepair.core.table.RowBatch;
 import dev.fdrepair.repair.WorkerContext;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -47,9 +46,7 @@ public final class Verifier {
     long rangeBytes = Math.clamp(budget / COPIES_PER_RANGE, 1, MAX_RANGE_BYTES);
     for (int i = 0; i < scanners.size(); i++) {
       int rangeCount = Math.toIntExact(Math.ceilDiv(maxByteCounts[i], rangeBytes));
-      for (int range = 0; range < rangeCount; range++) {
-        verifyRange(scanners.get(i), new KeyRange(range, rangeCount, exchange.getWorkerCount()));
-      }
+      verifyDeterminant(scanners.get(i), rangeCount);
     }
     long[] totals =
         exchange.sumLongs(IntStream.range(0, counts.length()).mapToLong(counts::get).toArray());
@@ -64,8 +61,19 @@ public final class Verifier {
     return context.batches().stream().mapToLong(scanner::estimateBytes).sum();
   }
 
-  private void verifyRange(GroupScanner scanner, KeyRange range) {
-    byte[][] messages = exchange.exchangeAll(encodeMessages(scanner, range));
+  private void verifyDeterminant(GroupScanner scanner, int rangeCount) {
+    var encoders = new RecordEncoder[context.batches().size()];
+    context
+        .scheduler()
+        .runInParallel(
+            encoders.length, i -> encoders[i] = scanner.scanBatch(context.batches().get(i)));
+    for (int index = 0; index < rangeCount; index++) {
+      var range = new KeyRange(index, rangeCount, exchange.getWorkerCount());
+      compareRecords(scanner, exchange.exchangeAll(encodeMessages(encoders, range)));
+    }
+  }
+
+  private void compareRecords(GroupScanner scanner, byte[][] messages) {
     context
         .scheduler()
         .runInParallel(
@@ -83,14 +91,12 @@ public final class Verifier {
             });
   }
 
-  private byte[][] encodeMessages(GroupScanner scanner, KeyRange range) {
-    List<RowBatch> batches = context.batches();
+  private byte[][] encodeMessages(RecordEncoder[] encoders, KeyRange range) {
     List<List<Chunk>> chunksByBatch =
-        new ArrayList<>(Collections.nCopies(batches.size(), List.of()));
+        new ArrayList<>(Collections.nCopies(encoders.length, List.of()));
     context
         .scheduler()
-        .runInParallel(
-            batches.size(), i -> chunksByBatch.set(i, scanner.encodeGroups(batches.get(i), range)));
+        .runInParallel(encoders.length, i -> chunksByBatch.set(i, encoders[i].encodeRange(range)));
     var messages = new byte[exchange.getWorkerCount()][];
     context
         .scheduler()
