@@ -8,6 +8,7 @@ import dev.fdrepair.core.rules.Rule;
 import dev.fdrepair.core.table.Rewrite;
 import dev.fdrepair.repair.check.ConflictLimit;
 import dev.fdrepair.repair.check.RewriteLimit;
+import dev.fdrepair.repair.check.TimestampCheck;
 import dev.fdrepair.repair.classes.GuardedRepair;
 import dev.fdrepair.repair.classes.MergeRepair;
 import dev.fdrepair.repair.classes.ProtectedConflicts;
@@ -55,6 +56,7 @@ public final class RepairPass {
 
   private RepairResult runStages() {
     context.phaseListener().accept("screen");
+    TimestampCheck.checkColumns(table, exchange);
     counter.screenSnapshot();
     context.phaseListener().accept("count");
     Violations violations = findViolations();

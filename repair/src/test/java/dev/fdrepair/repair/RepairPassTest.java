@@ -90,6 +90,17 @@ class RepairPassTest {
 
   @ParameterizedTest
   @EnumSource
+  void preferLatestAbortsOnAnUnsupportedTimeFormat(RepairPolicy policy) {
+    var table =
+        new TextTable("plan price day", "plan -> price", "prefer latest day for price")
+            .addRows("A 10 01/01/2024", "A 10 02/01/2024", "A 12 01/01/2025", "B 5 -");
+
+    assertThatThrownBy(() -> table.repairRows(policy))
+        .hasMessageContaining("column \"day\", but 3 of its 3 values");
+  }
+
+  @ParameterizedTest
+  @EnumSource
   void nullIgnoredAndUnmatchedRowsAreInNoGroup(RepairPolicy policy) {
     var table =
         new TextTable(
