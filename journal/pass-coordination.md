@@ -14,8 +14,9 @@ one of 400 JVMs pauses.
 | Job state in the node heartbeats | Completion waits for the next heartbeat, 250 ms to 1 s. Not built |
 | **One long poll per worker, renewed every 400 ms** | The result arrives at once, a closed connection shows a crash at once, and the same poll is the worker's lease and the progress report |
 
-The silence timeout is 8 s and grows with each attempt. A fixed one would restart a pass for ever on a
-machine whose pauses exceed it.
+The silence timeout is 8 s, and grows for a node that exceeds it repeatedly. A fixed one would restart a pass for ever on a
+machine whose pauses exceed it. It first grew with the attempt number instead, so attempts that had failed
+for other reasons delayed the detection of a machine that was really gone.
 
 ## Where a shard is read
 

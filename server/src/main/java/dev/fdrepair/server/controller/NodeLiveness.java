@@ -16,11 +16,13 @@ public final class NodeLiveness {
   private final LongSupplier nanoClock;
   private final NodeStatus[] statuses;
   private final long[] heartbeatNanos;
+  private final int[] silenceCounts;
 
   NodeLiveness(LongSupplier nanoClock, int nodeCount) {
     this.nanoClock = nanoClock;
     this.statuses = new NodeStatus[nodeCount];
     this.heartbeatNanos = new long[nodeCount];
+    this.silenceCounts = new int[nodeCount];
     Arrays.setAll(statuses, ClusterStatuses::createDownStatus);
     Arrays.fill(heartbeatNanos, nanoClock.getAsLong());
   }
@@ -38,6 +40,15 @@ public final class NodeLiveness {
   /** Returns the time since the node's last heartbeat, or else since this leadership began. */
   public synchronized Duration getHeartbeatAge(int nodeId) {
     return Duration.ofNanos(nanoClock.getAsLong() - heartbeatNanos[nodeId]);
+  }
+
+  /** Returns how many jobs have timed out on the node since one last completed on it. */
+  public synchronized int getSilenceCount(int nodeId) {
+    return silenceCounts[nodeId];
+  }
+
+  public synchronized void setSilenceCount(int nodeId, int count) {
+    silenceCounts[nodeId] = count;
   }
 
   /** Returns every node's status, in order of id. */

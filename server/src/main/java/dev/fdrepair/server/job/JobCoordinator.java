@@ -30,11 +30,6 @@ public final class JobCoordinator {
   private static final Duration AVAILABILITY_CHECK_INTERVAL = Duration.ofMillis(100);
   private static final Duration DESCRIBE_TIMEOUT = Duration.ofSeconds(2);
 
-  /** Grows with the attempt number, so that an overloaded cluster still completes the job. */
-  private static final Duration SILENCE_TIMEOUT_PER_ATTEMPT = Duration.ofSeconds(8);
-
-  private static final int MAX_SILENCE_MULTIPLIER = 4;
-
   private final Scheduler scheduler;
   private final Transport transport;
   private final ClusterConfig config;
@@ -132,12 +127,7 @@ public final class JobCoordinator {
   /** Workers advance in lockstep, so the first one's phase stands for the job's. */
   private List<WorkerMonitor> createMonitors(List<Integer> nodes, JobAttempt attempt) {
     var context =
-        new WorkerMonitor.Context(
-            scheduler,
-            transport,
-            attempt.leadership().getLiveness(),
-            SILENCE_TIMEOUT_PER_ATTEMPT.multipliedBy(
-                Math.min(attempt.number(), MAX_SILENCE_MULTIPLIER)));
+        new WorkerMonitor.Context(scheduler, transport, attempt.leadership().getLiveness());
     List<WorkerMonitor> monitors = new ArrayList<>();
     for (int node : nodes) {
       Consumer<String> phaseListener = monitors.isEmpty() ? attempt.phaseListener() : _ -> {};

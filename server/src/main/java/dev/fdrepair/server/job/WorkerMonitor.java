@@ -27,6 +27,11 @@ final class WorkerMonitor {
   private static final Duration CALL_TIMEOUT = Duration.ofSeconds(2);
   private static final Duration RETRY_DELAY = Duration.ofMillis(20);
 
+  /** Grows for a node that keeps exceeding it, so that a job completes despite its pauses. */
+  private static final Duration SILENCE_TIMEOUT = Duration.ofSeconds(8);
+
+  private static final int MAX_SILENCE_MULTIPLIER = 4;
+
   private final Context context;
   private final int nodeId;
 
@@ -37,9 +42,8 @@ final class WorkerMonitor {
   private long lastResponseNanos;
   private int consecutiveFailureCount;
 
-  /** What a job's monitors share. A worker that is silent for {@code silenceTimeout} is lost. */
-  record Context(
-      Scheduler scheduler, Transport transport, NodeLiveness liveness, Duration silenceTimeout) {}
+  /** What a job's monitors share. */
+  record Context(Scheduler scheduler, Transport transport, NodeLiveness liveness) {}
 
   WorkerMonitor(Context context, int nodeId, long jobId, Consumer<String> phaseListener) {
     this.context = context;
@@ -88,6 +92,7 @@ final class WorkerMonitor {
 
   /** Releases a worker that has delivered its output. An unreachable one yields no traffic. */
   CompletableFuture<WorkerTraffic> finishWorker() {
+    context.liveness().setSilenceCount(nodeId, 0);
     return callWorker(JobMethods.FINISH, jobId)
         .exceptionally(_ -> WorkerTraffic.getDefaultInstance());
   }
@@ -126,13 +131,15 @@ final class WorkerMonitor {
    */
   private void handleCallFailure(FdRepairException failure) {
     long silentNanos = context.scheduler().getNanoTime() - lastResponseNanos;
-    boolean appearsLost =
-        failure.getCode() == ErrorCode.UNAVAILABLE
-            || silentNanos >= context.silenceTimeout().toNanos();
+    int multiplier =
+        Math.min(context.liveness().getSilenceCount(nodeId) + 1, MAX_SILENCE_MULTIPLIER);
+    boolean isSilent = silentNanos >= SILENCE_TIMEOUT.toNanos() * multiplier;
+    boolean appearsLost = isSilent || failure.getCode() == ErrorCode.UNAVAILABLE;
     consecutiveFailureCount++;
     if (!appearsLost || consecutiveFailureCount == 1) {
       context.scheduler().schedule(RETRY_DELAY, this::pollWorker);
     } else if (!output.isDone()) {
+      context.liveness().setSilenceCount(nodeId, isSilent ? multiplier : 0);
       context.liveness().markDown(nodeId);
       output.completeExceptionally(
           new FdRepairException(

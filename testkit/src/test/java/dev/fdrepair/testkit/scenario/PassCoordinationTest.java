@@ -114,6 +114,20 @@ class PassCoordinationTest {
   }
 
   @Test
+  void silentNodeIsGivenUpAfterEightSeconds() {
+    fixture.loadDirtyTable(GROUP_COUNT);
+    fixture.runOnNextRequest(
+        "exchange.deliver",
+        () -> fixture.simulation.getNetwork().isolateEndpoint(WORKER_ONLY_NODE));
+
+    Pass pass = passes.repairTable(TABLE, DEFAULTS);
+
+    assertThat(pass.getAttemptCount()).isEqualTo(2);
+    assertThat(pass.getSeconds()).isBetween(8.0, 11.0);
+    assertThat(fixture.countViolations()).isZero();
+  }
+
+  @Test
   void passThatRequiresAllNodesAbortsAtItsTimeout() {
     fixture.loadDirtyTable(GROUP_COUNT);
     PassOptions options =
