@@ -44,3 +44,6 @@ unedited row lazily, reading summaries without copying them, and rewriting place
 sweep instead of before it gave 10.5, 11.1 and 11.7 (three passes in one JVM each), and 5 fewer rounds.
 Saving the recount after the placeholders was expected to gain more; most of its time appears to go to
 the changed cells, which a later call still has to ship.
+
+Testing a placeholder again after the first sweep was a mistake: rows with NULL had adopted it by then,
+a small one no longer qualified, and precision on random seed 5 fell from 0.946 to 0.832.

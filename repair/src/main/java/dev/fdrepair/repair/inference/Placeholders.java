@@ -3,12 +3,13 @@ package dev.fdrepair.repair.inference;
 import dev.fdrepair.core.rules.Condition;
 import dev.fdrepair.repair.collective.RecordCodec;
 import dev.fdrepair.repair.collective.Reduction;
+import dev.fdrepair.repair.count.ColumnSummary;
 import dev.fdrepair.repair.count.GroupKey;
 import dev.fdrepair.repair.count.GroupRows;
-import dev.fdrepair.repair.inference.statistics.PlaceholderDetector;
 import dev.fdrepair.repair.table.RewriteCause;
 import dev.fdrepair.repair.table.WorkingTable;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.stream.Stream;
@@ -30,9 +31,7 @@ final class Placeholders {
 
   private Placeholders() {}
 
-  /**
-   * Rewrites the keys of {@code groups} that are still placeholders, and returns them. Collective.
-   */
+  /** Rewrites the keys of {@code groups} to NULL, and returns them. Collective. */
   static List<Condition> removePlaceholders(InferenceContext context, List<GroupRows> groups) {
     WorkingTable table = context.table();
     List<GroupKey> keys =
@@ -42,9 +41,7 @@ final class Placeholders {
             .toList();
     List<Condition> placeholders = new ArrayList<>();
     for (GroupRows group : context.counter().findGroupRows(keys)) {
-      if (!PlaceholderDetector.isPlaceholder(group.key(), group.summary())) {
-        continue;
-      }
+
       RewriteCause cause = createCause(group);
       for (int row : group.rows()) {
         table.setValue(row, getKeyColumn(group), null, cause);
@@ -56,7 +53,10 @@ final class Placeholders {
   }
 
   private static RewriteCause createCause(GroupRows rows) {
-    int dependent = PlaceholderDetector.listDispersedRules(rows).getFirst().dependent();
+    int dependent =
+        Collections.max(
+                rows.summary().columns(), Comparator.comparingLong(ColumnSummary::distinctCount))
+            .column();
     return new Group(rows.determinant(), rows.key(), rows.summary())
         .createCause(dependent, null, Decision.PLACEHOLDER);
   }
