@@ -44,7 +44,10 @@ record PlacementPlanner(ShardMap initialMap, ShardMap currentMap, List<NodeHealt
             index -> chooseSubstitute(nodes, index).map(node -> moveReplica(group, index, node)));
   }
 
-  /** Prefers another zone, then another host, then fewer leaders, then fewer replicas. */
+  /**
+   * Prefers another zone, then another host, then fewer leaders, then a node outside the
+   * controller, then fewer replicas.
+   */
   private Optional<Integer> chooseSubstitute(List<Integer> nodes, int lostIndex) {
     List<Integer> survivors =
         nodes.stream().filter(node -> !node.equals(nodes.get(lostIndex))).toList();
@@ -59,6 +62,7 @@ record PlacementPlanner(ShardMap initialMap, ShardMap currentMap, List<NodeHealt
                 node -> countSharing(node, survivors, currentMap::getZone))
             .thenComparingLong(node -> countSharing(node, survivors, this::getHost))
             .thenComparingInt(node -> leaderCounts[node])
+            .thenComparing(currentMap.getReplicas(ShardMap.CONTROLLER_GROUP)::contains)
             .thenComparingInt(node -> replicaCounts[node]);
     return IntStream.range(0, health.size())
         .boxed()

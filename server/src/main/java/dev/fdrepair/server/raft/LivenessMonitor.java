@@ -44,6 +44,7 @@ final class LivenessMonitor {
     RaftTerm term = node.getTerm();
     return term.getTerm() == check.getTerm()
         && Endpoint.fromMessage(check.getLeader()).equals(term.getLeaderEndpoint())
+        && node.state().isKnownMember(Endpoint.fromMessage(check.getSender()))
         && !clock.isStalledFor(MAX_STALL);
   }
 
@@ -68,6 +69,7 @@ final class LivenessMonitor {
         LivenessCheck.newBuilder()
             .setGroup(context.group().value())
             .setTerm(node.state().term())
+            .setSender(Endpoint.getReplica(node.getLocalEndpoint()).toMessage())
             .setLeader(Endpoint.getReplica(leader).toMessage())
             .build();
     int peerNode = Endpoint.getReplica(peer).node();

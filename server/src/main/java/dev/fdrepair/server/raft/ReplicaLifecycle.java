@@ -7,8 +7,10 @@ import dev.fdrepair.server.raft.proto.Envelope;
 import dev.fdrepair.server.raft.proto.MemberList;
 import dev.fdrepair.server.raft.proto.Report;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -137,7 +139,7 @@ final class ReplicaLifecycle<R> implements RaftInstance.Listener {
       guard.refreshReports(this::checkReports);
       checkReports();
     } else if (isDamaged) {
-      parts.peers().probeMembers(report -> canDiscardLog |= isDamaged && hasAllCommits(report));
+      checkIfPeersHaveAllCommits();
     }
   }
 
@@ -159,11 +161,18 @@ final class ReplicaLifecycle<R> implements RaftInstance.Listener {
     }
   }
 
-  /** The only other voter cannot lead without this one, but no entry commits without it. */
-  private boolean hasAllCommits(Report report) {
-    long otherVoterCount =
-        report.getVoterNodesList().stream().filter(node -> node != context.localNode()).count();
-    return report.getIsLeader() || (report.getIsActive() && otherVoterCount == 1);
+  /** A leader has all commits. So do all other voters together, who may be too few to elect one. */
+  private void checkIfPeersHaveAllCommits() {
+    Set<Integer> activeOrLocalNodes = new HashSet<>(List.of(context.localNode()));
+    Consumer<Report> listener =
+        report -> {
+          if (report.getIsActive() && isDamaged) {
+            activeOrLocalNodes.add(report.getRunningReplica().getNode());
+            canDiscardLog |=
+                report.getIsLeader() || activeOrLocalNodes.containsAll(report.getVoterNodesList());
+          }
+        };
+    parts.peers().probeMembers(listener);
   }
 
   private void openLog() {

@@ -92,6 +92,14 @@ class PlacementChangeTest {
   }
 
   @Test
+  void runningFollowerThatIsReplacedLearnsOfItsRemoval() {
+    cluster.assertConvergence(cluster.initialPlacement.replaceReplica(2, 3));
+    cluster.runForSeconds(10);
+
+    assertThat(cluster.getStatus(2).state()).isEqualTo(ReplicaState.CLOSED);
+  }
+
+  @Test
   void formerMembersDoNotStartASecondGroup() {
     Placement placement =
         cluster.initialPlacement.replaceReplica(0, 3).replaceReplica(1, 4).replaceReplica(2, 5);
