@@ -70,6 +70,18 @@ class PsycopgTest(unittest.TestCase):
         cursor.executemany("INSERT INTO notes VALUES (%s, %s)", rows)
         self.assertEqual(self.select_notes("batch-1", "batch-2"), ["a", "b"])
 
+    def test_results_of_every_size_arrive_over_tls(self) -> None:
+        for length in range(8_000, 80_000, 1_500):
+            # A new connection has libpq's smallest input buffer.
+            with psycopg.connect(os.environ["SQL_URL"]) as connection:
+                self.assertTrue(connection.pgconn.ssl_in_use)
+                cursor = connection.execute(
+                    f"SELECT '{'x' * 500}';" * (length // 500) + "SELECT 'last'"
+                )
+                while cursor.nextset():
+                    pass
+                self.assertEqual(cursor.fetchone(), ("last",))
+
     def test_binary_count_is_an_integer(self) -> None:
         query = "SELECT count(*) FROM notes WHERE note = 'absent'"
         self.assertEqual(self.connection.execute(query, binary=True).fetchone(), (0,))

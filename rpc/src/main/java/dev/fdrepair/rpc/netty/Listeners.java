@@ -13,6 +13,7 @@ import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.handler.ssl.SslContext;
+import io.netty.handler.ssl.SslHandler;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -21,6 +22,12 @@ import java.util.function.Supplier;
  * A node's listening sockets other than RPC, which share threads and a TLS context. Thread-safe.
  */
 public final class Listeners implements AutoCloseable {
+  /**
+   * libpq may read only this much of a record, and then wait on the socket for the remainder, which
+   * its TLS library already holds. PostgreSQL itself sends no larger records.
+   */
+  private static final int MAX_TLS_RECORD_BYTES = 8 << 10;
+
   private final NodeAddress address;
   private final Supplier<SslContext> tlsContext;
   private final EventLoopGroup group = ChannelResources.createGroup("listener");
@@ -60,7 +67,9 @@ public final class Listeners implements AutoCloseable {
 
   /** Makes {@code channel} the server of a TLS connection that uses the cluster's certificate. */
   public void startTls(Channel channel) {
-    channel.pipeline().addFirst(tlsContext.get().newHandler(channel.alloc()));
+    SslHandler handler = tlsContext.get().newHandler(channel.alloc());
+    handler.setWrapDataSize(MAX_TLS_RECORD_BYTES);
+    channel.pipeline().addFirst(handler);
   }
 
   @Override
