@@ -26,6 +26,9 @@ public final class Screen {
   /** The part of the memory budget that the indexes of earlier waves occupy. */
   private static final long INDEX_BYTES_PER_ROW = 32;
 
+  /** Each attempt scans a family's columns, and a chain of unique keys has a family per rule. */
+  private static final int MAX_ELECTION_COUNT = 6;
+
   /** Representatives are elected only if there are at most this many of them per row. */
   private static final double MAX_REPRESENTATIVE_SHARE = 0.7;
 
@@ -115,7 +118,7 @@ public final class Screen {
   private void electRepresentatives(List<Projection> projections, RowSet allRows) {
     Set<Projection> candidates = new LinkedHashSet<>(projections);
     Optional<Family> largest = Family.findLargest(candidates, projections);
-    while (largest.isPresent()) {
+    for (int attempt = 0; attempt < MAX_ELECTION_COUNT && largest.isPresent(); attempt++) {
       Projection duplicates = largest.get().getDuplicateProjection();
       findDuplicates(duplicates, allRows)
           .ifPresent(elected -> addFamily(duplicates.getColumns(), elected));

@@ -33,10 +33,6 @@ public final class Channel {
     return writer;
   }
 
-  public boolean hasOutgoingMessages() {
-    return !writers.isEmpty();
-  }
-
   /** Announces that a receiver of the next round's messages may have to send messages itself. */
   public void requestFollowUpRound() {
     needsNextRound = true;

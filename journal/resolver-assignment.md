@@ -1,0 +1,41 @@
+# Resolver assignment and split groups
+
+## Problem
+
+A suspect group's values go to one resolver. The hash owner rarely holds any of them, and the largest
+holder can be the same node for every group. The current figures are in
+[docs/count.md](../docs/count.md).
+
+## What a holder saves
+
+The expectation was a gain on clustered rows only, because one of k equal holders saves 1/k of the
+tuples. That was wrong. Resolvers keep their counts for the whole pass, so most of a group's bytes are
+the summary that goes to the dirty row and the update that comes back. The estimate in `Suspect`
+includes the update, which makes the dirty row's node the largest holder. On scattered rows that saves
+10% of all bytes of a pass. No strategy is measurably faster than another.
+
+## Keeping the cap without a central list
+
+Bytes relative to the optimum on 100 small instances, and the peak load on large ones:
+
+| Greedy variant | Scattered | Clustered | Half on one worker | Peak load, half on one worker |
+|---|--:|--:|--:|--:|
+| Each owner may fill an equal share of every cap (5797b85) | 1.012 | 1.168 | 1.105 | 1.81 |
+| Owners add up their demands by priority (317fe0d) | 1.004 | 1.036 | 1.090 | 1.39 |
+
+Equal shares need no communication, but an owner's few groups are lumpy: it rejects a holder that is
+far below its cap overall. That cost 7% even on 100,000 clustered groups. One reduction of eight
+numbers per worker removes the loss, so the second variant is the one in use.
+
+## Split groups
+
+The criterion is the number of distinct tuples, not of rows. Rows would split the hot zip, which local
+aggregation has already reduced to a few entries per node. Heavy keys are found before the screen's
+first round, because their entries alone would overload the owner.
+
+Splitting by a hash of the whole tuple would have reused the resolver's code, but a value's count would
+then be spread over many workers, and their top three values would not determine the group's. Each
+column's values are therefore hashed separately.
+
+The property test found one bug here. Partial summaries used the short encoding for a uniform column,
+which assumes that the column's count equals the group's row count. In a part it does not.
