@@ -17,7 +17,7 @@ blocking code. Backpressure is that thread waiting for its previous buffer to be
 
 A profile of point reads is flat: no method has more than 4% of the samples.
 
-## Scans: two attempts without a gain
+## Scans: two attempts that were not kept
 
 Relative to the Java client, SQL reaches 0.78 of the writes, 0.59 of the reads and 0.35 of the scan
 rate, so scans were the largest gap. The guess was that the session's thread idles while pgjdbc
@@ -30,9 +30,19 @@ node, alternately with the old code, on a machine without an idle core.
 | The same, with `COPY TO` | 1.43 s | 1.38 s |
 | Write cells into the buffer's array instead of through `ByteBuf`, 8 runs | 2.10 s (1.58-2.85) | 1.90 s (1.74-2.76) |
 
-Neither is outside the noise, so neither was kept. Reading ahead needs an idle core and deserves a
-run on a quiet machine. The headroom is probably small: the same pgjdbc loop reads only 1.4 times as
+Neither is outside the noise. With idle cores (`AccessBenchmark`, three alternating runs), reading
+ahead raised the scan from 0.62 M rows/s (0.59-0.63) to 0.71 M (0.62-0.74). A gain of 14% there and
+none on a busy node did not justify a second thread and two more batches in memory per scan.
+
+The headroom is probably small: the same pgjdbc loop reads only 1.4 times as
 fast from PostgreSQL, and the node's three hottest methods decode the shard's dictionaries.
+
+## TLS record size
+
+psycopg hung on some result sizes, and only with TLS. Netty writes records of 16 KiB and PostgreSQL of
+8 KiB. libpq can read part of a larger final record and then wait on the socket for bytes that its TLS
+library already holds. Records are now limited to 8 KiB. The first tests missed it because their large
+results went through pgjdbc, and the first regression test passed without the fix too.
 
 ## Start-up
 

@@ -71,16 +71,12 @@ class PsycopgTest(unittest.TestCase):
         self.assertEqual(self.select_notes("batch-1", "batch-2"), ["a", "b"])
 
     def test_results_of_every_size_arrive_over_tls(self) -> None:
-        for length in range(8_000, 80_000, 1_500):
-            # A new connection has libpq's smallest input buffer.
-            with psycopg.connect(os.environ["SQL_URL"]) as connection:
-                self.assertTrue(connection.pgconn.ssl_in_use)
-                cursor = connection.execute(
-                    f"SELECT '{'x' * 500}';" * (length // 500) + "SELECT 'last'"
-                )
-                while cursor.nextset():
-                    pass
-                self.assertEqual(cursor.fetchone(), ("last",))
+        """Hangs if the server sends TLS records of more than 8 KiB."""
+        self.assertTrue(self.connection.pgconn.ssl_in_use)
+        for total_length in range(16_000, 40_000, 100):
+            lengths = [4_000] * (total_length // 4_000) + [total_length % 4_000]
+            query = ";".join(f"SELECT '{'x' * length}'" for length in lengths)
+            self.assertEqual(self.connection.execute(query).fetchone(), ("x" * 4_000,))
 
     def test_binary_count_is_an_integer(self) -> None:
         query = "SELECT count(*) FROM notes WHERE note = 'absent'"
