@@ -12,11 +12,15 @@ one of 400 JVMs pauses.
 |---|---|
 | One long RPC per worker | A lost response or a power loss goes unnoticed until a timeout as long as the pass. Not built |
 | Job state in the node heartbeats | Completion waits for the next heartbeat, 250 ms to 1 s. Not built |
-| **One long poll per worker, renewed every 400 ms** | The result arrives at once, a closed connection shows a crash at once, and the same poll is the worker's lease and the progress report |
+| **One long poll per worker** | The result arrives at once, a closed connection shows a crash at once, and the same poll is the worker's lease and the progress report |
 
 The silence timeout is 8 s, and grows for a node that exceeds it repeatedly. A fixed one would restart a pass for ever on a
 machine whose pauses exceed it. It first grew with the attempt number instead, so attempts that had failed
 for other reasons delayed the detection of a machine that was really gone.
+
+At 400 nodes, 1,000 polls and 1,000 heartbeats per second cost the controller's leader 0.4 of its 2 cores
+and made it the slowest worker. Polls are now held for 2 s instead of 400 ms, except the one that reports
+progress, and a node sends a heartbeat every second unless its replicas have changed: 600 messages in all.
 
 ## Where a shard is read
 

@@ -1,7 +1,9 @@
 package dev.fdrepair.server.controller;
 
+import com.google.common.collect.Comparators;
 import dev.fdrepair.client.admin.AdminMethods;
 import dev.fdrepair.client.admin.proto.NodeStatus;
+import dev.fdrepair.client.admin.proto.ReplicaStatus;
 import dev.fdrepair.client.controller.ControllerClient;
 import dev.fdrepair.client.controller.ControllerMethods;
 import dev.fdrepair.client.controller.proto.ShardMapChanges;
@@ -12,7 +14,6 @@ import dev.fdrepair.rpc.Method;
 import dev.fdrepair.rpc.Role;
 import dev.fdrepair.server.controller.proto.Heartbeat;
 import java.time.Duration;
-import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
@@ -28,8 +29,8 @@ public final class HeartbeatSender {
 
   private static final Duration MIN_INTERVAL = Duration.ofMillis(250);
 
-  /** A large cluster sends 1,000 heartbeats per second in total. */
-  private static final Duration INTERVAL_PER_NODE = Duration.ofMillis(1);
+  /** A large cluster without changes sends 400 heartbeats per second in total. */
+  private static final Duration INTERVAL_PER_NODE = Duration.ofNanos(2_500_000);
 
   private static final Duration TIMEOUT = Duration.ofSeconds(1);
 
@@ -38,16 +39,17 @@ public final class HeartbeatSender {
   private final Supplier<NodeStatus> statusSupplier;
   private final Duration interval;
 
+  // One check or heartbeat is in progress at a time, and it owns these fields.
+  private List<ReplicaStatus> reportedReplicas = List.of();
+  private long nextHeartbeatNanos;
+
   public HeartbeatSender(
       Scheduler scheduler, ControllerClient controller, Supplier<NodeStatus> statusSupplier) {
     this.scheduler = scheduler;
     this.controller = controller;
     this.statusSupplier = statusSupplier;
-    this.interval =
-        Collections.max(
-            List.of(
-                MIN_INTERVAL,
-                INTERVAL_PER_NODE.multipliedBy(controller.getShardMap().getNodeCount())));
+    this.interval = getInterval(controller.getShardMap().getNodeCount());
+    this.nextHeartbeatNanos = scheduler.getNanoTime();
   }
 
   /** Registers the handlers and sends heartbeats until the scheduler is closed. */
@@ -57,17 +59,36 @@ public final class HeartbeatSender {
     dispatcher.register(
         ControllerMethods.GET_SHARD_MAP,
         _ -> CompletableFuture.completedFuture(controller.getShardMap().getChanges()));
-    sendHeartbeat();
+    checkStatus();
   }
 
-  private void sendHeartbeat() {
+  /** Returns the time between the heartbeats of a node whose replicas do not change. */
+  static Duration getInterval(int nodeCount) {
+    return Comparators.max(MIN_INTERVAL, INTERVAL_PER_NODE.multipliedBy(nodeCount));
+  }
+
+  private void checkStatus() {
+    NodeStatus status = statusSupplier.get();
+    boolean isDue =
+        scheduler.getNanoTime() - nextHeartbeatNanos >= 0
+            || !status.getReplicasList().equals(reportedReplicas);
+    Futures.onCompletion(
+        isDue ? sendHeartbeat(status) : CompletableFuture.allOf(),
+        (_, _) -> scheduler.schedule(MIN_INTERVAL, this::checkStatus));
+  }
+
+  private CompletableFuture<Void> sendHeartbeat(NodeStatus status) {
     Heartbeat heartbeat =
         Heartbeat.newBuilder()
-            .setStatus(statusSupplier.get())
+            .setStatus(status)
             .setShardMapEpoch(controller.getShardMap().getEpoch())
             .build();
-    Futures.onCompletion(
-        controller.callLeader(HEARTBEAT, heartbeat, TIMEOUT).thenAccept(controller::updateShardMap),
-        (_, _) -> scheduler.schedule(interval, this::sendHeartbeat));
+    return controller
+        .callLeader(HEARTBEAT, heartbeat, TIMEOUT)
+        .thenAccept(changes -> {
+          controller.updateShardMap(changes);
+          reportedReplicas = status.getReplicasList();
+          nextHeartbeatNanos = scheduler.getNanoTime() + interval.toNanos();
+        });
   }
 }

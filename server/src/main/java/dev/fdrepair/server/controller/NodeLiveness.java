@@ -10,8 +10,10 @@ import java.util.stream.IntStream;
 
 /** The last heartbeat that the controller's leader has received from each node. Thread-safe. */
 public final class NodeLiveness {
-  /** A node without a heartbeat for this long is down. */
-  private static final Duration HEARTBEAT_TIMEOUT = Duration.ofSeconds(3);
+  /** A node whose heartbeat is overdue by this much is down. */
+  private static final Duration MAX_HEARTBEAT_DELAY = Duration.ofMillis(2_750);
+
+  private final Duration heartbeatTimeout;
 
   private final LongSupplier nanoClock;
   private final NodeStatus[] statuses;
@@ -20,6 +22,7 @@ public final class NodeLiveness {
 
   NodeLiveness(LongSupplier nanoClock, int nodeCount) {
     this.nanoClock = nanoClock;
+    this.heartbeatTimeout = HeartbeatSender.getInterval(nodeCount).plus(MAX_HEARTBEAT_DELAY);
     this.statuses = new NodeStatus[nodeCount];
     this.heartbeatNanos = new long[nodeCount];
     this.silenceCounts = new int[nodeCount];
@@ -57,7 +60,7 @@ public final class NodeLiveness {
   }
 
   private NodeStatus getStatus(int nodeId) {
-    boolean isExpired = getHeartbeatAge(nodeId).compareTo(HEARTBEAT_TIMEOUT) > 0;
+    boolean isExpired = getHeartbeatAge(nodeId).compareTo(heartbeatTimeout) > 0;
     return isExpired ? ClusterStatuses.createDownStatus(nodeId) : statuses[nodeId];
   }
 }

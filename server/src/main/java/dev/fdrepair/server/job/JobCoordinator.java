@@ -130,7 +130,7 @@ public final class JobCoordinator {
         new WorkerMonitor.Context(scheduler, transport, attempt.leadership().getLiveness());
     List<WorkerMonitor> monitors = new ArrayList<>();
     for (int node : nodes) {
-      Consumer<String> phaseListener = monitors.isEmpty() ? attempt.phaseListener() : _ -> {};
+      Consumer<String> phaseListener = monitors.isEmpty() ? attempt.phaseListener() : null;
       monitors.add(new WorkerMonitor(context, node, attempt.getJobId(), phaseListener));
     }
     return monitors;

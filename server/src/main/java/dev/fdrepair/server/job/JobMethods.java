@@ -3,6 +3,7 @@ package dev.fdrepair.server.job;
 import dev.fdrepair.rpc.Method;
 import dev.fdrepair.rpc.Role;
 import dev.fdrepair.server.job.proto.JobId;
+import dev.fdrepair.server.job.proto.PollRequest;
 import dev.fdrepair.server.job.proto.StartJobRequest;
 import dev.fdrepair.server.job.proto.WorkerStatus;
 import dev.fdrepair.server.job.proto.WorkerTraffic;
@@ -18,8 +19,8 @@ final class JobMethods {
       Method.of("job.start", Role.NODE, StartJobRequest.parser(), WorkerStatus.parser());
 
   /** Responds when the worker ends, or else after a short time with its phase. */
-  static final Method<JobId, WorkerStatus> POLL =
-      Method.of("job.poll", Role.NODE, JobId.parser(), WorkerStatus.parser());
+  static final Method<PollRequest, WorkerStatus> POLL =
+      Method.of("job.poll", Role.NODE, PollRequest.parser(), WorkerStatus.parser());
 
   /** Cancels the worker if it still runs, and releases its result. */
   static final Method<JobId, WorkerTraffic> FINISH =

@@ -9,12 +9,12 @@ import dev.fdrepair.rpc.TrafficClass;
 import dev.fdrepair.rpc.Transport;
 import dev.fdrepair.rpc.exchange.NetworkExchange;
 import dev.fdrepair.server.controller.Cancellation;
-import dev.fdrepair.server.controller.Controller;
 import dev.fdrepair.server.job.proto.StartJobRequest;
 import dev.fdrepair.server.job.proto.WorkerFailure;
 import dev.fdrepair.server.job.proto.WorkerOutput;
 import dev.fdrepair.server.job.proto.WorkerStatus;
 import dev.fdrepair.server.job.proto.WorkerTraffic;
+import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BiFunction;
@@ -85,10 +85,10 @@ final class Worker {
     return finalStatus;
   }
 
-  CompletableFuture<WorkerStatus> pollStatus(Scheduler scheduler) {
+  CompletableFuture<WorkerStatus> pollStatus(Scheduler scheduler, Duration holdTime) {
     wasPolled.set(true);
     return scheduler
-        .withTimeout(finalStatus, Controller.LONG_POLL_TIMEOUT, "the worker poll")
+        .withTimeout(finalStatus, holdTime, "the worker poll")
         .exceptionally(
             _ -> WorkerStatus.newBuilder().setPhase(phaseTimer.getCurrentPhase()).build());
   }

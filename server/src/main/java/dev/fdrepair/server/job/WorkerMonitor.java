@@ -7,8 +7,10 @@ import dev.fdrepair.core.env.Futures;
 import dev.fdrepair.core.env.Scheduler;
 import dev.fdrepair.rpc.Method;
 import dev.fdrepair.rpc.Transport;
+import dev.fdrepair.server.controller.Controller;
 import dev.fdrepair.server.controller.NodeLiveness;
 import dev.fdrepair.server.job.proto.JobId;
+import dev.fdrepair.server.job.proto.PollRequest;
 import dev.fdrepair.server.job.proto.StartJobRequest;
 import dev.fdrepair.server.job.proto.WorkerFailure;
 import dev.fdrepair.server.job.proto.WorkerOutput;
@@ -24,7 +26,11 @@ import org.jspecify.annotations.Nullable;
  * {@link #getOutput} completes. One call is outstanding at a time, and its callback owns the state.
  */
 final class WorkerMonitor {
-  private static final Duration CALL_TIMEOUT = Duration.ofSeconds(2);
+  private static final Duration CALL_TIMEOUT = Duration.ofMillis(3_400);
+
+  /** The hold time of a poll whose phase nobody shows. It keeps the coordinator's load low. */
+  private static final Duration MAX_HOLD_TIME = Duration.ofSeconds(2);
+
   private static final Duration RETRY_DELAY = Duration.ofMillis(20);
 
   /** Grows for a node that keeps exceeding it, so that a job completes despite its pauses. */
@@ -36,7 +42,8 @@ final class WorkerMonitor {
   private final int nodeId;
 
   private final JobId jobId;
-  private final Consumer<String> phaseListener;
+  private final Duration holdTime;
+  private final @Nullable Consumer<String> phaseListener;
   private final CompletableFuture<WorkerOutput> output = new CompletableFuture<>();
   private @Nullable StartJobRequest unacknowledgedRequest;
   private long lastResponseNanos;
@@ -45,12 +52,13 @@ final class WorkerMonitor {
   /** What a job's monitors share. */
   record Context(Scheduler scheduler, Transport transport, NodeLiveness liveness) {}
 
-  WorkerMonitor(Context context, int nodeId, long jobId, Consumer<String> phaseListener) {
+  WorkerMonitor(Context context, int nodeId, long jobId, @Nullable Consumer<String> phaseListener) {
     this.context = context;
     this.nodeId = nodeId;
 
     this.jobId = JobId.newBuilder().setId(jobId).build();
     this.phaseListener = phaseListener;
+    this.holdTime = phaseListener == null ? MAX_HOLD_TIME : Controller.LONG_POLL_TIMEOUT;
     this.lastResponseNanos = context.scheduler().getNanoTime();
   }
 
@@ -68,7 +76,12 @@ final class WorkerMonitor {
     if (!output.isDone()) {
       Futures.onCompletion(
           unacknowledgedRequest == null
-              ? callWorker(JobMethods.POLL, jobId)
+              ? callWorker(
+                  JobMethods.POLL,
+                  PollRequest.newBuilder()
+                      .setJobId(jobId.getId())
+                      .setHoldMillis(holdTime.toMillis())
+                      .build())
               : callWorker(JobMethods.START, unacknowledgedRequest),
           (status, failure) -> {
             if (failure == null) {
@@ -111,7 +124,9 @@ final class WorkerMonitor {
     } else if (status.hasFailure()) {
       handleWorkerFailure(status.getFailure());
     } else {
-      phaseListener.accept(status.getPhase());
+      if (phaseListener != null) {
+        phaseListener.accept(status.getPhase());
+      }
       pollWorker();
     }
   }

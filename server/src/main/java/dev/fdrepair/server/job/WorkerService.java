@@ -12,6 +12,7 @@ import dev.fdrepair.rpc.Messages;
 import dev.fdrepair.rpc.Transport;
 import dev.fdrepair.rpc.exchange.ExchangeService;
 import dev.fdrepair.rpc.exchange.NetworkExchange;
+import dev.fdrepair.server.controller.Controller;
 import dev.fdrepair.server.job.proto.JobId;
 import dev.fdrepair.server.job.proto.StartJobRequest;
 import dev.fdrepair.server.job.proto.WorkerStatus;
@@ -67,7 +68,9 @@ public final class WorkerService {
   public void registerHandlers(Dispatcher dispatcher) {
     dispatcher.register(JobMethods.START, this::startWorker);
     dispatcher.register(JobMethods.DESCRIBE, this::describeWorker);
-    dispatcher.register(JobMethods.POLL, job -> pollWorker(job.getId()));
+    dispatcher.register(
+        JobMethods.POLL,
+        poll -> pollWorker(poll.getJobId(), Duration.ofMillis(poll.getHoldMillis())));
     dispatcher.register(
         JobMethods.FINISH, job -> CompletableFuture.completedFuture(finishWorker(job.getId())));
   }
@@ -87,7 +90,7 @@ public final class WorkerService {
       workers.put(jobId, worker);
       scheduler.schedule(LEASE_CHECK_INTERVAL, () -> checkLease(jobId));
     }
-    return pollWorker(jobId);
+    return pollWorker(jobId, Controller.LONG_POLL_TIMEOUT);
   }
 
   private NetworkExchange openExchange(StartJobRequest request) {
@@ -109,14 +112,14 @@ public final class WorkerService {
         });
   }
 
-  private synchronized CompletableFuture<WorkerStatus> pollWorker(long jobId) {
+  private synchronized CompletableFuture<WorkerStatus> pollWorker(long jobId, Duration holdTime) {
     Worker worker = workers.get(jobId);
     if (worker == null) {
       return CompletableFuture.completedFuture(
           Worker.createFailureStatus(
               ErrorCode.UNAVAILABLE, "node " + nodeId + " has restarted or cancelled the job"));
     }
-    return worker.pollStatus(scheduler);
+    return worker.pollStatus(scheduler, holdTime);
   }
 
   private synchronized CompletableFuture<StartJobRequest> describeWorker(JobId job) {
