@@ -11,6 +11,18 @@ is_startup_cache_current() {
   done
 }
 
+# Records an attempt to create the cache. Succeeds for only one of several concurrent commands.
+claim_startup_cache() {
+  local cache_directory=${1%/*} status=1
+  mkdir -p "$cache_directory"
+  mkdir "$cache_directory/lock" 2>/dev/null || return 1
+  if ! is_startup_cache_current "$1"; then
+    rm -f "$1" && cat "$JAVA_HOME/release" >"$cache_directory/release" && status=0
+  fi
+  rmdir "$cache_directory/lock"
+  return "$status"
+}
+
 # The remaining arguments are the java command. Commands work without a cache, so a failed attempt
 # is not repeated, and a concurrent command does not wait.
 update_startup_cache() {
@@ -19,9 +31,7 @@ update_startup_cache() {
   if is_startup_cache_current "$cache_file" || [[ ! -w ${cache_directory%/*} ]]; then
     return
   fi
-  mkdir -p "$cache_directory"
-  rm -f "$cache_file"
-  cat "$JAVA_HOME/release" >"$cache_directory/release"
+  claim_startup_cache "$cache_file" || return 0
   echo "Creating the start-up cache (once)..." >&2
   if "$@" -Xmx512m -XX:+UseG1GC -XX:TieredStopAtLevel=1 \
     -XX:+UnlockDiagnosticVMOptions -XX:-AOTAdapterCaching \

@@ -13,7 +13,9 @@ import dev.fdrepair.rpc.NodeAddress;
 import dev.fdrepair.server.NodeProcess;
 import java.io.IOException;
 import java.io.OutputStream;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.util.List;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
@@ -69,6 +71,10 @@ final class NodeCommand implements Callable<Integer> {
     if (!NodeJvm.isCurrentProcess()) {
       restartInNodeJvm(config, address);
     }
+    // Otherwise every user of the machine could read the cells without a password.
+    Files.createDirectories(
+        dataDirectory,
+        PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
     NodeProcess node =
         NodeProcess.start(directory, nodeId, dataDirectory.toAbsolutePath(), trustsDisk);
     NodeExportService.registerHandlers(node.getDispatcher(), node.getClient());

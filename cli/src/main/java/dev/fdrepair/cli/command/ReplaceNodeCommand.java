@@ -7,6 +7,8 @@ import dev.fdrepair.cli.cluster.NodeOptions;
 import dev.fdrepair.client.FdRepairClient;
 import dev.fdrepair.client.membership.MembershipClient;
 import dev.fdrepair.client.membership.proto.RebuildProgress;
+import dev.fdrepair.core.ErrorCode;
+import dev.fdrepair.core.FdRepairException;
 import dev.fdrepair.core.env.Scheduler;
 import dev.fdrepair.rpc.ClusterConfig;
 import dev.fdrepair.rpc.ClusterDirectory;
@@ -42,6 +44,11 @@ final class ReplaceNodeCommand extends ClientCommand {
     ClusterConfig config = directory.readConfig();
     NodeAddress oldAddress = config.getNode(nodeId).address();
     NodeAddress address = addressText == null ? oldAddress : NodeAddress.parse(addressText);
+    if (LocalCluster.open(directory.path()).getNode(nodeId).isRunning()) {
+      throw new FdRepairException(
+          ErrorCode.INVALID_INPUT,
+          "node " + nodeId + " is running; stop its process before you replace it");
+    }
     Scheduler scheduler = client.getEnvironment().scheduler();
     var membership = new MembershipClient(client.getControllerClient());
     scheduler.await(membership.replaceNode(nodeId, address));

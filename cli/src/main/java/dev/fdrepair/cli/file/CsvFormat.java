@@ -2,9 +2,10 @@ package dev.fdrepair.cli.file;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.base.CharMatcher;
 import de.siegmar.fastcsv.writer.CsvWriter;
 import de.siegmar.fastcsv.writer.LineDelimiter;
-import de.siegmar.fastcsv.writer.QuoteStrategies;
+import de.siegmar.fastcsv.writer.QuoteStrategy;
 import dev.fdrepair.core.ErrorCode;
 import dev.fdrepair.core.FdRepairException;
 import dev.fdrepair.core.Value;
@@ -66,9 +67,22 @@ record CsvFormat(char delimiter, Charset encoding, boolean hasByteOrderMark) imp
     return CsvWriter.builder()
         .fieldSeparator(delimiter)
         .lineDelimiter(LineDelimiter.LF)
-        .quoteStrategy(QuoteStrategies.EMPTY)
+        .quoteStrategy(new BlankFieldQuoting())
         .build(writer)
         .writeRecord(columnNames);
+  }
+
+  /** Quotes the empty string, and white space, which {@link CsvFile} could take for a blank row. */
+  private static final class BlankFieldQuoting implements QuoteStrategy {
+    @Override
+    public boolean quoteEmpty(int line, int fieldIndex) {
+      return true;
+    }
+
+    @Override
+    public boolean quoteValue(int line, int fieldIndex, String value) {
+      return CharMatcher.whitespace().matchesAllOf(value);
+    }
   }
 
   private record CsvRowWriter(CsvWriter writer, Charset encoding) implements RowWriter {

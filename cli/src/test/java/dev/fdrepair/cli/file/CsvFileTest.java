@@ -47,6 +47,16 @@ class CsvFileTest {
   }
 
   @Test
+  void writtenRowOfWhiteSpaceIsNotSkippedAsBlank() {
+    List<List<String>> rows =
+        List.of(createRow("id", "a"), createRow(" ", null), createRow("\t", " "));
+    Path output = directory.resolve("output.csv");
+    FileRows.writeRows(output, CsvOptions.DEFAULT.getOutputFormat(), rows);
+
+    assertThat(readRows(output)).isEqualTo(rows);
+  }
+
+  @Test
   void keepsCellsExactlyInBothDirections() throws IOException {
     String text = "id,a,b,c\n1,,\"\", 007 \n2,\"x\"\"y\",\"two\r\nlines\",NULL\n";
     List<List<String>> rows = readRows(writeFile(text));

@@ -11,6 +11,7 @@ import dev.fdrepair.core.env.FileSystemDisk;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
@@ -88,6 +89,18 @@ class CommandsProcessTest {
         .contains("4,78701,Austin");
     assertThat(cluster.runCommand(0, "rules show durable").stdout()).isEqualTo("zip -> city\n");
     assertThat(cluster.readOutput("log durable --pass 1")).hasSize(1).isEqualTo(log);
+  }
+
+  @Test
+  void refusesToReplaceARunningNode() {
+    assertThat(cluster.runCommand(2, "cluster replace-node 1").stderr())
+        .contains("node 1 is running");
+  }
+
+  @Test
+  void onlyTheOwnerCanReadADataDirectory() throws IOException {
+    assertThat(Files.getPosixFilePermissions(directory.resolve("cluster/node-0")))
+        .isEqualTo(PosixFilePermissions.fromString("rwx------"));
   }
 
   @Test
