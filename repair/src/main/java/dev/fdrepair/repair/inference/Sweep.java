@@ -17,7 +17,7 @@ enum Sweep {
   CONFIDENT(2, 1),
   /** Rows may recover a key or detach, and a majority that a minority contests is examined. */
   CONTESTED(3, 0.2),
-  /** Outvoted rows take their cheapest way out, even if they would rather stay. */
+  /** Outvoted rows apply their cheapest consistent hypothesis, even if no edit is cheaper. */
   FINAL(2, 0.2);
 
   /** The smallest saving for which a row gives up a value that holds the plurality. */
