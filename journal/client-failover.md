@@ -18,6 +18,24 @@ The suite also found a case that the client cannot fix. A leader that could send
 its followers from starting an election until it stepped down, and writes waited 3.3 and 5.4 s. The Raft
 adapter now announces the step-down.
 
+## The retry storm
+
+At first a refused call tried the other replicas in turn, by itself, every 160 ms. That is harmless in
+a failover of 2 s. When all 9 machines of a cluster lost power under 20,000 writes/s, the waiting calls
+piled up, and writes resumed only after 23 s. Some calls overran their 15 s timeout by 5 s, which showed
+that the client itself was saturated.
+
+Calls now wait for one search per group, so the traffic no longer depends on their number. Measured with
+`testkit/run fault.FaultSuiteMain --faults 2 --nodes 3 --kinds CLUSTER_RESTART --writes-per-second 4000`,
+alternately, while other work kept the machine's load average between 55 and 90:
+
+| Retries | Slowest write, including 5 s of downtime, s |
+|---|---|
+| Each call by itself | 22.2, 24.3, 14.3 |
+| One search per group | 20.7, 15.8, 11.1 |
+
+Every pair improved, but the spread between runs is larger than the gain.
+
 ## Applying a retry once
 
 Each shard keeps the responses that a client may still ask for, as part of its replicated state.
