@@ -38,6 +38,11 @@ The rejected options were judged from the library's source and not built. The ch
   while their terms rose by 30 or more. The 300 ms election timeout assumed fast fsyncs, and the
   simulator's disk takes no time. The timeout now backs off, and a voter waits for its candidate. A
   blocked executor also no longer counts as a failure, because the network thread vouches for it.
+- **That fix had a regression.** The leader also vouched for itself to a follower that it had removed,
+  which then never looked for the new placement. 6 of 600 whole-cluster seeds found it.
+- **Not fixed:** one `RandomFaultTest` seed (1429 at `80bea7d`) left two voters, one of them already
+  replaced in the placement, and then gave that one an old disk. Its node came back as the newer replica,
+  so the group had no majority. A remedy would recreate a replica that a peer's member list still names.
 
 ## Idle cost
 

@@ -30,7 +30,7 @@ class RandomFaultTest {
 
   static LongStream listSeeds() {
     long firstSeed = Long.getLong("raft.firstSeed", 0);
-    return LongStream.range(firstSeed, firstSeed + Long.getLong("raft.seedCount", 10));
+    return LongStream.range(firstSeed, firstSeed + Long.getLong("raft.seedCount", 20));
   }
 
   @AfterEach
