@@ -22,7 +22,12 @@ final class MessageSender {
 
   private static final Duration CHUNK_TIMEOUT = Duration.ofSeconds(3);
   private static final Duration RETRY_DELAY = Duration.ofMillis(200);
-  private static final int MAX_ATTEMPTS = 20;
+
+  /**
+   * Outlasts a link outage of minutes, which a new attempt would not avoid. The coordinator detects
+   * lost nodes.
+   */
+  private static final int MAX_ATTEMPTS = 100;
 
   private final Scheduler scheduler;
   private final Transport transport;
