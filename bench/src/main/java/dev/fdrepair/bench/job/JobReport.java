@@ -58,8 +58,12 @@ record JobReport(Setup setup, Measurement measurement, @Nullable Checks checks) 
   int printReport(Terminal terminal) {
     terminal.printResult(
         toJson(),
-        String.join("\n", formatSummary(), formatPhases(), formatLatencies(), formatChecks()));
+        formatText());
     return checks == null || checks.isPassed() ? ExitCodes.SUCCESS : ExitCodes.VIOLATIONS_FOUND;
+  }
+
+  String formatText() {
+    return String.join("\n", formatSummary(), formatPhases(), formatLatencies(), formatChecks());
   }
 
   private Map<String, Object> toJson() {

@@ -61,10 +61,16 @@ final class MainJob {
     var traffic = new LiveTraffic(table, workload);
     JobReport.Measurement measurement = measurePass(traffic);
     terminal.printNotice(PassText.formatPass(measurement.pass()).lines().findFirst().orElseThrow());
-    return new JobReport(
-        setup,
-        measurement,
-        options.skipsChecks ? null : checkResult(table, traffic, measurement.pass()));
+    var uncheckedReport = new JobReport(setup, measurement, null);
+    if (options.skipsChecks) {
+      return uncheckedReport;
+    }
+    try {
+      return new JobReport(setup, measurement, checkResult(table, traffic, measurement.pass()));
+    } catch (FdRepairException failure) {
+      uncheckedReport.formatText().lines().forEach(terminal::printNotice);
+      throw failure;
+    }
   }
 
   void loadTable() {
