@@ -55,3 +55,7 @@ took a median of 0.18 s, but on a machine with a load average of 97, where no ph
 The finish step first took 0.9 to 1.7 s at 10 million rows per node, because its response counts the
 superseded rewrites, and each shard looked up every rewritten row to do so. It now looks only at the rows
 that have changed since the marker.
+
+The steps first went to all shards at once. At 1,000 nodes that meant 1,000 simultaneous TLS handshakes on
+the controller's leader, the controller had no leader for 20 s, and a load's lease expired during its
+markers. At most 64 calls are now in flight, and the lease starts after the markers.

@@ -21,7 +21,7 @@ import java.util.function.Predicate;
 
 /** Runs a driver for every open operation while this node leads the controller. Thread-safe. */
 public final class OperationCoordinator {
-  /** The time that the shards have for a CREATE, and for a LOAD after its commit request. */
+  /** The time that the shards have for a CREATE, and for a LOAD's markers and its commit. */
   private static final Duration COMMIT_TIMEOUT = Duration.ofSeconds(60);
 
   private static final Duration CATALOG_WAIT_TIMEOUT = Duration.ofMinutes(10);
@@ -114,7 +114,9 @@ public final class OperationCoordinator {
       driver.setDeadline(
           Duration.ofMillis(Math.clamp(remainingMillis, 0, timeoutMillis)),
           "the pass reached its timeout of " + timeoutMillis / 1e3 + " s");
-    } else if (operation.getKind() == OperationKind.LOAD && !operation.getCommitRequested()) {
+    } else if (operation.getKind() == OperationKind.LOAD
+        && operation.getAttempt() > 0
+        && !operation.getCommitRequested()) {
       driver.setDeadline(
           LoadOperation.LEASE_DURATION, "the load's client or a shard is unreachable");
     } else {

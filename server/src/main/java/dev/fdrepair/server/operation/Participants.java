@@ -15,7 +15,6 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntFunction;
-import java.util.stream.IntStream;
 
 /**
  * Sends one step of an operation to all shards in parallel. Each method blocks until every shard
@@ -83,9 +82,7 @@ public final class Participants {
   private <T> List<T> callAllShards(
       Cancellation cancellation, IntFunction<CompletableFuture<? extends T>> call) {
     return cancellation.awaitAll(
-        IntStream.range(0, shardCount)
-            .mapToObj(shard -> Participants.<T>callShard(shard, cancellation, call))
-            .toList());
+        FanOut.<T>startCalls(shardCount, shard -> callShard(shard, cancellation, call)));
   }
 
   private static <T> CompletableFuture<T> callShard(

@@ -23,7 +23,8 @@ import java.util.stream.Stream;
 
 /** Real nodes and clients on simulated machines. The thread that drives the simulation owns it. */
 public final class SimulatedCluster {
-  private static final Path DATA_DIRECTORY = Path.of("/data");
+  static final Path DATA_DIRECTORY = Path.of("/data");
+
   private static final Duration READY_TIMEOUT = Duration.ofMinutes(2);
   private static final Duration READY_CHECK_INTERVAL = Duration.ofMillis(200);
   private static final long JOB_MEMORY_BYTES = 64 << 20;

@@ -1,0 +1,92 @@
+package dev.fdrepair.distribution;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.fdrepair.cli.cluster.LocalCluster;
+import dev.fdrepair.cli.cluster.NodeOptions;
+import dev.fdrepair.client.FdRepairClient;
+import dev.fdrepair.client.admin.PassClient;
+import dev.fdrepair.client.admin.proto.Pass;
+import dev.fdrepair.client.table.Key;
+import dev.fdrepair.client.table.Scan;
+import dev.fdrepair.client.table.Table;
+import dev.fdrepair.core.Value;
+import dev.fdrepair.rpc.ClusterConfig;
+import dev.fdrepair.rpc.ClusterDirectory;
+import dev.fdrepair.rpc.Role;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.OptionalInt;
+import java.util.stream.Stream;
+import java.util.zip.ZipEntry;
+import java.util.zip.ZipInputStream;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Opens what {@code DataFixtureMain} wrote at each release. A fixture is never regenerated. */
+class OldDataProcessTest {
+  private static final String TABLE = "contacts";
+  private static final String FIXTURE_CLUSTER_ID = "simulated";
+
+  @TempDir Path directory;
+
+  @ParameterizedTest
+  @ValueSource(strings = "0.2.0")
+  void rowsRulesLogAndUndoSurviveAnUpgrade(String release) throws IOException {
+    try (LocalCluster cluster = restoreCluster(release)) {
+      cluster.start(NodeOptions.TEMPORARY);
+      try (var client = FdRepairClient.connect(directory, Role.ADMIN)) {
+        Table table = client.openTable(TABLE);
+        PassClient passes = client.getPassClient();
+
+        assertThat(table.scan(Scan.ALL).toList())
+            .hasSize(59)
+            .map(row -> row.getText("note"))
+            .containsOnly("note3");
+        assertThat(readCities(table)).containsExactly("edited", "city1");
+        assertThat(client.getAdminClient().getRules(TABLE).getText()).isEqualTo("zip -> city\n");
+        assertThat(table.getRewriteLog().readPass(1))
+            .hasSize(12)
+            .allMatch(entry -> Value.of("wrong").equals(entry.oldValue()));
+        assertThat(passes.verifyTable(TABLE, 1, _ -> {}).getViolations()).isZero();
+
+        Pass undo = passes.awaitPass(TABLE, passes.startUndo(TABLE, 1), _ -> {});
+
+        assertThat(undo.getStatistics().getRewrites()).isEqualTo(11);
+        assertThat(readCities(table)).containsExactly("edited", "wrong");
+      }
+    }
+  }
+
+  /** Returns two cells that the pass has rewritten. A client has edited the first one since. */
+  private static List<String> readCities(Table table) {
+    return Stream.of("0", "5")
+        .map(id -> table.get(Key.of(id)).orElseThrow().getText("city"))
+        .toList();
+  }
+
+  /** Combines the fixture's data directories with new credentials and free ports. */
+  private LocalCluster restoreCluster(String release) throws IOException {
+    ClusterDirectory created =
+        LocalCluster.create(directory, 3, OptionalInt.empty()).getDirectory();
+    created.writeConfig(ClusterConfig.of(FIXTURE_CLUSTER_ID, created.readConfig().nodes()));
+    LocalCluster cluster = LocalCluster.open(directory);
+    try (var archive =
+        new ZipInputStream(getClass().getResourceAsStream("/data-" + release + ".zip"))) {
+      for (ZipEntry entry = archive.getNextEntry(); entry != null; entry = archive.getNextEntry()) {
+        String[] nodeAndPath = entry.getName().split("/", 2);
+        Path file =
+            cluster
+                .getNode(Integer.parseInt(nodeAndPath[0]))
+                .getDataDirectory()
+                .resolve(nodeAndPath[1]);
+        Files.createDirectories(file.getParent());
+        Files.copy(archive, file);
+      }
+    }
+    return cluster;
+  }
+}
