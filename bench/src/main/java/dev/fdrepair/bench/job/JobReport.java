@@ -56,9 +56,7 @@ record JobReport(Setup setup, Measurement measurement, @Nullable Checks checks) 
 
   /** Prints the report, and returns the command's exit code. */
   int printReport(Terminal terminal) {
-    terminal.printResult(
-        toJson(),
-        formatText());
+    terminal.printResult(toJson(), formatText());
     return checks == null || checks.isPassed() ? ExitCodes.SUCCESS : ExitCodes.VIOLATIONS_FOUND;
   }
 
