@@ -84,7 +84,6 @@ public final class PassJson {
                     phase.getRounds(),
                     phase.getBytesShipped()))
             .toList());
-    json.put("counters", toMap(statistics.getCountersList()));
   }
 
   private static Map<String, Long> toMap(List<NamedCount> counts) {

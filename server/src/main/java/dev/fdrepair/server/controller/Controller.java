@@ -62,10 +62,6 @@ public final class Controller {
     return current;
   }
 
-  public boolean isLeader() {
-    return leadership != null;
-  }
-
   /** Returns the local replica's catalog, which may be outdated. */
   public Catalog getLocalCatalog() {
     return watch.getCatalog();

@@ -102,8 +102,7 @@ public record PassHistory(TableRecord table) {
           .clearRewritesByRule()
           .clearRewritesByColumn()
           .clearPhases()
-          .clearSuggestions()
-          .clearCounters();
+          .clearSuggestions();
     }
     return changed.build();
   }

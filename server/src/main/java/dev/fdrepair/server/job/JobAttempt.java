@@ -10,7 +10,7 @@ import java.util.function.Consumer;
  * The circumstances of one execution of a job.
  *
  * @param seriesId unique in the cluster, and shared by all attempts of the same work
- * @param number counts from 1; later attempts tolerate longer pauses of a worker
+ * @param number counts from 1
  * @param phaseListener receives what the job is doing or waiting for, on any thread
  */
 public record JobAttempt(

@@ -66,8 +66,7 @@ final class RewriteStatistics {
         .setClientEditsRewritten(sumField(workers, PassStatistics::getClientEditsRewritten))
         .addAllRewritesByRule(sumCounts(workers, PassStatistics::getRewritesByRuleList))
         .addAllRewritesByColumn(sumCounts(workers, PassStatistics::getRewritesByColumnList))
-        .addAllRewritesByReason(sumCounts(workers, PassStatistics::getRewritesByReasonList))
-        .addAllCounters(sumCounts(workers, PassStatistics::getCountersList));
+        .addAllRewritesByReason(sumCounts(workers, PassStatistics::getRewritesByReasonList));
   }
 
   private void countRewrite(RowBatch batch, Rewrite rewrite) {
