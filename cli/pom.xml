@@ -4,7 +4,7 @@
   <parent>
     <groupId>dev.fdrepair</groupId>
     <artifactId>fdrepair-parent</artifactId>
-    <version>0.1.0</version>
+    <version>0.2.0</version>
   </parent>
   <artifactId>fdrepair-cli</artifactId>
   <description>Commands, file import and export, and the local cluster launcher.</description>
