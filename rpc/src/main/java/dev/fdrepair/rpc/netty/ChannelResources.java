@@ -6,19 +6,26 @@ import dev.fdrepair.core.FdRepairException;
 import dev.fdrepair.rpc.ClusterDirectory;
 import dev.fdrepair.rpc.NodeAddress;
 import dev.fdrepair.rpc.TrafficClass;
+import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelInitializer;
+import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.nio.NioIoHandler;
+import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.handler.flush.FlushConsolidationHandler;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.util.concurrent.DefaultThreadFactory;
+import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import javax.net.ssl.SSLException;
@@ -114,6 +121,33 @@ final class ChannelResources implements AutoCloseable {
           ErrorCode.INVALID_INPUT,
           "invalid TLS certificate or key: " + failure.getMessage(),
           failure);
+    }
+  }
+
+  /** Listens on {@code bindAddress}, and passes each accepted connection to {@code initializer}. */
+  static void bindPort(
+      EventLoopGroup group, InetSocketAddress bindAddress, Consumer<Channel> initializer) {
+    ChannelFuture binding =
+        new ServerBootstrap()
+            .group(group)
+            .channel(NioServerSocketChannel.class)
+            .option(ChannelOption.SO_REUSEADDR, true)
+            .childOption(ChannelOption.SO_KEEPALIVE, true)
+            .childHandler(
+                new ChannelInitializer<>() {
+                  @Override
+                  protected void initChannel(Channel channel) {
+                    initializer.accept(channel);
+                  }
+                })
+            .bind(bindAddress)
+            .awaitUninterruptibly();
+    if (!binding.isSuccess()) {
+      throw new FdRepairException(
+          ErrorCode.INVALID_INPUT,
+          "cannot listen on port %d: %s"
+              .formatted(bindAddress.getPort(), binding.cause().getMessage()),
+          binding.cause());
     }
   }
 

@@ -1,17 +1,10 @@
 package dev.fdrepair.rpc.netty;
 
 import com.google.common.base.Suppliers;
-import dev.fdrepair.core.ErrorCode;
-import dev.fdrepair.core.FdRepairException;
 import dev.fdrepair.rpc.ClusterDirectory;
 import dev.fdrepair.rpc.NodeAddress;
-import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.Channel;
-import io.netty.channel.ChannelFuture;
-import io.netty.channel.ChannelInitializer;
-import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoopGroup;
-import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslHandler;
 import java.util.concurrent.TimeUnit;
@@ -43,26 +36,7 @@ public final class Listeners implements AutoCloseable {
 
   /** Listens on {@code port}, and passes each accepted connection to {@code initializer}. */
   public void bindPort(int port, Consumer<Channel> initializer) {
-    ChannelFuture binding =
-        new ServerBootstrap()
-            .group(group)
-            .channel(NioServerSocketChannel.class)
-            .childOption(ChannelOption.SO_KEEPALIVE, true)
-            .childHandler(
-                new ChannelInitializer<>() {
-                  @Override
-                  protected void initChannel(Channel channel) {
-                    initializer.accept(channel);
-                  }
-                })
-            .bind(address.getBindAddress(port))
-            .awaitUninterruptibly();
-    if (!binding.isSuccess()) {
-      throw new FdRepairException(
-          ErrorCode.INVALID_INPUT,
-          "cannot listen on port %d: %s".formatted(port, binding.cause().getMessage()),
-          binding.cause());
-    }
+    ChannelResources.bindPort(group, address.getBindAddress(port), initializer);
   }
 
   /** Makes {@code channel} the server of a TLS connection that uses the cluster's certificate. */

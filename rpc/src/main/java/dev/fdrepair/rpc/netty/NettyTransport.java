@@ -14,15 +14,9 @@ import dev.fdrepair.rpc.NodeAddress;
 import dev.fdrepair.rpc.Role;
 import dev.fdrepair.rpc.TrafficClass;
 import dev.fdrepair.rpc.Transport;
-import io.netty.bootstrap.ServerBootstrap;
 import io.netty.buffer.ByteBuf;
-import io.netty.channel.Channel;
-import io.netty.channel.ChannelFuture;
-import io.netty.channel.ChannelInitializer;
-import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoop;
 import io.netty.channel.WriteBufferWaterMark;
-import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.handler.ssl.SslContext;
 import java.time.Duration;
 import java.util.List;
@@ -150,31 +144,16 @@ public final class NettyTransport implements Transport {
     resources.startThreads();
     NodeAddress address = getAddress(nodeId);
     SslContext tlsContext = resources.getServerTlsContext(address);
-    var initializer =
-        new ChannelInitializer<Channel>() {
-          @Override
-          protected void initChannel(Channel channel) {
-            resources.initializePipeline(channel, new TrafficCounter(), tlsContext);
-            channel
-                .pipeline()
-                .addLast(new InboundConnection(resources, authenticator, dispatcher, nodeId));
-          }
-        };
-    ChannelFuture bound =
-        new ServerBootstrap()
-            .group(resources.getGroup(TrafficClass.BULK))
-            .channel(NioServerSocketChannel.class)
-            .option(ChannelOption.SO_REUSEADDR, true)
-            .childOption(ChannelOption.WRITE_BUFFER_WATER_MARK, RESPONSE_BUFFER_LIMITS)
-            .childHandler(initializer)
-            .bind(address.getBindAddress(address.port()))
-            .awaitUninterruptibly();
-    if (!bound.isSuccess()) {
-      throw new FdRepairException(
-          ErrorCode.INVALID_INPUT,
-          "node %d cannot listen on %s: %s".formatted(nodeId, address, bound.cause().getMessage()),
-          bound.cause());
-    }
+    ChannelResources.bindPort(
+        resources.getGroup(TrafficClass.BULK),
+        address.getBindAddress(address.port()),
+        channel -> {
+          channel.config().setWriteBufferWaterMark(RESPONSE_BUFFER_LIMITS);
+          resources.initializePipeline(channel, new TrafficCounter(), tlsContext);
+          channel
+              .pipeline()
+              .addLast(new InboundConnection(resources, authenticator, dispatcher, nodeId));
+        });
   }
 
   @SuppressWarnings("unchecked") // The handler of a method returns the method's response type.

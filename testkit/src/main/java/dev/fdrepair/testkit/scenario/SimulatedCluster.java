@@ -45,7 +45,7 @@ public final class SimulatedCluster {
         ClusterConfig.of(
             "simulated",
             IntStream.range(0, nodeCount)
-                .mapToObj(id -> new ClusterConfig.NodeConfig(new NodeAddress("node" + id, 1), ""))
+                .mapToObj(id -> new ClusterConfig.NodeConfig(new NodeAddress("host" + id, 1), ""))
                 .toList());
     this.processes = new SimulatedProcess[nodeCount];
     this.nodes = new Node[nodeCount];

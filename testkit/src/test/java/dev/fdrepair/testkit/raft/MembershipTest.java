@@ -83,7 +83,7 @@ class MembershipTest {
   void runningNodeUnknownNodeAndUsedAddressAreRefused() {
     assertRefused(1, new NodeAddress("replacement", 1), "node 1 is running");
     assertRefused(NODE_COUNT, new NodeAddress("replacement", 1), "expected a node id from 0 to 4");
-    assertRefused(1, new NodeAddress("node2", 2), "overlap those of node 2");
+    assertRefused(1, new NodeAddress("host2", 2), "overlap those of node 2");
   }
 
   private void assertRefused(int node, NodeAddress address, String message) {
