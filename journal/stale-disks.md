@@ -45,3 +45,20 @@ sent that snapshot back, node 0 found the name on its disk, replayed one command
 
 600 seeds of `RandomFaultTest` had passed. The whole-cluster simulator found it with seed 1. A file
 now gets a new name when it is sealed, and a restore checks that it replays every position.
+
+## Two damaged replicas waited for each other
+
+One of 10,000 simulator seeds left a shard without a leader. Node 0 restarted with corrupt segments
+and became active before it read them. Node 2's segments were then corrupted too. Both needed a
+segment that node 1 did not have. A damaged replica discarded its state only if it saw a leader, or
+all other voters active, so both waited for ever. No write was lost: the logs of nodes 0, 1 and 2
+ended at positions 592, 592 and 564 of the same term.
+
+| Option | Result |
+|---|---|
+| Verify all files at the start | Not built. It slows every restart, and two files can still decay together. |
+| Discard whenever the other voters are active or damaged | Not built. It silently loses writes if the intact replica lags. |
+| Discard if an active voter's log is at least as recent as the local one | Chosen. It is Raft's rule for a vote, so that log has every entry that the damaged replica helped to commit. |
+
+With the same faults, both replicas now discard their state and the seed passes. The
+`twoDamagedReplicas…` tests of `FileReplicationTest` cover a current and a lagging third replica.

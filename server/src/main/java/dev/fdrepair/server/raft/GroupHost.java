@@ -143,7 +143,7 @@ final class GroupHost<R> {
   private void checkPlacement(Replica<R> target) {
     OptionalInt leader = target.getStatus().leader();
     if (leader.isEmpty() || isReplaced(target, peers.getPlacement())) {
-      peers.probeMembers(report -> deleteIfRemoved(target, report));
+      peers.probeMembers((_, report) -> deleteIfRemoved(target, report));
     } else if (!peers.getPlacement().getNodes().contains(leader.getAsInt())) {
       peers.probeNode(leader.getAsInt(), _ -> {});
     }

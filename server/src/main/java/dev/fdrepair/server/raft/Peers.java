@@ -9,6 +9,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -76,20 +77,20 @@ final class Peers {
 
   /**
    * Probes the other placed nodes, and the voters that they name, because during a move the leader
-   * may be outside the placement.
+   * may be outside the placement. {@code listener} receives each node and its report.
    */
-  void probeMembers(Consumer<Report> listener) {
+  void probeMembers(BiConsumer<Integer, Report> listener) {
     probeTransitively(getOtherNodes(), new HashSet<>(List.of(context.localNode())), listener);
   }
 
   private void probeTransitively(
-      List<Integer> nodes, Set<Integer> probedNodes, Consumer<Report> listener) {
+      List<Integer> nodes, Set<Integer> probedNodes, BiConsumer<Integer, Report> listener) {
     for (int node : nodes) {
       if (probedNodes.add(node)) {
         probeNode(
             node,
             report -> {
-              listener.accept(report);
+              listener.accept(node, report);
               probeTransitively(report.getVoterNodesList(), probedNodes, listener);
             });
       }

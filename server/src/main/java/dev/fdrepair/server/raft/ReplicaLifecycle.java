@@ -7,10 +7,12 @@ import dev.fdrepair.server.raft.proto.Envelope;
 import dev.fdrepair.server.raft.proto.MemberList;
 import dev.fdrepair.server.raft.proto.Report;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -29,7 +31,7 @@ import org.slf4j.LoggerFactory;
  * </pre>
  *
  * <p>A replica is <em>damaged</em> if its log is corrupt, or names a file that no peer can supply.
- * It then reports an empty log, and discards its own only once a peer is known to have all commits.
+ * It then reports an empty log, and discards its own only once a peer is known to have its commits.
  */
 final class ReplicaLifecycle<R> implements RaftInstance.Listener {
   private static final Logger LOGGER = LoggerFactory.getLogger(ReplicaLifecycle.class);
@@ -161,18 +163,41 @@ final class ReplicaLifecycle<R> implements RaftInstance.Listener {
     }
   }
 
-  /** A leader has all commits. So do all other voters together, who may be too few to elect one. */
+  /**
+   * A leader has all commits. So do all other voters together, who may be too few to elect one. If
+   * a second voter is damaged, neither case arises. An active voter whose log covers the local one
+   * then suffices, once all voters have answered: an absent one might still supply the file.
+   */
   private void checkIfPeersHaveAllCommits() {
     Set<Integer> activeOrLocalNodes = new HashSet<>(List.of(context.localNode()));
-    Consumer<Report> listener =
-        report -> {
-          if (report.getIsActive() && isDamaged) {
-            activeOrLocalNodes.add(report.getRunningReplica().getNode());
+    Set<Integer> reachableNodes = new HashSet<>(activeOrLocalNodes);
+    List<Report> activeReports = new ArrayList<>();
+    BiConsumer<Integer, Report> listener =
+        (node, report) -> {
+          if (!isDamaged) {
+            return;
+          }
+          reachableNodes.add(node);
+          if (report.getIsActive()) {
+            activeOrLocalNodes.add(node);
+            activeReports.add(report);
             canDiscardLog |=
                 report.getIsLeader() || activeOrLocalNodes.containsAll(report.getVoterNodesList());
           }
+          canDiscardLog |=
+              activeReports.stream()
+                  .filter(active -> reachableNodes.containsAll(active.getVoterNodesList()))
+                  .anyMatch(this::coversLocalLog);
         };
     parts.peers().probeMembers(listener);
+  }
+
+  /**
+   * Whether the reported log has every entry that this replica helped to commit, by Raft's rule for
+   * granting a vote. False if the local log is unreadable.
+   */
+  private boolean coversLocalLog(Report report) {
+    return log != null && EntryIds.ORDER.compare(report.getLogEnd(), log.getLogEnd()) >= 0;
   }
 
   private void openLog() {

@@ -154,6 +154,33 @@ class FileReplicationTest {
   }
 
   @Test
+  void twoDamagedReplicasRecoverFromAThirdThatHasTheirCommits() {
+    cluster.commitCommands(120);
+    cluster.assertConvergence();
+    restartWithCorruptCheckpoints(List.of(0, 2));
+
+    cluster.waitUntil(() -> cluster.getStatus(0).state() == ReplicaState.FAILED);
+    cluster.assertConvergence();
+    assertThat(cluster.replicas).allSatisfy(replica -> assertThat(replica.commands).hasSize(120));
+  }
+
+  @Test
+  void twoDamagedReplicasKeepTheirLogsIfTheThirdLacksACommit() {
+    cluster.commitCommands(120);
+    cluster.assertConvergence();
+    cluster.simulation.getNetwork().isolateEndpoint(1);
+    cluster.commitCommands(1);
+    restartWithCorruptCheckpoints(List.of(0, 2));
+    cluster.runForSeconds(10);
+    cluster.simulation.getNetwork().healPartition();
+    cluster.runForSeconds(120);
+
+    assertThat(cluster.streamLeaders()).isEmpty();
+    assertThat(cluster.getStatus(0).state()).isEqualTo(ReplicaState.FAILED);
+    assertThat(cluster.getStatus(2).state()).isEqualTo(ReplicaState.FAILED);
+  }
+
+  @Test
   void onlyReplicaNeverDiscardsItsCorruptState() {
     try (var single = new RaftCluster(1, 1)) {
       single.commitCommands(120);
@@ -192,5 +219,13 @@ class FileReplicationTest {
     cluster.runForSeconds(3600);
     assertThat(cluster.listFiles(1, ".data"))
         .containsExactly(cluster.replicas[1].getPath(referencedName));
+  }
+
+  private void restartWithCorruptCheckpoints(List<Integer> nodes) {
+    for (int node : nodes) {
+      cluster.processes[node].kill();
+      cluster.listFiles(node, ".checkpoint").forEach(file -> cluster.corruptFile(node, file));
+    }
+    nodes.forEach(cluster::startNode);
   }
 }
