@@ -18,3 +18,6 @@ A changed row is in an overlay that only one of the two stacks has, or its base 
 since the marker. Only those keys are looked up in the patch, so the cost follows the writes during the
 pass. The old search remains for a patch whose snapshot has been released. `RandomHistoryTest` compares
 the flags with a model across random compactions.
+
+On 16 machines with 160 million rows the commit phase now takes 0.35 s. Before, it reached the 5 s after
+which the coordinator stops waiting for it (single runs).
