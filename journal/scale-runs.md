@@ -15,6 +15,7 @@ commits differ by many changes; the other entries give those changes' own gains.
 | `9865f8c` | 16 / 16 | 160 M | First 67 s, then 52 and 51 s, verified. |
 | `9865f8c` | 1,000 / 400 | 4,000 M | A mistake; see below. |
 | `e78d8c8` | 400 / 400 | 4,000 M | First 130 s, verified. |
+| `edd2b47` | 16 / 16 | 160 M | 126 s with a destroyed machine, verified. |
 
 The runs at `12b4998` and `9865f8c` also had the longer chunk retries of `fb2465d`.
 
