@@ -47,7 +47,7 @@ public final class StartupTraining {
       return;
     }
     List<NodeProcess> nodes = new ArrayList<>();
-    try (var directory = new TemporaryDirectory(Path.of(System.getProperty("java.io.tmpdir")))) {
+    try (var directory = new TemporaryDirectory()) {
       directory.setBeforeDeletion(() -> nodes.forEach(NodeProcess::close));
       Path path = directory.getPath();
       writeInput(path);

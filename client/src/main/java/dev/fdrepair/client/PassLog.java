@@ -5,7 +5,6 @@ import dev.fdrepair.client.admin.proto.Pass;
 import dev.fdrepair.client.controller.proto.OperationKind;
 import dev.fdrepair.client.table.RewriteEntry;
 import dev.fdrepair.client.table.Table;
-import dev.fdrepair.core.Schema;
 import dev.fdrepair.core.Value;
 import dev.fdrepair.core.rules.Rule;
 import dev.fdrepair.core.rules.RulesParser;
@@ -13,7 +12,8 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HexFormat;
 import java.util.List;
-import java.util.stream.Stream;
+import java.util.Set;
+import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /** The rewrite log of one pass, with the rules to which its entries refer. Thread-safe. */
@@ -26,6 +26,10 @@ public record PassLog(Table table, Pass pass, List<Rule> rules) {
                   Comparator.comparingInt(Value::getLength)
                       .thenComparing(Comparator.naturalOrder())))
           .thenComparingInt(RewriteEntry::column);
+
+  private static final List<String> LOG_COLUMN_NAMES =
+      List.of("column", "old_value", "new_value", "class_id", "rule", "reason", "superseded");
+  private static final String KEY_PREFIX = "key_";
 
   public static PassLog openLog(FdRepairClient client, Table table, int passNumber) {
     String tableName = table.getDescriptor().getName();
@@ -54,12 +58,25 @@ public record PassLog(Table table, Pass pass, List<Rule> rules) {
 
   /** Returns the header of the log file. */
   public List<String> getColumnNames() {
-    Schema schema = table.getSchema();
-    return Stream.concat(
-            schema.keyColumns().stream().map(schema::getColumnName),
-            Stream.of(
-                "column", "old_value", "new_value", "class_id", "rule", "reason", "superseded"))
-        .toList();
+    return createHeader(table.getSchema().getKeyNames());
+  }
+
+  /** Prefixes each key column that has the name of a log column, so that all names are distinct. */
+  static List<String> createHeader(List<String> keyNames) {
+    Set<String> usedNames = new TreeSet<>(String.CASE_INSENSITIVE_ORDER);
+    usedNames.addAll(keyNames);
+    List<String> header = new ArrayList<>();
+    for (String keyName : keyNames) {
+      String name = keyName;
+      if (LOG_COLUMN_NAMES.stream().anyMatch(keyName::equalsIgnoreCase)) {
+        while (!usedNames.add(name)) {
+          name = KEY_PREFIX + name;
+        }
+      }
+      header.add(name);
+    }
+    header.addAll(LOG_COLUMN_NAMES);
+    return header;
   }
 
   /** Returns the line of the log file for {@code entry}. */

@@ -49,6 +49,10 @@ public record Schema(
     return resolveColumn(columnNames, name);
   }
 
+  public List<String> getKeyNames() {
+    return keyColumns.stream().map(columnNames::get).toList();
+  }
+
   public boolean isKeyColumn(int column) {
     return keyColumns.contains(column);
   }

@@ -1,10 +1,8 @@
 package dev.fdrepair.bench.job;
 
 import dev.fdrepair.cli.ExitCodes;
+import dev.fdrepair.cli.command.ClusterOption;
 import dev.fdrepair.cli.terminal.Terminal;
-import dev.fdrepair.client.FdRepairClient;
-import dev.fdrepair.rpc.Role;
-import java.nio.file.Path;
 import java.util.concurrent.Callable;
 import java.util.stream.IntStream;
 import picocli.CommandLine.Command;
@@ -18,13 +16,7 @@ import picocli.CommandLine.Option;
 final class AuditCommand implements Callable<Integer> {
   @Mixin WorkloadOptions workload = new WorkloadOptions();
   @Mixin Terminal terminal = new Terminal();
-
-  @Option(
-      names = "--cluster",
-      paramLabel = "DIR",
-      required = true,
-      defaultValue = "${env:FDREPAIR_CLUSTER}")
-  Path clusterDirectory = Path.of("");
+  @Mixin ClusterOption cluster = new ClusterOption();
 
   @Option(names = "--pass", paramLabel = "N", required = true)
   int passNumber;
@@ -39,7 +31,7 @@ final class AuditCommand implements Callable<Integer> {
 
   @Override
   public Integer call() {
-    try (var client = FdRepairClient.connect(clusterDirectory, Role.ADMIN)) {
+    try (var client = cluster.connect()) {
       String table = workload.getTableName();
       AuditCounts counts =
           ShardAudit.auditShards(

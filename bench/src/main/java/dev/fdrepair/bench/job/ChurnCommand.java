@@ -1,12 +1,10 @@
 package dev.fdrepair.bench.job;
 
 import dev.fdrepair.cli.ExitCodes;
+import dev.fdrepair.cli.command.ClusterOption;
 import dev.fdrepair.cli.terminal.Terminal;
-import dev.fdrepair.client.FdRepairClient;
 import dev.fdrepair.core.ErrorCode;
 import dev.fdrepair.core.FdRepairException;
-import dev.fdrepair.rpc.Role;
-import java.nio.file.Path;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -15,19 +13,14 @@ import picocli.CommandLine.Option;
 /** {@code fdrepair bench churn}. */
 @Command(
     name = "churn",
-    description =
-        "Measure passes under writes: aimed at the repair, held open, incremental and scheduled.")
+    description = {
+      "Measure passes under writes: aimed at the repair, held open, incremental and scheduled.",
+      "The cluster must run on this machine, where its heaps and directories are measured."
+    })
 final class ChurnCommand implements Callable<Integer> {
   @Mixin WorkloadOptions workload = new WorkloadOptions();
   @Mixin Terminal terminal = new Terminal();
-
-  @Option(
-      names = "--cluster",
-      paramLabel = "DIR",
-      required = true,
-      defaultValue = "${env:FDREPAIR_CLUSTER}",
-      description = "A running cluster on this machine, whose heaps and directories are measured.")
-  Path clusterDirectory = Path.of("");
+  @Mixin ClusterOption cluster = new ClusterOption();
 
   @Option(names = "--write-rate", paramLabel = "N", description = "Default: ${DEFAULT-VALUE}.")
   int writeRate = 20_000;
@@ -50,7 +43,7 @@ final class ChurnCommand implements Callable<Integer> {
       throw new FdRepairException(
           ErrorCode.INVALID_INPUT, "--write-rate must be positive, but is " + writeRate);
     }
-    try (var client = FdRepairClient.connect(clusterDirectory, Role.ADMIN)) {
+    try (var client = cluster.connect()) {
       new MainJob(client, terminal, workload, new JobOptions()).loadTable();
       var job =
           new ChurnJob(

@@ -3,6 +3,7 @@ package dev.fdrepair.cli.cluster;
 import static java.util.Objects.requireNonNull;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import dev.fdrepair.cli.file.TemporaryDirectory;
 import dev.fdrepair.client.admin.proto.ClusterStatus;
 import dev.fdrepair.client.admin.proto.NodeStatus;
 import dev.fdrepair.core.ErrorCode;
@@ -63,6 +64,13 @@ public final class LocalCluster implements AutoCloseable {
     List<NodeConfig> nodes =
         addresses.stream().map(address -> new NodeConfig(address, "")).toList();
     return open(ClusterDirectory.create(path, nodes).path());
+  }
+
+  /** Creates a cluster on free ports, whose nodes are killed when {@code directory} is closed. */
+  public static LocalCluster createTemporary(TemporaryDirectory directory, int nodeCount) {
+    LocalCluster cluster = create(directory.getPath(), nodeCount, OptionalInt.empty());
+    directory.setBeforeDeletion(cluster::kill);
+    return cluster;
   }
 
   /** Opens an existing cluster, whose nodes may or may not be running. */

@@ -1,5 +1,6 @@
 package dev.fdrepair.cli.cluster;
 
+import dev.fdrepair.cli.process.ProcessSessions;
 import dev.fdrepair.core.ErrorCode;
 import dev.fdrepair.core.FdRepairException;
 import dev.fdrepair.rpc.ClusterConfig;
@@ -21,7 +22,7 @@ import java.util.stream.Stream;
  * and its pid file {@code node-K.pid} are in the cluster directory, so any process can control it.
  */
 public record LocalNode(ClusterDirectory directory, int nodeId) {
-  private static final Path SETSID = Path.of("/usr/bin/setsid");
+
   static final Duration PORT_RELEASE_TIMEOUT = Duration.ofSeconds(3);
   private static final Duration PROCESS_TIMEOUT = Duration.ofSeconds(30);
 
@@ -112,12 +113,10 @@ public record LocalNode(ClusterDirectory directory, int nodeId) {
             directory.path().toString());
     List<String> command =
         new ArrayList<>(NodeJvm.buildCommand(options, config.getNodeCount(), arguments));
-    if (options.exitsWithParent()) {
-      command.add("--exit-on-stdin-close");
-    } else if (Files.isExecutable(SETSID)) {
-      // In its own session, the node does not receive the terminal's SIGINT and SIGHUP.
-      command.addFirst(SETSID.toString());
+    if (!options.exitsWithParent()) {
+      return ProcessSessions.detachCommand(command);
     }
+    command.add("--exit-on-stdin-close");
     return command;
   }
 

@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
 /** The option that selects a cluster directory. */
-final class ClusterOption {
+public final class ClusterOption {
   private static final String VARIABLE = "FDREPAIR_CLUSTER";
 
   @Option(
@@ -23,7 +23,7 @@ final class ClusterOption {
   @Nullable Path path;
 
   /** Connects, or for a stopped local cluster, fails without waiting for a request to time out. */
-  FdRepairClient connect() {
+  public FdRepairClient connect() {
     if (isStopped()) {
       throw new FdRepairException(
           ErrorCode.UNAVAILABLE,

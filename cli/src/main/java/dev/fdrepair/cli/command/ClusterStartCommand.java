@@ -3,6 +3,7 @@ package dev.fdrepair.cli.command;
 import dev.fdrepair.cli.ExitCodes;
 import dev.fdrepair.cli.cluster.LocalCluster;
 import dev.fdrepair.cli.cluster.NodeOptions;
+import dev.fdrepair.cli.cluster.NodeOptionsFile;
 import dev.fdrepair.cli.result.ClusterView;
 import dev.fdrepair.cli.terminal.Quantities;
 import dev.fdrepair.cli.terminal.Terminal;
@@ -49,7 +50,7 @@ final class ClusterStartCommand implements Callable<Integer> {
       paramLabel = "SIZE",
       converter = Quantities.SizeConverter.class,
       description =
-          "Each node's maximum heap, such as 4g. Default: 45%% of the machine's memory, divided among the nodes.")
+          "Each node's maximum heap, such as 4g. Default: the size last given, or else 45%% of the machine's memory, divided among the nodes.")
   @Nullable Long heapBytes;
 
   @Override
@@ -57,9 +58,15 @@ final class ClusterStartCommand implements Callable<Integer> {
     ClusterDirectory directory = cluster.getDirectory();
     LocalCluster localCluster =
         directory.exists() ? openCluster(directory) : createCluster(directory);
+    var optionsFile = new NodeOptionsFile(directory);
     NodeOptions options =
-        heapBytes == null ? NodeOptions.DETACHED : NodeOptions.DETACHED.withHeapBytes(heapBytes);
+        heapBytes == null
+            ? optionsFile.readOptions()
+            : NodeOptions.DETACHED.withHeapBytes(heapBytes);
     var view = new ClusterView(directory, localCluster.start(options, terminal::printProgress));
+    if (heapBytes != null) {
+      optionsFile.writeHeapBytes(heapBytes);
+    }
     terminal.printResult(view.toJson(), view.toText());
     return ExitCodes.SUCCESS;
   }

@@ -3,7 +3,6 @@ package dev.fdrepair.cli.command;
 import dev.fdrepair.cli.ExitCodes;
 import dev.fdrepair.cli.export.Exporter;
 import dev.fdrepair.cli.export.ShardedRows;
-import dev.fdrepair.cli.file.CsvOptions;
 import dev.fdrepair.cli.file.FileFormats;
 import dev.fdrepair.cli.terminal.TerminalText;
 import dev.fdrepair.client.FdRepairClient;
@@ -17,14 +16,7 @@ import picocli.CommandLine.Option;
 @Command(
     name = "log",
     description = "Write the rewrite log of a pass or dry run, one line per cell.")
-final class LogCommand extends TableCommand {
-  @Option(
-      names = "--pass",
-      paramLabel = "N",
-      required = true,
-      converter = PassNumberConverter.class,
-      description = "The pass.")
-  int passNumber;
+final class LogCommand extends PassCommand {
 
   @Option(
       names = "--output",
@@ -37,13 +29,13 @@ final class LogCommand extends TableCommand {
 
   @Override
   int runCommand(FdRepairClient client) {
-    PassLog log = PassLog.openLog(client, client.openTable(table), passNumber);
-    CsvOptions options = csv.toCsvOptions();
+    PassLog log = openLog(client);
+
     var exporter =
         new Exporter(
             client.getEnvironment().scheduler(),
             ShardedRows.ofLog(log),
-            FileFormats.chooseFormat(output, options.getOutputFormat(), options),
+            FileFormats.chooseFormat(output, csv.toCsvOptions()),
             count ->
                 terminal.printProgress(
                     "log: " + TerminalText.formatCount(count, "rewrite") + " written"));

@@ -3,8 +3,8 @@ package dev.fdrepair.cli.command;
 import dev.fdrepair.cli.ExitCodes;
 import dev.fdrepair.cli.cluster.NodeJvm;
 import dev.fdrepair.cli.cluster.NodeOptions;
-import dev.fdrepair.cli.cluster.ProcessImage;
 import dev.fdrepair.cli.export.NodeExportService;
+import dev.fdrepair.cli.process.ProcessImage;
 import dev.fdrepair.cli.terminal.Quantities;
 import dev.fdrepair.cli.terminal.Terminal;
 import dev.fdrepair.rpc.ClusterConfig;
@@ -83,6 +83,8 @@ final class NodeCommand implements Callable<Integer> {
         new NodeJson(nodeId, ProcessHandle.current().pid()), "Node " + nodeId + " has started.");
     if (exitsOnStdinClose) {
       System.in.transferTo(OutputStream.nullOutputStream());
+      // The parent has ended, and an orderly shutdown would race with the directory's deletion.
+      Runtime.getRuntime().halt(ExitCodes.SUCCESS);
     } else {
       Thread.currentThread().join();
     }

@@ -3,7 +3,7 @@ package dev.fdrepair.cli.command;
 import dev.fdrepair.cli.ExitCodes;
 import dev.fdrepair.cli.cluster.LocalCluster;
 import dev.fdrepair.cli.cluster.LocalNode;
-import dev.fdrepair.cli.cluster.NodeOptions;
+import dev.fdrepair.cli.cluster.NodeOptionsFile;
 import dev.fdrepair.client.FdRepairClient;
 import dev.fdrepair.client.membership.MembershipClient;
 import dev.fdrepair.client.membership.proto.RebuildProgress;
@@ -57,7 +57,7 @@ final class ReplaceNodeCommand extends ClientCommand {
     LocalCluster localCluster = LocalCluster.open(directory.path());
     boolean isLocal = localCluster.getNode(nodeId).wasEverStarted() && !address.requiresTls();
     if (isLocal) {
-      localCluster.startNode(nodeId, NodeOptions.DETACHED);
+      localCluster.startNode(nodeId, new NodeOptionsFile(directory).readOptions());
       awaitRebuild(scheduler, membership, localCluster.getNode(nodeId));
     }
     terminal.printResult(

@@ -3,21 +3,13 @@ package dev.fdrepair.cli.command;
 import dev.fdrepair.cli.ExitCodes;
 import dev.fdrepair.cli.report.HtmlReport;
 import dev.fdrepair.client.FdRepairClient;
-import dev.fdrepair.client.PassLog;
 import java.nio.file.Path;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
 /** Writes a pass's HTML report. */
 @Command(name = "report", description = "Write a self-contained HTML page about a pass or dry run.")
-final class ReportCommand extends TableCommand {
-  @Option(
-      names = "--pass",
-      paramLabel = "N",
-      required = true,
-      converter = PassNumberConverter.class,
-      description = "The pass.")
-  int passNumber;
+final class ReportCommand extends PassCommand {
 
   @Option(
       names = "--output",
@@ -28,10 +20,7 @@ final class ReportCommand extends TableCommand {
 
   @Override
   int runCommand(FdRepairClient client) {
-    HtmlReport.writeReport(
-        client.getEnvironment().scheduler(),
-        PassLog.openLog(client, client.openTable(table), passNumber),
-        output);
+    HtmlReport.writeReport(client.getEnvironment().scheduler(), openLog(client), output);
     terminal.printResult(new ReportJson(passNumber, output.toString()), "Wrote " + output + ".");
     return ExitCodes.SUCCESS;
   }

@@ -28,7 +28,7 @@ abstract class RowCommand extends TableCommand {
   abstract int runCommand(FdRepairClient client, Table rows, Key key);
 
   private Key parseKey(Schema schema) {
-    List<String> keyNames = schema.keyColumns().stream().map(schema::getColumnName).toList();
+    List<String> keyNames = schema.getKeyNames();
     List<String> cells = keyNames.size() == 1 ? List.of(keyText) : CsvRecords.parseRecord(keyText);
     if (cells.size() != keyNames.size()) {
       throw new FdRepairException(

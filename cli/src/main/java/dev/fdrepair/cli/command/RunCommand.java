@@ -126,10 +126,7 @@ final class RunCommand implements Callable<Integer> {
   private void writeOutputs(Scheduler scheduler, KeyedInput input, PassLog log) {
     var repaired = new RepairedFiles(scheduler, input, log);
     if (logPath != null) {
-      repaired.writeLog(
-          logPath,
-          FileFormats.chooseFormat(
-              logPath, CsvOptions.DEFAULT.getOutputFormat(), CsvOptions.DEFAULT));
+      repaired.writeLog(logPath, FileFormats.chooseFormat(logPath, CsvOptions.DEFAULT));
     }
     if (reportPath != null) {
       HtmlReport.writeReport(scheduler, log, reportPath);

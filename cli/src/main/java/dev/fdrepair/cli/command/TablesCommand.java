@@ -36,7 +36,7 @@ final class TablesCommand extends ClientCommand {
     return new TableJson(
         table.getName(),
         schema.columnNames(),
-        schema.keyColumns().stream().map(schema::getColumnName).toList(),
+        schema.getKeyNames(),
         schema.partitionColumns().stream().map(schema::getColumnName).toList(),
         table.getVersion(),
         table.getRulesVersion());

@@ -13,7 +13,6 @@ import dev.fdrepair.client.FdRepairClient;
 import java.nio.charset.Charset;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.OptionalInt;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Mixin;
@@ -61,10 +60,8 @@ final class TemporaryTableOptions {
       KeyedInput input, Path rulesPath, Terminal terminal, Function<FdRepairClient, T> action) {
     RulesFile rules = RulesFile.readFile(rulesPath, rulesEncoding, "--rules-encoding");
     rules.checkRules(input.getSchema());
-    try (var directory = new TemporaryDirectory(Path.of(System.getProperty("java.io.tmpdir")))) {
-      LocalCluster cluster =
-          LocalCluster.create(directory.getPath(), nodeCount, OptionalInt.empty());
-      directory.setBeforeDeletion(cluster::kill);
+    try (var directory = new TemporaryDirectory()) {
+      LocalCluster cluster = LocalCluster.createTemporary(directory, nodeCount);
       boolean isSmall = input.files().getByteCount() <= MAX_SMALL_INPUT_BYTES;
       cluster.start(
           isSmall ? NodeOptions.SHORT_LIVED : NodeOptions.TEMPORARY, terminal::printProgress);

@@ -3,7 +3,6 @@ package dev.fdrepair.cli.command;
 import dev.fdrepair.client.FdRepairClient;
 import dev.fdrepair.client.admin.PassClient;
 import picocli.CommandLine.Command;
-import picocli.CommandLine.Option;
 
 /** Restores the cells that a pass rewrote. */
 @Command(
@@ -12,14 +11,7 @@ import picocli.CommandLine.Option;
       "Restore the values that a pass rewrote.",
       "The undo is atomic and logged. Cells that have changed since the pass stay."
     })
-final class UndoCommand extends TableCommand {
-  @Option(
-      names = "--pass",
-      paramLabel = "N",
-      required = true,
-      converter = PassNumberConverter.class,
-      description = "The pass to undo.")
-  int passNumber;
+final class UndoCommand extends PassCommand {
 
   @Override
   int runCommand(FdRepairClient client) {

@@ -26,6 +26,14 @@ import org.jspecify.annotations.Nullable;
 
 /** Writes CSV with LF line ends. NULL is an empty field, and the empty string is quoted. */
 record CsvFormat(char delimiter, Charset encoding, boolean hasByteOrderMark) implements FileFormat {
+  static CsvFormat of(CsvOptions options) {
+    return new CsvFormat(options.delimiter().orElse(','), options.encoding(), false);
+  }
+
+  CsvFormat withDelimiter(char newDelimiter) {
+    return new CsvFormat(newDelimiter, encoding, hasByteOrderMark);
+  }
+
   @Override
   public String getExtension() {
     return ".csv";

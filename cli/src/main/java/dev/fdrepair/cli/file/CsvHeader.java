@@ -14,7 +14,8 @@ import java.util.stream.IntStream;
 
 /**
  * The header of a CSV file: its first record with at least two names. The records above it are a
- * title. The delimiter is the one that splits this record and the following ones equally.
+ * title. The delimiter is the one that splits this record and the following ones equally. A file
+ * that is valid as one comma-separated column is read that way, whatever its cells contain.
  *
  * @param fields the header's fields without surrounding spaces; the last ones may be empty
  * @param notices the properties of the file whose effect the user may not expect
@@ -27,14 +28,16 @@ record CsvHeader(
   private static final int MAX_TITLE_RECORDS = 5;
   private static final int SAMPLE_RECORDS = 20;
   private static final Comparator<CsvHeader> BEST_FIRST =
-      Comparator.comparing(CsvHeader::hasOneField)
-          .thenComparingLong(CsvHeader::line)
+      Comparator.comparingLong(CsvHeader::line)
+          .thenComparing(CsvHeader::hasOneField)
           .thenComparing(header -> !header.isConsistent);
 
   static CsvHeader readHeader(CsvInput input) {
+    List<Character> delimiters = input.options().delimiter().map(List::of).orElse(USUAL_DELIMITERS);
     List<CsvHeader> candidates =
-        input.options().delimiter().map(List::of).orElse(USUAL_DELIMITERS).stream()
+        delimiters.stream()
             .flatMap(delimiter -> findHeader(input, delimiter).stream())
+            .filter(header -> !header.hasOneField() || header.delimiter == delimiters.getFirst())
             .sorted(BEST_FIRST.thenComparingInt(header -> -header.fields.size()))
             .toList();
     if (candidates.isEmpty()) {
@@ -122,6 +125,9 @@ record CsvHeader(
     List<String> notices = new ArrayList<>();
     if (hasTitle) {
       notices.add("reading this line as the header and the lines above it as a title");
+    }
+    if (header.getFieldCount() == 1) {
+      notices.add("reading the file as one column; if this line is a title, pass --skip-lines");
     }
     if (header.getFields().stream().anyMatch(field -> !field.equals(field.strip()))) {
       notices.add("the spaces around column names are removed, but those around cells are kept");

@@ -45,6 +45,6 @@ public record CsvOptions(
 
   /** Returns the format of files that are written with these options. */
   public FileFormat getOutputFormat() {
-    return new CsvFormat(delimiter.orElse(','), encoding, false);
+    return CsvFormat.of(this);
   }
 }

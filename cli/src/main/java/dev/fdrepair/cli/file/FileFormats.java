@@ -11,14 +11,15 @@ public final class FileFormats {
   /** Parquet in which every column is a string. */
   public static final FileFormat PARQUET = ParquetFormat.ALL_STRINGS;
 
-  private static final List<String> CSV_EXTENSIONS = List.of(".csv", ".tsv");
+  private static final String TSV_EXTENSION = ".tsv";
+  private static final List<String> CSV_EXTENSIONS = List.of(".csv", TSV_EXTENSION);
   private static final List<String> PARQUET_EXTENSIONS = List.of(".parquet", ".pq");
 
   private FileFormats() {}
 
   /** Opens a Parquet file, or a CSV file if {@code path} has any other extension. */
   static TableFile openFile(Path path, CsvOptions options) {
-    return hasExtension(path, PARQUET_EXTENSIONS)
+    return hasParquetExtension(path)
         ? new ParquetFile(path)
         : new CsvFile(path, options, CsvFile.DEFAULT_SPLIT_BYTES);
   }
@@ -31,15 +32,24 @@ public final class FileFormats {
     return hasExtension(path, CSV_EXTENSIONS) || hasExtension(path, PARQUET_EXTENSIONS);
   }
 
-  /**
-   * Returns {@code preferredFormat}, unless the extension of {@code output} names the other type.
-   */
+  /** Returns the format that the extension of {@code output} names, or else CSV. */
+  public static FileFormat chooseFormat(Path output, CsvOptions options) {
+    return chooseFormat(output, options.getOutputFormat(), options);
+  }
+
+  /** Returns {@code preferredFormat}, unless the extension of {@code output} names another type. */
   public static FileFormat chooseFormat(
       Path output, FileFormat preferredFormat, CsvOptions options) {
-    if (preferredFormat instanceof ParquetFormat) {
-      return hasExtension(output, CSV_EXTENSIONS) ? options.getOutputFormat() : preferredFormat;
+    if (hasParquetExtension(output)) {
+      return preferredFormat instanceof ParquetFormat ? preferredFormat : PARQUET;
     }
-    return hasExtension(output, PARQUET_EXTENSIONS) ? PARQUET : preferredFormat;
+    if (!hasExtension(output, CSV_EXTENSIONS)) {
+      return preferredFormat;
+    }
+    CsvFormat format = preferredFormat instanceof CsvFormat csv ? csv : CsvFormat.of(options);
+    return hasExtension(output, List.of(TSV_EXTENSION))
+        ? format.withDelimiter(options.delimiter().orElse('\t'))
+        : format;
   }
 
   /** Whether {@code output} is a directory, or does not exist and has no extension. */

@@ -46,6 +46,23 @@ class CsvFileTest {
     assertThat(readRows(writeFile(text))).isEqualTo(CLEAN_ROWS);
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"tags/a;b/c;d", "tags/a/b;c", "tags/a|b/c\td/e"})
+  void readsOneColumnWhoseCellsContainOtherDelimiters(String lines) throws IOException {
+    String text = lines.replace('/', '\n');
+
+    assertThat(readRows(writeFile(text))).isEqualTo(text.lines().map(List::of).toList());
+  }
+
+  @Test
+  void writesTabsToATsvFileByDefault() {
+    Path output = directory.resolve("output.tsv");
+
+    FileRows.writeRows(output, FileFormats.chooseFormat(output, CsvOptions.DEFAULT), CLEAN_ROWS);
+
+    assertThat(output).content(UTF_8).startsWith("id\tcity\trate\n1\tKöln\t1,5\n");
+  }
+
   @Test
   void writtenRowOfWhiteSpaceIsNotSkippedAsBlank() {
     List<List<String>> rows =
@@ -76,7 +93,7 @@ class CsvFileTest {
       delimiterString = " => ",
       value = {
         "id,a/1,\"x/y\"/2/ => input.csv:4: expected 2 fields, but got 1",
-        "id,a/1,x/2,y,z/ => input.csv:3: expected 2 fields, but got 3",
+        "id, a/1, x/2,y,z/ => input.csv:3: expected 2 fields, but got 3",
         "id,a,/1,x,/2,y,z/ => input.csv:3: a value follows the last named column",
         "id,a/1,x/2,\"y/3,z/ => input.csv:3: malformed quotes",
         "id,a/1,\"x\"y/ => input.csv:2: malformed quotes",
@@ -98,6 +115,7 @@ class CsvFileTest {
   @CsvSource(
       delimiterString = " => ",
       value = {
+        "Contacts/id;a/1;x/ => input.csv:1: reading the file as one column",
         "Contacts/id,a/1,x/ => input.csv:2: reading this line as the header",
         "id, a/1, x/ => those around cells are kept",
         "\"id\",\"a\"/\"1\",\"\"/ => the empty string and not NULL"

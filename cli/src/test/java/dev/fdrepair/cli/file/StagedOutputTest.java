@@ -24,7 +24,7 @@ class StagedOutputTest {
   void mergesPartsInOrderWithOneHeader(String name, Charset encoding) {
     Path target = directory.resolve(name);
     var options = new CsvOptions(Optional.empty(), encoding, OptionalInt.empty());
-    FileFormat format = FileFormats.chooseFormat(target, options.getOutputFormat(), options);
+    FileFormat format = FileFormats.chooseFormat(target, options);
     List<String> header = createRow("id", "city");
 
     try (StagedOutput output = StagedOutput.createFile(target)) {

@@ -4,6 +4,7 @@ import com.google.common.collect.AbstractIterator;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Iterators;
 import com.google.common.collect.Lists;
+import com.google.protobuf.MessageLite;
 import dev.fdrepair.client.admin.proto.Pass;
 import dev.fdrepair.client.table.proto.LoggedRewrite;
 import dev.fdrepair.client.table.proto.RewriteLogRequest;
@@ -13,6 +14,7 @@ import dev.fdrepair.client.table.wire.CellWriter;
 import dev.fdrepair.client.table.wire.RowMethods;
 import dev.fdrepair.core.ErrorCode;
 import dev.fdrepair.core.FdRepairException;
+import dev.fdrepair.rpc.Method;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
@@ -58,15 +60,7 @@ public final class RewriteLogReader {
             .build();
     List<Pass> passes =
         table.client().getPasses().listPasses(table.descriptor().getName()).getPassesList();
-    RewritePage page =
-        table.await(
-            table
-                .getRouter()
-                .callLeader(
-                    request.getShard(),
-                    RowMethods.FIND_ROW_REWRITES,
-                    request,
-                    table.getPageTimeout()));
+    RewritePage page = fetchPage(request.getShard(), RowMethods.FIND_ROW_REWRITES, request);
     Map<Long, List<LoggedRewrite>> rewritesByOperation =
         page.getRewritesList().stream()
             .collect(Collectors.groupingBy(LoggedRewrite::getOperationId));
@@ -89,6 +83,12 @@ public final class RewriteLogReader {
           "pass %d has no result, because its state is %s"
               .formatted(pass.getNumber(), pass.getState().name().toLowerCase(Locale.ROOT)));
     }
+  }
+
+  private <Q extends MessageLite> RewritePage fetchPage(
+      int shard, Method<Q, RewritePage> method, Q request) {
+    return table.await(
+        table.getRouter().callLeader(shard, method, request, table.getPageTimeout()));
   }
 
   private List<RewriteEntry> decodeEntries(Pass pass, List<LoggedRewrite> messages) {
@@ -116,14 +116,7 @@ public final class RewriteLogReader {
         return endOfData();
       }
       RewritePage page =
-          table.await(
-              table
-                  .getRouter()
-                  .callLeader(
-                      request.getShard(),
-                      RowMethods.READ_REWRITE_LOG,
-                      request.build(),
-                      table.getPageTimeout()));
+          fetchPage(request.getShard(), RowMethods.READ_REWRITE_LOG, request.build());
       hasMore = page.getHasMore();
       request.setFirstIndex(request.getFirstIndex() + page.getRewritesCount());
       return decodeEntries(pass, page.getRewritesList()).iterator();

@@ -14,11 +14,9 @@ import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.List;
 import java.util.stream.IntStream;
-import org.junit.jupiter.api.AfterAll;
-import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
-import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.extension.RegisterExtension;
 
 @Timeout(180)
 class CommandsProcessTest {
@@ -28,94 +26,85 @@ class CommandsProcessTest {
   private static final List<String> REPAIRED_ROWS =
       List.of("1,02134,Boston", "2,02134,Boston", "3,02134,Boston");
 
-  @TempDir static Path directory;
-  private static TestCluster cluster;
-
-  @BeforeAll
-  static void startCluster() {
-    cluster = new TestCluster(directory);
-    cluster.start();
-  }
-
-  @AfterAll
-  static void stopCluster() {
-    cluster.runJson("cluster stop");
-  }
+  @RegisterExtension static final TestCluster CLUSTER = new TestCluster();
 
   @Test
   void previewsAppliesExplainsAndUndoesARepair() throws IOException {
-    cluster.createTable("reviewed", DIRTY_CSV, "zip -> city");
-    assertThat(cluster.runCommand(1, "check reviewed").stdout())
+    CLUSTER.createTable("reviewed", DIRTY_CSV, "zip -> city");
+    assertThat(CLUSTER.runCommand(1, "check reviewed").stdout())
         .contains("'02134' -> 'Boston' (2), 'Bostn' (1)");
 
-    assertThat(cluster.runJson("repair reviewed --dry-run").get("state").asText())
+    assertThat(CLUSTER.runJson("repair reviewed --dry-run").get("state").asText())
         .isEqualTo("dry_run");
     assertThat(
-            cluster.runCommand(1, "verify reviewed --json").parseJson().get("violations").asInt())
+            CLUSTER.runCommand(1, "verify reviewed --json").parseJson().get("violations").asInt())
         .isEqualTo(1);
-    assertThat(cluster.readOutput("log reviewed --pass 1"))
+    assertThat(CLUSTER.readOutput("log reviewed --pass 1"))
         .singleElement()
         .asString()
         .startsWith("3,city,Bostn,Boston,");
 
-    cluster.runJson("repair reviewed --apply 1");
-    cluster.runJson("verify reviewed --pass 1");
-    assertThat(cluster.readOutput("export reviewed --before-pass 1")).isEqualTo(DIRTY_ROWS);
-    assertThat(cluster.readOutput("export reviewed --after-pass 1")).isEqualTo(REPAIRED_ROWS);
+    CLUSTER.runJson("repair reviewed --apply 1");
+    CLUSTER.runJson("verify reviewed --pass 1");
+    assertThat(CLUSTER.readOutput("export reviewed --before-pass 1")).isEqualTo(DIRTY_ROWS);
+    assertThat(CLUSTER.readOutput("export reviewed --after-pass 1")).isEqualTo(REPAIRED_ROWS);
 
-    cluster.runJson("undo reviewed --pass 1");
-    assertThat(cluster.readOutput("export reviewed")).isEqualTo(DIRTY_ROWS);
-    assertThat(cluster.runJson("explain reviewed 3 --column city").findValuesAsText("reason"))
+    CLUSTER.runJson("undo reviewed --pass 1");
+    assertThat(CLUSTER.readOutput("export reviewed")).isEqualTo(DIRTY_ROWS);
+    assertThat(CLUSTER.runJson("explain reviewed 3 --column city").findValuesAsText("reason"))
         .containsExactly("vote", "undo");
-    assertThat(cluster.runJson("passes reviewed").findValuesAsText("kind"))
+    assertThat(CLUSTER.runJson("passes reviewed").findValuesAsText("kind"))
         .containsExactly("repair", "undo");
   }
 
   @Test
   void keepsTableRulesAndLogAfterAllNodesAreKilled() throws IOException {
-    cluster.createTable("durable", DIRTY_CSV, "zip -> city");
-    cluster.runJson("repair durable");
-    cluster.runJson("put durable id=4 zip=78701 city=Austin");
-    List<String> log = cluster.readOutput("log durable --pass 1");
+    CLUSTER.createTable("durable", DIRTY_CSV, "zip -> city");
+    CLUSTER.runJson("repair durable");
+    CLUSTER.runJson("put durable id=4 zip=78701 city=Austin");
+    List<String> log = CLUSTER.readOutput("log durable --pass 1");
 
-    LocalCluster.open(directory.resolve("cluster")).kill();
-    assertThat(cluster.runCommand(3, "cluster status --json").parseJson().findValuesAsText("state"))
+    LocalCluster.open(CLUSTER.resolvePath("cluster")).kill();
+    assertThat(CLUSTER.runCommand(3, "cluster status --json").parseJson().findValuesAsText("state"))
         .containsExactly("down", "down", "down");
-    cluster.start();
+    CLUSTER.runJson("cluster start");
 
-    assertThat(cluster.readOutput("export durable"))
+    assertThat(readJvmOptions(0)).contains("-Xmx384m");
+
+    assertThat(CLUSTER.readOutput("export durable"))
         .hasSize(4)
         .containsAll(REPAIRED_ROWS)
         .contains("4,78701,Austin");
-    assertThat(cluster.runCommand(0, "rules show durable").stdout()).isEqualTo("zip -> city\n");
-    assertThat(cluster.readOutput("log durable --pass 1")).hasSize(1).isEqualTo(log);
+    assertThat(CLUSTER.runCommand(0, "rules show durable").stdout()).isEqualTo("zip -> city\n");
+    assertThat(CLUSTER.readOutput("log durable --pass 1")).hasSize(1).isEqualTo(log);
   }
 
   @Test
   void refusesToReplaceARunningNode() {
-    assertThat(cluster.runCommand(2, "cluster replace-node 1").stderr())
+    assertThat(CLUSTER.runCommand(2, "cluster replace-node 1").stderr())
         .contains("node 1 is running");
   }
 
   @Test
   void onlyTheOwnerCanReadADataDirectory() throws IOException {
-    assertThat(Files.getPosixFilePermissions(directory.resolve("cluster/node-0")))
+    assertThat(Files.getPosixFilePermissions(CLUSTER.resolvePath("cluster/node-0")))
         .isEqualTo(PosixFilePermissions.fromString("rwx------"));
   }
 
   @Test
   void rebuildsANodeThatLostItsDisk() throws IOException {
-    cluster.createTable("rebuilt", DIRTY_CSV, "zip -> city");
-    LocalNode node = LocalCluster.open(directory.resolve("cluster")).getNode(2);
+    CLUSTER.createTable("rebuilt", DIRTY_CSV, "zip -> city");
+    LocalNode node = LocalCluster.open(CLUSTER.resolvePath("cluster")).getNode(2);
     node.kill();
     new FileSystemDisk().deleteRecursively(node.getDataDirectory());
 
-    assertThat(cluster.runJson("cluster replace-node 2").get("rebuilt").asBoolean()).isTrue();
+    assertThat(CLUSTER.runJson("cluster replace-node 2").get("rebuilt").asBoolean()).isTrue();
 
-    JsonNode status = cluster.runJson("cluster status").at("/nodes/2");
+    JsonNode status = CLUSTER.runJson("cluster status").at("/nodes/2");
     assertThat(status.get("state").asText()).isEqualTo("up");
     assertThat(status.get("pid").asLong()).isEqualTo(node.findProcess().orElseThrow().pid());
-    assertThat(cluster.readOutput("export rebuilt")).isEqualTo(DIRTY_ROWS);
+    assertThat(readJvmOptions(2)).contains("-Xmx384m");
+    assertThat(CLUSTER.readOutput("export rebuilt")).isEqualTo(DIRTY_ROWS);
   }
 
   @Test
@@ -124,43 +113,43 @@ class CommandsProcessTest {
         IntStream.range(0, 1000)
             .mapToObj(id -> id + ",TX," + (id < 600 ? "Houston" : "Austin") + "\n")
             .collect(joining());
-    cluster.createTable("limited", "id,state,city\n" + rows, "state -> city");
+    CLUSTER.createTable("limited", "id,state,city\n" + rows, "state -> city");
 
-    JsonNode pass = cluster.runCommand(3, "repair limited --json").parseJson();
+    JsonNode pass = CLUSTER.runCommand(3, "repair limited --json").parseJson();
 
     assertThat(pass.get("state").asText()).isEqualTo("aborted");
     assertThat(pass.get("abort_reason").asText()).contains("state -> city");
-    assertThat(cluster.runCommand(1, "check limited").stdout())
+    assertThat(CLUSTER.runCommand(1, "check limited").stdout())
         .contains("`state -> city` looks false");
-    assertThat(cluster.readOutput("export limited")).isEqualTo(rows.lines().sorted().toList());
+    assertThat(CLUSTER.readOutput("export limited")).isEqualTo(rows.lines().sorted().toList());
   }
 
   @Test
   void showsMarkupAndControlCharactersAsText() throws IOException {
-    cluster.createTable("escaped", DIRTY_CSV.replace("Bostn", "<b>\033[31m"), "zip -> city");
-    assertThat(cluster.runCommand(0, "get escaped 3").stdout()).contains("<b>\\u001b[31m");
-    cluster.runJson("repair escaped");
+    CLUSTER.createTable("escaped", DIRTY_CSV.replace("Bostn", "<b>\033[31m"), "zip -> city");
+    assertThat(CLUSTER.runCommand(0, "get escaped 3").stdout()).contains("<b>\\u001b[31m");
+    CLUSTER.runJson("repair escaped");
 
-    cluster.runJson("report escaped --pass 1 --output DIR/report.html");
+    CLUSTER.runJson("report escaped --pass 1 --output DIR/report.html");
 
-    assertThat(cluster.runCommand(0, "explain escaped 3").stdout())
+    assertThat(CLUSTER.runCommand(0, "explain escaped 3").stdout())
         .contains("<b>\\u001b[31m")
         .doesNotContain("\033");
-    assertThat(Files.readString(directory.resolve("report.html")))
+    assertThat(Files.readString(CLUSTER.resolvePath("report.html")))
         .contains("&lt;b&gt;\\u001b[31m", "zip -&gt; city");
   }
 
   @Test
   void printsTheRuleDifferenceAndTurnsTheScheduleOff() throws IOException {
-    cluster.createTable("scheduled", DIRTY_CSV, "zip -> city");
-    cluster.runJson("schedule scheduled --every 1h");
-    assertThat(cluster.runJson("passes scheduled").at("/schedule/every_seconds").asInt())
+    CLUSTER.createTable("scheduled", DIRTY_CSV, "zip -> city");
+    CLUSTER.runJson("schedule scheduled --every 1h");
+    assertThat(CLUSTER.runJson("passes scheduled").at("/schedule/every_seconds").asInt())
         .isEqualTo(3600);
-    cluster.writeFile("reversed.fd", "city -> zip");
+    CLUSTER.writeFile("reversed.fd", "city -> zip");
 
-    assertThat(cluster.runCommand(0, "rules set scheduled DIR/reversed.fd").stdout())
+    assertThat(CLUSTER.runCommand(0, "rules set scheduled DIR/reversed.fd").stdout())
         .contains("- zip -> city\n+ city -> zip\n", "The schedule is now off");
-    assertThat(cluster.runJson("passes scheduled").at("/schedule/every_seconds").isNull()).isTrue();
+    assertThat(CLUSTER.runJson("passes scheduled").at("/schedule/every_seconds").isNull()).isTrue();
   }
 
   @Test
@@ -172,12 +161,17 @@ class CommandsProcessTest {
                 "-cp",
                 System.getProperty("java.class.path"),
                 "../examples/ClientExample.java",
-                directory.resolve("cluster").toString())
+                CLUSTER.resolvePath("cluster").toString())
             .redirectErrorStream(true)
             .start();
 
     assertThat(new String(example.getInputStream().readAllBytes(), UTF_8))
         .contains("COMMITTED, rewrites: 1", "3 Boston");
     assertThat(example.waitFor()).isZero();
+  }
+
+  private static String[] readJvmOptions(int nodeId) {
+    LocalNode node = LocalCluster.open(CLUSTER.resolvePath("cluster")).getNode(nodeId);
+    return node.findProcess().orElseThrow().info().arguments().orElseThrow();
   }
 }

@@ -2,16 +2,34 @@ package dev.fdrepair.distribution.cli;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import dev.fdrepair.cli.file.TemporaryDirectory;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import org.junit.jupiter.api.extension.AfterAllCallback;
+import org.junit.jupiter.api.extension.BeforeAllCallback;
+import org.junit.jupiter.api.extension.ExtensionContext;
 
-/** Runs commands against the local cluster in DIR/cluster, where DIR is {@code directory}. */
-record TestCluster(Path directory) {
+/** Runs a local cluster in DIR/cluster for one test class, where DIR is a temporary directory. */
+final class TestCluster implements BeforeAllCallback, AfterAllCallback {
+  private TemporaryDirectory directory;
+
+  @Override
+  public void beforeAll(ExtensionContext context) {
+    directory = new TemporaryDirectory();
+    directory.setBeforeDeletion(() -> runJson("cluster stop"));
+    runJson("cluster start --nodes 3 --memory 384m");
+  }
+
+  @Override
+  public void afterAll(ExtensionContext context) {
+    directory.close();
+  }
+
   @CanIgnoreReturnValue
   CommandResult runCommand(int expectedExitCode, String arguments) {
-    return CommandResult.runCommand(directory, arguments + " --cluster DIR/cluster")
+    return CommandResult.runCommand(directory.getPath(), arguments + " --cluster DIR/cluster")
         .assertExitCode(expectedExitCode);
   }
 
@@ -21,13 +39,13 @@ record TestCluster(Path directory) {
     return runCommand(0, arguments + " --json").parseJson();
   }
 
-  void start() {
-    runJson("cluster start --nodes 3 --memory 384m");
+  Path resolvePath(String name) {
+    return directory.getPath().resolve(name);
   }
 
   void writeFile(String name, String content) throws IOException {
-    Files.createDirectories(directory.resolve(name).getParent());
-    Files.writeString(directory.resolve(name), content);
+    Files.createDirectories(resolvePath(name).getParent());
+    Files.writeString(resolvePath(name), content);
   }
 
   void createTable(String table, String csv, String rules) throws IOException {
@@ -40,6 +58,6 @@ record TestCluster(Path directory) {
   /** Runs {@code export} or {@code log}, and returns the sorted lines below the header. */
   List<String> readOutput(String arguments) throws IOException {
     runJson(arguments + " --output DIR/output.csv");
-    return Files.readAllLines(directory.resolve("output.csv")).stream().skip(1).sorted().toList();
+    return Files.readAllLines(resolvePath("output.csv")).stream().skip(1).sorted().toList();
   }
 }

@@ -42,7 +42,7 @@ record CatalogEntry(long oid, RelationName name, List<Field> fields, List<String
               FIRST_TABLE_OID + table.getTableId(),
               RelationName.ofTable(table.getName()),
               columns.getFields(),
-              columns.getNames(columns.getSchema().keyColumns())));
+              columns.getSchema().getKeyNames()));
     }
     return entries;
   }

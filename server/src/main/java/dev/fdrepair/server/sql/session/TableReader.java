@@ -99,7 +99,7 @@ record TableReader(Transaction transaction, OpenTable table) implements Relation
   }
 
   private Filter matchKey(Key key) {
-    List<String> names = getColumns().getNames(getColumns().getSchema().keyColumns());
+    List<String> names = getColumns().getSchema().getKeyNames();
     return Filter.allOf(
         Streams.zip(names.stream(), key.values().stream().map(Value::toString), Filter::equalTo)
             .toList());

@@ -52,7 +52,7 @@ public record ChangeByKeyStatement(
   }
 
   private static SqlException createMissingKeyError(RowChange.Kind kind, Columns columns) {
-    List<String> keyNames = columns.getNames(columns.getSchema().keyColumns());
+    List<String> keyNames = columns.getSchema().getKeyNames();
     return SqlException.ofUnsupported(
         kind + " without the primary key",
         "WHERE must give %s with = or IN, for at most %d rows"

@@ -1,4 +1,4 @@
-package dev.fdrepair.cli.cluster;
+package dev.fdrepair.cli.process;
 
 import static java.lang.foreign.ValueLayout.ADDRESS;
 import static java.lang.foreign.ValueLayout.JAVA_INT;
