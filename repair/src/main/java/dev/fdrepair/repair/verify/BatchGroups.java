@@ -1,160 +1,186 @@
 package dev.fdrepair.repair.verify;
 
-import com.google.errorprone.annotations.CanIgnoreReturnValue;
-import dev.fdrepair.core.Hashes;
-import dev.fdrepair.core.Value;
-import dev.fdrepair.core.rules.Condition;
-import dev.fdrepair.core.rules.Rule;
-import dev.fdrepair.core.rules.RuleSet;
 import dev.fdrepair.core.table.ColumnVector;
 import dev.fdrepair.core.table.RowBatch;
-import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntArrays;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
-import java.util.Arrays;
 import java.util.BitSet;
+import java.util.Comparator;
 import java.util.List;
-import java.util.Set;
-import java.util.function.Predicate;
-import java.util.stream.Collectors;
 
 /**
- * The groups of one batch under one rule, found on dictionary codes. Groups are numbered in the
- * order of their first rows. One thread owns an instance.
+ * Groups the rows of one batch after another on their dictionary codes, in reused arrays. An
+ * <em>index</em> is a position in the list of scanned rows, and a group is identified by the index
+ * of its first row. One thread at a time uses an instance.
  */
 final class BatchGroups {
-  private static final long HASH_SEED = 0x5EED;
   private static final int ABSENT = -1;
-  private static final long MAX_DENSE_SLOTS_PER_ROW = 2;
 
-  private final RowBatch batch;
-  private final int[] codes;
+  /** With fewer rows than one in this many, their codes are gathered instead of read in bulk. */
+  private static final int MIN_SPARSE_ROW_DISTANCE = 4;
 
-  private final int[] rows;
-  private final int[] groupsOfRows;
-  private final IntArrayList firstRows = new IntArrayList();
+  private int[] rows = {};
+  private int[] codes = {};
+  private int[] firstIndexes = {};
+  private int[] firstIndexesByCode = {};
 
-  BatchGroups(RowBatch batch, RuleSet ruleSet, Rule rule) {
-    this.batch = batch;
-    codes = new int[batch.getRowCount()];
+  // By the index of a group's first row. A rejected group has a row count of 0.
+  private int[] rowCounts = {};
+  private int[] differingRowCounts = {};
+  private int[] differingDependents = {};
 
-    var excludedRows = (BitSet) batch.getDeletedRows().clone();
-    for (Condition condition : rule.conditions()) {
-      ColumnVector vector = readCodes(condition.column());
-      excludeRows(findCodes(vector, value -> !value.equals(condition.value())), excludedRows);
+  private int[] groups = {};
+  private final BitSet differingIndexes = new BitSet();
+  private boolean isSparse;
+  private int indexCount;
+  private int groupCount;
+
+  /** Groups all rows but {@code excludedRows}, and compares each with its group's first row. */
+  void groupRows(RowBatch batch, BitSet excludedRows, TupleLayout layout) {
+    selectRows(batch.getRowCount(), excludedRows);
+    BitSet excludedIndexes = isSparse ? new BitSet() : excludedRows;
+    Scope scope = layout.scope();
+    List<ColumnVector> groupingColumns =
+        scope.filters().stream()
+            .map(filter -> batch.getColumn(filter.column()))
+            .sorted(Comparator.comparingInt(ColumnVector::getDictionarySize).reversed())
+            .toList();
+    groupByColumn(groupingColumns.getFirst(), excludedIndexes);
+    groupingColumns.stream().skip(1).forEach(this::splitGroups);
+    listGroups(excludedIndexes);
+    scope.filters().forEach(filter -> filterGroups(batch.getColumn(filter.column()), filter));
+
+    differingIndexes.clear();
+    int keyCount = scope.getKeyColumns().size();
+    for (int i = 0; keyCount + i < layout.columns().size(); i++) {
+      int dependentBit = i < scope.rules().size() ? 1 << i : 0;
+      markDifferences(batch.getColumn(layout.columns().get(keyCount + i)), dependentBit);
     }
-    for (int column : rule.determinant()) {
-      ColumnVector vector = readCodes(column);
-      Set<Value> ignoredValues =
-          ruleSet.ignoredValues().stream()
-              .filter(ignored -> ignored.column() == column)
-              .map(Condition::value)
-              .collect(Collectors.toSet());
-      excludeRows(
-          ignoredValues.isEmpty() ? new BitSet() : findCodes(vector, ignoredValues::contains),
-          excludedRows);
-    }
-    rows = listOtherRows(excludedRows);
-    groupsOfRows = new int[rows.length];
-    rule.determinant().forEach(this::splitGroups);
+    differingIndexes.stream().forEach(index -> differingRowCounts[firstIndexes[index]]++);
   }
 
-  int[] getFirstRows() {
-    return firstRows.toIntArray();
+  int getGroupCount() {
+    return groupCount;
   }
 
-  /** Returns the high half of each group's key hash. */
-  int[] hashKeys(List<Integer> keyColumns) {
-    int groupCount = firstRows.size();
-    long[] keyHashes = new long[groupCount];
-    long[] valueHashes = new long[groupCount];
-    for (int column : keyColumns) {
-      batch.getColumn(column).gatherCodes(firstRows.elements(), groupCount, codes);
-      batch.getColumn(column).hashCodes(HASH_SEED, codes, groupCount, valueHashes);
-      for (int group = 0; group < groupCount; group++) {
-        keyHashes[group] = Hashes.combineHashes(keyHashes[group], valueHashes[group]);
-      }
-    }
-    return Arrays.stream(keyHashes).mapToInt(hash -> (int) (hash >>> Integer.SIZE)).toArray();
+  int getFirstRow(int groupNumber) {
+    return rows[groups[groupNumber]];
   }
 
-  /** Returns the number of rows of each group. */
-  int[] countRows() {
-    int[] rowCounts = new int[firstRows.size()];
-    for (int group : groupsOfRows) {
-      rowCounts[group]++;
-    }
-    return rowCounts;
+  void copyCounts(int groupNumber, GroupRecord record) {
+    int group = groups[groupNumber];
+    record.rowCount = rowCounts[group];
+    record.matchingRowCount = record.rowCount - differingRowCounts[group];
+    record.differingDependents = differingDependents[group];
   }
 
-  /** Returns the groups whose rows differ in {@code column}. */
-  BitSet findMixedGroups(int column) {
-    readCodes(column);
-    int[] firstCodes = new int[firstRows.size()];
-    for (int group = 0; group < firstCodes.length; group++) {
-      firstCodes[group] = codes[firstRows.getInt(group)];
-    }
-    var mixedGroups = new BitSet();
-    for (int i = 0; i < rows.length; i++) {
-      if (codes[rows[i]] != firstCodes[groupsOfRows[i]]) {
-        mixedGroups.set(groupsOfRows[i]);
-      }
-    }
-    return mixedGroups;
-  }
-
-  @CanIgnoreReturnValue
-  private ColumnVector readCodes(int column) {
-    ColumnVector vector = batch.getColumn(column);
-    vector.readCodes(0, codes.length, codes);
-    return vector;
-  }
-
-  private static BitSet findCodes(ColumnVector vector, Predicate<Value> predicate) {
-    var matchingCodes = new BitSet();
-    for (int code = 0; code < vector.getDictionarySize(); code++) {
-      Value value = vector.decodeValue(code);
-      matchingCodes.set(code, value != null && predicate.test(value));
-    }
-    return matchingCodes;
-  }
-
-  /** Excludes the rows whose current code is NULL or one of {@code excludedCodes}. */
-  private void excludeRows(BitSet excludedCodes, BitSet excludedRows) {
-    for (int row = 0; row < codes.length; row++) {
-      if (codes[row] == ColumnVector.NULL_CODE || excludedCodes.get(codes[row])) {
-        excludedRows.set(row);
+  /** Adds the rows that are in a group and equal its first row in all columns of the layout. */
+  void collectMatchingRows(BitSet matchingRows) {
+    for (int i = 0; i < indexCount; i++) {
+      if (rowCounts[firstIndexes[i]] > 0 && !differingIndexes.get(i)) {
+        matchingRows.set(rows[i]);
       }
     }
   }
 
-  private int[] listOtherRows(BitSet excludedRows) {
-    int[] otherRows = new int[codes.length - excludedRows.cardinality()];
+  private void selectRows(int rowCount, BitSet excludedRows) {
+    int includedCount = rowCount - excludedRows.cardinality();
+    isSparse = includedCount < rowCount / MIN_SPARSE_ROW_DISTANCE;
+    indexCount = isSparse ? includedCount : rowCount;
+    if (indexCount > rows.length) {
+      rows = new int[indexCount];
+      codes = new int[indexCount];
+      firstIndexes = new int[indexCount];
+      rowCounts = new int[indexCount];
+      differingRowCounts = new int[indexCount];
+      differingDependents = new int[indexCount];
+      groups = new int[indexCount];
+    }
     int row = -1;
-    for (int i = 0; i < otherRows.length; i++) {
-      row = excludedRows.nextClearBit(row + 1);
-      otherRows[i] = row;
+    for (int i = 0; i < indexCount; i++) {
+      row = isSparse ? excludedRows.nextClearBit(row + 1) : i;
+      rows[i] = row;
     }
-    return otherRows;
   }
 
-  /** Refines the groups by one more key column. */
-  private void splitGroups(int column) {
-    long dictionarySize = readCodes(column).getDictionarySize();
-    long pairCount = Math.max(1, firstRows.size()) * dictionarySize;
-    boolean isDense = pairCount <= MAX_DENSE_SLOTS_PER_ROW * codes.length;
-    int[] groupsBySlot = new int[isDense ? (int) pairCount : rows.length];
-    Arrays.fill(groupsBySlot, ABSENT);
-    var slotsByPair = new Long2IntOpenHashMap(isDense ? 0 : rows.length);
-    firstRows.clear();
-    firstRows.ensureCapacity((int) Math.min(pairCount, rows.length));
-    for (int i = 0; i < rows.length; i++) {
-      long pair = groupsOfRows[i] * dictionarySize + codes[rows[i]];
-      int slot = isDense ? (int) pair : slotsByPair.mergeInt(pair, i, Math::min);
-      if (groupsBySlot[slot] == ABSENT) {
-        groupsBySlot[slot] = firstRows.size();
-        firstRows.add(rows[i]);
+  private void readCodes(ColumnVector column) {
+    if (isSparse) {
+      column.gatherCodes(rows, indexCount, codes);
+    } else {
+      column.readCodes(0, indexCount, codes);
+    }
+  }
+
+  /** Excluded rows count as NULL, so they share a group only with rows that a filter rejects. */
+  private void groupByColumn(ColumnVector column, BitSet excludedIndexes) {
+    readCodes(column);
+    excludedIndexes.stream().forEach(index -> codes[index] = ColumnVector.NULL_CODE);
+    firstIndexesByCode = IntArrays.ensureCapacity(firstIndexesByCode, column.getDictionarySize());
+    for (int i = indexCount - 1; i >= 0; i--) {
+      firstIndexesByCode[codes[i]] = i;
+    }
+    for (int i = 0; i < indexCount; i++) {
+      firstIndexes[i] = firstIndexesByCode[codes[i]];
+    }
+  }
+
+  /** Moves the rows that differ from their group's first row in {@code column} to new groups. */
+  private void splitGroups(ColumnVector column) {
+    readCodes(column);
+    var newGroups = new Long2IntOpenHashMap(0, Long2IntOpenHashMap.VERY_FAST_LOAD_FACTOR);
+    newGroups.defaultReturnValue(ABSENT);
+    for (int i = 0; i < indexCount; i++) {
+      if (codes[i] != codes[firstIndexes[i]]) {
+        int group = newGroups.putIfAbsent(((long) firstIndexes[i] << Integer.SIZE) | codes[i], i);
+        firstIndexes[i] = group == ABSENT ? i : group;
       }
-      groupsOfRows[i] = groupsBySlot[slot];
+    }
+  }
+
+  private void listGroups(BitSet excludedIndexes) {
+    groupCount = 0;
+    for (int i = 0; i < indexCount; i++) {
+      if (firstIndexes[i] == i) {
+        groups[groupCount++] = i;
+        rowCounts[i] = 0;
+        differingRowCounts[i] = 0;
+        differingDependents[i] = 0;
+      }
+      rowCounts[firstIndexes[i]]++;
+    }
+    excludedIndexes.stream().forEach(index -> rowCounts[index] = 0);
+  }
+
+  private void filterGroups(ColumnVector column, Scope.Filter filter) {
+    var testedCodes = new BitSet();
+    var rejectedCodes = new BitSet();
+    testedCodes.set(ColumnVector.NULL_CODE);
+    rejectedCodes.set(ColumnVector.NULL_CODE);
+    int acceptedCount = 0;
+    for (int i = 0; i < groupCount; i++) {
+      int group = groups[i];
+      int code = column.getCode(rows[group]);
+      if (!filter.values().isEmpty() && !testedCodes.get(code)) {
+        testedCodes.set(code);
+        rejectedCodes.set(
+            code, filter.values().contains(column.decodeValue(code)) != filter.acceptsListed());
+      }
+      if (rejectedCodes.get(code)) {
+        rowCounts[group] = 0;
+      } else if (rowCounts[group] > 0) {
+        groups[acceptedCount++] = group;
+      }
+    }
+    groupCount = acceptedCount;
+  }
+
+  private void markDifferences(ColumnVector column, int dependentBit) {
+    readCodes(column);
+    for (int i = 0; i < indexCount; i++) {
+      if (codes[i] != codes[firstIndexes[i]]) {
+        differingDependents[firstIndexes[i]] |= dependentBit;
+        differingIndexes.set(i);
+      }
     }
   }
 }

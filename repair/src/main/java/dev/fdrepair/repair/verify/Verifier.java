@@ -1,35 +1,48 @@
 package dev.fdrepair.repair.verify;
 
 import dev.fdrepair.core.exchange.Exchange;
+import dev.fdrepair.core.table.RowBatch;
 import dev.fdrepair.repair.WorkerContext;
 import java.util.ArrayList;
-import java.util.Collections;
+import java.util.BitSet;
 import java.util.List;
-import java.util.concurrent.atomic.AtomicLongArray;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
-/**
- * Counts every rule's violating groups. Each batch sends one record per group to the key's hash
- * owner, so a group of any size is a few records. The keys of a determinant are processed in as
- * many hash ranges as the memory budget requires. Every worker calls it, from one task.
- */
+/** Counts every rule's violating groups. Every worker calls it, from one task. */
 public final class Verifier {
-  /** A range is on the heap as chunks, as sent and as received messages, and in work buffers. */
-  private static final int COPIES_PER_RANGE = 4;
+  private static final long MAX_ROUND_BYTES = 64L << 20;
 
-  private static final long MAX_RANGE_BYTES = 256L << 20;
+  /** A round is on the heap in growing buffers, as sent messages and as received messages. */
+  private static final double ROUND_BUDGET_SHARE = 0.05;
+
+  /** The share of the budget for all group tables. */
+  private static final double TABLE_BUDGET_SHARE = 0.75;
+
+  /** The share for a root's tables, which stay on the heap beside those of a derived scope. */
+  private static final double ROOT_BUDGET_SHARE = 0.6;
 
   private final WorkerContext context;
   private final Exchange exchange;
-
-  /** For each rule, the violating groups that this worker owns and then their rows. */
-  private final AtomicLongArray counts;
+  private final long budgetBytes;
+  private final ScopePlanner planner;
+  private final List<CellCodec> codecs;
+  private final RecordSender sender;
+  private final ViolationCounts counts;
+  private final List<BitSet> deletedRows;
 
   private Verifier(WorkerContext context) {
     this.context = context;
     exchange = context.exchange();
-    counts = new AtomicLongArray(2 * context.rules().rules().size());
+    budgetBytes = exchange.reduceLongs(new long[] {context.memoryBudgetBytes()}, Math::min)[0];
+    List<Scope> scopes = Scope.createScopes(context.rules());
+    planner = new ScopePlanner(context, scopes);
+    List<Integer> largeScopeColumns =
+        planner.getPendingScopes().stream().flatMap(Scope::streamColumns).distinct().toList();
+    codecs = SharedDictionaries.createCodecs(context, largeScopeColumns, budgetBytes);
+    long roundBytes = Math.min(MAX_ROUND_BYTES, getBudgetBytes(ROUND_BUDGET_SHARE));
+    sender = new RecordSender(context.scheduler(), exchange.getWorkerCount(), roundBytes);
+    counts = new ViolationCounts(scopes);
+    deletedRows = context.batches().stream().map(RowBatch::getDeletedRows).toList();
   }
 
   /** Returns one entry per rule, in rule order, equal on all workers. */
@@ -39,69 +52,116 @@ public final class Verifier {
   }
 
   private List<RuleViolations> verifyRules() {
-    List<GroupScanner> scanners = GroupScanner.createScanners(context.rules());
-    long[] maxByteCounts =
-        exchange.reduceLongs(scanners.stream().mapToLong(this::estimateBytes).toArray(), Math::max);
-    long budget = exchange.reduceLongs(new long[] {context.memoryBudgetBytes()}, Math::min)[0];
-    long rangeBytes = Math.clamp(budget / COPIES_PER_RANGE, 1, MAX_RANGE_BYTES);
-    for (int i = 0; i < scanners.size(); i++) {
-      int rangeCount = Math.toIntExact(Math.ceilDiv(maxByteCounts[i], rangeBytes));
-      verifyDeterminant(scanners.get(i), rangeCount);
+    checkSmallScopes();
+    while (!planner.getPendingScopes().isEmpty()) {
+      Scope root = planner.selectRoot();
+      List<Scope> derivedScopes = planner.findDerivedScopes(root);
+      if (!derivedScopes.isEmpty() && tryCheckTogether(root, derivedScopes)) {
+        derivedScopes.forEach(planner::markChecked);
+      } else {
+        TupleLayout layout = TupleLayout.create(root, List.of(), codecs::get);
+        checkRecords(createBatchSources(layout, deletedRows), getBudgetBytes(TABLE_BUDGET_SHARE));
+      }
+      planner.markChecked(root);
     }
-    long[] totals =
-        exchange.sumLongs(IntStream.range(0, counts.length()).mapToLong(counts::get).toArray());
-    return context.rules().rules().stream()
-        .map(rule ->
-            new RuleViolations(
-                rule.index(), totals[2 * rule.index()], totals[2 * rule.index() + 1]))
-        .toList();
+    return counts.sumCounts(exchange);
   }
 
-  private long estimateBytes(GroupScanner scanner) {
-    return context.batches().stream().mapToLong(scanner::estimateBytes).sum();
+  /** They share their rounds. Their cells rarely repeat, so a dictionary would only cost time. */
+  private void checkSmallScopes() {
+    List<RecordSource> sources = new ArrayList<>();
+    for (Scope scope : planner.getSmallScopes()) {
+      TupleLayout layout = TupleLayout.create(scope, List.of(), _ -> CellCodec.WITHOUT_DICTIONARY);
+      sources.addAll(createBatchSources(layout, deletedRows));
+    }
+    checkRecords(sources, getBudgetBytes(TABLE_BUDGET_SHARE));
   }
 
-  private void verifyDeterminant(GroupScanner scanner, int rangeCount) {
-    var encoders = new RecordEncoder[context.batches().size()];
-    context
-        .scheduler()
-        .runInParallel(
-            encoders.length, i -> encoders[i] = scanner.scanBatch(context.batches().get(i)));
-    for (int index = 0; index < rangeCount; index++) {
-      var range = new KeyRange(index, rangeCount, exchange.getWorkerCount());
-      compareRecords(scanner, exchange.exchangeAll(encodeMessages(encoders, range)));
+  /** Returns false, and counts nothing, if the root's distinct tuples exceed a worker's budget. */
+  private boolean tryCheckTogether(Scope root, List<Scope> derivedScopes) {
+    TupleLayout rootLayout = TupleLayout.create(root, derivedScopes, codecs::get);
+    List<BitSet> skippedRows = deletedRows.stream().map(rows -> (BitSet) rows.clone()).toList();
+    sender.setSources(createRootSources(rootLayout, skippedRows));
+    var rootGroups = new OwnedGroups(PartitionRange.ALL, true, getBudgetBytes(ROOT_BUDGET_SHARE));
+    for (boolean hasMore = true; hasMore; ) {
+      hasMore = exchangeRecords(rootGroups);
+      if (!rootGroups.getRange().equals(PartitionRange.ALL)) {
+        return false;
+      }
+    }
+    countViolations(rootGroups);
+    long rootBytes = Math.min(rootGroups.getHeapBytes(), getBudgetBytes(ROOT_BUDGET_SHARE));
+    for (Scope scope : derivedScopes) {
+      TupleLayout layout = TupleLayout.create(scope, List.of(), codecs::get);
+      List<RecordSource> sources = createBatchSources(layout, skippedRows);
+      for (GroupTable table : rootGroups.getTables()) {
+        if (table.getGroupCount() > 0) {
+          sources.add(_ -> new ProjectionCursor(table, rootLayout, layout));
+        }
+      }
+      checkRecords(sources, getBudgetBytes(TABLE_BUDGET_SHARE) - rootBytes);
+    }
+    return true;
+  }
+
+  /** Returns a mutable list with one source per batch. */
+  private List<RecordSource> createBatchSources(TupleLayout layout, List<BitSet> excludedRows) {
+    List<RecordSource> sources = new ArrayList<>();
+    for (int i = 0; i < excludedRows.size(); i++) {
+      RowBatch batch = context.batches().get(i);
+      BitSet rows = excludedRows.get(i);
+      sources.add(groups -> {
+        groups.groupRows(batch, rows, layout);
+        return new BatchCursor(batch, layout, groups);
+      });
+    }
+    return sources;
+  }
+
+  /** Each source adds the rows that its tuples represent to its batch's {@code skippedRows}. */
+  private List<RecordSource> createRootSources(TupleLayout layout, List<BitSet> skippedRows) {
+    List<RecordSource> sources = new ArrayList<>();
+    for (RecordSource batchSource : createBatchSources(layout, deletedRows)) {
+      BitSet rows = skippedRows.get(sources.size());
+      sources.add(groups -> {
+        RecordSource.Cursor cursor = batchSource.openCursor(groups);
+        groups.collectMatchingRows(rows);
+        return cursor;
+      });
+    }
+    return sources;
+  }
+
+  /** Reads {@code sources} once for each range of partitions that fits in {@code maxHeapBytes}. */
+  private void checkRecords(List<RecordSource> sources, long maxHeapBytes) {
+    PartitionRange range = PartitionRange.ALL;
+    while (range.getSize() > 0) {
+      sender.setSources(sources);
+      var groups = new OwnedGroups(range, false, maxHeapBytes);
+      for (boolean hasMore = true; hasMore; ) {
+        hasMore = exchangeRecords(groups);
+      }
+      countViolations(groups);
+      range = groups.getRange().getNextRange();
     }
   }
 
-  private void compareRecords(GroupScanner scanner, byte[][] messages) {
-    context
-        .scheduler()
-        .runInParallel(
-            KeyRange.PARTITION_COUNT,
-            partition -> {
-              var comparison =
-                  new GroupComparison(
-                      Stream.of(messages)
-                          .map(message -> Chunk.findPartition(message, partition))
-                          .toList());
-              for (RuleViolations violations : comparison.countViolations(scanner.getRules())) {
-                counts.addAndGet(2 * violations.ruleIndex(), violations.groupCount());
-                counts.addAndGet(2 * violations.ruleIndex() + 1, violations.rowCount());
-              }
-            });
+  /** Runs one round, and returns whether any worker has more records. */
+  private boolean exchangeRecords(OwnedGroups groups) {
+    List<RoundMessage> messages =
+        Stream.of(exchange.exchangeAll(sender.encodeRound(groups.findFittingRange())))
+            .map(RoundMessage::new)
+            .toList();
+    groups.addMessages(messages, context.scheduler());
+    return messages.stream().anyMatch(message -> message.getStatus().hasMore());
   }
 
-  private byte[][] encodeMessages(RecordEncoder[] encoders, KeyRange range) {
-    List<List<Chunk>> chunksByBatch =
-        new ArrayList<>(Collections.nCopies(encoders.length, List.of()));
-    context
-        .scheduler()
-        .runInParallel(encoders.length, i -> chunksByBatch.set(i, encoders[i].encodeRange(range)));
-    var messages = new byte[exchange.getWorkerCount()][];
-    context
-        .scheduler()
-        .runInParallel(
-            messages.length, owner -> messages[owner] = Chunk.encodeMessage(chunksByBatch, owner));
-    return messages;
+  private void countViolations(OwnedGroups groups) {
+    List<GroupTable> tables = groups.getTables();
+    context.scheduler().runInParallel(tables.size(), i -> counts.addTable(tables.get(i)));
+  }
+
+  private long getBudgetBytes(double share) {
+    return (long) (share * budgetBytes);
   }
 }

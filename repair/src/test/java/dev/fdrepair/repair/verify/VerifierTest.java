@@ -1,0 +1,167 @@
+package dev.fdrepair.repair.verify;
+
+import static java.util.stream.Collectors.groupingBy;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.fdrepair.core.Schema;
+import dev.fdrepair.core.Value;
+import dev.fdrepair.core.env.Environment;
+import dev.fdrepair.core.env.Scheduler;
+import dev.fdrepair.core.rules.Condition;
+import dev.fdrepair.core.rules.Rule;
+import dev.fdrepair.core.rules.RuleSet;
+import dev.fdrepair.core.rules.RulesParser;
+import dev.fdrepair.core.table.RowBatch;
+import dev.fdrepair.repair.WorkerContext;
+import dev.fdrepair.repair.local.HeapRowBatch;
+import dev.fdrepair.repair.local.InMemoryCluster;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+/** Compares the verifier with a naive count, on tables whose keys determine each other. */
+class VerifierTest {
+  private static final Schema SCHEMA =
+      Schema.of(
+          List.of("id", "order", "customer", "email", "address", "kind", "zone"),
+          List.of("id"),
+          List.of());
+  private static final RuleSet RULES =
+      RulesParser.parseRules(
+          "rules",
+          """
+          order -> customer, kind
+          customer -> email, address
+          email -> customer
+          address -> zone
+          address, kind -> customer
+          customer -> zone where kind = 'K1'
+          zone -> kind
+          ignore address = 'A00000000'
+          """,
+          SCHEMA);
+  private static final int BATCHES_PER_WORKER = 3;
+
+  private final List<Value[]> liveRows = new ArrayList<>();
+
+  @Test
+  void countsEqualThoseOfANaiveScanUnderAnyMemoryBudget() {
+    try (Scheduler scheduler = Environment.createReal().scheduler()) {
+      for (int seed = 0; seed < 24; seed++) {
+        var random = new SplittableRandom(seed);
+        int workerCount = 1 + seed % 3;
+        long budgetBytes = 1L << (16 + seed % 8);
+        double errorRate = random.nextBoolean() ? 0.002 : 0.1;
+        liveRows.clear();
+        List<List<RowBatch>> batches =
+            Stream.generate(() -> createBatches(random, errorRate)).limit(workerCount).toList();
+
+        List<List<RuleViolations>> results =
+            new InMemoryCluster(scheduler, workerCount)
+                .runJob(exchange ->
+                    Verifier.verifyTable(
+                        new WorkerContext(
+                            SCHEMA,
+                            RULES,
+                            batches.get(exchange.getWorkerIndex()),
+                            exchange,
+                            scheduler,
+                            budgetBytes,
+                            _ -> {})));
+
+        assertThat(results)
+            .as("seed %d", seed)
+            .containsOnly(RULES.rules().stream().map(this::countViolations).toList());
+      }
+    }
+  }
+
+  @Test
+  void differentValuesHaveDifferentSelfDelimitingEncodings() {
+    List<Value> dictionary = IntStream.range(0, 10_000).mapToObj(i -> Value.of("V" + i)).toList();
+    Stream<Value> literals =
+        IntStream.range(0, 70)
+            .boxed()
+            .flatMap(length -> Stream.of("", "1", ":", "@").map(end -> "0".repeat(length) + end))
+            .map(Value::of);
+    var codec = new CellCodec(dictionary);
+
+    List<byte[]> cells =
+        Stream.concat(dictionary.stream(), literals).map(codec::encodeValue).toList();
+
+    assertThat(cells.stream().map(Value::wrap).distinct()).hasSameSizeAs(cells);
+    assertThat(cells)
+        .allMatch(cell -> CellCodec.skipCell(cell, 0) == cell.length && !CellCodec.isNull(cell, 0));
+  }
+
+  private List<RowBatch> createBatches(SplittableRandom random, double errorRate) {
+    List<RowBatch> batches = new ArrayList<>();
+    for (int i = 0; i < BATCHES_PER_WORKER; i++) {
+      List<Value[]> rows =
+          Stream.generate(() -> createRow(random, errorRate)).limit(random.nextInt(400)).toList();
+      double deletedShare = random.nextInt(4) == 0 ? 0.9 : 0.05;
+      var deletedRows = new BitSet();
+      for (int row = 0; row < rows.size(); row++) {
+        if (random.nextDouble() < deletedShare) {
+          deletedRows.set(row);
+        } else {
+          liveRows.add(rows.get(row));
+        }
+      }
+      batches.add(HeapRowBatch.of(SCHEMA.getColumnCount(), rows).withDeletedRows(deletedRows));
+    }
+    return batches;
+  }
+
+  /** A wrong cell is NULL or another row's. */
+  private static Value[] createRow(SplittableRandom random, double errorRate) {
+    Value[] row = createCleanRow(random);
+    for (int column = 1; column < row.length; column++) {
+      if (random.nextDouble() < errorRate) {
+        row[column] = random.nextBoolean() ? null : createCleanRow(random)[column];
+      }
+    }
+    return row;
+  }
+
+  private static Value[] createCleanRow(SplittableRandom random) {
+    int order = random.nextInt(600);
+    int customer = order / 2;
+    int address = order / 4;
+    return Stream.of(
+            "I" + random.nextLong(),
+            "O" + order,
+            "C" + customer,
+            "e".repeat(customer % 70) + customer,
+            "A%08d".formatted(address),
+            "K" + order % 3,
+            "Z" + address % 7)
+        .map(Value::of)
+        .toArray(Value[]::new);
+  }
+
+  private RuleViolations countViolations(Rule rule) {
+    List<List<Value[]>> groups =
+        liveRows.stream()
+            .filter(row -> isInGroup(row, rule))
+            .collect(groupingBy(row -> rule.determinant().stream().map(i -> row[i]).toList()))
+            .values()
+            .stream()
+            .filter(rows -> rows.stream().map(row -> row[rule.dependent()]).distinct().count() > 1)
+            .toList();
+    return new RuleViolations(
+        rule.index(), groups.size(), groups.stream().mapToLong(List::size).sum());
+  }
+
+  private static boolean isInGroup(Value[] row, Rule rule) {
+    return rule.conditions().stream()
+            .allMatch(condition -> condition.value().equals(row[condition.column()]))
+        && rule.determinant().stream()
+            .noneMatch(
+                i -> row[i] == null || RULES.ignoredValues().contains(new Condition(i, row[i])));
+  }
+}
