@@ -24,6 +24,7 @@ import picocli.CommandLine.Option;
     description = "Time one full pass over a generated table under load, and check the result.",
     subcommands = {
       AuditCommand.class,
+      ClientCommand.class,
       QualityCommand.class,
       ChurnCommand.class,
       EngineBenchmarks.class

@@ -24,6 +24,7 @@ public final class DemoCommand implements PluginCommand {
     bench.workload.rowCount = ROW_COUNT;
     bench.job.readRate = REQUESTS_PER_SECOND;
     bench.job.writeRate = REQUESTS_PER_SECOND;
+    bench.job.warmupTime = Duration.ofSeconds(1);
     bench.job.idleTime = Duration.ofSeconds(1);
     return bench.call();
   }

@@ -22,10 +22,22 @@ final class JobOptions {
   int readRate = 2_000;
 
   @Option(
+      names = "--clients",
+      paramLabel = "N",
+      description =
+          "The processes that share the requests: this one, and N - 1 of `bench client`. Default: 1.")
+  int clientCount = 1;
+
+  @Option(
+      names = "--warmup-time",
+      paramLabel = "D",
+      description = "How long requests run before any latency is measured. Default: 5s.")
+  Duration warmupTime = Duration.ofSeconds(5);
+
+  @Option(
       names = "--idle-time",
       paramLabel = "D",
-      description =
-          "How long requests warm up, and then how long their idle latency is measured. Default: 5s.")
+      description = "How long the latency without a pass is measured. Default: 5s.")
   Duration idleTime = Duration.ofSeconds(5);
 
   @Option(

@@ -1,5 +1,7 @@
 package dev.fdrepair.bench.job;
 
+import com.google.common.io.BaseEncoding;
+import java.nio.ByteBuffer;
 import java.util.concurrent.TimeUnit;
 import org.HdrHistogram.Histogram;
 
@@ -15,11 +17,26 @@ final class LatencyWindow {
   record Summary(
       long requests, long failures, double p50Ms, double p99Ms, double p999Ms, double maxMs) {}
 
+  /** A window in the form in which it travels between processes. */
+  record Encoded(String base64Histogram, long failureCount) {}
+
   synchronized void recordRequest(long latencyNanos, boolean hasFailed) {
     micros.recordValue(TimeUnit.NANOSECONDS.toMicros(latencyNanos));
     if (hasFailed) {
       failureCount++;
     }
+  }
+
+  synchronized Encoded encodeRequests() {
+    ByteBuffer buffer = ByteBuffer.allocate(micros.getNeededByteBufferCapacity());
+    int length = micros.encodeIntoByteBuffer(buffer);
+    return new Encoded(BaseEncoding.base64().encode(buffer.array(), 0, length), failureCount);
+  }
+
+  synchronized void addRequests(Encoded other) {
+    ByteBuffer buffer = ByteBuffer.wrap(BaseEncoding.base64().decode(other.base64Histogram()));
+    micros.add(Histogram.decodeFromByteBuffer(buffer, 0));
+    failureCount += other.failureCount();
   }
 
   synchronized Summary getSummary() {

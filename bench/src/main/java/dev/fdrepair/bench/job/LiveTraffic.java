@@ -15,6 +15,8 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
+import java.util.function.LongPredicate;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -47,8 +49,9 @@ final class LiveTraffic {
     return table.getAsync(getKey(drawRowId()), List.of()).thenApply(Optional::orElseThrow);
   }
 
-  CompletableFuture<?> sendWrite() {
-    long rowId = drawRowId();
+  CompletableFuture<?> sendWrite(LongPredicate isWritableRow) {
+    long rowId =
+        LongStream.generate(this::drawRowId).filter(isWritableRow).findFirst().orElseThrow();
     int column = drawColumn();
     return writeCell(rowId, column, workload.getDirtyRow(rowId)[column]);
   }

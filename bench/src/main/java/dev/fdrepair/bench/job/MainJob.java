@@ -17,9 +17,7 @@ import dev.fdrepair.core.FdRepairException;
 import dev.fdrepair.core.env.Scheduler;
 import dev.fdrepair.workload.Workload;
 import java.util.ArrayList;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.stream.IntStream;
 
 /** Loads a generated table, repairs it under live traffic, and checks the result. */
@@ -46,6 +44,11 @@ final class MainJob {
 
   /** Runs the job on a cluster with {@code coreCount} cores, or throws ABORTED if a pass aborts. */
   JobReport runJob(int coreCount) {
+    if (options.clientCount < 1) {
+      throw new FdRepairException(
+          ErrorCode.INVALID_INPUT,
+          "expected --clients of at least 1, but got " + options.clientCount);
+    }
     var loadTime = Stopwatch.createStarted();
     if (!options.skipsLoad) {
       loadTable();
@@ -57,16 +60,29 @@ final class MainJob {
             client.getControllerClient().getShardMap().getNodeCount(),
             coreCount,
             loadTime.elapsed().toMillis() / 1e3);
-    Table table = client.openTable(tableName);
-    var traffic = new LiveTraffic(table, workload);
-    JobReport.Measurement measurement = measurePass(traffic);
+    terminal.printNotice(
+        "Sending %d reads/s and %d writes/s from %s"
+            .formatted(
+                options.readRate,
+                options.writeRate,
+                TerminalText.formatCount(options.clientCount, "client")));
+    var plan =
+        new RequestPlan(
+            tableName, setup.workload(), options.readRate, options.writeRate, options.clientCount);
+    try (var clients = new ClientGroup(client, plan)) {
+      return measureAndCheckPass(setup, clients);
+    }
+  }
+
+  private JobReport measureAndCheckPass(JobReport.Setup setup, ClientGroup clients) {
+    JobReport.Measurement measurement = measurePass(clients);
     terminal.printNotice(PassText.formatPass(measurement.pass()).lines().findFirst().orElseThrow());
     var uncheckedReport = new JobReport(setup, measurement, null);
     if (options.skipsChecks) {
       return uncheckedReport;
     }
     try {
-      return new JobReport(setup, measurement, checkResult(table, traffic, measurement.pass()));
+      return new JobReport(setup, measurement, checkResult(clients, measurement.pass()));
     } catch (FdRepairException failure) {
       uncheckedReport.formatText().lines().forEach(terminal::printNotice);
       throw failure;
@@ -91,34 +107,28 @@ final class MainJob {
     client.getAdminClient().setRules(tableName, workload.getRulesText());
   }
 
-  private JobReport.Measurement measurePass(LiveTraffic traffic) {
-    terminal.printNotice(
-        "Sending %d reads/s and %d writes/s".formatted(options.readRate, options.writeRate));
+  private JobReport.Measurement measurePass(ClientGroup clients) {
     Scheduler scheduler = client.getEnvironment().scheduler();
-    var reads = new OpenLoopDriver(scheduler, options.readRate, traffic::sendRead);
-    var writes = new OpenLoopDriver(scheduler, options.writeRate, traffic::sendWrite);
+    List<Double> warmupSeconds = new ArrayList<>();
+    var passTime = Stopwatch.createUnstarted();
+    Pass pass;
     try {
+      scheduler.sleep(options.warmupTime);
+      clients.startPeriod("idle");
       scheduler.sleep(options.idleTime);
-      Map<String, LatencyWindow> windows = new LinkedHashMap<>();
-      windows.put("idle_reads", reads.startWindow());
-      windows.put("idle_writes", writes.startWindow());
-      scheduler.sleep(options.idleTime);
-      List<Double> warmupSeconds = new ArrayList<>();
       while (warmupSeconds.size() < options.warmupPassCount) {
-        windows.computeIfAbsent("warmup_reads", _ -> reads.startWindow());
-        windows.computeIfAbsent("warmup_writes", _ -> writes.startWindow());
+        clients.startPeriod("warmup");
         warmupSeconds.add(runPass(options.createPassOptions().setDryRun(true)).getSeconds());
       }
-      windows.put("pass_reads", reads.startWindow());
-      windows.put("pass_writes", writes.startWindow());
-      var passTime = Stopwatch.createStarted();
-      Pass pass = runPass(options.createPassOptions());
-      return new JobReport.Measurement(
-          pass, passTime.elapsed().toMillis() / 1e3, warmupSeconds, windows);
+      clients.startPeriod("pass");
+      passTime.start();
+      pass = runPass(options.createPassOptions());
+      passTime.stop();
     } finally {
-      reads.stopAndDrain();
-      writes.stopAndDrain();
+      clients.stopRequests();
     }
+    return new JobReport.Measurement(
+        pass, passTime.elapsed().toMillis() / 1e3, warmupSeconds, clients.mergeWindows());
   }
 
   private Pass runPass(PassOptions.Builder passOptions) {
@@ -134,7 +144,8 @@ final class MainJob {
     return pass;
   }
 
-  private JobReport.Checks checkResult(Table table, LiveTraffic traffic, Pass pass) {
+  private JobReport.Checks checkResult(ClientGroup clients, Pass pass) {
+    Table table = client.openTable(tableName);
     terminal.printNotice("Verifying the rules, the writes and the rewrite log");
     ViolationReport verification =
         client.getPassClient().verifyTable(tableName, pass.getNumber(), terminal::printProgress);
@@ -147,7 +158,7 @@ final class MainJob {
         verification.getViolations(),
         verification.getSeconds(),
         workload.getRowCount() - verification.getRows(),
-        traffic.countLostWrites(),
+        clients.countLostWrites(),
         ShardAudit.auditShards(table, workload, pass, IntStream.range(0, auditedShardCount)));
   }
 }

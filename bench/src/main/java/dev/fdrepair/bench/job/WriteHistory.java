@@ -1,20 +1,26 @@
 package dev.fdrepair.bench.job;
 
-import java.util.ArrayList;
-import java.util.HashMap;
+import it.unimi.dsi.fastutil.longs.Long2LongMap;
+import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.List;
-import java.util.Map;
 
-/** Records the live writes, and decides whether a row's final write id is possible. Thread-safe. */
+/**
+ * Records the live writes, and decides whether a row's final write id is possible. It keeps no
+ * object per write, because collector pauses of the client would count as request latency.
+ * Thread-safe.
+ */
 final class WriteHistory {
   private static final long UNACKNOWLEDGED = Long.MAX_VALUE;
 
   private final long firstWriteId;
-  private final List<Write> writes = new ArrayList<>();
-  private final Map<Long, Long> lastAcknowledgedIdByRow = new HashMap<>();
+  private final LongList rowIds = new LongArrayList();
 
-  /** {@code successorId} is the first write that was sent after this one's acknowledgement. */
-  private record Write(long rowId, long successorId) {}
+  /** For each write, the id of the first write that was sent after its acknowledgement. */
+  private final LongList successorIds = new LongArrayList();
+
+  private final Long2LongMap lastAcknowledgedIdByRow = new Long2LongOpenHashMap();
 
   /** {@code firstWriteId} must exceed the ids that earlier runs have stored in the table. */
   WriteHistory(long firstWriteId) {
@@ -23,13 +29,14 @@ final class WriteHistory {
 
   /** Returns the id of a write that is about to be sent. */
   synchronized long beginWrite(long rowId) {
-    writes.add(new Write(rowId, UNACKNOWLEDGED));
+    rowIds.add(rowId);
+    successorIds.add(UNACKNOWLEDGED);
     return getNextWriteId() - 1;
   }
 
   synchronized void acknowledgeWrite(long rowId, long writeId) {
-    writes.set((int) (writeId - firstWriteId), new Write(rowId, getNextWriteId()));
-    lastAcknowledgedIdByRow.merge(rowId, writeId, Math::max);
+    successorIds.set((int) (writeId - firstWriteId), getNextWriteId());
+    lastAcknowledgedIdByRow.mergeLong(rowId, writeId, Math::max);
   }
 
   /** Returns the rows that have an acknowledged write. */
@@ -42,12 +49,12 @@ final class WriteHistory {
     if (writeId < firstWriteId || writeId >= getNextWriteId()) {
       return false;
     }
-    Write write = writes.get((int) (writeId - firstWriteId));
-    return write.rowId() == rowId
-        && lastAcknowledgedIdByRow.getOrDefault(rowId, writeId) < write.successorId();
+    int index = (int) (writeId - firstWriteId);
+    return rowIds.getLong(index) == rowId
+        && lastAcknowledgedIdByRow.getOrDefault(rowId, writeId) < successorIds.getLong(index);
   }
 
   private long getNextWriteId() {
-    return firstWriteId + writes.size();
+    return firstWriteId + rowIds.size();
   }
 }

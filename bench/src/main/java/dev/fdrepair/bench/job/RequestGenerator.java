@@ -1,0 +1,54 @@
+package dev.fdrepair.bench.job;
+
+import dev.fdrepair.client.FdRepairClient;
+import dev.fdrepair.core.env.Scheduler;
+import java.util.LinkedHashMap;
+import java.util.Map;
+
+/**
+ * Sends one client's share of a {@link RequestPlan} from its construction on. No two clients write
+ * the same row, so each can check its own writes. One thread owns the generator.
+ */
+final class RequestGenerator {
+  private final LiveTraffic traffic;
+  private final OpenLoopDriver reads;
+  private final OpenLoopDriver writes;
+  private final Map<String, LatencyWindow> windows = new LinkedHashMap<>();
+
+  RequestGenerator(FdRepairClient client, RequestPlan plan, int clientIndex) {
+    Scheduler scheduler = client.getEnvironment().scheduler();
+    int clientCount = plan.clientCount();
+    this.traffic =
+        new LiveTraffic(
+            client.openTable(plan.table()), WorkloadOptions.createWorkload(plan.workload()));
+    this.reads =
+        new OpenLoopDriver(
+            scheduler, (plan.readRate() + clientIndex) / clientCount, traffic::sendRead);
+    this.writes =
+        new OpenLoopDriver(
+            scheduler,
+            (plan.writeRate() + clientIndex) / clientCount,
+            () -> traffic.sendWrite(rowId -> rowId % clientCount == clientIndex));
+  }
+
+  /** Records the later requests under {@code period}, unless that period has started before. */
+  void startPeriod(String period) {
+    windows.computeIfAbsent(period + "_reads", _ -> reads.startWindow());
+    windows.computeIfAbsent(period + "_writes", _ -> writes.startWindow());
+  }
+
+  /** Stops sending, and returns when every request has completed. */
+  void stopAndDrain() {
+    reads.stopAndDrain();
+    writes.stopAndDrain();
+  }
+
+  /** Returns the latencies by period and kind of request, in order of time. */
+  Map<String, LatencyWindow> getWindows() {
+    return windows;
+  }
+
+  long countLostWrites() {
+    return traffic.countLostWrites();
+  }
+}
