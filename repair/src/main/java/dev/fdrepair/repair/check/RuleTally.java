@@ -8,7 +8,6 @@ import dev.fdrepair.repair.collective.RecordCodec;
 import dev.fdrepair.repair.collective.SortedLists;
 import dev.fdrepair.repair.count.ColumnSummary;
 import dev.fdrepair.repair.count.GroupSummary;
-import dev.fdrepair.repair.inference.statistics.PlaceholderDetector;
 import dev.fdrepair.repair.wire.MessageReader;
 import dev.fdrepair.repair.wire.MessageWriter;
 import java.util.ArrayList;
@@ -46,7 +45,7 @@ record RuleTally(
     }
     topValues.sort(Comparator.comparingLong(ValueCount::count).reversed());
     var sample = new GroupSample(key, rowCount, List.copyOf(topValues));
-    boolean isPlaceholder = key.size() == 1 && PlaceholderDetector.isDispersed(summary, counts);
+    boolean isPlaceholder = key.size() == 1 && summary.isDispersed(counts.column());
     return new RuleTally(
         1,
         rowCount,

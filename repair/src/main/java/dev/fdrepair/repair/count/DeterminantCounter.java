@@ -2,29 +2,14 @@ package dev.fdrepair.repair.count;
 
 import static java.util.Objects.requireNonNull;
 
-import com.google.common.collect.Lists;
-import dev.fdrepair.core.rules.Rule;
-import dev.fdrepair.repair.count.CountMessage.Answer;
-import dev.fdrepair.repair.count.CountMessage.Delivery;
-import dev.fdrepair.repair.count.CountMessage.Fetch;
-import dev.fdrepair.repair.count.CountMessage.Lookup;
-import dev.fdrepair.repair.count.CountMessage.PartialSummary;
-import dev.fdrepair.repair.count.CountMessage.Probe;
-import dev.fdrepair.repair.count.CountMessage.Request;
-import dev.fdrepair.repair.count.CountMessage.RowRequest;
-import dev.fdrepair.repair.count.CountMessage.SplitDelivery;
-import dev.fdrepair.repair.count.CountMessage.SplitUpdate;
-import dev.fdrepair.repair.count.CountMessage.Unrouted;
-import dev.fdrepair.repair.count.CountMessage.Update;
 import dev.fdrepair.repair.screen.Projection;
-import dev.fdrepair.repair.screen.RowAddress;
 import dev.fdrepair.repair.screen.RowScanner;
+import dev.fdrepair.repair.wire.ByteSlice;
+import dev.fdrepair.repair.wire.MessageReader;
+import dev.fdrepair.repair.wire.MessageWriter;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
-import java.util.ArrayList;
-import java.util.BitSet;
 import java.util.List;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -32,33 +17,28 @@ import org.jspecify.annotations.Nullable;
  * share no mutable state, so each step runs for all of them in parallel.
  */
 final class DeterminantCounter {
-  /** The changes of a chunk are added up while their objects are still in the CPU cache. */
-  private static final int CHANGES_PER_CHUNK = 512;
-
   private final Determinant determinant;
   private final GroupingContext context;
+  private final int workerIndex;
   private final ScreenedKeys screenedKeys = new ScreenedKeys();
   private final LongSet splitKeyHashes = new LongOpenHashSet();
   private final RowLists rowLists;
   private final Resolver resolver;
   private final KeyOwner owner;
-  private final RowHolder holder;
-  private final RowCollector collector;
   private final SplitCounter splitCounter;
 
   // The state of the current call.
-  private List<Request> unscreenedRequests = new ArrayList<>();
+  private MessageWriter unscreenedRequests = new MessageWriter();
   private @Nullable Requester requester;
-  private RowSelector selector = RowSelector.selectAllRows();
+  private @Nullable ViolationSearch search;
 
   DeterminantCounter(Determinant determinant, GroupingContext context) {
     this.determinant = determinant;
     this.context = context;
-    rowLists = new RowLists(context.getWorker().getIndex());
+    workerIndex = context.getWorker().getIndex();
+    rowLists = new RowLists(workerIndex);
     resolver = new Resolver(context);
-    owner = new KeyOwner(context, screenedKeys, resolver);
-    holder = new RowHolder(context, screenedKeys);
-    collector = new RowCollector(context, screenedKeys, rowLists);
+    owner = new KeyOwner(context, screenedKeys);
     splitCounter = new SplitCounter(context);
   }
 
@@ -79,167 +59,125 @@ final class DeterminantCounter {
     if (splitKeyHashes.addAll(keyHashes)) {
       Projection projection = context.getProjection();
       int[] rows = scanner.findRows(projection, keyHashes::contains);
-      var updates = new UpdateBuilder(context);
-      updates.addTuples(scanner.groupRows(projection, context.getTallyFormat(), rows), rowLists);
-      updates.buildUpdates().forEach(this::submitRequest);
+      var updates = new UpdateBuilder(context, rowLists);
+      updates.addTuples(scanner.groupRows(projection, context.getTallyFormat(), rows));
+      updates.emitUpdates(this::submitRequest);
     }
   }
 
-  void submitChanges(List<RowChange> changes) {
-    BitSet columns = context.getProjection().getColumns();
-    List<RowChange> relevantChanges =
-        changes.stream().filter(change -> change.columns().intersects(columns)).toList();
-    for (List<RowChange> chunk : Lists.partition(relevantChanges, CHANGES_PER_CHUNK)) {
-      var updates = new UpdateBuilder(context);
-      updates.moveRows(chunk, rowLists);
-      updates.buildUpdates().forEach(this::submitRequest);
-    }
+  /** Submits the changes that this worker's table has had since {@code version}. */
+  void submitChanges(int version) {
+    var updates = new UpdateBuilder(context, rowLists);
+    updates.moveChangedRows(version);
+    updates.emitUpdates(this::submitRequest);
   }
 
-  /** Looks up the keys of {@code batch} that this determinant's index serves. */
-  void submitLookups(LookupBatch batch) {
-    List<Grouping> groupings = batch.getGroupings();
-    int[] groupingNumbers =
-        IntStream.range(0, groupings.size())
-            .filter(number -> determinant.grouping().subsumes(groupings.get(number)))
-            .toArray();
-    requester = new Requester(context, batch, groupingNumbers);
-    requester.getLookups().forEach(this::submitRequest);
+  /** Looks up the keys of {@code batch} that have one of {@code groupings}. */
+  void submitLookups(LookupBatch batch, List<Grouping> groupings) {
+    requester = new Requester(context, batch);
+    for (Grouping grouping : groupings) {
+      requester.emitLookups(grouping, this::submitRequest);
+    }
   }
 
   void submitRowRequest(GroupKey key) {
-    submitRequest(new RowRequest(Tuple.ofKey(key.values())));
+    var writer = new MessageWriter();
+    key.writeTo(writer);
+    submitRequest(new CountMessage(MessageType.ROW_REQUEST, writer.asSlice(), ByteSlice.EMPTY));
   }
 
   /** Returns the key hashes of the submitted requests that wait for an index. */
   LongSet listUnscreenedKeys() {
-    return LongOpenHashSet.toSet(
-        unscreenedRequests.stream().mapToLong(request -> context.hashKey(request.key())));
+    var keyHashes = new LongOpenHashSet();
+    CountMessage.readAll(
+        unscreenedRequests.asSlice().openReader(),
+        request -> keyHashes.add(context.hashKey(request.key())));
+    return keyHashes;
   }
 
   /** Sends the requests that waited for an index. */
   void resubmitRequests() {
-    List<Request> requests = unscreenedRequests;
-    unscreenedRequests = new ArrayList<>();
-    requests.forEach(this::submitRequest);
+    MessageReader requests = unscreenedRequests.asSlice().openReader();
+    unscreenedRequests = new MessageWriter();
+    CountMessage.readAll(requests, this::submitRequest);
   }
 
   /** Handles the messages of the last round. */
   void receiveMessages() {
-    List<Lookup> unroutedLookups = new ArrayList<>();
+    var holder = new RowHolder(context, screenedKeys);
     context.receiveMessages((message, sender) -> {
-      switch (message) {
-        case Unrouted(Lookup lookup) -> unroutedLookups.add(lookup);
-        case Unrouted(Request request) -> owner.routeRequest(request);
-        case Request request -> resolver.handleRequest(request);
-        case Fetch fetch -> holder.queueFetch(fetch, sender);
-        case Probe probe ->
-            holder.queueProbe(probe, sender, requireNonNull(requester).getCallGroupings());
-        case Answer answer -> requireNonNull(requester).handleAnswer(answer);
-        case Delivery delivery -> collector.handleDelivery(delivery);
-        case SplitUpdate update -> splitCounter.handleSplitUpdate(update);
-        case PartialSummary part -> resolver.handlePartialSummary(part, sender);
-        case SplitDelivery delivery -> handleSplitDelivery(delivery);
+      switch (message.type()) {
+        case UPDATE, LOOKUP, ROW_REQUEST -> receiveRequest(message, sender);
+        case FETCH -> holder.queueFetch(message, sender);
+        case ANSWER -> requireNonNull(requester).handleAnswer(message);
+        case DELIVERY -> requireNonNull(search).handleDelivery(message);
+        case SPLIT_UPDATE -> splitCounter.handleSplitUpdate(message);
+        case PARTIAL_SUMMARY -> resolver.handlePartialSummary(message, sender);
+        case SPLIT_DELIVERY ->
+            requireNonNull(search).handleSplitDelivery(message, splitCounter.getLocalVariants());
       }
     });
-    holder.answerQueuedMessages();
-    unroutedLookups.forEach(owner::routeRequest);
+    holder.answerFetches(this::forwardRequest);
     splitCounter.sendPartialSummaries();
   }
 
   /** Starts the second phase of a lookup call. */
   void answerLookups() {
-    resolver.answerLookups(requireNonNull(requester).getCallGroupings());
+    resolver.answerLookups();
   }
 
   void finishLookups() {
     requester = null;
   }
 
-  /** Starts the second phase for the groups that violate a rule of the selector's columns. */
-  void deliverViolatingGroups(RowSelector rowSelector, long[] groupCountsByRule) {
-    selector = rowSelector;
-    List<Rule> rules =
-        determinant.rules().stream()
-            .filter(rule -> selector.columns().get(rule.dependent()))
-            .toList();
-    if (rules.isEmpty()) {
-      return;
-    }
-    resolver.visitViolatingGroups((key, group) -> {
-      boolean isSelected = false;
-      for (Rule rule : rules) {
-        if (group.getSummary(context).isViolated(rule.dependent())) {
-          groupCountsByRule[rule.index()]++;
-          isSelected = true;
-        }
-      }
-      if (isSelected) {
-        deliverGroup(key, group);
-      }
-    });
+  /**
+   * Starts the second phase of a search, and sets the group counts of this determinant's rules.
+   *
+   * @return an upper bound of the selected rows of the groups that this worker resolves
+   */
+  long startSearch(ViolationSearch.Query query, long[] groupCountsByRule) {
+    search =
+        new ViolationSearch(
+            determinant, context, new RowCollector(context, screenedKeys, rowLists), query);
+    search.deliverGroups(resolver, groupCountsByRule);
+    return search.getSelectedRowCount();
   }
 
-  /** Starts the second phase for the groups that have a row request. */
-  void deliverRequestedGroups() {
-    selector = RowSelector.selectAllRows();
-    resolver.drainRequestedGroups(this::deliverGroup);
-  }
-
-  List<GroupRows> drainDeliveredGroups() {
-    return collector.drainGroups(determinant);
+  List<GroupRows> finishSearch() {
+    List<GroupRows> groups = requireNonNull(search).listGroups();
+    search = null;
+    return groups;
   }
 
   /** Writes a request into the first round of the first phase. */
-  private void submitRequest(Request request) {
+  private void submitRequest(CountMessage request) {
     long keyHash = context.hashKey(request.key());
-    boolean isSplit = splitKeyHashes.contains(keyHash);
     if (!screenedKeys.isScreened(keyHash)) {
-      unscreenedRequests.add(request);
-    } else if (isSplit && request instanceof Update update) {
-      splitCounter.scatterUpdate(update, keyHash);
+      request.writeTo(unscreenedRequests);
+    } else if (request.type() == MessageType.UPDATE && splitKeyHashes.contains(keyHash)) {
+      splitCounter.scatterUpdate(request, keyHash);
     } else if (resolver.hasGroup(request.key())) {
       resolver.handleRequest(request);
     } else {
-      context.sendMessage(context.getOwner(keyHash), isSplit ? request : new Unrouted(request));
+      context.sendMessage(context.getOwner(keyHash), request);
+      context.getChannel().requestFollowUpRound();
     }
   }
 
-  private void deliverGroup(Tuple key, ResolvedGroup group) {
-    GroupSummary summary = group.getSummary(context);
-    SummaryCodec codec = context.getSummaryCodec();
-    List<Integer> columns = context.getValueColumns();
-    switch (group) {
-      case VariantGroup variants ->
-          startDelivery(
-              key,
-              codec.encodeForHolder(summary, columns),
-              variants.selectAddresses(
-                  values -> selector.isSelected(summary, context.getValueColumns(), values)));
-      case SplitGroup _ ->
-          broadcastMessage(new SplitDelivery(key, codec.encodeSummary(summary, columns)));
-    }
+  /** A request reaches only its key's owner and its resolver. A split group's owner resolves it. */
+  private void receiveRequest(CountMessage request, int sender) {
+    long keyHash = context.hashKey(request.key());
+    boolean needsRouting =
+        context.getOwner(keyHash) == workerIndex && !splitKeyHashes.contains(keyHash);
+    forwardRequest(
+        request, needsRouting ? owner.findOrAssignResolver(keyHash, sender) : workerIndex);
   }
 
-  private void handleSplitDelivery(SplitDelivery delivery) {
-    GroupSummary summary =
-        context.getSummaryCodec().decodeSummary(delivery.summary(), context.getValueColumns());
-    startDelivery(
-        delivery.key(),
-        delivery.summary(),
-        splitCounter.selectAddresses(
-            delivery.key(),
-            values -> selector.isSelected(summary, context.getValueColumns(), values)));
-  }
-
-  private void startDelivery(Tuple key, byte[] summary, List<RowAddress> addresses) {
-    int screenNumber = screenedKeys.findScreenNumber(context.hashKey(key));
-    collector.handleDelivery(new Delivery(screenNumber, summary, addresses));
-  }
-
-  private void broadcastMessage(CountMessage message) {
-    for (int destination = 0; destination < context.getWorker().getWorkerCount(); destination++) {
-      context.sendMessage(destination, message);
+  private void forwardRequest(CountMessage request, int resolverIndex) {
+    if (resolverIndex == workerIndex) {
+      resolver.handleRequest(request);
+    } else {
+      context.sendMessage(resolverIndex, request);
     }
   }
 }

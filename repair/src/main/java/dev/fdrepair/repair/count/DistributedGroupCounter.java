@@ -8,13 +8,16 @@ import dev.fdrepair.repair.screen.Screen;
 import dev.fdrepair.repair.screen.ScreenOptions;
 import dev.fdrepair.repair.screen.TallyFormat;
 import dev.fdrepair.repair.screen.Worker;
+import dev.fdrepair.repair.table.ChangeLog;
 import dev.fdrepair.repair.wire.Channel;
 import dev.fdrepair.repair.wire.ChannelSum;
-import java.util.BitSet;
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collection;
+import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.stream.IntStream;
-import java.util.stream.Stream;
+import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Runs the two phases of each call for all determinants together. The pass task owns it. */
@@ -25,9 +28,14 @@ public final class DistributedGroupCounter implements GroupCounter {
   private final TallyFormat tallyFormat;
   private final List<Determinant> determinants;
   private final List<DeterminantCounter> counters;
-  private final ChannelSum groupCounts = new ChannelSum();
-  private final List<Channel> channels;
+  private final ChannelSum sharedCounts = new ChannelSum();
   private @Nullable Indexer indexer;
+
+  /** The version of this worker's table that the resolvers have counted. */
+  private int countedVersion = ChangeLog.SNAPSHOT_VERSION;
+
+  /** Shares the rounds of the current call if that is a lookup. */
+  private @Nullable UnindexedLookups unindexedLookups;
 
   /** Unlike {@link GroupCounter#create}, this exposes every option of the screen. */
   public DistributedGroupCounter(
@@ -40,11 +48,6 @@ public final class DistributedGroupCounter implements GroupCounter {
     tallyFormat = TallyFormat.create(ruleSet, ruleSet.trusts(), dependents);
     determinants = Determinant.listDeterminants(ruleSet);
     counters = determinants.stream().map(this::createCounter).toList();
-    channels =
-        Stream.concat(
-                counters.stream().map(counter -> counter.getContext().getChannel()),
-                Stream.of(groupCounts.getChannel()))
-            .toList();
   }
 
   @Override
@@ -58,74 +61,60 @@ public final class DistributedGroupCounter implements GroupCounter {
   }
 
   @Override
-  public Violations findViolations(Collection<Integer> columns, RowSelection selection) {
-    submitChanges();
+  public long getTableRowCount() {
+    return getIndexer().getScreen().getTableRowCount();
+  }
+
+  @Override
+  public Violations findViolations(
+      Collection<Integer> columns, RowSelection selection, Collection<GroupKey> completeGroups) {
+    screenSnapshot();
+    for (GroupKey key : completeGroups) {
+      DeterminantCounter counter = findCounter(key.grouping());
+      checkArgument(counter != null, "no determinant has the grouping %s", key.grouping());
+      counter.submitRowRequest(key);
+    }
+    runFirstPhase();
+    var query = new ViolationSearch.Query(Set.copyOf(columns), selection);
+    int ruleCount = worker.table().getRuleSet().rules().size();
+    long[] localCounts = new long[ruleCount + 1];
+    for (long selectedRowCount :
+        worker.mapInParallel(counters, counter -> counter.startSearch(query, localCounts))) {
+      localCounts[ruleCount] += selectedRowCount;
+    }
+    sharedCounts.sendCounts(localCounts);
     runPhase();
-    var selector = new RowSelector(new BitSet(), selection);
-    columns.forEach(selector.columns()::set);
-    long[] localCounts = new long[worker.table().getRuleSet().rules().size()];
-    worker.runInParallel(
-        counters, counter -> counter.deliverViolatingGroups(selector, localCounts));
-    groupCounts.sendCounts(localCounts, worker.getWorkerCount());
-    List<GroupRows> localGroups = collectDeliveredRows();
-    return new Violations(groupCounts.receiveSums(localCounts.length), localGroups);
+    List<GroupRows> localGroups = new ArrayList<>();
+    worker.mapInParallel(counters, DeterminantCounter::finishSearch).forEach(localGroups::addAll);
+    long[] counts = sharedCounts.receiveSums(localCounts.length);
+    return new Violations(Arrays.copyOf(counts, ruleCount), counts[ruleCount], localGroups);
   }
 
   @Override
   public List<GroupSummary> lookUpGroups(List<GroupKey> keys) {
-    screenSnapshot();
-    var batch = new LookupBatch(worker.exchange(), keys);
-    List<Grouping> groupings = batch.getGroupings();
-    List<Integer> unindexedNumbers =
-        IntStream.range(0, groupings.size())
-            .filter(number -> !isIndexed(groupings.get(number)))
-            .boxed()
-            .toList();
-    if (unindexedNumbers.size() < groupings.size()) {
-      worker.runInParallel(counters, counter -> counter.submitLookups(batch));
-      submitChanges();
-      runPhase();
+    Screen screen = getIndexer().getScreen();
+    var batch = new LookupBatch(keys);
+    List<Grouping> unindexedGroupings = submitIndexedLookups(batch);
+    var scans = new UnindexedLookups(screen, batch, unindexedGroupings);
+    unindexedLookups = scans;
+    sharedCounts.sendCounts(batch.getGroupings().size() > unindexedGroupings.size() ? 1 : 0);
+    runFirstPhase();
+    boolean hasIndexedLookups = sharedCounts.receiveSums(1)[0] > 0;
+    if (hasIndexedLookups) {
       worker.runInParallel(counters, DeterminantCounter::answerLookups);
       runPhase();
       counters.forEach(DeterminantCounter::finishLookups);
     }
-    if (!unindexedNumbers.isEmpty()) {
-      ScanCounter.answerLookups(worker, getIndexer().getScreen(), batch, unindexedNumbers);
+    while (!scans.isFinished()) {
+      runPhase();
     }
+    unindexedLookups = null;
     return batch.getSummaries();
-  }
-
-  @Override
-  public List<GroupRows> findGroupRows(Collection<GroupKey> keys) {
-    screenSnapshot();
-    if (!isTrueOnAnyWorker(!keys.isEmpty())) {
-      return List.of();
-    }
-    List<Grouping> groupings = determinants.stream().map(Determinant::grouping).toList();
-    for (GroupKey key : keys) {
-      int determinantIndex = groupings.indexOf(key.grouping());
-      checkArgument(determinantIndex >= 0, "no determinant has the grouping %s", key.grouping());
-      counters.get(determinantIndex).submitRowRequest(key);
-    }
-    submitChanges();
-    runPhase();
-    worker.runInParallel(counters, DeterminantCounter::deliverRequestedGroups);
-    return collectDeliveredRows();
   }
 
   private DeterminantCounter createCounter(Determinant determinant) {
     return new DeterminantCounter(
         determinant, new GroupingContext(worker, determinant.grouping(), tallyFormat));
-  }
-
-  /** Completes the first phase's first round with the table's changes. */
-  private void submitChanges() {
-    Indexer readyIndexer = getIndexer();
-    List<RowChange> changes = RowChange.groupByRow(worker.table().drainChanges());
-    if (!changes.isEmpty()) {
-      worker.runInParallel(counters, counter -> counter.submitChanges(changes));
-    }
-    readyIndexer.screenRequestedKeys();
   }
 
   /** Screens the snapshot on the first call. */
@@ -138,26 +127,65 @@ public final class DistributedGroupCounter implements GroupCounter {
     return indexer;
   }
 
-  private List<GroupRows> collectDeliveredRows() {
+  /** Returns the counter whose index serves {@code grouping}, or null if there is none. */
+  private @Nullable DeterminantCounter findCounter(Grouping grouping) {
+    for (DeterminantCounter counter : counters) {
+      if (counter.getContext().getGrouping().subsumes(grouping)) {
+        return counter;
+      }
+    }
+    return null;
+  }
+
+  /** Returns the groupings of the remaining keys. */
+  private List<Grouping> submitIndexedLookups(LookupBatch batch) {
+    List<Grouping> unindexedGroupings = new ArrayList<>();
+    Map<DeterminantCounter, List<Grouping>> groupingsByCounter = new LinkedHashMap<>();
+    for (Grouping grouping : batch.getGroupings()) {
+      DeterminantCounter counter = findCounter(grouping);
+      if (counter == null) {
+        unindexedGroupings.add(grouping);
+      } else {
+        groupingsByCounter.computeIfAbsent(counter, _ -> new ArrayList<>()).add(grouping);
+      }
+    }
+    worker.runInParallel(
+        List.copyOf(groupingsByCounter.entrySet()),
+        entry -> entry.getKey().submitLookups(batch, entry.getValue()));
+    return unindexedGroupings;
+  }
+
+  /** Takes the table's changes and the submitted requests to their resolvers. */
+  private void runFirstPhase() {
+    int version = worker.table().getChangeLog().getVersion();
+    if (version > countedVersion) {
+      worker.runInParallel(counters, counter -> counter.submitChanges(countedVersion));
+      countedVersion = version;
+    }
+    getIndexer().screenRequestedKeys();
     runPhase();
-    return worker.mapInParallel(counters, DeterminantCounter::drainDeliveredGroups).stream()
-        .flatMap(List::stream)
-        .toList();
   }
 
   private void runPhase() {
     boolean needsFollowUp;
     do {
-      needsFollowUp = Channel.exchangeMessages(worker.exchange(), channels);
-      worker.runInParallel(counters, DeterminantCounter::receiveMessages);
+      needsFollowUp = Channel.exchangeMessages(worker.exchange(), listChannels());
+      List<DeterminantCounter> receivers = new ArrayList<>(counters);
+      receivers.removeIf(counter -> !counter.getContext().getChannel().hasReceivedMessages());
+      worker.runInParallel(receivers, DeterminantCounter::receiveMessages);
+      if (unindexedLookups != null) {
+        unindexedLookups.receiveMessages();
+      }
     } while (needsFollowUp);
   }
 
-  private boolean isIndexed(Grouping grouping) {
-    return determinants.stream().anyMatch(determinant -> determinant.grouping().subsumes(grouping));
-  }
-
-  private boolean isTrueOnAnyWorker(boolean flag) {
-    return worker.exchange().sumLongs(flag ? 1 : 0)[0] > 0;
+  private List<Channel> listChannels() {
+    List<Channel> channels = new ArrayList<>();
+    counters.forEach(counter -> channels.add(counter.getContext().getChannel()));
+    channels.add(sharedCounts.getChannel());
+    if (unindexedLookups != null) {
+      channels.addAll(unindexedLookups.getChannels());
+    }
+    return channels;
   }
 }

@@ -33,12 +33,23 @@ public interface GroupCounter {
   /** Does the work that the first call would otherwise do, so that it can be timed separately. */
   void screenSnapshot();
 
+  /** Returns the number of rows on all workers. It communicates only if it is the first call. */
+  long getTableRowCount();
+
   /**
    * Finds every group that now violates a rule whose dependent is in {@code columns}.
    *
    * @param columns equal on all workers, like {@code selection}
+   * @param completeGroups keys whose grouping is a determinant's. If <em>any</em> worker names a
+   *     violating group, all of its rows are selected.
    */
-  Violations findViolations(Collection<Integer> columns, RowSelection selection);
+  Violations findViolations(
+      Collection<Integer> columns, RowSelection selection, Collection<GroupKey> completeGroups);
+
+  /** Finds the violations without naming a complete group on this worker. */
+  default Violations findViolations(Collection<Integer> columns, RowSelection selection) {
+    return findViolations(columns, selection, List.of());
+  }
 
   /**
    * Returns the summary of each of this worker's {@code keys}, in order. Keys may repeat, and the
@@ -50,11 +61,11 @@ public interface GroupCounter {
    */
   List<GroupSummary> lookUpGroups(List<GroupKey> keys);
 
-  /**
-   * Returns all of this worker's rows of every group that <em>any</em> worker names, ordered by
-   * determinant and first row.
-   *
-   * @param keys keys whose grouping is a determinant's
-   */
-  List<GroupRows> findGroupRows(Collection<GroupKey> keys);
+  /** Returns all of this worker's rows of every violating group that any worker names. */
+  default List<GroupRows> findGroupRows(Collection<GroupKey> keys) {
+    var columns =
+        getDeterminants().stream()
+            .flatMap(determinant -> determinant.grouping().getValueColumns().stream());
+    return findViolations(columns.toList(), RowSelection.NONE, keys).localGroups();
+  }
 }

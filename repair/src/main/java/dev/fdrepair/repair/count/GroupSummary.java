@@ -1,6 +1,11 @@
 package dev.fdrepair.repair.count;
 
+import static com.google.common.base.Preconditions.checkArgument;
+
+import com.google.common.collect.Iterables;
 import dev.fdrepair.core.Value;
+import dev.fdrepair.repair.wire.ByteSlice;
+import dev.fdrepair.repair.wire.MessageReader;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -8,40 +13,47 @@ import org.jspecify.annotations.Nullable;
 /**
  * The exact counts of one group over all workers. An absent group has a row count of 0.
  *
- * <p>This is an immutable value. Most columns of a violating group are uniform, and a pass holds
- * very many summaries, so a uniform column is stored as just its value.
+ * <p>This is an immutable value that any thread may read. A pass holds very many summaries and
+ * reads few of their columns, so a summary stays in its {@link SummaryFormat} and decodes on
+ * demand.
  */
 public final class GroupSummary {
+  private static final int MIN_DISPERSED_VALUE_COUNT = 8;
+  private static final double MAX_DISPERSED_TOP_SHARE = 0.2;
+
   private final long rowCount;
   private final long weight;
+  private final SummaryFormat format;
   private final List<Integer> valueColumns;
+  private final byte[] encoding;
+  private final int bitmapOffset;
 
-  /** For each value column, its summary, or null if it is uniform. */
-  private final @Nullable ColumnSummary[] mixedColumns;
+  /** A cache by position. Its elements are immutable, so a race only repeats the decoding. */
+  private @Nullable ColumnSummary @Nullable [] decodedColumns;
 
-  private final @Nullable Value[] uniformValues;
-
-  /** Takes one summary for each of the grouping's value columns, in that order. */
-  public GroupSummary(long rowCount, long weight, List<ColumnSummary> columns) {
-    this(
-        rowCount,
-        weight,
-        columns.stream().map(ColumnSummary::column).toList(),
-        columns.toArray(ColumnSummary[]::new),
-        new Value[0]);
+  /**
+   * Keeps the array of {@code encoded}, which must not change afterwards.
+   *
+   * @param valueColumns some of the format's columns; with none, {@code encoded} may end after the
+   *     weight
+   */
+  GroupSummary(SummaryFormat format, List<Integer> valueColumns, ByteSlice encoded) {
+    this.format = format;
+    this.valueColumns = valueColumns;
+    MessageReader reader = encoded.openReader();
+    rowCount = reader.readVarint();
+    weight = format.readWeight(reader, rowCount);
+    encoding = encoded.array();
+    bitmapOffset = reader.getPosition();
   }
 
-  GroupSummary(
-      long rowCount,
-      long weight,
-      List<Integer> valueColumns,
-      @Nullable ColumnSummary[] mixedColumns,
-      @Nullable Value[] uniformValues) {
-    this.rowCount = rowCount;
-    this.weight = weight;
-    this.valueColumns = valueColumns;
-    this.mixedColumns = mixedColumns;
-    this.uniformValues = uniformValues;
+  /** Takes one summary for each of the grouping's value columns, in that order. */
+  public static GroupSummary of(long rowCount, long weight, List<ColumnSummary> columns) {
+    List<Integer> valueColumns = columns.stream().map(ColumnSummary::column).toList();
+    var format = new SummaryFormat(valueColumns, true, valueColumns);
+    var writer = new SummaryWriter(format);
+    columns.forEach(writer::addColumn);
+    return new GroupSummary(format, valueColumns, writer.finishSummary(rowCount, weight));
   }
 
   public long rowCount() {
@@ -60,22 +72,68 @@ public final class GroupSummary {
 
   /** Returns the summary of the value column with schema index {@code column}. */
   public ColumnSummary getColumn(int column) {
-    int position = findPosition(column);
-    ColumnSummary mixed = mixedColumns[position];
-    return mixed == null
-        ? ColumnSummary.ofUniform(column, uniformValues[position], rowCount, weight)
-        : mixed;
+    @Nullable ColumnSummary[] cache = decodedColumns;
+    if (cache == null) {
+      cache = new ColumnSummary[format.getColumns().size()];
+      decodedColumns = cache;
+    }
+    int position = format.getPosition(column);
+    ColumnSummary counts = cache[position];
+    if (counts == null) {
+      counts = decodeColumn(column);
+      cache[position] = counts;
+    }
+    return counts;
+  }
+
+  /** Like {@link #getColumn}, but this summary does not retain the result. */
+  public ColumnSummary decodeColumn(int column) {
+    MessageReader reader = openColumn(column);
+    return format.isDetailed(column, isViolated(column))
+        ? format.readDetails(reader.readValueBytes().openReader(), column)
+        : ColumnSummary.ofUniform(column, reader.readValue(), rowCount, weight);
+  }
+
+  /** Returns the value of all cells of {@code column}, which must not be violated. */
+  public @Nullable Value getUniformValue(int column) {
+    checkArgument(!isViolated(column), "column %s is not uniform", column);
+    if (!format.isDetailed(column, false)) {
+      return openColumn(column).readValue();
+    }
+    List<ValueTally> values = decodeColumn(column).topValues();
+    return values.isEmpty() ? null : values.getFirst().value();
   }
 
   /** Whether the cells of {@code column} are not all identical. */
   public boolean isViolated(int column) {
-    ColumnSummary mixed = mixedColumns[findPosition(column)];
-    return mixed != null && mixed.isViolated();
+    checkArgument(!valueColumns.isEmpty(), "column %s is not a value column of this group", column);
+    int position = format.getPosition(column);
+    return (encoding[bitmapOffset + position / Byte.SIZE] & (1 << (position % Byte.SIZE))) != 0;
   }
 
   /** Whether {@code column} is violated and {@code value} is not its undisputed value. */
   public boolean isDissenting(int column, @Nullable Value value) {
     return isViolated(column) && !getColumn(column).isUndisputed(value, weight);
+  }
+
+  /**
+   * Whether {@code column} has many distinct values and no dominant one. A majority of NULL cells
+   * is dominant.
+   */
+  public boolean isDispersed(int column) {
+    if (rowCount < MIN_DISPERSED_VALUE_COUNT || !isViolated(column)) {
+      return false;
+    }
+    ColumnSummary counts = decodeColumn(column);
+    return counts.distinctCount() >= MIN_DISPERSED_VALUE_COUNT
+        && 2 * counts.nullRowCount() < rowCount
+        && counts.topValues().getFirst().rowCount()
+            <= MAX_DISPERSED_TOP_SHARE * (rowCount - counts.nullRowCount());
+  }
+
+  /** Whether any value column {@linkplain #isDispersed is dispersed}. */
+  public boolean hasDispersedColumn() {
+    return rowCount >= MIN_DISPERSED_VALUE_COUNT && Iterables.any(valueColumns, this::isDispersed);
   }
 
   @Override
@@ -96,12 +154,10 @@ public final class GroupSummary {
     return "GroupSummary[rowCount=" + rowCount + ", weight=" + weight + ", " + columns() + "]";
   }
 
-  private int findPosition(int column) {
-    for (int position = 0; position < mixedColumns.length; position++) {
-      if (valueColumns.get(position) == column) {
-        return position;
-      }
-    }
-    throw new IllegalArgumentException("column " + column + " is not a value column of this group");
+  private MessageReader openColumn(int column) {
+    var reader = new MessageReader(encoding);
+    reader.skipBytes(bitmapOffset + format.getBitmapLength());
+    reader.skipValues(format.getPosition(column));
+    return reader;
   }
 }

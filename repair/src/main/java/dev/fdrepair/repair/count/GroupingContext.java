@@ -1,37 +1,38 @@
 package dev.fdrepair.repair.count;
 
-import dev.fdrepair.core.Value;
+import com.google.common.primitives.Ints;
+import dev.fdrepair.repair.screen.KeySpace;
 import dev.fdrepair.repair.screen.Projection;
 import dev.fdrepair.repair.screen.TallyFormat;
 import dev.fdrepair.repair.screen.Worker;
-import dev.fdrepair.repair.table.BulkRowReader;
-import dev.fdrepair.repair.table.RowCells;
+import dev.fdrepair.repair.wire.ByteSlice;
 import dev.fdrepair.repair.wire.Channel;
+import dev.fdrepair.repair.wire.MessageReader;
 import java.util.List;
-import java.util.Objects;
-import java.util.function.BiConsumer;
 import java.util.function.ObjIntConsumer;
-import java.util.function.ToIntFunction;
-import org.jspecify.annotations.Nullable;
 
 /**
- * What the roles of one worker for one grouping share: how to read a row's key and values, and the
- * channel to the same grouping on the other workers. One thread uses it at a time.
+ * What the roles of one worker for one grouping share: its formats, and the channel to the same
+ * grouping on the other workers. One thread uses it at a time.
  */
 final class GroupingContext {
   private final Worker worker;
   private final Grouping grouping;
+  private final int[] keyColumns;
   private final TallyFormat tallyFormat;
-  private final MessageCodec messageCodec;
-  private final SummaryCodec summaryCodec;
+  private final SummaryFormat summaryFormat;
   private final Channel channel = new Channel();
 
   GroupingContext(Worker worker, Grouping grouping, TallyFormat tallyFormat) {
     this.worker = worker;
     this.grouping = grouping;
     this.tallyFormat = tallyFormat;
-    messageCodec = new MessageCodec(tallyFormat);
-    summaryCodec = new SummaryCodec(tallyFormat.isWeighted());
+    keyColumns = Ints.toArray(grouping.getKeyColumns());
+    summaryFormat =
+        new SummaryFormat(
+            grouping.getValueColumns(),
+            tallyFormat.isWeighted(),
+            tallyFormat.getPreferredColumns());
   }
 
   Worker getWorker() {
@@ -55,51 +56,29 @@ final class GroupingContext {
     return tallyFormat;
   }
 
-  MessageCodec getMessageCodec() {
-    return messageCodec;
-  }
-
-  SummaryCodec getSummaryCodec() {
-    return summaryCodec;
+  SummaryFormat getSummaryFormat() {
+    return summaryFormat;
   }
 
   Channel getChannel() {
     return channel;
   }
 
-  /**
-   * Visits each item with its row's snapshot cells in the key, conditions and {@code valueColumns}.
-   */
-  <T> void readRows(
-      List<Integer> valueColumns,
-      List<T> items,
-      ToIntFunction<T> rowOfItem,
-      BiConsumer<T, RowCells> visitor) {
-    if (!items.isEmpty()) {
-      var projection =
-          new Projection(grouping.getKeyColumns(), grouping.getConditions(), valueColumns, false);
-      new BulkRowReader(worker.table().getSnapshot(), projection.getColumns())
-          .visitRows(items, rowOfItem, visitor);
+  /** Returns a view of an encoded summary of all value columns, whose bytes must not change. */
+  GroupSummary wrapSummary(ByteSlice encoded) {
+    return new GroupSummary(summaryFormat, grouping.getValueColumns(), encoded);
+  }
+
+  /** Returns the key hash that the screen computes for a row with this key. */
+  long hashKey(ByteSlice key) {
+    MessageReader reader = key.openReader();
+    long cellHashSum = 0;
+    for (int column : keyColumns) {
+      ByteSlice cell = reader.readValueBytes();
+      cellHashSum +=
+          worker.keySpace().hashCell(column, cell.array(), cell.start(), cell.getLength());
     }
-  }
-
-  /** Returns null if the row is in no group. */
-  @Nullable List<Value> findKeyValues(RowCells row) {
-    return worker.table().getKey(row, grouping.getKeyColumns(), grouping.getConditions());
-  }
-
-  /** Returns the key of a row that is known to be in a group. */
-  Tuple readKey(RowCells row) {
-    return Tuple.ofKey(Objects.requireNonNull(findKeyValues(row)));
-  }
-
-  Tuple readValues(RowCells row) {
-    return Tuple.ofCells(row, grouping.getValueColumns());
-  }
-
-  long hashKey(Tuple key) {
-    List<Integer> keyColumns = grouping.getKeyColumns();
-    return worker.keySpace().hashKey(keyColumns, key.decodeKey(keyColumns.size()));
+    return KeySpace.finishKeyHash(cellHashSum);
   }
 
   int getOwner(long keyHash) {
@@ -108,18 +87,12 @@ final class GroupingContext {
 
   /** Queues {@code message} for the next round. */
   void sendMessage(int destination, CountMessage message) {
-    messageCodec.writeMessage(channel.getWriter(destination), message);
-    if (message.needsFollowUp()) {
-      channel.requestFollowUpRound();
-    }
+    message.writeTo(channel.getWriter(destination));
   }
 
   /** Passes each message of the last round to {@code handler}, with its sender. */
   void receiveMessages(ObjIntConsumer<CountMessage> handler) {
-    channel.readMessages((reader, sender) -> {
-      while (reader.hasRemaining()) {
-        handler.accept(messageCodec.readMessage(reader), sender);
-      }
-    });
+    channel.readMessages((reader, sender) ->
+        CountMessage.readAll(reader, message -> handler.accept(message, sender)));
   }
 }

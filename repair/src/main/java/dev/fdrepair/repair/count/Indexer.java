@@ -1,7 +1,6 @@
 package dev.fdrepair.repair.count;
 
 import dev.fdrepair.repair.count.KeyOwner.SuspectList;
-import dev.fdrepair.repair.screen.KeyFilter;
 import dev.fdrepair.repair.screen.Projection;
 import dev.fdrepair.repair.screen.ProjectionIndex;
 import dev.fdrepair.repair.screen.RowScanner;
@@ -89,7 +88,7 @@ final class Indexer {
   }
 
   private void screenKeys(List<LongSet> keyHashesByDeterminant) {
-    List<KeyFilter> filters = KeyFilter.shareKeys(worker, keyHashesByDeterminant);
+    List<KeyFilter> filters = KeyExchange.shareKeys(worker, keyHashesByDeterminant);
     List<Coverage> coverages =
         IntStream.range(0, counters.size())
             .filter(i -> !filters.get(i).isEmpty())

@@ -1,36 +1,34 @@
 package dev.fdrepair.repair.count;
 
-import dev.fdrepair.repair.count.CountMessage.Fetch;
-import dev.fdrepair.repair.count.CountMessage.Lookup;
-import dev.fdrepair.repair.count.CountMessage.Probe;
-import dev.fdrepair.repair.count.CountMessage.Request;
 import dev.fdrepair.repair.screen.ProjectionIndex;
 import dev.fdrepair.repair.screen.VariantDirectory;
 import dev.fdrepair.repair.screen.VariantDirectory.Entry;
+import dev.fdrepair.repair.wire.ByteSlice;
+import dev.fdrepair.repair.wire.MessageWriter;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import java.util.List;
 
 /**
- * The owner's role for one determinant: it assigns resolvers and routes requests to them.
+ * The owner's role for one determinant: it assigns resolvers and has the variants sent to them.
  *
- * <p>A prefix without a resolver has at most one variant, and no rewrite has touched its rows.
+ * <p>A prefix without a resolver has at most one variant, and no request has named it.
  */
 final class KeyOwner {
   private static final int NO_RESOLVER = -1;
 
   private final GroupingContext context;
   private final ScreenedKeys screenedKeys;
-  private final Resolver localResolver;
+  private final MessageWriter body = new MessageWriter();
   private final int workerIndex;
   private final Long2IntOpenHashMap resolversByPrefix = new Long2IntOpenHashMap();
 
   /** The suspects of one index, in the order of the groups of {@code assignment}. */
   record SuspectList(int screenNumber, List<Suspect> suspects, ResolverAssignment assignment) {}
 
-  KeyOwner(GroupingContext context, ScreenedKeys screenedKeys, Resolver localResolver) {
+  KeyOwner(GroupingContext context, ScreenedKeys screenedKeys) {
     this.context = context;
     this.screenedKeys = screenedKeys;
-    this.localResolver = localResolver;
+
     workerIndex = context.getWorker().getIndex();
     resolversByPrefix.defaultReturnValue(NO_RESOLVER);
   }
@@ -39,8 +37,10 @@ final class KeyOwner {
   SuspectList listSuspects(int screenNumber) {
     VariantDirectory directory = screenedKeys.getIndex(screenNumber).getDirectory();
     List<Suspect> suspects = Suspect.listSuspects(directory);
-    var traffic = suspects.stream().map(suspect -> suspect.estimateTraffic(directory, workerIndex));
     int workerCount = context.getWorker().getWorkerCount();
+    var traffic =
+        suspects.stream()
+            .map(new TrafficEstimator(directory, workerIndex, workerCount)::estimateTraffic);
     return new SuspectList(
         screenNumber, suspects, new ResolverAssignment(workerIndex, workerCount, traffic.toList()));
   }
@@ -54,52 +54,48 @@ final class KeyOwner {
       int prefix = directory.getPrefix(suspect.firstVariant());
       resolversByPrefix.put(qualifyPrefix(screenNumber, prefix), resolvers[i]);
       for (int variant = suspect.firstVariant(); variant < suspect.endVariant(); variant++) {
-        fetchVariant(screenNumber, variant, resolvers[i]);
+        fetchVariant(
+            screenNumber, variant, directory.chooseEntry(variant, resolvers[i]), resolvers[i]);
       }
     }
   }
 
-  /** A round's lookups must be routed after its other requests, which may assign a resolver. */
-  void routeRequest(Request request) {
-    long keyHash = context.hashKey(request.key());
+  /**
+   * Returns the resolver of a key that this worker owns. A uniform group is assigned to one of its
+   * holders, preferably to {@code requester}, which reads its variant without a further round. A
+   * key that the snapshot lacks stays with the owner.
+   */
+  int findOrAssignResolver(long keyHash, int requester) {
     int screenNumber = screenedKeys.findScreenNumber(keyHash);
     ProjectionIndex index = screenedKeys.getIndex(screenNumber);
     int prefix = index.getPrefix(keyHash);
     int resolver = resolversByPrefix.get(qualifyPrefix(screenNumber, prefix));
-    if (resolver == NO_RESOLVER) {
-      handleIndexedGroup(request, screenNumber, prefix);
-    } else if (resolver == workerIndex) {
-      localResolver.handleRequest(request);
-    } else {
-      context.sendMessage(resolver, request);
+    if (resolver != NO_RESOLVER) {
+      return resolver;
     }
+    int variant = index.getDirectory().findVariant(prefix);
+    if (variant == VariantDirectory.NO_VARIANT) {
+      return workerIndex;
+    }
+    Entry entry = index.getDirectory().chooseEntry(variant, requester);
+    resolversByPrefix.put(qualifyPrefix(screenNumber, prefix), entry.holder());
+    fetchVariant(screenNumber, variant, entry, entry.holder());
+    return entry.holder();
   }
 
-  /** A holder can answer a lookup by itself. Any other request makes this worker the resolver. */
-  private void handleIndexedGroup(Request request, int screenNumber, int prefix) {
+  private void fetchVariant(int screenNumber, int variant, Entry entry, int resolver) {
     VariantDirectory directory = screenedKeys.getIndex(screenNumber).getDirectory();
-    int variant = directory.findVariant(prefix);
-    if (variant != VariantDirectory.NO_VARIANT) {
-      if (request instanceof Lookup lookup) {
-        Entry entry = directory.chooseEntry(variant, lookup.requester());
-        var probe = new Probe(screenNumber, entry.ordinal(), directory.getTally(variant), lookup);
-        context.sendMessage(entry.holder(), probe);
-        return;
-      }
-      resolversByPrefix.put(qualifyPrefix(screenNumber, prefix), workerIndex);
-      fetchVariant(screenNumber, variant, workerIndex);
-    }
-    localResolver.handleRequest(request);
-  }
-
-  private void fetchVariant(int screenNumber, int variant, int resolver) {
-    VariantDirectory directory = screenedKeys.getIndex(screenNumber).getDirectory();
-    Entry entry = directory.chooseEntry(variant, resolver);
-    boolean isSoleEntry = directory.hasSingleEntry(variant);
+    body.clear();
+    body.writeVarint(screenNumber);
+    body.writeVarint(entry.ordinal());
+    body.writeBoolean(directory.hasSingleEntry(variant));
+    body.writeVarint(resolver);
+    context.getTallyFormat().writeTally(body, directory.getTally(variant));
     context.sendMessage(
-        entry.holder(),
-        new Fetch(
-            screenNumber, entry.ordinal(), directory.getTally(variant), isSoleEntry, resolver));
+        entry.holder(), new CountMessage(MessageType.FETCH, ByteSlice.EMPTY, body.asSlice()));
+    if (resolver != entry.holder()) {
+      context.getChannel().requestFollowUpRound();
+    }
   }
 
   private static long qualifyPrefix(int screenNumber, int prefix) {

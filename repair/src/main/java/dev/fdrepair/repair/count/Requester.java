@@ -1,13 +1,11 @@
 package dev.fdrepair.repair.count;
 
-import dev.fdrepair.repair.count.CountMessage.Answer;
-import dev.fdrepair.repair.count.CountMessage.Lookup;
+import dev.fdrepair.repair.wire.MessageReader;
+import dev.fdrepair.repair.wire.MessageWriter;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
-import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
+import java.util.function.Consumer;
 
 /**
  * The requester's role in one {@link GroupCounter#lookUpGroups} call, for the keys that one counter
@@ -16,45 +14,50 @@ import java.util.Map;
 final class Requester {
   private final GroupingContext context;
   private final LookupBatch batch;
-  private final List<Lookup> lookups = new ArrayList<>();
-  private final List<IntList> keyIndexesByLookupId = new ArrayList<>();
+  private final LinkedLists keysByLookupId = new LinkedLists();
+  private final IntArrayList keyIndexes = new IntArrayList();
+  private int lookupCount;
 
-  /** Takes the keys of {@code batch} that have one of the {@code groupingNumbers}. */
-  Requester(GroupingContext context, LookupBatch batch, int... groupingNumbers) {
+  Requester(GroupingContext context, LookupBatch batch) {
     this.context = context;
     this.batch = batch;
-    for (int groupingNumber : groupingNumbers) {
-      Map<Tuple, IntList> keyIndexesByKey = new HashMap<>();
-      for (int keyIndex : batch.getKeyIndexes(groupingNumber)) {
-        keyIndexesByKey
-            .computeIfAbsent(
-                Tuple.ofKey(batch.getKey(keyIndex).values()), key -> addLookup(key, groupingNumber))
-            .add(keyIndex);
+  }
+
+  int getLookupCount() {
+    return lookupCount;
+  }
+
+  /** Passes a lookup for each distinct key of the batch in {@code grouping} to {@code consumer}. */
+  void emitLookups(Grouping grouping, Consumer<CountMessage> consumer) {
+    IntList indexes = batch.getKeyIndexes(grouping);
+    int firstLookupId = lookupCount;
+    var distinctKeys = new ByteStringInterner();
+    var key = new MessageWriter();
+    var body = new MessageWriter();
+    for (int i = 0; i < indexes.size(); i++) {
+      key.clear();
+      batch.getKey(indexes.getInt(i)).writeTo(key);
+      int lookupId = firstLookupId + distinctKeys.internString(key.asSlice());
+      keysByLookupId.addElement(lookupId);
+      keyIndexes.add(indexes.getInt(i));
+      if (lookupId == lookupCount) {
+        body.clear();
+        body.writeVarint(context.getWorker().getIndex());
+        body.writeVarint(lookupCount++);
+        body.writeBoolean(!grouping.getValueColumns().isEmpty());
+        consumer.accept(new CountMessage(MessageType.LOOKUP, key.asSlice(), body.asSlice()));
       }
     }
   }
 
-  List<Lookup> getLookups() {
-    return lookups;
-  }
-
-  /** Returns the groupings that the call's grouping numbers refer to. */
-  List<Grouping> getCallGroupings() {
-    return batch.getGroupings();
-  }
-
-  void handleAnswer(Answer answer) {
-    Grouping grouping = batch.getGroupings().get(lookups.get(answer.lookupId()).groupingNumber());
-    GroupSummary summary =
-        context.getSummaryCodec().decodeSummary(answer.summary(), grouping.getValueColumns());
-    keyIndexesByLookupId
-        .get(answer.lookupId())
-        .forEach((int keyIndex) -> batch.setSummary(keyIndex, summary));
-  }
-
-  private IntList addLookup(Tuple key, int groupingNumber) {
-    lookups.add(new Lookup(key, groupingNumber, context.getWorker().getIndex(), lookups.size()));
-    keyIndexesByLookupId.add(new IntArrayList(1));
-    return keyIndexesByLookupId.getLast();
+  void handleAnswer(CountMessage answer) {
+    MessageReader reader = answer.body().openReader();
+    int first = keysByLookupId.getFirst(reader.readInt());
+    List<Integer> columns = batch.getKey(keyIndexes.getInt(first)).grouping().getValueColumns();
+    var summary =
+        new GroupSummary(context.getSummaryFormat(), columns, reader.readRemainingBytes());
+    for (int index = first; index != LinkedLists.END; index = keysByLookupId.getNext(index)) {
+      batch.setSummary(keyIndexes.getInt(index), summary);
+    }
   }
 }

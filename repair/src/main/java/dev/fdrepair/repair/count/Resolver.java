@@ -1,99 +1,135 @@
 package dev.fdrepair.repair.count;
 
-import dev.fdrepair.repair.count.CountMessage.Answer;
-import dev.fdrepair.repair.count.CountMessage.Lookup;
-import dev.fdrepair.repair.count.CountMessage.PartialSummary;
-import dev.fdrepair.repair.count.CountMessage.Request;
-import dev.fdrepair.repair.count.CountMessage.RowRequest;
-import dev.fdrepair.repair.count.CountMessage.Update;
-import java.util.ArrayList;
-import java.util.HashMap;
-import java.util.LinkedHashSet;
-import java.util.List;
-import java.util.Map;
-import java.util.Set;
-import java.util.function.BiConsumer;
+import dev.fdrepair.repair.wire.ByteSlice;
+import dev.fdrepair.repair.wire.MessageReader;
+import dev.fdrepair.repair.wire.MessageWriter;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.BitSet;
+import java.util.function.ObjIntConsumer;
 
 /**
- * The resolver's role for one grouping: it keeps the exact counts of its groups. Lookups and row
- * requests wait for the second phase of a call, when all updates have arrived.
+ * The resolver's role for one grouping: it keeps the exact counts of its groups. They are valid
+ * only while no update is in transit, so lookups and row requests wait for the second phase of a
+ * call.
  */
 final class Resolver {
+  /** The summary of a group with fewer variants is computed again for each use. */
+  private static final int MIN_CACHED_VARIANT_COUNT = 8;
+
   private final GroupingContext context;
-  private final Map<Tuple, StoredGroup> groups = new HashMap<>();
+  private final VariantStore store;
+  private final GroupSummarizer summarizer;
+  private final Int2ObjectMap<SplitGroup> splitGroups = new Int2ObjectOpenHashMap<>();
+  private final Int2ObjectMap<ByteSlice> cachedSummaries = new Int2ObjectOpenHashMap<>();
+  private final IntArrayList variants = new IntArrayList();
+  private final ByteSlice emptySummary;
 
   /** The groups that violated a rule when they were last checked, or have changed since. */
-  private List<StoredGroup> suspects = new ArrayList<>();
+  private final BitSet suspects = new BitSet();
 
-  private final List<Lookup> pendingLookups = new ArrayList<>();
-  private final Set<Tuple> pendingRowRequests = new LinkedHashSet<>();
+  private BitSet requestedGroups = new BitSet();
+  private MessageWriter pendingLookups = new MessageWriter();
 
   Resolver(GroupingContext context) {
     this.context = context;
+    store = new VariantStore(context.getTallyFormat());
+    summarizer = new GroupSummarizer(context, store);
+    emptySummary = summarizer.summarizeVariants(variants);
   }
 
-  boolean hasGroup(Tuple key) {
-    return groups.containsKey(key);
+  VariantStore getStore() {
+    return store;
   }
 
-  void handleRequest(Request request) {
-    switch (request) {
-      case Update update ->
-          getGroupForChange(update.key()).addDeltas(update.deltas(), context.getMessageCodec());
-      case Lookup lookup -> pendingLookups.add(lookup);
-      case RowRequest(Tuple key) -> pendingRowRequests.add(key);
+  boolean hasGroup(ByteSlice key) {
+    return store.findGroup(key) != VariantStore.NO_GROUP;
+  }
+
+  boolean isSplit(int group) {
+    return splitGroups.containsKey(group);
+  }
+
+  void handleRequest(CountMessage request) {
+    if (request.type() == MessageType.UPDATE) {
+      store.applyUpdate(getGroupForChange(request.key()), request.body());
+    } else if (request.type() == MessageType.LOOKUP) {
+      request.writeTo(pendingLookups);
+    } else {
+      requestedGroups.set(store.findOrAddGroup(request.key()));
     }
   }
 
-  void handlePartialSummary(PartialSummary part, int sender) {
-    getGroupForChange(part.key())
-        .replacePart(
-            sender,
-            context.getSummaryCodec().decodeSummary(part.summary(), context.getValueColumns()));
+  void handlePartialSummary(CountMessage part, int sender) {
+    splitGroups
+        .computeIfAbsent(
+            getGroupForChange(part.key()), _ -> new SplitGroup(context.getSummaryFormat()))
+        .replacePart(sender, part.body());
   }
 
-  /** Answers the pending lookups, whose grouping numbers refer to {@code callGroupings}. */
-  void answerLookups(List<Grouping> callGroupings) {
-    for (Lookup lookup : pendingLookups) {
-      GroupSummary summary = loadGroup(lookup.key()).getSummary(context);
-      List<Integer> columns = callGroupings.get(lookup.groupingNumber()).getValueColumns();
-      byte[] encoded = context.getSummaryCodec().encodeSummary(summary, columns);
-      context.sendMessage(lookup.requester(), new Answer(lookup.lookupId(), encoded));
-    }
-    pendingLookups.clear();
+  void answerLookups() {
+    var answer = new MessageWriter();
+    CountMessage.readAll(
+        pendingLookups.asSlice().openReader(), lookup -> answerLookup(lookup, answer));
+    pendingLookups = new MessageWriter();
   }
 
-  /** Visits the key and the group of each pending row request, and forgets the requests. */
-  void drainRequestedGroups(BiConsumer<Tuple, ResolvedGroup> visitor) {
-    pendingRowRequests.forEach(key -> visitor.accept(key, loadGroup(key)));
-    pendingRowRequests.clear();
+  /** Returns the groups of the row requests since the previous call. */
+  BitSet drainRequestedGroups() {
+    BitSet drained = requestedGroups;
+    requestedGroups = new BitSet();
+    return drained;
   }
 
-  /** Visits the groups that are violated in any value column. */
-  void visitViolatingGroups(BiConsumer<Tuple, ResolvedGroup> visitor) {
-    List<StoredGroup> violating = new ArrayList<>();
-    for (StoredGroup stored : suspects) {
-      ResolvedGroup group = stored.loadGroup(context.getMessageCodec());
-      stored.setSuspect(group.isViolated(context));
-      if (stored.isSuspect()) {
-        violating.add(stored);
-        visitor.accept(stored.getKey(), group);
+  /** Visits the summary of each split group, and of each other one that violates any rule. */
+  void visitViolatingGroups(ObjIntConsumer<ByteSlice> visitor) {
+    for (int group = suspects.nextSetBit(0); group >= 0; group = suspects.nextSetBit(group + 1)) {
+      store.listOccupiedVariants(group, variants);
+      if (variants.size() > 1 || isSplit(group)) {
+        visitor.accept(getSummary(group), group);
+      } else {
+        suspects.clear(group);
       }
     }
-    suspects = violating;
   }
 
-  private ResolvedGroup loadGroup(Tuple key) {
-    StoredGroup stored = groups.get(key);
-    return stored == null ? new VariantGroup() : stored.loadGroup(context.getMessageCodec());
-  }
-
-  private StoredGroup getGroupForChange(Tuple key) {
-    StoredGroup stored = groups.computeIfAbsent(key, StoredGroup::new);
-    if (!stored.isSuspect()) {
-      stored.setSuspect(true);
-      suspects.add(stored);
+  private void answerLookup(CountMessage lookup, MessageWriter answer) {
+    MessageReader reader = lookup.body().openReader();
+    int requester = reader.readInt();
+    answer.clear();
+    answer.writeVarint(reader.readVarint());
+    int group = store.findGroup(lookup.key());
+    ByteSlice summary = group == VariantStore.NO_GROUP ? emptySummary : getSummary(group);
+    boolean needsValues = reader.readBoolean();
+    if (needsValues) {
+      answer.writeRawBytes(summary);
+    } else {
+      GroupSummary counts = context.wrapSummary(summary);
+      context.getSummaryFormat().writeCounts(answer, counts.rowCount(), counts.weight());
     }
-    return stored;
+    context.sendMessage(
+        requester, new CountMessage(MessageType.ANSWER, ByteSlice.EMPTY, answer.asSlice()));
+  }
+
+  private ByteSlice getSummary(int group) {
+    ByteSlice summary = cachedSummaries.get(group);
+    if (summary == null) {
+      store.listVariants(group, variants);
+      SplitGroup splitGroup = splitGroups.get(group);
+      summary =
+          splitGroup == null ? summarizer.summarizeVariants(variants) : splitGroup.mergeParts();
+      if (splitGroup != null || variants.size() >= MIN_CACHED_VARIANT_COUNT) {
+        cachedSummaries.put(group, summary);
+      }
+    }
+    return summary;
+  }
+
+  private int getGroupForChange(ByteSlice key) {
+    int group = store.findOrAddGroup(key);
+    suspects.set(group);
+    cachedSummaries.remove(group);
+    return group;
   }
 }

@@ -1,30 +1,33 @@
 package dev.fdrepair.repair.count;
 
-import dev.fdrepair.core.Value;
-import dev.fdrepair.repair.count.CountMessage.Delivery;
 import dev.fdrepair.repair.screen.ProjectionIndex;
 import dev.fdrepair.repair.screen.RowAddress;
-import dev.fdrepair.repair.table.RowCells;
+import dev.fdrepair.repair.table.RowOrder;
+import dev.fdrepair.repair.wire.ByteSlice;
+import dev.fdrepair.repair.wire.MessageReader;
+import dev.fdrepair.repair.wire.MessageWriter;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
-import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.ArrayList;
-import java.util.Arrays;
-import java.util.LinkedHashMap;
+import java.util.Comparator;
 import java.util.List;
-import java.util.Map;
-import java.util.Objects;
-import java.util.TreeMap;
 
-/** Follows the addresses of deliveries, and collects the local rows that they reach. */
+/** Follows the addresses of one call's deliveries, and collects the local rows that they reach. */
 final class RowCollector {
+  private static final Comparator<RowAddress> WORKER_ORDER =
+      Comparator.comparingInt(RowAddress::worker);
+
   private final GroupingContext context;
   private final ScreenedKeys screenedKeys;
   private final RowLists rowLists;
-  private final List<DeliveredRows> deliveredRows = new ArrayList<>();
+  private final MessageWriter body = new MessageWriter();
 
-  private record DeliveredRows(byte[] summary, IntList rows, int firstRow) {}
+  // The groups that have a collected row.
+  private final ByteStringInterner keys = new ByteStringInterner();
+  private final ByteStringList summaries = new ByteStringList();
 
-  private record CollectedRows(GroupSummary summary, IntList rows) {}
+  // The collected rows, and the group of each.
+  private final IntArrayList rows = new IntArrayList();
+  private final IntArrayList groups = new IntArrayList();
 
   RowCollector(GroupingContext context, ScreenedKeys screenedKeys, RowLists rowLists) {
     this.context = context;
@@ -32,59 +35,73 @@ final class RowCollector {
     this.rowLists = rowLists;
   }
 
-  /** Resolves the addresses as far as this worker can, and forwards the rest. */
-  void handleDelivery(Delivery delivery) {
-    var walk = new AddressWalk(screenedKeys.getIndex(delivery.screenNumber()));
-    delivery.addresses().forEach(walk::visitAddress);
-    walk.remoteAddresses.forEach((worker, addresses) ->
-        context.sendMessage(
-            worker, new Delivery(delivery.screenNumber(), delivery.summary(), addresses)));
-    if (!walk.localRows.isEmpty()) {
-      deliveredRows.add(new DeliveredRows(delivery.summary(), walk.localRows, walk.firstRow));
+  void handleDelivery(CountMessage delivery) {
+    MessageReader reader = delivery.body().openReader();
+    deliverSummary(delivery.key(), reader.readSlice(), reader);
+  }
+
+  /** Resolves {@code addresses} as far as this worker can, and forwards the rest. */
+  void deliverSummary(ByteSlice key, ByteSlice summary, MessageReader addresses) {
+    var walk =
+        new AddressWalk(screenedKeys.getIndex(screenedKeys.findScreenNumber(context.hashKey(key))));
+    while (addresses.hasRemaining()) {
+      walk.visitAddress(AddressCodec.readAddress(addresses));
+    }
+    forwardSummary(key, summary, walk.remoteAddresses);
+    if (rows.size() > groups.size()) {
+      int group = keys.internString(key);
+      if (group == summaries.getSize()) {
+        summaries.addString(summary);
+      }
+      while (groups.size() < rows.size()) {
+        groups.add(group);
+      }
     }
   }
 
-  /** Returns the rows collected since the previous call, ordered by each group's first row. */
-  List<GroupRows> drainGroups(Determinant determinant) {
-    Map<List<Value>, CollectedRows> rowsByKey =
-        LinkedHashMap.newLinkedHashMap(deliveredRows.size());
-    context.readRows(
-        context.getValueColumns(),
-        deliveredRows,
-        DeliveredRows::firstRow,
-        (delivered, snapshotCells) -> addRows(delivered, snapshotCells, rowsByKey));
-    deliveredRows.clear();
-    List<GroupRows> groups = new ArrayList<>(rowsByKey.size());
-    rowsByKey.forEach((values, collected) -> {
-      int[] rows = collected.rows().toIntArray();
-      Arrays.sort(rows);
-      var key = new GroupKey(determinant.grouping(), values);
-      groups.add(new GroupRows(determinant, key, collected.summary(), rows));
-    });
-    return groups;
+  /** Returns the collected rows, ordered by each group's first row. */
+  List<GroupRows> listGroups(Determinant determinant) {
+    int[] missingRowCounts = new int[keys.getSize()];
+    for (int i = 0; i < groups.size(); i++) {
+      missingRowCounts[groups.getInt(i)]++;
+    }
+    var order = RowOrder.sortRows(rows.toIntArray());
+    int[][] rowsByGroup = new int[keys.getSize()][];
+    List<GroupRows> result = new ArrayList<>(keys.getSize());
+    for (int i = 0; i < rows.size(); i++) {
+      int group = groups.getInt(order.originalIndexes()[i]);
+      if (rowsByGroup[group] == null) {
+        rowsByGroup[group] = new int[missingRowCounts[group]];
+        var key = GroupKey.readFrom(keys.getString(group).openReader(), determinant.grouping());
+        GroupSummary summary = context.wrapSummary(summaries.getString(group));
+        result.add(new GroupRows(determinant, key, summary, rowsByGroup[group]));
+      }
+      rowsByGroup[group][rowsByGroup[group].length - missingRowCounts[group]--] = order.rows()[i];
+    }
+    return result;
   }
 
-  private void addRows(
-      DeliveredRows delivered, RowCells snapshotCells, Map<List<Value>, CollectedRows> rowsByKey) {
-    RowCells cells = context.getWorker().table().applyPatch(delivered.firstRow(), snapshotCells);
-    List<Value> key = Objects.requireNonNull(context.findKeyValues(cells));
-    CollectedRows collected = rowsByKey.get(key);
-    if (collected == null) {
-      GroupSummary summary =
-          context
-              .getSummaryCodec()
-              .decodeAtHolder(delivered.summary(), context.getValueColumns(), cells);
-      rowsByKey.put(key, new CollectedRows(summary, delivered.rows()));
-    } else {
-      collected.rows().addAll(delivered.rows());
+  /** Sends one delivery to each worker of {@code addresses}. */
+  private void forwardSummary(ByteSlice key, ByteSlice summary, List<RowAddress> addresses) {
+    addresses.sort(WORKER_ORDER);
+    int next = 0;
+    while (next < addresses.size()) {
+      int worker = addresses.get(next).worker();
+      body.clear();
+      body.writeByteString(summary);
+      for (; next < addresses.size() && addresses.get(next).worker() == worker; next++) {
+        AddressCodec.writeAddress(body, addresses.get(next));
+        if (!addresses.get(next).kind().isTerminal()) {
+          context.getChannel().requestFollowUpRound();
+        }
+      }
+      context.sendMessage(worker, new CountMessage(MessageType.DELIVERY, key, body.asSlice()));
     }
   }
 
   private final class AddressWalk implements RowAddress.Visitor {
     private final ProjectionIndex index;
-    private final IntList localRows = new IntArrayList(0);
-    private final Map<Integer, List<RowAddress>> remoteAddresses = new TreeMap<>();
-    private int firstRow = Integer.MAX_VALUE;
+    private final List<RowAddress> remoteAddresses = new ArrayList<>(0);
 
     AddressWalk(ProjectionIndex index) {
       this.index = index;
@@ -93,24 +110,19 @@ final class RowCollector {
     @Override
     public void visitRow(int row) {
       if (!rowLists.isMoved(row)) {
-        addRow(row);
+        rows.add(row);
       }
     }
 
     @Override
     public void visitAddress(RowAddress address) {
       if (address.worker() != context.getWorker().getIndex()) {
-        remoteAddresses.computeIfAbsent(address.worker(), _ -> new ArrayList<>(1)).add(address);
+        remoteAddresses.add(address);
       } else if (address.kind() == RowAddress.Kind.ROW_LIST) {
-        rowLists.visitRows(address, this::addRow);
+        rowLists.collectRows(address, rows);
       } else {
         index.resolveAddress(address, this);
       }
-    }
-
-    private void addRow(int row) {
-      localRows.add(row);
-      firstRow = Math.min(firstRow, row);
     }
   }
 }

@@ -1,88 +1,80 @@
 package dev.fdrepair.repair.count;
 
-import dev.fdrepair.repair.count.CountMessage.Answer;
-import dev.fdrepair.repair.count.CountMessage.Fetch;
-import dev.fdrepair.repair.count.CountMessage.Lookup;
-import dev.fdrepair.repair.count.CountMessage.Probe;
-import dev.fdrepair.repair.count.CountMessage.Update;
-import dev.fdrepair.repair.count.CountMessage.VariantDelta;
+import static com.google.common.base.Preconditions.checkState;
+
+import dev.fdrepair.repair.screen.ProjectionIndex;
 import dev.fdrepair.repair.screen.RowAddress;
-import dev.fdrepair.repair.screen.RowAddress.Kind;
-import dev.fdrepair.repair.table.RowCells;
-import java.util.ArrayList;
-import java.util.LinkedHashMap;
-import java.util.List;
-import java.util.Map;
+import dev.fdrepair.repair.screen.Tally;
+import dev.fdrepair.repair.table.ChangeLog;
+import dev.fdrepair.repair.table.RowOrder;
+import dev.fdrepair.repair.wire.MessageReader;
+import dev.fdrepair.repair.wire.MessageWriter;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.function.ObjIntConsumer;
 
 /**
  * The holder's role for one determinant: it supplies the exact snapshot values of its entries. It
- * queues the messages of a round, and then reads their rows in bulk.
+ * queues the fetches of one round, and then reads their rows in bulk.
  */
 final class RowHolder {
   private final GroupingContext context;
   private final ScreenedKeys screenedKeys;
-  private final List<QueuedFetch> fetches = new ArrayList<>();
-  private final Map<Grouping, List<QueuedProbe>> probesByGrouping = new LinkedHashMap<>();
+  private final IntArrayList rows = new IntArrayList();
 
-  private record QueuedFetch(Fetch fetch, int owner, int row) {}
+  /** For each of {@code rows}: its resolver, its variant's tally and its variant's address. */
+  private final ByteStringList fetches = new ByteStringList();
 
-  private record QueuedProbe(Probe probe, int row) {}
+  private final MessageWriter buffer = new MessageWriter();
 
   RowHolder(GroupingContext context, ScreenedKeys screenedKeys) {
     this.context = context;
     this.screenedKeys = screenedKeys;
   }
 
-  void queueFetch(Fetch fetch, int owner) {
-    int row = screenedKeys.getIndex(fetch.screenNumber()).getRow(owner, fetch.ordinal());
-    fetches.add(new QueuedFetch(fetch, owner, row));
+  void queueFetch(CountMessage fetch, int owner) {
+    MessageReader reader = fetch.body().openReader();
+    ProjectionIndex index = screenedKeys.getIndex(reader.readInt());
+    int ordinal = reader.readInt();
+    boolean isSoleEntry = reader.readBoolean();
+    int resolver = reader.readInt();
+    Tally tally = context.getTallyFormat().readTally(reader);
+    int row = index.getRow(owner, ordinal);
+    RowAddress address =
+        tally.rowCount() == 1
+            ? new RowAddress(RowAddress.Kind.ROW, context.getWorker().getIndex(), 0, row)
+            : getVariantAddress(owner, ordinal, isSoleEntry);
+    buffer.clear();
+    buffer.writeVarint(resolver);
+    context.getTallyFormat().writeTally(buffer, tally);
+    AddressCodec.writeAddress(buffer, address);
+    rows.add(row);
+    fetches.addString(buffer.asSlice());
   }
 
-  void queueProbe(Probe probe, int owner, List<Grouping> callGroupings) {
-    int row = screenedKeys.getIndex(probe.screenNumber()).getRow(owner, probe.ordinal());
-    probesByGrouping
-        .computeIfAbsent(callGroupings.get(probe.lookup().groupingNumber()), _ -> new ArrayList<>())
-        .add(new QueuedProbe(probe, row));
-  }
-
-  void answerQueuedMessages() {
-    context.readRows(context.getValueColumns(), fetches, QueuedFetch::row, this::answerFetch);
-    fetches.clear();
-    probesByGrouping.forEach((grouping, probes) ->
-        context.readRows(
-            grouping.getValueColumns(),
-            probes,
-            QueuedProbe::row,
-            (queued, cells) -> answerProbe(queued.probe(), grouping.getValueColumns(), cells)));
-    probesByGrouping.clear();
-  }
-
-  private void answerFetch(QueuedFetch queued, RowCells cells) {
-    Fetch fetch = queued.fetch();
-    var variant = new VariantDelta(context.readValues(cells), fetch.tally(), getAddress(queued));
-    context.sendMessage(fetch.resolver(), new Update(context.readKey(cells), List.of(variant)));
-  }
-
-  private void answerProbe(Probe probe, List<Integer> columns, RowCells cells) {
-    Lookup lookup = probe.lookup();
-    var group = new VariantGroup();
-    if (context.readKey(cells).equals(lookup.key())) {
-      group.addDelta(new VariantDelta(Tuple.ofCells(cells, columns), probe.tally(), null));
+  /** Passes the update that answers each queued fetch to {@code consumer}, with its resolver. */
+  void answerFetches(ObjIntConsumer<CountMessage> consumer) {
+    var order = RowOrder.sortRows(rows.toIntArray());
+    var cursor = new TupleCursor(context, order.rows());
+    var writer = new UpdateWriter(context.getTallyFormat());
+    while (cursor.advanceRow()) {
+      boolean isInGroup = cursor.encodeTuple(ChangeLog.SNAPSHOT_VERSION);
+      checkState(isInGroup, "the indexed row %s is in no group", cursor.getRow());
+      MessageReader fetch =
+          fetches.getString(order.originalIndexes()[cursor.getIndex()]).openReader();
+      int resolver = fetch.readInt();
+      writer.addDelta(
+          cursor.getValues(),
+          context.getTallyFormat().readTally(fetch),
+          AddressCodec.readAddress(fetch));
+      consumer.accept(writer.finishUpdate(cursor.getKey()), resolver);
     }
-    GroupSummary summary = group.summarizeVariants(columns, context.getTallyFormat());
-    byte[] encoded = context.getSummaryCodec().encodeSummary(summary, columns);
-    context.sendMessage(lookup.requester(), new Answer(lookup.lookupId(), encoded));
   }
 
-  /** Returns the address that reaches all rows of the fetched variant in the fewest hops. */
-  private RowAddress getAddress(QueuedFetch queued) {
-    Fetch fetch = queued.fetch();
+  /** Returns the address that reaches all rows of an entry's variant in the fewest hops. */
+  private RowAddress getVariantAddress(int owner, int ordinal, boolean isSoleEntry) {
     int holder = context.getWorker().getIndex();
-    if (fetch.tally().rowCount() == 1) {
-      return new RowAddress(Kind.ROW, holder, 0, queued.row());
-    }
-    return fetch.isSoleEntry()
-        ? new RowAddress(Kind.ENTRY, holder, queued.owner(), fetch.ordinal())
-        : new RowAddress(Kind.VARIANT, queued.owner(), holder, fetch.ordinal());
+    return isSoleEntry
+        ? new RowAddress(RowAddress.Kind.ENTRY, holder, owner, ordinal)
+        : new RowAddress(RowAddress.Kind.VARIANT, owner, holder, ordinal);
   }
 }

@@ -2,11 +2,20 @@ package dev.fdrepair.repair.count;
 
 /** Which rows of a violating group {@link GroupCounter#findViolations} returns. */
 public enum RowSelection {
+  /** No row, unless the call names the group as a complete one. */
+  NONE,
   /**
    * The rows for which {@link GroupSummary#isDissenting} holds in a requested column. In a tie
    * these are all rows. The cost is proportional to their number, whatever the size of the group.
    */
   DISSENTING,
+  /** Every row if {@link GroupSummary#hasDispersedColumn} holds, and else the dissenting rows. */
+  DISSENTING_OR_DISPERSED,
   /** Every row of the group. */
-  ALL
+  ALL;
+
+  /** Whether the rows that do not dissent are selected too in the group with this summary. */
+  public boolean selectsAllRows(GroupSummary summary) {
+    return this == ALL || (this == DISSENTING_OR_DISPERSED && summary.hasDispersedColumn());
+  }
 }

@@ -1,108 +1,88 @@
 package dev.fdrepair.repair.count;
 
-import com.google.common.primitives.Ints;
-import dev.fdrepair.core.Value;
-import dev.fdrepair.repair.count.CountMessage.Answer;
-import dev.fdrepair.repair.count.CountMessage.Lookup;
-import dev.fdrepair.repair.count.CountMessage.Request;
-import dev.fdrepair.repair.screen.KeyFilter;
-import dev.fdrepair.repair.screen.Projection;
 import dev.fdrepair.repair.screen.Screen;
 import dev.fdrepair.repair.screen.TallyFormat;
 import dev.fdrepair.repair.screen.Worker;
-import dev.fdrepair.repair.table.RowCells;
-import dev.fdrepair.repair.table.WorkingTable;
+import dev.fdrepair.repair.table.ChangeLog;
 import dev.fdrepair.repair.wire.Channel;
+import dev.fdrepair.repair.wire.MessageReader;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
-import it.unimi.dsi.fastutil.longs.LongSet;
-import java.util.List;
+import java.util.function.ObjIntConsumer;
 
 /**
- * Answers one call's lookups in a grouping that has no index. The keys are broadcast as a filter,
- * every worker scans its rows for them, and each key's owner adds up the matches.
+ * Answers one call's lookups in a grouping that has no index. The keys go to their owners, which
+ * broadcast them as a filter. Every worker scans its rows for them, and the owners add up the
+ * matches. The methods are declared in the order of their calls, with one round between each two.
  */
 final class ScanCounter {
   private final GroupingContext context;
   private final Requester requester;
   private final Resolver resolver;
+  private long globalLookupCount;
 
-  private ScanCounter(Worker worker, LookupBatch batch, int groupingNumber) {
-    Grouping grouping = batch.getGroupings().get(groupingNumber);
+  ScanCounter(Worker worker, LookupBatch batch, Grouping grouping) {
     var format =
         TallyFormat.create(
             worker.table().getRuleSet(), grouping.getTrusts(), grouping.getValueColumns());
     context = new GroupingContext(worker, grouping, format);
-    requester = new Requester(context, batch, groupingNumber);
+    requester = new Requester(context, batch);
     resolver = new Resolver(context);
   }
 
-  /**
-   * Sets the summaries of the keys with these grouping numbers. A collective call of four rounds.
-   */
-  static void answerLookups(
-      Worker worker, Screen screen, LookupBatch batch, List<Integer> groupingNumbers) {
-    List<ScanCounter> counters =
-        worker.mapInParallel(groupingNumbers, number -> new ScanCounter(worker, batch, number));
-    List<KeyFilter> filters =
-        KeyFilter.shareKeys(worker, worker.mapInParallel(counters, ScanCounter::sendLookups));
-    worker
-        .scheduler()
-        .runInParallel(counters.size(), i -> counters.get(i).sendMatches(screen, filters.get(i)));
-    List<Channel> channels =
-        counters.stream().map(counter -> counter.context.getChannel()).toList();
-    Channel.exchangeMessages(worker.exchange(), channels);
-    worker.runInParallel(counters, ScanCounter::sendAnswers);
-    Channel.exchangeMessages(worker.exchange(), channels);
-    worker.runInParallel(counters, ScanCounter::receiveAnswers);
+  Channel getChannel() {
+    return context.getChannel();
   }
 
-  /** Returns the hashes of the keys. */
-  private LongSet sendLookups() {
+  /** Passes each of this worker's lookups to {@code consumer} with its owner, and counts them. */
+  int emitLookups(ObjIntConsumer<CountMessage> consumer) {
+    requester.emitLookups(
+        context.getGrouping(),
+        lookup -> consumer.accept(lookup, context.getOwner(context.hashKey(lookup.key()))));
+    return requester.getLookupCount();
+  }
+
+  /**
+   * Broadcasts the key hashes of the lookups that this worker owns.
+   *
+   * @param lookupCount the number of lookups of all workers
+   */
+  void broadcastKeys(MessageReader ownedLookups, long lookupCount) {
+    globalLookupCount = lookupCount;
     var keyHashes = new LongOpenHashSet();
-    for (Lookup lookup : requester.getLookups()) {
-      keyHashes.add(context.hashKey(lookup.key()));
-      sendToOwner(lookup);
-    }
-    return keyHashes;
+    CountMessage.readAll(
+        ownedLookups,
+        lookup -> {
+          keyHashes.add(context.hashKey(lookup.key()));
+          resolver.handleRequest(lookup);
+        });
+    createKeyExchange().broadcastKeys(keyHashes);
   }
 
   /** Counts the matching snapshot rows, then replaces each rewritten row by its current version. */
-  private void sendMatches(Screen screen, KeyFilter filter) {
-    Projection projection = context.getProjection();
-    var updates = new UpdateBuilder(context);
-    updates.addTuples(screen.countTuples(projection, context.getTallyFormat(), filter), null);
-    WorkingTable table = context.getWorker().table();
-    context.readRows(
-        context.getValueColumns(),
-        Ints.asList(table.findRewrittenRows(projection.getColumns())),
-        row -> row,
-        (row, snapshotCells) -> {
-          if (isMatch(snapshotCells, filter)) {
-            updates.countRow(row, snapshotCells, -1);
-          }
-          RowCells currentCells = table.applyPatch(row, snapshotCells);
-          if (isMatch(currentCells, filter)) {
-            updates.countRow(row, currentCells, 1);
-          }
-        });
-    updates.buildUpdates().forEach(this::sendToOwner);
+  void sendMatches(Screen screen) {
+    KeyFilter filter = createKeyExchange().receiveFilter();
+    var updates = new UpdateBuilder(context, null);
+    updates.addTuples(
+        screen.countTuples(context.getProjection(), context.getTallyFormat(), filter::containsKey));
+    updates.moveChangedRows(ChangeLog.SNAPSHOT_VERSION);
+    updates.emitUpdates(update -> {
+      long keyHash = context.hashKey(update.key());
+      if (filter.containsKey(keyHash)) {
+        context.sendMessage(context.getOwner(keyHash), update);
+      }
+    });
   }
 
-  private void sendAnswers() {
-    context.receiveMessages((request, _) -> resolver.handleRequest((Request) request));
-    resolver.answerLookups(requester.getCallGroupings());
+  void sendAnswers() {
+    context.receiveMessages((update, _) -> resolver.handleRequest(update));
+    resolver.answerLookups();
   }
 
-  private void receiveAnswers() {
-    context.receiveMessages((answer, _) -> requester.handleAnswer((Answer) answer));
+  void receiveAnswers() {
+    context.receiveMessages((answer, _) -> requester.handleAnswer(answer));
   }
 
-  private boolean isMatch(RowCells row, KeyFilter filter) {
-    List<Value> key = context.findKeyValues(row);
-    return key != null && filter.containsKey(context.hashKey(Tuple.ofKey(key)));
-  }
-
-  private void sendToOwner(Request request) {
-    context.sendMessage(context.getOwner(context.hashKey(request.key())), request);
+  private KeyExchange createKeyExchange() {
+    return new KeyExchange(context.getWorker(), context.getChannel(), globalLookupCount);
   }
 }

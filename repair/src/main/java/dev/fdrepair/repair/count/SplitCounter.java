@@ -1,24 +1,16 @@
 package dev.fdrepair.repair.count;
 
 import dev.fdrepair.core.Hashes;
-import dev.fdrepair.core.Value;
-import dev.fdrepair.repair.count.CountMessage.PartialSummary;
-import dev.fdrepair.repair.count.CountMessage.SplitUpdate;
-import dev.fdrepair.repair.count.CountMessage.Update;
-import dev.fdrepair.repair.count.CountMessage.ValueDelta;
-import dev.fdrepair.repair.count.CountMessage.VariantDelta;
-import dev.fdrepair.repair.screen.RowAddress;
 import dev.fdrepair.repair.screen.Tally;
+import dev.fdrepair.repair.wire.ByteSlice;
+import dev.fdrepair.repair.wire.MessageReader;
+import dev.fdrepair.repair.wire.MessageWriter;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.ArrayList;
-import java.util.HashMap;
-import java.util.LinkedHashMap;
+import java.util.BitSet;
 import java.util.List;
-import java.util.Map;
-import java.util.Objects;
-import java.util.TreeMap;
-import java.util.function.Predicate;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Every worker's two roles for the split groups of one determinant. As a holder it keeps the
@@ -27,92 +19,96 @@ import org.jspecify.annotations.Nullable;
  */
 final class SplitCounter {
   private final GroupingContext context;
-  private final Map<Tuple, VariantGroup> localVariantsByKey = new HashMap<>();
-  private final Map<Tuple, List<ValueHistogram>> histogramsByKey = new HashMap<>();
-  private final Map<Tuple, List<ValueHistogram>> changedHistograms = new LinkedHashMap<>();
+  private final VariantStore localVariants;
+  private final ByteStringInterner countedKeys = new ByteStringInterner();
+  private final List<List<ValueHistogram>> histogramsByKey = new ArrayList<>();
+  private final BitSet changedKeys = new BitSet();
 
   SplitCounter(GroupingContext context) {
     this.context = context;
+    localVariants = new VariantStore(context.getTallyFormat());
+  }
+
+  VariantStore getLocalVariants() {
+    return localVariants;
   }
 
   /** Applies an update of this worker's rows, and sends each value's change to its counter. */
-  void scatterUpdate(Update update, long keyHash) {
-    VariantGroup localVariants =
-        localVariantsByKey.computeIfAbsent(update.key(), _ -> new VariantGroup());
+  void scatterUpdate(CountMessage update, long keyHash) {
     List<ValueHistogram> changes = createHistograms();
-    for (VariantDelta delta : update.deltas()) {
-      localVariants.addDelta(delta);
-      @Nullable Value[] cells = delta.values().decodeCells(changes.size());
-      for (int position = 0; position < cells.length; position++) {
-        changes.get(position).addTally(cells[position], delta.tally());
-      }
+    localVariants.applyUpdate(
+        localVariants.findOrAddGroup(update.key()),
+        update.body(),
+        (values, tally) -> {
+          MessageReader cells = values.openReader();
+          for (int position = 0; position < changes.size(); position++) {
+            changes.get(position).addTally(cells.readEncodedValue(), tally);
+          }
+        });
+    var bodiesByCounter = new Int2ObjectOpenHashMap<MessageWriter>();
+    for (int position = 0; position < changes.size(); position++) {
+      partitionValues(changes.get(position), position, keyHash, bodiesByCounter);
     }
-    partitionValues(changes, keyHash)
-        .forEach((counter, deltas) ->
-            context.sendMessage(counter, new SplitUpdate(update.key(), deltas)));
+    bodiesByCounter.forEach((counter, body) ->
+        context.sendMessage(
+            counter, new CountMessage(MessageType.SPLIT_UPDATE, update.key(), body.asSlice())));
+    context.getChannel().requestFollowUpRound();
   }
 
-  void handleSplitUpdate(SplitUpdate update) {
-    List<ValueHistogram> histograms =
-        histogramsByKey.computeIfAbsent(update.key(), _ -> createHistograms());
-    for (ValueDelta delta : update.deltas()) {
-      histograms.get(delta.position()).addTally(delta.value(), delta.tally());
+  void handleSplitUpdate(CountMessage update) {
+    int keyId = countedKeys.internString(update.key());
+    if (keyId == histogramsByKey.size()) {
+      histogramsByKey.add(createHistograms());
     }
-    changedHistograms.put(update.key(), histograms);
+    List<ValueHistogram> histograms = histogramsByKey.get(keyId);
+    MessageReader reader = update.body().openReader();
+    while (reader.hasRemaining()) {
+      histograms
+          .get(reader.readInt())
+          .addTally(reader.readEncodedValue(), context.getTallyFormat().readTally(reader));
+    }
+    changedKeys.set(keyId);
   }
 
   /** Sends the owners a summary of each group that changed since the previous call. */
   void sendPartialSummaries() {
-    changedHistograms.forEach((key, histograms) -> {
-      byte[] summary =
-          context
-              .getSummaryCodec()
-              .encodePart(summarizePart(histograms), context.getValueColumns());
-      context.sendMessage(context.getOwner(context.hashKey(key)), new PartialSummary(key, summary));
-    });
-    changedHistograms.clear();
+    for (int keyId = changedKeys.nextSetBit(0);
+        keyId >= 0;
+        keyId = changedKeys.nextSetBit(keyId + 1)) {
+      ByteSlice key = countedKeys.getString(keyId);
+      ByteSlice part =
+          SplitGroup.encodePart(context.getSummaryFormat(), histogramsByKey.get(keyId));
+      context.sendMessage(
+          context.getOwner(context.hashKey(key)),
+          new CountMessage(MessageType.PARTIAL_SUMMARY, key, part));
+    }
+    changedKeys.clear();
   }
 
-  /** Returns the addresses of this worker's rows of a split group whose values are selected. */
-  List<RowAddress> selectAddresses(Tuple key, Predicate<Tuple> isSelected) {
-    VariantGroup localVariants = localVariantsByKey.get(key);
-    return localVariants == null ? List.of() : localVariants.selectAddresses(isSelected);
-  }
-
-  private Map<Integer, List<ValueDelta>> partitionValues(
-      List<ValueHistogram> changes, long keyHash) {
-    Map<Integer, List<ValueDelta>> deltasByCounter = new TreeMap<>();
+  private void partitionValues(
+      ValueHistogram changes,
+      int position,
+      long keyHash,
+      Int2ObjectMap<MessageWriter> bodiesByCounter) {
+    long columnHash = Hashes.combineHashes(keyHash, position);
     int workerCount = context.getWorker().getWorkerCount();
-    for (int position = 0; position < changes.size(); position++) {
-      long columnHash = Hashes.combineHashes(keyHash, position);
-      for (Map.Entry<@Nullable Value, Tally> change :
-          changes.get(position).getTallies().entrySet()) {
-        Tally tally = change.getValue();
-        if (tally.rowCount() != 0 || tally.weight() != 0) {
-          long valueHash = Hashes.combineHashes(columnHash, Objects.hashCode(change.getKey()));
-          deltasByCounter
-              .computeIfAbsent(
-                  Hashes.getBucket(Hashes.mixBits(valueHash), workerCount), _ -> new ArrayList<>())
-              .add(new ValueDelta(position, change.getKey(), tally));
-        }
+    for (int index = 0; index < changes.getSize(); index++) {
+      Tally tally = changes.getTally(index);
+      if (tally.rowCount() != 0 || tally.weight() != 0) {
+        ByteSlice value = changes.getEncodedValue(index);
+        int counter =
+            Hashes.getBucket(Hashes.combineHashes(columnHash, value.hashBytes()), workerCount);
+        MessageWriter body = bodiesByCounter.computeIfAbsent(counter, _ -> new MessageWriter());
+        body.writeVarint(position);
+        body.writeRawBytes(value);
+        context.getTallyFormat().writeTally(body, tally);
       }
     }
-    return deltasByCounter;
-  }
-
-  /** Every row has one cell in the first column, so that column's parts add up to the group. */
-  private GroupSummary summarizePart(List<ValueHistogram> histograms) {
-    Tally total =
-        histograms.getFirst().getTallies().values().stream()
-            .reduce(context.getTallyFormat().createTally(0, 0), Tally::addTally);
-    List<ColumnSummary> columns = new ArrayList<>();
-    for (int column : context.getValueColumns()) {
-      columns.add(histograms.get(columns.size()).summarizeColumn(column, context.getTallyFormat()));
-    }
-    return new GroupSummary(total.rowCount(), total.weight(), columns);
   }
 
   private List<ValueHistogram> createHistograms() {
-    return Stream.generate(ValueHistogram::new).limit(context.getValueColumns().size()).toList();
+    return Stream.generate(() -> new ValueHistogram(context.getTallyFormat()))
+        .limit(context.getValueColumns().size())
+        .toList();
   }
 }

@@ -1,44 +1,69 @@
 package dev.fdrepair.repair.count;
 
-import java.util.HashMap;
+import dev.fdrepair.repair.wire.ByteSlice;
+import dev.fdrepair.repair.wire.MessageReader;
+import dev.fdrepair.repair.wire.MessageWriter;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
 /** A split group at its owner: the summaries of disjoint sets of values, one for each worker. */
-final class SplitGroup implements ResolvedGroup {
-  private final Map<Integer, GroupSummary> partsByWorker = new HashMap<>();
-  private @Nullable GroupSummary cachedSummary;
+final class SplitGroup {
+  private final SummaryFormat format;
+  private final Int2ObjectMap<byte[]> partsByWorker = new Int2ObjectOpenHashMap<>();
 
-  void replacePart(int worker, GroupSummary part) {
-    partsByWorker.put(worker, part);
-    cachedSummary = null;
+  SplitGroup(SummaryFormat format) {
+    this.format = format;
   }
 
-  @Override
-  public boolean isViolated(GroupingContext context) {
-    return getSummary(context).columns().stream().anyMatch(ColumnSummary::isViolated);
-  }
-
-  @Override
-  public GroupSummary getSummary(GroupingContext context) {
-    if (cachedSummary == null) {
-      cachedSummary = mergeParts(context);
+  /**
+   * Returns the body of a {@link MessageType#PARTIAL_SUMMARY}. Every row has one cell in the first
+   * column, so that column's parts add up to the group.
+   */
+  static ByteSlice encodePart(SummaryFormat format, List<ValueHistogram> histograms) {
+    ValueHistogram first = histograms.getFirst();
+    long rowCount = 0;
+    long weight = 0;
+    for (int index = 0; index < first.getSize(); index++) {
+      rowCount += first.getTally(index).rowCount();
+      weight += first.getTally(index).weight();
     }
-    return cachedSummary;
+    var body = new MessageWriter();
+    format.writeCounts(body, rowCount, weight);
+    for (int position = 0; position < histograms.size(); position++) {
+      var details = new MessageWriter();
+      format.writeDetails(
+          details, histograms.get(position).summarizeColumn(format.getColumns().get(position)));
+      body.writeByteString(details.asSlice());
+    }
+    return body.asSlice();
   }
 
-  private GroupSummary mergeParts(GroupingContext context) {
-    return new GroupSummary(
-        partsByWorker.values().stream().mapToLong(GroupSummary::rowCount).sum(),
-        partsByWorker.values().stream().mapToLong(GroupSummary::weight).sum(),
-        context.getValueColumns().stream().map(this::mergeColumn).toList());
+  void replacePart(int worker, ByteSlice part) {
+    partsByWorker.put(worker, part.toByteArray());
   }
 
-  private ColumnSummary mergeColumn(int column) {
-    List<ColumnSummary> parts =
-        partsByWorker.values().stream().map(part -> part.getColumn(column)).toList();
+  /** Returns the encoded summary of the whole group. */
+  ByteSlice mergeParts() {
+    List<MessageReader> parts = partsByWorker.values().stream().map(MessageReader::new).toList();
+    long rowCount = 0;
+    long weight = 0;
+    for (MessageReader part : parts) {
+      long partRowCount = part.readVarint();
+      rowCount += partRowCount;
+      weight += format.readWeight(part, partRowCount);
+    }
+    var writer = new SummaryWriter(format);
+    for (int column : format.getColumns()) {
+      var columnParts =
+          parts.stream().map(part -> format.readDetails(part.readSlice().openReader(), column));
+      writer.addColumn(mergeColumn(column, columnParts.toList()));
+    }
+    return writer.finishSummary(rowCount, weight);
+  }
+
+  private static ColumnSummary mergeColumn(int column, List<ColumnSummary> parts) {
     return new ColumnSummary(
         column,
         parts.stream().mapToLong(ColumnSummary::nullRowCount).sum(),

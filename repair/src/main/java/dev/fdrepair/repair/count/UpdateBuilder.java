@@ -1,113 +1,110 @@
 package dev.fdrepair.repair.count;
 
-import dev.fdrepair.core.Value;
-import dev.fdrepair.repair.count.CountMessage.Update;
-import dev.fdrepair.repair.count.CountMessage.VariantDelta;
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.fdrepair.repair.screen.RowAddress;
-import dev.fdrepair.repair.screen.RowScanner.TupleRows;
+import dev.fdrepair.repair.screen.RowScanner;
 import dev.fdrepair.repair.screen.Tally;
-import dev.fdrepair.repair.table.RowCells;
+import dev.fdrepair.repair.table.ChangeLog;
+import dev.fdrepair.repair.table.RowOrder;
+import dev.fdrepair.repair.table.WorkingTable;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
-import java.util.ArrayList;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** Adds up local changes into one {@link Update} per key, with one delta per variant. */
+/** Adds up local rows into one {@link MessageType#UPDATE} per key, with one delta per variant. */
 final class UpdateBuilder {
   private final GroupingContext context;
-  private final Map<Tuple, Map<Tuple, Delta>> deltasByKey = new LinkedHashMap<>();
+  private final WorkingTable table;
+  private final @Nullable RowLists rowLists;
+  private final VariantStore deltas;
+  private final LinkedLists addedRowsByVariant = new LinkedLists();
+  private final IntArrayList addedRows = new IntArrayList();
 
-  private static final class Delta {
-    Tally tally;
-    final IntArrayList addedRows = new IntArrayList(0);
-    @Nullable RowAddress address;
+  /** The version of the table in which the added rows have their tuples. */
+  private int targetVersion = ChangeLog.SNAPSHOT_VERSION;
 
-    Delta(Tally tally) {
-      this.tally = tally;
-    }
-
-    RowAddress addRow(int row, RowLists rowLists) {
-      addedRows.add(row);
-      if (address == null) {
-        address = rowLists.addList(addedRows);
-      }
-      return address;
-    }
-  }
-
-  UpdateBuilder(GroupingContext context) {
+  /** Unless {@code rowLists} is null, the rows that join a variant get an address there. */
+  UpdateBuilder(GroupingContext context, @Nullable RowLists rowLists) {
     this.context = context;
+    this.rowLists = rowLists;
+    table = context.getWorker().table();
+    deltas = new VariantStore(context.getTallyFormat());
   }
 
-  /** Moves rewritten rows from their previous variants to their current ones, at new addresses. */
-  void moveRows(List<RowChange> changes, RowLists rowLists) {
-    context.readRows(
-        context.getValueColumns(),
-        changes,
-        RowChange::row,
-        (change, snapshotCells) -> {
-          int row = change.row();
-          RowCells currentCells = context.getWorker().table().applyPatch(row, snapshotCells);
-          countRow(row, change.getPreviousRow(currentCells), -1);
-          Delta addition = addTally(currentCells, getRowTally(row, 1));
-          rowLists.moveRow(row, addition == null ? null : addition.addRow(row, rowLists));
-        });
+  /** Moves the rows that have changed since {@code version} from their variants in that version. */
+  void moveChangedRows(int version) {
+    ChangeLog changes = table.getChangeLog();
+    targetVersion = changes.getVersion();
+    var cursor =
+        new TupleCursor(
+            context, changes.findChangedRows(context.getProjection().getColumns(), version));
+    while (cursor.advanceRow()) {
+      int row = cursor.getRow();
+      long weight = table.getWeight(row, context.getGrouping().getTrusts());
+      if (rowLists != null) {
+        rowLists.markMoved(row, targetVersion);
+      }
+      if (cursor.encodeTuple(version)) {
+        addTally(cursor, context.getTallyFormat().createTally(-1, -weight));
+      }
+      if (cursor.encodeTuple(targetVersion)) {
+        addRow(addTally(cursor, context.getTallyFormat().createTally(1, weight)), row);
+      }
+    }
   }
 
-  /**
-   * Adds snapshot rows. Unless {@code rowLists} is null, each tuple's rows get an address there.
-   */
-  void addTuples(List<TupleRows> tuples, @Nullable RowLists rowLists) {
-    context.readRows(
-        context.getValueColumns(),
-        tuples,
-        TupleRows::firstRow,
-        (tuple, cells) -> {
-          Delta addition = addTally(cells, tuple.tally());
-          if (addition != null && rowLists != null) {
-            tuple.rowVisitor().accept(row -> addition.addRow(row, rowLists));
-          }
-        });
+  /** Adds snapshot rows. */
+  void addTuples(List<RowScanner.TupleRows> tuples) {
+    var order =
+        RowOrder.sortRows(tuples.stream().mapToInt(RowScanner.TupleRows::firstRow).toArray());
+    var cursor = new TupleCursor(context, order.rows());
+    while (cursor.advanceRow()) {
+      RowScanner.TupleRows tuple = tuples.get(order.originalIndexes()[cursor.getIndex()]);
+      if (cursor.encodeTuple(ChangeLog.SNAPSHOT_VERSION)) {
+        int variant = addTally(cursor, tuple.tally());
+        if (rowLists != null) {
+          tuple.rowVisitor().accept(row -> addRow(variant, row));
+        }
+      }
+    }
   }
 
-  /**
-   * Adds ({@code sign} 1) or subtracts ({@code sign} -1) one version of a row, without an address.
-   */
-  void countRow(int row, RowCells cells, int sign) {
-    addTally(cells, getRowTally(row, sign));
+  /** Passes each update to {@code consumer}, during whose call it is valid. Call it only once. */
+  void emitUpdates(Consumer<CountMessage> consumer) {
+    var writer = new UpdateWriter(context.getTallyFormat());
+    var variants = new IntArrayList();
+    for (int group = 0; group < deltas.getGroupCount(); group++) {
+      deltas.listVariants(group, variants);
+      for (int i = variants.size() - 1; i >= 0; i--) {
+        int variant = variants.getInt(i);
+        writer.addDelta(
+            deltas.getValues(variant),
+            deltas.getTallies().getTally(variant),
+            createAddress(variant));
+      }
+      consumer.accept(writer.finishUpdate(deltas.getKey(group)));
+    }
   }
 
-  List<Update> buildUpdates() {
-    List<Update> updates = new ArrayList<>(deltasByKey.size());
-    deltasByKey.forEach((key, deltasByValues) -> {
-      List<VariantDelta> deltas = new ArrayList<>(deltasByValues.size());
-      deltasByValues.forEach(
-          (values, delta) -> deltas.add(new VariantDelta(values, delta.tally, delta.address)));
-      updates.add(new Update(key, deltas));
-    });
-    return updates;
+  @CanIgnoreReturnValue
+  private int addTally(TupleCursor cursor, Tally tally) {
+    return deltas.addTally(deltas.findOrAddGroup(cursor.getKey()), cursor.getValues(), tally);
   }
 
-  private Tally getRowTally(int row, int sign) {
-    long weight = context.getWorker().table().getWeight(row, context.getGrouping().getTrusts());
-    return context.getTallyFormat().createTally(sign, sign * weight);
+  private void addRow(int variant, int row) {
+    addedRowsByVariant.addElement(variant);
+    addedRows.add(row);
   }
 
-  /** Returns null if the row is in no group. */
-  private @Nullable Delta addTally(RowCells cells, Tally tally) {
-    List<Value> key = context.findKeyValues(cells);
-    if (key == null) {
+  private @Nullable RowAddress createAddress(int variant) {
+    int first = addedRowsByVariant.getFirst(variant);
+    if (rowLists == null || first == LinkedLists.END) {
       return null;
     }
-    Delta delta =
-        deltasByKey
-            .computeIfAbsent(Tuple.ofKey(key), _ -> LinkedHashMap.newLinkedHashMap(2))
-            .computeIfAbsent(
-                context.readValues(cells),
-                _ -> new Delta(context.getTallyFormat().createTally(0, 0)));
-    delta.tally = delta.tally.addTally(tally);
-    return delta;
+    for (int index = first; index != LinkedLists.END; index = addedRowsByVariant.getNext(index)) {
+      rowLists.appendRow(addedRows.getInt(index));
+    }
+    return rowLists.finishList(targetVersion);
   }
 }

@@ -1,59 +1,94 @@
 package dev.fdrepair.repair.count;
 
-import com.google.common.collect.Ordering;
 import dev.fdrepair.core.Value;
 import dev.fdrepair.repair.screen.Tally;
 import dev.fdrepair.repair.screen.TallyFormat;
 import dev.fdrepair.repair.table.Recency;
+import dev.fdrepair.repair.wire.ByteSlice;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
-/** The tally of each value, NULL included, of one column of one group. */
+/** The tally of each value, NULL included, of one column of one group. Not thread-safe. */
 final class ValueHistogram {
-  private static final Ordering<ValueTally> RANKING = Ordering.from(ValueTally.RANK_ORDER);
+  private final TallyFormat format;
+  private final ByteStringInterner values = new ByteStringInterner();
+  private final TallyList tallies;
 
-  private final Map<@Nullable Value, Tally> tallies = new HashMap<>();
-
-  void addTally(@Nullable Value value, Tally tally) {
-    tallies.merge(value, tally, Tally::addTally);
+  ValueHistogram(TallyFormat format) {
+    this.format = format;
+    tallies = new TallyList(format);
   }
 
-  Map<@Nullable Value, Tally> getTallies() {
-    return tallies;
+  void addTally(ByteSlice encodedValue, Tally tally) {
+    tallies.addTally(values.internString(encodedValue), tally);
+  }
+
+  int getSize() {
+    return values.getSize();
+  }
+
+  ByteSlice getEncodedValue(int index) {
+    return values.getString(index);
+  }
+
+  Tally getTally(int index) {
+    return tallies.getTally(index);
+  }
+
+  void clear() {
+    values.clear();
+    tallies.clear();
   }
 
   /** Summarizes the values whose row count is not 0. */
-  ColumnSummary summarizeColumn(int column, TallyFormat format) {
-    List<ValueTally> values = new ArrayList<>(tallies.size());
-    for (Map.Entry<@Nullable Value, Tally> entry : tallies.entrySet()) {
-      Value value = entry.getKey();
-      Tally tally = entry.getValue();
-      if (value != null && tally.rowCount() != 0) {
-        values.add(new ValueTally(value, tally.rowCount(), tally.weight()));
+  ColumnSummary summarizeColumn(int column) {
+    long nullRowCount = 0;
+    long nullWeight = 0;
+    long distinctCount = 0;
+    List<ValueTally> topValues = new ArrayList<>(ColumnSummary.TOP_VALUE_COUNT + 1);
+    for (int index = 0; index < getSize(); index++) {
+      long rowCount = tallies.getRowCount(index);
+      if (rowCount == 0) {
+        continue;
+      }
+      Value value = getValue(index);
+      if (value == null) {
+        nullRowCount = rowCount;
+        nullWeight = tallies.getWeight(index);
+      } else {
+        distinctCount++;
+        insertByRank(new ValueTally(value, rowCount, tallies.getWeight(index)), topValues);
       }
     }
-    Tally nulls = tallies.getOrDefault(null, format.createTally(0, 0));
-    return new ColumnSummary(
-        column,
-        nulls.rowCount(),
-        nulls.weight(),
-        values.size(),
-        RANKING.leastOf(values, ColumnSummary.TOP_VALUE_COUNT),
-        findPreferredValue(format.getPreferredColumns().indexOf(column)));
+    int preference = format.getPreferredColumns().indexOf(column);
+    PreferredValue preferred = preference < 0 ? null : findPreferredValue(preference);
+    return new ColumnSummary(column, nullRowCount, nullWeight, distinctCount, topValues, preferred);
+  }
+
+  private static void insertByRank(ValueTally tally, List<ValueTally> topValues) {
+    int rank = topValues.size();
+    while (rank > 0 && ValueTally.RANK_ORDER.compare(tally, topValues.get(rank - 1)) < 0) {
+      rank--;
+    }
+    topValues.add(rank, tally);
+    if (topValues.size() > ColumnSummary.TOP_VALUE_COUNT) {
+      topValues.removeLast();
+    }
   }
 
   private @Nullable PreferredValue findPreferredValue(int preference) {
-    if (preference < 0) {
-      return null;
-    }
-    return tallies.entrySet().stream()
-        .filter(entry -> entry.getValue().rowCount() != 0)
-        .map(entry -> new PreferredValue(entry.getKey(), entry.getValue().recencies()[preference]))
+    return IntStream.range(0, getSize())
+        .filter(index -> tallies.getRowCount(index) != 0)
+        .mapToObj(
+            index -> new PreferredValue(getValue(index), getTally(index).recencies()[preference]))
         .filter(candidate -> candidate.recency() != Recency.NONE)
         .min(PreferredValue.RANK_ORDER)
         .orElse(null);
+  }
+
+  private @Nullable Value getValue(int index) {
+    return getEncodedValue(index).openReader().readValue();
   }
 }

@@ -8,10 +8,13 @@ import java.util.List;
  *
  * @param groupCountsByRule the number of violating groups in the whole table for each rule index,
  *     identical on all workers; 0 for a rule whose dependent was not requested
+ * @param selectedRowCount an upper bound of the sum of the selected rows of all groups in the whole
+ *     table. It is identical on all workers, but may depend on the placement.
  * @param localGroups the violating groups with selected rows on this worker, ordered by determinant
  *     and first row
  */
-public record Violations(long[] groupCountsByRule, List<GroupRows> localGroups) {
+public record Violations(
+    long[] groupCountsByRule, long selectedRowCount, List<GroupRows> localGroups) {
   /** Whether the whole table satisfies the rules of the requested columns. */
   public boolean isTableConsistent() {
     return Arrays.stream(groupCountsByRule).allMatch(groupCount -> groupCount == 0);

@@ -39,6 +39,7 @@ public final class HashMapGroupCounter implements GroupCounter {
   private final Map<Grouping, Map<GroupKey, List<Integer>>> currentGroups = new HashMap<>();
   private final Map<Grouping, Map<GroupKey, List<Integer>>> snapshotGroups = new HashMap<>();
   private final Map<GroupKey, GroupSummary> summaries = new HashMap<>();
+  private int countedVersion;
 
   public HashMapGroupCounter(WorkingTable table) {
     this.table = table;
@@ -57,7 +58,14 @@ public final class HashMapGroupCounter implements GroupCounter {
   }
 
   @Override
-  public Violations findViolations(Collection<Integer> columns, RowSelection selection) {
+  public long getTableRowCount() {
+    return snapshot.getLiveRowCount();
+  }
+
+  @Override
+  public Violations findViolations(
+      Collection<Integer> columns, RowSelection selection, Collection<GroupKey> completeGroups) {
+    Set<GroupKey> completeKeys = Set.copyOf(completeGroups);
     discardStaleCounts();
     long[] groupCounts = new long[table.getRuleSet().rules().size()];
     List<GroupRows> groups = new ArrayList<>();
@@ -72,14 +80,15 @@ public final class HashMapGroupCounter implements GroupCounter {
         List<Rule> violatedRules =
             rules.stream().filter(rule -> summary.isViolated(rule.dependent())).toList();
         violatedRules.forEach(rule -> groupCounts[rule.index()]++);
-        IntPredicate isSelected =
-            row -> selection == RowSelection.ALL || isDissenting(row, summary, violatedRules);
-        if (!violatedRules.isEmpty()) {
+        boolean isComplete = completeKeys.contains(key) || selection.selectsAllRows(summary);
+        IntPredicate isSelected = row -> isComplete || isDissenting(row, summary, violatedRules);
+        if (!violatedRules.isEmpty() && (isComplete || selection != RowSelection.NONE)) {
           groups.add(selectRows(determinant, key, isSelected));
         }
       }
     }
-    return new Violations(groupCounts, groups);
+    return new Violations(
+        groupCounts, groups.stream().mapToLong(group -> group.rows().length).sum(), groups);
   }
 
   @Override
@@ -88,21 +97,9 @@ public final class HashMapGroupCounter implements GroupCounter {
     return keys.stream().map(this::getSummary).toList();
   }
 
-  @Override
-  public List<GroupRows> findGroupRows(Collection<GroupKey> keys) {
-    discardStaleCounts();
-    Set<GroupKey> requestedKeys = Set.copyOf(keys);
-    List<GroupRows> groups = new ArrayList<>();
-    for (Determinant determinant : determinants) {
-      getGroups(determinant.grouping()).keySet().stream()
-          .filter(requestedKeys::contains)
-          .forEach(key -> groups.add(selectRows(determinant, key, _ -> true)));
-    }
-    return groups;
-  }
-
   private void discardStaleCounts() {
-    if (!table.drainChanges().isEmpty()) {
+    if (countedVersion != table.getChangeLog().getVersion()) {
+      countedVersion = table.getChangeLog().getVersion();
       currentGroups.clear();
       summaries.clear();
     }
@@ -126,7 +123,7 @@ public final class HashMapGroupCounter implements GroupCounter {
   private GroupSummary computeSummary(GroupKey key) {
     var columns =
         key.grouping().getValueColumns().stream().map(column -> summarizeColumn(key, column));
-    return new GroupSummary(getRows(key).size(), sumWeights(key, getRows(key)), columns.toList());
+    return GroupSummary.of(getRows(key).size(), sumWeights(key, getRows(key)), columns.toList());
   }
 
   private ColumnSummary summarizeColumn(GroupKey key, int column) {

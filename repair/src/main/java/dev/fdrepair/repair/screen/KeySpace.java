@@ -2,16 +2,14 @@ package dev.fdrepair.repair.screen;
 
 import com.dynatrace.hash4j.hashing.Hasher64;
 import dev.fdrepair.core.Hashes;
-import dev.fdrepair.core.Value;
 import java.util.Arrays;
-import java.util.List;
 
 /**
  * The hash functions of one pass, and the division of key hashes among the workers. Each worker
  * owns one range, so hashes in ascending order are ordered by owner and then by prefix. Immutable.
  */
 public final class KeySpace {
-  static final int KEY_HASH_BITS = 41;
+  public static final int KEY_HASH_BITS = 41;
   static final long KEY_HASH_LIMIT = 1L << KEY_HASH_BITS;
 
   private final long seed;
@@ -25,13 +23,9 @@ public final class KeySpace {
     Arrays.setAll(keyHashers, column -> Hashes.createHasher(getCellSeed(column)));
   }
 
-  /** Returns the key hash that the screen computes for a row with these key cells. */
-  public long hashKey(List<Integer> keyColumns, List<Value> values) {
-    long cellHashSum = 0;
-    for (int i = 0; i < values.size(); i++) {
-      cellHashSum += keyHashers[keyColumns.get(i)].hashBytesToLong(values.get(i).getBytes());
-    }
-    return finishKeyHash(cellHashSum);
+  /** Returns the hash that the screen computes for a non-NULL cell of {@code column}. */
+  public long hashCell(int column, byte[] bytes, int offset, int length) {
+    return keyHashers[column].hashBytesToLong(bytes, offset, length);
   }
 
   public int getOwner(long keyHash) {
@@ -54,7 +48,8 @@ public final class KeySpace {
     return Hashes.mixBits(Hashes.combineHashes(seed, 2L * column + 1));
   }
 
-  static long finishKeyHash(long cellHashSum) {
+  /** Returns the key hash of a row, given the sum of its key cells' hashes. */
+  public static long finishKeyHash(long cellHashSum) {
     return Hashes.mixBits(cellHashSum) >>> (Long.SIZE - KEY_HASH_BITS);
   }
 }

@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.LongPredicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -105,13 +106,13 @@ public final class Screen {
    * Returns this worker's share of the snapshot tuples whose keys pass {@code filter}. The shares
    * of all workers add up to the table's tallies. This call is local, and any thread may make it.
    */
-  public List<TupleRows> countTuples(Projection projection, TallyFormat format, KeyFilter filter) {
+  public List<TupleRows> countTuples(
+      Projection projection, TallyFormat format, LongPredicate filter) {
     Representatives family = format.hasSameFields(tallyFormat) ? findFamily(projection) : null;
     if (family == null) {
-      return scanner.groupRows(
-          projection, format, scanner.findRows(projection, filter::containsKey));
+      return scanner.groupRows(projection, format, scanner.findRows(projection, filter));
     }
-    int[] sources = scanner.findSources(projection, family.getRowSet().rows(), filter::containsKey);
+    int[] sources = scanner.findSources(projection, family.getRowSet().rows(), filter);
     return scanner.groupSources(projection, family.getRowSet().selectSources(sources));
   }
 

@@ -12,21 +12,14 @@ import dev.fdrepair.core.rules.RuleSet.Preference;
 import dev.fdrepair.core.rules.RuleSet.Trust;
 import dev.fdrepair.core.table.Rewrite;
 import dev.fdrepair.core.table.RowBatch;
-import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
-import it.unimi.dsi.fastutil.ints.IntArrayList;
-import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.ArrayList;
-import java.util.BitSet;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One worker's part of the snapshot, read through the pass's patch. A row is an int index, and only
- * rewritten cells have an object.
+ * One worker's part of the snapshot, read through the pass's patch. A row is an int index.
  *
  * <p>The pass task owns it. Other threads may read it while that task makes no change.
  */
@@ -36,24 +29,8 @@ public final class WorkingTable {
   private final Snapshot snapshot;
   private final @Nullable TouchedCells touchedCells;
   private final Set<Condition> ignoredValues;
-  private final BitSet patchedRows = new BitSet();
-  private final Int2ObjectOpenHashMap<List<PatchedCell>> patchByRow = new Int2ObjectOpenHashMap<>();
-  private final List<IntList> changedRowsByColumn;
-  private List<CellChange> changes = new ArrayList<>();
+  private final ChangeLog changeLog = new ChangeLog();
   private int rewriteCount;
-
-  private record PatchedCell(int column, @Nullable Value value, RewriteCause cause) {
-    Rewrite toRewrite(int batchRow) {
-      return new Rewrite(
-          batchRow,
-          column,
-          value,
-          cause.classId(),
-          cause.ruleIndex(),
-          cause.reason(),
-          cause.explanation());
-    }
-  }
 
   /** Creates the table of a full pass. */
   public WorkingTable(Schema schema, RuleSet ruleSet, List<? extends RowBatch> batches) {
@@ -74,8 +51,7 @@ public final class WorkingTable {
     this.ruleSet = ruleSet;
     this.snapshot = new Snapshot(batches);
     this.touchedCells = touchedCells;
-    changedRowsByColumn =
-        Stream.<IntList>generate(IntArrayList::new).limit(schema.getColumnCount()).toList();
+
     this.ignoredValues = Set.copyOf(ruleSet.ignoredValues());
   }
 
@@ -97,28 +73,36 @@ public final class WorkingTable {
     return touchedCells;
   }
 
-  /** Returns the cell's current value. */
-  public @Nullable Value getValue(int row, int column) {
-    PatchedCell cell = findPatchedCell(row, column);
-    return cell == null ? snapshot.getValue(row, column) : cell.value();
+  public ChangeLog getChangeLog() {
+    return changeLog;
   }
 
-  /** Returns the current cells of {@code row}, given its snapshot cells. */
+  /** Returns the cell's current value. */
+  public @Nullable Value getValue(int row, int column) {
+    int change = findChange(row, column);
+    return change == ChangeLog.NO_CHANGE
+        ? snapshot.getValue(row, column)
+        : changeLog.getValue(change);
+  }
+
+  /** Returns the cells that {@code row} has now, given its snapshot cells. */
   public RowCells applyPatch(int row, RowCells snapshotCells) {
-    if (!patchedRows.get(row)) {
+    int rowChange = changeLog.findRowChange(row, changeLog.getVersion());
+    if (rowChange == ChangeLog.NO_CHANGE) {
       return snapshotCells;
     }
-    List<PatchedCell> patchedCells = patchByRow.get(row);
     return column -> {
-      PatchedCell cell = findCell(patchedCells, column);
-      return cell == null ? snapshotCells.getValue(column) : cell.value();
+      int change = changeLog.findCellChange(rowChange, column);
+      return change == ChangeLog.NO_CHANGE
+          ? snapshotCells.getValue(column)
+          : changeLog.getValue(change);
     };
   }
 
   /** Returns why the cell differs from its snapshot value, or null if it does not. */
   public @Nullable RewriteCause getCause(int row, int column) {
-    PatchedCell cell = findPatchedCell(row, column);
-    return cell == null ? null : cell.cause();
+    int change = findChange(row, column);
+    return change == ChangeLog.NO_CHANGE ? null : changeLog.getCause(change);
   }
 
   /**
@@ -126,38 +110,27 @@ public final class WorkingTable {
    * value removes it from the patch.
    */
   public void setValue(int row, int column, @Nullable Value value, RewriteCause cause) {
-    Value snapshotValue = snapshot.getValue(row, column);
-    PatchedCell cell = findPatchedCell(row, column);
-    Value previousValue = cell == null ? snapshotValue : cell.value();
-    if (Objects.equals(value, previousValue)) {
+    replaceValue(row, column, getValue(row, column), value, cause);
+  }
+
+  /** Like {@link #setValue}, but does not read the cell, which must hold {@code currentValue}. */
+  public void replaceValue(
+      int row,
+      int column,
+      @Nullable Value currentValue,
+      @Nullable Value newValue,
+      RewriteCause cause) {
+    if (Objects.equals(newValue, currentValue)) {
       return;
     }
-    changes.add(new CellChange(row, column, previousValue));
-    patchedRows.set(row);
-    changedRowsByColumn.get(column).add(row);
-    List<PatchedCell> cells = patchByRow.computeIfAbsent(row, _ -> new ArrayList<>(1));
-    if (cells.removeIf(patched -> patched.column() == column)) {
+    boolean wasRewritten = getCause(row, column) != null;
+    boolean isRestored = wasRewritten && Objects.equals(newValue, snapshot.getValue(row, column));
+    changeLog.addChange(row, column, newValue, isRestored ? null : cause);
+    if (!wasRewritten) {
+      rewriteCount++;
+    } else if (isRestored) {
       rewriteCount--;
     }
-    if (!Objects.equals(value, snapshotValue)) {
-      rewriteCount++;
-      cells.add(new PatchedCell(column, value, cause));
-    }
-  }
-
-  /** Returns the changes since the previous call, oldest first. Only the group counter calls it. */
-  public List<CellChange> drainChanges() {
-    List<CellChange> drained = changes;
-    changes = new ArrayList<>();
-    return drained;
-  }
-
-  /** Returns the rows in which a cell of {@code columns} has ever changed, ascending. */
-  public int[] findRewrittenRows(BitSet columns) {
-    var rows = new BitSet();
-    columns.stream()
-        .forEach(column -> changedRowsByColumn.get(column).forEach((int row) -> rows.set(row)));
-    return rows.stream().toArray();
   }
 
   public int getRewriteCount() {
@@ -168,15 +141,8 @@ public final class WorkingTable {
   public List<List<Rewrite>> getRewrites() {
     List<List<Rewrite>> rewritesByBatch = new ArrayList<>();
     for (int i = 0; i < snapshot.getBatchCount(); i++) {
-      rewritesByBatch.add(new ArrayList<>());
-    }
-    for (int row : patchedRows.stream().toArray()) {
-      int batchIndex = snapshot.findBatchIndex(row);
-      List<PatchedCell> cells = patchByRow.get(row);
-      cells.sort(Comparator.comparingInt(PatchedCell::column));
-      for (PatchedCell cell : cells) {
-        rewritesByBatch.get(batchIndex).add(cell.toRewrite(row - snapshot.getFirstRow(batchIndex)));
-      }
+      rewritesByBatch.add(
+          changeLog.listRewrites(snapshot.getFirstRow(i), snapshot.getFirstRow(i + 1)));
     }
     return rewritesByBatch;
   }
@@ -274,16 +240,7 @@ public final class WorkingTable {
     return hash;
   }
 
-  private @Nullable PatchedCell findPatchedCell(int row, int column) {
-    return patchedRows.get(row) ? findCell(patchByRow.get(row), column) : null;
-  }
-
-  private static @Nullable PatchedCell findCell(List<PatchedCell> cells, int column) {
-    for (PatchedCell cell : cells) {
-      if (cell.column() == column) {
-        return cell;
-      }
-    }
-    return null;
+  private int findChange(int row, int column) {
+    return changeLog.findCellChange(changeLog.findRowChange(row, changeLog.getVersion()), column);
   }
 }

@@ -1,8 +1,9 @@
 package dev.fdrepair.repair.wire;
 
+import com.google.common.collect.Iterables;
 import dev.fdrepair.core.exchange.Exchange;
-import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.ObjIntConsumer;
@@ -17,11 +18,12 @@ import java.util.function.ObjIntConsumer;
 public final class Channel {
   private static final int NEXT_ROUND_MARKER = 0;
 
-  private final Int2ObjectMap<MessageWriter> writers = new Int2ObjectLinkedOpenHashMap<>();
+  private final Int2ObjectMap<MessageWriter> writers = new Int2ObjectOpenHashMap<>();
+  private MessageWriter broadcastWriter = new MessageWriter();
   private List<ReceivedMessage> receivedMessages = new ArrayList<>();
   private boolean needsNextRound;
 
-  private record ReceivedMessage(int sender, byte[] bytes) {}
+  private record ReceivedMessage(int sender, ByteSlice bytes) {}
 
   /** Returns the message that the next round sends to {@code destination}, unless it is empty. */
   public MessageWriter getWriter(int destination) {
@@ -33,9 +35,18 @@ public final class Channel {
     return writer;
   }
 
+  /** Returns the bytes that the next round appends to the message of every destination. */
+  public MessageWriter getBroadcastWriter() {
+    return broadcastWriter;
+  }
+
   /** Announces that a receiver of the next round's messages may have to send messages itself. */
   public void requestFollowUpRound() {
     needsNextRound = true;
+  }
+
+  public boolean hasReceivedMessages() {
+    return !receivedMessages.isEmpty();
   }
 
   /** Consumes the received messages, calling {@code messageReader} in order of the senders. */
@@ -43,7 +54,7 @@ public final class Channel {
     List<ReceivedMessage> messages = receivedMessages;
     receivedMessages = new ArrayList<>();
     for (ReceivedMessage message : messages) {
-      messageReader.accept(new MessageReader(message.bytes()), message.sender());
+      messageReader.accept(message.bytes().openReader(), message.sender());
     }
   }
 
@@ -53,40 +64,77 @@ public final class Channel {
    * @return whether any channel of any worker requested a follow-up round
    */
   public static boolean exchangeMessages(Exchange exchange, List<Channel> channels) {
-    var outbox = new Outbox(exchange);
-    if (channels.stream().anyMatch(channel -> channel.needsNextRound)) {
-      for (int destination = 0; destination < exchange.getWorkerCount(); destination++) {
-        outbox.getWriter(destination).writeVarint(NEXT_ROUND_MARKER);
-      }
-    }
-    for (int index = 0; index < channels.size(); index++) {
-      channels.get(index).drainTo(outbox, index + 1);
-    }
+    byte[][] incoming = exchange.exchangeAll(drainPayloads(channels, exchange.getWorkerCount()));
     boolean isRoundRequested = false;
-    MessageReader[] readers = outbox.exchangeMessages();
-    for (int sender = 0; sender < readers.length; sender++) {
-      while (readers[sender].hasRemaining()) {
-        int tag = readers[sender].readInt();
+    for (int sender = 0; sender < incoming.length; sender++) {
+      var reader = new MessageReader(incoming[sender]);
+      while (reader.hasRemaining()) {
+        int tag = reader.readInt();
         if (tag == NEXT_ROUND_MARKER) {
           isRoundRequested = true;
         } else {
-          var message = new ReceivedMessage(sender, readers[sender].readByteString());
-          channels.get(tag - 1).receivedMessages.add(message);
+          channels
+              .get(tag - 1)
+              .receivedMessages
+              .add(new ReceivedMessage(sender, reader.readSlice()));
         }
       }
     }
     return isRoundRequested;
   }
 
-  private void drainTo(Outbox outbox, int tag) {
-    for (Int2ObjectMap.Entry<MessageWriter> message : writers.int2ObjectEntrySet()) {
-      if (message.getValue().getSize() > 0) {
-        MessageWriter payload = outbox.getWriter(message.getIntKey());
-        payload.writeVarint(tag);
-        payload.writeByteString(message.getValue());
+  /** Copies each message once, into an array of exactly its payload's size. */
+  private static byte[][] drainPayloads(List<Channel> channels, int workerCount) {
+    boolean needsNextRound = Iterables.any(channels, channel -> channel.needsNextRound);
+    var payloads = new byte[workerCount][];
+    for (int destination = 0; destination < workerCount; destination++) {
+      int markerLength = needsNextRound ? MessageWriter.getVarintLength(NEXT_ROUND_MARKER) : 0;
+      var payload = new MessageWriter(markerLength + measureSections(channels, destination));
+      if (needsNextRound) {
+        payload.writeVarint(NEXT_ROUND_MARKER);
+      }
+      for (int index = 0; index < channels.size(); index++) {
+        channels.get(index).drainSection(destination, index + 1, payload);
+      }
+      payloads[destination] = payload.asSlice().array();
+    }
+    for (Channel channel : channels) {
+      channel.broadcastWriter = new MessageWriter();
+      channel.needsNextRound = false;
+    }
+    return payloads;
+  }
+
+  private static int measureSections(List<Channel> channels, int destination) {
+    long totalLength = 0;
+    for (int index = 0; index < channels.size(); index++) {
+      Channel channel = channels.get(index);
+      long length =
+          (long) channel.getMessage(destination).getLength() + channel.broadcastWriter.getSize();
+      if (length > 0) {
+        totalLength +=
+            length
+                + MessageWriter.getVarintLength(index + 1L)
+                + MessageWriter.getVarintLength(length);
       }
     }
-    writers.clear();
-    needsNextRound = false;
+    return Math.toIntExact(totalLength);
+  }
+
+  private ByteSlice getMessage(int destination) {
+    MessageWriter writer = writers.get(destination);
+    return writer == null ? ByteSlice.EMPTY : writer.asSlice();
+  }
+
+  private void drainSection(int destination, int tag, MessageWriter payload) {
+    ByteSlice message = getMessage(destination);
+    writers.remove(destination);
+    int length = message.getLength() + broadcastWriter.getSize();
+    if (length > 0) {
+      payload.writeVarint(tag);
+      payload.writeVarint(length);
+      payload.writeRawBytes(message);
+      payload.writeRawBytes(broadcastWriter.asSlice());
+    }
   }
 }

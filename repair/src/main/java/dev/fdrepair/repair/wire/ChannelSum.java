@@ -12,17 +12,13 @@ public final class ChannelSum {
   }
 
   /** Queues {@code counts} for the channel's next round. */
-  public void sendCounts(long[] counts, int workerCount) {
-    var writer = new MessageWriter();
+  public void sendCounts(long... counts) {
+    MessageWriter writer = channel.getBroadcastWriter();
     for (int index = 0; index < counts.length; index++) {
       if (counts[index] != 0) {
         writer.writeVarint(index);
         writer.writeVarint(counts[index]);
       }
-    }
-    byte[] message = writer.toByteArray();
-    for (int destination = 0; destination < workerCount; destination++) {
-      channel.getWriter(destination).writeRawBytes(message, 0, message.length);
     }
   }
 

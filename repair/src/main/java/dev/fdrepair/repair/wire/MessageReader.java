@@ -2,7 +2,6 @@ package dev.fdrepair.repair.wire;
 
 import dev.fdrepair.core.Value;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Supplier;
@@ -14,28 +13,45 @@ import org.jspecify.annotations.Nullable;
  */
 public final class MessageReader {
   private final byte[] message;
+  private final int end;
   private int position;
 
   public MessageReader(byte[] message) {
+    this(message, 0, message.length);
+  }
+
+  MessageReader(byte[] message, int start, int end) {
     this.message = message;
+    this.position = start;
+    this.end = end;
   }
 
   public boolean hasRemaining() {
-    return position < message.length;
+    return position < end;
   }
 
+  /** Returns the index of the next byte in the underlying array. */
   public int getPosition() {
     return position;
   }
 
   public void skipBytes(int length) {
-    position = Objects.checkFromIndexSize(position, length, message.length) + length;
+    position = Objects.checkFromIndexSize(position, length, end) + length;
   }
 
   public long readVarint() {
+    byte first = message[Objects.checkIndex(position, end)];
+    if (first < 0) {
+      return readLongVarint();
+    }
+    position++;
+    return first;
+  }
+
+  private long readLongVarint() {
     long number = 0;
     for (int shift = 0; ; shift += 7) {
-      byte next = message[position++];
+      byte next = message[Objects.checkIndex(position++, end)];
       number |= (next & 0x7FL) << shift;
       if (next >= 0) {
         return number;
@@ -65,7 +81,7 @@ public final class MessageReader {
 
   public @Nullable Value readValue() {
     int length = readInt() - 1;
-    return length < 0 ? null : Value.wrap(readRawBytes(length));
+    return length < 0 ? null : Value.wrap(readRawBytes(length).toByteArray());
   }
 
   public Value readNonNullValue() {
@@ -73,7 +89,46 @@ public final class MessageReader {
   }
 
   public byte[] readByteString() {
+    return readSlice().toByteArray();
+  }
+
+  /** Reads a byte string without copying it. */
+  public ByteSlice readSlice() {
     return readRawBytes(readInt());
+  }
+
+  /** Reads the rest of the message without copying it. */
+  public ByteSlice readRemainingBytes() {
+    return readRawBytes(end - position);
+  }
+
+  /** Reads the bytes of a non-NULL value without copying them. */
+  public ByteSlice readValueBytes() {
+    return readRawBytes(readInt() - 1);
+  }
+
+  /** Reads a value without decoding it. Two such slices are equal exactly if their values are. */
+  public ByteSlice readEncodedValue() {
+    int start = position;
+    skipValue();
+    return new ByteSlice(message, start, position);
+  }
+
+  /** Like {@link #readEncodedValue}, but does not advance. */
+  public ByteSlice peekEncodedValue() {
+    ByteSlice value = readEncodedValue();
+    position = value.start();
+    return value;
+  }
+
+  public boolean isNextValueNull() {
+    return message[Objects.checkIndex(position, end)] == 0;
+  }
+
+  public void skipValues(int valueCount) {
+    for (int i = 0; i < valueCount; i++) {
+      skipValue();
+    }
   }
 
   /** Reads a number of elements, then calls {@code elementReader} for each. */
@@ -87,14 +142,17 @@ public final class MessageReader {
 
   /** Reads the rest of the message as a bit stream. */
   public BitReader readBitStream() {
-    var stream = new BitReader(message, position, message.length);
-    position = message.length;
+    var stream = new BitReader(message, position, end);
+    position = end;
     return stream;
   }
 
-  private byte[] readRawBytes(int length) {
-    int start = Objects.checkFromIndexSize(position, length, message.length);
-    position += length;
-    return Arrays.copyOfRange(message, start, position);
+  private void skipValue() {
+    skipBytes(Math.max(0, readInt() - 1));
+  }
+
+  private ByteSlice readRawBytes(int length) {
+    skipBytes(length);
+    return new ByteSlice(message, position - length, position);
   }
 }

@@ -29,13 +29,20 @@ public final class MessageWriter {
 
   /** Writes a varint, which is short for a small non-negative {@code number}. */
   public void writeVarint(long number) {
-    reserveBytes(MAX_VARINT_LENGTH);
+    if (MAX_VARINT_LENGTH > buffer.length - size) {
+      reserveBytes(getVarintLength(number));
+    }
     long rest = number;
     while ((rest & ~0x7FL) != 0) {
       buffer[size++] = (byte) (rest | 0x80);
       rest >>>= 7;
     }
     buffer[size++] = (byte) rest;
+  }
+
+  /** Returns the number of bytes that {@link #writeVarint} writes. */
+  static int getVarintLength(long number) {
+    return Math.ceilDiv(Long.SIZE - Long.numberOfLeadingZeros(number | 1), 7);
   }
 
   public void writeSignedVarint(long number) {
@@ -57,9 +64,14 @@ public final class MessageWriter {
     if (value == null) {
       writeVarint(0);
     } else {
-      writeVarint(value.getLength() + 1L);
-      writeRawBytes(value.getBytes(), 0, value.getLength());
+      writeValue(value.getBytes(), 0, value.getLength());
     }
+  }
+
+  /** Writes a non-NULL value. */
+  public void writeValue(byte[] bytes, int offset, int length) {
+    writeVarint(length + 1L);
+    writeRawBytes(bytes, offset, length);
   }
 
   public void writeByteString(byte[] bytes) {
@@ -69,8 +81,17 @@ public final class MessageWriter {
 
   /** Writes the content of {@code nested} as a byte string. */
   public void writeByteString(MessageWriter nested) {
-    writeVarint(nested.size);
-    writeRawBytes(nested.buffer, 0, nested.size);
+    writeByteString(nested.asSlice());
+  }
+
+  public void writeByteString(ByteSlice bytes) {
+    writeVarint(bytes.getLength());
+    writeRawBytes(bytes);
+  }
+
+  /** Writes bytes without their length. */
+  public void writeRawBytes(ByteSlice bytes) {
+    writeRawBytes(bytes.array(), bytes.start(), bytes.getLength());
   }
 
   /** Writes bytes without their length. */
@@ -90,6 +111,16 @@ public final class MessageWriter {
 
   public int getSize() {
     return size;
+  }
+
+  /** Returns a view of the bytes written so far, which is valid until they are overwritten. */
+  public ByteSlice asSlice() {
+    return getSlice(0, size);
+  }
+
+  /** Like {@link #asSlice}, for the bytes {@code [start, end)}. */
+  public ByteSlice getSlice(int start, int end) {
+    return new ByteSlice(buffer, start, end);
   }
 
   public byte[] toByteArray() {

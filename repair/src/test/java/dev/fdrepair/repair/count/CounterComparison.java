@@ -79,10 +79,17 @@ final class CounterComparison {
   }
 
   Violations findViolations(List<Integer> columns, RowSelection selection) {
-    Violations expected = reference.findViolations(columns, selection);
+    return findViolations(columns, selection, List.of());
+  }
+
+  Violations findViolations(
+      List<Integer> columns, RowSelection selection, List<GroupKey> completeGroups) {
+    Violations expected = reference.findViolations(columns, selection, completeGroups);
     steps.add(part -> {
-      Violations actual = part.counter().findViolations(columns, selection);
+      Violations actual =
+          part.counter().findViolations(columns, selection, selectShare(part, completeGroups));
       assertThat(actual.groupCountsByRule()).isEqualTo(expected.groupCountsByRule());
+      assertThat(actual.selectedRowCount()).isGreaterThanOrEqualTo(expected.selectedRowCount());
       assertEqualRows(part, actual.localGroups(), expected.localGroups());
     });
     return expected;
@@ -93,12 +100,6 @@ final class CounterComparison {
     steps.add(part ->
         assertThat(part.counter().lookUpGroups(selectShare(part, keys)))
             .isEqualTo(selectShare(part, expected)));
-  }
-
-  void findGroupRows(List<GroupKey> keys) {
-    List<GroupRows> expected = reference.findGroupRows(keys);
-    steps.add(part ->
-        assertEqualRows(part, part.counter().findGroupRows(selectShare(part, keys)), expected));
   }
 
   /** Asserts that every worker gets its part of each recorded result. */

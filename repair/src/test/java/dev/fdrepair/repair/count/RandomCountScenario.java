@@ -71,7 +71,11 @@ final class RandomCountScenario {
         List<Grouping> groupings = Stream.generate(this::drawLookupGrouping).limit(3).toList();
         comparison.lookUpGroups(drawList(40, () -> drawKey(drawElement(groupings))));
       }
-      case 2 -> comparison.findGroupRows(drawList(10, () -> drawKey(drawDeterminantGrouping())));
+      case 2 ->
+          comparison.findViolations(
+              drawColumns(6),
+              RowSelection.DISSENTING,
+              drawList(10, () -> drawKey(drawDeterminantGrouping())));
       default -> rewriteCells();
     }
   }

@@ -1,0 +1,44 @@
+package dev.fdrepair.repair.count;
+
+import dev.fdrepair.core.rules.Condition;
+import dev.fdrepair.core.rules.RuleSet.Trust;
+import dev.fdrepair.repair.wire.ByteSlice;
+import dev.fdrepair.repair.wire.MessageReader;
+import dev.fdrepair.repair.wire.MessageWriter;
+
+/** Encodes a {@link Grouping} as four lists: key columns, conditions, value columns and trusts. */
+final class GroupingCodec {
+  private GroupingCodec() {}
+
+  static byte[] encodeGrouping(Grouping grouping) {
+    var writer = new MessageWriter();
+    writer.writeList(grouping.getKeyColumns(), column -> writer.writeVarint(column));
+    writer.writeList(grouping.getConditions(), condition -> writeCondition(writer, condition));
+    writer.writeList(grouping.getValueColumns(), column -> writer.writeVarint(column));
+    writer.writeList(grouping.getTrusts(), trust -> writeTrust(writer, trust));
+    return writer.toByteArray();
+  }
+
+  static Grouping decodeGrouping(ByteSlice encoded) {
+    MessageReader reader = encoded.openReader();
+    return new Grouping(
+        reader.readList(reader::readInt),
+        reader.readList(() -> readCondition(reader)),
+        reader.readList(reader::readInt),
+        reader.readList(() -> new Trust(readCondition(reader), reader.readInt())));
+  }
+
+  private static void writeTrust(MessageWriter writer, Trust trust) {
+    writeCondition(writer, trust.condition());
+    writer.writeVarint(trust.weight());
+  }
+
+  private static void writeCondition(MessageWriter writer, Condition condition) {
+    writer.writeVarint(condition.column());
+    writer.writeValue(condition.value());
+  }
+
+  private static Condition readCondition(MessageReader reader) {
+    return new Condition(reader.readInt(), reader.readNonNullValue());
+  }
+}

@@ -1,0 +1,102 @@
+package dev.fdrepair.repair.count;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import dev.fdrepair.core.Value;
+import dev.fdrepair.repair.wire.MessageReader;
+import dev.fdrepair.repair.wire.MessageWriter;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.Collections;
+import java.util.List;
+
+/**
+ * The encoding of the {@link GroupSummary summaries} of one grouping. Immutable.
+ *
+ * <p>A summary starts with its row count and weight. A bitmap of the violated value columns
+ * follows, and then one wire value for each value column. That of a uniform column without a {@code
+ * prefer} directive is the cells' value. That of any other column is <em>detailed</em>: it contains
+ * all fields of the {@link ColumnSummary}. Weights are omitted if the grouping has no trusts.
+ */
+final class SummaryFormat {
+  private static final int NO_POSITION = -1;
+
+  private final List<Integer> columns;
+  private final int[] positionsByColumn;
+  private final boolean isWeighted;
+  private final BitSet preferredColumns = new BitSet();
+
+  SummaryFormat(List<Integer> columns, boolean isWeighted, List<Integer> preferredColumnList) {
+    this.columns = columns;
+    this.isWeighted = isWeighted;
+    preferredColumnList.forEach(preferredColumns::set);
+    positionsByColumn = new int[columns.isEmpty() ? 0 : Collections.max(columns) + 1];
+    Arrays.fill(positionsByColumn, NO_POSITION);
+    for (int position = 0; position < columns.size(); position++) {
+      positionsByColumn[columns.get(position)] = position;
+    }
+  }
+
+  List<Integer> getColumns() {
+    return columns;
+  }
+
+  int getPosition(int column) {
+    int position = column < positionsByColumn.length ? positionsByColumn[column] : NO_POSITION;
+    checkArgument(position != NO_POSITION, "column %s is not a value column of this group", column);
+    return position;
+  }
+
+  int getBitmapLength() {
+    return Math.ceilDiv(columns.size(), Byte.SIZE);
+  }
+
+  boolean isDetailed(int column, boolean isViolated) {
+    return isViolated || preferredColumns.get(column);
+  }
+
+  void writeDetails(MessageWriter writer, ColumnSummary counts) {
+    writeCounts(writer, counts.nullRowCount(), counts.nullWeight());
+    writer.writeVarint(counts.distinctCount());
+    for (int rank = 0; rank < counts.topValues().size(); rank++) {
+      ValueTally tally = counts.topValues().get(rank);
+      writer.writeValue(tally.value());
+      writeCounts(writer, tally.rowCount(), tally.weight());
+    }
+    PreferredValue preferred = counts.preferred();
+    if (preferred != null) {
+      writer.writeValue(preferred.value());
+      writer.writeFixedLong(preferred.recency());
+    }
+  }
+
+  /** Reads the result of {@link #writeDetails}, with which {@code reader} must end. */
+  ColumnSummary readDetails(MessageReader reader, int column) {
+    long nullRowCount = reader.readVarint();
+    long nullWeight = readWeight(reader, nullRowCount);
+    long distinctCount = reader.readVarint();
+    var topValues = new ValueTally[(int) Math.min(distinctCount, ColumnSummary.TOP_VALUE_COUNT)];
+    for (int rank = 0; rank < topValues.length; rank++) {
+      Value value = reader.readNonNullValue();
+      long rowCount = reader.readVarint();
+      topValues[rank] = new ValueTally(value, rowCount, readWeight(reader, rowCount));
+    }
+    PreferredValue preferred =
+        reader.hasRemaining()
+            ? new PreferredValue(reader.readValue(), reader.readFixedLong())
+            : null;
+    return new ColumnSummary(
+        column, nullRowCount, nullWeight, distinctCount, List.of(topValues), preferred);
+  }
+
+  void writeCounts(MessageWriter writer, long rowCount, long weight) {
+    writer.writeVarint(rowCount);
+    if (isWeighted) {
+      writer.writeVarint(weight);
+    }
+  }
+
+  long readWeight(MessageReader reader, long rowCount) {
+    return isWeighted ? reader.readVarint() : rowCount;
+  }
+}

@@ -1,0 +1,101 @@
+package dev.fdrepair.repair.table;
+
+import dev.fdrepair.core.Value;
+import dev.fdrepair.core.table.ColumnVector;
+import dev.fdrepair.repair.wire.ByteSlice;
+import dev.fdrepair.repair.wire.MessageWriter;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.BitSet;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Iterates over some columns of many scattered snapshot rows, without an object per cell. A single
+ * cell costs several dependent cache misses; this cursor decodes one column of a chunk of rows at a
+ * time, so that the misses overlap. It belongs to one thread.
+ */
+public final class RowCursor {
+  private static final int MAX_CHUNK_SIZE = 512;
+
+  private final Snapshot snapshot;
+  private final int[] rows;
+  private final BitSet columns;
+  private final int[] batchRows;
+  private final int[] codes;
+
+  /** The chunk's cells, column by column. Cell i ends where cell i + 1 starts. */
+  private final MessageWriter cells = new MessageWriter();
+
+  private final IntArrayList cellOffsets = new IntArrayList();
+  private final int[] firstCellsByColumn;
+  private int chunkStart;
+  private int chunkEnd;
+  private int index = -1;
+
+  /** Creates a cursor before the first of {@code rows}, which ascend and may repeat. */
+  public RowCursor(Snapshot snapshot, BitSet columns, int[] rows) {
+    this.snapshot = snapshot;
+    this.rows = rows;
+    this.columns = columns;
+    batchRows = new int[Math.min(rows.length, MAX_CHUNK_SIZE)];
+    codes = new int[batchRows.length];
+    firstCellsByColumn = new int[columns.length()];
+  }
+
+  /** Returns false if no row is left. */
+  public boolean advanceRow() {
+    if (++index == chunkEnd && index < rows.length) {
+      readChunk();
+    }
+    return index < rows.length;
+  }
+
+  /** Returns the index of the current row in the constructor's array. */
+  public int getIndex() {
+    return index;
+  }
+
+  public int getRow() {
+    return rows[index];
+  }
+
+  /**
+   * Returns a cell of the current row as a wire value, which is valid until the cursor advances.
+   */
+  public ByteSlice getEncodedValue(int column) {
+    int cell = firstCellsByColumn[column] + index - chunkStart;
+    return cells.getSlice(cellOffsets.getInt(cell), cellOffsets.getInt(cell + 1));
+  }
+
+  public @Nullable Value getValue(int column) {
+    return getEncodedValue(column).openReader().readValue();
+  }
+
+  /** Reads as many rows as fit in a chunk and are in the same batch. */
+  private void readChunk() {
+    int batchIndex = snapshot.findBatchIndex(rows[index]);
+    int firstRow = snapshot.getFirstRow(batchIndex);
+    int endRow = snapshot.getFirstRow(batchIndex + 1);
+    int maxChunkEnd = Math.min(rows.length, index + batchRows.length);
+    for (chunkStart = index; chunkEnd < maxChunkEnd && rows[chunkEnd] < endRow; chunkEnd++) {
+      batchRows[chunkEnd - chunkStart] = rows[chunkEnd] - firstRow;
+    }
+    cells.clear();
+    cellOffsets.clear();
+    for (int column = columns.nextSetBit(0); column >= 0; column = columns.nextSetBit(column + 1)) {
+      firstCellsByColumn[column] = cellOffsets.size();
+      ColumnVector vector = snapshot.getBatch(batchIndex).getColumn(column);
+      vector.gatherCodes(batchRows, chunkEnd - chunkStart, codes);
+      vector.visitValues(codes, chunkEnd - chunkStart, this::appendCell);
+    }
+    cellOffsets.add(cells.getSize());
+  }
+
+  private void appendCell(int codeIndex, byte[] bytes, int offset, int length) {
+    cellOffsets.add(cells.getSize());
+    if (codes[codeIndex] == ColumnVector.NULL_CODE) {
+      cells.writeValue(null);
+    } else {
+      cells.writeValue(bytes, offset, length);
+    }
+  }
+}

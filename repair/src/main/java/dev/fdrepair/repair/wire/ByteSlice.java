@@ -1,0 +1,34 @@
+package dev.fdrepair.repair.wire;
+
+import dev.fdrepair.core.Hashes;
+import java.util.Arrays;
+
+/** A view of the bytes {@code [start, end)} of an array. {@link #hasSameBytes} compares content. */
+public record ByteSlice(byte[] array, int start, int end) {
+  public static final ByteSlice EMPTY = of(new byte[0]);
+
+  public static ByteSlice of(byte[] array) {
+    return new ByteSlice(array, 0, array.length);
+  }
+
+  public int getLength() {
+    return end - start;
+  }
+
+  public boolean hasSameBytes(ByteSlice other) {
+    return Arrays.equals(array, start, end, other.array, other.start, other.end);
+  }
+
+  /** Returns a hash that is equal on all workers. */
+  public long hashBytes() {
+    return Hashes.hashStable(array, start, end - start);
+  }
+
+  public MessageReader openReader() {
+    return new MessageReader(array, start, end);
+  }
+
+  public byte[] toByteArray() {
+    return Arrays.copyOfRange(array, start, end);
+  }
+}
