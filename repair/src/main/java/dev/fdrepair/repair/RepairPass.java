@@ -59,8 +59,8 @@ public final class RepairPass {
     TimestampCheck.checkColumns(table, exchange);
     counter.screenSnapshot();
     context.phaseListener().accept("count");
-    Violations violations = findViolations();
-    List<String> earlyBreaches = ConflictLimit.checkConflicts(context, options, table, violations);
+    Violations violations = findViolations(RowSelection.DISSENTING_OR_DISPERSED);
+    List<String> earlyBreaches = ConflictLimit.mayBeExceeded(options, violations, counter.getTableRowCount()) ? ConflictLimit.checkConflicts(context, options, table, violations) : List.of();
     new ProtectedConflicts(table, counter, exchange).checkRepairExists();
     List<Condition> placeholders = List.of();
     if (options.policy() == RepairPolicy.GUARDED) {
@@ -70,13 +70,9 @@ public final class RepairPass {
               new InferenceContext(table, counter, exchange, context.scheduler()), violations);
     }
     context.phaseListener().accept("classes");
-    switch (options.policy()) {
-      case GUARDED ->
-          new GuardedRepair(table, counter, exchange, context.memoryBudgetBytes()).repairTable();
-      case MERGE -> new MergeRepair(table, counter, exchange).repairTable();
-    }
+    Violations remaining = violations.isTableConsistent() ? violations : repairClasses(violations.countGroups());
     context.phaseListener().accept("recheck");
-    recheckGroups();
+    recheckGroups(remaining.groupCountsByRule());
     List<List<Rewrite>> rewritesByBatch = table.getRewrites();
     List<String> breaches =
         !earlyBreaches.isEmpty()
@@ -87,15 +83,25 @@ public final class RepairPass {
         rewritesByBatch, table.getSnapshot().getLiveRowCount(), breaches, placeholders);
   }
 
-  private Violations findViolations() {
+  /** Returns the count of all rules after the last rewrite. */
+  private Violations repairClasses(long initialGroupCount) {
+    return switch (options.policy()) {
+      case GUARDED -> new GuardedRepair(table, counter, exchange, context.memoryBudgetBytes()).repairTable(initialGroupCount);
+      case MERGE -> {
+        new MergeRepair(table, counter, exchange).repairTable();
+        yield findViolations(RowSelection.DISSENTING);
+      }
+    };
+  }
+
+  private Violations findViolations(RowSelection selection) {
     List<Integer> dependents =
         context.rules().rules().stream().map(Rule::dependent).distinct().toList();
-    return counter.findViolations(dependents, RowSelection.DISSENTING);
+    return counter.findViolations(dependents, selection);
   }
 
   /** Aborts unless the exact counts of every violating or rewritten group are now uniform. */
-  private void recheckGroups() {
-    long[] groupCounts = findViolations().groupCountsByRule();
+  private void recheckGroups(long[] groupCounts) {
     for (Rule rule : context.rules().rules()) {
       if (groupCounts[rule.index()] > 0) {
         throw new FdRepairException(

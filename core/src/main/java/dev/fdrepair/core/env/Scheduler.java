@@ -1,5 +1,9 @@
 package dev.fdrepair.core.env;
 
+import java.util.function.Function;
+import java.util.List;
+import java.util.stream.IntStream;
+import java.util.concurrent.atomic.AtomicReferenceArray;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.fdrepair.core.ErrorCode;
 import dev.fdrepair.core.FdRepairException;
@@ -103,6 +107,13 @@ public interface Scheduler extends AutoCloseable {
     } finally {
       await(CompletableFuture.allOf(tasks));
     }
+  }
+
+  /** Returns the results of {@code function} in order, computed by {@link #runInParallel}. */
+  default <T, R> List<R> mapInParallel(List<T> elements, Function<T, R> function) {
+    var results = new AtomicReferenceArray<R>(elements.size());
+    runInParallel(elements.size(), index -> results.set(index, function.apply(elements.get(index))));
+    return IntStream.range(0, elements.size()).mapToObj(results::get).toList();
   }
 
   /** A scheduled action. */

@@ -1,5 +1,7 @@
 package dev.fdrepair.repair.check;
 
+import com.google.common.collect.Lists;
+import java.util.Arrays;
 import com.google.common.primitives.Longs;
 import dev.fdrepair.core.ErrorCode;
 import dev.fdrepair.core.FdRepairException;
@@ -37,7 +39,10 @@ public final class ConflictLimit {
   /** A table with fewer conflicts is repaired quickly, and judged by its exact rewrite counts. */
   private static final int MIN_CONFLICT_COUNT = 10_000;
 
-  private ConflictLimit() {}
+  private static final int MIN_RULE_COLUMN_COUNT = 2;
+private static final int GROUPS_PER_TASK = 1024;
+
+private ConflictLimit() {}
 
   /**
    * Throws ABORTED on every worker if a rule is reported, unless the pass is a dry run whose
@@ -45,7 +50,7 @@ public final class ConflictLimit {
    */
   public static List<String> checkConflicts(
       WorkerContext context, RepairOptions options, WorkingTable table, Violations violations) {
-    long[] localCounts = countConflictingRows(table, violations);
+    long[] localCounts = countConflictingRows(context, table, violations);
     List<String> breaches =
         findBreaches(table, localCounts, options.maxRewriteShare(), context.exchange());
     if (breaches.isEmpty()) {
@@ -65,9 +70,27 @@ public final class ConflictLimit {
     return breaches;
   }
 
-  private static long[] countConflictingRows(WorkingTable table, Violations violations) {
+  /** Whether so many rows are selected that {@link #checkConflicts} may report a rule. */
+  public static boolean mayBeExceeded(RepairOptions options, Violations violations, long tableRowCount) {
+    return isExceeded(new RewriteLimit(options.maxRewriteShare()), violations.selectedRowCount(), MIN_RULE_COLUMN_COUNT, tableRowCount);
+  }
+
+  private static boolean isExceeded(RewriteLimit limit, long conflictCount, int columnCount, long rowCount) {
+    return conflictCount >= MIN_CONFLICT_COUNT && limit.isExceeded(conflictCount / columnCount, rowCount);
+  }
+
+  private static long[] countConflictingRows(WorkerContext context, WorkingTable table, Violations violations) {
     long[] rowCounts = new long[table.getRuleSet().rules().size()];
-    for (GroupRows group : violations.localGroups()) {
+    List<List<GroupRows>> slices = Lists.partition(violations.localGroups(), GROUPS_PER_TASK);
+    for (long[] counts : context.scheduler().mapInParallel(slices, slice -> countSlice(table, slice))) {
+      Arrays.setAll(rowCounts, rule -> rowCounts[rule] + counts[rule]);
+    }
+    return rowCounts;
+  }
+
+  private static long[] countSlice(WorkingTable table, List<GroupRows> groups) {
+    long[] rowCounts = new long[table.getRuleSet().rules().size()];
+    for (GroupRows group : groups) {
       for (Rule rule : group.determinant().rules()) {
         ColumnSummary counts = group.summary().getColumn(rule.dependent());
         if (counts.isViolated()) {
@@ -100,8 +123,7 @@ public final class ConflictLimit {
     for (Rule rule : table.getRuleSet().rules()) {
       long conflictCount = totals[rule.index()];
       int columnCount = rule.determinant().size() + rule.conditions().size() + 1;
-      if (conflictCount >= MIN_CONFLICT_COUNT
-          && limit.isExceeded(conflictCount / columnCount, rowCount)) {
+      if (isExceeded(limit, conflictCount, columnCount, rowCount)) {
         breaches.add(
             limit.formatBreach(
                 rule,

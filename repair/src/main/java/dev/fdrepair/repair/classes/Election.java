@@ -1,5 +1,6 @@
 package dev.fdrepair.repair.classes;
 
+import dev.fdrepair.repair.collective.Chunks;
 import dev.fdrepair.core.Value;
 import dev.fdrepair.core.exchange.Exchange;
 import dev.fdrepair.core.rules.RuleGraph;
@@ -29,6 +30,9 @@ final class Election {
 
   private static final int BYTES_PER_ACTIVE_ROW = 32 << 10;
 
+  /** A larger table has ties in nearly every column, and scanning them all would cost a screen. */
+  private static final int MAX_ROW_COUNT_FOR_FREQUENCIES = 1_000_000;
+
   private final WorkingTable table;
   private final RuleGraph graph;
   private final GroupCounter counter;
@@ -36,7 +40,7 @@ final class Election {
   private final long chunkRowCount;
 
   /** Counting a value's frequency scans a column, so only the first iteration does it. */
-  private boolean countsFrequencies = true;
+  private boolean countsFrequencies;
 
   private record Chunk(List<ActiveRow> rows, Map<GroupKey, Long> frequencies) {}
 
@@ -51,6 +55,7 @@ final class Election {
     this.counter = counter;
     this.exchange = exchange;
     chunkRowCount = Math.ceilDiv(memoryBudgetBytes, BYTES_PER_ACTIVE_ROW);
+countsFrequencies = counter.getTableRowCount() <= MAX_ROW_COUNT_FOR_FREQUENCIES;
   }
 
   /**
@@ -61,12 +66,8 @@ final class Election {
       Violations violations,
       ActiveRowLoader.DetachFilter detachFilter,
       Consumer<ActiveRow> rowConsumer) {
-    var dissentingRows = new BitSet();
-    violations
-        .localGroups()
-        .forEach(group -> Arrays.stream(group.rows()).forEach(dissentingRows::set));
-    long[] localChunkCount = {Math.ceilDiv(dissentingRows.cardinality(), chunkRowCount)};
-    int chunkCount = (int) exchange.reduceLongs(localChunkCount, Math::max)[0];
+    int selectedRowCount = violations.localGroups().stream().mapToInt(group -> group.rows().length).sum();
+    int chunkCount = Chunks.countChunks(exchange, violations, selectedRowCount, chunkRowCount);
     IntFunction<Chunk> chunkLoader =
         index -> loadChunk(violations, detachFilter, row -> row % chunkCount == index);
 

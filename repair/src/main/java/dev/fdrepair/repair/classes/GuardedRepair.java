@@ -37,22 +37,28 @@ public final class GuardedRepair {
         table.getRuleSet().rules().stream().map(Rule::dependent).distinct().sorted().toList();
   }
 
-  /** Removes every violation. {@link ProtectedConflicts#checkRepairExists} must have passed. */
-  public void repairTable() {
-    Violations violations = runVotingIterations();
+  /**
+   * Removes every violation. {@link ProtectedConflicts#checkRepairExists} must have passed.
+   *
+   * @param initialGroupCount the number of violating groups in the snapshot
+   * @return the count of all rules after the last rewrite
+   */
+  public Violations repairTable(long initialGroupCount) {
+    Violations violations = runVotingIterations(new VotingBudget(dependents.size(), initialGroupCount));
     while (!violations.isTableConsistent()) {
       if (!mergeRigidClasses(violations)) {
         election.collectVotes(violations, (_, _) -> true, resolver::detachRow);
         resolver.applyWrites();
       }
       violations = findViolations();
-    }
-  }
+}
+return violations;
+}
 
   /** Returns the violations that are left. */
-  private Violations runVotingIterations() {
+  private Violations runVotingIterations(VotingBudget budget) {
     Violations violations = findViolations();
-    var budget = new VotingBudget(dependents.size(), exchange.sumLongs(table.getRewriteCount())[0]);
+    
     while (!violations.isTableConsistent()
         && budget.tryStartIteration(violations.groupCountsByRule())) {
       election.collectVotes(violations, resolver::mayDetach, resolver::resolveRow);

@@ -14,24 +14,23 @@ final class VotingBudget {
   private static final int MAX_STALLED_ITERATIONS = 4;
 
   /**
-   * After {@link #MIN_ITERATIONS}, voting also ends once the pass has made this many rewrites for
-   * each violating group that is left. In billions of rows, the few slowest rows would otherwise
+   * After {@link #MIN_ITERATIONS}, voting also ends once the snapshot had this many violating groups for each one that is left. In billions of rows, the few slowest rows would otherwise
    * cost more rounds than all the others.
    */
-  private static final int REWRITES_PER_REMAINING_GROUP = 10_000;
+  private static final int INITIAL_GROUPS_PER_REMAINING_GROUP = 10_000;
 
   private static final int MIN_ITERATIONS = 3;
 
   private final int maxIterations;
-  private final long rewriteCount;
+  private final long initialGroupCount;
   private int iterationCount;
   private int stalledIterationCount;
   private long[] previousGroupCounts = {};
 
-  /** Creates the budget of a stage that starts after {@code rewriteCount} rewrites. */
-  VotingBudget(int dependentCount, long rewriteCount) {
+  /** Creates the budget of a pass whose snapshot had {@code initialGroupCount} violating groups. */
+  VotingBudget(int dependentCount, long initialGroupCount) {
     maxIterations = dependentCount + EXTRA_ITERATIONS;
-    this.rewriteCount = rewriteCount;
+    this.initialGroupCount = initialGroupCount;
   }
 
   /** Returns whether to vote on the violations with these counts. */
@@ -40,7 +39,7 @@ final class VotingBudget {
     stalledIterationCount = stalled ? stalledIterationCount + 1 : 0;
     previousGroupCounts = groupCountsByRule;
     boolean fewGroupsRemain =
-        Arrays.stream(groupCountsByRule).sum() * REWRITES_PER_REMAINING_GROUP <= rewriteCount;
+        Arrays.stream(groupCountsByRule).sum() * INITIAL_GROUPS_PER_REMAINING_GROUP <= initialGroupCount;
     return iterationCount++ < (fewGroupsRemain ? MIN_ITERATIONS : maxIterations)
         && stalledIterationCount < MAX_STALLED_ITERATIONS;
   }

@@ -30,11 +30,11 @@ public record Reduction<T>(RecordCodec<T> codec, BinaryOperator<T> combiner) {
   /** Returns the combination of every worker's {@code contribution}, in one round. */
   public T reduceAll(Exchange exchange, T contribution) {
     return codec.decodeRecord(
-        exchange.reduceAll(
-            codec.encodeRecord(contribution),
-            (left, right) ->
-                codec.encodeRecord(
-                    combiner.apply(codec.decodeRecord(left), codec.decodeRecord(right)))));
+        exchange.reduceAll(codec.encodeRecord(contribution), this::combineMessages));
+  }
+
+  byte[] combineMessages(byte[] left, byte[] right) {
+    return codec.encodeRecord(combiner.apply(codec.decodeRecord(left), codec.decodeRecord(right)));
   }
 
   /** Returns the combined record of each key that this worker owns, in one round. */

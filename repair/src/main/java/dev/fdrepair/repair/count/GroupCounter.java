@@ -61,11 +61,5 @@ public interface GroupCounter {
    */
   List<GroupSummary> lookUpGroups(List<GroupKey> keys);
 
-  /** Returns all of this worker's rows of every violating group that any worker names. */
-  default List<GroupRows> findGroupRows(Collection<GroupKey> keys) {
-    var columns =
-        getDeterminants().stream()
-            .flatMap(determinant -> determinant.grouping().getValueColumns().stream());
-    return findViolations(columns.toList(), RowSelection.NONE, keys).localGroups();
-  }
+  
 }

@@ -15,8 +15,13 @@ import java.util.List;
  */
 public record Violations(
     long[] groupCountsByRule, long selectedRowCount, List<GroupRows> localGroups) {
+  /** Returns the sum of {@link #groupCountsByRule}. */
+  public long countGroups() {
+    return Arrays.stream(groupCountsByRule).sum();
+  }
+
   /** Whether the whole table satisfies the rules of the requested columns. */
   public boolean isTableConsistent() {
-    return Arrays.stream(groupCountsByRule).allMatch(groupCount -> groupCount == 0);
+    return countGroups() == 0;
   }
 }

@@ -16,6 +16,6 @@ record Conflict(Group group, int column, @Nullable Value value, long weight) {
 
   /** Whether a {@code prefer} directive selects the value, whatever the counts are. */
   boolean isDecidedByPreference() {
-    return group.getSummary().getColumn(column).preferred() != null;
+    return group.getColumn(column).preferred() != null;
   }
 }

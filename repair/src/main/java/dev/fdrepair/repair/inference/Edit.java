@@ -1,5 +1,6 @@
 package dev.fdrepair.repair.inference;
 
+import dev.fdrepair.repair.table.ClassIds;
 import dev.fdrepair.core.Value;
 import dev.fdrepair.repair.table.RewriteCause;
 import org.jspecify.annotations.Nullable;
@@ -20,16 +21,20 @@ record Edit(int column, @Nullable Value value, Conflict conflict) {
     return changesKey() && value == null;
   }
 
-  RewriteCause createCause() {
-    return conflict.group().createCause(conflict.column(), value, getDecision());
+  RewriteCause createCause(RowEvidence evidence) {
+    if (changesKey()) {
+      return createRowCause(evidence, value, value == null ? Decision.KEY_UNKNOWN : Decision.KEY_RECOVERED);
+    }
+    Group group = conflict.group();
+    Decision decision = group.isDissenting(column, value) ? Decision.MOST_PROBABLE : Decision.MOST_VOTES;
+    return group.createCause(column, value, decision);
   }
 
-  private Decision getDecision() {
-    if (changesKey()) {
-      return value == null ? Decision.KEY_UNKNOWN : Decision.KEY_RECOVERED;
-    }
-    return conflict.group().getSummary().isDissenting(column, value)
-        ? Decision.MOST_PROBABLE
-        : Decision.MOST_VOTES;
+  /** Returns the cause of a rewrite to {@code newValue} whose cell is a class of its own. */
+  RewriteCause createRowCause(RowEvidence evidence, @Nullable Value newValue, Decision decision) {
+    RewriteCause cause = conflict.group().createCause(conflict.column(), newValue, decision);
+    long primaryKeyHash = evidence.getModel().table().hashPrimaryKey(evidence.getRow());
+    return new RewriteCause(
+        ClassIds.forRow(primaryKeyHash, column, newValue), cause.ruleIndex(), cause.reason(), cause.explanation());
   }
 }

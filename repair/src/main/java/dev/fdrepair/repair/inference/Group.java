@@ -1,5 +1,6 @@
 package dev.fdrepair.repair.inference;
 
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import dev.fdrepair.core.Value;
 import dev.fdrepair.core.rules.Rule;
 import dev.fdrepair.core.table.Explanation;
@@ -12,6 +13,7 @@ import dev.fdrepair.repair.count.ValueTally;
 import dev.fdrepair.repair.inference.statistics.PlaceholderDetector;
 import dev.fdrepair.repair.table.ClassIds;
 import dev.fdrepair.repair.table.RewriteCause;
+import it.unimi.dsi.fastutil.ints.Int2ObjectArrayMap;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -25,7 +27,12 @@ final class Group {
   private final Determinant determinant;
   private final GroupKey key;
   private @Nullable GroupSummary summary;
-  private boolean isPlaceholder;
+
+  /** Cached here and not in the summary, which outlives the row's examination. */
+  private final Int2ObjectMap<ColumnSummary> decodedColumns = new Int2ObjectArrayMap<>();
+
+  private @Nullable Boolean isPlaceholder;
+  
 
   Group(Determinant determinant, GroupKey key) {
     this(determinant, key, null);
@@ -61,21 +68,31 @@ final class Group {
 
   void setSummary(GroupSummary summary) {
     this.summary = summary;
-    isPlaceholder = PlaceholderDetector.isPlaceholder(key, summary);
+    
   }
 
-  /** Whether a lookup has shown that the key identifies nothing. */
+  /** Whether the key identifies nothing. */
   boolean isPlaceholder() {
-    return isPlaceholder;
+    if (isPlaceholder == null) {isPlaceholder = PlaceholderDetector.isPlaceholder(key, getSummary());}
+return isPlaceholder;
   }
 
   GroupSummary getSummary() {
     return Objects.requireNonNull(summary);
   }
 
+  ColumnSummary getColumn(int column) {
+    ColumnSummary counts = decodedColumns.get(column);
+    if (counts == null) {
+      counts = getSummary().decodeColumn(column);
+      decodedColumns.put(column, counts);
+    }
+    return counts;
+  }
+
   /** Returns the weight of the rows that hold {@code value}; 0 if it is not a top value. */
   long getWeight(int column, @Nullable Value value) {
-    ColumnSummary counts = getSummary().getColumn(column);
+    ColumnSummary counts = getColumn(column);
     if (value == null) {
       return counts.nullWeight();
     }
@@ -87,17 +104,21 @@ final class Group {
     return 0;
   }
 
+  boolean isDissenting(int column, @Nullable Value value) {
+    return getSummary().isViolated(column) && !getColumn(column).isUndisputed(value, getSummary().weight());
+  }
+
   /** Whether evidence may overturn the majority: in a small group that no directive decides. */
   boolean isContestable(int column) {
     GroupSummary counts = getSummary();
     return counts.rowCount() <= MAX_CONTESTED_ROW_COUNT
         && counts.weight() == counts.rowCount()
-        && counts.getColumn(column).preferred() == null;
+        && getColumn(column).preferred() == null;
   }
 
   /** Returns the cause of a rewrite that this group's counts of {@code dependent} justify. */
   RewriteCause createCause(int dependent, @Nullable Value newValue, Decision decision) {
-    ColumnSummary counts = getSummary().getColumn(dependent);
+    ColumnSummary counts = getColumn(dependent);
     List<ValueCount> values = new ArrayList<>();
     counts.topValues().forEach(tally -> values.add(new ValueCount(tally.value(), tally.weight())));
     if (counts.nullWeight() > 0) {

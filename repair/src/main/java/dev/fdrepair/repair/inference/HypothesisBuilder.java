@@ -53,7 +53,8 @@ final class HypothesisBuilder {
     return hypothesis.getEdits().isEmpty() ? null : hypothesis;
   }
 
-  private void adoptAllGroups(Hypothesis hypothesis) {
+  /** Extends {@code hypothesis} until its editable cells agree with all of its known groups. */
+void adoptAllGroups(Hypothesis hypothesis) {
     int previousCount;
     do {
       previousCount = hypothesis.getEdits().size();
@@ -78,7 +79,7 @@ final class HypothesisBuilder {
     }
   }
 
-  private void adoptValue(Hypothesis hypothesis, Conflict conflict) {
+  void adoptValue(Hypothesis hypothesis, Conflict conflict) {
     if (canAdopt(hypothesis, conflict)) {
       hypothesis.addEdit(new Edit(conflict.column(), conflict.value(), conflict));
     }

@@ -1,5 +1,7 @@
 package dev.fdrepair.repair.inference;
 
+import dev.fdrepair.core.rules.Condition;
+import java.util.Set;
 import dev.fdrepair.repair.inference.statistics.BlockFrequency;
 import dev.fdrepair.repair.inference.statistics.ErrorModel;
 import dev.fdrepair.repair.inference.statistics.SourceReliability;
@@ -9,13 +11,13 @@ import org.jspecify.annotations.Nullable;
 /**
  * What the examinations of all rows share. Any thread may read it while the table is unchanged.
  *
- * @param tableRowCount the number of rows of all workers
- * @param sources null if no column identifies sources of different reliability
+ *  @param sources null if no column identifies sources of different reliability
+ * @param placeholders the reported placeholders, in the same order on all workers
  */
 record InferenceModel(
     WorkingTable table,
-    long tableRowCount,
+    
     RuleIndex rules,
     ErrorModel errors,
     BlockFrequency blocks,
-    @Nullable SourceReliability sources) {}
+    @Nullable SourceReliability sources, Set<Condition> placeholders) {}

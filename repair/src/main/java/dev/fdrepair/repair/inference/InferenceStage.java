@@ -1,5 +1,11 @@
 package dev.fdrepair.repair.inference;
 
+import java.util.BitSet;
+import java.util.Optional;
+import java.util.LinkedHashSet;
+import dev.fdrepair.repair.collective.ReductionBatch;
+import java.util.Collection;
+import java.util.function.Supplier;
 import com.google.common.collect.Iterables;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.fdrepair.core.exchange.Exchange;
@@ -46,7 +52,7 @@ public final class InferenceStage {
   /**
    * Rewrites the cells that are probably wrong. Collective.
    *
-   * @param violations the dissenting rows of all rules
+   * @param violations the rows that {@link RowSelection#DISSENTING_OR_DISPERSED} selects under all rules
    * @return the placeholders that were set to NULL, equal on all workers
    */
   public static List<Condition> repairRows(InferenceContext context, Violations violations) {
@@ -56,96 +62,84 @@ public final class InferenceStage {
   }
 
   private List<Condition> repairViolations() {
-    Dissent dissent = Dissent.collectCells(table, violations.localGroups(), context.scheduler());
-    RowSample rows = RowSample.drawSample(table, dissent, exchange, context.scheduler());
-    RuleReliability reliability =
-        RuleReliability.estimateReliability(table, dissent, rows, exchange);
-    List<Rule> reliableRules = rules.stream().filter(reliability::isReliable).toList();
-    Dissent reliableDissent = dissent.filterByRule(reliability::isReliable);
-    ValueSample values = ValueSample.collectValues(table, dissent, rows, exchange);
-    InferenceModel model = estimateModel(reliableDissent, values, reliability);
-    List<GroupRows> placeholderGroups = reliableDissent.getPlaceholderGroups();
-    if (voteOnNoisyRules(dissent, values, reliability)) {
-      findViolations(reliableRules);
+    TableSurvey survey = TableSurvey.surveyTable(context, violations);
+    Predicate<Rule> isReliable = survey.reliability()::isReliable;
+    Dissent reliableDissent = survey.dissent().filterByRule(isReliable);
+    var placeholders = new Placeholders(table, reliableDissent.getPlaceholderGroups());
+    InferenceModel model = estimateModel(survey, reliableDissent, placeholders);
+    List<Integer> columns =
+        rules.stream().filter(isReliable).map(Rule::dependent).distinct().sorted().toList();
+    if (voteOnNoisyRules(survey)) {
+      findViolations(columns, List.of());
     }
+
     Set<GroupKey> contestedGroups =
-        new SweepRunner(context, model, Sweep.CONFIDENT)
-            .examineRows(violations.localGroups(), placeholderGroups);
+        new SweepRunner(context, model, Sweep.CONFIDENT).examineRows(violations, placeholders.findRows());
     // The placeholders follow the first sweep, so that one recount serves both.
-    List<Condition> placeholders =
-        reliableRules.stream().anyMatch(reliability::hasPlaceholders)
-            ? Placeholders.removePlaceholders(context, placeholderGroups)
-            : List.of();
-    if (findViolations(reliableRules)) {
-      new SweepRunner(context, model, Sweep.CONTESTED)
-          .examineRows(addMajorityRows(violations.localGroups(), contestedGroups), List.of());
-      if (findViolations(reliableRules)) {
-        new SweepRunner(context, model, Sweep.FINAL)
-            .examineRows(violations.localGroups(), List.of());
+    placeholders.clearKeys();
+    if (findViolations(columns, contestedGroups)) {
+      new SweepRunner(context, model, Sweep.CONTESTED).examineRows(violations, new BitSet());
+      if (findViolations(columns, List.of())) {
+        new SweepRunner(context, model, Sweep.FINAL).examineRows(violations, new BitSet());
       }
     }
-    return placeholders;
+    return List.copyOf(model.placeholders());
   }
 
-  private InferenceModel estimateModel(
-      Dissent dissent, ValueSample values, RuleReliability reliability) {
+  private InferenceModel estimateModel(TableSurvey survey, Dissent dissent, Placeholders placeholders) {
+    var batch = new ReductionBatch();
+    Supplier<ErrorModel> errors = ErrorModel.estimateModel(dissent, survey.values(), batch);
+    Supplier<BlockFrequency> blocks = BlockFrequency.countBlocks(table.getRuleSet(), dissent, batch);
+    Supplier<Optional<SourceReliability>> sources =
+        SourceReliability.findSources(table, dissent.listRows(), survey.values(), batch);
+    Supplier<List<Condition>> placeholderKeys = placeholders.listKeys(batch);
+    batch.reduceAll(exchange);
     return new InferenceModel(
         table,
-        values.getRowSample().getTableRowCount(),
         new RuleIndex(
             table.getSchema().getColumnCount(),
             table.getRuleSet(),
             context.counter().getDeterminants(),
-            reliability::isReliable),
-        ErrorModel.estimateModel(dissent, values, exchange),
-        BlockFrequency.countBlocks(rules.size(), dissent, exchange),
-        SourceReliability.findSources(
-            table, dissent.getRows().stream().toArray(), values, exchange));
+            survey.reliability()::isReliable),
+        errors.get(),
+        blocks.get(),
+        sources.get().orElse(null),
+        new LinkedHashSet<>(placeholderKeys.get()));
   }
 
   /**
    * Weights the votes of each unreliable rule that is the only rule of its dependent, unless the
    * rules file sets weights itself. Returns whether the table may have changed.
    */
-  private boolean voteOnNoisyRules(
-      Dissent dissent, ValueSample values, RuleReliability reliability) {
+  private boolean voteOnNoisyRules(TableSurvey survey) {
     var graph = new RuleGraph(table.getSchema().getColumnCount(), rules);
     Predicate<Rule> isNoisy =
         rule ->
-            !reliability.isReliable(rule)
+            !survey.reliability().isReliable(rule)
                 && table.isRewritable(rule.dependent())
                 && graph.getUpstreamRules(rule.dependent()).size() == 1;
     List<Rule> noisyRules = rules.stream().filter(isNoisy).toList();
     if (noisyRules.isEmpty() || !table.getRuleSet().trusts().isEmpty()) {
       return false;
     }
-    int[] errorRows =
-        dissent.filterByRule(isNoisy).getCells().stream()
-            .filter(Dissent.Cell::isProbableError)
-            .mapToInt(Dissent.Cell::row)
-            .toArray();
-    SourceReliability sources = SourceReliability.findSources(table, errorRows, values, exchange);
-    if (sources != null) {
-      SourceVote.voteBySource(context, noisyRules, sources);
-    }
-    return sources != null;
+    int[] errorRows = survey.dissent().filterByRule(isNoisy).listErrorRows();
+    var batch = new ReductionBatch();
+    Supplier<Optional<SourceReliability>> result =
+        SourceReliability.findSources(table, errorRows, survey.values(), batch);
+    batch.reduceAll(exchange);
+    Optional<SourceReliability> sources = result.get();
+    sources.ifPresent(reliability -> SourceVote.voteBySource(context, noisyRules, reliability));
+    return sources.isPresent();
   }
 
-  /** Extends each group that a row of any worker contests to all of its rows. */
-  private List<GroupRows> addMajorityRows(List<GroupRows> groups, Set<GroupKey> contestedGroups) {
-    Map<GroupKey, GroupRows> groupsByKey = new LinkedHashMap<>();
-    for (GroupRows group :
-        Iterables.concat(groups, context.counter().findGroupRows(contestedGroups))) {
-      groupsByKey.put(group.key(), group);
-    }
-    return List.copyOf(groupsByKey.values());
-  }
-
-  /** Updates {@link #violations}, and returns whether there are any. */
+  /**
+   * Updates {@link #violations}, and returns whether there are any.
+   *
+   * @param contestedGroups groups whose majority rows are selected too
+   */
   @CanIgnoreReturnValue
-  private boolean findViolations(List<Rule> checkedRules) {
-    List<Integer> columns = checkedRules.stream().map(Rule::dependent).distinct().sorted().toList();
-    violations = context.counter().findViolations(columns, RowSelection.DISSENTING);
+  private boolean findViolations(List<Integer> columns, Collection<GroupKey> contestedGroups) {
+    violations = context.counter().findViolations(columns, RowSelection.DISSENTING, contestedGroups);
     return !violations.isTableConsistent();
   }
 }

@@ -28,7 +28,7 @@ final class KeyRecovery {
   private static final double MAX_MISSING_ENTROPY = 2;
 
   /** So many contradicting dependents make a key suspect even where blocks are frequent. */
-  private static final int CONCLUSIVE_CONFLICT_COUNT = 3;
+  static final int CONCLUSIVE_CONFLICT_COUNT = 3;
 
   private static final int MAX_ENUMERATED_VALUES = 4;
 
@@ -111,7 +111,7 @@ final class KeyRecovery {
     long otherRowCount =
         lookup.getSummary().rowCount() - Math.max(1, lookup.getWeight(column, ownKey));
     List<Value> candidates = new ArrayList<>();
-    for (ValueTally tally : lookup.getSummary().getColumn(column).topValues()) {
+    for (ValueTally tally : lookup.getColumn(column).topValues()) {
       boolean isTypo =
           Double.isFinite(evidence.getModel().errors().getCorruptionCost(ownKey, tally.value()));
       if (!tally.value().equals(ownKey)

@@ -1,21 +1,26 @@
 package dev.fdrepair.repair.inference;
 
-import dev.fdrepair.core.rules.Condition;
-import dev.fdrepair.repair.collective.RecordCodec;
+import java.util.BitSet;
+import dev.fdrepair.repair.table.RewriteCause;
 import dev.fdrepair.repair.collective.Reduction;
 import dev.fdrepair.repair.count.ColumnSummary;
-import dev.fdrepair.repair.count.GroupKey;
-import dev.fdrepair.repair.count.GroupRows;
-import dev.fdrepair.repair.table.RewriteCause;
-import dev.fdrepair.repair.table.WorkingTable;
-import java.util.ArrayList;
-import java.util.Collections;
+import dev.fdrepair.repair.collective.ReductionBatch;
+import com.google.common.collect.Lists;
 import java.util.Comparator;
-import java.util.List;
+import dev.fdrepair.repair.collective.RecordCodec;
+import dev.fdrepair.repair.table.WorkingTable;
+import dev.fdrepair.core.rules.Condition;
 import java.util.stream.Stream;
-
-/** Sets keys that identify nothing to NULL, which keeps the dependents of their rows. */
+import java.util.Collections;
+import java.util.List;
+import java.util.function.Supplier;
+import java.util.Arrays;
+import dev.fdrepair.repair.count.GroupRows;
+/** The keys that identify nothing. Setting them to NULL keeps the dependents of their rows. */
 final class Placeholders {
+  /** Bounds the list that all workers share, but not the rewrites. */
+  private static final int MAX_LISTED_COUNT = 1000;
+
   private static final Comparator<Condition> ORDER =
       Comparator.comparingInt(Condition::column).thenComparing(Condition::value);
   private static final RecordCodec<Condition> CODEC =
@@ -26,30 +31,39 @@ final class Placeholders {
           },
           reader -> new Condition(reader.readInt(), reader.readNonNullValue()));
 
-  /** Bounds the reported list, but not the rewrites. */
-  private static final int MAX_REPORTED_COUNT = 1000;
+  private final WorkingTable table;
+  private final List<GroupRows> groups;
 
-  private Placeholders() {}
+  /** Takes the suspected {@code groups}, each with all of its rows on this worker. */
+  Placeholders(WorkingTable table, List<GroupRows> groups) {
+    this.table = table;
+    this.groups = groups.stream().filter(group -> table.isRewritable(getKey(group).column())).toList();
+  }
 
-  /** Rewrites the keys of {@code groups} to NULL, and returns them. Collective. */
-  static List<Condition> removePlaceholders(InferenceContext context, List<GroupRows> groups) {
-    WorkingTable table = context.table();
-    List<GroupKey> keys =
-        groups.stream()
-            .filter(group -> table.isRewritable(getKeyColumn(group)))
-            .map(GroupRows::key)
-            .toList();
-    List<Condition> placeholders = new ArrayList<>();
-    for (GroupRows group : context.counter().findGroupRows(keys)) {
+  /** Returns the first {@link #MAX_LISTED_COUNT} placeholders of all workers. */
+  Supplier<List<Condition>> listKeys(ReductionBatch batch) {
+    return batch.addRecord(
+        new Reduction<>(CODEC.toListCodec(), Placeholders::mergeLists),
+        mergeLists(Lists.transform(groups, Placeholders::getKey), List.of()));
+  }
 
+  BitSet findRows() {
+    var rows = new BitSet();
+    groups.forEach(group -> Arrays.stream(group.rows()).forEach(rows::set));
+    return rows;
+  }
+
+  /** Sets each key cell to NULL, unless it has been rewritten since its group was counted. */
+  void clearKeys() {
+    for (GroupRows group : groups) {
+      Condition key = getKey(group);
       RewriteCause cause = createCause(group);
       for (int row : group.rows()) {
-        table.setValue(row, getKeyColumn(group), null, cause);
+        if (table.getCause(row, key.column()) == null) {
+          table.replaceValue(row, key.column(), key.value(), null, cause);
+        }
       }
-      placeholders.add(new Condition(getKeyColumn(group), group.key().values().getFirst()));
     }
-    return new Reduction<>(CODEC.toListCodec(), Placeholders::mergeLists)
-        .reduceAll(context.exchange(), mergeLists(placeholders, List.of()));
   }
 
   private static RewriteCause createCause(GroupRows rows) {
@@ -61,15 +75,16 @@ final class Placeholders {
         .createCause(dependent, null, Decision.PLACEHOLDER);
   }
 
-  private static int getKeyColumn(GroupRows group) {
-    return group.key().grouping().getKeyColumns().getFirst();
+  private static Condition getKey(GroupRows group) {
+    return new Condition(
+        group.key().grouping().getKeyColumns().getFirst(), group.key().values().getFirst());
   }
 
   private static List<Condition> mergeLists(List<Condition> left, List<Condition> right) {
     return Stream.concat(left.stream(), right.stream())
         .distinct()
         .sorted(ORDER)
-        .limit(MAX_REPORTED_COUNT)
+        .limit(MAX_LISTED_COUNT)
         .toList();
   }
 }

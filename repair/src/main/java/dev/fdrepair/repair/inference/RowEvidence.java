@@ -192,7 +192,7 @@ final class RowEvidence {
 
   /** Returns the strongest value of a known group other than {@code value}, or null if none. */
   @Nullable Conflict findCompetitor(Group group, int column, @Nullable Value value) {
-    ColumnSummary counts = group.getSummary().getColumn(column);
+    ColumnSummary counts = group.getColumn(column);
     long nullWeight = value == null ? 0 : counts.nullWeight();
     for (ValueTally tally : counts.topValues()) {
       if (!tally.value().equals(value) && !isNullStronger(column, nullWeight, tally.weight())) {
@@ -228,7 +228,7 @@ final class RowEvidence {
     GroupSummary summary = group.getSummary();
     for (int column : model.rules().getDependents(group.getDeterminant().index())) {
       if (summary.isViolated(column)
-          && (includesMajorities || summary.isDissenting(column, getValue(column)))) {
+          && (includesMajorities || group.isDissenting(column, getValue(column)))) {
         addConflict(group, column);
         cohortWeight = Math.min(cohortWeight, getOwnWeight(group, column));
       }

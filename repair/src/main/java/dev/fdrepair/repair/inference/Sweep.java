@@ -40,6 +40,19 @@ enum Sweep {
     return this == CONTESTED && batchIndex == 1;
   }
 
+  /**
+   * Whether the row is left to the next sweep before its lookups: one group contradicts it in so many
+   * cells that it needs a reverse lookup.
+   */
+  boolean defersRow(RowSearch search) {
+    RowEvidence evidence = search.getEvidence();
+    return this == CONFIDENT
+        && evidence.getConflictsByGroup().size() == 1
+        && evidence.getConflicts().size() >= KeyRecovery.CONCLUSIVE_CONFLICT_COUNT
+        && !search.getEvaluations().getFirst().hypothesis().getEdits().isEmpty()
+        && !search.listReverseLookups().isEmpty();
+  }
+
   /** Returns the edits that the row makes in this sweep. */
   List<Edit> chooseEdits(RowSearch search) {
     RowEvidence evidence = search.getEvidence();
@@ -80,9 +93,9 @@ enum Sweep {
         .toList();
   }
 
-  /** Whether the row should first see the other rows' rewrites or a reverse lookup. */
+  /** Whether the row should first see the other rows' rewrites or further lookups. */
   private static boolean isPremature(RowSearch search, Evaluation best) {
-    return best.hypothesis().detachesRow() || !search.listReverseLookups().isEmpty();
+    return best.hypothesis().detachesRow() || !search.listReverseLookups().isEmpty() || !search.listMissingGroups().isEmpty();
   }
 
   /** An error is more probable in a row from an unreliable source than in the competing rows. */
@@ -99,7 +112,6 @@ enum Sweep {
         .anyMatch(conflict ->
             conflict
                 .group()
-                .getSummary()
                 .isDissenting(conflict.column(), evidence.getValue(conflict.column())));
   }
 

@@ -1,5 +1,8 @@
 package dev.fdrepair.repair.inference;
 
+import dev.fdrepair.repair.collective.Chunks;
+import dev.fdrepair.repair.count.Violations;
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import com.google.common.collect.Lists;
 import dev.fdrepair.repair.count.GroupKey;
 import dev.fdrepair.repair.count.GroupRows;
@@ -21,7 +24,7 @@ final class SweepRunner {
   /** Bounds the searches that are in memory at once. More rows take more lookup batches. */
   private static final int MAX_ROWS_PER_CHUNK = 1 << 18;
 
-  private static final int ROWS_PER_TASK = 256;
+  private static final int ROWS_PER_TASK = 128;
 
   private final InferenceContext context;
   private final InferenceModel model;
@@ -34,58 +37,46 @@ final class SweepRunner {
   }
 
   /**
-   * Examines the rows of {@code groups}, and rewrites them after all have decided. Collective.
+   * Examines the rows of {@code violations}, and rewrites them after all have decided. Collective.
    *
-   * @param excludedGroups groups whose rows are left to the next sweep
+   * @param excludedRows the rows that are left to the next sweep
    * @return the groups in which a row of this worker contests the majority
    */
-  Set<GroupKey> examineRows(List<GroupRows> groups, List<GroupRows> excludedGroups) {
-    List<List<SelectedRow>> chunks =
-        Lists.partition(groupByRow(groups, excludedGroups), MAX_ROWS_PER_CHUNK);
-    List<SweepTask> finishedTasks = new ArrayList<>();
-    boolean hasMoreChunks = true;
-    for (int index = 0; hasMoreChunks; index++) {
-      List<SelectedRow> rows = index < chunks.size() ? chunks.get(index) : List.of();
-      List<SweepTask> tasks =
-          Lists.partition(rows, ROWS_PER_TASK).stream()
-              .map(part -> new SweepTask(model, sweep, part))
-              .toList();
-      hasMoreChunks = runTasks(tasks, index + 1 < chunks.size());
-      finishedTasks.addAll(tasks);
+  @CanIgnoreReturnValue
+  Set<GroupKey> examineRows(Violations violations, BitSet excludedRows) {
+    var rows = new SelectedRows(violations.localGroups(), model.rules(), excludedRows);
+    List<SweepTask> tasks = new ArrayList<>();
+    for (int start = 0; start < rows.getRowCount(); start += ROWS_PER_TASK) {
+      tasks.add(new SweepTask(model, sweep, rows, start, Math.min(start + ROWS_PER_TASK, rows.getRowCount())));
+    }
+    List<List<SweepTask>> chunks = Lists.partition(tasks, MAX_ROWS_PER_CHUNK / ROWS_PER_TASK);
+    int chunkCount = Chunks.countChunks(context.exchange(), violations, rows.getRowCount(), MAX_ROWS_PER_CHUNK);
+    for (int index = 0; index < chunkCount; index++) {
+      runTasks(index < chunks.size() ? chunks.get(index) : List.of());
     }
     Set<GroupKey> contestedGroups = new LinkedHashSet<>();
-    for (SweepTask task : finishedTasks) {
+    for (SweepTask task : tasks) {
       task.applyRewrites();
       contestedGroups.addAll(task.getContestedGroups());
     }
     return contestedGroups;
   }
 
-  /** Returns whether {@code hasMoreChunks} is true on any worker. */
-  private boolean runTasks(List<SweepTask> tasks, boolean hasMoreChunks) {
-    boolean anyHasMoreChunks = false;
+  private void runTasks(List<SweepTask> tasks) {
     for (int batchIndex = 0; batchIndex < sweep.getLookupBatchCount(); batchIndex++) {
-      List<Group> requests = advanceTasks(tasks, batchIndex);
-      long waitingCount = tasks.stream().mapToLong(SweepTask::getWaitingRowCount).sum();
-      long[] totals =
-          context.exchange().sumLongs(waitingCount, requests.size(), hasMoreChunks ? 1 : 0);
-      anyHasMoreChunks = totals[2] > 0;
-      if (totals[0] == 0) {
-        return anyHasMoreChunks;
-      }
-      if (totals[1] > 0) {
-        lookUpGroups(sweep.hasReverseLookups(batchIndex) ? applyBudget(requests) : requests);
-      }
+      advanceTasks(tasks, batchIndex);
+      List<Group> requests = new ArrayList<>();
+      tasks.forEach(task -> requests.addAll(task.getRequests()));
+      lookUpGroups(sweep.hasReverseLookups(batchIndex) ? applyBudget(requests) : requests);
     }
     advanceTasks(tasks, sweep.getLookupBatchCount());
-    return anyHasMoreChunks;
   }
 
-  private List<Group> advanceTasks(List<SweepTask> tasks, int batchIndex) {
+  private void advanceTasks(List<SweepTask> tasks, int batchIndex) {
     context
         .scheduler()
-        .runInParallel(tasks.size(), index -> tasks.get(index).advanceSearches(batchIndex));
-    return tasks.stream().flatMap(task -> task.getRequests().stream()).toList();
+        .runInParallel(tasks.size(), index -> tasks.get(index).advanceRows(batchIndex));
+    
   }
 
   private List<Group> applyBudget(List<Group> requests) {
@@ -94,7 +85,7 @@ final class SweepRunner {
         .filter(Group::isReverseLookup)
         .forEach(lookup -> counts[lookup.getDeterminant().index()]++);
     var budget =
-        new ReverseLookupBudget(context.exchange().sumLongs(counts), model.tableRowCount());
+        new ReverseLookupBudget(context.exchange().sumLongs(counts), context.counter().getTableRowCount());
     return requests.stream()
         .filter(group -> !group.isReverseLookup() || budget.allowsLookup(group))
         .toList();
@@ -108,32 +99,5 @@ final class SweepRunner {
     }
   }
 
-  /** Returns the rows in ascending order, each with its groups in the order of the determinants. */
-  private List<SelectedRow> groupByRow(List<GroupRows> groups, List<GroupRows> excludedGroups) {
-    List<GroupRows> sortedGroups =
-        groups.stream()
-            .filter(group -> model.rules().getDependents(group.determinant().index()).length > 0)
-            .sorted(Comparator.comparingInt(group -> group.determinant().index()))
-            .toList();
-    var excludedRows = new BitSet();
-    excludedGroups.forEach(group -> Arrays.stream(group.rows()).forEach(excludedRows::set));
-    var rowAndGroupIndexes = new LongArrayList();
-    for (int index = 0; index < sortedGroups.size(); index++) {
-      for (int row : sortedGroups.get(index).rows()) {
-        if (!excludedRows.get(row)) {
-          rowAndGroupIndexes.add(((long) row << Integer.SIZE) | index);
-        }
-      }
-    }
-    rowAndGroupIndexes.unstableSort(null);
-    List<SelectedRow> rows = new ArrayList<>();
-    for (long pair : rowAndGroupIndexes.toLongArray()) {
-      int row = (int) (pair >>> Integer.SIZE);
-      if (rows.isEmpty() || rows.getLast().row() != row) {
-        rows.add(new SelectedRow(row, new ArrayList<>(2)));
-      }
-      rows.getLast().groups().add(sortedGroups.get((int) pair));
-    }
-    return rows;
-  }
+  
 }

@@ -1,60 +1,57 @@
 package dev.fdrepair.repair.inference;
 
-import com.google.common.collect.Iterables;
-import dev.fdrepair.core.Value;
-import dev.fdrepair.repair.count.GroupKey;
+import org.jspecify.annotations.Nullable;
 import dev.fdrepair.repair.table.RewriteCause;
 import java.util.ArrayList;
+import dev.fdrepair.repair.count.GroupKey;
+import dev.fdrepair.core.rules.Condition;
+import com.google.common.collect.Iterables;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
-
+import dev.fdrepair.core.Value;
+import dev.fdrepair.repair.count.GroupRows;
 /** Some rows of a sweep, which one thread advances from one lookup batch to the next. */
 final class SweepTask {
-  private record PendingRewrite(int row, int column, @Nullable Value value, RewriteCause cause) {}
+  private record PendingRewrite(
+      int row, int column, @Nullable Value oldValue, @Nullable Value newValue, RewriteCause cause) {}
 
   private final InferenceModel model;
   private final Sweep sweep;
-  private final List<SelectedRow> rows;
+  private final SelectedRows rows;
+  private final int startIndex;
+  private final int endIndex;
   private final List<Group> requests = new ArrayList<>();
   private final List<PendingRewrite> rewrites = new ArrayList<>();
   private final List<GroupKey> contestedGroups = new ArrayList<>();
-  private List<RowSearch> searches = new ArrayList<>();
+  private final List<CopiedBlock> blocks = new ArrayList<>();
+  private final List<RowSearch> searches = new ArrayList<>();
 
-  SweepTask(InferenceModel model, Sweep sweep, List<SelectedRow> rows) {
+  /** Takes the {@code rows} with an index in {@code [startIndex, endIndex)}. */
+  SweepTask(InferenceModel model, Sweep sweep, SelectedRows rows, int startIndex, int endIndex) {
     this.model = model;
     this.sweep = sweep;
     this.rows = rows;
+    this.startIndex = startIndex;
+    this.endIndex = endIndex;
   }
 
   /**
    * Lets each row decide or request summaries from batch {@code batchIndex}. All earlier requests
    * have been answered. After the sweep's last batch every row decides.
    */
-  void advanceSearches(int batchIndex) {
+  void advanceRows(int batchIndex) {
     requests.clear();
     if (batchIndex == 0) {
-      rows.forEach(this::startRow);
-    }
-    List<RowSearch> waiting = new ArrayList<>();
-    for (RowSearch search : searches) {
-      search.searchHypotheses();
-      if (batchIndex < sweep.getLookupBatchCount() && requestLookups(search, batchIndex)) {
-        search.discardHypotheses();
-        waiting.add(search);
-      } else {
-        completeSearch(search);
+      for (int index = startIndex; index < endIndex; index++) {
+        startRow(rows.getRow(index), rows.listGroups(index));
       }
     }
-    searches = waiting;
+    blocks.removeIf(block -> advanceBlock(block, batchIndex));
+    searches.removeIf(search -> advanceSearch(search, batchIndex));
   }
 
   /** Returns the groups whose summaries must be set before the next call. */
   List<Group> getRequests() {
     return requests;
-  }
-
-  int getWaitingRowCount() {
-    return searches.size();
   }
 
   List<GroupKey> getContestedGroups() {
@@ -64,27 +61,59 @@ final class SweepTask {
   /** Changes the table, so only the pass task calls it, after every row has decided. */
   void applyRewrites() {
     for (PendingRewrite rewrite : rewrites) {
-      model.table().setValue(rewrite.row(), rewrite.column(), rewrite.value(), rewrite.cause());
+      model.table().replaceValue(rewrite.row(), rewrite.column(), rewrite.oldValue(), rewrite.newValue(), rewrite.cause());
     }
   }
 
-  private void startRow(SelectedRow selected) {
-    var evidence =
-        new RowEvidence(model, selected.row(), selected.groups(), /* includesMajorities= */ false);
+  private void startRow(int row, List<GroupRows> groups) {
+    var evidence = new RowEvidence(model, row, groups, /* includesMajorities= */ false);
     if (evidence.getConflicts().isEmpty() && sweep == Sweep.CONTESTED) {
-      evidence =
-          new RowEvidence(model, selected.row(), selected.groups(), /* includesMajorities= */ true);
+      evidence = new RowEvidence(model, row, groups, /* includesMajorities= */ true);
     }
     List<Conflict> conflicts = evidence.getConflicts();
     if (conflicts.isEmpty() || Iterables.any(conflicts, Conflict::isDecidedByPreference)) {
       return;
     }
     List<Edit> dominantEdits = DominantEdits.findEdits(evidence);
-    if (dominantEdits.isEmpty()) {
-      searches.add(new RowSearch(evidence));
-    } else {
+    if (!dominantEdits.isEmpty()) {
       addRewrites(evidence, dominantEdits);
+    } else if (sweep == Sweep.CONFIDENT && CopiedBlock.isSuspected(evidence)) {
+      blocks.add(new CopiedBlock(evidence));
+    } else {
+      searches.add(new RowSearch(evidence));
     }
+  }
+
+  /** Returns whether {@code block} has ended. A refuted block becomes a search if a batch is left. */
+  private boolean advanceBlock(CopiedBlock block, int batchIndex) {
+    boolean mayRequest = batchIndex < sweep.getLookupBatchCount();
+    block.adoptKnownGroups();
+    if (block.isRefuted()) {
+      if (mayRequest) {
+        searches.add(new RowSearch(block.getEvidence()));
+      }
+      return true;
+    }
+    if (mayRequest && requests.addAll(block.listMissingGroups())) {
+      return false;
+    }
+    addRewrites(block.getEvidence(), block.getEdits());
+    return true;
+  }
+
+  /** Returns whether {@code search} has ended. */
+  private boolean advanceSearch(RowSearch search, int batchIndex) {
+    search.searchHypotheses();
+    if (sweep.defersRow(search)) {
+      return true;
+    }
+    if (batchIndex < sweep.getLookupBatchCount() && requestLookups(search, batchIndex)) {
+      search.discardHypotheses();
+      return false;
+    }
+    addRewrites(search.getEvidence(), sweep.chooseEdits(search));
+    contestedGroups.addAll(Sweep.listContestedGroups(search));
+    return true;
   }
 
   /** Returns whether {@code search} waits for this batch or for a later one. */
@@ -97,16 +126,23 @@ final class SweepTask {
         || (sweep.hasReverseLookups(batchIndex + 1) && !search.listReverseLookups().isEmpty());
   }
 
-  private void completeSearch(RowSearch search) {
-    RowEvidence evidence = search.getEvidence();
-    addRewrites(evidence, sweep.chooseEdits(search));
-    contestedGroups.addAll(Sweep.listContestedGroups(search));
+  /** A cell that would receive a placeholder becomes NULL, like the cells that hold it. */
+  private void addRewrites(RowEvidence evidence, List<Edit> edits) {
+    int row = evidence.getRow();
+    for (Edit edit : edits) {
+      int column = edit.column();
+      Value oldValue = evidence.getValue(column);
+      if (writesPlaceholder(edit)) {
+        rewrites.add(new PendingRewrite(row, column, oldValue, null, edit.createRowCause(evidence, null, Decision.PLACEHOLDER)));
+      } else {
+        rewrites.add(new PendingRewrite(row, column, oldValue, edit.value(), edit.createCause(evidence)));
+      }
+    }
   }
 
-  private void addRewrites(RowEvidence evidence, List<Edit> edits) {
-    for (Edit edit : edits) {
-      rewrites.add(
-          new PendingRewrite(evidence.getRow(), edit.column(), edit.value(), edit.createCause()));
-    }
+  private boolean writesPlaceholder(Edit edit) {
+    return sweep == Sweep.CONFIDENT
+        && edit.value() != null
+        && model.placeholders().contains(new Condition(edit.column(), edit.value()));
   }
 }

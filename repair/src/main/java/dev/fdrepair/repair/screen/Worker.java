@@ -44,9 +44,6 @@ public record Worker(
 
   /** Returns the results of {@code function} in order, computed on all of this worker's cores. */
   public <T, R> List<R> mapInParallel(List<T> elements, Function<T, R> function) {
-    var results = new AtomicReferenceArray<R>(elements.size());
-    scheduler.runInParallel(
-        elements.size(), index -> results.set(index, function.apply(elements.get(index))));
-    return IntStream.range(0, elements.size()).mapToObj(results::get).toList();
+    return scheduler.mapInParallel(elements, function);
   }
 }

@@ -27,8 +27,9 @@ final class GuardedReference {
   private static final int EXTRA_VOTING_ITERATIONS = 6;
   private static final int MAX_STALLED_ITERATIONS = 4;
   private static final int MIN_VOTING_ITERATIONS = 3;
-  private static final int REWRITES_PER_REMAINING_GROUP = 10_000;
-  private static final long INFEASIBLE_COST = Integer.MAX_VALUE;
+  private static final int INITIAL_GROUPS_PER_REMAINING_GROUP = 10_000;
+  private static final int MAX_ROW_COUNT_FOR_FREQUENCIES = 1_000_000;
+private static final long INFEASIBLE_COST = Integer.MAX_VALUE;
 
   private final ReferenceTable table;
   private final BitSet idleRows = new BitSet();
@@ -42,11 +43,10 @@ final class GuardedReference {
 
   GuardedReference(ReferenceTable table) {
     this.table = table;
-    iteration = new Iteration(table, true);
+    iteration = new Iteration(table, table.rows().size() <= MAX_ROW_COUNT_FOR_FREQUENCIES);
   }
 
-  void repairTable() {
-    runVotingIterations();
+  void repairTable(long initialGroupCount) { runVotingIterations(initialGroupCount / INITIAL_GROUPS_PER_REMAINING_GROUP);
     List<Rule> rigidRules = table.rules().stream().filter(table::isRigid).toList();
     while (isViolated()) {
       if (rigidRules.stream().anyMatch(table::isViolated)) {
@@ -60,10 +60,10 @@ final class GuardedReference {
     }
   }
 
-  private void runVotingIterations() {
+  private void runVotingIterations(long negligibleGroupCount) {
     long limit =
         table.rules().stream().map(Rule::dependent).distinct().count() + EXTRA_VOTING_ITERATIONS;
-    int negligibleGroupCount = table.cells().getRewriteCount() / REWRITES_PER_REMAINING_GROUP;
+    
     for (int i = 0, stalledCount = 0; i < limit && stalledCount < MAX_STALLED_ITERATIONS; i++) {
       List<Long> groupCounts = countViolatingGroups();
       long groupCount = groupCounts.stream().mapToLong(count -> count).sum();

@@ -33,8 +33,8 @@ public final class ReferenceRepair {
         rules.rules().stream().filter(table::isRigid).toList());
     switch (policy) {
       case GUARDED -> {
-        runInference(table.cells());
-        new GuardedReference(table).repairTable();
+        long initialGroupCount = rules.rules().stream().mapToLong(table::countViolatingGroups).sum();
+runInference(table.cells()); new GuardedReference(table).repairTable(initialGroupCount);
       }
       case MERGE -> new MergeReference(table).repairTable();
     }
@@ -44,7 +44,7 @@ public final class ReferenceRepair {
   private static void runInference(WorkingTable table) {
     var counter = new HashMapGroupCounter(table);
     List<Integer> dependents = table.getRuleSet().rules().stream().map(Rule::dependent).toList();
-    Violations violations = counter.findViolations(dependents, RowSelection.DISSENTING);
+    Violations violations = counter.findViolations(dependents, RowSelection.DISSENTING_OR_DISPERSED);
     try (Scheduler scheduler = Environment.createReal().scheduler()) {
       var _ =
           new InMemoryCluster(scheduler, 1)

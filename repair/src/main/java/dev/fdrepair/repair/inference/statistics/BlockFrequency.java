@@ -1,5 +1,10 @@
 package dev.fdrepair.repair.inference.statistics;
 
+import java.util.List;
+import dev.fdrepair.repair.count.Determinant;
+import java.util.function.Supplier;
+import dev.fdrepair.core.rules.RuleSet;
+import dev.fdrepair.repair.collective.ReductionBatch;
 import dev.fdrepair.core.exchange.Exchange;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import java.util.Arrays;
@@ -17,6 +22,11 @@ public final class BlockFrequency {
   /** A key may be wrong this many times as often as the average column. */
   private static final double KEY_ERROR_FACTOR = 1.5;
 
+  // The items of the count matrix, whose counters are determinants and rules respectively.
+  private static final int BLOCKS = 0;
+  private static final int ISOLATED_CELLS = 1;
+  private static final int ITEM_COUNT = 2;
+
   private final BitSet determinantsWithBlocks = new BitSet();
 
   private BlockFrequency(long[] blockCountsByDeterminant, long[] isolatedCountsByRule) {
@@ -29,28 +39,56 @@ public final class BlockFrequency {
     }
   }
 
-  /** Counts the rows with one and with several dissenting dependents, in one round. */
-  public static BlockFrequency countBlocks(int ruleCount, Dissent dissent, Exchange exchange) {
-    var cellCounts = new Long2IntOpenHashMap(dissent.getCells().size());
-    dissent.getCells().forEach(cell -> cellCounts.addTo(packRowAndDeterminant(cell), 1));
-    var counts = new CountMatrix(2, ruleCount);
-    for (Dissent.Cell cell : dissent.getCells()) {
-      int cellCount = cellCounts.put(packRowAndDeterminant(cell), 0);
-      if (cellCount > 1) {
-        counts.addCount(0, cell.group().determinant().index(), 1);
-      } else if (cellCount == 1) {
-        counts.addCount(1, cell.rule().index(), 1);
-      }
+  /** Counts the rows with one and with several dissenting dependents of each determinant. */
+  public static Supplier<BlockFrequency> countBlocks(RuleSet ruleSet, Dissent dissent, ReductionBatch batch) {
+    var counter = new BlockCounter(ruleSet);
+    for (int entry = 0; entry < dissent.getEntryCount(); entry++) {
+      counter.addCell(dissent.getRow(entry), dissent.getRule(entry).index());
     }
-    long[][] totals = counts.sumOverWorkers(exchange);
-    return new BlockFrequency(totals[0], totals[1]);
+    Supplier<long[][]> sums = counter.counts.sumOverWorkers(batch);
+    return () -> {
+      long[][] totals = sums.get();
+      return new BlockFrequency(totals[BLOCKS], totals[ISOLATED_CELLS]);
+    };
   }
 
   public boolean areFrequent(int determinant) {
     return determinantsWithBlocks.get(determinant);
   }
 
-  private static long packRowAndDeterminant(Dissent.Cell cell) {
-    return ((long) cell.row() << Integer.SIZE) | cell.group().determinant().index();
+  /** Counts a row's first cell under a determinant as isolated, until a second one follows. */
+  private static final class BlockCounter {
+    private static final int NONE = -1;
+
+    private final CountMatrix counts;
+    private final int[] determinantsByRule;
+    private final int[] latestRowsByDeterminant;
+    private final int[] isolatedRulesByDeterminant;
+
+    BlockCounter(RuleSet ruleSet) {
+      List<Determinant> determinants = Determinant.listDeterminants(ruleSet);
+      determinantsByRule = new int[ruleSet.rules().size()];
+      for (Determinant determinant : determinants) {
+        determinant.rules().forEach(rule -> determinantsByRule[rule.index()] = determinant.index());
+      }
+      counts = new CountMatrix(ITEM_COUNT, determinantsByRule.length);
+      isolatedRulesByDeterminant = new int[determinants.size()];
+      latestRowsByDeterminant = new int[determinants.size()];
+      Arrays.fill(latestRowsByDeterminant, NONE);
+    }
+
+    /** The cells of one row must be added consecutively. */
+    void addCell(int row, int rule) {
+      int determinant = determinantsByRule[rule];
+      if (latestRowsByDeterminant[determinant] != row) {
+        latestRowsByDeterminant[determinant] = row;
+        isolatedRulesByDeterminant[determinant] = rule;
+        counts.addCount(ISOLATED_CELLS, rule, 1);
+      } else if (isolatedRulesByDeterminant[determinant] != NONE) {
+        counts.addCount(ISOLATED_CELLS, isolatedRulesByDeterminant[determinant], -1);
+        counts.addCount(BLOCKS, determinant, 1);
+        isolatedRulesByDeterminant[determinant] = NONE;
+      }
+    }
   }
 }

@@ -1,107 +1,159 @@
 package dev.fdrepair.repair.inference.statistics;
 
-import com.google.common.collect.Lists;
-import dev.fdrepair.core.Value;
-import dev.fdrepair.core.env.Scheduler;
-import dev.fdrepair.core.rules.Rule;
-import dev.fdrepair.repair.count.GroupRows;
-import dev.fdrepair.repair.table.WorkingTable;
-import java.util.ArrayList;
-import java.util.Arrays;
-import java.util.BitSet;
-import java.util.List;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
-
+import dev.fdrepair.core.rules.Rule;
+import java.util.BitSet;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import dev.fdrepair.repair.count.ColumnSummary;
+import java.util.ArrayList;
+import com.google.common.collect.Lists;
+import dev.fdrepair.repair.table.WorkingTable;
+import dev.fdrepair.core.env.Scheduler;
+import java.util.List;
+import java.util.stream.IntStream;
+import java.util.Arrays;
+import dev.fdrepair.core.Value;
+import dev.fdrepair.repair.count.GroupRows;
+import com.google.common.primitives.Longs;
 /**
- * This worker's cells that differ from the undisputed value of one of their groups. The groups of
- * suspected placeholders, in which nearly every cell does, are listed separately and their cells
- * are not read.
+ * This worker's cells that differ from the undisputed value of one of their groups. A cell has one
+ * <em>entry</em> for each rule under which it dissents. The entries are ordered by row and then by
+ * error type. Immutable.
+ *
+ * <p>The groups of suspected placeholders, in which nearly every cell dissents, are listed separately
+ * and their cells are not read.
  */
 public final class Dissent {
   private static final int GROUPS_PER_TASK = 1024;
+  private static final List<ErrorType> TYPES = List.of(ErrorType.values());
+  private static final int RULE_BITS = 30;
 
-  /** A cell that dissents under one rule. */
-  public record Cell(int row, @Nullable Value value, Rule rule, GroupRows group) {
-    /** Whether the cell differs from its group's most frequent non-NULL value. */
-    public boolean isProbableError() {
-      return !getTopValue().equals(value);
-    }
+  private final List<Rule> rules;
 
-    Value getTopValue() {
-      return group.summary().getColumn(rule.dependent()).topValues().getFirst().value();
-    }
-  }
+  /** From the high bits: the row, an index into {@link #TYPES} or else its size, and the rule index. */
+  private final long[] entries;
 
-  private final List<Cell> cells;
   private final List<GroupRows> placeholderGroups;
 
-  private Dissent(List<Cell> cells, List<GroupRows> placeholderGroups) {
+  private Dissent(List<Rule> rules, long[] entries, List<GroupRows> placeholderGroups) {
+    this.rules = rules;
+    this.entries = entries;
     this.placeholderGroups = placeholderGroups;
-    this.cells = cells;
   }
 
   /** Finds the dissenting cells among the rows of {@code groups}. */
   public static Dissent collectCells(
       WorkingTable table, List<GroupRows> groups, Scheduler scheduler) {
-    List<List<GroupRows>> slices = Lists.partition(groups, GROUPS_PER_TASK);
-    var parts = new Dissent[slices.size()];
-    scheduler.runInParallel(
-        parts.length, index -> parts[index] = collectSlice(table, slices.get(index)));
+    List<Dissent> parts =
+        scheduler.mapInParallel(
+            Lists.partition(groups, GROUPS_PER_TASK), slice -> collectSlice(table, slice));
+    long[] entries = Longs.concat(parts.stream().map(part -> part.entries).toArray(long[][]::new));
+    Arrays.sort(entries);
     return new Dissent(
-        Arrays.stream(parts).flatMap(part -> part.cells.stream()).toList(),
-        Arrays.stream(parts).flatMap(part -> part.placeholderGroups.stream()).toList());
-  }
-
-  private static Dissent collectSlice(WorkingTable table, List<GroupRows> groups) {
-    var dissent = new Dissent(new ArrayList<>(), new ArrayList<>());
-    for (GroupRows group : groups) {
-      if (PlaceholderDetector.isPlaceholder(group.key(), group.summary())) {
-        dissent.placeholderGroups.add(group);
-      } else {
-        group.determinant().rules().forEach(rule -> dissent.addCells(table, group, rule));
-      }
-    }
-    return dissent;
+        table.getRuleSet().rules(),
+        entries,
+        parts.stream().flatMap(part -> part.placeholderGroups.stream()).toList());
   }
 
   public List<GroupRows> getPlaceholderGroups() {
     return placeholderGroups;
   }
 
-  public List<Cell> getCells() {
-    return cells;
-  }
-
-  /** Returns the cells that dissent under a rule that satisfies {@code predicate}. */
+  /** Returns the entries and placeholder groups of the rules that satisfy {@code predicate}. */
   public Dissent filterByRule(Predicate<Rule> predicate) {
+    if (rules.stream().allMatch(predicate)) {
+      return this;
+    }
     return new Dissent(
-        cells.stream().filter(cell -> predicate.test(cell.rule())).toList(),
+        rules,
+        IntStream.range(0, entries.length)
+            .filter(entry -> predicate.test(getRule(entry)))
+            .mapToLong(entry -> entries[entry])
+            .toArray(),
         placeholderGroups.stream()
             .filter(
                 group -> PlaceholderDetector.listDispersedRules(group).stream().anyMatch(predicate))
             .toList());
   }
 
-  /** Returns the rows that have a dissenting cell. */
-  public BitSet getRows() {
-    var rows = new BitSet();
-    cells.forEach(cell -> rows.set(cell.row()));
-    return rows;
+  /** Returns the rows that have a dissenting cell, ascending. */
+  public int[] listRows() {
+    return IntStream.range(0, entries.length)
+        .filter(entry -> entry == 0 || getRow(entry) != getRow(entry - 1))
+        .map(this::getRow)
+        .toArray();
   }
 
-  private void addCells(WorkingTable table, GroupRows group, Rule rule) {
-    if (group.summary().isViolated(rule.dependent())) {
-      for (int row : group.rows()) {
-        Value value = table.getValue(row, rule.dependent());
-        if (group.summary().isDissenting(rule.dependent(), value)) {
-          cells.add(new Cell(row, value, rule, group));
+  /** Returns the row of each entry that has an error type, ascending. */
+  public int[] listErrorRows() {
+    return IntStream.range(0, entries.length)
+        .filter(entry -> getErrorType(entry) != null)
+        .map(this::getRow)
+        .toArray();
+  }
+
+  int getEntryCount() {
+    return entries.length;
+  }
+
+  int getRow(int entry) {
+    return (int) (entries[entry] >>> Integer.SIZE);
+  }
+
+  Rule getRule(int entry) {
+    return rules.get((int) entries[entry] & ((1 << RULE_BITS) - 1));
+  }
+
+  /** Returns null if the cell holds its group's most frequent non-NULL value. */
+  @Nullable ErrorType getErrorType(int entry) {
+    int typeIndex = (int) entries[entry] >>> RULE_BITS;
+    return typeIndex < TYPES.size() ? TYPES.get(typeIndex) : null;
+  }
+
+  /** Returns the columns in which {@code row} dissents. */
+  BitSet findColumns(int row) {
+    int position = Arrays.binarySearch(entries, (long) row << Integer.SIZE);
+    var columns = new BitSet();
+    for (int entry = position < 0 ? -position - 1 : position;
+        entry < entries.length && getRow(entry) == row;
+        entry++) {
+      columns.set(getRule(entry).dependent());
+    }
+    return columns;
+  }
+
+  private static Dissent collectSlice(WorkingTable table, List<GroupRows> groups) {
+    var entries = new LongArrayList();
+    List<GroupRows> placeholderGroups = new ArrayList<>();
+    for (GroupRows group : groups) {
+      if (PlaceholderDetector.isPlaceholder(group.key(), group.summary())) {
+        placeholderGroups.add(group);
+        continue;
+      }
+      for (Rule rule : group.determinant().rules()) {
+        if (group.summary().isViolated(rule.dependent())) {
+          addEntries(table, group, rule, entries);
         }
       }
     }
+    entries.unstableSort(null);
+    return new Dissent(table.getRuleSet().rules(), entries.toLongArray(), placeholderGroups);
   }
 
-  static long packCell(int row, int column) {
-    return ((long) row << Integer.SIZE) | column;
+  private static void addEntries(
+      WorkingTable table, GroupRows group, Rule rule, LongArrayList entries) {
+    ColumnSummary counts = group.summary().decodeColumn(rule.dependent());
+    Value topValue = counts.topValues().getFirst().value();
+    for (int row : group.rows()) {
+      Value value = table.getValue(row, rule.dependent());
+      if (!counts.isUndisputed(value, group.summary().weight())) {
+        long typeIndex =
+            topValue.equals(value)
+                ? TYPES.size()
+                : TYPES.indexOf(ErrorType.classifyError(value, topValue));
+        entries.add(((long) row << Integer.SIZE) | (typeIndex << RULE_BITS) | rule.index());
+      }
+    }
   }
 }

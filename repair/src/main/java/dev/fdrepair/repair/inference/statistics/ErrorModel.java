@@ -1,5 +1,6 @@
 package dev.fdrepair.repair.inference.statistics;
 
+import dev.fdrepair.repair.collective.ReductionBatch;
 import com.google.common.base.Suppliers;
 import com.google.common.primitives.Longs;
 import dev.fdrepair.core.Value;
@@ -25,12 +26,13 @@ public final class ErrorModel {
   /** A typo of n edits costs this multiple of ln n more than one of a single edit. */
   private static final double EXTRA_EDIT_COST = 4;
 
-  private final List<Supplier<ValueModel>> valueModels = new ArrayList<>();
+  private final List<ValueModel> valueModels;
 
   /** The cost of an error in a given cell, by error type. */
   private final double[] rateCosts;
 
-  private ErrorModel(ValueSample sample, long rowCount, long[][] errorCounts) {
+  private ErrorModel(List<ValueModel> valueModels, long rowCount, long[][] errorCounts) {
+this.valueModels = valueModels;
     long dirtyColumnCount =
         Arrays.stream(errorCounts).filter(counts -> Longs.max(counts) > 0).count();
     double cellCount = (rowCount + PRIOR_ROW_COUNT) * (dirtyColumnCount + 1);
@@ -41,32 +43,29 @@ public final class ErrorModel {
             StrictMath.log(
                 cellCount
                     / (Arrays.stream(errorCounts).mapToLong(counts -> counts[type]).sum() + 1)));
-    for (int column = 0; column < errorCounts.length; column++) {
-      ValueSample.ColumnCounts counts = sample.getCounts(column);
-      valueModels.add(Suppliers.memoize(() -> new ValueModel(counts, rowCount)));
-    }
+    
   }
 
-  /** Estimates the error rates from the dissenting cells, in one round. */
-  public static ErrorModel estimateModel(Dissent dissent, ValueSample values, Exchange exchange) {
-    // A cell that dissents under several rules counts once, with its most specific type.
-    var typeByCell = new Long2IntOpenHashMap();
-    for (Dissent.Cell cell : dissent.getCells()) {
-      if (cell.isProbableError()) {
-        ErrorType type = ErrorType.classifyError(cell.value(), cell.getTopValue());
-        typeByCell.mergeInt(
-            Dissent.packCell(cell.row(), cell.rule().dependent()), TYPES.indexOf(type), Math::min);
+  /** Estimates the error rates from the dissenting cells. */
+  public static Supplier<ErrorModel> estimateModel(Dissent dissent, ValueSample values, ReductionBatch batch) {
+    var counts = new CountMatrix(values.getColumnCount(), TYPES.size());
+    int[] latestRowsByColumn = new int[values.getColumnCount()];
+    Arrays.fill(latestRowsByColumn, -1);
+    for (int entry = 0; entry < dissent.getEntryCount(); entry++) {
+      ErrorType type = dissent.getErrorType(entry);
+      int column = dissent.getRule(entry).dependent();
+      // A cell that dissents under several rules counts once, with its most specific type.
+      if (type != null && latestRowsByColumn[column] != dissent.getRow(entry)) {
+        latestRowsByColumn[column] = dissent.getRow(entry);
+        counts.addCount(column, TYPES.indexOf(type), 1);
       }
     }
-    var counts = new CountMatrix(values.getColumnCount(), TYPES.size());
-    Long2IntMaps.fastForEach(
-        typeByCell, entry -> counts.addCount((int) entry.getLongKey(), entry.getIntValue(), 1));
-    return new ErrorModel(
-        values, values.getRowSample().getTableRowCount(), counts.sumOverWorkers(exchange));
+    Supplier<long[][]> totals = counts.sumOverWorkers(batch);
+    return () -> new ErrorModel(values.getModels(), values.getRowSample().getTableRowCount(), totals.get());
   }
 
   public ValueModel getValueModel(int column) {
-    return valueModels.get(column).get();
+    return valueModels.get(column);
   }
 
   /** Returns the cost of a substitution, without the cost of its value. */

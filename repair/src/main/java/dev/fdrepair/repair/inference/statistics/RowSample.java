@@ -1,5 +1,6 @@
 package dev.fdrepair.repair.inference.statistics;
 
+import java.util.stream.IntStream;
 import dev.fdrepair.core.Hashes;
 import dev.fdrepair.core.env.Scheduler;
 import dev.fdrepair.core.exchange.Exchange;
@@ -20,37 +21,29 @@ public final class RowSample {
   private record SampledRow(int row, long rank) {}
 
   private final long tableRowCount;
-  private final long dissentingRowCount;
+  
   private final List<SampledRow> rows;
 
-  private RowSample(long tableRowCount, long dissentingRowCount, List<SampledRow> rows) {
+  private RowSample(long tableRowCount,  List<SampledRow> rows) {
     this.tableRowCount = tableRowCount;
-    this.dissentingRowCount = dissentingRowCount;
+    
     this.rows = rows;
   }
 
-  /** Counts the rows of all workers, in one round, and samples this worker's. */
-  public static RowSample drawSample(
-      WorkingTable table, Dissent dissent, Exchange exchange, Scheduler scheduler) {
-    long[] totals =
-        exchange.sumLongs(table.getSnapshot().getLiveRowCount(), dissent.getRows().cardinality());
-    long tableRowCount = totals[0];
-    int batchCount = table.getSnapshot().getBatchCount();
+  /** Samples this worker's rows of a table that has {@code tableRowCount} rows in all. */
+  public static RowSample drawSample(WorkingTable table, long tableRowCount, Scheduler scheduler) {
     List<List<SampledRow>> rowsByBatch =
-        new ArrayList<>(Collections.nCopies(batchCount, List.of()));
-    scheduler.runInParallel(
-        batchCount, index -> rowsByBatch.set(index, sampleBatch(table, index, tableRowCount)));
-    return new RowSample(
-        tableRowCount, totals[1], rowsByBatch.stream().flatMap(List::stream).toList());
+        scheduler.mapInParallel(
+            IntStream.range(0, table.getSnapshot().getBatchCount()).boxed().toList(),
+            index -> sampleBatch(table, index, tableRowCount));
+    return new RowSample(tableRowCount, rowsByBatch.stream().flatMap(List::stream).toList());
   }
 
   public long getTableRowCount() {
     return tableRowCount;
   }
 
-  long getDissentingRowCount() {
-    return dissentingRowCount;
-  }
+  
 
   /** Returns the local rows of a subsample whose expected size over all workers is {@code size}. */
   int[] getRows(long size) {

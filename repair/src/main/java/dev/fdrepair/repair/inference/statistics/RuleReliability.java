@@ -1,5 +1,7 @@
 package dev.fdrepair.repair.inference.statistics;
 
+import dev.fdrepair.repair.collective.ReductionBatch;
+import java.util.function.Supplier;
 import dev.fdrepair.core.exchange.Exchange;
 import dev.fdrepair.core.rules.Rule;
 import dev.fdrepair.repair.count.Determinant;
@@ -37,7 +39,7 @@ public final class RuleReliability {
   private static final int COUNTER_COUNT = 4;
 
   private final BitSet unreliableRules = new BitSet();
-  private final BitSet rulesWithPlaceholders = new BitSet();
+  
 
   /** The row counts of one rule. The dissenting rows exclude those in suspected placeholders. */
   private record RowCounts(double applicable, long dissenting, long inPlaceholders) {
@@ -60,13 +62,13 @@ public final class RuleReliability {
         Math.clamp(MEDIAN_SHARE_FACTOR * medianShare, MIN_SHARE_LIMIT, MAX_SHARE_LIMIT);
     for (int rule = 0; rule < countsByRule.size(); rule++) {
       unreliableRules.set(rule, !countsByRule.get(rule).isReliable(shareLimit));
-      rulesWithPlaceholders.set(rule, countsByRule.get(rule).inPlaceholders() > 0);
+      
     }
   }
 
-  /** Judges every rule of {@code table}, of which there is at least one, in one round. */
-  public static RuleReliability estimateReliability(
-      WorkingTable table, Dissent dissent, RowSample sample, Exchange exchange) {
+  /** Judges every rule of {@code table}, of which there is at least one. */
+ public static Supplier<RuleReliability> estimateReliability(
+      WorkingTable table, Dissent dissent, RowSample sample, ReductionBatch batch) {
     List<Rule> rules = table.getRuleSet().rules();
     var counts = new CountMatrix(rules.size(), COUNTER_COUNT);
     int[] sampledRows = sample.getRows(RowSample.MAX_SIZE);
@@ -82,18 +84,23 @@ public final class RuleReliability {
         counts.addCount(rule.index(), SAMPLED_APPLICABLE, applicableCount);
       }
     }
-    dissent.getCells().forEach(cell -> counts.addCount(cell.rule().index(), DISSENTING, 1));
+    for (int entry = 0; entry < dissent.getEntryCount(); entry++) {counts.addCount(dissent.getRule(entry).index(), DISSENTING, 1);}
     for (GroupRows group : dissent.getPlaceholderGroups()) {
       for (Rule rule : PlaceholderDetector.listDispersedRules(group)) {
         counts.addCount(rule.index(), IN_PLACEHOLDERS, group.rows().length);
       }
     }
+    Supplier<long[][]> totals = counts.sumOverWorkers(batch);
+    return () -> judgeRules(totals.get(), sample.getTableRowCount());
+  }
+
+  private static RuleReliability judgeRules(long[][] totalsByRule, long tableRowCount) {
     List<RowCounts> countsByRule = new ArrayList<>();
-    for (long[] totals : counts.sumOverWorkers(exchange)) {
+    for (long[] totals : totalsByRule) {
       double applicableShare = (totals[SAMPLED_APPLICABLE] + 1.0) / (totals[SAMPLED] + 1.0);
       countsByRule.add(
           new RowCounts(
-              applicableShare * sample.getTableRowCount(),
+              applicableShare * tableRowCount,
               totals[DISSENTING],
               totals[IN_PLACEHOLDERS]));
     }
@@ -104,8 +111,5 @@ public final class RuleReliability {
     return !unreliableRules.get(rule.index());
   }
 
-  /** Whether any worker has a row in a suspected placeholder group of {@code rule}. */
-  public boolean hasPlaceholders(Rule rule) {
-    return rulesWithPlaceholders.get(rule.index());
-  }
+  
 }

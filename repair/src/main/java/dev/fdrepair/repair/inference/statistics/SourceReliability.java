@@ -1,5 +1,8 @@
 package dev.fdrepair.repair.inference.statistics;
 
+import java.util.Optional;
+import dev.fdrepair.repair.collective.ReductionBatch;
+import java.util.function.Supplier;
 import com.google.common.collect.Multiset;
 import dev.fdrepair.core.Value;
 import dev.fdrepair.core.exchange.Exchange;
@@ -83,12 +86,12 @@ public record SourceReliability(
   }
 
   /**
-   * Finds the source column in one round. Returns null if no column predicts errors significantly.
+   * Finds the source column. The result is empty if no column predicts errors significantly.
    *
    * @param errorRows this worker's rows, each once for each of its errors
    */
-  public static @Nullable SourceReliability findSources(
-      WorkingTable table, int[] errorRows, ValueSample sample, Exchange exchange) {
+  public static Supplier<Optional<SourceReliability>> findSources(
+      WorkingTable table, int[] errorRows, ValueSample sample, ReductionBatch batch) {
     List<Candidate> candidates = listCandidates(table.getRuleSet(), sample);
     RowSample rows = sample.getRowSample();
     var counts = new CountMatrix(2 * candidates.size(), MAX_SOURCE_COUNT);
@@ -98,18 +101,21 @@ public record SourceReliability(
           .get(index)
           .countRows(table, rows.getRows(RowSample.MAX_SIZE), counts, 2 * index + 1);
     }
-    long[][] totals = counts.sumOverWorkers(exchange);
+    Supplier<long[][]> totals = counts.sumOverWorkers(batch);
+    return () -> selectColumn(candidates, totals.get(), rows.getTableRowCount());
+  }
+
+  private static Optional<SourceReliability> selectColumn(List<Candidate> candidates, long[][] totals, long tableRowCount) {
     return IntStream.range(0, candidates.size())
         .mapToObj(index ->
             new Histogram(
                 candidates.get(index),
                 totals[2 * index],
-                totals[2 * index + 1],
-                rows.getTableRowCount()))
+                totals[2 * index + 1], tableRowCount))
         .max(Comparator.comparingDouble(Histogram::computeSignificance))
         .filter(histogram -> histogram.computeSignificance() > MIN_SIGNIFICANCE)
         .map(Histogram::toReliability)
-        .orElse(null);
+        ;
   }
 
   /** Returns the error rate of {@code source} as a multiple of the table's; 1 if it is unknown. */
@@ -122,11 +128,11 @@ public record SourceReliability(
     ruleSet.rules().forEach(rule -> dependents.set(rule.dependent()));
     List<Candidate> candidates = new ArrayList<>();
     for (int column = 0; column < sample.getColumnCount(); column++) {
-      Multiset<Value> values = sample.getCounts(column).values();
-      int maxSourceCount = Math.min(MAX_SOURCE_COUNT, values.size() / MIN_SAMPLED_ROWS_PER_SOURCE);
-      int sourceCount = values.elementSet().size();
+      ValueModel values = sample.getModels().get(column);
+      int maxSourceCount = Math.min(MAX_SOURCE_COUNT, values.getSampledCellCount() / MIN_SAMPLED_ROWS_PER_SOURCE);
+      int sourceCount = values.getSampledValues().size();
       if (!dependents.get(column) && sourceCount > 1 && sourceCount <= maxSourceCount) {
-        candidates.add(new Candidate(column, values.elementSet().stream().sorted().toList()));
+        candidates.add(new Candidate(column, values.getSampledValues().stream().sorted().toList()));
       }
     }
     return candidates;

@@ -63,7 +63,10 @@ public final class ValueModel {
     return values.elementSet();
   }
 
-  /** Returns the mean frequency cost of the column's non-NULL cells. */
+  int getSampledCellCount() {
+ return values.size(); }
+
+/** Returns the mean frequency cost of the column's non-NULL cells. */
   public double getEntropy() {
     return entropy;
   }

@@ -1,24 +1,30 @@
 package dev.fdrepair.repair.inference.statistics;
 
-import com.google.common.collect.HashMultiset;
-import com.google.common.collect.Multiset;
-import com.google.common.collect.Multisets;
-import dev.fdrepair.core.Value;
-import dev.fdrepair.core.exchange.Exchange;
-import dev.fdrepair.repair.collective.RecordCodec;
-import dev.fdrepair.repair.collective.Reduction;
-import dev.fdrepair.repair.table.WorkingTable;
-import dev.fdrepair.repair.wire.MessageReader;
+import org.jspecify.annotations.Nullable;
+import java.util.BitSet;
 import dev.fdrepair.repair.wire.MessageWriter;
-import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
-import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
-import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
+import dev.fdrepair.repair.collective.ReductionBatch;
+import dev.fdrepair.repair.wire.MessageReader;
+import dev.fdrepair.repair.table.WorkingTable;
+import dev.fdrepair.core.env.Scheduler;
 import java.util.List;
-import java.util.stream.IntStream;
+import java.util.function.Supplier;
+import java.util.Arrays;
+import dev.fdrepair.core.Value;
+import com.google.common.collect.Multiset;
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.LinkedHashMultiset;
 
-/** The value counts of each column in a sample of the rows. Immutable. */
+/**
+ * The values of each column in a sample of the rows, equal on all workers. Immutable.
+ *
+ * <p>A worker's message for one column is a sequence of distinct values, each with its count.
+ */
 public final class ValueSample {
+  /** Longer values are not sampled, which bounds the size of the sample. */
+  static final int MAX_VALUE_LENGTH = 256;
+
   private static final int MIN_SIZE = 256;
   private static final int MAX_SIZE = 1024;
 
@@ -26,102 +32,89 @@ public final class ValueSample {
    * In a large table, keeps the sample's traffic proportional to the errors, as an incremental pass
    * requires.
    */
-  private static final int DISSENTING_ROWS_PER_SAMPLED_ROW = 2;
-
-  private static final Reduction<List<ColumnCounts>> REDUCTION =
-      new Reduction<>(
-          new RecordCodec<>(ColumnCounts::writeTo, ColumnCounts::readFrom).toListCodec(),
-          (left, right) ->
-              IntStream.range(0, left.size())
-                  .mapToObj(column -> left.get(column).plus(right.get(column)))
-                  .toList());
+  private static final int VIOLATING_GROUPS_PER_SAMPLED_ROW = 2;
 
   /** The sampled cells of one column. */
-  record ColumnCounts(Multiset<Value> values, int nullCount) {
-    ColumnCounts plus(ColumnCounts other) {
-      Multiset<Value> sum = HashMultiset.create(values);
-      sum.addAll(other.values);
-      return new ColumnCounts(sum, nullCount + other.nullCount);
-    }
-
-    void writeTo(MessageWriter writer) {
-      writer.writeList(
-          values.entrySet(),
-          entry -> {
-            writer.writeValue(entry.getElement());
-            writer.writeVarint(entry.getCount());
-          });
-      writer.writeVarint(nullCount);
-    }
-
-    static ColumnCounts readFrom(MessageReader reader) {
-      Multiset<Value> values = HashMultiset.create();
-      reader
-          .readList(() -> Multisets.immutableEntry(reader.readNonNullValue(), reader.readInt()))
-          .forEach(entry -> values.add(entry.getElement(), entry.getCount()));
-      return new ColumnCounts(values, reader.readInt());
-    }
-  }
-
-  /** Longer values are not sampled, which bounds the size of the sample. */
-  static final int MAX_VALUE_LENGTH = 256;
+  record ColumnCounts(Multiset<Value> values, int nullCount) {}
 
   private final RowSample rows;
-  private final List<ColumnCounts> columns;
+  private final List<ValueModel> models;
 
-  private ValueSample(RowSample rows, List<ColumnCounts> columns) {
+  private ValueSample(RowSample rows, List<ValueModel> models) {
     this.rows = rows;
-    this.columns = columns;
+    this.models = models;
   }
 
-  /** Counts the sampled cells that do not dissent, so that the counts describe correct values. */
-  public static ValueSample collectValues(
-      WorkingTable table, Dissent dissent, RowSample sample, Exchange exchange) {
+  /** Returns the local rows whose values are sampled. */
+  public static int[] selectRows(RowSample sample, long violatingGroupCount) {
     int minSize = sample.getTableRowCount() <= RowSample.MAX_SIZE ? MAX_SIZE : MIN_SIZE;
-    int[] rows =
-        sample.getRows(
-            Math.clamp(
-                sample.getDissentingRowCount() / DISSENTING_ROWS_PER_SAMPLED_ROW,
-                minSize,
-                MAX_SIZE));
-    var sampledRows = new IntOpenHashSet(rows);
-    var dissentingCells = new LongOpenHashSet();
-    for (Dissent.Cell cell : dissent.getCells()) {
-      if (sampledRows.contains(cell.row())) {
-        dissentingCells.add(Dissent.packCell(cell.row(), cell.rule().dependent()));
-      }
-    }
-    List<ColumnCounts> columns = new ArrayList<>();
-    for (int column = 0; column < table.getSchema().getColumnCount(); column++) {
-      columns.add(countColumn(table, column, rows, dissentingCells));
-    }
-    return new ValueSample(sample, REDUCTION.reduceAll(exchange, columns));
+    return sample.getRows(
+        Math.clamp(violatingGroupCount / VIOLATING_GROUPS_PER_SAMPLED_ROW, minSize, MAX_SIZE));
   }
 
-  public RowSample getRowSample() {
+  /**
+   * Shares the cells of {@code rows} that do not dissent, so that the sample describes correct
+   * values. Returns the messages of all workers for each column.
+   */
+  public static List<Supplier<byte[]>> shareValues(
+      WorkingTable table, Dissent dissent, int[] rows, ReductionBatch batch) {
+    List<BitSet> dissentingColumns = Arrays.stream(rows).mapToObj(dissent::findColumns).toList();
+    List<Supplier<byte[]>> messages = new ArrayList<>();
+    for (int column = 0; column < table.getSchema().getColumnCount(); column++) {
+      Multiset<@Nullable Value> values = LinkedHashMultiset.create();
+      for (int index = 0; index < rows.length; index++) {
+        if (!dissentingColumns.get(index).get(column)) {
+          values.add(table.getValue(rows[index], column));
+        }
+      }
+      messages.add(batch.addConcatenation(encodeValues(values)));
+    }
+    return messages;
+  }
+
+  /** Builds the model of each column from the result of {@link #shareValues}. */
+  public static ValueSample buildModels(
+      RowSample rows, List<Supplier<byte[]>> messagesByColumn, Scheduler scheduler) {
+    return new ValueSample(
+        rows,
+        scheduler.mapInParallel(
+            messagesByColumn,
+            messages -> new ValueModel(decodeValues(messages.get()), rows.getTableRowCount())));
+  }
+
+  RowSample getRowSample() {
     return rows;
   }
 
   int getColumnCount() {
-    return columns.size();
+    return models.size();
   }
 
-  ColumnCounts getCounts(int column) {
-    return columns.get(column);
+  List<ValueModel> getModels() {
+    return models;
   }
 
-  private static ColumnCounts countColumn(
-      WorkingTable table, int column, int[] rows, LongSet excludedCells) {
+  private static byte[] encodeValues(Multiset<@Nullable Value> values) {
+    var writer = new MessageWriter();
+    for (Value value : values.elementSet()) {
+      if (value == null || value.getLength() <= MAX_VALUE_LENGTH) {
+        writer.writeValue(value);
+        writer.writeVarint(values.count(value));
+      }
+    }
+    return writer.toByteArray();
+  }
+
+  private static ColumnCounts decodeValues(byte[] messages) {
     Multiset<Value> values = HashMultiset.create();
     int nullCount = 0;
-    for (int row : rows) {
-      if (!excludedCells.contains(Dissent.packCell(row, column))) {
-        Value value = table.getValue(row, column);
-        if (value == null) {
-          nullCount++;
-        } else if (value.getLength() <= MAX_VALUE_LENGTH) {
-          values.add(value);
-        }
+    var reader = new MessageReader(messages);
+    while (reader.hasRemaining()) {
+      Value value = reader.readValue();
+      if (value == null) {
+        nullCount += reader.readInt();
+      } else {
+        values.add(value, reader.readInt());
       }
     }
     return new ColumnCounts(values, nullCount);
