@@ -82,10 +82,10 @@ class NetworkExchangeTest {
     assertThat(exchange.getRoundCount()).isEqualTo(2 * ROUND_COUNT);
   }
 
-  /** Returns an empty, a relayed, a direct or a multi-chunk payload. */
+  /** Returns an empty, a bundled, a direct or a multi-chunk payload. */
   private static byte[] createPayload(int round, int sender, int receiver) {
     var random = new SplittableRandom(Objects.hash(round, sender, receiver));
-    int[] maxLengths = {1, 100, 100, 5_000, 700_000};
+    int[] maxLengths = {1, 100, 100, 50_000, 700_000};
     byte[] payload = new byte[random.nextInt(maxLengths[random.nextInt(maxLengths.length)])];
     random.nextBytes(payload);
     return payload;

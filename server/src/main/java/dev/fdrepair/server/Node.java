@@ -1,5 +1,7 @@
 package dev.fdrepair.server;
 
+import dev.fdrepair.rpc.relay.RelayingTransport;
+import dev.fdrepair.server.operation.DelegateService;
 import dev.fdrepair.client.admin.proto.NodeStatus;
 import dev.fdrepair.client.admin.proto.ReplicaStatus;
 import dev.fdrepair.client.controller.ControllerClient;
@@ -42,20 +44,23 @@ import java.util.List;
  */
 public final class Node implements AutoCloseable {
   private final Environment environment;
-  private final Transport transport;
+
+  /** Used by all services but Raft, which answers a broken link with an election. */
+  private final RelayingTransport transport;
+
   private final NodeOptions options;
   private final ControllerClient controllerClient;
   private final Controller controller;
   private final RaftService raft;
   private final ShardHost shards;
 
-  private Node(Environment environment, Transport transport, NodeOptions options) {
+  private Node(Environment environment, Transport directTransport, NodeOptions options) {
     this.environment = environment;
-    this.transport = transport;
+    this.transport = new RelayingTransport(environment, directTransport, options.getNodeId(), options.config().getNodeCount());
     this.options = options;
     this.controllerClient = new ControllerClient(environment, transport, options.config());
     this.controller = new Controller(environment.scheduler(), controllerClient.getShardMap());
-    this.raft = new RaftService(environment, transport, options.raft());
+    this.raft = new RaftService(environment, directTransport, options.raft());
     this.shards = new ShardHost(environment, options.getNodeId(), controllerClient);
   }
 
@@ -67,10 +72,11 @@ public final class Node implements AutoCloseable {
       Environment environment, Transport transport, Dispatcher dispatcher, NodeOptions options) {
     DataDirectory.claimDirectory(environment.disk(), options);
     var node = new Node(environment, transport, options);
+    node.transport.registerHandlers(dispatcher);
     node.registerControllerServices(dispatcher);
     node.registerShardServices(dispatcher);
     node.startReplicas(dispatcher);
-    new HeartbeatSender(environment.scheduler(), node.controllerClient, node::getStatus)
+    new HeartbeatSender(environment.scheduler(), node.transport, node.controllerClient, node::getStatus)
         .start(dispatcher);
     return node;
   }
@@ -104,7 +110,7 @@ public final class Node implements AutoCloseable {
     Scheduler scheduler = environment.scheduler();
     var jobs = new JobCoordinator(scheduler, transport, options.config());
     var participants =
-        new Participants(controllerClient.getRouter(), options.config().shardCount());
+        new Participants(scheduler, transport, options.config(), options.getNodeId());
     var operations =
         new OperationCoordinator(
             scheduler, controller, participants, new RepairStager(environment.random(), jobs));
@@ -132,6 +138,7 @@ public final class Node implements AutoCloseable {
     RepairWorker.registerFunction(workers, snapshots, patches);
     InspectionWorker.registerFunctions(workers, snapshots);
     workers.registerHandlers(dispatcher);
+    new DelegateService(controllerClient.getRouter()).registerHandlers(dispatcher);
     shards.registerHandlers(dispatcher, raft);
     new LoadService(environment, transport, options.getNodeId(), controllerClient, shards)
         .registerHandlers(dispatcher);

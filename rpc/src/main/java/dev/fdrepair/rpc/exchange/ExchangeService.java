@@ -51,8 +51,8 @@ public final class ExchangeService {
     Mailbox mailbox = getMailbox(exchangeId);
     mailbox.markOpened();
     var workers = new WorkerGroup(exchangeId, List.copyOf(workerNodeIds), workerIndex);
-    return new NetworkExchange(
-        workers, new MessageSender(scheduler, transport, workers, mailbox), mailbox);
+    var chunks = new ChunkSender(scheduler, transport, mailbox);
+    return new NetworkExchange(workers, new MessageSender(scheduler, workers, chunks), mailbox);
   }
 
   private CompletableFuture<ExchangeAcknowledgement> deliverChunk(ExchangeChunk chunk) {

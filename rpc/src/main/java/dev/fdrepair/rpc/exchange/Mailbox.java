@@ -1,5 +1,6 @@
 package dev.fdrepair.rpc.exchange;
 
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.fdrepair.core.ErrorCode;
 import dev.fdrepair.core.FdRepairException;
 import dev.fdrepair.core.env.Scheduler;
@@ -12,8 +13,8 @@ import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Reassembles the messages that one worker receives, and discards duplicate chunks. Network threads
- * add chunks, and the worker's task takes messages.
+ * Reassembles the messages that one worker receives, and discards duplicate chunks. Thread-safe; only
+ * the worker's task may call the methods that block.
  */
 final class Mailbox {
   private final Scheduler scheduler;
@@ -39,12 +40,18 @@ final class Mailbox {
       }
       message = getMessage(chunk.getTag(), chunk.getSenderIndex());
     }
-    message.addChunk(chunk);
+    if (message.addChunk(chunk)) {
+      message.content.complete(message.buffer);
+    }
   }
 
-  /** Blocks until the message of {@code senderIndex} with {@code tag} is complete. */
-  byte[] receiveMessage(int tag, int senderIndex) {
-    return awaitUnlessClosed(getMessage(tag, senderIndex).content);
+  /** Yields the message of {@code senderIndex} with {@code tag}, once it is complete. */
+  CompletableFuture<byte[]> receiveMessage(int tag, int senderIndex) {
+    return getMessage(tag, senderIndex).content;
+  }
+
+  byte[] awaitMessage(int tag, int senderIndex) {
+    return awaitUnlessClosed(receiveMessage(tag, senderIndex));
   }
 
   /** Releases the messages with a tag below {@code tag}, all of which have been received. */
@@ -54,12 +61,17 @@ final class Mailbox {
   }
 
   /** Awaits {@code future}, and fails it if the mailbox closes first. */
+  @CanIgnoreReturnValue
   <T> T awaitUnlessClosed(CompletableFuture<T> future) {
     synchronized (this) {
       checkOpen();
       awaitedFuture = future;
     }
     return scheduler.await(future);
+  }
+
+  synchronized boolean isClosed() {
+    return closeReason != null;
   }
 
   synchronized void checkOpen() {
@@ -94,6 +106,7 @@ final class Mailbox {
   }
 
   private synchronized PartialMessage getMessage(int tag, int senderIndex) {
+    checkOpen();
     return messages.computeIfAbsent(new MessageId(tag, senderIndex), _ -> new PartialMessage());
   }
 
@@ -103,18 +116,17 @@ final class Mailbox {
     private byte @Nullable [] buffer;
     private int receivedBytes;
 
-    synchronized void addChunk(ExchangeChunk chunk) {
+    /** Returns whether {@code chunk} has completed the message, which is true only once. */
+    synchronized boolean addChunk(ExchangeChunk chunk) {
       if (!receivedOffsets.add(chunk.getOffset())) {
-        return;
+        return false;
       }
       if (buffer == null) {
         buffer = new byte[chunk.getMessageLength()];
       }
       chunk.getData().copyTo(buffer, chunk.getOffset());
       receivedBytes += chunk.getData().size();
-      if (receivedBytes == buffer.length) {
-        content.complete(buffer);
-      }
+      return receivedBytes == buffer.length;
     }
   }
 }

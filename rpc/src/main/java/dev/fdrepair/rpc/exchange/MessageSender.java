@@ -1,99 +1,106 @@
 package dev.fdrepair.rpc.exchange;
 
 import com.google.protobuf.UnsafeByteOperations;
-import dev.fdrepair.core.ErrorCode;
-import dev.fdrepair.core.FdRepairException;
-import dev.fdrepair.core.env.Futures;
 import dev.fdrepair.core.env.Scheduler;
-import dev.fdrepair.rpc.Transport;
 import dev.fdrepair.rpc.proto.ExchangeChunk;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
-
+import java.util.function.Predicate;
 /**
- * Sends one worker's messages as chunks, and repeats each chunk until it is acknowledged. A chunk
- * that cannot be delivered closes the worker's mailbox, which fails the attempt.
+ * Sends one worker's messages reliably. Methods are thread-safe and do not block.
+ *
+ * <p>An acknowledgement costs as much as a small message, so such a message is first sent without
+ * one. The end of the next round proves that it has arrived. If that takes too long, it is repeated
+ * with acknowledgements, like the chunks of a large message.
  */
 final class MessageSender {
   private static final int CHUNK_BYTES = 256 << 10;
+  private static final int MAX_ONE_WAY_BYTES = 4 << 10;
 
-  /** Bounds the network queues that interactive messages share with the exchange. */
-  private static final int MAX_UNACKNOWLEDGED_BYTES = 4 << 20;
+  /** An unconfirmed message is repeated after between one and two of these intervals. */
+  private static final Duration REPEAT_INTERVAL = Duration.ofMillis(400);
 
-  private static final Duration CHUNK_TIMEOUT = Duration.ofSeconds(3);
-  private static final Duration RETRY_DELAY = Duration.ofMillis(200);
-
-  /**
-   * Outlasts a link outage of minutes, which a new attempt would not avoid. The coordinator detects
-   * lost nodes.
-   */
-  private static final int MAX_ATTEMPTS = 100;
+  /** Precedes every round, so the receiver discards the message. */
+  private static final int CONNECT_TAG = -1;
 
   private final Scheduler scheduler;
-  private final Transport transport;
   private final WorkerGroup workers;
-  private final Mailbox mailbox;
-  private long unacknowledgedBytes;
-  private CompletableFuture<Boolean> windowAvailable = CompletableFuture.completedFuture(true);
+  private final ChunkSender chunks;
 
-  MessageSender(Scheduler scheduler, Transport transport, WorkerGroup workers, Mailbox mailbox) {
+  /** The unconfirmed one-way messages of the current interval and of the one before it. */
+  private List<ChunkSender.Delivery> recentMessages = new ArrayList<>();
+
+  private List<ChunkSender.Delivery> olderMessages = new ArrayList<>();
+  private boolean isRepeatScheduled;
+
+  MessageSender(Scheduler scheduler, WorkerGroup workers, ChunkSender chunks) {
     this.scheduler = scheduler;
-    this.transport = transport;
     this.workers = workers;
-    this.mailbox = mailbox;
+    this.chunks = chunks;
   }
 
-  /** Starts sending {@code message}. Blocks only while too many bytes are unacknowledged. */
   void sendMessage(int receiverIndex, int tag, byte[] message) {
-    int offset = 0;
-    do {
-      int length = Math.min(CHUNK_BYTES, message.length - offset);
-      ExchangeChunk chunk =
-          ExchangeChunk.newBuilder()
-              .setExchangeId(workers.exchangeId())
-              .setTag(tag)
-              .setSenderIndex(workers.localIndex())
-              .setMessageLength(message.length)
-              .setOffset(offset)
-              .setData(UnsafeByteOperations.unsafeWrap(message, offset, length))
-              .build();
-      mailbox.awaitUnlessClosed(reserveWindow(length));
-      sendChunk(workers.nodeIds().get(receiverIndex), chunk, 1);
-      offset += length;
-    } while (offset < message.length);
-  }
-
-  /** Retries continue after the mailbox closes, because a peer may still need the last round. */
-  private void sendChunk(int nodeId, ExchangeChunk chunk, int attempt) {
-    Futures.onCompletion(
-        transport.call(nodeId, ExchangeService.DELIVER, chunk, CHUNK_TIMEOUT),
-        (_, failure) -> {
-          if (failure == null) {
-            releaseWindow(chunk.getData().size());
-          } else if (failure.getCode().isRetryable() && attempt < MAX_ATTEMPTS) {
-            scheduler.schedule(RETRY_DELAY, () -> sendChunk(nodeId, chunk, attempt + 1));
-          } else {
-            mailbox.close(
-                new FdRepairException(
-                    ErrorCode.UNAVAILABLE,
-                    "the exchange failed: " + failure.getMessage(),
-                    failure));
-          }
-        });
-  }
-
-  private synchronized CompletableFuture<Boolean> reserveWindow(int byteCount) {
-    unacknowledgedBytes += byteCount;
-    if (unacknowledgedBytes > MAX_UNACKNOWLEDGED_BYTES) {
-      windowAvailable = new CompletableFuture<>();
+    if (message.length <= MAX_ONE_WAY_BYTES) {
+      ChunkSender.Delivery delivery = createDelivery(receiverIndex, tag, message, 0);
+      chunks.sendOneWay(delivery);
+      retainUntilConfirmed(delivery);
+      return;
     }
-    return windowAvailable;
+    for (int offset = 0; offset < message.length; offset += CHUNK_BYTES) {
+      chunks.sendReliably(createDelivery(receiverIndex, tag, message, offset));
+    }
   }
 
-  private synchronized void releaseWindow(int byteCount) {
-    unacknowledgedBytes -= byteCount;
-    if (unacknowledgedBytes <= MAX_UNACKNOWLEDGED_BYTES) {
-      windowAvailable.complete(true);
+  /** Records that all messages with a tag below {@code tag} have arrived. */
+  synchronized void confirmMessagesBefore(int tag) {
+    Predicate<ChunkSender.Delivery> isConfirmed = delivery -> delivery.chunk().getTag() < tag;
+    recentMessages.removeIf(isConfirmed);
+    olderMessages.removeIf(isConfirmed);
+  }
+
+  /** Opens the connection to a worker by sending it an empty message once. */
+  CompletableFuture<?> connectWorker(int receiverIndex) {
+    return chunks.sendOnce(createDelivery(receiverIndex, CONNECT_TAG, new byte[0], 0));
+  }
+
+  private ChunkSender.Delivery createDelivery(
+      int receiverIndex, int tag, byte[] message, int offset) {
+    int length = Math.min(CHUNK_BYTES, message.length - offset);
+    return new ChunkSender.Delivery(
+        workers.nodeIds().get(receiverIndex),
+        ExchangeChunk.newBuilder()
+            .setExchangeId(workers.exchangeId())
+            .setTag(tag)
+            .setSenderIndex(workers.localIndex())
+            .setMessageLength(message.length)
+            .setOffset(offset)
+            .setData(UnsafeByteOperations.unsafeWrap(message, offset, length))
+            .build());
+  }
+
+  private synchronized void retainUntilConfirmed(ChunkSender.Delivery delivery) {
+    recentMessages.add(delivery);
+    scheduleRepeat();
+  }
+
+  private synchronized void scheduleRepeat() {
+    if (!isRepeatScheduled) {
+      isRepeatScheduled = true;
+      scheduler.schedule(REPEAT_INTERVAL, () -> endInterval().forEach(chunks::sendReliably));
     }
+  }
+
+  /** Removes and returns the messages that have been unconfirmed for a whole interval. */
+  private synchronized List<ChunkSender.Delivery> endInterval() {
+    List<ChunkSender.Delivery> overdueMessages = olderMessages;
+    olderMessages = recentMessages;
+    recentMessages = new ArrayList<>();
+    isRepeatScheduled = false;
+    if (!olderMessages.isEmpty()) {
+      scheduleRepeat();
+    }
+    return overdueMessages;
   }
 }

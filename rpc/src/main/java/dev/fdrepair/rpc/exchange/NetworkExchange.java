@@ -5,51 +5,47 @@ import com.google.protobuf.UnsafeByteOperations;
 import dev.fdrepair.core.ErrorCode;
 import dev.fdrepair.core.FdRepairException;
 import dev.fdrepair.core.exchange.Exchange;
-import dev.fdrepair.rpc.Messages;
-import dev.fdrepair.rpc.proto.ExchangeBundle;
+import dev.fdrepair.rpc.FanOut;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BinaryOperator;
-
-/** One worker's collective operations. Any thread may call {@link #close}. */
+import org.jspecify.annotations.Nullable;
+/**
+ * One worker's collective operations. Its task calls them, and any thread may call {@link #close}.
+ *
+ * <p>A round ends on one worker only after all workers have started it. Each step of a round has
+ * its own message tag, and the tags grow from round to round.
+ */
 public final class NetworkExchange implements Exchange, AutoCloseable {
-  /** Up to this worker count, a second hop costs more than the messages that it saves. */
-  private static final int MAX_WORKERS_WITHOUT_GRID = 24;
-
-  /** A relayed payload crosses the network twice, so only small ones use the grid. */
-  private static final int MAX_RELAYED_BYTES = 2_048;
+  /** A bundled payload is sent once per hop, which up to this size costs less than a message. */
+  private static final int MAX_BUNDLED_BYTES = 8 << 10;
 
   private static final int REDUCTION_FAN_IN = 20;
 
-  // The steps of a round. Each has its own message tag.
-  private static final int DIRECT_STEP = 0;
-  private static final int GATHER_STEP = 1;
-  private static final int SCATTER_STEP = 2;
-  private static final int STEP_COUNT = 3;
-
-  private final int workerIndex;
-  private final int workerCount;
-  private final WorkerGrid grid;
+  private final WorkerGroup workers;
   private final MessageSender sender;
   private final Mailbox mailbox;
+  private final BundleRouter router;
   private int roundCount;
 
+  /** The first tag of the current round. */
+  private int roundTag;
+
   NetworkExchange(WorkerGroup workers, MessageSender sender, Mailbox mailbox) {
-    this.workerIndex = workers.localIndex();
-    this.workerCount = workers.nodeIds().size();
-    this.grid = WorkerGrid.create(workerCount);
+    this.workers = workers;
     this.sender = sender;
     this.mailbox = mailbox;
+    this.router = new BundleRouter(workers, sender, mailbox);
   }
 
   @Override
   public int getWorkerIndex() {
-    return workerIndex;
+    return workers.localIndex();
   }
 
   @Override
   public int getWorkerCount() {
-    return workerCount;
+    return workers.getWorkerCount();
   }
 
   @Override
@@ -57,29 +53,38 @@ public final class NetworkExchange implements Exchange, AutoCloseable {
     return roundCount;
   }
 
+  /**
+   * Starts to connect to every worker if a round in which this one sends {@code roundBytes} will
+   * need that. The handshakes, and the search for routes around broken links, then overlap the
+   * computation before that round.
+   */
+  public void prepareConnections(long roundBytes) {
+    if (roundBytes / getWorkerCount() > MAX_BUNDLED_BYTES) {
+      FanOut.startCalls(
+          getWorkerCount() - 1, index -> sender.connectWorker(workers.getPeerIndex(index + 1)));
+    }
+  }
+
   @Override
   public byte[][] exchangeAll(byte[][] outgoing) {
     mailbox.checkOpen();
-    byte[][] incoming = new byte[workerCount][];
+    boolean usesBundles = router.getHopCount() > 1;
+    @Nullable ByteString[] slots = new ByteString[getWorkerCount()];
     // Each worker starts at its successor, so that the senders spread over the receivers.
-    for (int distance = 1; distance < workerCount; distance++) {
-      int receiver = (workerIndex + distance) % workerCount;
-      if (isDirect(outgoing[receiver])) {
-        sender.sendMessage(receiver, getTag(DIRECT_STEP), outgoing[receiver]);
+    for (int distance = 1; distance < slots.length; distance++) {
+      int receiver = workers.getPeerIndex(distance);
+      if (usesBundles && outgoing[receiver].length <= MAX_BUNDLED_BYTES) {
+        slots[distance] = UnsafeByteOperations.unsafeWrap(outgoing[receiver]);
+      } else {
+        sender.sendMessage(receiver, roundTag, outgoing[receiver]);
       }
     }
-    if (workerCount > MAX_WORKERS_WITHOUT_GRID) {
-      sendToRelays(outgoing);
-      forwardAlongColumn();
-      receiveFromRelays(incoming);
+    if (usesBundles) {
+      mailbox.awaitUnlessClosed(router.routePayloads(slots, roundTag + 1));
     }
-    incoming[workerIndex] = outgoing[workerIndex];
-    for (int peer = 0; peer < workerCount; peer++) {
-      if (incoming[peer] == null) {
-        incoming[peer] = mailbox.receiveMessage(getTag(DIRECT_STEP), peer);
-      }
-    }
-    finishRound();
+    byte[][] incoming = receivePayloads(slots);
+    incoming[getWorkerIndex()] = outgoing[getWorkerIndex()];
+    finishRound(1 + router.getHopCount());
     return incoming;
   }
 
@@ -87,95 +92,61 @@ public final class NetworkExchange implements Exchange, AutoCloseable {
   @Override
   public byte[] reduceAll(byte[] contribution, BinaryOperator<byte[]> combiner) {
     mailbox.checkOpen();
+    int workerIndex = getWorkerIndex();
     List<Integer> children = new ArrayList<>();
     int subtreeSize = 1;
-    while (subtreeSize < workerCount && workerIndex % (subtreeSize * REDUCTION_FAN_IN) == 0) {
-      int subtreeEnd = Math.min(workerCount, workerIndex + subtreeSize * REDUCTION_FAN_IN);
+    while (subtreeSize < getWorkerCount() && workerIndex % (subtreeSize * REDUCTION_FAN_IN) == 0) {
+      int subtreeEnd = Math.min(getWorkerCount(), workerIndex + subtreeSize * REDUCTION_FAN_IN);
       for (int child = workerIndex + subtreeSize; child < subtreeEnd; child += subtreeSize) {
         children.add(child);
       }
       subtreeSize *= REDUCTION_FAN_IN;
     }
+    int broadcastTag = roundTag + 1;
     byte[] result = contribution;
     for (int child : children) {
-      result = combiner.apply(result, mailbox.receiveMessage(getTag(GATHER_STEP), child));
+      result = combiner.apply(result, mailbox.awaitMessage(roundTag, child));
     }
     if (workerIndex > 0) {
       int parent = workerIndex - workerIndex % (subtreeSize * REDUCTION_FAN_IN);
-      sender.sendMessage(parent, getTag(GATHER_STEP), result);
-      result = mailbox.receiveMessage(getTag(SCATTER_STEP), parent);
+      sender.sendMessage(parent, roundTag, result);
+      result = mailbox.awaitMessage(broadcastTag, parent);
     }
     for (int child : children.reversed()) {
-      sender.sendMessage(child, getTag(SCATTER_STEP), result);
+      sender.sendMessage(child, broadcastTag, result);
     }
-    finishRound();
+    finishRound(2);
     return result;
   }
 
-  /** Releases the received messages, and makes a blocked or later call throw ABORTED. */
+  /**
+   * Releases the received messages, stops repeating lost ones, and makes a blocked or later call
+   * throw ABORTED. A job that succeeds calls this only after all of its workers have ended.
+   */
   @Override
   public void close() {
     mailbox.close(new FdRepairException(ErrorCode.ABORTED, "the exchange was closed"));
   }
 
-  private boolean isDirect(byte[] payload) {
-    return workerCount <= MAX_WORKERS_WITHOUT_GRID || payload.length > MAX_RELAYED_BYTES;
-  }
-
-  private void sendToRelays(byte[][] outgoing) {
-    for (int column = 0; column < grid.columnCount(); column++) {
-      ExchangeBundle.Builder bundle = ExchangeBundle.newBuilder();
-      for (int receiver : grid.getColumnWorkers(column)) {
-        boolean isDirect = isDirect(outgoing[receiver]);
-        bundle.addIsDirect(isDirect);
-        bundle.addPayloads(
-            isDirect ? ByteString.EMPTY : UnsafeByteOperations.unsafeWrap(outgoing[receiver]));
-      }
-      sender.sendMessage(
-          grid.getRelay(workerIndex, column), getTag(GATHER_STEP), bundle.build().toByteArray());
+  /** Returns the payloads by sender. Those with a null slot arrive in messages of their own. */
+  private byte[][] receivePayloads(@Nullable ByteString[] slots) {
+    byte[][] incoming = new byte[slots.length][];
+    // The most distant worker sends last, so this order blocks least often.
+    for (int distance = slots.length - 1; distance > 0; distance--) {
+      int peer = workers.getPeerIndex(-distance);
+      ByteString bundledPayload = slots[distance];
+      incoming[peer] =
+          bundledPayload == null
+              ? mailbox.awaitMessage(roundTag, peer)
+              : bundledPayload.toByteArray();
     }
+    return incoming;
   }
 
-  private void forwardAlongColumn() {
-    List<ExchangeBundle> receivedBundles =
-        grid.sendersByRelay().get(workerIndex).stream()
-            .map(peer -> receiveBundle(GATHER_STEP, peer))
-            .toList();
-    int[] receivers = grid.getColumnWorkers(grid.getColumn(workerIndex));
-    for (int row = 0; row < receivers.length; row++) {
-      ExchangeBundle.Builder bundle = ExchangeBundle.newBuilder();
-      for (ExchangeBundle receivedBundle : receivedBundles) {
-        bundle
-            .addIsDirect(receivedBundle.getIsDirect(row))
-            .addPayloads(receivedBundle.getPayloads(row));
-      }
-      sender.sendMessage(receivers[row], getTag(SCATTER_STEP), bundle.build().toByteArray());
-    }
-  }
-
-  private void receiveFromRelays(byte[][] incoming) {
-    for (int relay : grid.getColumnWorkers(grid.getColumn(workerIndex))) {
-      ExchangeBundle bundle = receiveBundle(SCATTER_STEP, relay);
-      List<Integer> senders = grid.sendersByRelay().get(relay);
-      for (int i = 0; i < senders.size(); i++) {
-        if (!bundle.getIsDirect(i)) {
-          incoming[senders.get(i)] = bundle.getPayloads(i).toByteArray();
-        }
-      }
-    }
-  }
-
-  private ExchangeBundle receiveBundle(int step, int peer) {
-    byte[] message = mailbox.receiveMessage(getTag(step), peer);
-    return Messages.parseMessage(ExchangeBundle.parser(), UnsafeByteOperations.unsafeWrap(message));
-  }
-
-  private int getTag(int step) {
-    return roundCount * STEP_COUNT + step;
-  }
-
-  private void finishRound() {
+  private void finishRound(int tagCount) {
+    sender.confirmMessagesBefore(roundTag);
     roundCount++;
-    mailbox.discardMessagesBefore(getTag(DIRECT_STEP));
+    roundTag += tagCount;
+    mailbox.discardMessagesBefore(roundTag);
   }
 }

@@ -1,5 +1,8 @@
 package dev.fdrepair.server.controller;
 
+import dev.fdrepair.client.controller.ShardMap;
+import dev.fdrepair.rpc.Transport;
+import java.util.OptionalInt;
 import com.google.common.collect.Comparators;
 import dev.fdrepair.client.admin.AdminMethods;
 import dev.fdrepair.client.admin.proto.NodeStatus;
@@ -21,34 +24,44 @@ import java.util.function.Supplier;
 /**
  * Reports this node's status to the controller's leader, and keeps the node's copy of the shard map
  * current. It also serves both to callers that cannot reach the controller.
+ *
+ * <p>After a failure, the next heartbeat goes to all replicas of the controller. No replica then
+ * receives more heartbeats than a healthy leader does, whereas the leader probes of a thousand nodes
+ * would overload a leader that is merely slow.
  */
 public final class HeartbeatSender {
   /** Responds with the shard map if it is newer than the sender's, and otherwise with epoch 0. */
   static final Method<Heartbeat, ShardMapChanges> HEARTBEAT =
       Method.of("controller.heartbeat", Role.NODE, Heartbeat.parser(), ShardMapChanges.parser());
 
-  private static final Duration MIN_INTERVAL = Duration.ofMillis(250);
+  private static final Duration CHECK_INTERVAL = Duration.ofMillis(250);
+
+  /** The minimum time between the successful heartbeats of a node whose replicas do not change. */
+  private static final Duration MIN_IDLE_INTERVAL = Duration.ofMillis(750);
 
   /** A large cluster without changes sends 400 heartbeats per second in total. */
   private static final Duration INTERVAL_PER_NODE = Duration.ofNanos(2_500_000);
 
-  private static final Duration TIMEOUT = Duration.ofSeconds(1);
-
   private final Scheduler scheduler;
+  private final Transport transport;
   private final ControllerClient controller;
   private final Supplier<NodeStatus> statusSupplier;
-  private final Duration interval;
+  private final Duration retryInterval;
+  private final Duration idleInterval;
 
   // One check or heartbeat is in progress at a time, and it owns these fields.
   private List<ReplicaStatus> reportedReplicas = List.of();
+  private OptionalInt leader = OptionalInt.empty();
   private long nextHeartbeatNanos;
 
   public HeartbeatSender(
-      Scheduler scheduler, ControllerClient controller, Supplier<NodeStatus> statusSupplier) {
+      Scheduler scheduler, Transport transport, ControllerClient controller, Supplier<NodeStatus> statusSupplier) {
     this.scheduler = scheduler;
+    this.transport = transport;
     this.controller = controller;
     this.statusSupplier = statusSupplier;
-    this.interval = getInterval(controller.getShardMap().getNodeCount());
+    this.retryInterval = getRetryInterval(controller.getShardMap().getNodeCount());
+    this.idleInterval = Comparators.max(MIN_IDLE_INTERVAL, retryInterval);
     this.nextHeartbeatNanos = scheduler.getNanoTime();
   }
 
@@ -62,33 +75,55 @@ public final class HeartbeatSender {
     checkStatus();
   }
 
-  /** Returns the time between the heartbeats of a node whose replicas do not change. */
-  static Duration getInterval(int nodeCount) {
-    return Comparators.max(MIN_INTERVAL, INTERVAL_PER_NODE.multipliedBy(nodeCount));
+  /** Returns the time from a failed heartbeat to the next one. */
+  static Duration getRetryInterval(int nodeCount) {
+    return Comparators.max(CHECK_INTERVAL, INTERVAL_PER_NODE.multipliedBy(nodeCount));
   }
 
   private void checkStatus() {
     NodeStatus status = statusSupplier.get();
-    boolean isDue =
-        scheduler.getNanoTime() - nextHeartbeatNanos >= 0
-            || !status.getReplicasList().equals(reportedReplicas);
+    boolean hasChanged = leader.isPresent() && !status.getReplicasList().equals(reportedReplicas);
+    boolean isDue = hasChanged || scheduler.getNanoTime() - nextHeartbeatNanos >= 0;
     Futures.onCompletion(
         isDue ? sendHeartbeat(status) : CompletableFuture.allOf(),
-        (_, _) -> scheduler.schedule(MIN_INTERVAL, this::checkStatus));
+        (_, _) -> scheduler.schedule(CHECK_INTERVAL, this::checkStatus));
   }
 
   private CompletableFuture<Void> sendHeartbeat(NodeStatus status) {
+    ShardMap shardMap = controller.getShardMap();
     Heartbeat heartbeat =
-        Heartbeat.newBuilder()
-            .setStatus(status)
-            .setShardMapEpoch(controller.getShardMap().getEpoch())
-            .build();
-    return controller
-        .callLeader(HEARTBEAT, heartbeat, TIMEOUT)
-        .thenAccept(changes -> {
-          controller.updateShardMap(changes);
-          reportedReplicas = status.getReplicasList();
-          nextHeartbeatNanos = scheduler.getNanoTime() + interval.toNanos();
-        });
+        Heartbeat.newBuilder().setStatus(status).setShardMapEpoch(shardMap.getEpoch()).build();
+    List<Integer> targets =
+        leader.isPresent()
+            ? List.of(leader.getAsInt())
+            : shardMap.getReplicas(ShardMap.CONTROLLER_GROUP);
+    return callReplicas(targets, heartbeat).thenAccept(newLeader -> recordResult(status, newLeader));
+  }
+
+  /** Yields the first of {@code nodes} that accepts {@code heartbeat}, if any does. */
+  private CompletableFuture<OptionalInt> callReplicas(List<Integer> nodes, Heartbeat heartbeat) {
+    var acceptingNode = new CompletableFuture<OptionalInt>();
+    CompletableFuture<?>[] calls =
+        nodes.stream()
+            .map(node ->
+                transport
+                    .call(node, HEARTBEAT, heartbeat, idleInterval)
+                    .thenAccept(controller::updateShardMap)
+                    .thenRun(() -> acceptingNode.complete(OptionalInt.of(node))))
+            .toArray(CompletableFuture<?>[]::new);
+    Futures.onCompletion(
+        CompletableFuture.allOf(calls), (_, _) -> acceptingNode.complete(OptionalInt.empty()));
+    return acceptingNode;
+  }
+
+  private void recordResult(NodeStatus status, OptionalInt newLeader) {
+    if (leader.isEmpty() && newLeader.isEmpty()) {
+      // The controller's replicas may have moved.
+      Futures.logFailure("Refreshing the shard map", controller.refreshShardMap());
+    }
+    leader = newLeader;
+    reportedReplicas = status.getReplicasList();
+    Duration interval = newLeader.isPresent() ? idleInterval : retryInterval;
+    nextHeartbeatNanos = scheduler.getNanoTime() + interval.toNanos();
   }
 }

@@ -10,11 +10,10 @@ import java.util.stream.IntStream;
 
 /** The last heartbeat that the controller's leader has received from each node. Thread-safe. */
 public final class NodeLiveness {
-  /** A node whose heartbeat is overdue by this much is down. */
+  /** A node is down after this much silence, in addition to the retry interval of heartbeats. */
   private static final Duration MAX_HEARTBEAT_DELAY = Duration.ofMillis(2_750);
 
   private final Duration heartbeatTimeout;
-
   private final LongSupplier nanoClock;
   private final NodeStatus[] statuses;
   private final long[] heartbeatNanos;
@@ -22,7 +21,7 @@ public final class NodeLiveness {
 
   NodeLiveness(LongSupplier nanoClock, int nodeCount) {
     this.nanoClock = nanoClock;
-    this.heartbeatTimeout = HeartbeatSender.getInterval(nodeCount).plus(MAX_HEARTBEAT_DELAY);
+    this.heartbeatTimeout = HeartbeatSender.getRetryInterval(nodeCount).plus(MAX_HEARTBEAT_DELAY);
     this.statuses = new NodeStatus[nodeCount];
     this.heartbeatNanos = new long[nodeCount];
     this.silenceCounts = new int[nodeCount];

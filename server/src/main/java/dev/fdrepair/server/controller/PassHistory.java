@@ -15,7 +15,10 @@ import java.util.Optional;
 
 /** The passes of one table, and the rules that decide which of their snapshots stay readable. */
 public record PassHistory(TableRecord table) {
-  /** A committed pass's snapshot is released when this many later passes have committed. */
+  /**
+   * A committed pass's snapshot is released when this many later passes have committed. Repairs
+   * without rewrites do not count against other passes, so a schedule on a clean table ends no undo.
+   */
   public static final int RETAINED_COMMITTED_PASSES = 5;
 
   private static final int RETAINED_DRY_RUNS = 3;
@@ -120,6 +123,7 @@ public record PassHistory(TableRecord table) {
             .setRetryable(command.getRetryable())
             .setAttemptCount(operation.getAttempt())
             .setSnapshotRetained(state != Pass.State.ABORTED)
+            .setCountsPending(state == Pass.State.COMMITTED)
             .mergeStatistics(command.getStatistics());
     TableRecord.Builder changed = replacePass(pass).toBuilder();
     if (state == Pass.State.COMMITTED && pass.getKind() == OperationKind.REPAIR) {
@@ -131,7 +135,7 @@ public record PassHistory(TableRecord table) {
   }
 
   TableRecord recordCompletion(int number, PassStatistics statistics, long timeMillis) {
-    return replacePass(endPass(number, timeMillis).mergeStatistics(statistics));
+    return replacePass(endPass(number, timeMillis).clearCountsPending().mergeStatistics(statistics));
   }
 
   TableRecord deletePassesBefore(int number) {
@@ -169,16 +173,27 @@ public record PassHistory(TableRecord table) {
     return isDryRun ? Pass.State.DRY_RUN : Pass.State.ABORTED;
   }
 
+  /** An undo's counts are unknown when it commits, so every undo counts as a change. */
+  private static boolean hasChangedCells(Pass pass) {
+    return pass.getState() == Pass.State.COMMITTED
+        && (pass.getKind() == OperationKind.UNDO || pass.getStatistics().getRewrites() > 0);
+  }
+
   private static void releaseOldSnapshots(
       TableRecord.Builder table, Pass.State state, int maxRetainedCount) {
-    int retainedCount = 0;
+    int laterCount = 0;
+    int laterChangeCount = 0;
     for (int index = table.getPassesCount() - 1; index >= 0; index--) {
       Pass pass = table.getPasses(index);
-      if (pass.getState() == state
-          && pass.getSnapshotRetained()
-          && ++retainedCount > maxRetainedCount) {
+      if (pass.getState() != state || !pass.getSnapshotRetained()) {
+        continue;
+      }
+      boolean isChange = hasChangedCells(pass);
+      if ((isChange ? laterChangeCount : laterCount) >= maxRetainedCount) {
         table.setPasses(index, pass.toBuilder().setSnapshotRetained(false));
       }
+      laterCount++;
+      laterChangeCount += isChange ? 1 : 0;
     }
   }
 }

@@ -1,5 +1,6 @@
 package dev.fdrepair.server.job;
 
+import dev.fdrepair.rpc.exchange.NetworkExchange;
 import dev.fdrepair.core.exchange.Exchange;
 import dev.fdrepair.server.controller.Cancellation;
 import java.util.List;
@@ -14,6 +15,6 @@ import java.util.function.Consumer;
  */
 public record JobContext(
     List<Integer> shards,
-    Exchange exchange,
+    NetworkExchange exchange,
     Consumer<String> phaseListener,
     Cancellation cancellation) {}

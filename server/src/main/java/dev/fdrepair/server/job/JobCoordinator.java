@@ -1,5 +1,6 @@
 package dev.fdrepair.server.job;
 
+import dev.fdrepair.rpc.FanOut;
 import com.google.protobuf.MessageLite;
 import dev.fdrepair.client.admin.proto.NodeStatus;
 import dev.fdrepair.core.ErrorCode;
@@ -30,6 +31,9 @@ public final class JobCoordinator {
   private static final Duration AVAILABILITY_CHECK_INTERVAL = Duration.ofMillis(100);
   private static final Duration DESCRIBE_TIMEOUT = Duration.ofSeconds(2);
 
+  /** Nearly every node has a worker, so a new coordinator asks only this many for the job. */
+  private static final int MAX_DESCRIBE_CALLS = 16;
+
   private final Scheduler scheduler;
   private final Transport transport;
   private final ClusterConfig config;
@@ -59,9 +63,14 @@ public final class JobCoordinator {
         .filter(node -> !shardsByNode.containsKey(node))
         .forEach(request::addExcludedNodes);
     List<WorkerMonitor> monitors = createMonitors(List.copyOf(shardsByNode.keySet()), attempt);
-    Iterator<List<Integer>> shards = shardsByNode.values().iterator();
-    monitors.forEach(
-        monitor -> monitor.startWorker(request.clearShards().addAllShards(shards.next()).build()));
+    StartJobRequest sharedRequest = request.build();
+    List<List<Integer>> shards = List.copyOf(shardsByNode.values());
+    FanOut.startCalls(
+        monitors.size(),
+        index ->
+            monitors
+                .get(index)
+                .startWorker(sharedRequest.toBuilder().addAllShards(shards.get(index)).build()));
     return awaitWorkers(type, monitors, attempt);
   }
 
@@ -69,7 +78,7 @@ public final class JobCoordinator {
   public <R extends MessageLite> JobResult<R> adoptJob(JobType<?, R> type, JobAttempt attempt) {
     StartJobRequest request = attempt.cancellation().await(findAnyWorker(attempt.getJobId()));
     List<WorkerMonitor> monitors = createMonitors(JobMethods.listWorkerNodes(request), attempt);
-    monitors.forEach(WorkerMonitor::pollWorker);
+    FanOut.startCalls(monitors.size(), index -> monitors.get(index).startPolling());
     return awaitWorkers(type, monitors, attempt);
   }
 
@@ -112,7 +121,7 @@ public final class JobCoordinator {
     JobId job = JobId.newBuilder().setId(jobId).build();
     var found = new CompletableFuture<StartJobRequest>();
     CompletableFuture<?>[] calls =
-        IntStream.range(0, config.getNodeCount())
+        IntStream.range(0, Math.min(config.getNodeCount(), MAX_DESCRIBE_CALLS))
             .mapToObj(node ->
                 transport
                     .call(node, JobMethods.DESCRIBE, job, DESCRIBE_TIMEOUT)

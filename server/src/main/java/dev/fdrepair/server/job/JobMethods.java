@@ -14,7 +14,7 @@ import java.util.stream.IntStream;
 
 /** The methods of {@code job.proto}, all of which are idempotent. */
 final class JobMethods {
-  /** Starts the worker and then responds like {@link #POLL}. */
+  /** Starts the worker and responds with its status at once. */
   static final Method<StartJobRequest, WorkerStatus> START =
       Method.of("job.start", Role.NODE, StartJobRequest.parser(), WorkerStatus.parser());
 

@@ -71,7 +71,6 @@ final class Worker {
 
   /** Records how the task ended. A cancelled worker's failure is retryable, whatever it threw. */
   void recordEnd(WorkerOutput output, @Nullable FdRepairException failure) {
-    exchange.close();
     if (failure == null) {
       finalStatus.complete(WorkerStatus.newBuilder().setOutput(output).build());
     } else {
@@ -87,10 +86,17 @@ final class Worker {
 
   CompletableFuture<WorkerStatus> pollStatus(Scheduler scheduler, Duration holdTime) {
     wasPolled.set(true);
+    if (holdTime.isZero()) {
+      return CompletableFuture.completedFuture(getStatus());
+    }
     return scheduler
         .withTimeout(finalStatus, holdTime, "the worker poll")
-        .exceptionally(
-            _ -> WorkerStatus.newBuilder().setPhase(phaseTimer.getCurrentPhase()).build());
+        .exceptionally(_ -> getStatus());
+  }
+
+  private WorkerStatus getStatus() {
+    return finalStatus.getNow(
+        WorkerStatus.newBuilder().setPhase(phaseTimer.getCurrentPhase()).build());
   }
 
   /** Returns whether the coordinator has polled since the previous call. */

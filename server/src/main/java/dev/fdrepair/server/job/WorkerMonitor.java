@@ -1,5 +1,6 @@
 package dev.fdrepair.server.job;
 
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import com.google.protobuf.MessageLite;
 import dev.fdrepair.core.ErrorCode;
 import dev.fdrepair.core.FdRepairException;
@@ -26,7 +27,8 @@ import org.jspecify.annotations.Nullable;
  * {@link #getOutput} completes. One call is outstanding at a time, and its callback owns the state.
  */
 final class WorkerMonitor {
-  private static final Duration CALL_TIMEOUT = Duration.ofMillis(3_400);
+  /** The time that a worker has to respond, in addition to a poll's hold time. */
+  private static final Duration RESPONSE_TIMEOUT = Duration.ofSeconds(3);
 
   /** The hold time of a poll whose phase nobody shows. It keeps the coordinator's load low. */
   private static final Duration MAX_HOLD_TIME = Duration.ofSeconds(2);
@@ -40,7 +42,6 @@ final class WorkerMonitor {
 
   private final Context context;
   private final int nodeId;
-
   private final JobId jobId;
   private final Duration holdTime;
   private final @Nullable Consumer<String> phaseListener;
@@ -55,42 +56,25 @@ final class WorkerMonitor {
   WorkerMonitor(Context context, int nodeId, long jobId, @Nullable Consumer<String> phaseListener) {
     this.context = context;
     this.nodeId = nodeId;
-
     this.jobId = JobId.newBuilder().setId(jobId).build();
     this.phaseListener = phaseListener;
     this.holdTime = phaseListener == null ? MAX_HOLD_TIME : Controller.LONG_POLL_TIMEOUT;
-    this.lastResponseNanos = context.scheduler().getNanoTime();
   }
 
-  void startWorker(StartJobRequest request) {
+  /** Like {@link #startPolling}, but first repeats {@code request} until it is acknowledged. */
+  CompletableFuture<?> startWorker(StartJobRequest request) {
     unacknowledgedRequest = request;
-    pollWorker();
+    return startPolling();
+  }
+
+  /** Returns the future of the first call, to which the worker responds at once. */
+  CompletableFuture<?> startPolling() {
+    lastResponseNanos = context.scheduler().getNanoTime();
+    return pollWorker(Duration.ZERO);
   }
 
   CompletableFuture<WorkerOutput> getOutput() {
     return output;
-  }
-
-  /** Sends the next request: the start request until it is acknowledged, and then polls. */
-  void pollWorker() {
-    if (!output.isDone()) {
-      Futures.onCompletion(
-          unacknowledgedRequest == null
-              ? callWorker(
-                  JobMethods.POLL,
-                  PollRequest.newBuilder()
-                      .setJobId(jobId.getId())
-                      .setHoldMillis(holdTime.toMillis())
-                      .build())
-              : callWorker(JobMethods.START, unacknowledgedRequest),
-          (status, failure) -> {
-            if (failure == null) {
-              handleStatus(status);
-            } else {
-              handleCallFailure(failure);
-            }
-          });
-    }
   }
 
   void stopPolling() {
@@ -106,13 +90,35 @@ final class WorkerMonitor {
   /** Releases a worker that has delivered its output. An unreachable one yields no traffic. */
   CompletableFuture<WorkerTraffic> finishWorker() {
     context.liveness().setSilenceCount(nodeId, 0);
-    return callWorker(JobMethods.FINISH, jobId)
+    return callWorker(JobMethods.FINISH, jobId, Duration.ZERO)
         .exceptionally(_ -> WorkerTraffic.getDefaultInstance());
   }
 
+  @CanIgnoreReturnValue
+  private CompletableFuture<?> pollWorker(Duration pollHoldTime) {
+    if (output.isDone()) {
+      return output;
+    }
+    var poll = PollRequest.newBuilder().setJobId(jobId.getId()).setHoldMillis(pollHoldTime.toMillis());
+    CompletableFuture<WorkerStatus> response =
+        unacknowledgedRequest == null
+            ? callWorker(JobMethods.POLL, poll.build(), pollHoldTime)
+            : callWorker(JobMethods.START, unacknowledgedRequest, Duration.ZERO);
+    Futures.onCompletion(
+        response,
+        (status, failure) -> {
+          if (failure == null) {
+            handleStatus(status);
+          } else {
+            handleCallFailure(failure);
+          }
+        });
+    return response;
+  }
+
   private <Q extends MessageLite, R extends MessageLite> CompletableFuture<R> callWorker(
-      Method<Q, R> method, Q message) {
-    return context.transport().call(nodeId, method, message, CALL_TIMEOUT);
+      Method<Q, R> method, Q message, Duration callHoldTime) {
+    return context.transport().call(nodeId, method, message, callHoldTime.plus(RESPONSE_TIMEOUT));
   }
 
   private void handleStatus(WorkerStatus status) {
@@ -127,7 +133,7 @@ final class WorkerMonitor {
       if (phaseListener != null) {
         phaseListener.accept(status.getPhase());
       }
-      pollWorker();
+      pollWorker(holdTime);
     }
   }
 
@@ -152,7 +158,7 @@ final class WorkerMonitor {
     boolean appearsLost = isSilent || failure.getCode() == ErrorCode.UNAVAILABLE;
     consecutiveFailureCount++;
     if (!appearsLost || consecutiveFailureCount == 1) {
-      context.scheduler().schedule(RETRY_DELAY, this::pollWorker);
+      context.scheduler().schedule(RETRY_DELAY, () -> pollWorker(Duration.ZERO));
     } else if (!output.isDone()) {
       context.liveness().setSilenceCount(nodeId, isSilent ? multiplier : 0);
       context.liveness().markDown(nodeId);

@@ -90,7 +90,7 @@ public final class WorkerService {
       workers.put(jobId, worker);
       scheduler.schedule(LEASE_CHECK_INTERVAL, () -> checkLease(jobId));
     }
-    return pollWorker(jobId, Controller.LONG_POLL_TIMEOUT);
+    return pollWorker(jobId, Duration.ZERO);
   }
 
   private NetworkExchange openExchange(StartJobRequest request) {

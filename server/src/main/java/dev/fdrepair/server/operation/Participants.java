@@ -3,32 +3,35 @@ package dev.fdrepair.server.operation;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.fdrepair.client.admin.proto.PassStatistics;
 import dev.fdrepair.client.controller.proto.Retention;
-import dev.fdrepair.client.controller.proto.TableSchema;
-import dev.fdrepair.client.routing.LeaderRouter;
-import dev.fdrepair.core.FdRepairException;
+import dev.fdrepair.core.env.Scheduler;
+import dev.fdrepair.rpc.ClusterConfig;
+import dev.fdrepair.rpc.Transport;
 import dev.fdrepair.server.controller.Cancellation;
 import dev.fdrepair.server.controller.proto.OperationRecord;
-import dev.fdrepair.server.shard.ShardOperations;
+import dev.fdrepair.server.operation.proto.StepRequest;
+import dev.fdrepair.server.shard.proto.FinishStep;
 import dev.fdrepair.server.shard.proto.OperationAttempt;
+import dev.fdrepair.server.shard.proto.OperationCommand;
 import dev.fdrepair.server.shard.proto.OperationCounts;
+import dev.fdrepair.server.shard.proto.RetainCommand;
+import dev.fdrepair.server.shard.proto.ShardCommand;
 import java.time.Duration;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
-import java.util.function.IntFunction;
-
 /**
- * Sends one step of an operation to all shards in parallel. Each method blocks until every shard
- * has acknowledged the step, and repeats retryable failures until it is cancelled. Thread-safe.
+ * Runs one step of an operation on all shards in parallel, through one delegate per {@link
+ * ShardBatch}. Each method blocks until every shard has acknowledged the step, and repeats retryable
+ * failures until it is cancelled. Thread-safe.
  */
 public final class Participants {
-  private static final Duration CALL_TIMEOUT = Duration.ofSeconds(8);
+  private static final Duration COMMAND_TIMEOUT = Duration.ofSeconds(3);
 
-  private final ShardOperations shards;
-  private final int shardCount;
+  /** Staging an undo reads the pass's whole patch. */
+  private static final Duration STAGE_UNDO_TIMEOUT = Duration.ofSeconds(80);
 
-  public Participants(LeaderRouter router, int shardCount) {
-    this.shards = new ShardOperations(router, CALL_TIMEOUT);
-    this.shardCount = shardCount;
+  private final List<ShardBatch> batches;
+
+  public Participants(Scheduler scheduler, Transport transport, ClusterConfig config, int nodeId) {
+    this.batches = ShardBatch.partitionShards(scheduler, transport, config, nodeId);
   }
 
   /** Returns the message that identifies the operation's latest attempt to a shard. */
@@ -42,56 +45,69 @@ public final class Participants {
         .build();
   }
 
+  /** Appends the marker, and creates the table if it is new. */
   void beginAll(OperationRecord operation, Cancellation cancellation) {
-    OperationAttempt attempt = describeAttempt(operation);
-    TableSchema schema = operation.getTable().getSchema();
-    callAllShards(cancellation, shard -> shards.beginOperation(shard, attempt, schema));
+    appendStep(createStep(operation).setBegin(operation.getTable().getSchema()), cancellation);
   }
 
   void stageUndoAll(OperationRecord operation, Cancellation cancellation) {
-    OperationAttempt attempt = describeAttempt(operation);
-    callAllShards(cancellation, shard -> shards.stageUndo(shard, attempt));
+    runStep(
+        StepRequest.newBuilder()
+            .setStageUndo(describeAttempt(operation))
+            .setTimeoutMillis(STAGE_UNDO_TIMEOUT.toMillis())
+            .build(),
+        cancellation);
   }
 
+  /** A pass or an undo fails unless this attempt's patch is staged on every shard. */
   void prepareAll(OperationRecord operation, Cancellation cancellation) {
-    OperationAttempt attempt = describeAttempt(operation);
-    callAllShards(cancellation, shard -> shards.prepareOperation(shard, attempt));
+    appendStep(createStep(operation).setPrepare(true), cancellation);
   }
 
-  /** Returns the statistics that are known only once the shards have applied the decision. */
+  /**
+   * Applies the decision, and {@code retention}, which must have been computed after it. Returns
+   * the statistics that are known only then.
+   */
   PassStatistics finishAll(
       OperationRecord operation, Retention retention, Cancellation cancellation) {
-    OperationAttempt attempt = describeAttempt(operation);
-    List<OperationCounts> counts =
-        callAllShards(
-            cancellation,
-            shard -> shards.finishOperation(shard, attempt, operation.getDecision(), retention));
+    var finish = FinishStep.newBuilder().setDecision(operation.getDecision()).setRetention(retention);
+    OperationCounts counts = appendStep(createStep(operation).setFinish(finish), cancellation);
     return PassStatistics.newBuilder()
-        .setRewritesSuperseded(
-            counts.stream().mapToLong(OperationCounts::getSupersededRewrites).sum())
-        .setRewrites(counts.stream().mapToLong(OperationCounts::getRestoredCells).sum())
-        .setCellsSkipped(counts.stream().mapToLong(OperationCounts::getSkippedCells).sum())
+        .setRewritesSuperseded(counts.getSupersededRewrites())
+        .setRewrites(counts.getRestoredCells())
+        .setCellsSkipped(counts.getSkippedCells())
         .build();
   }
 
+  /** Releases the versions, snapshots and rewrite logs that {@code retention} does not keep. */
   void retainAll(long tableId, Retention retention, Cancellation cancellation) {
-    callAllShards(cancellation, shard -> shards.applyRetention(shard, tableId, retention));
+    var retain = RetainCommand.newBuilder().setTableId(tableId).setRetention(retention);
+    appendCommand(ShardCommand.newBuilder().setRetain(retain), cancellation);
+  }
+
+  private static OperationCommand.Builder createStep(OperationRecord operation) {
+    return OperationCommand.newBuilder().setOperation(describeAttempt(operation));
   }
 
   @CanIgnoreReturnValue
-  private <T> List<T> callAllShards(
-      Cancellation cancellation, IntFunction<CompletableFuture<? extends T>> call) {
-    return cancellation.awaitAll(
-        FanOut.<T>startCalls(shardCount, shard -> callShard(shard, cancellation, call)));
+  private OperationCounts appendStep(OperationCommand.Builder step, Cancellation cancellation) {
+    return appendCommand(ShardCommand.newBuilder().setOperation(step), cancellation);
   }
 
-  private static <T> CompletableFuture<T> callShard(
-      int shard, Cancellation cancellation, IntFunction<CompletableFuture<? extends T>> call) {
-    return call.apply(shard)
-        .<T>thenApply(response -> response)
-        .exceptionallyCompose(failure ->
-            FdRepairException.from(failure).getCode().isRetryable() && !cancellation.isCancelled()
-                ? callShard(shard, cancellation, call)
-                : CompletableFuture.failedFuture(failure));
+  @CanIgnoreReturnValue
+  private OperationCounts appendCommand(ShardCommand.Builder command, Cancellation cancellation) {
+    return runStep(
+        StepRequest.newBuilder()
+            .setCommand(command)
+            .setTimeoutMillis(COMMAND_TIMEOUT.toMillis())
+            .build(),
+        cancellation);
+  }
+
+  @CanIgnoreReturnValue
+  private OperationCounts runStep(StepRequest step, Cancellation cancellation) {
+    return DelegateService.sumCounts(
+        cancellation.awaitAll(
+            batches.stream().map(batch -> batch.runStep(step, cancellation)).toList()));
   }
 }

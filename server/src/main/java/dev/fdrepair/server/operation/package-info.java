@@ -12,6 +12,7 @@
  * </ol>
  *
  * <p>The controller's leader drives these steps. All of them are idempotent, so a new leader
- * resumes from the catalog alone.
+ * resumes from the catalog alone. It reaches the shards through about √n delegates, and {@code
+ * operation.proto} specifies their requests.
  */
 package dev.fdrepair.server.operation;

@@ -21,20 +21,22 @@ public final class InspectionWorker {
         VERIFY_JOB,
         (job, input) ->
             snapshots.readShards(
-                job, input, local -> inspectTable(local.context(), ViolationReports::verifyTable)));
+                job, input, local -> inspectTable(local, ViolationReports::verifyTable)));
     workers.registerFunction(
         CHECK_JOB,
         (job, input) ->
             snapshots.readShards(
-                job, input, local -> checkTable(local.context(), input.getSeed())));
+                job, input, local -> checkTable(local, input.getSeed())));
   }
 
-  private static ViolationReport checkTable(WorkerContext context, long seed) {
-    return inspectTable(context, _ -> ViolationReports.checkTable(context, seed));
+  private static ViolationReport checkTable(LocalSnapshots.WorkerInput input, long seed) {
+    return inspectTable(input, context -> ViolationReports.checkTable(context, seed));
   }
 
   private static ViolationReport inspectTable(
-      WorkerContext context, Function<WorkerContext, ViolationReport.Builder> inspector) {
+      LocalSnapshots.WorkerInput input, Function<WorkerContext, ViolationReport.Builder> inspector) {
+    input.prepareFullExchange();
+    WorkerContext context = input.context();
     long rowCount = context.exchange().sumLongs(LocalSnapshots.countRows(context))[0];
     ViolationReport report = inspector.apply(context).setRows(rowCount).build();
     return context.exchange().getWorkerIndex() == 0 ? report : ViolationReport.getDefaultInstance();

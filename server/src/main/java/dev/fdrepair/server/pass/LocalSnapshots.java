@@ -22,6 +22,9 @@ import java.util.function.Function;
 
 /** Opens the snapshots that this node's workers read. Thread-safe. */
 public final class LocalSnapshots {
+  /** An estimate of what a job over all rows sends in its largest round. */
+  private static final int ROUND_BYTES_PER_ROW = 4;
+
   private final Scheduler scheduler;
   private final ShardHost host;
   private final long memoryBudgetBytes;
@@ -30,7 +33,16 @@ public final class LocalSnapshots {
   record Part(int shardNumber, LocalShard shard, TableSnapshot snapshot) {}
 
   /** {@code context.batches()} is the concatenation of the batches of {@code parts}. */
-  record WorkerInput(WorkerContext context, List<Part> parts, Cancellation cancellation) {}
+  record WorkerInput(WorkerContext context, List<Part> parts, JobContext job) {
+    Cancellation cancellation() {
+      return job.cancellation();
+    }
+
+    /** Starts to open the connections that a job over all rows needs. */
+    void prepareFullExchange() {
+      job.exchange().prepareConnections(countRows(context) * ROUND_BYTES_PER_ROW);
+    }
+  }
 
   public LocalSnapshots(Scheduler scheduler, ShardHost host, long memoryBudgetBytes) {
     this.scheduler = scheduler;
@@ -70,7 +82,7 @@ public final class LocalSnapshots {
     scheduler.runInParallel(parts.size(), index -> parts.get(index).snapshot().getBatches());
     List<RowBatch> batches =
         parts.stream().flatMap(part -> part.snapshot().getBatches().stream()).toList();
-    return new WorkerInput(
+    var context =
         new WorkerContext(
             schema,
             rules,
@@ -78,8 +90,7 @@ public final class LocalSnapshots {
             job.exchange(),
             scheduler,
             memoryBudgetBytes,
-            job.phaseListener()),
-        parts,
-        job.cancellation());
+            job.phaseListener());
+    return new WorkerInput(context, parts, job);
   }
 }

@@ -35,6 +35,9 @@ public final class RepairWorker {
         EngineOptions.createOptions(
             parameters.getOptions(), parameters.getInput().getSeed(), context.memoryBudgetBytes());
     Optional<TouchedCells> touchedCells = BaselineChanges.findTouchedCells(parameters, input);
+    if (touchedCells.isEmpty()) {
+      input.prepareFullExchange();
+    }
     RepairResult result =
         touchedCells.isPresent()
             ? RepairPass.runIncrementalPass(context, options, touchedCells.get())

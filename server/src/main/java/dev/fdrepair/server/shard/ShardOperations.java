@@ -30,9 +30,6 @@ public final class ShardOperations {
   static final Method<StageUndoRequest, Empty> STAGE_UNDO =
       Method.of("shard.stageUndo", Role.NODE, StageUndoRequest.parser(), Empty.parser());
 
-  /** Staging an undo reads the pass's whole patch. */
-  private static final int UNDO_TIMEOUT_FACTOR = 10;
-
   private final LeaderRouter router;
   private final Duration timeout;
 
@@ -41,56 +38,15 @@ public final class ShardOperations {
     this.timeout = timeout;
   }
 
-  /** Appends the marker, and creates the table if it is new. A later attempt keeps the marker. */
-  public CompletableFuture<?> beginOperation(
-      int shard, OperationAttempt operation, TableSchema schema) {
-    return appendStep(
-        shard, OperationCommand.newBuilder().setOperation(operation).setBegin(schema));
-  }
-
   /** Stages the patch that reverts the source operation of {@code undo}. */
   public CompletableFuture<?> stageUndo(int shard, OperationAttempt undo) {
-    return router.callLeader(
-        shard,
-        STAGE_UNDO,
-        StageUndoRequest.newBuilder().setShard(shard).setOperation(undo).build(),
-        timeout.multipliedBy(UNDO_TIMEOUT_FACTOR));
+    var request = StageUndoRequest.newBuilder().setShard(shard).setOperation(undo);
+    return router.callLeader(shard, STAGE_UNDO, request.build(), timeout);
   }
 
-  /** Prepares the commit. A pass or an undo fails unless this attempt's patch is staged. */
-  public CompletableFuture<?> prepareOperation(int shard, OperationAttempt operation) {
-    return appendStep(
-        shard, OperationCommand.newBuilder().setOperation(operation).setPrepare(true));
-  }
-
-  /** Applies the decision, and {@code retention}, which must have been computed after it. */
-  public CompletableFuture<OperationCounts> finishOperation(
-      int shard, OperationAttempt operation, OperationDecision decision, Retention retention) {
-    return appendStep(
-        shard,
-        OperationCommand.newBuilder()
-            .setOperation(operation)
-            .setFinish(FinishStep.newBuilder().setDecision(decision).setRetention(retention)));
-  }
-
-  /** Releases the versions, snapshots and rewrite logs that {@code retention} does not keep. */
-  public CompletableFuture<?> applyRetention(int shard, long tableId, Retention retention) {
-    return appendCommand(
-        shard,
-        ShardCommand.newBuilder()
-            .setRetain(RetainCommand.newBuilder().setTableId(tableId).setRetention(retention)));
-  }
-
-  private CompletableFuture<OperationCounts> appendStep(int shard, OperationCommand.Builder step) {
-    return appendCommand(shard, ShardCommand.newBuilder().setOperation(step));
-  }
-
-  private CompletableFuture<OperationCounts> appendCommand(
-      int shard, ShardCommand.Builder command) {
-    return router.callLeader(
-        shard,
-        APPEND_COMMAND,
-        CommandRequest.newBuilder().setShard(shard).setCommand(command).build(),
-        timeout);
+  /** Appends an operation's step or a retention. Only the commit of a patch yields counts. */
+  public CompletableFuture<OperationCounts> appendCommand(int shard, ShardCommand command) {
+    var request = CommandRequest.newBuilder().setShard(shard).setCommand(command);
+    return router.callLeader(shard, APPEND_COMMAND, request.build(), timeout);
   }
 }

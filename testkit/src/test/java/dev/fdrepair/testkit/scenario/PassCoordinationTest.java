@@ -1,5 +1,8 @@
 package dev.fdrepair.testkit.scenario;
 
+import dev.fdrepair.server.controller.PassHistory;
+import dev.fdrepair.testkit.sim.SimulatedNetwork;
+import java.util.concurrent.atomic.AtomicInteger;
 import static dev.fdrepair.testkit.scenario.ClusterFixture.TABLE;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -125,6 +128,45 @@ class PassCoordinationTest {
     assertThat(pass.getAttemptCount()).isEqualTo(2);
     assertThat(pass.getSeconds()).isBetween(8.0, 11.0);
     assertThat(fixture.countViolations()).isZero();
+  }
+
+  @Test
+  void countsArePendingUntilEveryShardHasAppliedTheCommit() {
+    fixture.loadDirtyTable(GROUP_COUNT);
+    int number =
+        passes.repairTable(TABLE, PassOptions.newBuilder().setDryRun(true).build()).getNumber();
+    fixture.client.openTable(TABLE).put(Key.of("0"), Map.of("city", "later"));
+    // The steps of an apply are begin, prepare and finish.
+    var stepCount = new AtomicInteger();
+    SimulatedNetwork network = fixture.simulation.getNetwork();
+    network.setRequestDelays(method ->
+        method.equals("operation.runStep") && stepCount.incrementAndGet() > 2
+            ? Duration.ofHours(1)
+            : Duration.ZERO);
+
+    Pass committed = fixture.awaitPass(passes.startApply(TABLE, number));
+    network.setRequestDelays(_ -> Duration.ZERO);
+    fixture.simulation.runFor(Duration.ofSeconds(10));
+    Pass completed = passes.getPass(TABLE, number);
+
+    assertThat(committed.getState()).isEqualTo(Pass.State.COMMITTED);
+    assertThat(committed.getCountsPending()).isTrue();
+    assertThat(completed.getCountsPending()).isFalse();
+    assertThat(completed.getStatistics().getRewritesSuperseded()).isEqualTo(1);
+  }
+
+  @Test
+  void passesWithoutRewritesDoNotEndAnUndo() {
+    fixture.loadDirtyTable(GROUP_COUNT);
+    int number = passes.repairTable(TABLE, DEFAULTS).getNumber();
+    for (int count = 0; count <= PassHistory.RETAINED_COMMITTED_PASSES; count++) {
+      assertThat(passes.repairTable(TABLE, DEFAULTS).getStatistics().getRewrites()).isZero();
+    }
+
+    Pass undo = fixture.awaitPass(passes.startUndo(TABLE, number));
+
+    assertThat(undo.getStatistics().getRewrites()).isEqualTo(GROUP_COUNT);
+    assertThat(passes.getPass(TABLE, number + 1).getSnapshotRetained()).isFalse();
   }
 
   @Test

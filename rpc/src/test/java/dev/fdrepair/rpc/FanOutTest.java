@@ -1,5 +1,6 @@
-package dev.fdrepair.server.operation;
+package dev.fdrepair.rpc;
 
+import java.util.concurrent.atomic.AtomicInteger;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
@@ -9,9 +10,22 @@ import org.junit.jupiter.api.Test;
 
 class FanOutTest {
   @Test
+  void callsThatFailAtOnceStartAllOthersWithoutRecursion() {
+    var callCount = new AtomicInteger();
+
+    FanOut.startCalls(
+        100_000,
+        _ -> {
+          callCount.incrementAndGet();
+          return CompletableFuture.failedFuture(new IllegalStateException());
+        });
+
+    assertThat(callCount).hasValue(100_000);
+  }
+
+  @Test
   void eachResponseStartsOneMoreCall() {
     List<CompletableFuture<Integer>> calls = new ArrayList<>();
-    List<CompletableFuture<Integer>> results =
         FanOut.startCalls(
             200,
             _ -> {
@@ -22,7 +36,6 @@ class FanOutTest {
     for (int index = 0; index < 200; index++) {
       assertThat(calls).hasSize(Math.min(200, index + FanOut.MAX_CALLS_IN_FLIGHT));
       calls.get(index).complete(index);
-      assertThat(results.get(index)).isCompletedWithValue(index);
     }
   }
 }

@@ -1,0 +1,2 @@
+/** The cost of exchange rounds between separate processes. */
+package dev.fdrepair.bench.exchange;

@@ -1,0 +1,102 @@
+package dev.fdrepair.rpc.exchange;
+
+import dev.fdrepair.core.ErrorCode;
+import dev.fdrepair.core.FdRepairException;
+import dev.fdrepair.core.env.Futures;
+import dev.fdrepair.core.env.Scheduler;
+import dev.fdrepair.rpc.Transport;
+import dev.fdrepair.rpc.proto.ExchangeChunk;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+/**
+ * Sends one worker's chunks in order, and repeats each until it is acknowledged or the mailbox
+ * closes. A chunk that cannot be delivered closes the mailbox, which fails the attempt. Methods are
+ * thread-safe and do not block.
+ */
+final class ChunkSender {
+  /** Bounds the network queues that interactive messages share with the exchange. */
+  private static final int MAX_UNACKNOWLEDGED_BYTES = 4 << 20;
+
+  private static final Duration CALL_TIMEOUT = Duration.ofSeconds(3);
+  private static final Duration RETRY_DELAY = Duration.ofMillis(200);
+
+  /** Longer than any pause that the coordinator tolerates in a worker. */
+  private static final Duration DELIVERY_TIMEOUT = Duration.ofSeconds(45);
+
+  private final Scheduler scheduler;
+  private final Transport transport;
+  private final Mailbox mailbox;
+  private final Queue<Delivery> queue = new ArrayDeque<>();
+  private long unacknowledgedBytes;
+
+  /** A chunk and the node to which it goes. */
+  record Delivery(int nodeId, ExchangeChunk chunk) {}
+
+  ChunkSender(Scheduler scheduler, Transport transport, Mailbox mailbox) {
+    this.scheduler = scheduler;
+    this.transport = transport;
+    this.mailbox = mailbox;
+  }
+
+  void sendReliably(Delivery delivery) {
+    synchronized (this) {
+      queue.add(delivery);
+    }
+    fillWindow();
+  }
+
+  /** Sends the chunk once, ahead of the queue, and yields its acknowledgement. */
+  CompletableFuture<?> sendOnce(Delivery delivery) {
+    return transport.call(
+        delivery.nodeId(), ExchangeService.DELIVER, delivery.chunk(), CALL_TIMEOUT);
+  }
+
+  /** Like {@link #sendOnce}, but the receiver sends no acknowledgement. */
+  void sendOneWay(Delivery delivery) {
+    transport.send(delivery.nodeId(), ExchangeService.DELIVER, delivery.chunk());
+  }
+
+  private void fillWindow() {
+    for (Delivery next = pollQueue(); next != null; next = pollQueue()) {
+      sendUntil(next, scheduler.getNanoTime() + DELIVERY_TIMEOUT.toNanos());
+    }
+  }
+
+  private synchronized @Nullable Delivery pollQueue() {
+    Delivery next = unacknowledgedBytes < MAX_UNACKNOWLEDGED_BYTES ? queue.poll() : null;
+    if (next != null) {
+      unacknowledgedBytes += next.chunk().getData().size();
+    }
+    return next;
+  }
+
+  private void sendUntil(Delivery delivery, long deadlineNanos) {
+    if (mailbox.isClosed()) {
+      return;
+    }
+    Futures.onCompletion(
+        sendOnce(delivery),
+        (_, failure) -> {
+          if (failure == null) {
+            releaseWindow(delivery);
+          } else if (failure.getCode().isRetryable()
+              && scheduler.getNanoTime() - deadlineNanos < 0) {
+            scheduler.schedule(RETRY_DELAY, () -> sendUntil(delivery, deadlineNanos));
+          } else {
+            mailbox.close(
+                new FdRepairException(
+                    ErrorCode.UNAVAILABLE, "the exchange failed: " + failure.getMessage(), failure));
+          }
+        });
+  }
+
+  private void releaseWindow(Delivery delivery) {
+    synchronized (this) {
+      unacknowledgedBytes -= delivery.chunk().getData().size();
+    }
+    fillWindow();
+  }
+}

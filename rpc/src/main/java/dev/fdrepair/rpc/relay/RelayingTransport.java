@@ -1,0 +1,76 @@
+package dev.fdrepair.rpc.relay;
+
+import com.google.protobuf.MessageLite;
+import dev.fdrepair.core.ErrorCode;
+import dev.fdrepair.core.env.Environment;
+import dev.fdrepair.core.env.Futures;
+import dev.fdrepair.rpc.Dispatcher;
+import dev.fdrepair.rpc.Method;
+import dev.fdrepair.rpc.NodeAddress;
+import dev.fdrepair.rpc.TrafficClass;
+import dev.fdrepair.rpc.Transport;
+import java.time.Duration;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+/** A node's transport that reaches a peer through a third node while the direct link is broken. */
+public final class RelayingTransport implements Transport {
+  private static final Set<ErrorCode> LINK_FAILURES =
+      Set.of(ErrorCode.TIMEOUT, ErrorCode.CONNECTION_LOST, ErrorCode.UNAVAILABLE);
+
+  private final Transport directTransport;
+  private final Forwarder forwarder;
+  private final RouteTable routes;
+
+  public RelayingTransport(
+      Environment environment, Transport directTransport, int localNodeId, int nodeCount) {
+    this.directTransport = directTransport;
+    this.forwarder = new Forwarder(directTransport);
+    this.routes = new RouteTable(environment, forwarder, localNodeId, nodeCount);
+  }
+
+  /** Makes this node answer the probes of other nodes, and relay their requests. */
+  public void registerHandlers(Dispatcher dispatcher) {
+    forwarder.registerHandlers(dispatcher);
+    routes.registerHandlers(dispatcher);
+  }
+
+  @Override
+  public <Q extends MessageLite, R extends MessageLite> CompletableFuture<R> call(
+      int nodeId, Method<Q, R> method, Q request, Duration timeout) {
+    Route route = routes.selectRoute(nodeId, method.trafficClass());
+    CompletableFuture<R> response = forwarder.call(route, method, request, timeout);
+    Futures.onCompletion(
+        response,
+        (_, failure) -> {
+          if (failure != null && LINK_FAILURES.contains(failure.getCode())) {
+            routes.reportFailure(route, method.trafficClass());
+          }
+        });
+    return response;
+  }
+
+  @Override
+  public <Q extends MessageLite> void send(int nodeId, Method<Q, ?> method, Q request) {
+    forwarder.send(routes.selectRoute(nodeId, method.trafficClass()), method, request);
+  }
+
+  @Override
+  public void setAddress(int nodeId, NodeAddress address) {
+    directTransport.setAddress(nodeId, address);
+  }
+
+  @Override
+  public TrafficCount getTrafficCount(TrafficClass trafficClass) {
+    return directTransport.getTrafficCount(trafficClass);
+  }
+
+  @Override
+  public int getConnectionCount() {
+    return directTransport.getConnectionCount();
+  }
+
+  @Override
+  public void close() {
+    directTransport.close();
+  }
+}

@@ -1,0 +1,52 @@
+package dev.fdrepair.server.operation;
+
+import dev.fdrepair.client.routing.LeaderRouter;
+import dev.fdrepair.rpc.Dispatcher;
+import dev.fdrepair.rpc.Method;
+import dev.fdrepair.rpc.Role;
+import dev.fdrepair.server.operation.proto.StepRequest;
+import dev.fdrepair.server.shard.ShardOperations;
+import dev.fdrepair.server.shard.proto.OperationCounts;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+/** Runs a step on a batch of shards for an operation's coordinator. It has no state. */
+public final class DelegateService {
+  static final Method<StepRequest, OperationCounts> RUN_STEP =
+      Method.of("operation.runStep", Role.NODE, StepRequest.parser(), OperationCounts.parser());
+
+  private final LeaderRouter router;
+
+  public DelegateService(LeaderRouter router) {
+    this.router = router;
+  }
+
+  public void registerHandlers(Dispatcher dispatcher) {
+    dispatcher.register(RUN_STEP, this::runStep);
+  }
+
+  static OperationCounts sumCounts(List<OperationCounts> counts) {
+    return OperationCounts.newBuilder()
+        .setSupersededRewrites(
+            counts.stream().mapToLong(OperationCounts::getSupersededRewrites).sum())
+        .setRestoredCells(counts.stream().mapToLong(OperationCounts::getRestoredCells).sum())
+        .setSkippedCells(counts.stream().mapToLong(OperationCounts::getSkippedCells).sum())
+        .build();
+  }
+
+  private CompletableFuture<OperationCounts> runStep(StepRequest request) {
+    List<CompletableFuture<OperationCounts>> calls =
+        request.getShardsList().stream().map(shard -> callShard(shard, request)).toList();
+    return CompletableFuture.allOf(calls.toArray(CompletableFuture<?>[]::new))
+        .thenApply(_ -> sumCounts(calls.stream().map(CompletableFuture::resultNow).toList()));
+  }
+
+  private CompletableFuture<OperationCounts> callShard(int shard, StepRequest request) {
+    var shards = new ShardOperations(router, Duration.ofMillis(request.getTimeoutMillis()));
+    return request.hasStageUndo()
+        ? shards
+            .stageUndo(shard, request.getStageUndo())
+            .thenApply(_ -> OperationCounts.getDefaultInstance())
+        : shards.appendCommand(shard, request.getCommand());
+  }
+}

@@ -1,0 +1,96 @@
+package dev.fdrepair.server.operation;
+
+import com.google.common.collect.Lists;
+import dev.fdrepair.core.env.Futures;
+import dev.fdrepair.core.env.Scheduler;
+import dev.fdrepair.rpc.ClusterConfig;
+import dev.fdrepair.rpc.Transport;
+import dev.fdrepair.server.controller.Cancellation;
+import dev.fdrepair.server.operation.proto.StepRequest;
+import dev.fdrepair.server.shard.proto.OperationCounts;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+/**
+ * The shards whose preferred leaders are about √n consecutive nodes. The coordinator sends a step to
+ * one of those nodes, the delegate, so no node makes more than a few times √n calls per step. After
+ * a failure the next node is the delegate. Thread-safe.
+ */
+final class ShardBatch {
+  /** Up to this many nodes, the coordinator is the only delegate. */
+  private static final int MIN_NODES_PER_BATCH = 16;
+
+  private static final Duration RETRY_DELAY = Duration.ofMillis(20);
+
+  /** A shorter timeout doubles with each failure, so that overloaded shards get more time. */
+  private static final Duration MAX_TIMEOUT = Duration.ofSeconds(12);
+
+  private final Scheduler scheduler;
+  private final Transport transport;
+  private final List<Integer> delegates;
+  private final List<Integer> shards;
+  private volatile int delegateIndex;
+
+  private ShardBatch(
+      Scheduler scheduler, Transport transport, List<Integer> delegates, List<Integer> shards) {
+    this.scheduler = scheduler;
+    this.transport = transport;
+    this.delegates = delegates;
+    this.shards = shards;
+  }
+
+  /** Returns the batches of a coordinator on node {@code nodeId}, which serves its own batch. */
+  static List<ShardBatch> partitionShards(
+      Scheduler scheduler, Transport transport, ClusterConfig config, int nodeId) {
+    int nodeCount = config.getNodeCount();
+    int batchSize = Math.max(MIN_NODES_PER_BATCH, (int) Math.sqrt(nodeCount));
+    List<ShardBatch> batches = new ArrayList<>();
+    for (List<Integer> nodes :
+        Lists.partition(IntStream.range(0, nodeCount).boxed().toList(), batchSize)) {
+      List<Integer> shards =
+          nodes.stream()
+              .flatMap(node ->
+                  Stream.iterate(
+                      node, shard -> shard < config.shardCount(), shard -> shard + nodeCount))
+              .toList();
+      List<Integer> delegates = nodes.contains(nodeId) ? List.of(nodeId) : nodes;
+      batches.add(new ShardBatch(scheduler, transport, delegates, shards));
+    }
+    return batches;
+  }
+
+  /** Runs {@code step} on this batch's shards, and repeats retryable failures until cancelled. */
+  CompletableFuture<OperationCounts> runStep(StepRequest step, Cancellation cancellation) {
+    var result = new CompletableFuture<OperationCounts>();
+    callDelegate(step.toBuilder().addAllShards(shards).build(), cancellation, result);
+    return result;
+  }
+
+  private void callDelegate(
+      StepRequest request, Cancellation cancellation, CompletableFuture<OperationCounts> result) {
+    int index = delegateIndex;
+    Duration timeout = Duration.ofMillis(request.getTimeoutMillis());
+    Futures.onCompletion(
+        transport.call(delegates.get(index), DelegateService.RUN_STEP, request, timeout),
+        (counts, failure) -> {
+          if (failure == null) {
+            result.complete(counts);
+          } else if (failure.getCode().isRetryable() && !cancellation.isCancelled()) {
+            delegateIndex = (index + 1) % delegates.size();
+            scheduler.schedule(
+                RETRY_DELAY, () -> callDelegate(extendTimeout(request), cancellation, result));
+          } else {
+            result.completeExceptionally(failure);
+          }
+        });
+  }
+
+  private static StepRequest extendTimeout(StepRequest request) {
+    return request.getTimeoutMillis() >= MAX_TIMEOUT.toMillis()
+        ? request
+        : request.toBuilder().setTimeoutMillis(2 * request.getTimeoutMillis()).build();
+  }
+}
