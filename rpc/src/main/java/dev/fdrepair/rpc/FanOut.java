@@ -4,6 +4,7 @@ import dev.fdrepair.core.env.Futures;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.IntFunction;
+
 /**
  * Starts numbered calls in order, with a bounded number in flight. A call may open a connection,
  * and a thousand simultaneous TLS handshakes would delay the node's Raft heartbeats for seconds.

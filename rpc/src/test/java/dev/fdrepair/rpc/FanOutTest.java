@@ -1,11 +1,11 @@
 package dev.fdrepair.rpc;
 
-import java.util.concurrent.atomic.AtomicInteger;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 
 class FanOutTest {
@@ -26,12 +26,12 @@ class FanOutTest {
   @Test
   void eachResponseStartsOneMoreCall() {
     List<CompletableFuture<Integer>> calls = new ArrayList<>();
-        FanOut.startCalls(
-            200,
-            _ -> {
-              calls.add(new CompletableFuture<>());
-              return calls.getLast();
-            });
+    FanOut.startCalls(
+        200,
+        _ -> {
+          calls.add(new CompletableFuture<>());
+          return calls.getLast();
+        });
 
     for (int index = 0; index < 200; index++) {
       assertThat(calls).hasSize(Math.min(200, index + FanOut.MAX_CALLS_IN_FLIGHT));

@@ -1,7 +1,5 @@
 package dev.fdrepair.server;
 
-import dev.fdrepair.rpc.relay.RelayingTransport;
-import dev.fdrepair.server.operation.DelegateService;
 import dev.fdrepair.client.admin.proto.NodeStatus;
 import dev.fdrepair.client.admin.proto.ReplicaStatus;
 import dev.fdrepair.client.controller.ControllerClient;
@@ -11,6 +9,7 @@ import dev.fdrepair.core.env.Scheduler;
 import dev.fdrepair.rpc.Dispatcher;
 import dev.fdrepair.rpc.Transport;
 import dev.fdrepair.rpc.exchange.ExchangeService;
+import dev.fdrepair.rpc.relay.RelayingTransport;
 import dev.fdrepair.server.controller.Controller;
 import dev.fdrepair.server.controller.ControllerService;
 import dev.fdrepair.server.controller.HeartbeatSender;
@@ -18,6 +17,7 @@ import dev.fdrepair.server.job.JobCoordinator;
 import dev.fdrepair.server.job.WorkerService;
 import dev.fdrepair.server.load.LoadService;
 import dev.fdrepair.server.membership.MembershipService;
+import dev.fdrepair.server.operation.DelegateService;
 import dev.fdrepair.server.operation.OperationCoordinator;
 import dev.fdrepair.server.operation.OperationService;
 import dev.fdrepair.server.operation.Participants;
@@ -56,7 +56,12 @@ public final class Node implements AutoCloseable {
 
   private Node(Environment environment, Transport directTransport, NodeOptions options) {
     this.environment = environment;
-    this.transport = new RelayingTransport(environment, directTransport, options.getNodeId(), options.config().getNodeCount());
+    this.transport =
+        new RelayingTransport(
+            environment.scheduler(),
+            directTransport,
+            options.getNodeId(),
+            options.config().getNodeCount());
     this.options = options;
     this.controllerClient = new ControllerClient(environment, transport, options.config());
     this.controller = new Controller(environment.scheduler(), controllerClient.getShardMap());
@@ -76,7 +81,8 @@ public final class Node implements AutoCloseable {
     node.registerControllerServices(dispatcher);
     node.registerShardServices(dispatcher);
     node.startReplicas(dispatcher);
-    new HeartbeatSender(environment.scheduler(), node.transport, node.controllerClient, node::getStatus)
+    new HeartbeatSender(
+            environment.scheduler(), node.transport, node.controllerClient, node::getStatus)
         .start(dispatcher);
     return node;
   }

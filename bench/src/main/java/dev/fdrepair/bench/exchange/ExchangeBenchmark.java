@@ -12,6 +12,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
+
 /**
  * Times exchange rounds without any computation: {@code ExchangeBenchmark CLUSTER_DIRECTORY NODE_ID
  * PAYLOAD_BYTES...}. Run it in place of each node. Node 0 prints the time of a reduction, and of an
@@ -30,7 +31,8 @@ public final class ExchangeBenchmark {
   public static void main(String[] arguments) {
     var directory = new ClusterDirectory(Path.of(arguments[0]));
     int nodeId = Integer.parseInt(arguments[1]);
-    List<Integer> nodeIds = IntStream.range(0, directory.readConfig().getNodeCount()).boxed().toList();
+    List<Integer> nodeIds =
+        IntStream.range(0, directory.readConfig().getNodeCount()).boxed().toList();
     var dispatcher = new Dispatcher();
     try (Environment environment = Environment.createReal();
         Transport transport = NettyTransport.startNode(directory, nodeId, dispatcher)) {
@@ -48,7 +50,8 @@ public final class ExchangeBenchmark {
 
   private static void timeRounds(Exchange exchange, String name, Supplier<?> round) {
     // The first round may open connections.
-    var line = new StringBuilder("%s: first %.0f ms, then".formatted(name, measureMillis(round, 1)));
+    var line =
+        new StringBuilder("%s: first %.0f ms, then".formatted(name, measureMillis(round, 1)));
     var _ = exchange.sumLongs(0);
     for (int repeat = 0; repeat < REPEAT_COUNT; repeat++) {
       line.append(" %.1f".formatted(measureMillis(round, ROUNDS_PER_REPEAT)));

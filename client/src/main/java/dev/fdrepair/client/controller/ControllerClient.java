@@ -29,15 +29,25 @@ public final class ControllerClient {
   private static final Duration DEFAULT_TIMEOUT = Duration.ofSeconds(30);
   private static final Duration SHARD_MAP_TIMEOUT = Duration.ofSeconds(1);
 
+  /**
+   * The shard map comes from one of this many consecutive nodes, which advance by one per interval.
+   * Choosing among all nodes would open a connection for nearly every request.
+   */
+  private static final int SHARD_MAP_SOURCE_COUNT = 4;
+
+  private static final Duration SHARD_MAP_SOURCE_INTERVAL = Duration.ofSeconds(10);
+
   private final Environment environment;
   private final Transport transport;
   private final LeaderRouter router;
+  private final int shardMapSourceOffset;
   private volatile ShardMap shardMap;
 
   public ControllerClient(Environment environment, Transport transport, ClusterConfig config) {
     this.environment = environment;
     this.transport = transport;
     this.shardMap = ShardMap.createInitial(config);
+    this.shardMapSourceOffset = environment.random().nextInt(config.getNodeCount());
     this.router =
         new LeaderRouter(
             environment.scheduler(),
@@ -60,7 +70,13 @@ public final class ControllerClient {
    * Asks a random node for a newer shard map. Yields the cached map if that node is unreachable.
    */
   public CompletableFuture<ShardMap> refreshShardMap() {
-    int nodeId = environment.random().nextInt(shardMap.getNodeCount());
+    long firstSource =
+        shardMapSourceOffset
+            + environment.scheduler().getNanoTime() / SHARD_MAP_SOURCE_INTERVAL.toNanos();
+    int nodeId =
+        Math.floorMod(
+            firstSource + environment.random().nextInt(SHARD_MAP_SOURCE_COUNT),
+            shardMap.getNodeCount());
     return transport
         .call(
             nodeId, ControllerMethods.GET_SHARD_MAP, Empty.getDefaultInstance(), SHARD_MAP_TIMEOUT)

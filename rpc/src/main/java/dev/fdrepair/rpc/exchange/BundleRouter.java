@@ -1,6 +1,7 @@
 package dev.fdrepair.rpc.exchange;
 
 import com.google.common.math.IntMath;
+import com.google.common.primitives.ImmutableIntArray;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import dev.fdrepair.rpc.Messages;
@@ -10,7 +11,6 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
-import com.google.common.primitives.ImmutableIntArray;
 
 /**
  * Delivers one small payload between every pair of n workers with few messages, by Bruck's
@@ -79,7 +79,9 @@ final class BundleRouter {
     ExchangeBundle.Builder message = ExchangeBundle.newBuilder();
     for (int index = 0; index < bundle.slots().length(); index++) {
       ByteString payload = slots[bundle.slots().get(index)];
-      message.addIsDirect(payload == null).addPayloads(payload == null ? ByteString.EMPTY : payload);
+      message
+          .addIsDirect(payload == null)
+          .addPayloads(payload == null ? ByteString.EMPTY : payload);
     }
     return message.build().toByteArray();
   }

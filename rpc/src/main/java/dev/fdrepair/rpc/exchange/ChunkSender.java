@@ -11,6 +11,7 @@ import java.util.ArrayDeque;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
+
 /**
  * Sends one worker's chunks in order, and repeats each until it is acknowledged or the mailbox
  * closes. A chunk that cannot be delivered closes the mailbox, which fails the attempt. Methods are
@@ -88,7 +89,9 @@ final class ChunkSender {
           } else {
             mailbox.close(
                 new FdRepairException(
-                    ErrorCode.UNAVAILABLE, "the exchange failed: " + failure.getMessage(), failure));
+                    ErrorCode.UNAVAILABLE,
+                    "the exchange failed: " + failure.getMessage(),
+                    failure));
           }
         });
   }

@@ -13,8 +13,8 @@ import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Reassembles the messages that one worker receives, and discards duplicate chunks. Thread-safe; only
- * the worker's task may call the methods that block.
+ * Reassembles the messages that one worker receives, and discards duplicate chunks. Thread-safe;
+ * only the worker's task may call the methods that block.
  */
 final class Mailbox {
   private final Scheduler scheduler;

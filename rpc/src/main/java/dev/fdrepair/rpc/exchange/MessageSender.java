@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
+
 /**
  * Sends one worker's messages reliably. Methods are thread-safe and do not block.
  *

@@ -10,6 +10,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BinaryOperator;
 import org.jspecify.annotations.Nullable;
+
 /**
  * One worker's collective operations. Its task calls them, and any thread may call {@link #close}.
  *

@@ -1,6 +1,7 @@
 package dev.fdrepair.rpc.exchange;
 
 import java.util.List;
+
 /** The workers of one exchange, as seen by worker {@code localIndex}. They form a ring. */
 record WorkerGroup(long exchangeId, List<Integer> nodeIds, int localIndex) {
   int getWorkerCount() {

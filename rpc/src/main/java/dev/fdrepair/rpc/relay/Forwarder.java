@@ -11,6 +11,7 @@ import dev.fdrepair.rpc.Transport;
 import dev.fdrepair.rpc.proto.ForwardedRequest;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
+
 /** Sends requests through a relay, and is the relay of other nodes. Thread-safe. */
 final class Forwarder {
   /** A relay parses requests and responses as Empty, which preserves them as unknown fields. */

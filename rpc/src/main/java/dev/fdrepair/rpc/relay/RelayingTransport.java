@@ -2,8 +2,8 @@ package dev.fdrepair.rpc.relay;
 
 import com.google.protobuf.MessageLite;
 import dev.fdrepair.core.ErrorCode;
-import dev.fdrepair.core.env.Environment;
 import dev.fdrepair.core.env.Futures;
+import dev.fdrepair.core.env.Scheduler;
 import dev.fdrepair.rpc.Dispatcher;
 import dev.fdrepair.rpc.Method;
 import dev.fdrepair.rpc.NodeAddress;
@@ -12,6 +12,7 @@ import dev.fdrepair.rpc.Transport;
 import java.time.Duration;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+
 /** A node's transport that reaches a peer through a third node while the direct link is broken. */
 public final class RelayingTransport implements Transport {
   private static final Set<ErrorCode> LINK_FAILURES =
@@ -22,10 +23,10 @@ public final class RelayingTransport implements Transport {
   private final RouteTable routes;
 
   public RelayingTransport(
-      Environment environment, Transport directTransport, int localNodeId, int nodeCount) {
+      Scheduler scheduler, Transport directTransport, int localNodeId, int nodeCount) {
     this.directTransport = directTransport;
     this.forwarder = new Forwarder(directTransport);
-    this.routes = new RouteTable(environment, forwarder, localNodeId, nodeCount);
+    this.routes = new RouteTable(scheduler, forwarder, localNodeId, nodeCount);
   }
 
   /** Makes this node answer the probes of other nodes, and relay their requests. */

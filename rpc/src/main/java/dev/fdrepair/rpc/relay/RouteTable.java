@@ -1,20 +1,18 @@
 package dev.fdrepair.rpc.relay;
 
 import com.google.protobuf.Empty;
-import dev.fdrepair.core.env.Environment;
 import dev.fdrepair.core.env.Futures;
+import dev.fdrepair.core.env.Scheduler;
 import dev.fdrepair.rpc.Dispatcher;
 import dev.fdrepair.rpc.Method;
 import dev.fdrepair.rpc.Role;
 import dev.fdrepair.rpc.TrafficClass;
 import java.time.Duration;
-import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
+
 /**
  * One node's route to each other node. A route is direct unless a call on it has failed and a relay
  * has since answered a probe first. Thread-safe.
@@ -23,20 +21,24 @@ final class RouteTable {
   private static final Method<Empty, Empty> PROBE =
       Method.of("relay.probe", Role.NODE, Empty.parser(), Empty.parser());
 
-  /** Also the minimum time between two searches for the route to one node. */
-  private static final Duration PROBE_TIMEOUT = Duration.ofSeconds(2);
+  private static final Duration PROBE_TIMEOUT = Duration.ofSeconds(5);
+
+  /** Doubles with each search for one node, so that probes do not add to an overload. */
+  private static final Duration MIN_SEARCH_INTERVAL = Duration.ofSeconds(1);
+
+  private static final Duration MAX_SEARCH_INTERVAL = Duration.ofSeconds(16);
 
   /** Nodes with ids this close usually share Raft groups, so their links are in constant use. */
   private static final int NEIGHBOR_DISTANCE = 2;
 
-  private final Environment environment;
+  private final Scheduler scheduler;
   private final Forwarder forwarder;
   private final int localNodeId;
   private final int nodeCount;
   private final Map<Integer, Entry> entriesByTarget = new ConcurrentHashMap<>();
 
-  RouteTable(Environment environment, Forwarder forwarder, int localNodeId, int nodeCount) {
-    this.environment = environment;
+  RouteTable(Scheduler scheduler, Forwarder forwarder, int localNodeId, int nodeCount) {
+    this.scheduler = scheduler;
     this.forwarder = forwarder;
     this.localNodeId = localNodeId;
     this.nodeCount = nodeCount;
@@ -68,31 +70,29 @@ final class RouteTable {
     entry.discardRoute(route);
     if (entry.tryStartSearch()) {
       probeRoute(entry, Route.createDirect(targetId), trafficClass);
-      chooseRelays(targetId)
-          .forEach(relayId -> probeRoute(entry, new Route(targetId, relayId), trafficClass));
+      for (int relayId : chooseRelays(targetId, entry.incrementFailedSearchCount())) {
+        probeRoute(entry, new Route(targetId, relayId), trafficClass);
+      }
     }
   }
 
-  /** Returns a neighbor of each end, for the case that this end has few links, and any node. */
-  private List<Integer> chooseRelays(int targetId) {
-    return Stream.of(
-            chooseRelay(targetId, localNodeId, NEIGHBOR_DISTANCE),
-            chooseRelay(targetId, targetId, NEIGHBOR_DISTANCE),
-            chooseRelay(targetId, targetId, nodeCount / 2))
-        .flatMap(Optional::stream)
+  /**
+   * The first search tries two of this node's neighbors, which differ by target to spread the load.
+   * If it finds nothing, later ones try all neighbors of both ends.
+   */
+  private int[] chooseRelays(int targetId, int failedSearchCount) {
+    int side = targetId % 2 == 0 ? 1 : -1;
+    IntStream candidates =
+        failedSearchCount == 0
+            ? IntStream.of(localNodeId + side, localNodeId - side * NEIGHBOR_DISTANCE)
+            : IntStream.of(localNodeId, targetId)
+                .flatMap(
+                    end -> IntStream.rangeClosed(end - NEIGHBOR_DISTANCE, end + NEIGHBOR_DISTANCE));
+    return candidates
+        .map(nodeId -> Math.floorMod(nodeId, nodeCount))
+        .filter(nodeId -> nodeId != localNodeId && nodeId != targetId)
         .distinct()
-        .toList();
-  }
-
-  private Optional<Integer> chooseRelay(int targetId, int centerId, int maxDistance) {
-    int[] candidates =
-        IntStream.rangeClosed(centerId - maxDistance, centerId + maxDistance)
-            .map(nodeId -> Math.floorMod(nodeId, nodeCount))
-            .filter(nodeId -> nodeId != localNodeId && nodeId != targetId)
-            .toArray();
-    return candidates.length == 0
-        ? Optional.empty()
-        : Optional.of(candidates[environment.random().nextInt(candidates.length)]);
+        .toArray();
   }
 
   private void probeRoute(Entry entry, Route route, TrafficClass trafficClass) {
@@ -110,29 +110,44 @@ final class RouteTable {
   private final class Entry {
     volatile Route route;
     private boolean isRouteConfirmed;
-    private long nextSearchNanos = environment.scheduler().getNanoTime();
+    private int failedSearchCount;
+    private long searchIntervalNanos = MIN_SEARCH_INTERVAL.toNanos();
+    private long nextSearchNanos = scheduler.getNanoTime();
 
     Entry(int targetId) {
       route = Route.createDirect(targetId);
     }
 
     synchronized boolean tryStartSearch() {
-      long nowNanos = environment.scheduler().getNanoTime();
+      long nowNanos = scheduler.getNanoTime();
       if (nowNanos - nextSearchNanos < 0) {
         return false;
       }
-      nextSearchNanos = nowNanos + PROBE_TIMEOUT.toNanos();
+      if (nowNanos - nextSearchNanos > MAX_SEARCH_INTERVAL.toNanos()) {
+        searchIntervalNanos = MIN_SEARCH_INTERVAL.toNanos();
+      }
+      nextSearchNanos = nowNanos + searchIntervalNanos;
+      searchIntervalNanos = Math.min(2 * searchIntervalNanos, MAX_SEARCH_INTERVAL.toNanos());
       return true;
+    }
+
+    /** Counts a new search as failed until it finds a route, and returns the previous count. */
+    synchronized int incrementFailedSearchCount() {
+      return failedSearchCount++;
     }
 
     synchronized void discardRoute(Route failedRoute) {
       if (route.equals(failedRoute)) {
         route = Route.createDirect(failedRoute.targetId());
         isRouteConfirmed = false;
+        if (!failedRoute.isDirect()) {
+          nextSearchNanos = scheduler.getNanoTime();
+        }
       }
     }
 
     synchronized void acceptRoute(Route workingRoute) {
+      failedSearchCount = 0;
       if (workingRoute.isDirect() || !isRouteConfirmed) {
         route = workingRoute;
         isRouteConfirmed = true;

@@ -1,23 +1,24 @@
 package dev.fdrepair.server.controller;
 
-import dev.fdrepair.client.controller.ShardMap;
-import dev.fdrepair.rpc.Transport;
-import java.util.OptionalInt;
 import com.google.common.collect.Comparators;
 import dev.fdrepair.client.admin.AdminMethods;
 import dev.fdrepair.client.admin.proto.NodeStatus;
 import dev.fdrepair.client.admin.proto.ReplicaStatus;
 import dev.fdrepair.client.controller.ControllerClient;
 import dev.fdrepair.client.controller.ControllerMethods;
+import dev.fdrepair.client.controller.ShardMap;
 import dev.fdrepair.client.controller.proto.ShardMapChanges;
 import dev.fdrepair.core.env.Futures;
 import dev.fdrepair.core.env.Scheduler;
 import dev.fdrepair.rpc.Dispatcher;
 import dev.fdrepair.rpc.Method;
 import dev.fdrepair.rpc.Role;
+import dev.fdrepair.rpc.TrafficClass;
+import dev.fdrepair.rpc.Transport;
 import dev.fdrepair.server.controller.proto.Heartbeat;
 import java.time.Duration;
 import java.util.List;
+import java.util.OptionalInt;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 
@@ -26,21 +27,22 @@ import java.util.function.Supplier;
  * current. It also serves both to callers that cannot reach the controller.
  *
  * <p>After a failure, the next heartbeat goes to all replicas of the controller. No replica then
- * receives more heartbeats than a healthy leader does, whereas the leader probes of a thousand nodes
- * would overload a leader that is merely slow.
+ * receives more heartbeats than a healthy leader does, whereas the leader probes of a thousand
+ * nodes would overload a leader that is merely slow.
  */
 public final class HeartbeatSender {
   /** Responds with the shard map if it is newer than the sender's, and otherwise with epoch 0. */
   static final Method<Heartbeat, ShardMapChanges> HEARTBEAT =
-      Method.of("controller.heartbeat", Role.NODE, Heartbeat.parser(), ShardMapChanges.parser());
+      Method.of("controller.heartbeat", Role.NODE, Heartbeat.parser(), ShardMapChanges.parser())
+          .withTrafficClass(TrafficClass.BULK);
 
   private static final Duration CHECK_INTERVAL = Duration.ofMillis(250);
 
   /** The minimum time between the successful heartbeats of a node whose replicas do not change. */
   private static final Duration MIN_IDLE_INTERVAL = Duration.ofMillis(750);
 
-  /** A large cluster without changes sends 400 heartbeats per second in total. */
-  private static final Duration INTERVAL_PER_NODE = Duration.ofNanos(2_500_000);
+  /** A large cluster without changes sends 200 heartbeats per second in total. */
+  private static final Duration INTERVAL_PER_NODE = Duration.ofMillis(5);
 
   private final Scheduler scheduler;
   private final Transport transport;
@@ -55,7 +57,10 @@ public final class HeartbeatSender {
   private long nextHeartbeatNanos;
 
   public HeartbeatSender(
-      Scheduler scheduler, Transport transport, ControllerClient controller, Supplier<NodeStatus> statusSupplier) {
+      Scheduler scheduler,
+      Transport transport,
+      ControllerClient controller,
+      Supplier<NodeStatus> statusSupplier) {
     this.scheduler = scheduler;
     this.transport = transport;
     this.controller = controller;
@@ -97,7 +102,8 @@ public final class HeartbeatSender {
         leader.isPresent()
             ? List.of(leader.getAsInt())
             : shardMap.getReplicas(ShardMap.CONTROLLER_GROUP);
-    return callReplicas(targets, heartbeat).thenAccept(newLeader -> recordResult(status, newLeader));
+    return callReplicas(targets, heartbeat)
+        .thenAccept(newLeader -> recordResult(status, newLeader));
   }
 
   /** Yields the first of {@code nodes} that accepts {@code heartbeat}, if any does. */

@@ -10,8 +10,8 @@ import java.util.stream.IntStream;
 
 /** The last heartbeat that the controller's leader has received from each node. Thread-safe. */
 public final class NodeLiveness {
-  /** A node is down after this much silence, in addition to the retry interval of heartbeats. */
-  private static final Duration MAX_HEARTBEAT_DELAY = Duration.ofMillis(2_750);
+  /** A node is down after this much silence, in addition to two retry intervals of heartbeats. */
+  private static final Duration MAX_HEARTBEAT_DELAY = Duration.ofMillis(2_500);
 
   private final Duration heartbeatTimeout;
   private final LongSupplier nanoClock;
@@ -21,7 +21,8 @@ public final class NodeLiveness {
 
   NodeLiveness(LongSupplier nanoClock, int nodeCount) {
     this.nanoClock = nanoClock;
-    this.heartbeatTimeout = HeartbeatSender.getRetryInterval(nodeCount).plus(MAX_HEARTBEAT_DELAY);
+    this.heartbeatTimeout =
+        HeartbeatSender.getRetryInterval(nodeCount).multipliedBy(2).plus(MAX_HEARTBEAT_DELAY);
     this.statuses = new NodeStatus[nodeCount];
     this.heartbeatNanos = new long[nodeCount];
     this.silenceCounts = new int[nodeCount];

@@ -17,7 +17,8 @@ import java.util.Optional;
 public record PassHistory(TableRecord table) {
   /**
    * A committed pass's snapshot is released when this many later passes have committed. Repairs
-   * without rewrites do not count against other passes, so a schedule on a clean table ends no undo.
+   * without rewrites do not count against other passes, so a schedule on a clean table ends no
+   * undo.
    */
   public static final int RETAINED_COMMITTED_PASSES = 5;
 
@@ -135,7 +136,8 @@ public record PassHistory(TableRecord table) {
   }
 
   TableRecord recordCompletion(int number, PassStatistics statistics, long timeMillis) {
-    return replacePass(endPass(number, timeMillis).clearCountsPending().mergeStatistics(statistics));
+    return replacePass(
+        endPass(number, timeMillis).clearCountsPending().mergeStatistics(statistics));
   }
 
   TableRecord deletePassesBefore(int number) {

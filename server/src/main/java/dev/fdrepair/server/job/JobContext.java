@@ -1,7 +1,6 @@
 package dev.fdrepair.server.job;
 
 import dev.fdrepair.rpc.exchange.NetworkExchange;
-import dev.fdrepair.core.exchange.Exchange;
 import dev.fdrepair.server.controller.Cancellation;
 import java.util.List;
 import java.util.function.Consumer;

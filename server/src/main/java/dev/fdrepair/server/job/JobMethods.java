@@ -1,7 +1,10 @@
 package dev.fdrepair.server.job;
 
+import com.google.protobuf.MessageLite;
+import com.google.protobuf.Parser;
 import dev.fdrepair.rpc.Method;
 import dev.fdrepair.rpc.Role;
+import dev.fdrepair.rpc.TrafficClass;
 import dev.fdrepair.server.job.proto.JobId;
 import dev.fdrepair.server.job.proto.PollRequest;
 import dev.fdrepair.server.job.proto.StartJobRequest;
@@ -16,21 +19,28 @@ import java.util.stream.IntStream;
 final class JobMethods {
   /** Starts the worker and responds with its status at once. */
   static final Method<StartJobRequest, WorkerStatus> START =
-      Method.of("job.start", Role.NODE, StartJobRequest.parser(), WorkerStatus.parser());
+      defineMethod("job.start", StartJobRequest.parser(), WorkerStatus.parser());
 
   /** Responds when the worker ends, or else after a short time with its phase. */
   static final Method<PollRequest, WorkerStatus> POLL =
-      Method.of("job.poll", Role.NODE, PollRequest.parser(), WorkerStatus.parser());
+      defineMethod("job.poll", PollRequest.parser(), WorkerStatus.parser());
 
   /** Cancels the worker if it still runs, and releases its result. */
   static final Method<JobId, WorkerTraffic> FINISH =
-      Method.of("job.finish", Role.NODE, JobId.parser(), WorkerTraffic.parser());
+      defineMethod("job.finish", JobId.parser(), WorkerTraffic.parser());
 
   /** Responds with the request that started the worker, or fails with NOT_FOUND. */
   static final Method<JobId, StartJobRequest> DESCRIBE =
-      Method.of("job.describe", Role.NODE, JobId.parser(), StartJobRequest.parser());
+      defineMethod("job.describe", JobId.parser(), StartJobRequest.parser());
 
   private JobMethods() {}
+
+  /** The coordinator's calls to all workers stay off the thread that serves Raft and rows. */
+  private static <Q extends MessageLite, R extends MessageLite> Method<Q, R> defineMethod(
+      String name, Parser<Q> requestParser, Parser<R> responseParser) {
+    return Method.of(name, Role.NODE, requestParser, responseParser)
+        .withTrafficClass(TrafficClass.BULK);
+  }
 
   /** Returns the node of each worker, in order of worker index. */
   static List<Integer> listWorkerNodes(StartJobRequest request) {

@@ -99,7 +99,8 @@ final class WorkerMonitor {
     if (output.isDone()) {
       return output;
     }
-    var poll = PollRequest.newBuilder().setJobId(jobId.getId()).setHoldMillis(pollHoldTime.toMillis());
+    var poll =
+        PollRequest.newBuilder().setJobId(jobId.getId()).setHoldMillis(pollHoldTime.toMillis());
     CompletableFuture<WorkerStatus> response =
         unacknowledgedRequest == null
             ? callWorker(JobMethods.POLL, poll.build(), pollHoldTime)

@@ -1,6 +1,8 @@
 package dev.fdrepair.server.load;
 
 import dev.fdrepair.client.controller.ControllerClient;
+import dev.fdrepair.client.controller.ControllerMethods;
+import dev.fdrepair.client.controller.proto.OperationId;
 import dev.fdrepair.client.controller.proto.Outcome;
 import dev.fdrepair.client.load.LoadMethods;
 import dev.fdrepair.client.load.NodeCalls;
@@ -33,6 +35,13 @@ import java.util.concurrent.ConcurrentHashMap;
  */
 public final class LoadService {
   private static final Duration DECISION_POLL_INTERVAL = Duration.ofSeconds(2);
+
+  /** Lengthens the interval by node id, which bounds and staggers the polls of a large cluster. */
+  private static final Duration POLL_INTERVAL_PER_NODE_ID = Duration.ofMillis(100);
+
+  /** Short, because a call probes all of the controller's replicas for as long as it waits. */
+  private static final Duration DECISION_TIMEOUT = Duration.ofSeconds(1);
+
   private static final Comparator<AttemptId> ATTEMPT_ORDER =
       Comparator.comparingLong(AttemptId::getOperationId).thenComparingInt(AttemptId::getAttempt);
 
@@ -81,7 +90,10 @@ public final class LoadService {
   private CompletableFuture<OpenShardResponse> openShard(OpenShardRequest request) {
     AttemptId id = request.getPlan().getId();
     LocalShard shard = context.shards().getLocalShard(request.getShard());
-    return fetchIsDecided(id)
+    // A first attempt opens all shards at once, directly after the controller has begun the load.
+    CompletableFuture<Boolean> decision =
+        id.getAttempt() == 1 ? CompletableFuture.completedFuture(false) : fetchIsDecided(id);
+    return decision
         .thenCompose(isDecided -> {
           if (isDecided) {
             throw new FdRepairException(ErrorCode.ABORTED, "the controller has aborted the load");
@@ -125,7 +137,9 @@ public final class LoadService {
   }
 
   private void scheduleDecisionPoll(LoadAttempt attempt) {
-    context.getScheduler().schedule(DECISION_POLL_INTERVAL, () -> discardIfDecided(attempt));
+    Duration interval =
+        DECISION_POLL_INTERVAL.plus(POLL_INTERVAL_PER_NODE_ID.multipliedBy(context.nodeId()));
+    context.getScheduler().schedule(interval, () -> discardIfDecided(attempt));
   }
 
   private void discardIfDecided(LoadAttempt attempt) {
@@ -144,7 +158,10 @@ public final class LoadService {
   private CompletableFuture<Boolean> fetchIsDecided(AttemptId id) {
     return context
         .controller()
-        .getDecision(id.getOperationId())
+        .callLeader(
+            ControllerMethods.GET_DECISION,
+            OperationId.newBuilder().setId(id.getOperationId()).build(),
+            DECISION_TIMEOUT)
         .thenApply(decision -> decision.getOutcome() != Outcome.UNDECIDED);
   }
 }

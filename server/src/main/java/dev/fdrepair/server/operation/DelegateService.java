@@ -10,6 +10,7 @@ import dev.fdrepair.server.shard.proto.OperationCounts;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+
 /** Runs a step on a batch of shards for an operation's coordinator. It has no state. */
 public final class DelegateService {
   static final Method<StepRequest, OperationCounts> RUN_STEP =

@@ -17,10 +17,11 @@ import dev.fdrepair.server.shard.proto.RetainCommand;
 import dev.fdrepair.server.shard.proto.ShardCommand;
 import java.time.Duration;
 import java.util.List;
+
 /**
  * Runs one step of an operation on all shards in parallel, through one delegate per {@link
- * ShardBatch}. Each method blocks until every shard has acknowledged the step, and repeats retryable
- * failures until it is cancelled. Thread-safe.
+ * ShardBatch}. Each method blocks until every shard has acknowledged the step, and repeats
+ * retryable failures until it is cancelled. Thread-safe.
  */
 public final class Participants {
   private static final Duration COMMAND_TIMEOUT = Duration.ofSeconds(3);
@@ -70,7 +71,8 @@ public final class Participants {
    */
   PassStatistics finishAll(
       OperationRecord operation, Retention retention, Cancellation cancellation) {
-    var finish = FinishStep.newBuilder().setDecision(operation.getDecision()).setRetention(retention);
+    var finish =
+        FinishStep.newBuilder().setDecision(operation.getDecision()).setRetention(retention);
     OperationCounts counts = appendStep(createStep(operation).setFinish(finish), cancellation);
     return PassStatistics.newBuilder()
         .setRewritesSuperseded(counts.getSupersededRewrites())

@@ -14,10 +14,11 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+
 /**
- * The shards whose preferred leaders are about √n consecutive nodes. The coordinator sends a step to
- * one of those nodes, the delegate, so no node makes more than a few times √n calls per step. After
- * a failure the next node is the delegate. Thread-safe.
+ * The shards whose preferred leaders are about √n consecutive nodes. The coordinator sends a step
+ * to one of those nodes, the delegate, so no node makes more than a few times √n calls per step.
+ * After a failure the next node is the delegate. Thread-safe.
  */
 final class ShardBatch {
   /** Up to this many nodes, the coordinator is the only delegate. */

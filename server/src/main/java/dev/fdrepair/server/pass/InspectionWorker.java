@@ -25,8 +25,7 @@ public final class InspectionWorker {
     workers.registerFunction(
         CHECK_JOB,
         (job, input) ->
-            snapshots.readShards(
-                job, input, local -> checkTable(local, input.getSeed())));
+            snapshots.readShards(job, input, local -> checkTable(local, input.getSeed())));
   }
 
   private static ViolationReport checkTable(LocalSnapshots.WorkerInput input, long seed) {
@@ -34,7 +33,8 @@ public final class InspectionWorker {
   }
 
   private static ViolationReport inspectTable(
-      LocalSnapshots.WorkerInput input, Function<WorkerContext, ViolationReport.Builder> inspector) {
+      LocalSnapshots.WorkerInput input,
+      Function<WorkerContext, ViolationReport.Builder> inspector) {
     input.prepareFullExchange();
     WorkerContext context = input.context();
     long rowCount = context.exchange().sumLongs(LocalSnapshots.countRows(context))[0];

@@ -1,18 +1,12 @@
 package dev.fdrepair.server.shard;
 
 import com.google.protobuf.Empty;
-import dev.fdrepair.client.controller.proto.OperationDecision;
-import dev.fdrepair.client.controller.proto.Retention;
-import dev.fdrepair.client.controller.proto.TableSchema;
 import dev.fdrepair.client.routing.LeaderRouter;
 import dev.fdrepair.rpc.Method;
 import dev.fdrepair.rpc.Role;
 import dev.fdrepair.server.shard.proto.CommandRequest;
-import dev.fdrepair.server.shard.proto.FinishStep;
 import dev.fdrepair.server.shard.proto.OperationAttempt;
-import dev.fdrepair.server.shard.proto.OperationCommand;
 import dev.fdrepair.server.shard.proto.OperationCounts;
-import dev.fdrepair.server.shard.proto.RetainCommand;
 import dev.fdrepair.server.shard.proto.ShardCommand;
 import dev.fdrepair.server.shard.proto.StageUndoRequest;
 import java.time.Duration;

@@ -1,12 +1,14 @@
 package dev.fdrepair.testkit.scenario;
 
 import static org.assertj.core.api.Assertions.assertThat;
+
 import dev.fdrepair.client.admin.proto.Pass;
 import dev.fdrepair.client.admin.proto.PassOptions;
 import dev.fdrepair.testkit.sim.SimulatedNetwork;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+
 /** Jobs and operations while all nodes are alive, but some pairs cannot reach each other. */
 class BrokenLinkTest {
   private static final int GROUP_COUNT = 40;
@@ -36,7 +38,8 @@ class BrokenLinkTest {
   void linkThatBreaksInOneDirectionDuringAPassDoesNotRestartIt(boolean isCoordinatorLink) {
     try (var fixture = new ClusterFixture(1, 7)) {
       fixture.loadDirtyTable(GROUP_COUNT);
-      int sourceId = fixture.cluster.getStatus().getControllerLeader() + (isCoordinatorLink ? 0 : 1);
+      int sourceId =
+          fixture.cluster.getStatus().getControllerLeader() + (isCoordinatorLink ? 0 : 1);
       SimulatedNetwork.LinkFilter link =
           (source, target) -> source == sourceId && target == sourceId + 3;
       fixture.runOnNextRequest(

@@ -1,8 +1,5 @@
 package dev.fdrepair.testkit.scenario;
 
-import dev.fdrepair.server.controller.PassHistory;
-import dev.fdrepair.testkit.sim.SimulatedNetwork;
-import java.util.concurrent.atomic.AtomicInteger;
 import static dev.fdrepair.testkit.scenario.ClusterFixture.TABLE;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -19,6 +16,8 @@ import dev.fdrepair.client.table.Key;
 import dev.fdrepair.client.table.Table;
 import dev.fdrepair.core.Schema;
 import dev.fdrepair.server.controller.Controller;
+import dev.fdrepair.server.controller.PassHistory;
+import dev.fdrepair.testkit.sim.SimulatedNetwork;
 import dev.fdrepair.testkit.sim.SimulatedProcess;
 import dev.fdrepair.testkit.sim.SimulatedScheduler;
 import java.time.Duration;
@@ -26,6 +25,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
