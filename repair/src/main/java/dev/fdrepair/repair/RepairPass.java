@@ -60,7 +60,10 @@ public final class RepairPass {
     counter.screenSnapshot();
     context.phaseListener().accept("count");
     Violations violations = findViolations(RowSelection.DISSENTING_OR_DISPERSED);
-    List<String> earlyBreaches = ConflictLimit.mayBeExceeded(options, violations, counter.getTableRowCount()) ? ConflictLimit.checkConflicts(context, options, table, violations) : List.of();
+    List<String> earlyBreaches =
+        ConflictLimit.mayBeExceeded(options, violations, counter.getTableRowCount())
+            ? ConflictLimit.checkConflicts(context, options, table, violations)
+            : List.of();
     new ProtectedConflicts(table, counter, exchange).checkRepairExists();
     List<Condition> placeholders = List.of();
     if (options.policy() == RepairPolicy.GUARDED) {
@@ -70,7 +73,8 @@ public final class RepairPass {
               new InferenceContext(table, counter, exchange, context.scheduler()), violations);
     }
     context.phaseListener().accept("classes");
-    Violations remaining = violations.isTableConsistent() ? violations : repairClasses(violations.countGroups());
+    Violations remaining =
+        violations.isTableConsistent() ? violations : repairClasses(violations.countGroups());
     context.phaseListener().accept("recheck");
     recheckGroups(remaining.groupCountsByRule());
     List<List<Rewrite>> rewritesByBatch = table.getRewrites();
@@ -86,7 +90,9 @@ public final class RepairPass {
   /** Returns the count of all rules after the last rewrite. */
   private Violations repairClasses(long initialGroupCount) {
     return switch (options.policy()) {
-      case GUARDED -> new GuardedRepair(table, counter, exchange, context.memoryBudgetBytes()).repairTable(initialGroupCount);
+      case GUARDED ->
+          new GuardedRepair(table, counter, exchange, context.memoryBudgetBytes())
+              .repairTable(initialGroupCount);
       case MERGE -> {
         new MergeRepair(table, counter, exchange).repairTable();
         yield findViolations(RowSelection.DISSENTING);

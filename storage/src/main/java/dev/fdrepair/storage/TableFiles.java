@@ -10,6 +10,7 @@ import dev.fdrepair.core.env.Scheduler;
 import dev.fdrepair.storage.file.CorruptFileException;
 import dev.fdrepair.storage.file.FileKind;
 import dev.fdrepair.storage.file.FramedFile;
+import dev.fdrepair.storage.segment.RowHashLayout;
 import dev.fdrepair.storage.segment.SegmentLayout;
 import java.nio.file.Path;
 import java.util.HexFormat;
@@ -26,16 +27,39 @@ public final class TableFiles {
   private final Path directory;
   private final Schema schema;
   private final StorageLimits limits;
+  private final long rowHashSeed;
 
   public TableFiles(Environment environment, Path directory, Schema schema) {
     this(environment, directory, schema, StorageLimits.DEFAULT);
   }
 
   TableFiles(Environment environment, Path directory, Schema schema, StorageLimits limits) {
+    this(environment, directory, schema, limits, 0);
+  }
+
+  private TableFiles(
+      Environment environment,
+      Path directory,
+      Schema schema,
+      StorageLimits limits,
+      long rowHashSeed) {
     this.environment = environment;
     this.directory = directory;
     this.schema = schema;
     this.limits = limits;
+    this.rowHashSeed = rowHashSeed;
+  }
+
+  /**
+   * Returns a copy whose new segments hash their rows under {@code seed}. A pass can use the stored
+   * hashes of one seed only, so all shards of a table should have the same.
+   */
+  public TableFiles withRowHashSeed(long seed) {
+    return new TableFiles(environment, directory, schema, limits, seed);
+  }
+
+  public long getRowHashSeed() {
+    return rowHashSeed;
   }
 
   /** Reads a whole storage file and throws a {@code CorruptFileException} if it is damaged. */
@@ -57,7 +81,10 @@ public final class TableFiles {
 
   /** Returns the layout of table segments: the table's columns and the history column. */
   SegmentLayout getRowLayout() {
-    return new SegmentLayout(schema.getColumnCount() + 1, schema.keyColumns());
+    return new SegmentLayout(
+        schema.getColumnCount() + 1,
+        schema.keyColumns(),
+        RowHashLayout.ofTable(schema, rowHashSeed));
   }
 
   /** Returns a name that no file on any node has. */

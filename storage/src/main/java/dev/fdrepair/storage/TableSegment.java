@@ -2,6 +2,7 @@ package dev.fdrepair.storage;
 
 import dev.fdrepair.core.table.ColumnVector;
 import dev.fdrepair.core.table.RowBatch;
+import dev.fdrepair.core.table.RowHashes;
 import dev.fdrepair.storage.column.Compression;
 import dev.fdrepair.storage.file.FileKind;
 import dev.fdrepair.storage.file.FramedFile;
@@ -12,6 +13,7 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.function.IntConsumer;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A segment of table rows as one layer stack sees it. Immutable.
@@ -68,6 +70,11 @@ record TableSegment(
   @Override
   public ColumnVector getColumn(int column) {
     return segment.getColumn(column);
+  }
+
+  @Override
+  public @Nullable RowHashes getRowHashes() {
+    return segment.getRowHashes();
   }
 
   @Override

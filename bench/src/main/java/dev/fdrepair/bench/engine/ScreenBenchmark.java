@@ -47,13 +47,7 @@ final class ScreenBenchmark extends Comparison {
             fingerprintBits, usesRepresentatives, true, CountOptions.DEFAULT_MEMORY_BUDGET_BYTES);
     return (context, hashSeed) -> {
       var table = new WorkingTable(context.schema(), context.rules(), context.batches());
-      Worker worker =
-          Worker.create(
-              table,
-              context.exchange(),
-              context.scheduler(),
-              hashSeed,
-              options.memoryBudgetBytes());
+      Worker worker = Worker.create(table, context.exchange(), context.scheduler(), hashSeed);
       List<Integer> dependents = context.rules().rules().stream().map(Rule::dependent).toList();
       return LongList.of(
           new DistributedGroupCounter(worker, options, ResolverStrategy.GREEDY)

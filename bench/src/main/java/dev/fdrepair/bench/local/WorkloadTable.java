@@ -7,9 +7,11 @@ import dev.fdrepair.core.env.Scheduler;
 import dev.fdrepair.core.rules.RuleSet;
 import dev.fdrepair.core.table.ColumnVector;
 import dev.fdrepair.core.table.RowBatch;
+import dev.fdrepair.core.table.RowHashes;
 import dev.fdrepair.repair.WorkerContext;
 import dev.fdrepair.repair.local.InMemoryCluster;
 import dev.fdrepair.storage.column.Compression;
+import dev.fdrepair.storage.segment.RowHashLayout;
 import dev.fdrepair.storage.segment.Segment;
 import dev.fdrepair.storage.segment.SegmentBuilder;
 import dev.fdrepair.storage.segment.SegmentLayout;
@@ -23,10 +25,12 @@ import java.util.function.Function;
 import java.util.function.LongToIntFunction;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
 
 /** A workload's dirty rows as in-memory segments, hash-partitioned over workers. Immutable. */
 public final class WorkloadTable {
   private static final SegmentLimits SEGMENT_LIMITS = new SegmentLimits(1 << 19, 1L << 30);
+  private static final long ROW_HASH_SEED = 1;
   private static final long MEMORY_BUDGET_BYTES = 1L << 30;
 
   private final Workload workload;
@@ -49,6 +53,11 @@ public final class WorkloadTable {
     @Override
     public ColumnVector getColumn(int column) {
       return segment.getColumn(column);
+    }
+
+    @Override
+    public @Nullable RowHashes getRowHashes() {
+      return segment.getRowHashes();
     }
 
     @Override
@@ -109,7 +118,11 @@ public final class WorkloadTable {
     Schema schema = workload.getSchema();
     var builder =
         new SegmentBuilder(
-            new SegmentLayout(schema.getColumnCount(), schema.keyColumns()), SEGMENT_LIMITS);
+            new SegmentLayout(
+                schema.getColumnCount(),
+                schema.keyColumns(),
+                RowHashLayout.ofTable(schema, ROW_HASH_SEED)),
+            SEGMENT_LIMITS);
     List<RowBatch> batches = new ArrayList<>();
     var row = new RowBuffer();
     for (int id = 0; id < workersById.length; id++) {

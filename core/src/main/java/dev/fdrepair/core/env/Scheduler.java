@@ -1,20 +1,20 @@
 package dev.fdrepair.core.env;
 
-import java.util.function.Function;
-import java.util.List;
-import java.util.stream.IntStream;
-import java.util.concurrent.atomic.AtomicReferenceArray;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.fdrepair.core.ErrorCode;
 import dev.fdrepair.core.FdRepairException;
 import java.time.Duration;
 import java.util.Arrays;
+import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicReferenceArray;
+import java.util.function.Function;
 import java.util.function.IntConsumer;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -112,7 +112,8 @@ public interface Scheduler extends AutoCloseable {
   /** Returns the results of {@code function} in order, computed by {@link #runInParallel}. */
   default <T, R> List<R> mapInParallel(List<T> elements, Function<T, R> function) {
     var results = new AtomicReferenceArray<R>(elements.size());
-    runInParallel(elements.size(), index -> results.set(index, function.apply(elements.get(index))));
+    runInParallel(
+        elements.size(), index -> results.set(index, function.apply(elements.get(index))));
     return IntStream.range(0, elements.size()).mapToObj(results::get).toList();
   }
 

@@ -1,5 +1,7 @@
 package dev.fdrepair.core.table;
 
+import com.dynatrace.hash4j.hashing.Hasher64;
+import dev.fdrepair.core.Hashes;
 import dev.fdrepair.core.Value;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
@@ -30,11 +32,22 @@ public interface ColumnVector {
   /** Returns the dictionary entry of {@code code}. */
   @Nullable Value decodeValue(int code);
 
+  /** Returns a new decoder, which is faster than {@link #decodeValue} for many entries. */
+  ValueDecoder createDecoder();
+
   /**
    * For each i below {@code codeCount}, sets {@code hashes[i]} to the hash of the entry {@code
    * codes[i]} under {@code Hashes.createHasher(seed)}, or to 0 for {@link #NULL_CODE}.
    */
-  void hashCodes(long seed, int[] codes, int codeCount, long[] hashes);
+  default void hashCodes(long seed, int[] codes, int codeCount, long[] hashes) {
+    Hasher64 hasher = Hashes.createHasher(seed);
+    visitValues(
+        codes,
+        codeCount,
+        (index, bytes, offset, length) ->
+            hashes[index] =
+                codes[index] == NULL_CODE ? 0 : hasher.hashBytesToLong(bytes, offset, length));
+  }
 
   /** Sets {@code hashes[code]} for every code, as {@link #hashCodes} does. */
   default void hashDictionary(long seed, long[] hashes) {
@@ -49,10 +62,16 @@ public interface ColumnVector {
 
   /** Passes the entries of the first {@code codeCount} codes to {@code visitor}, in order. */
   default void visitValues(int[] codes, int codeCount, ValueVisitor visitor) {
-    for (int i = 0; i < codeCount; i++) {
-      Value value = decodeValue(codes[i]);
-      byte[] bytes = value == null ? new byte[0] : value.getBytes();
-      visitor.visitValue(i, bytes, 0, bytes.length);
+    ValueDecoder decoder = createDecoder();
+    int start = 0;
+    while (start < codeCount) {
+      int entryCount = decoder.decodeChunk(codes, start, codeCount);
+      byte[] bytes = decoder.getBytes();
+      int[] offsets = decoder.getOffsets();
+      for (int i = 0; i < entryCount; i++) {
+        visitor.visitValue(start + i, bytes, offsets[i], offsets[i + 1] - offsets[i]);
+      }
+      start += entryCount;
     }
   }
 

@@ -1,6 +1,7 @@
 package dev.fdrepair.core.table;
 
 import java.util.BitSet;
+import org.jspecify.annotations.Nullable;
 
 /**
  * An immutable, dictionary-coded run of rows that any thread may read. A snapshot is a list of
@@ -14,6 +15,11 @@ public interface RowBatch {
   BitSet getDeletedRows();
 
   ColumnVector getColumn(int column);
+
+  /** Returns the hashes that were stored with the rows, or null if there are none. */
+  default @Nullable RowHashes getRowHashes() {
+    return null;
+  }
 
   /**
    * Returns when a client's row write set this cell, in milliseconds since the epoch, or 0 if a

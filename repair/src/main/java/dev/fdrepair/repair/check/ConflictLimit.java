@@ -1,7 +1,6 @@
 package dev.fdrepair.repair.check;
 
 import com.google.common.collect.Lists;
-import java.util.Arrays;
 import com.google.common.primitives.Longs;
 import dev.fdrepair.core.ErrorCode;
 import dev.fdrepair.core.FdRepairException;
@@ -16,6 +15,7 @@ import dev.fdrepair.repair.count.ValueTally;
 import dev.fdrepair.repair.count.Violations;
 import dev.fdrepair.repair.table.WorkingTable;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
@@ -40,9 +40,9 @@ public final class ConflictLimit {
   private static final int MIN_CONFLICT_COUNT = 10_000;
 
   private static final int MIN_RULE_COLUMN_COUNT = 2;
-private static final int GROUPS_PER_TASK = 1024;
+  private static final int GROUPS_PER_TASK = 1024;
 
-private ConflictLimit() {}
+  private ConflictLimit() {}
 
   /**
    * Throws ABORTED on every worker if a rule is reported, unless the pass is a dry run whose
@@ -71,18 +71,27 @@ private ConflictLimit() {}
   }
 
   /** Whether so many rows are selected that {@link #checkConflicts} may report a rule. */
-  public static boolean mayBeExceeded(RepairOptions options, Violations violations, long tableRowCount) {
-    return isExceeded(new RewriteLimit(options.maxRewriteShare()), violations.selectedRowCount(), MIN_RULE_COLUMN_COUNT, tableRowCount);
+  public static boolean mayBeExceeded(
+      RepairOptions options, Violations violations, long tableRowCount) {
+    return isExceeded(
+        new RewriteLimit(options.maxRewriteShare()),
+        violations.selectedRowCount(),
+        MIN_RULE_COLUMN_COUNT,
+        tableRowCount);
   }
 
-  private static boolean isExceeded(RewriteLimit limit, long conflictCount, int columnCount, long rowCount) {
-    return conflictCount >= MIN_CONFLICT_COUNT && limit.isExceeded(conflictCount / columnCount, rowCount);
+  private static boolean isExceeded(
+      RewriteLimit limit, long conflictCount, int columnCount, long rowCount) {
+    return conflictCount >= MIN_CONFLICT_COUNT
+        && limit.isExceeded(conflictCount / columnCount, rowCount);
   }
 
-  private static long[] countConflictingRows(WorkerContext context, WorkingTable table, Violations violations) {
+  private static long[] countConflictingRows(
+      WorkerContext context, WorkingTable table, Violations violations) {
     long[] rowCounts = new long[table.getRuleSet().rules().size()];
     List<List<GroupRows>> slices = Lists.partition(violations.localGroups(), GROUPS_PER_TASK);
-    for (long[] counts : context.scheduler().mapInParallel(slices, slice -> countSlice(table, slice))) {
+    for (long[] counts :
+        context.scheduler().mapInParallel(slices, slice -> countSlice(table, slice))) {
       Arrays.setAll(rowCounts, rule -> rowCounts[rule] + counts[rule]);
     }
     return rowCounts;

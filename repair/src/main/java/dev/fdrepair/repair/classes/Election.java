@@ -1,17 +1,15 @@
 package dev.fdrepair.repair.classes;
 
-import dev.fdrepair.repair.collective.Chunks;
 import dev.fdrepair.core.Value;
 import dev.fdrepair.core.exchange.Exchange;
 import dev.fdrepair.core.rules.RuleGraph;
+import dev.fdrepair.repair.collective.Chunks;
 import dev.fdrepair.repair.count.GroupCounter;
 import dev.fdrepair.repair.count.GroupKey;
 import dev.fdrepair.repair.count.GroupSummary;
 import dev.fdrepair.repair.count.Grouping;
 import dev.fdrepair.repair.count.Violations;
 import dev.fdrepair.repair.table.WorkingTable;
-import java.util.Arrays;
-import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -55,7 +53,7 @@ final class Election {
     this.counter = counter;
     this.exchange = exchange;
     chunkRowCount = Math.ceilDiv(memoryBudgetBytes, BYTES_PER_ACTIVE_ROW);
-countsFrequencies = counter.getTableRowCount() <= MAX_ROW_COUNT_FOR_FREQUENCIES;
+    countsFrequencies = counter.getTableRowCount() <= MAX_ROW_COUNT_FOR_FREQUENCIES;
   }
 
   /**
@@ -66,7 +64,8 @@ countsFrequencies = counter.getTableRowCount() <= MAX_ROW_COUNT_FOR_FREQUENCIES;
       Violations violations,
       ActiveRowLoader.DetachFilter detachFilter,
       Consumer<ActiveRow> rowConsumer) {
-    int selectedRowCount = violations.localGroups().stream().mapToInt(group -> group.rows().length).sum();
+    int selectedRowCount =
+        violations.localGroups().stream().mapToInt(group -> group.rows().length).sum();
     int chunkCount = Chunks.countChunks(exchange, violations, selectedRowCount, chunkRowCount);
     IntFunction<Chunk> chunkLoader =
         index -> loadChunk(violations, detachFilter, row -> row % chunkCount == index);

@@ -44,21 +44,22 @@ public final class GuardedRepair {
    * @return the count of all rules after the last rewrite
    */
   public Violations repairTable(long initialGroupCount) {
-    Violations violations = runVotingIterations(new VotingBudget(dependents.size(), initialGroupCount));
+    Violations violations =
+        runVotingIterations(new VotingBudget(dependents.size(), initialGroupCount));
     while (!violations.isTableConsistent()) {
       if (!mergeRigidClasses(violations)) {
         election.collectVotes(violations, (_, _) -> true, resolver::detachRow);
         resolver.applyWrites();
       }
       violations = findViolations();
-}
-return violations;
-}
+    }
+    return violations;
+  }
 
   /** Returns the violations that are left. */
   private Violations runVotingIterations(VotingBudget budget) {
     Violations violations = findViolations();
-    
+
     while (!violations.isTableConsistent()
         && budget.tryStartIteration(violations.groupCountsByRule())) {
       election.collectVotes(violations, resolver::mayDetach, resolver::resolveRow);

@@ -14,7 +14,8 @@ final class VotingBudget {
   private static final int MAX_STALLED_ITERATIONS = 4;
 
   /**
-   * After {@link #MIN_ITERATIONS}, voting also ends once the snapshot had this many violating groups for each one that is left. In billions of rows, the few slowest rows would otherwise
+   * After {@link #MIN_ITERATIONS}, voting also ends once the snapshot had this many violating
+   * groups for each one that is left. In billions of rows, the few slowest rows would otherwise
    * cost more rounds than all the others.
    */
   private static final int INITIAL_GROUPS_PER_REMAINING_GROUP = 10_000;
@@ -39,7 +40,8 @@ final class VotingBudget {
     stalledIterationCount = stalled ? stalledIterationCount + 1 : 0;
     previousGroupCounts = groupCountsByRule;
     boolean fewGroupsRemain =
-        Arrays.stream(groupCountsByRule).sum() * INITIAL_GROUPS_PER_REMAINING_GROUP <= initialGroupCount;
+        Arrays.stream(groupCountsByRule).sum() * INITIAL_GROUPS_PER_REMAINING_GROUP
+            <= initialGroupCount;
     return iterationCount++ < (fewGroupsRemain ? MIN_ITERATIONS : maxIterations)
         && stalledIterationCount < MAX_STALLED_ITERATIONS;
   }

@@ -1,17 +1,18 @@
 package dev.fdrepair.repair.collective;
 
-import java.util.List;
+import com.google.common.primitives.Bytes;
 import dev.fdrepair.core.exchange.Exchange;
-import java.util.function.BinaryOperator;
 import dev.fdrepair.repair.wire.MessageReader;
-import java.util.function.Supplier;
 import dev.fdrepair.repair.wire.MessageWriter;
 import java.util.ArrayList;
-import com.google.common.primitives.Bytes;
+import java.util.List;
+import java.util.function.BinaryOperator;
+import java.util.function.Supplier;
 
 /**
  * Several independent reductions that share one round. All workers add the same reductions in the
- * same order and then call {@link #reduceAll}, after which the returned suppliers have their results.
+ * same order and then call {@link #reduceAll}, after which the returned suppliers have their
+ * results.
  *
  * <p>A message holds one byte string for each reduction.
  */

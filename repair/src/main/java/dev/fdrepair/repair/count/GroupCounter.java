@@ -21,8 +21,7 @@ public interface GroupCounter {
   /** Creates the only counter of {@code table}. Does not communicate. */
   static GroupCounter create(
       WorkingTable table, Exchange exchange, Scheduler scheduler, CountOptions options) {
-    var worker =
-        Worker.create(table, exchange, scheduler, options.seed(), options.memoryBudgetBytes());
+    var worker = Worker.create(table, exchange, scheduler, options.seed());
     return new DistributedGroupCounter(
         worker, options.getScreenOptions(), options.resolverStrategy());
   }
@@ -60,6 +59,4 @@ public interface GroupCounter {
    * other grouping costs a scan of its key columns on every worker, and its keys are broadcast.
    */
   List<GroupSummary> lookUpGroups(List<GroupKey> keys);
-
-  
 }

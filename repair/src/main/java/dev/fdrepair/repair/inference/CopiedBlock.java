@@ -1,19 +1,20 @@
 package dev.fdrepair.repair.inference;
 
+import com.google.common.collect.Iterables;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
-import java.util.BitSet;
-import com.google.common.collect.Iterables;
+
 /**
  * The fast path for a row with a block of another row's cells, such as a stale address. Such a row
  * conflicts with many groups, so its search would be the most expensive one.
  *
  * <p>A conflict is <em>downstream</em> if a key cell of its group has a conflict too, and otherwise
  * it is a <em>root</em>. A block is suspected if the row is alone in the root conflicts of several
- * groups and also has a downstream conflict. Only one hypothesis is then followed, without costs: the
- * row takes the root groups' values, and those of every group that it thereby joins. One thread uses
- * an instance at a time.
+ * groups and also has a downstream conflict. Only one hypothesis is then followed, without costs:
+ * the row takes the root groups' values, and those of every group that it thereby joins. One thread
+ * uses an instance at a time.
  */
 final class CopiedBlock {
   private static final int MIN_ROOT_GROUP_COUNT = 2;
@@ -22,10 +23,10 @@ final class CopiedBlock {
   private final RuleIndex rules;
   private final HypothesisBuilder builder;
   private final Hypothesis hypothesis;
-private final List<Conflict> rootConflicts = new ArrayList<>();
+  private final List<Conflict> rootConflicts = new ArrayList<>();
 
-/** The columns that have only downstream conflicts. */
-private final BitSet downstreamColumns = new BitSet();
+  /** The columns that have only downstream conflicts. */
+  private final BitSet downstreamColumns = new BitSet();
 
   CopiedBlock(RowEvidence evidence) {
     this.evidence = evidence;
@@ -34,9 +35,15 @@ private final BitSet downstreamColumns = new BitSet();
     hypothesis = new Hypothesis(evidence);
     for (Conflict conflict : evidence.getConflicts()) {
       if (isDownstream(evidence, conflict)) {
- downstreamColumns.set(conflict.column());
- } else { rootConflicts.add(conflict); } }
- for (Conflict conflict : rootConflicts) { downstreamColumns.clear(conflict.column()); builder.adoptValue(hypothesis, conflict); }
+        downstreamColumns.set(conflict.column());
+      } else {
+        rootConflicts.add(conflict);
+      }
+    }
+    for (Conflict conflict : rootConflicts) {
+      downstreamColumns.clear(conflict.column());
+      builder.adoptValue(hypothesis, conflict);
+    }
   }
 
   static boolean isSuspected(RowEvidence evidence) {
@@ -49,7 +56,8 @@ private final BitSet downstreamColumns = new BitSet();
         rootGroupCount++;
       }
     }
-    return rootGroupCount >= MIN_ROOT_GROUP_COUNT && rootGroupCount < evidence.getConflictsByGroup().size();
+    return rootGroupCount >= MIN_ROOT_GROUP_COUNT
+        && rootGroupCount < evidence.getConflictsByGroup().size();
   }
 
   RowEvidence getEvidence() {
@@ -76,7 +84,8 @@ private final BitSet downstreamColumns = new BitSet();
         return true;
       }
     }
-    return Iterables.any(hypothesis.getEdits(), edit -> downstreamColumns.get(edit.column())) || Iterables.any(listJoinedGroups(), this::hasConflict);
+    return Iterables.any(hypothesis.getEdits(), edit -> downstreamColumns.get(edit.column()))
+        || Iterables.any(listJoinedGroups(), this::hasConflict);
   }
 
   /**
@@ -92,7 +101,8 @@ private final BitSet downstreamColumns = new BitSet();
       boolean mayChangeCell = false;
       for (int column : rules.getDependents(group.getDeterminant().index())) {
         if (group.isKnown()) {
-          confirmedColumns.set(column, confirmedColumns.get(column) || group.getSummary().rowCount() > 0);
+          confirmedColumns.set(
+              column, confirmedColumns.get(column) || group.getSummary().rowCount() > 0);
         } else if (hypothesis.findEdit(column) == null && !confirmedColumns.get(column)) {
           unsettledColumns.set(column);
           mayChangeCell = true;

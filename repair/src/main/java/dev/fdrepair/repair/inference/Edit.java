@@ -1,7 +1,7 @@
 package dev.fdrepair.repair.inference;
 
-import dev.fdrepair.repair.table.ClassIds;
 import dev.fdrepair.core.Value;
+import dev.fdrepair.repair.table.ClassIds;
 import dev.fdrepair.repair.table.RewriteCause;
 import org.jspecify.annotations.Nullable;
 
@@ -23,10 +23,12 @@ record Edit(int column, @Nullable Value value, Conflict conflict) {
 
   RewriteCause createCause(RowEvidence evidence) {
     if (changesKey()) {
-      return createRowCause(evidence, value, value == null ? Decision.KEY_UNKNOWN : Decision.KEY_RECOVERED);
+      return createRowCause(
+          evidence, value, value == null ? Decision.KEY_UNKNOWN : Decision.KEY_RECOVERED);
     }
     Group group = conflict.group();
-    Decision decision = group.isDissenting(column, value) ? Decision.MOST_PROBABLE : Decision.MOST_VOTES;
+    Decision decision =
+        group.isDissenting(column, value) ? Decision.MOST_PROBABLE : Decision.MOST_VOTES;
     return group.createCause(column, value, decision);
   }
 
@@ -35,6 +37,9 @@ record Edit(int column, @Nullable Value value, Conflict conflict) {
     RewriteCause cause = conflict.group().createCause(conflict.column(), newValue, decision);
     long primaryKeyHash = evidence.getModel().table().hashPrimaryKey(evidence.getRow());
     return new RewriteCause(
-        ClassIds.forRow(primaryKeyHash, column, newValue), cause.ruleIndex(), cause.reason(), cause.explanation());
+        ClassIds.forRow(primaryKeyHash, column, newValue),
+        cause.ruleIndex(),
+        cause.reason(),
+        cause.explanation());
   }
 }

@@ -1,6 +1,5 @@
 package dev.fdrepair.repair.inference;
 
-import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import dev.fdrepair.core.Value;
 import dev.fdrepair.core.rules.Rule;
 import dev.fdrepair.core.table.Explanation;
@@ -14,6 +13,7 @@ import dev.fdrepair.repair.inference.statistics.PlaceholderDetector;
 import dev.fdrepair.repair.table.ClassIds;
 import dev.fdrepair.repair.table.RewriteCause;
 import it.unimi.dsi.fastutil.ints.Int2ObjectArrayMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -32,7 +32,6 @@ final class Group {
   private final Int2ObjectMap<ColumnSummary> decodedColumns = new Int2ObjectArrayMap<>();
 
   private @Nullable Boolean isPlaceholder;
-  
 
   Group(Determinant determinant, GroupKey key) {
     this(determinant, key, null);
@@ -68,13 +67,14 @@ final class Group {
 
   void setSummary(GroupSummary summary) {
     this.summary = summary;
-    
   }
 
   /** Whether the key identifies nothing. */
   boolean isPlaceholder() {
-    if (isPlaceholder == null) {isPlaceholder = PlaceholderDetector.isPlaceholder(key, getSummary());}
-return isPlaceholder;
+    if (isPlaceholder == null) {
+      isPlaceholder = PlaceholderDetector.isPlaceholder(key, getSummary());
+    }
+    return isPlaceholder;
   }
 
   GroupSummary getSummary() {
@@ -105,7 +105,8 @@ return isPlaceholder;
   }
 
   boolean isDissenting(int column, @Nullable Value value) {
-    return getSummary().isViolated(column) && !getColumn(column).isUndisputed(value, getSummary().weight());
+    return getSummary().isViolated(column)
+        && !getColumn(column).isUndisputed(value, getSummary().weight());
   }
 
   /** Whether evidence may overturn the majority: in a small group that no directive decides. */

@@ -54,7 +54,7 @@ final class HypothesisBuilder {
   }
 
   /** Extends {@code hypothesis} until its editable cells agree with all of its known groups. */
-void adoptAllGroups(Hypothesis hypothesis) {
+  void adoptAllGroups(Hypothesis hypothesis) {
     int previousCount;
     do {
       previousCount = hypothesis.getEdits().size();

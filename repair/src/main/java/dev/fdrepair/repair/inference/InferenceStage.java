@@ -1,34 +1,27 @@
 package dev.fdrepair.repair.inference;
 
-import java.util.BitSet;
-import java.util.Optional;
-import java.util.LinkedHashSet;
-import dev.fdrepair.repair.collective.ReductionBatch;
-import java.util.Collection;
-import java.util.function.Supplier;
-import com.google.common.collect.Iterables;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.fdrepair.core.exchange.Exchange;
 import dev.fdrepair.core.rules.Condition;
 import dev.fdrepair.core.rules.Rule;
 import dev.fdrepair.core.rules.RuleGraph;
+import dev.fdrepair.repair.collective.ReductionBatch;
 import dev.fdrepair.repair.count.GroupKey;
-import dev.fdrepair.repair.count.GroupRows;
 import dev.fdrepair.repair.count.RowSelection;
 import dev.fdrepair.repair.count.Violations;
 import dev.fdrepair.repair.inference.statistics.BlockFrequency;
 import dev.fdrepair.repair.inference.statistics.Dissent;
 import dev.fdrepair.repair.inference.statistics.ErrorModel;
-import dev.fdrepair.repair.inference.statistics.RowSample;
-import dev.fdrepair.repair.inference.statistics.RuleReliability;
 import dev.fdrepair.repair.inference.statistics.SourceReliability;
-import dev.fdrepair.repair.inference.statistics.ValueSample;
 import dev.fdrepair.repair.table.WorkingTable;
-import java.util.LinkedHashMap;
+import java.util.BitSet;
+import java.util.Collection;
+import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 
 /** Runs the inference stage on one worker. The pass task owns it. */
 public final class InferenceStage {
@@ -52,7 +45,8 @@ public final class InferenceStage {
   /**
    * Rewrites the cells that are probably wrong. Collective.
    *
-   * @param violations the rows that {@link RowSelection#DISSENTING_OR_DISPERSED} selects under all rules
+   * @param violations the rows that {@link RowSelection#DISSENTING_OR_DISPERSED} selects under all
+   *     rules
    * @return the placeholders that were set to NULL, equal on all workers
    */
   public static List<Condition> repairRows(InferenceContext context, Violations violations) {
@@ -74,7 +68,8 @@ public final class InferenceStage {
     }
 
     Set<GroupKey> contestedGroups =
-        new SweepRunner(context, model, Sweep.CONFIDENT).examineRows(violations, placeholders.findRows());
+        new SweepRunner(context, model, Sweep.CONFIDENT)
+            .examineRows(violations, placeholders.findRows());
     // The placeholders follow the first sweep, so that one recount serves both.
     placeholders.clearKeys();
     if (findViolations(columns, contestedGroups)) {
@@ -86,10 +81,12 @@ public final class InferenceStage {
     return List.copyOf(model.placeholders());
   }
 
-  private InferenceModel estimateModel(TableSurvey survey, Dissent dissent, Placeholders placeholders) {
+  private InferenceModel estimateModel(
+      TableSurvey survey, Dissent dissent, Placeholders placeholders) {
     var batch = new ReductionBatch();
     Supplier<ErrorModel> errors = ErrorModel.estimateModel(dissent, survey.values(), batch);
-    Supplier<BlockFrequency> blocks = BlockFrequency.countBlocks(table.getRuleSet(), dissent, batch);
+    Supplier<BlockFrequency> blocks =
+        BlockFrequency.countBlocks(table.getRuleSet(), dissent, batch);
     Supplier<Optional<SourceReliability>> sources =
         SourceReliability.findSources(table, dissent.listRows(), survey.values(), batch);
     Supplier<List<Condition>> placeholderKeys = placeholders.listKeys(batch);
@@ -139,7 +136,8 @@ public final class InferenceStage {
    */
   @CanIgnoreReturnValue
   private boolean findViolations(List<Integer> columns, Collection<GroupKey> contestedGroups) {
-    violations = context.counter().findViolations(columns, RowSelection.DISSENTING, contestedGroups);
+    violations =
+        context.counter().findViolations(columns, RowSelection.DISSENTING, contestedGroups);
     return !violations.isTableConsistent();
   }
 }

@@ -1,21 +1,22 @@
 package dev.fdrepair.repair.inference;
 
-import java.util.BitSet;
-import dev.fdrepair.repair.table.RewriteCause;
-import dev.fdrepair.repair.collective.Reduction;
-import dev.fdrepair.repair.count.ColumnSummary;
-import dev.fdrepair.repair.collective.ReductionBatch;
 import com.google.common.collect.Lists;
-import java.util.Comparator;
-import dev.fdrepair.repair.collective.RecordCodec;
-import dev.fdrepair.repair.table.WorkingTable;
 import dev.fdrepair.core.rules.Condition;
-import java.util.stream.Stream;
+import dev.fdrepair.repair.collective.RecordCodec;
+import dev.fdrepair.repair.collective.Reduction;
+import dev.fdrepair.repair.collective.ReductionBatch;
+import dev.fdrepair.repair.count.ColumnSummary;
+import dev.fdrepair.repair.count.GroupRows;
+import dev.fdrepair.repair.table.RewriteCause;
+import dev.fdrepair.repair.table.WorkingTable;
+import java.util.Arrays;
+import java.util.BitSet;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.function.Supplier;
-import java.util.Arrays;
-import dev.fdrepair.repair.count.GroupRows;
+import java.util.stream.Stream;
+
 /** The keys that identify nothing. Setting them to NULL keeps the dependents of their rows. */
 final class Placeholders {
   /** Bounds the list that all workers share, but not the rewrites. */
@@ -37,7 +38,8 @@ final class Placeholders {
   /** Takes the suspected {@code groups}, each with all of its rows on this worker. */
   Placeholders(WorkingTable table, List<GroupRows> groups) {
     this.table = table;
-    this.groups = groups.stream().filter(group -> table.isRewritable(getKey(group).column())).toList();
+    this.groups =
+        groups.stream().filter(group -> table.isRewritable(getKey(group).column())).toList();
   }
 
   /** Returns the first {@link #MAX_LISTED_COUNT} placeholders of all workers. */

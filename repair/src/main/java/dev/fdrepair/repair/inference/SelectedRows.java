@@ -1,11 +1,12 @@
 package dev.fdrepair.repair.inference;
 
-import java.util.List;
-import it.unimi.dsi.fastutil.longs.LongArrayList;
-import java.util.BitSet;
-import java.util.Arrays;
-import it.unimi.dsi.fastutil.ints.IntArrayList;
 import dev.fdrepair.repair.count.GroupRows;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.List;
+
 /**
  * The rows that a sweep examines, ascending, each with the violating groups for which it was
  * selected. A row has no object of its own. Immutable.

@@ -41,8 +41,8 @@ enum Sweep {
   }
 
   /**
-   * Whether the row is left to the next sweep before its lookups: one group contradicts it in so many
-   * cells that it needs a reverse lookup.
+   * Whether the row is left to the next sweep before its lookups: one group contradicts it in so
+   * many cells that it needs a reverse lookup.
    */
   boolean defersRow(RowSearch search) {
     RowEvidence evidence = search.getEvidence();
@@ -95,7 +95,9 @@ enum Sweep {
 
   /** Whether the row should first see the other rows' rewrites or further lookups. */
   private static boolean isPremature(RowSearch search, Evaluation best) {
-    return best.hypothesis().detachesRow() || !search.listReverseLookups().isEmpty() || !search.listMissingGroups().isEmpty();
+    return best.hypothesis().detachesRow()
+        || !search.listReverseLookups().isEmpty()
+        || !search.listMissingGroups().isEmpty();
   }
 
   /** An error is more probable in a row from an unreliable source than in the competing rows. */
@@ -110,9 +112,7 @@ enum Sweep {
   private static boolean isDissenting(RowEvidence evidence) {
     return evidence.getConflicts().stream()
         .anyMatch(conflict ->
-            conflict
-                .group()
-                .isDissenting(conflict.column(), evidence.getValue(conflict.column())));
+            conflict.group().isDissenting(conflict.column(), evidence.getValue(conflict.column())));
   }
 
   private static boolean isOutvoted(RowEvidence evidence) {

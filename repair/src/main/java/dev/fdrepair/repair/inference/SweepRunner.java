@@ -1,17 +1,13 @@
 package dev.fdrepair.repair.inference;
 
-import dev.fdrepair.repair.collective.Chunks;
-import dev.fdrepair.repair.count.Violations;
-import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import com.google.common.collect.Lists;
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import dev.fdrepair.repair.collective.Chunks;
 import dev.fdrepair.repair.count.GroupKey;
-import dev.fdrepair.repair.count.GroupRows;
 import dev.fdrepair.repair.count.GroupSummary;
-import it.unimi.dsi.fastutil.longs.LongArrayList;
+import dev.fdrepair.repair.count.Violations;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.BitSet;
-import java.util.Comparator;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
@@ -47,10 +43,13 @@ final class SweepRunner {
     var rows = new SelectedRows(violations.localGroups(), model.rules(), excludedRows);
     List<SweepTask> tasks = new ArrayList<>();
     for (int start = 0; start < rows.getRowCount(); start += ROWS_PER_TASK) {
-      tasks.add(new SweepTask(model, sweep, rows, start, Math.min(start + ROWS_PER_TASK, rows.getRowCount())));
+      tasks.add(
+          new SweepTask(
+              model, sweep, rows, start, Math.min(start + ROWS_PER_TASK, rows.getRowCount())));
     }
     List<List<SweepTask>> chunks = Lists.partition(tasks, MAX_ROWS_PER_CHUNK / ROWS_PER_TASK);
-    int chunkCount = Chunks.countChunks(context.exchange(), violations, rows.getRowCount(), MAX_ROWS_PER_CHUNK);
+    int chunkCount =
+        Chunks.countChunks(context.exchange(), violations, rows.getRowCount(), MAX_ROWS_PER_CHUNK);
     for (int index = 0; index < chunkCount; index++) {
       runTasks(index < chunks.size() ? chunks.get(index) : List.of());
     }
@@ -76,7 +75,6 @@ final class SweepRunner {
     context
         .scheduler()
         .runInParallel(tasks.size(), index -> tasks.get(index).advanceRows(batchIndex));
-    
   }
 
   private List<Group> applyBudget(List<Group> requests) {
@@ -85,7 +83,8 @@ final class SweepRunner {
         .filter(Group::isReverseLookup)
         .forEach(lookup -> counts[lookup.getDeterminant().index()]++);
     var budget =
-        new ReverseLookupBudget(context.exchange().sumLongs(counts), context.counter().getTableRowCount());
+        new ReverseLookupBudget(
+            context.exchange().sumLongs(counts), context.counter().getTableRowCount());
     return requests.stream()
         .filter(group -> !group.isReverseLookup() || budget.allowsLookup(group))
         .toList();
@@ -98,6 +97,4 @@ final class SweepRunner {
       groups.get(index).setSummary(summaries.get(index));
     }
   }
-
-  
 }

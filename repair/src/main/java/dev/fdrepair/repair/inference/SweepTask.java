@@ -1,18 +1,23 @@
 package dev.fdrepair.repair.inference;
 
-import org.jspecify.annotations.Nullable;
+import com.google.common.collect.Iterables;
+import dev.fdrepair.core.Value;
+import dev.fdrepair.core.rules.Condition;
+import dev.fdrepair.repair.count.GroupKey;
+import dev.fdrepair.repair.count.GroupRows;
 import dev.fdrepair.repair.table.RewriteCause;
 import java.util.ArrayList;
-import dev.fdrepair.repair.count.GroupKey;
-import dev.fdrepair.core.rules.Condition;
-import com.google.common.collect.Iterables;
 import java.util.List;
-import dev.fdrepair.core.Value;
-import dev.fdrepair.repair.count.GroupRows;
+import org.jspecify.annotations.Nullable;
+
 /** Some rows of a sweep, which one thread advances from one lookup batch to the next. */
 final class SweepTask {
   private record PendingRewrite(
-      int row, int column, @Nullable Value oldValue, @Nullable Value newValue, RewriteCause cause) {}
+      int row,
+      int column,
+      @Nullable Value oldValue,
+      @Nullable Value newValue,
+      RewriteCause cause) {}
 
   private final InferenceModel model;
   private final Sweep sweep;
@@ -61,7 +66,14 @@ final class SweepTask {
   /** Changes the table, so only the pass task calls it, after every row has decided. */
   void applyRewrites() {
     for (PendingRewrite rewrite : rewrites) {
-      model.table().replaceValue(rewrite.row(), rewrite.column(), rewrite.oldValue(), rewrite.newValue(), rewrite.cause());
+      model
+          .table()
+          .replaceValue(
+              rewrite.row(),
+              rewrite.column(),
+              rewrite.oldValue(),
+              rewrite.newValue(),
+              rewrite.cause());
     }
   }
 
@@ -84,7 +96,9 @@ final class SweepTask {
     }
   }
 
-  /** Returns whether {@code block} has ended. A refuted block becomes a search if a batch is left. */
+  /**
+   * Returns whether {@code block} has ended. A refuted block becomes a search if a batch is left.
+   */
   private boolean advanceBlock(CopiedBlock block, int batchIndex) {
     boolean mayRequest = batchIndex < sweep.getLookupBatchCount();
     block.adoptKnownGroups();
@@ -133,9 +147,16 @@ final class SweepTask {
       int column = edit.column();
       Value oldValue = evidence.getValue(column);
       if (writesPlaceholder(edit)) {
-        rewrites.add(new PendingRewrite(row, column, oldValue, null, edit.createRowCause(evidence, null, Decision.PLACEHOLDER)));
+        rewrites.add(
+            new PendingRewrite(
+                row,
+                column,
+                oldValue,
+                null,
+                edit.createRowCause(evidence, null, Decision.PLACEHOLDER)));
       } else {
-        rewrites.add(new PendingRewrite(row, column, oldValue, edit.value(), edit.createCause(evidence)));
+        rewrites.add(
+            new PendingRewrite(row, column, oldValue, edit.value(), edit.createCause(evidence)));
       }
     }
   }

@@ -1,15 +1,16 @@
 package dev.fdrepair.repair.inference;
 
-import java.util.List;
-import dev.fdrepair.repair.inference.statistics.Dissent;
-import dev.fdrepair.repair.table.WorkingTable;
-import java.util.function.Supplier;
 import dev.fdrepair.core.env.Scheduler;
+import dev.fdrepair.repair.collective.ReductionBatch;
 import dev.fdrepair.repair.count.Violations;
+import dev.fdrepair.repair.inference.statistics.Dissent;
+import dev.fdrepair.repair.inference.statistics.RowSample;
 import dev.fdrepair.repair.inference.statistics.RuleReliability;
 import dev.fdrepair.repair.inference.statistics.ValueSample;
-import dev.fdrepair.repair.inference.statistics.RowSample;
-import dev.fdrepair.repair.collective.ReductionBatch;
+import dev.fdrepair.repair.table.WorkingTable;
+import java.util.List;
+import java.util.function.Supplier;
+
 /**
  * The results of the stage's first reduction, from which the error statistics are estimated.
  *
@@ -28,6 +29,7 @@ record TableSurvey(Dissent dissent, RuleReliability reliability, ValueSample val
     int[] valueRows = ValueSample.selectRows(rows, violations.countGroups());
     List<Supplier<byte[]>> values = ValueSample.shareValues(table, dissent, valueRows, batch);
     batch.reduceAll(context.exchange());
-    return new TableSurvey(dissent, reliability.get(), ValueSample.buildModels(rows, values, scheduler));
+    return new TableSurvey(
+        dissent, reliability.get(), ValueSample.buildModels(rows, values, scheduler));
   }
 }

@@ -1,10 +1,10 @@
 package dev.fdrepair.repair.local;
 
-import com.dynatrace.hash4j.hashing.Hasher64;
-import dev.fdrepair.core.Hashes;
 import dev.fdrepair.core.Value;
 import dev.fdrepair.core.table.ColumnVector;
 import dev.fdrepair.core.table.RowBatch;
+import dev.fdrepair.core.table.ValueDecoder;
+import it.unimi.dsi.fastutil.bytes.ByteArrays;
 import it.unimi.dsi.fastutil.objects.Object2IntOpenHashMap;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -108,12 +108,35 @@ public final class HeapRowBatch implements RowBatch {
     }
 
     @Override
-    public void hashCodes(long seed, int[] selectedCodes, int codeCount, long[] hashes) {
-      Hasher64 hasher = Hashes.createHasher(seed);
-      for (int i = 0; i < codeCount; i++) {
-        Value value = decodeValue(selectedCodes[i]);
-        hashes[i] = value == null ? 0 : hasher.hashBytesToLong(value.getBytes());
-      }
+    public ValueDecoder createDecoder() {
+      return new SingleValueDecoder(this);
+    }
+  }
+
+  /** Each chunk is one entry, whose array needs no copy. */
+  private static final class SingleValueDecoder implements ValueDecoder {
+    private final ColumnVector column;
+    private byte[] bytes = ByteArrays.EMPTY_ARRAY;
+
+    SingleValueDecoder(ColumnVector column) {
+      this.column = column;
+    }
+
+    @Override
+    public int decodeChunk(int[] codes, int start, int end) {
+      Value value = column.decodeValue(codes[start]);
+      bytes = value == null ? ByteArrays.EMPTY_ARRAY : value.getBytes();
+      return 1;
+    }
+
+    @Override
+    public byte[] getBytes() {
+      return bytes;
+    }
+
+    @Override
+    public int[] getOffsets() {
+      return new int[] {0, bytes.length};
     }
   }
 }

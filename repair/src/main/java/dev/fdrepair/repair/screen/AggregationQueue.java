@@ -2,72 +2,52 @@ package dev.fdrepair.repair.screen;
 
 import java.util.ArrayList;
 import java.util.List;
-import java.util.OptionalInt;
-import java.util.TreeMap;
 
 /**
- * Aggregates the inputs of a screen in order, on all cores, and stops while the entries that have
- * not been taken exceed a memory budget. Its monitor guards the state that the aggregating tasks
- * share.
+ * Divides screen inputs into <em>waves</em> that share their rounds. A wave takes as many inputs as
+ * every worker could aggregate within its memory budget. The pass task owns it.
  */
 final class AggregationQueue {
-  /** The temporary arrays and messages of an entry, at its holder and at its owner. */
-  private static final long BYTES_PER_ENTRY = 56;
-
   private final Worker worker;
-  private final RowScanner scanner;
-  private final List<ScreenInput> inputs;
-  private final TreeMap<Integer, Entries> readyEntries = new TreeMap<>();
-  private int nextInput;
+  private final long fingerprintSeed;
+  private final long budgetBytes;
+  private final List<ScreenInput> remainingInputs;
 
-  AggregationQueue(Worker worker, RowScanner scanner, List<ScreenInput> inputs) {
+  /** The entries of the first remaining inputs. */
+  private final List<Entries> readyEntries = new ArrayList<>();
+
+  /** One input of a wave, with this worker's entries and the statistics of all workers' entries. */
+  record AggregatedInput(ScreenInput input, Entries entries, KeyStatistics statistics) {}
+
+  AggregationQueue(
+      Worker worker, List<ScreenInput> inputs, long fingerprintSeed, long budgetBytes) {
     this.worker = worker;
-    this.scanner = scanner;
-    this.inputs = inputs;
+    this.fingerprintSeed = fingerprintSeed;
+    this.budgetBytes = budgetBytes;
+    remainingInputs = new ArrayList<>(inputs);
   }
 
-  /** Returns the number of inputs whose entries are ready: at least one, unless all were taken. */
-  int aggregateAhead(long budgetBytes) {
-    int taskCount = Math.min(inputs.size(), worker.scheduler().getParallelism());
-    worker.scheduler().runInParallel(taskCount, _ -> aggregateInputs(budgetBytes));
-    return countReadyInputs();
+  boolean hasInputs() {
+    return !remainingInputs.isEmpty();
   }
 
-  /** Removes the entries of the next {@code inputCount} inputs. */
-  synchronized List<Entries> takeEntries(int inputCount) {
-    List<Entries> taken = new ArrayList<>();
-    while (taken.size() < inputCount) {
-      taken.add(readyEntries.pollFirstEntry().getValue());
+  /**
+   * Returns the next wave. This is a collective call of one reduction.
+   *
+   * @param minHeavyEntryCount a key is heavy if it has this many entries on some worker
+   */
+  List<AggregatedInput> takeWave(int minHeavyEntryCount) {
+    if (readyEntries.isEmpty()) {
+      readyEntries.addAll(
+          Aggregation.aggregateInputs(worker, remainingInputs, fingerprintSeed, budgetBytes));
     }
-    return taken;
-  }
-
-  private void aggregateInputs(long budgetBytes) {
-    OptionalInt claimed = claimInput(budgetBytes);
-    while (claimed.isPresent()) {
-      ScreenInput input = inputs.get(claimed.getAsInt());
-      addEntries(claimed.getAsInt(), scanner.aggregateRows(input.projection(), input.sources()));
-      claimed = claimInput(budgetBytes);
+    List<AggregatedInput> wave = new ArrayList<>();
+    for (KeyStatistics statistics :
+        KeyStatistics.shareStatistics(worker.exchange(), readyEntries, minHeavyEntryCount)) {
+      wave.add(
+          new AggregatedInput(
+              remainingInputs.removeFirst(), readyEntries.removeFirst(), statistics));
     }
-  }
-
-  private synchronized OptionalInt claimInput(long budgetBytes) {
-    long byteCount =
-        readyEntries.values().stream().mapToLong(AggregationQueue::estimateBytes).sum();
-    return nextInput == inputs.size() || byteCount > budgetBytes
-        ? OptionalInt.empty()
-        : OptionalInt.of(nextInput++);
-  }
-
-  private synchronized void addEntries(int inputIndex, Entries entries) {
-    readyEntries.put(inputIndex, entries);
-  }
-
-  private synchronized int countReadyInputs() {
-    return readyEntries.size();
-  }
-
-  private static long estimateBytes(Entries entries) {
-    return entries.size() * BYTES_PER_ENTRY + (long) entries.nextSources().length * Integer.BYTES;
+    return wave;
   }
 }

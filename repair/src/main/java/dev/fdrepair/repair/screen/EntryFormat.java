@@ -2,9 +2,20 @@ package dev.fdrepair.repair.screen;
 
 import dev.fdrepair.repair.wire.BitWriter;
 
-/** The field widths of one projection's entries on the wire, equal on all workers. */
-record EntryFormat(int prefixBitCount, int shortFingerprintBits, TallyFormat tallyFormat) {
+/**
+ * The encoding of one screen's entries and roles, equal on all workers.
+ *
+ * @param bucketBitCount the leading bits of a prefix that select its bucket
+ * @param electsRepresentatives whether a role is a variant's tally, and not its number of entries
+ */
+record EntryFormat(
+    int prefixBitCount,
+    int bucketBitCount,
+    int shortFingerprintBits,
+    boolean electsRepresentatives,
+    TallyFormat tallyFormat) {
   private static final int MAX_PREFIX_BITS = Integer.SIZE - 1;
+  private static final int MAX_SHORT_FINGERPRINT_BITS = BitWriter.MAX_BIT_COUNT - MAX_PREFIX_BITS;
 
   /**
    * The prefix bits beyond those that number an owner's keys. A collision ships two exact tuples,
@@ -13,24 +24,43 @@ record EntryFormat(int prefixBitCount, int shortFingerprintBits, TallyFormat tal
   private static final int GROUP_SLACK_BITS = 8;
 
   /** Duplicates collide only if their short fingerprints are equal too, so fewer bits suffice. */
-  private static final int DUPLICATE_SLACK_BITS = 1;
+  private static final int DUPLICATE_SLACK_BITS = 3;
+
+  /** Balances the checksums' bytes against the entries that a failed bucket repeats. */
+  private static final int MIN_ENTRIES_PER_SECTION = 80;
 
   static EntryFormat chooseFormat(
-      Projection projection, long keysPerOwner, ScreenOptions options, TallyFormat tallyFormat) {
-    int keyCountBits = Long.SIZE - Long.numberOfLeadingZeros(keysPerOwner);
-    int slackBits = projection.findsDuplicates() ? DUPLICATE_SLACK_BITS : GROUP_SLACK_BITS;
+      ScreenInput input, KeyStatistics statistics, int workerCount, ScreenOptions options) {
+    boolean findsDuplicates = input.projection().findsDuplicates();
+    int keyCountBits = Bits.countBits(statistics.estimateKeyCount() / workerCount);
+    int prefixBitCount =
+        Math.min(
+            MAX_PREFIX_BITS,
+            keyCountBits + (findsDuplicates ? DUPLICATE_SLACK_BITS : GROUP_SLACK_BITS));
+    long bucketCount =
+        statistics.entryCount() / workerCount / workerCount / MIN_ENTRIES_PER_SECTION;
+    // A bucket has a section from every worker, and any collision in it fails its checksum.
+    int shortBitCount = options.shortFingerprintBits() + Bits.countBits(workerCount - 1);
     return new EntryFormat(
-        Math.min(MAX_PREFIX_BITS, keyCountBits + slackBits),
-        options.shortFingerprintBits(),
-        tallyFormat);
+        prefixBitCount,
+        Math.clamp(Bits.countBits(bucketCount) - 1L, 0, prefixBitCount),
+        Math.min(MAX_SHORT_FINGERPRINT_BITS, shortBitCount),
+        findsDuplicates,
+        input.sources().tallies().getFormat());
   }
 
+  int getBucketCount() {
+    return 1 << bucketBitCount;
+  }
+
+  /** Returns the number of prefix bits that follow those of the bucket. */
+  int getOffsetBitCount() {
+    return prefixBitCount - bucketBitCount;
+  }
+
+  /** Returns the Rice parameter of a section, for a prefix gap above a short fingerprint. */
   int chooseRiceBitCount(int entryCount) {
-    return BitWriter.chooseRiceBitCount(1L << prefixBitCount, entryCount);
-  }
-
-  /** Returns the checksum bucket of {@code prefix}. */
-  int getBucket(int prefix, int bucketBitCount) {
-    return prefix >>> (prefixBitCount - bucketBitCount);
+    return BitWriter.chooseRiceBitCount(1L << getOffsetBitCount(), entryCount)
+        + shortFingerprintBits;
   }
 }

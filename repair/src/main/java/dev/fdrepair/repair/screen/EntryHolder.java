@@ -4,71 +4,84 @@ import dev.fdrepair.core.Hashes;
 import dev.fdrepair.repair.wire.BitReader;
 import dev.fdrepair.repair.wire.BitWriter;
 import dev.fdrepair.repair.wire.Channel;
-import dev.fdrepair.repair.wire.MessageWriter;
 import java.util.Arrays;
 import java.util.BitSet;
-import java.util.function.IntConsumer;
 
-/** The holder's side of the screen's rounds for one projection. One thread uses it at a time. */
+/** The holder's side of the rounds of one screen. One thread uses it at a time. */
 final class EntryHolder {
   private final KeySpace keySpace;
+  private final int ownerCount;
   private final Entries entries;
   private final EntryFormat format;
   private final Channel channel;
-  private final int[] ownerBounds;
-  private final int[] bucketBitCounts;
-  private final BitSet followers = new BitSet();
-  private final BitSet refinedEntries = new BitSet();
-  private final TallyArray followerTallies;
+
+  /** The first entry of each section, in order of owner and bucket, and then the entry count. */
+  private final int[] sectionBounds;
+
+  /** When electing representatives: a leader's variant's tally, and no rows for a follower. */
+  private final TallyArray variantTallies;
+
+  private final BitSet[] failedBucketsByOwner;
   private boolean hasFailedBuckets;
 
   EntryHolder(Worker worker, Entries entries, EntryFormat format, Channel channel) {
-    this.keySpace = worker.keySpace();
+    keySpace = worker.keySpace();
+    ownerCount = worker.getWorkerCount();
     this.entries = entries;
     this.format = format;
     this.channel = channel;
-    ownerBounds = new int[worker.getWorkerCount() + 1];
-    Arrays.setAll(ownerBounds, this::findFirstEntry);
-    bucketBitCounts = new int[worker.getWorkerCount()];
-    followerTallies = new TallyArray(format.tallyFormat(), entries.size());
+    sectionBounds = new int[ownerCount * format.getBucketCount() + 1];
+    variantTallies =
+        new TallyArray(
+            format.tallyFormat(), format.electsRepresentatives() ? entries.getSize() : 0);
+    failedBucketsByOwner = new BitSet[ownerCount];
   }
 
   /** Writes round 1. */
   void sendEntries() {
     var stream = new BitWriter();
-    for (int owner = 0; owner < bucketBitCounts.length; owner++) {
-      int entryCount = ownerBounds[owner + 1] - ownerBounds[owner];
-      if (entryCount > 0) {
-        channel.getWriter(owner).writeVarint(entryCount);
-        writeEntries(stream, ownerBounds[owner], ownerBounds[owner + 1]);
-        stream.drainTo(channel.getWriter(owner));
+    for (int owner = 0; owner < ownerCount; owner++) {
+      int firstSection = getSection(owner, 0);
+      int endSection = getSection(owner + 1, 0);
+      int start = sectionBounds[firstSection];
+      if (start == entries.getSize() || keySpace.getOwner(entries.getKeyHash(start)) > owner) {
+        Arrays.fill(sectionBounds, firstSection, endSection + 1, start);
+        continue;
       }
+      for (int section = firstSection; section < endSection; section++) {
+        sectionBounds[section + 1] = findSectionEnd(section);
+        writeSection(stream, section);
+      }
+      channel.getWriter(owner).writeVarint(sectionBounds[endSection] - start);
+      stream.drainTo(channel.getWriter(owner));
     }
   }
 
   /** Reads round 2 and writes round 3. */
   void sendChecksums() {
     channel.readMessages((reader, owner) -> {
-      bucketBitCounts[owner] = reader.readInt();
-      BitReader stream = reader.readBitStream();
-      for (int entry = ownerBounds[owner]; entry < ownerBounds[owner + 1]; entry++) {
-        readRole(stream, entry);
+      BitReader roles = reader.readBitStream();
+      for (int section = getSection(owner, 0); section < getSection(owner + 1, 0); section++) {
+        if (sectionBounds[section] < sectionBounds[section + 1]) {
+          channel.getWriter(owner).writeFixedLong(readRoles(roles, section));
+        }
       }
-      writeChecksums(channel.getWriter(owner), owner);
     });
   }
 
   /** Reads round 4 and writes round 5. */
   void sendFingerprints() {
+    var stream = new BitWriter();
     channel.readMessages((reader, owner) -> {
       hasFailedBuckets = true;
-      BitSet failedBuckets = BitSet.valueOf(reader.readByteString());
-      for (int entry = ownerBounds[owner]; entry < ownerBounds[owner + 1]; entry++) {
-        if (failedBuckets.get(getBucket(entry, bucketBitCounts[owner]))) {
-          refinedEntries.set(entry);
-          channel.getWriter(owner).writeFixedLong(entries.fingerprints()[entry]);
+      failedBucketsByOwner[owner] = BitSet.valueOf(reader.readByteString());
+      for (int section : listFailedSections(owner)) {
+        writeSection(stream, section);
+        for (int entry = sectionBounds[section]; entry < sectionBounds[section + 1]; entry++) {
+          stream.writeLong(entries.getFingerprint(entry));
         }
       }
+      stream.drainTo(channel.getWriter(owner));
     });
   }
 
@@ -80,98 +93,107 @@ final class EntryHolder {
   /** Reads round 6. */
   void receiveCorrectedRoles() {
     channel.readMessages((reader, owner) -> {
-      BitReader stream = reader.readBitStream();
-      int start = ownerBounds[owner];
-      for (int ordinal : refinedEntries.get(start, ownerBounds[owner + 1]).stream().toArray()) {
-        followers.clear(start + ordinal);
-        followerTallies.clearTally(start + ordinal);
-        readRole(stream, start + ordinal);
+      BitReader roles = reader.readBitStream();
+      for (int section : listFailedSections(owner)) {
+        var _ = readRoles(roles, section);
       }
     });
   }
 
-  Entries getEntries() {
-    return entries;
-  }
-
-  void visitLeaders(IntConsumer visitor) {
-    for (int entry = followers.nextClearBit(0);
-        entry < entries.size();
-        entry = followers.nextClearBit(entry + 1)) {
-      visitor.accept(entry);
-    }
-  }
-
-  /** Returns, for each leader, the tally of the other entries of its variant. */
-  TallyArray getFollowerTallies() {
-    return followerTallies;
+  /** Returns, for each entry, the tally of its variant if it is the leader, or else no rows. */
+  TallyArray getVariantTallies() {
+    return variantTallies;
   }
 
   /** The entries {@code [bounds[w], bounds[w + 1])} were sent to worker w. */
   int[] getOwnerBounds() {
-    return ownerBounds;
+    int[] bounds = new int[ownerCount + 1];
+    Arrays.setAll(bounds, owner -> sectionBounds[getSection(owner, 0)]);
+    return bounds;
+  }
+
+  private int getSection(int owner, int bucket) {
+    return (owner << format.bucketBitCount()) + bucket;
+  }
+
+  private int[] listFailedSections(int owner) {
+    return failedBucketsByOwner[owner].stream().map(bucket -> getSection(owner, bucket)).toArray();
+  }
+
+  private int findSectionEnd(int section) {
+    long endKeyHash =
+        Math.ceilDiv(
+            (section + 1L) << (KeySpace.KEY_HASH_BITS - format.bucketBitCount()), ownerCount);
+    int end = sectionBounds[section];
+    while (end < entries.getSize() && entries.getKeyHash(end) < endKeyHash) {
+      end++;
+    }
+    return end;
+  }
+
+  private void writeSection(BitWriter stream, int section) {
+    int start = sectionBounds[section];
+    int end = sectionBounds[section + 1];
+    stream.writeGamma(end - start + 1L);
+    writeEntries(stream, start, end);
+    if (!entries.getTallies().hasOnlyRowCounts()) {
+      for (int entry = start; entry < end; entry++) {
+        entries.getTallies().writeWeightAndRecencies(entry, stream);
+      }
+    }
   }
 
   private void writeEntries(BitWriter stream, int start, int end) {
+    TallyArray tallies = entries.getTallies();
     int riceBitCount = format.chooseRiceBitCount(end - start);
     int shortBitCount = format.shortFingerprintBits();
-    int previousPrefix = 0;
+    int prefixBitCount = format.prefixBitCount();
+    long offsetMask = Bits.getLowMask(format.getOffsetBitCount());
+    long previousOffset = 0;
     for (int entry = start; entry < end; entry++) {
-      int prefix = getPrefix(entry);
-      stream.writeRice(prefix - previousPrefix, riceBitCount);
-      stream.writeBits(
-          entries.fingerprints()[entry] >>> (Long.SIZE - shortBitCount), shortBitCount);
-      entries.tallies().writeTally(entry, stream);
-      previousPrefix = prefix;
+      long offset = keySpace.getPrefix(entries.getKeyHash(entry), prefixBitCount) & offsetMask;
+      long shortFingerprint = entries.getFingerprint(entry) >>> (Long.SIZE - shortBitCount);
+      stream.writeRice(
+          ((offset - previousOffset) << shortBitCount) | shortFingerprint, riceBitCount);
+      stream.writeGamma(tallies.getRowCount(entry));
+      previousOffset = offset;
     }
   }
 
-  private void readRole(BitReader stream, int entry) {
-    boolean isFollower = stream.readBoolean();
-    if (isFollower) {
-      followers.set(entry);
-    } else if (stream.readBoolean()) {
-      followerTallies.readTally(entry, stream);
-    }
+  /** Returns the section's checksum. */
+  private long readRoles(BitReader roles, int section) {
+    int start = sectionBounds[section];
+    int end = sectionBounds[section + 1];
+    return format.electsRepresentatives()
+        ? readVariantTallies(roles, start, end)
+        : readVariantSizes(roles, start, end);
   }
 
-  private void writeChecksums(MessageWriter writer, int owner) {
-    int bucketBitCount = bucketBitCounts[owner];
-    int bucket = getBucket(ownerBounds[owner], bucketBitCount);
+  private long readVariantSizes(BitReader roles, int start, int end) {
     long checksum = 0;
-    for (int entry = ownerBounds[owner]; entry < ownerBounds[owner + 1]; entry++) {
-      if (getBucket(entry, bucketBitCount) != bucket) {
-        writer.writeFixedLong(checksum);
-        bucket = getBucket(entry, bucketBitCount);
-        checksum = 0;
-      }
-      long ownRowCount = entries.tallies().getRowCount(entry);
-      long factor = (followers.get(entry) ? ownRowCount : 0) - followerTallies.getRowCount(entry);
-      // A fingerprint is a sum of cell hashes. Mixing stops the terms of swapped cells cancelling.
-      checksum += factor * Hashes.mixBits(entries.fingerprints()[entry]);
+    for (int entry = start; entry < end; entry++) {
+      checksum += (1 - roles.readRice(0)) * getChecksumTerm(entry);
     }
-    writer.writeFixedLong(checksum);
+    return checksum;
   }
 
-  private int getPrefix(int entry) {
-    return keySpace.getPrefix(entries.getKeyHash(entry), format.prefixBitCount());
-  }
-
-  private int getBucket(int entry, int bucketBitCount) {
-    return format.getBucket(getPrefix(entry), bucketBitCount);
-  }
-
-  private int findFirstEntry(int owner) {
-    int low = 0;
-    int high = entries.size();
-    while (low < high) {
-      int middle = (low + high) >>> 1;
-      if (keySpace.getOwner(entries.getKeyHash(middle)) < owner) {
-        low = middle + 1;
-      } else {
-        high = middle;
+  private long readVariantTallies(BitReader roles, int start, int end) {
+    TallyArray tallies = entries.getTallies();
+    boolean hasOnlyRowCounts = tallies.hasOnlyRowCounts();
+    long checksum = 0;
+    for (int entry = start; entry < end; entry++) {
+      long variantRowCount = roles.readGamma() - 1;
+      variantTallies.setRowCount(entry, variantRowCount);
+      if (!hasOnlyRowCounts && variantRowCount > 0) {
+        variantTallies.readWeightAndRecencies(entry, roles);
       }
+      checksum += (tallies.getRowCount(entry) - variantRowCount) * getChecksumTerm(entry);
     }
-    return low;
+    return checksum;
+  }
+
+  /** A fingerprint is a sum of cell hashes. Mixing stops the terms of swapped cells cancelling. */
+  private long getChecksumTerm(int entry) {
+    return Hashes.mixBits(entries.getFingerprint(entry) ^ keySpace.getFingerprintSeed());
   }
 }

@@ -1,7 +1,7 @@
 package dev.fdrepair.repair.screen;
 
-import com.dynatrace.hash4j.hashing.Hasher64;
 import dev.fdrepair.core.Hashes;
+import dev.fdrepair.core.table.CellHasher;
 import java.util.Arrays;
 
 /**
@@ -12,20 +12,26 @@ public final class KeySpace {
   public static final int KEY_HASH_BITS = 41;
   static final long KEY_HASH_LIMIT = 1L << KEY_HASH_BITS;
 
-  private final long seed;
+  private final long keySeed;
+  private final long fingerprintSeed;
   private final int workerCount;
-  private final Hasher64[] keyHashers;
+  private final CellHasher[] keyHashers;
 
   KeySpace(long seed, int workerCount, int columnCount) {
-    this.seed = seed;
+    keySeed = Hashes.mixBits(seed);
+    fingerprintSeed = Hashes.mixBits(~seed);
     this.workerCount = workerCount;
-    keyHashers = new Hasher64[columnCount];
-    Arrays.setAll(keyHashers, column -> Hashes.createHasher(getCellSeed(column)));
+    keyHashers = new CellHasher[columnCount];
+    Arrays.setAll(keyHashers, column -> new CellHasher(keySeed, column));
   }
 
-  /** Returns the hash that the screen computes for a non-NULL cell of {@code column}. */
+  /** Returns a key cell's term of the sum that {@link #finishKeyHash} takes. */
   public long hashCell(int column, byte[] bytes, int offset, int length) {
-    return keyHashers[column].hashBytesToLong(bytes, offset, length);
+    return keyHashers[column].hashBytes(bytes, offset, length);
+  }
+
+  public static long finishKeyHash(long cellHashSum) {
+    return cellHashSum >>> (Long.SIZE - KEY_HASH_BITS);
   }
 
   public int getOwner(long keyHash) {
@@ -38,18 +44,16 @@ public final class KeySpace {
     return (int) (position >>> (KEY_HASH_BITS - prefixBitCount));
   }
 
-  /** Every column has seeds of its own, so a plain sum of cell hashes identifies a tuple. */
-  long getCellSeed(int column) {
-    return Hashes.mixBits(Hashes.combineHashes(seed, 2L * column));
+  CellHasher getKeyHasher(int column) {
+    return keyHashers[column];
   }
 
-  /** Keys the second hash of a key cell, which separates keys whose cell hashes collide. */
-  long getSecondSeed(int column) {
-    return Hashes.mixBits(Hashes.combineHashes(seed, 2L * column + 1));
+  long getKeySeed() {
+    return keySeed;
   }
 
-  /** Returns the key hash of a row, given the sum of its key cells' hashes. */
-  public static long finishKeyHash(long cellHashSum) {
-    return Hashes.mixBits(cellHashSum) >>> (Long.SIZE - KEY_HASH_BITS);
+  /** Fingerprints have their own seed, so that they separate keys whose key hashes collide. */
+  long getFingerprintSeed() {
+    return fingerprintSeed;
   }
 }

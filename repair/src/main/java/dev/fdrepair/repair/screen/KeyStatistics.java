@@ -1,99 +1,118 @@
 package dev.fdrepair.repair.screen;
 
+import dev.fdrepair.core.Hashes;
 import dev.fdrepair.core.exchange.Exchange;
-import it.unimi.dsi.fastutil.longs.LongArrayList;
+import dev.fdrepair.repair.wire.MessageReader;
+import dev.fdrepair.repair.wire.MessageWriter;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
-import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.List;
-import java.util.stream.LongStream;
-import java.util.stream.Stream;
+import java.util.stream.IntStream;
 
 /**
- * Collective calls, of one reduction each, that describe the keys of all workers' sorted entries.
+ * Describes the entries of one screen input, on one worker or on all.
+ *
+ * @param binMinima a sketch of the distinct keys: the smallest key hash in each of several bins
+ * @param heavyKeyHashes the keys that have very many entries on some worker
  */
-final class KeyStatistics {
-  /** The distinct count has a standard error of 1 / sqrt(SKETCH_BIN_COUNT). */
-  private static final int SKETCH_BIN_COUNT = 32;
-
-  private KeyStatistics() {}
-
-  /** Estimates each projection's number of distinct keys from the smallest key hash in each bin. */
-  static long[] estimateKeyCounts(Exchange exchange, List<Entries> entriesByProjection) {
-    long[] localMinima =
-        entriesByProjection.stream().flatMapToLong(KeyStatistics::findBinMinima).toArray();
-    long[] minima = exchange.reduceLongs(localMinima, Math::min);
-    long[] keyCounts = new long[entriesByProjection.size()];
-    for (int projection = 0; projection < keyCounts.length; projection++) {
-      int usedBinCount = 0;
-      double searchedShare = 0;
-      for (int bin = 0; bin < SKETCH_BIN_COUNT; bin++) {
-        long minimum = minima[projection * SKETCH_BIN_COUNT + bin];
-        usedBinCount += minimum < KeySpace.KEY_HASH_LIMIT ? 1 : 0;
-        searchedShare += (double) (minimum + 1) / KeySpace.KEY_HASH_LIMIT / SKETCH_BIN_COUNT;
-      }
-      keyCounts[projection] = Math.round(usedBinCount / searchedShare);
-    }
-    return keyCounts;
-  }
+record KeyStatistics(long entryCount, long[] binMinima, LongSet heavyKeyHashes) {
+  /** The distinct count has a standard error of 1 / sqrt(BIN_COUNT). */
+  private static final int BIN_COUNT = 32;
 
   /**
-   * Returns each projection's key hashes that have {@code minEntryCount} entries on some worker.
+   * Returns the statistics of as many inputs as every worker has entries for. This is a collective
+   * call of one reduction.
    */
-  static List<LongSet> findHeavyKeys(
-      Exchange exchange, List<Entries> entriesByProjection, int minEntryCount) {
-    var localKeys = new LongArrayList();
-    for (int projection = 0; projection < entriesByProjection.size(); projection++) {
-      Entries entries = entriesByProjection.get(projection);
-      int last = minEntryCount - 1;
-      while (last < entries.size()) {
-        long keyHash = entries.getKeyHash(last);
-        boolean isHeavy = keyHash == entries.getKeyHash(last - minEntryCount + 1);
-        if (isHeavy) {
-          localKeys.add(projection * KeySpace.KEY_HASH_LIMIT + keyHash);
-        }
-        last += isHeavy ? minEntryCount : 1;
-      }
-    }
-    byte[] union =
-        exchange.reduceAll(
-            encodeSet(localKeys.longStream()),
-            (left, right) -> encodeSet(LongStream.concat(decodeSet(left), decodeSet(right))));
-    List<LongSet> heavyKeys =
-        Stream.<LongSet>generate(LongOpenHashSet::new).limit(entriesByProjection.size()).toList();
-    decodeSet(union)
-        .forEach(key ->
-            heavyKeys
-                .get((int) (key / KeySpace.KEY_HASH_LIMIT))
-                .add(key % KeySpace.KEY_HASH_LIMIT));
-    return heavyKeys;
+  static List<KeyStatistics> shareStatistics(
+      Exchange exchange, List<Entries> entriesByInput, int minHeavyEntryCount) {
+    List<KeyStatistics> local =
+        entriesByInput.stream()
+            .map(entries ->
+                new KeyStatistics(
+                    entries.getSize(),
+                    findBinMinima(entries),
+                    findHeavyKeys(entries, minHeavyEntryCount)))
+            .toList();
+    return decodeList(exchange.reduceAll(encodeList(local), KeyStatistics::mergeLists));
   }
 
-  private static LongStream findBinMinima(Entries entries) {
-    long[] minima = new long[SKETCH_BIN_COUNT];
+  long estimateKeyCount() {
+    int usedBinCount = 0;
+    double searchedShare = 0;
+    for (long minimum : binMinima) {
+      usedBinCount += minimum < KeySpace.KEY_HASH_LIMIT ? 1 : 0;
+      searchedShare += (double) (minimum + 1) / KeySpace.KEY_HASH_LIMIT / BIN_COUNT;
+    }
+    return Math.round(usedBinCount / searchedShare);
+  }
+
+  private static long[] findBinMinima(Entries entries) {
+    long[] minima = new long[BIN_COUNT];
     Arrays.fill(minima, KeySpace.KEY_HASH_LIMIT);
     int usedBinCount = 0;
-    for (int entry = 0; entry < entries.size() && usedBinCount < SKETCH_BIN_COUNT; entry++) {
-      int bin = (int) (entries.getKeyHash(entry) % SKETCH_BIN_COUNT);
+    for (int entry = 0; entry < entries.getSize() && usedBinCount < BIN_COUNT; entry++) {
+      int bin = Hashes.getBucket(Hashes.mixBits(entries.getKeyHash(entry)), BIN_COUNT);
       if (minima[bin] == KeySpace.KEY_HASH_LIMIT) {
         minima[bin] = entries.getKeyHash(entry);
         usedBinCount++;
       }
     }
-    return Arrays.stream(minima);
+    return minima;
   }
 
-  private static byte[] encodeSet(LongStream numbers) {
-    long[] distinctNumbers = numbers.distinct().toArray();
-    ByteBuffer buffer = ByteBuffer.allocate(distinctNumbers.length * Long.BYTES);
-    buffer.asLongBuffer().put(distinctNumbers);
-    return buffer.array();
+  /** A run of {@code minEntryCount} entries contains two successive multiples of the stride. */
+  private static LongSet findHeavyKeys(Entries entries, int minEntryCount) {
+    var keyHashes = new LongOpenHashSet(0);
+    int stride = minEntryCount / 2;
+    for (int entry = 0; entry < entries.getSize() - stride; entry += stride) {
+      long keyHash = entries.getKeyHash(entry);
+      if (keyHash == entries.getKeyHash(entry + stride)
+          && entries.findFirstEntry(keyHash + 1) - entries.findFirstEntry(keyHash)
+              >= minEntryCount) {
+        keyHashes.add(keyHash);
+      }
+    }
+    return keyHashes;
   }
 
-  private static LongStream decodeSet(byte[] bytes) {
-    long[] numbers = new long[bytes.length / Long.BYTES];
-    ByteBuffer.wrap(bytes).asLongBuffer().get(numbers);
-    return Arrays.stream(numbers);
+  private static byte[] mergeLists(byte[] encodedLeft, byte[] encodedRight) {
+    List<KeyStatistics> left = decodeList(encodedLeft);
+    List<KeyStatistics> right = decodeList(encodedRight);
+    return encodeList(
+        IntStream.range(0, Math.min(left.size(), right.size()))
+            .mapToObj(index -> left.get(index).mergeStatistics(right.get(index)))
+            .toList());
+  }
+
+  private KeyStatistics mergeStatistics(KeyStatistics other) {
+    long[] minima = new long[BIN_COUNT];
+    Arrays.setAll(minima, bin -> Math.min(binMinima[bin], other.binMinima[bin]));
+    var keyHashes = new LongOpenHashSet(heavyKeyHashes);
+    keyHashes.addAll(other.heavyKeyHashes);
+    return new KeyStatistics(entryCount + other.entryCount, minima, keyHashes);
+  }
+
+  private static byte[] encodeList(List<KeyStatistics> list) {
+    var writer = new MessageWriter();
+    writer.writeList(
+        list,
+        statistics -> {
+          writer.writeVarint(statistics.entryCount);
+          Arrays.stream(statistics.binMinima).forEach(writer::writeVarint);
+          writer.writeList(statistics.heavyKeyHashes, writer::writeVarint);
+        });
+    return writer.toByteArray();
+  }
+
+  private static List<KeyStatistics> decodeList(byte[] bytes) {
+    var reader = new MessageReader(bytes);
+    return reader.readList(() -> {
+      long count = reader.readVarint();
+      long[] minima = new long[BIN_COUNT];
+      Arrays.setAll(minima, _ -> reader.readVarint());
+      return new KeyStatistics(
+          count, minima, new LongOpenHashSet(reader.readList(reader::readVarint)));
+    });
   }
 }

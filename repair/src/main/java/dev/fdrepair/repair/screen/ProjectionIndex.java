@@ -17,17 +17,13 @@ public final class ProjectionIndex {
   private final HeldEntries heldEntries;
   private final VariantDirectory directory;
 
-  ProjectionIndex(
-      Screen screen, ScreenInput input, LongSet withheldKeyHashes, ScreenRounds rounds) {
-    keySpace = screen.getWorker().keySpace();
-    this.input = input;
-    this.withheldKeyHashes = withheldKeyHashes;
-    prefixBitCount = rounds.getFormat().prefixBitCount();
-    heldEntries =
-        HeldEntries.withSmallLists(
-            rounds.getHolder(),
-            () -> screen.getScanner().aggregateRows(input.projection(), input.sources()));
-    directory = rounds.getOwner().createDirectory();
+  ProjectionIndex(KeySpace keySpace, ScreenRounds screen) {
+    this.keySpace = keySpace;
+    input = screen.getInput();
+    withheldKeyHashes = screen.getWithheldKeyHashes();
+    prefixBitCount = screen.getFormat().prefixBitCount();
+    heldEntries = screen.createHeldEntries();
+    directory = screen.getOwnedVariants().createDirectory();
   }
 
   /** Returns the hashes of the heavy keys, which the index lacks. They are equal on all workers. */
@@ -45,7 +41,7 @@ public final class ProjectionIndex {
 
   /** Returns a row that has the tuple of an entry that this worker sent to {@code owner}. */
   public int getRow(int owner, int ordinal) {
-    return input.sources().rows()[heldEntries.getFirstSource(owner, ordinal)];
+    return input.sources().rows().getRow(heldEntries.getFirstSource(owner, ordinal));
   }
 
   /** Resolves one step of an address whose worker is this one. */
@@ -56,9 +52,9 @@ public final class ProjectionIndex {
           heldEntries.visitSources(
               address.peer(), address.index(), source -> visitSource(source, visitor));
       case DUPLICATE_VARIANT ->
-          requireNonNull(input.representatives()).visitFollowers(address, visitor);
+          requireNonNull(input.sources().representatives()).visitFollowers(address, visitor);
       case DUPLICATE_ENTRY ->
-          requireNonNull(input.representatives()).visitFollowerRows(address, visitor);
+          requireNonNull(input.sources().representatives()).visitFollowerRows(address, visitor);
       case ROW -> visitor.visitRow(address.index());
       case ROW_LIST -> throw new IllegalArgumentException("an index cannot resolve " + address);
     }
@@ -76,9 +72,9 @@ public final class ProjectionIndex {
   }
 
   private void visitSource(int source, RowAddress.Visitor visitor) {
-    Representatives representatives = input.representatives();
+    Representatives representatives = input.sources().representatives();
     if (representatives == null) {
-      visitor.visitRow(input.sources().rows()[source]);
+      visitor.visitRow(input.sources().rows().getRow(source));
     } else {
       representatives.visitRepresentedRows(source, visitor);
     }

@@ -1,135 +1,146 @@
 package dev.fdrepair.repair.screen;
 
-import java.util.ArrayList;
+import it.unimi.dsi.fastutil.ints.IntArrays;
+import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.util.Arrays;
-import java.util.List;
 
 /**
- * A stable most-significant-digit radix sort of non-negative long keys with int payloads. Hashes
- * are nearly uniform, so two distribution passes leave about one key per bucket, and an insertion
- * sort finishes. Each range takes its digit from its own minimum and maximum, so clusters of nearly
- * equal keys need few more passes.
+ * Sorts arrays of <em>sort keys</em> that fit in the CPU cache. A sort key is a non-negative number
+ * with a hash in its high bits and an index in its low bits. It belongs to one thread.
+ *
+ * <p>Two stable distribution passes order the keys by a few more leading bits than their number
+ * requires. Hashes are nearly uniform, so few runs are left for a comparison sort.
  */
 final class RadixSort {
-  private static final int MAX_INSERTION_SORT_SIZE = 24;
+  static final int KEY_BITS = Long.SIZE - 1;
 
-  /** A range up to this size fits in the L2 cache, where a pass may have a bucket per key. */
-  private static final int MAX_CACHED_SIZE_BITS = 14;
+  private static final int MIN_SIZE = 32;
+  private static final int SURPLUS_BITS = 7;
+  private static final int MAX_DIGIT_BITS = 11;
 
-  /** Limits the number of write streams of a pass over a larger range. */
-  private static final int MAX_STREAMING_DIGIT_BITS = 10;
+  private long[] buffer = LongArrays.EMPTY_ARRAY;
+  private int[] lowCursors = IntArrays.EMPTY_ARRAY;
+  private int[] highCursors = IntArrays.EMPTY_ARRAY;
 
-  private static final int TARGET_BUCKET_SIZE_BITS = 12;
-
-  private final long[] keys;
-  private final int[] payloads;
-  private final long[] keyBuffer;
-  private final int[] payloadBuffer;
-  private final List<int[]> bucketEndsByDepth = new ArrayList<>();
-
-  private RadixSort(long[] keys, int[] payloads, int size) {
-    this.keys = keys;
-    this.payloads = payloads;
-    keyBuffer = new long[size];
-    payloadBuffer = new int[size];
+  /** Returns the mask of the index in each of {@code size} sort keys. */
+  static long getIndexMask(int size) {
+    return Bits.getLowMask(Bits.countBits(size));
   }
 
-  /** Sorts the first {@code size} keys and moves each payload with its key. */
-  static void sortPairs(long[] keys, int[] payloads, int size) {
-    new RadixSort(keys, payloads, size).sortRange(0, size, 0);
-  }
-
-  private void sortRange(int start, int end, int depth) {
-    long min = Long.MAX_VALUE;
-    long max = 0;
-    for (int i = start; i < end; i++) {
-      min = Math.min(min, keys[i]);
-      max = Math.max(max, keys[i]);
-    }
-    if (min >= max) {
+  void sortKeys(long[] keys, int size) {
+    if (size < MIN_SIZE) {
+      LongArrays.quickSort(keys, 0, size);
       return;
     }
-    int shift = Math.max(0, countBits(max - min) - chooseDigitBits(end - start));
-    int bucketCount = (int) ((max - min) >>> shift) + 1;
-    int[] bucketEnds = getBucketEnds(depth);
-    Arrays.fill(bucketEnds, 0, bucketCount, 0);
-    for (int i = start; i < end; i++) {
-      bucketEnds[(int) ((keys[i] - min) >>> shift)]++;
-    }
-    int maxBucketSize = convertSizesToStarts(bucketEnds, bucketCount, start);
-    for (int i = start; i < end; i++) {
-      int position = bucketEnds[(int) ((keys[i] - min) >>> shift)]++;
-      keyBuffer[position] = keys[i];
-      payloadBuffer[position] = payloads[i];
-    }
-    if (maxBucketSize <= MAX_INSERTION_SORT_SIZE) {
-      insertFromBuffer(start, end);
-    } else {
-      sortBuckets(start, bucketCount, depth);
+    int digitBits = Math.min(MAX_DIGIT_BITS, (Bits.countBits(size) + SURPLUS_BITS) / 2);
+    int lowShift = KEY_BITS - 2 * digitBits;
+    int digitMask = (1 << digitBits) - 1;
+    buffer = LongArrays.grow(buffer, size, 0);
+    lowCursors = IntArrays.ensureCapacity(lowCursors, digitMask + 1, 0);
+    highCursors = IntArrays.ensureCapacity(highCursors, digitMask + 1, 0);
+    computeCursors(keys, size, digitBits);
+    distributeKeys(keys, buffer, size, lowCursors, (long) digitMask << lowShift);
+    distributeKeys(buffer, keys, size, highCursors, (long) digitMask << (lowShift + digitBits));
+    sortRuns(keys, size, lowShift);
+  }
+
+  /**
+   * Orders the sorted keys that have equal hash bits by the unsigned {@code fingerprints[index]}.
+   */
+  static void sortTies(long[] keys, int size, long[] fingerprints) {
+    long indexMask = getIndexMask(size);
+    int position = findUnequalTie(keys, 1, size, fingerprints);
+    while (position < size) {
+      int end = findRunEnd(keys, position, size, ~indexMask);
+      LongArrays.quickSort(
+          keys,
+          findRunStart(keys, position, ~indexMask),
+          end,
+          (left, right) ->
+              Long.compareUnsigned(
+                  fingerprints[(int) (left & indexMask)], fingerprints[(int) (right & indexMask)]));
+      position = findUnequalTie(keys, end, size, fingerprints);
     }
   }
 
-  /** Moves the buffered buckets back, recursing into large ones and inserting the runs between. */
-  private void sortBuckets(int start, int bucketCount, int depth) {
-    int[] bucketEnds = getBucketEnds(depth);
-    int unsortedStart = start;
-    int bucketStart = start;
-    for (int bucket = 0; bucket < bucketCount; bucket++) {
-      int size = bucketEnds[bucket] - bucketStart;
-      if (size > MAX_INSERTION_SORT_SIZE) {
-        insertFromBuffer(unsortedStart, bucketStart);
-        System.arraycopy(keyBuffer, bucketStart, keys, bucketStart, size);
-        System.arraycopy(payloadBuffer, bucketStart, payloads, bucketStart, size);
-        sortRange(bucketStart, bucketStart + size, depth + 1);
-        unsortedStart = bucketStart + size;
+  private static int findUnequalTie(long[] keys, int start, int size, long[] fingerprints) {
+    long indexMask = getIndexMask(size);
+    for (int i = start; i < size; i++) {
+      long difference =
+          fingerprints[(int) (keys[i] & indexMask)] ^ fingerprints[(int) (keys[i - 1] & indexMask)];
+      if (Bits.countIfNonZero(difference)
+          > Bits.countIfNonZero((keys[i] ^ keys[i - 1]) & ~indexMask)) {
+        return i;
       }
-      bucketStart += size;
     }
-    insertFromBuffer(unsortedStart, bucketStart);
+    return size;
   }
 
-  private void insertFromBuffer(int start, int end) {
-    for (int i = start; i < end; i++) {
-      long key = keyBuffer[i];
-      int position = i;
-      for (; position > start && keys[position - 1] > key; position--) {
-        keys[position] = keys[position - 1];
-        payloads[position] = payloads[position - 1];
+  private void computeCursors(long[] keys, int size, int digitBits) {
+    int[] low = lowCursors;
+    int[] high = highCursors;
+    int digitCount = 1 << digitBits;
+    Arrays.fill(low, 0, digitCount, 0);
+    Arrays.fill(high, 0, digitCount, 0);
+    for (int i = 0; i < size; i++) {
+      int digits = (int) (keys[i] >>> (KEY_BITS - 2 * digitBits));
+      low[digits & (digitCount - 1)]++;
+      high[digits >>> digitBits]++;
+    }
+    convertSizesToStarts(low, digitCount);
+    convertSizesToStarts(high, digitCount);
+  }
+
+  private static void convertSizesToStarts(int[] sizes, int count) {
+    int start = 0;
+    for (int i = 0; i < count; i++) {
+      int size = sizes[i];
+      sizes[i] = start;
+      start += size;
+    }
+  }
+
+  private static void distributeKeys(
+      long[] keys, long[] output, int size, int[] cursors, long digitMask) {
+    int shift = Long.numberOfTrailingZeros(digitMask);
+    for (int i = 0; i < size; i++) {
+      long key = keys[i];
+      output[cursors[(int) ((key & digitMask) >>> shift)]++] = key;
+    }
+  }
+
+  /** Sorts the runs of keys that are equal above bit {@code shift} and are out of order. */
+  private static void sortRuns(long[] keys, int size, int shift) {
+    int position = findInversion(keys, 1, size);
+    while (position < size) {
+      int end = findRunEnd(keys, position, size, -1L << shift);
+      LongArrays.quickSort(keys, findRunStart(keys, position, -1L << shift), end);
+      position = findInversion(keys, end, size);
+    }
+  }
+
+  private static int findInversion(long[] keys, int start, int size) {
+    for (int i = start; i < size; i++) {
+      if (keys[i] < keys[i - 1]) {
+        return i;
       }
-      keys[position] = key;
-      payloads[position] = payloadBuffer[i];
     }
+    return size;
   }
 
-  private int[] getBucketEnds(int depth) {
-    if (depth == bucketEndsByDepth.size()) {
-      int maxDigitBits = Math.min(MAX_CACHED_SIZE_BITS, countBits(keyBuffer.length)) + 1;
-      bucketEndsByDepth.add(new int[1 << maxDigitBits]);
+  private static int findRunStart(long[] keys, int position, long mask) {
+    int start = position;
+    while (start > 0 && ((keys[start - 1] ^ keys[position]) & mask) == 0) {
+      start--;
     }
-    return bucketEndsByDepth.get(depth);
+    return start;
   }
 
-  /** Returns the largest size. */
-  private static int convertSizesToStarts(int[] buckets, int bucketCount, int start) {
-    int maxSize = 0;
-    int position = start;
-    for (int bucket = 0; bucket < bucketCount; bucket++) {
-      int size = buckets[bucket];
-      buckets[bucket] = position;
-      position += size;
-      maxSize = Math.max(maxSize, size);
+  private static int findRunEnd(long[] keys, int position, int size, long mask) {
+    int end = position;
+    while (end < size && ((keys[end] ^ keys[position]) & mask) == 0) {
+      end++;
     }
-    return maxSize;
-  }
-
-  private static int chooseDigitBits(int size) {
-    int sizeBits = countBits(size);
-    return sizeBits <= MAX_CACHED_SIZE_BITS
-        ? sizeBits + 1
-        : Math.min(MAX_STREAMING_DIGIT_BITS, sizeBits - TARGET_BUCKET_SIZE_BITS);
-  }
-
-  private static int countBits(long number) {
-    return Long.SIZE - Long.numberOfLeadingZeros(number);
+    return end;
   }
 }

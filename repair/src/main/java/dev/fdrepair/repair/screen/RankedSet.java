@@ -1,14 +1,13 @@
 package dev.fdrepair.repair.screen;
 
-import java.util.BitSet;
-
 /** An immutable set of non-negative integers that knows each member's position in sorted order. */
 final class RankedSet {
   private final long[] words;
   private final int[] membersBeforeWord;
 
-  RankedSet(BitSet members) {
-    words = members.toLongArray();
+  /** Takes ownership of a bitmap of the members. */
+  RankedSet(long[] bitmap) {
+    words = bitmap;
     membersBeforeWord = new int[words.length + 1];
     for (int i = 0; i < words.length; i++) {
       membersBeforeWord[i + 1] = membersBeforeWord[i] + Long.bitCount(words[i]);

@@ -2,76 +2,57 @@ package dev.fdrepair.repair.screen;
 
 import dev.fdrepair.repair.screen.RowAddress.Kind;
 import dev.fdrepair.repair.table.Ranges;
-import java.util.BitSet;
+import dev.fdrepair.repair.table.Snapshot;
 import java.util.List;
 
 /**
  * One worker's representatives of a family, and its links to their duplicates. Immutable.
  *
- * <p>The duplicates are screened in {@link #SLICE_COUNT} slices. A <em>sliced</em> entry or ordinal
- * is its number in its slice times that count, plus the slice.
+ * <p>The duplicates are screened in slices. A <em>sliced</em> entry or ordinal is its number in its
+ * slice times the slice count, plus the slice.
  */
 final class Representatives {
-  /** Lets up to this many cores work on one family. */
-  static final int SLICE_COUNT = 4;
-
-  private static final int NO_FOLLOWERS = -1;
-
   private final int workerIndex;
-  private final int[] liveRows;
-  private final SourceLinks localDuplicates;
-  private final List<Slice> slices;
-  private final RowSet rowSet;
+  private final int sliceCount;
+  private final List<HeldEntries> entriesBySlice;
+  private final List<VariantRings> ringsBySlice;
+  private final RowSet rows;
+  private final TallyArray tallies;
 
-  /** For each representative, its index in {@code liveRows}, which heads its local duplicates. */
-  private final int[] firstSources;
+  /** For each representative, its sliced entry; complemented if it has no follower. */
+  private final int[] leaders;
 
-  /** For each representative, its sliced entry, or {@link #NO_FOLLOWERS}. */
-  private final int[] leaderEntries;
-
-  private record Slice(HeldEntries heldEntries, VariantRings rings) {}
-
-  /** Takes the leaders of the completed screens for duplicates among {@code liveRows}. */
-  Representatives(Worker worker, int[] liveRows, List<ScreenRounds> screens) {
-    this.liveRows = liveRows;
+  Representatives(Worker worker, TallyFormat format, List<DuplicateSlice> slices) {
     workerIndex = worker.getIndex();
-    localDuplicates =
-        SourceLinks.ofAllLists(screens.getFirst().getHolder().getEntries().nextSources());
-    slices =
-        worker.mapInParallel(
-            screens,
-            screen ->
-                new Slice(
-                    HeldEntries.withAllLists(screen.getHolder(), localDuplicates),
-                    screen.getOwner().createRings()));
-    var leaderSources = new BitSet(liveRows.length);
-    screens.forEach(screen -> addLeaderSources(screen.getHolder(), leaderSources));
-    var ranks = new RankedSet(leaderSources);
-    firstSources = ranks.listMembers();
-    leaderEntries = new int[firstSources.length];
-    rowSet =
-        new RowSet(
-            Gather.selectInts(liveRows, firstSources, firstSources.length),
-            new TallyArray(screens.getFirst().getFormat().tallyFormat(), firstSources.length));
-    for (int slice = 0; slice < SLICE_COUNT; slice++) {
-      addLeaders(slice, screens.get(slice).getHolder(), ranks);
-    }
+    sliceCount = slices.size();
+    entriesBySlice = slices.stream().map(DuplicateSlice::heldEntries).toList();
+    ringsBySlice = slices.stream().map(DuplicateSlice::rings).toList();
+    Snapshot snapshot = worker.table().getSnapshot();
+    long[] rowBitmap = new long[Math.ceilDiv(snapshot.getRowLimit(), Long.SIZE)];
+    slices.forEach(slice -> markLeaderRows(slice, rowBitmap));
+    var leaderRows = new RankedSet(rowBitmap);
+    rows = RowSet.ofLiveRows(snapshot, leaderRows.listMembers());
+    tallies = new TallyArray(format, rows.getSourceCount());
+    leaders = new int[rows.getSourceCount()];
+    worker
+        .scheduler()
+        .runInParallel(sliceCount, index -> addLeaders(index, slices.get(index), leaderRows));
   }
 
-  RowSet getRowSet() {
-    return rowSet;
+  Sources getSources() {
+    return new Sources(rows, tallies, this);
   }
 
-  /** Visits the representative at index {@code source} of the row set, and its duplicates. */
+  /** Visits the representative {@code source} and its duplicates. */
   void visitRepresentedRows(int source, RowAddress.Visitor visitor) {
-    localDuplicates.visitSources(
-        firstSources[source], duplicate -> visitor.visitRow(liveRows[duplicate]));
-    if (leaderEntries[source] != NO_FOLLOWERS) {
-      int slice = leaderEntries[source] % SLICE_COUNT;
-      int entry = leaderEntries[source] / SLICE_COUNT;
-      int[] ownerBounds = slices.get(slice).heldEntries().ownerBounds();
+    int slicedEntry = DuplicateSlice.getEntry(leaders[source]);
+    int slice = slicedEntry % sliceCount;
+    int entry = slicedEntry / sliceCount;
+    entriesBySlice.get(slice).sourceLists().visitSources(entry, visitor::visitRow);
+    if (leaders[source] >= 0) {
+      int[] ownerBounds = entriesBySlice.get(slice).ownerBounds();
       int owner = Ranges.findRange(ownerBounds, entry);
-      int slicedOrdinal = (entry - ownerBounds[owner]) * SLICE_COUNT + slice;
+      int slicedOrdinal = (entry - ownerBounds[owner]) * sliceCount + slice;
       visitor.visitAddress(
           new RowAddress(Kind.DUPLICATE_VARIANT, owner, workerIndex, slicedOrdinal));
     }
@@ -79,44 +60,41 @@ final class Representatives {
 
   /** Resolves an address of the kind {@link Kind#DUPLICATE_VARIANT}. */
   void visitFollowers(RowAddress leader, RowAddress.Visitor visitor) {
-    int slice = leader.index() % SLICE_COUNT;
+    int slice = leader.index() % sliceCount;
     EntryVisitor followerVisitor =
         (holder, ordinal) -> {
-          int slicedOrdinal = ordinal * SLICE_COUNT + slice;
+          int slicedOrdinal = ordinal * sliceCount + slice;
           if (holder != leader.peer() || slicedOrdinal != leader.index()) {
             visitor.visitAddress(
                 new RowAddress(Kind.DUPLICATE_ENTRY, holder, workerIndex, slicedOrdinal));
           }
         };
-    slices
+    ringsBySlice
         .get(slice)
-        .rings()
-        .visitVariant(leader.peer(), leader.index() / SLICE_COUNT, followerVisitor);
+        .visitVariant(leader.peer(), leader.index() / sliceCount, followerVisitor);
   }
 
   /** Resolves an address of the kind {@link Kind#DUPLICATE_ENTRY}. */
   void visitFollowerRows(RowAddress follower, RowAddress.Visitor visitor) {
-    HeldEntries entries = slices.get(follower.index() % SLICE_COUNT).heldEntries();
-    entries.visitSources(
-        follower.peer(),
-        follower.index() / SLICE_COUNT,
-        source -> visitor.visitRow(liveRows[source]));
+    entriesBySlice
+        .get(follower.index() % sliceCount)
+        .visitSources(follower.peer(), follower.index() / sliceCount, visitor::visitRow);
   }
 
-  private static void addLeaderSources(EntryHolder holder, BitSet leaderSources) {
-    int[] entrySources = holder.getEntries().firstSources();
-    holder.visitLeaders(entry -> leaderSources.set(entrySources[entry]));
+  private static void markLeaderRows(DuplicateSlice slice, long[] rowBitmap) {
+    for (int leader : slice.leaders()) {
+      int row = slice.getRow(leader);
+      rowBitmap[row / Long.SIZE] |= 1L << row;
+    }
   }
 
-  private void addLeaders(int slice, EntryHolder holder, RankedSet leaderSources) {
-    Entries entries = holder.getEntries();
-    TallyArray followerTallies = holder.getFollowerTallies();
-    holder.visitLeaders(entry -> {
-      int representative = leaderSources.getRank(entries.firstSources()[entry]);
-      rowSet.tallies().addTally(representative, entries.tallies(), entry);
-      rowSet.tallies().addTally(representative, followerTallies, entry);
-      leaderEntries[representative] =
-          followerTallies.getRowCount(entry) == 0 ? NO_FOLLOWERS : entry * SLICE_COUNT + slice;
-    });
+  private void addLeaders(int sliceIndex, DuplicateSlice slice, RankedSet leaderRows) {
+    for (int leader : slice.leaders()) {
+      int entry = DuplicateSlice.getEntry(leader);
+      int complementMask = entry ^ leader;
+      int source = leaderRows.getRank(slice.getRow(leader));
+      tallies.copyTally(source, slice.variantTallies(), entry);
+      leaders[source] = (entry * sliceCount + sliceIndex) ^ complementMask;
+    }
   }
 }

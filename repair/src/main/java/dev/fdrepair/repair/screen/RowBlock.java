@@ -1,55 +1,96 @@
 package dev.fdrepair.repair.screen;
 
 import dev.fdrepair.core.table.ColumnVector;
-import org.jspecify.annotations.Nullable;
+import dev.fdrepair.core.table.RowBatch;
+import dev.fdrepair.core.table.RowHashes;
+import java.util.BitSet;
+import java.util.Queue;
 
-/** A reusable selection of rows of one batch, small enough for the CPU cache. */
+/**
+ * A cursor over blocks of sources of one batch. Several cursors can share a scan by taking their
+ * ranges from one queue. It belongs to one thread.
+ */
 final class RowBlock {
-  static final int MAX_ROW_COUNT = 4_096;
+  /** A block is large enough to amortize loading a dictionary's hashes into the CPU cache. */
+  private static final int MAX_CAPACITY = 1 << 16;
 
+  private static final int MIN_CAPACITY = 1 << 11;
+
+  /** Keeps the hashes of a block's cells small beside the records of the whole scan. */
+  private static final int MIN_BLOCK_COUNT = 16;
+
+  private final RowSet rows;
+  private final Queue<RowRange> ranges;
   private final int[] batchRows;
   private final int[] codes;
+  private RowRange range = new RowRange(0, 0, 0);
   private int firstSource;
-  private int rowCount;
-  private @Nullable ColumnVector lastReadColumn;
+  private int size;
 
-  RowBlock(int capacity) {
-    batchRows = new int[capacity];
-    codes = new int[capacity];
+  RowBlock(RowSet rows, Queue<RowRange> ranges) {
+    this.rows = rows;
+    this.ranges = ranges;
+    int capacity = Math.clamp(rows.getSourceCount() / MIN_BLOCK_COUNT, MIN_CAPACITY, MAX_CAPACITY);
+    batchRows = new int[Math.min(capacity, rows.getSourceCount())];
+    codes = new int[batchRows.length];
   }
 
-  /**
-   * Selects as many of the ascending {@code rows[start..end)} as fit.
-   *
-   * @param batchFirstRow the row index of the first row of the batch that contains them all
-   */
-  void selectRows(int[] rows, int start, int end, int batchFirstRow) {
-    lastReadColumn = null;
-    firstSource = start;
-    rowCount = Math.min(end - start, codes.length);
-    for (int i = 0; i < rowCount; i++) {
-      batchRows[i] = rows[start + i] - batchFirstRow;
+  /** Returns false if no source is left. */
+  boolean selectNextBlock() {
+    firstSource += size;
+    if (firstSource == range.end()) {
+      RowRange nextRange = ranges.poll();
+      if (nextRange == null) {
+        return false;
+      }
+      range = nextRange;
+      firstSource = range.start();
     }
+    size = Math.min(range.end() - firstSource, codes.length);
+    rows.readBatchRows(
+        new RowRange(firstSource, firstSource + size, range.batchIndex()), batchRows);
+    return true;
+  }
+
+  int getCapacity() {
+    return codes.length;
+  }
+
+  /** Returns all sources of the block's batch. */
+  RowRange getRange() {
+    return range;
   }
 
   int getFirstSource() {
     return firstSource;
   }
 
-  int getRowCount() {
-    return rowCount;
+  int getSize() {
+    return size;
   }
 
-  /** Returns the selected rows' codes at the start of an array that the next call overwrites. */
+  /** Returns the block's codes at the start of an array that the next call overwrites. */
   int[] readCodes(ColumnVector column) {
-    if (!column.equals(lastReadColumn)) {
-      lastReadColumn = column;
-      if (batchRows[rowCount - 1] - batchRows[0] < rowCount) {
-        column.readCodes(batchRows[0], rowCount, codes);
-      } else {
-        column.gatherCodes(batchRows, rowCount, codes);
-      }
+    if (rows.hasAllRows()) {
+      column.readCodes(batchRows[0], size, codes);
+    } else {
+      column.gatherCodes(batchRows, size, codes);
     }
     return codes;
+  }
+
+  void readRowHashes(RowHashes rowHashes, long[] hashes) {
+    rowHashes.gatherHashes(batchRows, size, hashes);
+  }
+
+  /** Sets the elements of {@code keyHashes} that belong to deleted rows to {@code marker}. */
+  void markDeletedRows(RowBatch batch, long[] keyHashes, long marker) {
+    if (rows.hasAllRows()) {
+      BitSet deletedRows = batch.getDeletedRows();
+      int row = deletedRows.nextSetBit(batchRows[0]);
+      for (; row >= 0 && row <= batchRows[size - 1]; row = deletedRows.nextSetBit(row + 1)) {
+        keyHashes[row - batchRows[0]] = marker;
+      }
+    }
   }
 }

@@ -3,184 +3,168 @@ package dev.fdrepair.repair.screen;
 import dev.fdrepair.core.Hashes;
 import dev.fdrepair.core.rules.Condition;
 import dev.fdrepair.core.table.RowBatch;
-import it.unimi.dsi.fastutil.ints.IntArrayList;
+import dev.fdrepair.repair.table.Snapshot;
 import java.util.Arrays;
-import java.util.List;
-import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
 
 /**
- * A cursor that computes the key hashes, and on request the fingerprints, of snapshot rows under
- * one projection, one block of rows and one column at a time. It belongs to one thread.
+ * One thread's cursor in a {@link RowScan}. It adds up the cell hashes of a block of rows to the
+ * key hashes and fingerprints of each projection.
  */
 final class RowHasher {
-  /** Replaces the key hash of a row that is in no group. */
-  static final long EXCLUDED = -1;
-
   private static final long NULL_HASH = 0;
 
-  private final Worker worker;
-  private final Projection projection;
-  private final RowRange range;
-  private final boolean computesFingerprints;
+  private final RowScan scan;
+  private final Snapshot snapshot;
   private final RowBlock block;
+  private final @Nullable ColumnHasher[] columnHashers;
+  private final @Nullable FingerprintTerms[] termsByProjection;
   private final long[] keyHashes;
   private final long[] fingerprints;
-  private final long[] cellHashes;
-  private final IntArrayList excludedIndexes = new IntArrayList();
-  private final List<long[]> excludedCellHashes;
-  private final List<ColumnHasher> keyHashers;
-  private final List<ColumnHasher> conditionHashers;
-  private final List<ColumnHasher> secondKeyHashers;
-  private final List<ColumnHasher> valueHashers;
-  private int blockStart;
-  private int blockEnd;
 
-  private RowHasher(
-      Worker worker, Projection projection, RowRange range, boolean computesFingerprints) {
-    this.worker = worker;
-    this.projection = projection;
-    this.range = range;
-    this.computesFingerprints = computesFingerprints;
-    int capacity = Math.min(range.getRowCount(), RowBlock.MAX_ROW_COUNT);
-    block = new RowBlock(capacity);
-    keyHashes = new long[capacity];
-    fingerprints = new long[capacity];
-    cellHashes = new long[capacity];
-    blockEnd = range.start();
-    List<Integer> keyColumns = projection.keyColumns();
-    excludedCellHashes = keyColumns.stream().map(this::hashExcludedCells).toList();
-    keyHashers = openHashers(keyColumns);
-    conditionHashers =
-        openHashers(projection.conditions().stream().map(Condition::column).toList());
-    secondKeyHashers =
-        computesFingerprints ? keyColumns.stream().map(this::openSecondHasher).toList() : List.of();
-    valueHashers = computesFingerprints ? openHashers(projection.valueColumns()) : List.of();
+  RowHasher(RowScan scan, RowBlock block) {
+    this.scan = scan;
+    this.block = block;
+    snapshot = scan.worker().table().getSnapshot();
+    columnHashers = new ColumnHasher[scan.worker().table().getSchema().getColumnCount()];
+    termsByProjection = new FingerprintTerms[scan.projections().size()];
+    keyHashes = new long[block.getCapacity()];
+    fingerprints = new long[block.getCapacity()];
   }
 
-  static RowHasher forKeys(Worker worker, Projection projection, RowRange range) {
-    return new RowHasher(worker, projection, range, false);
-  }
-
-  static RowHasher forTuples(Worker worker, Projection projection, RowRange range) {
-    return new RowHasher(worker, projection, range, true);
-  }
-
-  /** Hashes the next block, or returns false if no row is left. */
-  boolean hashNextBlock() {
-    blockStart = blockEnd;
-    if (blockStart == range.end()) {
-      return false;
+  /** Returns false if no row is left. */
+  boolean selectNextBlock() {
+    boolean hasBlock = block.selectNextBlock();
+    if (block.getFirstSource() == block.getRange().start()) {
+      Arrays.fill(termsByProjection, null);
     }
-    int batchFirstRow = worker.table().getSnapshot().getFirstRow(range.batchIndex());
-    block.selectRows(range.rows(), blockStart, range.end(), batchFirstRow);
-    blockEnd = blockStart + block.getRowCount();
-    hashBlock(block.getRowCount());
-    return true;
+    return hasBlock;
   }
 
-  /** Returns the index, in the range's array, of the block's first row. */
-  int getBlockStart() {
-    return blockStart;
-  }
-
-  int getBlockSize() {
-    return blockEnd - blockStart;
-  }
-
-  /** Returns the block's key hashes at the start of an array that the next block overwrites. */
-  long[] getKeyHashes() {
-    return keyHashes;
-  }
-
-  /** Returns the block's fingerprints at the start of an array that the next block overwrites. */
-  long[] getFingerprints() {
-    return fingerprints;
-  }
-
-  private List<ColumnHasher> openHashers(List<Integer> columns) {
-    return columns.stream().map(column -> worker.hashCache().openHasher(range, column)).toList();
-  }
-
-  private ColumnHasher openSecondHasher(int column) {
-    RowBatch batch = worker.table().getSnapshot().getBatch(range.batchIndex());
-    return ColumnHasher.create(
-        batch.getColumn(column), worker.keySpace().getSecondSeed(column), range.getRowCount());
-  }
-
-  private void hashBlock(int rowCount) {
-    Arrays.fill(keyHashes, 0, rowCount, 0);
-    Arrays.fill(fingerprints, 0, rowCount, 0);
-    for (int position = 0; position < keyHashers.size(); position++) {
-      addKeyCells(position, rowCount);
+  /** Hashes the block under one projection of the scan. The next call overwrites the result. */
+  HashedBlock hashBlock(int projectionIndex) {
+    Projection projection = scan.projections().get(projectionIndex);
+    RowBatch batch = snapshot.getBatch(block.getRange().batchIndex());
+    if (scan.fingerprintSeed().isPresent()) {
+      computeFingerprints(getTerms(projectionIndex, batch));
     }
-    for (ColumnHasher hasher : valueHashers) {
-      hasher.addHashes(block, fingerprints);
-    }
-    applyConditions(rowCount);
-    if (projection.findsDuplicates()) {
-      addToKeyHashes(fingerprints, rowCount);
-    }
-    finishKeyHashes(rowCount);
-  }
-
-  private void addKeyCells(int position, int rowCount) {
-    readCellHashes(keyHashers.get(position), rowCount);
-    addToKeyHashes(cellHashes, rowCount);
+    computeKeyHashes(projection);
     if (!projection.findsDuplicates()) {
-      for (long excludedCellHash : excludedCellHashes.get(position)) {
-        excludeRows(rowCount, excludedCellHash, true);
+      excludeRowsWithoutGroup(projection);
+    }
+    block.markDeletedRows(batch, keyHashes, HashedBlock.EXCLUDED);
+    return new HashedBlock(block.getFirstSource(), block.getSize(), keyHashes, fingerprints);
+  }
+
+  private FingerprintTerms getTerms(int projectionIndex, RowBatch batch) {
+    FingerprintTerms terms = termsByProjection[projectionIndex];
+    if (terms == null) {
+      terms =
+          FingerprintTerms.chooseTerms(
+              scan.projections().get(projectionIndex), batch, scan.fingerprintSeed().orElseThrow());
+      termsByProjection[projectionIndex] = terms;
+    }
+    return terms;
+  }
+
+  private void computeFingerprints(FingerprintTerms terms) {
+    if (terms.rowHashes() == null) {
+      Arrays.fill(fingerprints, 0, block.getSize(), 0);
+    } else {
+      block.readRowHashes(terms.rowHashes(), fingerprints);
+    }
+    for (int column : terms.addedColumns()) {
+      addHashes(fingerprints, hashFingerprintCells(column), block.getSize());
+    }
+    for (int column : terms.subtractedColumns()) {
+      subtractHashes(fingerprints, hashFingerprintCells(column), block.getSize());
+    }
+  }
+
+  private void computeKeyHashes(Projection projection) {
+    if (projection.findsDuplicates()) {
+      mixHashes(keyHashes, fingerprints, scan.worker().keySpace().getKeySeed(), block.getSize());
+    } else {
+      Arrays.fill(keyHashes, 0, block.getSize(), 0);
+    }
+    for (int column : projection.keyColumns()) {
+      addHashes(keyHashes, hashKeyCells(column), block.getSize());
+    }
+    finishKeyHashes(keyHashes, block.getSize());
+  }
+
+  private void excludeRowsWithoutGroup(Projection projection) {
+    for (int column : projection.keyColumns()) {
+      excludeEqualCells(hashKeyCells(column), NULL_HASH);
+    }
+    for (Condition ignored : scan.worker().table().getRuleSet().ignoredValues()) {
+      if (projection.keyColumns().contains(ignored.column())) {
+        excludeEqualCells(hashKeyCells(ignored.column()), hashCell(ignored));
       }
     }
-    if (computesFingerprints) {
-      secondKeyHashers.get(position).addHashes(block, fingerprints);
+    for (Condition condition : projection.conditions()) {
+      excludeOtherCells(hashKeyCells(condition.column()), hashCell(condition));
     }
   }
 
-  private void addToKeyHashes(long[] addends, int rowCount) {
-    for (int i = 0; i < rowCount; i++) {
-      keyHashes[i] += addends[i];
+  private void excludeEqualCells(long[] cellHashes, long excludedHash) {
+    for (int i = 0; i < block.getSize(); i++) {
+      long difference = cellHashes[i] ^ excludedHash;
+      keyHashes[i] |= ~(difference | -difference) >> (Long.SIZE - 1);
     }
   }
 
-  private void finishKeyHashes(int rowCount) {
-    for (int i = 0; i < rowCount; i++) {
-      keyHashes[i] = KeySpace.finishKeyHash(keyHashes[i]);
+  private void excludeOtherCells(long[] cellHashes, long requiredHash) {
+    for (int i = 0; i < block.getSize(); i++) {
+      long difference = cellHashes[i] ^ requiredHash;
+      keyHashes[i] |= (difference | -difference) >> (Long.SIZE - 1);
     }
-    while (!excludedIndexes.isEmpty()) {
-      keyHashes[excludedIndexes.popInt()] = EXCLUDED;
-    }
-  }
-
-  private void applyConditions(int rowCount) {
-    for (int position = 0; position < conditionHashers.size(); position++) {
-      readCellHashes(conditionHashers.get(position), rowCount);
-      excludeRows(rowCount, hashCell(projection.conditions().get(position)), false);
-    }
-  }
-
-  private void readCellHashes(ColumnHasher hasher, int rowCount) {
-    Arrays.fill(cellHashes, 0, rowCount, 0);
-    hasher.addHashes(block, cellHashes);
-  }
-
-  private void excludeRows(int rowCount, long cellHash, boolean excludesEqualCells) {
-    for (int i = 0; i < rowCount; i++) {
-      if ((cellHashes[i] == cellHash) == excludesEqualCells) {
-        excludedIndexes.add(i);
-      }
-    }
-  }
-
-  private long[] hashExcludedCells(int column) {
-    LongStream ignoredHashes =
-        worker.table().getRuleSet().ignoredValues().stream()
-            .filter(ignored -> ignored.column() == column)
-            .mapToLong(this::hashCell);
-    return LongStream.concat(LongStream.of(NULL_HASH), ignoredHashes).toArray();
   }
 
   private long hashCell(Condition cell) {
-    long seed = worker.keySpace().getCellSeed(cell.column());
-    return Hashes.createHasher(seed).hashBytesToLong(cell.value().getBytes());
+    byte[] bytes = cell.value().getBytes();
+    return scan.worker().keySpace().hashCell(cell.column(), bytes, 0, bytes.length);
+  }
+
+  private long[] hashKeyCells(int column) {
+    return getColumnHasher(column).hashCells()[0];
+  }
+
+  private long[] hashFingerprintCells(int column) {
+    long[][] hashesByFunction = getColumnHasher(column).hashCells();
+    return hashesByFunction[hashesByFunction.length - 1];
+  }
+
+  private ColumnHasher getColumnHasher(int column) {
+    ColumnHasher hasher = columnHashers[column];
+    if (hasher == null) {
+      hasher = new ColumnHasher(snapshot, column, block, scan.listHashFunctions(column));
+      columnHashers[column] = hasher;
+    }
+    return hasher;
+  }
+
+  private static void addHashes(long[] sums, long[] hashes, int count) {
+    for (int i = 0; i < count; i++) {
+      sums[i] += hashes[i];
+    }
+  }
+
+  private static void subtractHashes(long[] sums, long[] hashes, int count) {
+    for (int i = 0; i < count; i++) {
+      sums[i] -= hashes[i];
+    }
+  }
+
+  private static void mixHashes(long[] mixedHashes, long[] hashes, long seed, int count) {
+    for (int i = 0; i < count; i++) {
+      mixedHashes[i] = Hashes.mixBits(hashes[i] + seed);
+    }
+  }
+
+  private static void finishKeyHashes(long[] sums, int count) {
+    for (int i = 0; i < count; i++) {
+      sums[i] = KeySpace.finishKeyHash(sums[i]);
+    }
   }
 }

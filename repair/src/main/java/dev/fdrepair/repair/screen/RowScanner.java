@@ -1,20 +1,26 @@
 package dev.fdrepair.repair.screen;
 
+import com.google.common.primitives.Ints;
 import dev.fdrepair.repair.table.Snapshot;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
-import java.util.BitSet;
+import java.util.Arrays;
+import java.util.Comparator;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.IntConsumer;
 import java.util.function.LongPredicate;
+import java.util.stream.IntStream;
 
-/** Local scans of the snapshot. Any number of threads may use it at once. */
+/**
+ * Local scans of the snapshot, each on all cores. Any number of tasks may use it at once, and a key
+ * filter must be thread-safe.
+ */
 public final class RowScanner {
   private final Worker worker;
-  private final int[] liveRows;
+  private final Snapshot snapshot;
 
   /**
    * The local rows that have one tuple.
@@ -26,116 +32,98 @@ public final class RowScanner {
 
   RowScanner(Worker worker) {
     this.worker = worker;
-    liveRows = listLiveRows(worker.table().getSnapshot());
+    snapshot = worker.table().getSnapshot();
   }
 
   /** Returns, in ascending order, the rows whose snapshot key hash satisfies {@code keyFilter}. */
   public int[] findRows(Projection projection, LongPredicate keyFilter) {
-    int[] sources = findSources(projection, liveRows, keyFilter);
-    return Gather.selectInts(liveRows, sources, sources.length);
-  }
-
-  /** Returns the indexes of the ascending {@code rows} whose key hash satisfies the filter. */
-  int[] findSources(Projection projection, int[] rows, LongPredicate keyFilter) {
-    var sources = new IntArrayList();
-    visitKeyBlocks(
-        projection,
-        rows,
-        hasher -> {
-          long[] keyHashes = hasher.getKeyHashes();
-          for (int i = 0; i < hasher.getBlockSize(); i++) {
-            if (keyHashes[i] != RowHasher.EXCLUDED && keyFilter.test(keyHashes[i])) {
-              sources.add(hasher.getBlockStart() + i);
-            }
-          }
-        });
-    return sources.toIntArray();
+    return findSources(projection, RowSet.ofAllRows(snapshot), keyFilter);
   }
 
   /** Returns the snapshot key hashes of the ascending {@code rows}. */
   public LongSet hashKeys(Projection projection, int[] rows) {
     var distinctHashes = new LongOpenHashSet();
-    visitKeyBlocks(
-        projection,
-        rows,
-        hasher -> {
-          for (int i = 0; i < hasher.getBlockSize(); i++) {
-            distinctHashes.add(hasher.getKeyHashes()[i]);
-          }
-        });
-    distinctHashes.remove(RowHasher.EXCLUDED);
+    RowHasher hasher =
+        RowScan.ofKeys(worker, RowSet.ofLiveRows(snapshot, rows), projection).openHasher();
+    while (hasher.selectNextBlock()) {
+      HashedBlock block = hasher.hashBlock(0);
+      for (int i = 0; i < block.size(); i++) {
+        distinctHashes.add(block.keyHashes()[i]);
+      }
+    }
+    distinctHashes.remove(HashedBlock.EXCLUDED);
     return distinctHashes;
   }
 
   /** Groups the ascending {@code rows} by their snapshot tuples. */
   public List<TupleRows> groupRows(Projection projection, TallyFormat format, int[] rows) {
-    return groupSources(projection, RowSet.ofRows(worker, format, rows));
+    return groupSources(projection, createSources(format, rows));
   }
 
-  List<TupleRows> groupSources(Projection projection, RowSet sources) {
-    Entries entries = aggregateRows(projection, sources);
-    int[] rows = sources.rows();
-    int[] nextSources = entries.nextSources();
-    List<TupleRows> tuples = new ArrayList<>(entries.size());
-    for (int entry = 0; entry < entries.size(); entry++) {
-      int firstSource = entries.firstSources()[entry];
-      Consumer<IntConsumer> rowVisitor =
-          action ->
-              Entries.visitSources(firstSource, nextSources, source -> action.accept(rows[source]));
-      tuples.add(new TupleRows(rows[firstSource], entries.tallies().getTally(entry), rowVisitor));
-    }
-    return tuples;
+  Sources createSources(TallyFormat format, int[] rows) {
+    return Sources.ofRows(worker.table(), format, RowSet.ofLiveRows(snapshot, rows));
   }
 
-  int[] getLiveRows() {
-    return liveRows;
+  /**
+   * Returns the rows of {@code sources} whose key hash satisfies the filter, with their tallies.
+   */
+  Sources filterSources(Projection projection, Sources sources, LongPredicate keyFilter) {
+    int[] matches = findSources(projection, sources.rows(), keyFilter);
+    int[] rows = Arrays.stream(matches).map(sources.rows()::getRow).toArray();
+    return new Sources(
+        RowSet.ofLiveRows(snapshot, rows), sources.tallies().selectTallies(matches), null);
   }
 
-  /** Returns the distinct tuples of {@code sources}, sorted by key hash. */
-  Entries aggregateRows(Projection projection, RowSet sources) {
-    if (mayHaveFewTuples(projection, sources)) {
-      Entries entries = new HashAggregator(sources).aggregateRows(worker, projection);
-      if (entries != null) {
-        return entries;
+  List<TupleRows> groupSources(Projection projection, Sources sources) {
+    var input = new ScreenInput(projection, sources, KeySlice.ALL_KEYS);
+    Entries entries =
+        Aggregation.aggregateInputs(
+                worker, List.of(input), worker.keySpace().getFingerprintSeed(), Long.MAX_VALUE)
+            .getFirst();
+    var lists = new SourceLists(entries, RowScan.ofTuples(worker, input));
+    RowSet rows = sources.rows();
+    return IntStream.range(0, entries.getSize())
+        .mapToObj(entry ->
+            new TupleRows(
+                rows.getRow(lists.getFirstSource(entry)),
+                entries.getTallies().getTally(entry),
+                visitor ->
+                    lists.visitSources(entry, source -> visitor.accept(rows.getRow(source)))))
+        .toList();
+  }
+
+  private int[] findSources(Projection projection, RowSet rows, LongPredicate keyFilter) {
+    int[][] matchesByBlock =
+        RowScan.ofKeys(worker, rows, projection)
+            .runInParallel(hasher -> filterBlocks(hasher, keyFilter))
+            .stream()
+            .flatMap(List::stream)
+            .sorted(Comparator.comparingInt(matches -> matches[0]))
+            .toArray(int[][]::new);
+    return Ints.concat(matchesByBlock);
+  }
+
+  /** Returns the matching sources of each block that has any. */
+  private static List<int[]> filterBlocks(RowHasher hasher, LongPredicate keyFilter) {
+    List<int[]> matchesByBlock = new ArrayList<>();
+    var matches = new IntArrayList();
+    while (hasher.selectNextBlock()) {
+      filterBlock(hasher.hashBlock(0), keyFilter, matches);
+      if (!matches.isEmpty()) {
+        matchesByBlock.add(matches.toIntArray());
+        matches.clear();
       }
     }
-    return new SortAggregator(sources).aggregateRows(worker, projection, 1).getFirst();
+    return matchesByBlock;
   }
 
-  private void visitKeyBlocks(Projection projection, int[] rows, Consumer<RowHasher> visitor) {
-    for (RowRange range : RowRange.splitByBatch(worker.table().getSnapshot(), rows)) {
-      var hasher = RowHasher.forKeys(worker, projection, range);
-      while (hasher.hashNextBlock()) {
-        visitor.accept(hasher);
+  private static void filterBlock(
+      HashedBlock block, LongPredicate keyFilter, IntArrayList matches) {
+    long[] keyHashes = block.keyHashes();
+    for (int i = 0; i < block.size(); i++) {
+      if (keyHashes[i] != HashedBlock.EXCLUDED && keyFilter.test(keyHashes[i])) {
+        matches.add(block.firstSource() + i);
       }
     }
-  }
-
-  private boolean mayHaveFewTuples(Projection projection, RowSet sources) {
-    Snapshot snapshot = worker.table().getSnapshot();
-    int maxDictionarySize = 0;
-    for (int column : projection.getColumns().stream().toArray()) {
-      for (int batchIndex = 0; batchIndex < snapshot.getBatchCount(); batchIndex++) {
-        int dictionarySize = snapshot.getBatch(batchIndex).getColumn(column).getDictionarySize();
-        maxDictionarySize = Math.max(maxDictionarySize, dictionarySize);
-      }
-    }
-    return Math.min(maxDictionarySize, sources.rows().length) <= HashAggregator.MAX_ENTRY_COUNT;
-  }
-
-  private static int[] listLiveRows(Snapshot snapshot) {
-    int[] rows = new int[snapshot.getLiveRowCount()];
-    int rowCount = 0;
-    for (int batchIndex = 0; batchIndex < snapshot.getBatchCount(); batchIndex++) {
-      BitSet deletedRows = snapshot.getBatch(batchIndex).getDeletedRows();
-      int firstRow = snapshot.getFirstRow(batchIndex);
-      int endRow = snapshot.getFirstRow(batchIndex + 1);
-      for (int row = firstRow; row < endRow; row++) {
-        if (!deletedRows.get(row - firstRow)) {
-          rows[rowCount++] = row;
-        }
-      }
-    }
-    return rows;
   }
 }

@@ -1,11 +1,12 @@
 package dev.fdrepair.repair.screen;
 
-import org.jspecify.annotations.Nullable;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
-/**
- * A projection and the rows to screen under it.
- *
- * @param representatives the origin of {@code sources}, or null if each row represents only itself
- */
-record ScreenInput(
-    Projection projection, RowSet sources, @Nullable Representatives representatives) {}
+/** The tuples that one screen compares: those of {@code sources} whose keys are in the slice. */
+record ScreenInput(Projection projection, Sources sources, KeySlice slice) {
+  static Stream<ScreenInput> createSlices(Projection projection, Sources sources, int sliceCount) {
+    return IntStream.range(0, sliceCount)
+        .mapToObj(index -> new ScreenInput(projection, sources, new KeySlice(index, sliceCount)));
+  }
+}

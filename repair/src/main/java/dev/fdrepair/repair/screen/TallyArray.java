@@ -6,12 +6,11 @@ import dev.fdrepair.repair.wire.BitReader;
 import dev.fdrepair.repair.wire.BitWriter;
 import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import java.util.Arrays;
-import java.util.List;
 
 /**
  * A fixed number of non-negative tallies in primitive arrays, initially empty. Nearly all row
- * counts are small, so each takes one byte and the others overflow into a map. Not thread-safe for
- * writes.
+ * counts are small, so each takes one byte and the others overflow into a map. Threads may write
+ * different tallies at the same time, while none reads.
  */
 final class TallyArray {
   private static final int OVERFLOW_MARKER = 0xFF;
@@ -22,6 +21,7 @@ final class TallyArray {
   private final boolean isWeighted;
   private final long[] weights;
   private final long[][] recencies;
+  private boolean hasSingleRows;
 
   TallyArray(TallyFormat format, int size) {
     this.format = format;
@@ -35,14 +35,16 @@ final class TallyArray {
   }
 
   /** Returns the tally of each single row. */
-  static TallyArray ofRows(TallyFormat format, WorkingTable table, int[] rows) {
-    var tallies = new TallyArray(format, rows.length);
+  static TallyArray ofRows(TallyFormat format, WorkingTable table, RowSet rows) {
+    var tallies = new TallyArray(format, rows.getSourceCount());
     Arrays.fill(tallies.smallRowCounts, (byte) 1);
-    Arrays.setAll(tallies.weights, i -> table.getWeight(rows[i], format.getTrusts()));
-    List<Integer> preferredColumns = format.getPreferredColumns();
-    for (int preference = 0; preference < preferredColumns.size(); preference++) {
-      int column = preferredColumns.get(preference);
-      Arrays.setAll(tallies.recencies[preference], i -> table.getRecency(rows[i], column));
+    tallies.hasSingleRows = true;
+    if (!tallies.hasOnlyRowCounts()) {
+      for (int source = 0; source < rows.getSourceCount(); source++) {
+        if (table.getSnapshot().isLive(rows.getRow(source))) {
+          tallies.setWeightAndRecencies(source, table, rows.getRow(source));
+        }
+      }
     }
     return tallies;
   }
@@ -67,50 +69,64 @@ final class TallyArray {
     return new Tally(rowCount, isWeighted ? weights[index] : rowCount, tallyRecencies);
   }
 
-  /** Returns the tallies at the first {@code count} of {@code indexes}. */
-  TallyArray selectTallies(int[] indexes, int count) {
-    var selected = new TallyArray(format, count);
-    // This loop has no branch, so its cache misses overlap.
-    for (int i = 0; i < count; i++) {
-      selected.smallRowCounts[i] = smallRowCounts[indexes[i]];
+  /**
+   * For each i below {@code count}, sets {@code rowCounts[i]} to the row count at {@code
+   * indexes[i]}.
+   */
+  void gatherRowCounts(int[] indexes, int count, long[] rowCounts) {
+    if (hasSingleRows) {
+      Arrays.fill(rowCounts, 0, count, 1);
+      return;
     }
-    if (!hasOnlyRowCounts() || !largeRowCounts.isEmpty()) {
-      for (int i = 0; i < count; i++) {
-        selected.addWeightAndRecencies(i, this, indexes[i]);
-        if (selected.smallRowCounts[i] == (byte) OVERFLOW_MARKER) {
-          selected.setRowCount(i, getRowCount(indexes[i]));
-        }
-      }
+    for (int i = 0; i < count; i++) {
+      rowCounts[i] = getRowCount(indexes[i]);
+    }
+  }
+
+  /** Returns the tallies at {@code indexes}. */
+  TallyArray selectTallies(int[] indexes) {
+    var selected = new TallyArray(format, indexes.length);
+    for (int i = 0; i < indexes.length; i++) {
+      selected.copyTally(i, this, indexes[i]);
     }
     return selected;
   }
 
-  /** Adds the tally at {@code addendIndex} of {@code addends} to the one at {@code index}. */
-  void addTally(int index, TallyArray addends, int addendIndex) {
-    setRowCount(index, getRowCount(index) + addends.getRowCount(addendIndex));
-    addWeightAndRecencies(index, addends, addendIndex);
-  }
-
-  /**
-   * Sets the empty tally at {@code index} to the sum of the other {@code addends} at the given
-   * indexes.
-   */
-  void sumOtherTallies(int index, TallyArray addends, int[] indexes, int start, int end) {
-    long rowCount = 0;
-    for (int i = start; i < end; i++) {
-      rowCount += addends.getRowCount(indexes[i]);
-    }
-    setRowCount(index, rowCount - addends.getRowCount(index));
+  void copyTally(int index, TallyArray origin, int originIndex) {
+    setRowCount(index, origin.getRowCount(originIndex));
     if (!hasOnlyRowCounts()) {
-      for (int i = start; i < end; i++) {
-        if (indexes[i] != index) {
-          addWeightAndRecencies(index, addends, indexes[i]);
-        }
-      }
+      copyWeightAndRecencies(index, origin, originIndex);
     }
   }
 
-  /** Like {@link #addTally}, for a caller that accumulates large row counts itself. */
+  /** Copies {@code count} tallies. Within one array, {@code start} must be the lower index. */
+  void copyTallies(int start, TallyArray origin, int originStart, int count) {
+    if (hasOnlyRowCounts() && origin.largeRowCounts.isEmpty()) {
+      System.arraycopy(origin.smallRowCounts, originStart, smallRowCounts, start, count);
+      return;
+    }
+    for (int i = 0; i < count; i++) {
+      copyTally(start + i, origin, originStart + i);
+    }
+  }
+
+  void setRowCount(int index, long rowCount) {
+    if (rowCount < OVERFLOW_MARKER) {
+      smallRowCounts[index] = (byte) rowCount;
+    } else {
+      setLargeRowCount(index, rowCount);
+    }
+  }
+
+  void copyWeightAndRecencies(int index, TallyArray origin, int originIndex) {
+    if (isWeighted) {
+      weights[index] = origin.weights[originIndex];
+    }
+    for (int preference = 0; preference < recencies.length; preference++) {
+      recencies[preference][index] = origin.recencies[preference][originIndex];
+    }
+  }
+
   void addWeightAndRecencies(int index, TallyArray addends, int addendIndex) {
     if (isWeighted) {
       weights[index] += addends.weights[addendIndex];
@@ -121,26 +137,7 @@ final class TallyArray {
     }
   }
 
-  void setRowCount(int index, long rowCount) {
-    smallRowCounts[index] = (byte) Math.min(rowCount, OVERFLOW_MARKER);
-    if (rowCount >= OVERFLOW_MARKER) {
-      largeRowCounts.put(index, rowCount);
-    }
-  }
-
-  void clearTally(int index) {
-    setRowCount(index, 0);
-    if (isWeighted) {
-      weights[index] = 0;
-    }
-    for (long[] columnRecencies : recencies) {
-      columnRecencies[index] = Recency.NONE;
-    }
-  }
-
-  /** Writes a tally of at least one row. */
-  void writeTally(int index, BitWriter writer) {
-    writer.writeGamma(getRowCount(index));
+  void writeWeightAndRecencies(int index, BitWriter writer) {
     if (isWeighted) {
       writer.writeGamma(weights[index] + 1);
     }
@@ -152,13 +149,27 @@ final class TallyArray {
     }
   }
 
-  void readTally(int index, BitReader reader) {
-    setRowCount(index, reader.readGamma());
+  void readWeightAndRecencies(int index, BitReader reader) {
     if (isWeighted) {
       weights[index] = reader.readGamma() - 1;
     }
     for (long[] columnRecencies : recencies) {
       columnRecencies[index] = reader.readBoolean() ? reader.readLong() : Recency.NONE;
+    }
+  }
+
+  private synchronized void setLargeRowCount(int index, long rowCount) {
+    smallRowCounts[index] = (byte) OVERFLOW_MARKER;
+    largeRowCounts.put(index, rowCount);
+  }
+
+  private void setWeightAndRecencies(int index, WorkingTable table, int row) {
+    if (isWeighted) {
+      weights[index] = table.getWeight(row, format.getTrusts());
+    }
+    for (int preference = 0; preference < recencies.length; preference++) {
+      recencies[preference][index] =
+          table.getRecency(row, format.getPreferredColumns().get(preference));
     }
   }
 }

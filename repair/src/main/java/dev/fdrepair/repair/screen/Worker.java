@@ -4,29 +4,18 @@ import dev.fdrepair.core.env.Scheduler;
 import dev.fdrepair.core.exchange.Exchange;
 import dev.fdrepair.repair.table.WorkingTable;
 import java.util.List;
-import java.util.concurrent.atomic.AtomicReferenceArray;
 import java.util.function.Consumer;
 import java.util.function.Function;
-import java.util.stream.IntStream;
 
 /** What every part of one worker's count needs. */
 public record Worker(
-    WorkingTable table,
-    Exchange exchange,
-    Scheduler scheduler,
-    KeySpace keySpace,
-    DictionaryHashCache hashCache) {
+    WorkingTable table, Exchange exchange, Scheduler scheduler, KeySpace keySpace) {
   /** Creates the worker of a pass whose hash functions have the given {@code seed}. */
   public static Worker create(
-      WorkingTable table, Exchange exchange, Scheduler scheduler, long seed, long hashCacheBytes) {
+      WorkingTable table, Exchange exchange, Scheduler scheduler, long seed) {
     var keySpace =
         new KeySpace(seed, exchange.getWorkerCount(), table.getSchema().getColumnCount());
-    return new Worker(
-        table,
-        exchange,
-        scheduler,
-        keySpace,
-        new DictionaryHashCache(table, keySpace, hashCacheBytes));
+    return new Worker(table, exchange, scheduler, keySpace);
   }
 
   public int getIndex() {

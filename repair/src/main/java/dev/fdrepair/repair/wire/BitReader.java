@@ -27,13 +27,26 @@ public final class BitReader {
   }
 
   public long readGamma() {
-    int lowBitCount = (int) readUnary();
-    return (1L << lowBitCount) | readBits(lowBitCount);
+    long bits = peekBits();
+    int lowBitCount = Long.numberOfTrailingZeros(bits);
+    if (2 * lowBitCount >= BitWriter.MAX_BIT_COUNT) {
+      lowBitCount = (int) readUnary();
+      return (1L << lowBitCount) | readBits(lowBitCount);
+    }
+    bitPosition += 2 * lowBitCount + 1;
+    return (1L << lowBitCount) | ((bits >>> (lowBitCount + 1)) & ((1L << lowBitCount) - 1));
   }
 
   public long readRice(int lowBitCount) {
-    long highBits = readUnary() << lowBitCount;
-    return highBits | readBits(lowBitCount);
+    long bits = peekBits();
+    int zeroCount = Long.numberOfTrailingZeros(bits);
+    if (zeroCount + lowBitCount >= BitWriter.MAX_BIT_COUNT) {
+      long highBits = readUnary() << lowBitCount;
+      return highBits | readBits(lowBitCount);
+    }
+    bitPosition += zeroCount + 1 + lowBitCount;
+    return ((long) zeroCount << lowBitCount)
+        | ((bits >>> (zeroCount + 1)) & ((1L << lowBitCount) - 1));
   }
 
   private long readUnary() {

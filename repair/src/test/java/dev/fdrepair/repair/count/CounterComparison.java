@@ -108,9 +108,7 @@ final class CounterComparison {
     var cluster = new InMemoryCluster(scheduler, workerCount);
     cluster.runJob(exchange -> {
       int firstBatch = exchange.getWorkerIndex() * BATCHES_PER_WORKER;
-      Worker worker =
-          Worker.create(
-              createTable(firstBatch), exchange, scheduler, seed, options.memoryBudgetBytes());
+      Worker worker = Worker.create(createTable(firstBatch), exchange, scheduler, seed);
       var counter = new DistributedGroupCounter(worker, options, strategy);
       var part = new Part(worker, counter, wholeTable.getSnapshot().getFirstRow(firstBatch));
       steps.forEach(step -> step.accept(part));

@@ -3,39 +3,31 @@ package dev.fdrepair.repair.screen;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.Arrays;
-import java.util.Comparator;
 import java.util.SplittableRandom;
-import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.CsvSource;
 
 final class RadixSortTest {
   @ParameterizedTest
-  @ValueSource(ints = {0, 1, 2, 25, 1_000, 100_000})
-  void sortsUniformKeys(int size) {
-    assertStableSort(new SplittableRandom(size).longs(size, 0, Long.MAX_VALUE).toArray());
+  @CsvSource({"0, 63", "31, 63", "1000, 63", "50000, 63", "50000, 45", "50000, 3"})
+  void sortsUniformAndClusteredKeys(int size, int keyBitCount) {
+    long[] keys = new SplittableRandom(size).longs(size).map(key -> key >>> -keyBitCount).toArray();
+    long[] expected = Arrays.stream(keys).sorted().toArray();
+
+    new RadixSort().sortKeys(keys, size);
+
+    assertThat(keys).isEqualTo(expected);
   }
 
-  @ParameterizedTest
-  @ValueSource(ints = {30, 1_000, 100_000})
-  void sortsClusteredAndEqualKeysStably(int size) {
-    var random = new SplittableRandom(size);
-    assertStableSort(random.longs(size).map(key -> key >>> random.nextInt(1, Long.SIZE)).toArray());
-  }
+  @Test
+  void ordersOnlyKeysWithEqualHashBitsByUnsignedFingerprint() {
+    long[] keys = {0x10, 0x11, 0x12, 0x23, 0x34, 0x35};
+    long[] fingerprints = {7, -1, 7, 0, 9, 8};
 
-  private static void assertStableSort(long[] unsortedKeys) {
-    long[] keys = unsortedKeys.clone();
-    int[] payloads = IntStream.range(0, keys.length).toArray();
-    int[] expectedPayloads =
-        Arrays.stream(payloads)
-            .boxed()
-            .sorted(Comparator.comparingLong(index -> unsortedKeys[index]))
-            .mapToInt(index -> index)
-            .toArray();
+    RadixSort.sortTies(keys, keys.length, fingerprints);
 
-    RadixSort.sortPairs(keys, payloads, keys.length);
-
-    assertThat(keys).isEqualTo(Arrays.stream(unsortedKeys).sorted().toArray());
-    assertThat(payloads).isEqualTo(expectedPayloads);
+    assertThat(Arrays.stream(keys).map(key -> fingerprints[(int) key & 0xF]).toArray())
+        .containsExactly(7, 7, -1, 0, 8, 9);
   }
 }

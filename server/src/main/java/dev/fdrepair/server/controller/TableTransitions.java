@@ -11,6 +11,7 @@ import dev.fdrepair.client.controller.proto.TableDescriptor;
 import dev.fdrepair.client.controller.proto.TableSchema;
 import dev.fdrepair.core.ErrorCode;
 import dev.fdrepair.core.FdRepairException;
+import dev.fdrepair.core.Hashes;
 import dev.fdrepair.server.controller.proto.DecideOperation;
 import dev.fdrepair.server.controller.proto.OperationRecord;
 import dev.fdrepair.server.controller.proto.RulesChange;
@@ -29,7 +30,8 @@ final class TableTransitions {
     if (catalog.findOperationByRequest(request.getRequestId()).isPresent()) {
       return catalog;
     }
-    TableRecord table = findOrCreateTable(catalog, request.getTable(), request.getSchema());
+    TableRecord table =
+        findOrCreateTable(catalog, request.getTable(), request.getSchema(), request.getRequestId());
     if (table.getTable().getVersion() > 0) {
       throw new FdRepairException(
           ErrorCode.TABLE_EXISTS, "table \"" + request.getTable() + "\" already exists");
@@ -44,7 +46,8 @@ final class TableTransitions {
     }
     TableRecord table =
         request.hasSchema()
-            ? findOrCreateTable(catalog, request.getTable(), request.getSchema())
+            ? findOrCreateTable(
+                catalog, request.getTable(), request.getSchema(), request.getRequestId())
             : catalog.getTable(request.getTable());
     return OperationTransitions.openOperation(
         catalog, table, createOperation(OperationKind.LOAD, request.getRequestId()));
@@ -99,7 +102,11 @@ final class TableTransitions {
     return OperationRecord.newBuilder().setKind(kind).setRequestId(requestId);
   }
 
-  private static TableRecord findOrCreateTable(Catalog catalog, String name, TableSchema schema) {
+  /**
+   * A request id is random, and equal on all controller replicas, so it can seed the row hashes.
+   */
+  private static TableRecord findOrCreateTable(
+      Catalog catalog, String name, TableSchema schema, long requestId) {
     if (!TABLE_NAME.matcher(name).matches()) {
       throw new FdRepairException(
           ErrorCode.INVALID_INPUT,
@@ -109,7 +116,8 @@ final class TableTransitions {
         TableDescriptor.newBuilder()
             .setTableId(catalog.state().getPosition())
             .setName(name)
-            .setSchema(validateSchema(schema));
+            .setSchema(
+                validateSchema(schema).toBuilder().setRowHashSeed(Hashes.mixBits(requestId)));
     return catalog.findTable(name).orElse(TableRecord.newBuilder().setTable(descriptor).build());
   }
 

@@ -128,7 +128,10 @@ final class ShardStateMachine implements StateMachine<CommandResult> {
   private ShardTable openTable(StoredTable stored) {
     var files =
         new TableFiles(
-            environment, group.getFiles().getDirectory(), Schemas.fromMessage(stored.getSchema()));
+                environment,
+                group.getFiles().getDirectory(),
+                Schemas.fromMessage(stored.getSchema()))
+            .withRowHashSeed(stored.getSchema().getRowHashSeed());
     return ShardTable.open(files, new GroupFileListener(), stored);
   }
 

@@ -68,7 +68,8 @@ record ShardTable(TableFiles files, TableStore store, OperationParticipant parti
   StoredTable toMessage(long tableId, ByteString storeManifest) {
     return StoredTable.newBuilder()
         .setTableId(tableId)
-        .setSchema(Schemas.toMessage(getSchema()))
+        .setSchema(
+            Schemas.toMessage(getSchema()).toBuilder().setRowHashSeed(files.getRowHashSeed()))
         .setStoreManifest(storeManifest)
         .setLatestOperation(participant.getLatest())
         .setRetention(participant.getRetained().toMessage())

@@ -2,6 +2,8 @@ package dev.fdrepair.storage.column;
 
 import com.dynatrace.hash4j.hashing.Hasher64;
 import dev.fdrepair.core.Value;
+import dev.fdrepair.core.table.CellHasher;
+import dev.fdrepair.core.table.ColumnVector;
 import dev.fdrepair.storage.file.SectionBuffer;
 import it.unimi.dsi.fastutil.ints.IntArrays;
 import java.util.Arrays;
@@ -58,6 +60,20 @@ public final class ColumnBuilder {
     int code = getCode(row);
     int start = entries.getOffset(code);
     return hasher.hashBytesToLong(entries.getBytes(), start, entries.getOffset(code + 1) - start);
+  }
+
+  /** Adds the hash of each row's cell, or 0 for NULL, to {@code sums[row]}. */
+  public void addCellHashes(CellHasher hasher, long[] sums) {
+    finishBatch();
+    long[] hashesByCode = new long[entries.getCount()];
+    for (int code = ColumnVector.NULL_CODE + 1; code < hashesByCode.length; code++) {
+      int start = entries.getOffset(code);
+      hashesByCode[code] =
+          hasher.hashBytes(entries.getBytes(), start, entries.getOffset(code + 1) - start);
+    }
+    for (int row = 0; row < codedRowCount; row++) {
+      sums[row] += hashesByCode[codes[row]];
+    }
   }
 
   /** Returns the heap bytes that the cells occupy, without the arrays' spare capacity. */

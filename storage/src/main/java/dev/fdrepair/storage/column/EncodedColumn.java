@@ -1,8 +1,8 @@
 package dev.fdrepair.storage.column;
 
-import dev.fdrepair.core.Hashes;
 import dev.fdrepair.core.Value;
 import dev.fdrepair.core.table.ColumnVector;
+import dev.fdrepair.core.table.ValueDecoder;
 import dev.fdrepair.storage.file.SectionReader;
 import org.jspecify.annotations.Nullable;
 
@@ -29,11 +29,6 @@ public final class EncodedColumn implements ColumnVector {
   }
 
   @Override
-  public void visitValues(int[] codes, int codeCount, ValueVisitor visitor) {
-    dictionary.visitEntries(codes, codeCount, visitor);
-  }
-
-  @Override
   public int getCode(int row) {
     return rowCodes.get(row);
   }
@@ -54,7 +49,7 @@ public final class EncodedColumn implements ColumnVector {
   }
 
   @Override
-  public void hashCodes(long seed, int[] codes, int codeCount, long[] hashes) {
-    dictionary.hashEntries(Hashes.createHasher(seed), codes, codeCount, hashes);
+  public ValueDecoder createDecoder() {
+    return dictionary.createDecoder();
   }
 }

@@ -2,8 +2,7 @@ package dev.fdrepair.storage.column;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
-import com.dynatrace.hash4j.hashing.Hasher64;
-import dev.fdrepair.core.table.ColumnVector;
+import dev.fdrepair.core.table.ValueDecoder;
 import dev.fdrepair.storage.file.LittleEndian;
 import dev.fdrepair.storage.file.SectionBuffer;
 import dev.fdrepair.storage.file.SectionReader;
@@ -21,6 +20,7 @@ final class ValueDictionary {
   private static final int BLOCK_SHIFT = 5;
   private static final int BLOCK_ENTRY_COUNT = 1 << BLOCK_SHIFT;
   private static final int CHUNK_ENTRY_COUNT = 64;
+  private static final int COPY_STEP_BYTES = 2 * Long.BYTES;
   private static final int MAX_CHUNK_BYTES = 1 << 16;
 
   private static final int MIN_COMPRESSED_BYTES = 1024;
@@ -94,19 +94,8 @@ final class ValueDictionary {
     return Arrays.copyOf(decoded, decodedOffsets[length]);
   }
 
-  /** Sets {@code hashes[i]} to the hash of entry {@code codes[i]}, or to 0 for NULL. */
-  void hashEntries(Hasher64 hasher, int[] codes, int codeCount, long[] hashes) {
-    var decoder = new ChunkDecoder(codes, codeCount);
-    while (decoder.decodeNextChunk()) {
-      decoder.hashChunk(hasher, hashes);
-    }
-  }
-
-  void visitEntries(int[] codes, int codeCount, ColumnVector.ValueVisitor visitor) {
-    var decoder = new ChunkDecoder(codes, codeCount);
-    while (decoder.decodeNextChunk()) {
-      decoder.visitChunk(visitor);
-    }
+  ValueDecoder createDecoder() {
+    return new ChunkDecoder();
   }
 
   /** Returns an entry's offset in the high half and its stored length in the low half. */
@@ -132,110 +121,95 @@ final class ValueDictionary {
   }
 
   /**
-   * Locates, copies, decodes and consumes a chunk of entries in separate loops. Short loops without
+   * Locates, copies and decodes a chunk of entries in separate loops. Short loops without
    * unpredictable branches let the cache misses of many entries overlap.
    */
-  private final class ChunkDecoder {
-    private final int[] codes;
-    private final int codeCount;
-    private final boolean hasConsecutiveCodes;
+  private final class ChunkDecoder implements ValueDecoder {
     private final long[] ranges = new long[CHUNK_ENTRY_COUNT];
     private final int[] entryOffsets = new int[CHUNK_ENTRY_COUNT + 1];
     private byte[] stored = ByteArrays.EMPTY_ARRAY;
     private byte[] decoded = ByteArrays.EMPTY_ARRAY;
     private int[] decodedOffsets = IntArrays.EMPTY_ARRAY;
-    private int firstIndex;
-    private int entryCount;
 
-    ChunkDecoder(int[] codes, int codeCount) {
-      this.codes = codes;
-      this.codeCount = codeCount;
-      int consecutiveCount = 0;
-      while (consecutiveCount < codeCount && codes[consecutiveCount] == consecutiveCount) {
-        consecutiveCount++;
-      }
-      hasConsecutiveCodes = consecutiveCount == codeCount;
-    }
-
-    /**
-     * Leaves the next entries in {@code decoded}, between the {@code entryOffsets}, if any remain.
-     */
-    boolean decodeNextChunk() {
-      firstIndex += entryCount;
-      if (firstIndex == codeCount) {
-        return false;
-      }
-      if (!copyWholeBlock()) {
-        locateEntries();
-        copyEntries();
-      }
-      if (symbols.isEmpty()) {
-        decoded = stored;
+    @Override
+    public int decodeChunk(int[] codes, int start, int end) {
+      int entryCount = BLOCK_ENTRY_COUNT;
+      if (startsWithWholeBlock(codes, start, end)) {
+        copyBlock(codes[start] >>> BLOCK_SHIFT);
       } else {
-        expandSymbols();
+        entryCount = locateEntries(codes, start, end);
+        copyEntries(entryCount);
       }
-      return true;
+      if (!symbols.isEmpty()) {
+        expandSymbols(entryCount);
+      }
+      return entryCount;
     }
 
-    void hashChunk(Hasher64 hasher, long[] hashes) {
-      for (int i = 0; i < entryCount; i++) {
-        int length = entryOffsets[i + 1] - entryOffsets[i];
-        boolean isNull = codes[firstIndex + i] == ColumnVector.NULL_CODE;
-        hashes[firstIndex + i] =
-            isNull ? 0 : hasher.hashBytesToLong(decoded, entryOffsets[i], length);
-      }
+    @Override
+    public byte[] getBytes() {
+      return symbols.isEmpty() ? stored : decoded;
     }
 
-    void visitChunk(ColumnVector.ValueVisitor visitor) {
-      for (int i = 0; i < entryCount; i++) {
-        visitor.visitValue(
-            firstIndex + i, decoded, entryOffsets[i], entryOffsets[i + 1] - entryOffsets[i]);
-      }
+    @Override
+    public int[] getOffsets() {
+      return entryOffsets;
     }
 
-    /** Copies a block of entries at once if the codes are 0, 1, 2 and so on, and enough remain. */
-    private boolean copyWholeBlock() {
-      int firstCode = codes[firstIndex];
-      if (!hasConsecutiveCodes || codeCount - firstIndex < BLOCK_ENTRY_COUNT) {
-        return false;
+    private static boolean startsWithWholeBlock(int[] codes, int start, int end) {
+      int blockFirstCode = codes[start] & -BLOCK_ENTRY_COUNT;
+      int maxCount = Math.min(BLOCK_ENTRY_COUNT, end - start);
+      int count = 0;
+      while (count < maxCount && codes[start + count] == blockFirstCode + count) {
+        count++;
       }
-      int block = firstCode >>> BLOCK_SHIFT;
+      return count == BLOCK_ENTRY_COUNT;
+    }
+
+    private void copyBlock(int block) {
       int offset = getBlockOffset(block);
-      relativeOffsets.readRange(firstCode + block, BLOCK_ENTRY_COUNT + 1, entryOffsets);
+      relativeOffsets.readRange(
+          block * (BLOCK_ENTRY_COUNT + 1), BLOCK_ENTRY_COUNT + 1, entryOffsets);
       int length = entryOffsets[BLOCK_ENTRY_COUNT];
       Objects.checkFromIndexSize(offset, length, entryBytes.byteSize());
-      stored = ByteArrays.grow(stored, length, 0);
+      stored = ByteArrays.grow(stored, length + COPY_STEP_BYTES, 0);
       MemorySegment.copy(entryBytes, ValueLayout.JAVA_BYTE, offset, stored, 0, length);
-      entryCount = BLOCK_ENTRY_COUNT;
-      return true;
     }
 
-    private void locateEntries() {
-      int maxCount = Math.min(CHUNK_ENTRY_COUNT, codeCount - firstIndex);
+    /** Returns the number of entries in the chunk. */
+    private int locateEntries(int[] codes, int start, int end) {
+      int maxCount = Math.min(CHUNK_ENTRY_COUNT, end - start);
+      for (int i = 0; i < maxCount; i++) {
+        ranges[i] = locateEntry(codes[start + i]);
+      }
       int byteCount = 0;
       int count = 0;
-      for (; count < maxCount && byteCount <= MAX_CHUNK_BYTES; count++) {
-        ranges[count] = locateEntry(codes[firstIndex + count]);
+      while (count < maxCount && byteCount <= MAX_CHUNK_BYTES) {
         byteCount += getLength(ranges[count]);
-        entryOffsets[count + 1] = byteCount;
+        entryOffsets[++count] = byteCount;
       }
-      entryCount = count;
+      return count;
     }
 
-    private void copyEntries() {
-      stored = ByteArrays.grow(stored, entryOffsets[entryCount] + Long.BYTES, 0);
+    private void copyEntries(int entryCount) {
+      stored = ByteArrays.grow(stored, entryOffsets[entryCount] + COPY_STEP_BYTES, 0);
+      long lastWordOffset = entryBytes.byteSize() - Long.BYTES;
       for (int i = 0; i < entryCount; i++) {
-        long source = getOffset(ranges[i]);
+        int source = getOffset(ranges[i]);
         int target = entryOffsets[i];
-        do {
+        int length = getLength(ranges[i]);
+        if (length <= COPY_STEP_BYTES) {
+          int secondSource = Math.min(source + Long.BYTES, (int) lastWordOffset);
           ByteStrings.storeWord(stored, target, entryBytes.get(LittleEndian.LONG, source));
-          source += Long.BYTES;
-          target += Long.BYTES;
-        } while (target < entryOffsets[i + 1]);
+          ByteStrings.storeWord(
+              stored, target + Long.BYTES, entryBytes.get(LittleEndian.LONG, secondSource));
+        } else {
+          MemorySegment.copy(entryBytes, ValueLayout.JAVA_BYTE, source, stored, target, length);
+        }
       }
     }
 
-    private void expandSymbols() {
+    private void expandSymbols(int entryCount) {
       int length = entryOffsets[entryCount];
       decoded = ByteArrays.grow(decoded, length * Symbol.MAX_LENGTH, 0);
       decodedOffsets = IntArrays.grow(decodedOffsets, length + 1, 0);

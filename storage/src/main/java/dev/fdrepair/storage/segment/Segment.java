@@ -4,6 +4,7 @@ import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.Parser;
 import dev.fdrepair.core.Value;
 import dev.fdrepair.core.table.ColumnVector;
+import dev.fdrepair.core.table.RowHashes;
 import dev.fdrepair.storage.column.EncodedColumn;
 import dev.fdrepair.storage.file.FramedFile;
 import dev.fdrepair.storage.file.SectionReader;
@@ -61,6 +62,14 @@ public final class Segment {
       columns[column] = vector;
     }
     return vector;
+  }
+
+  /** Returns null if the layout has no row hashes. */
+  public @Nullable RowHashes getRowHashes() {
+    RowHashLayout hashLayout = layout.rowHashes();
+    return hashLayout == null
+        ? null
+        : new StoredRowHashes(sections.apply(layout.columnCount() + 1), rowCount, hashLayout);
   }
 
   /** Returns a cell of a column that has no NULL. */

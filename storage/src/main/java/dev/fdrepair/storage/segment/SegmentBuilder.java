@@ -129,6 +129,10 @@ public final class SegmentBuilder {
 
   private void encodeSections(Compression compression, Consumer<MemorySegment> output) {
     long[] keyHashes = hashKeys();
+    var rowHashes = new SectionBuffer();
+    if (layout.rowHashes() != null) {
+      StoredRowHashes.writeHashes(columns, layout.rowHashes(), rowHashes);
+    }
     for (ColumnBuilder column : columns) {
       buffer.clear();
       column.writeColumn(compression, buffer);
@@ -138,6 +142,9 @@ public final class SegmentBuilder {
     buffer.clear();
     KeyIndex.writeIndex(keyHashes, unindexedRows, buffer);
     output.accept(buffer.getContent());
+    if (layout.rowHashes() != null) {
+      output.accept(rowHashes.getContent());
+    }
     unindexedRows.clear();
     measuredRowCount = 0;
     measuredHeapBytes = 0;

@@ -29,7 +29,7 @@ final class GuardedReference {
   private static final int MIN_VOTING_ITERATIONS = 3;
   private static final int INITIAL_GROUPS_PER_REMAINING_GROUP = 10_000;
   private static final int MAX_ROW_COUNT_FOR_FREQUENCIES = 1_000_000;
-private static final long INFEASIBLE_COST = Integer.MAX_VALUE;
+  private static final long INFEASIBLE_COST = Integer.MAX_VALUE;
 
   private final ReferenceTable table;
   private final BitSet idleRows = new BitSet();
@@ -46,7 +46,8 @@ private static final long INFEASIBLE_COST = Integer.MAX_VALUE;
     iteration = new Iteration(table, table.rows().size() <= MAX_ROW_COUNT_FOR_FREQUENCIES);
   }
 
-  void repairTable(long initialGroupCount) { runVotingIterations(initialGroupCount / INITIAL_GROUPS_PER_REMAINING_GROUP);
+  void repairTable(long initialGroupCount) {
+    runVotingIterations(initialGroupCount / INITIAL_GROUPS_PER_REMAINING_GROUP);
     List<Rule> rigidRules = table.rules().stream().filter(table::isRigid).toList();
     while (isViolated()) {
       if (rigidRules.stream().anyMatch(table::isViolated)) {
@@ -63,7 +64,7 @@ private static final long INFEASIBLE_COST = Integer.MAX_VALUE;
   private void runVotingIterations(long negligibleGroupCount) {
     long limit =
         table.rules().stream().map(Rule::dependent).distinct().count() + EXTRA_VOTING_ITERATIONS;
-    
+
     for (int i = 0, stalledCount = 0; i < limit && stalledCount < MAX_STALLED_ITERATIONS; i++) {
       List<Long> groupCounts = countViolatingGroups();
       long groupCount = groupCounts.stream().mapToLong(count -> count).sum();

@@ -33,8 +33,10 @@ public final class ReferenceRepair {
         rules.rules().stream().filter(table::isRigid).toList());
     switch (policy) {
       case GUARDED -> {
-        long initialGroupCount = rules.rules().stream().mapToLong(table::countViolatingGroups).sum();
-runInference(table.cells()); new GuardedReference(table).repairTable(initialGroupCount);
+        long initialGroupCount =
+            rules.rules().stream().mapToLong(table::countViolatingGroups).sum();
+        runInference(table.cells());
+        new GuardedReference(table).repairTable(initialGroupCount);
       }
       case MERGE -> new MergeReference(table).repairTable();
     }
@@ -44,7 +46,8 @@ runInference(table.cells()); new GuardedReference(table).repairTable(initialGrou
   private static void runInference(WorkingTable table) {
     var counter = new HashMapGroupCounter(table);
     List<Integer> dependents = table.getRuleSet().rules().stream().map(Rule::dependent).toList();
-    Violations violations = counter.findViolations(dependents, RowSelection.DISSENTING_OR_DISPERSED);
+    Violations violations =
+        counter.findViolations(dependents, RowSelection.DISSENTING_OR_DISPERSED);
     try (Scheduler scheduler = Environment.createReal().scheduler()) {
       var _ =
           new InMemoryCluster(scheduler, 1)

@@ -1,14 +1,12 @@
 package dev.fdrepair.repair.inference.statistics;
 
-import java.util.List;
-import dev.fdrepair.repair.count.Determinant;
-import java.util.function.Supplier;
 import dev.fdrepair.core.rules.RuleSet;
 import dev.fdrepair.repair.collective.ReductionBatch;
-import dev.fdrepair.core.exchange.Exchange;
-import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
+import dev.fdrepair.repair.count.Determinant;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.List;
+import java.util.function.Supplier;
 
 /**
  * Tells copied blocks from wrong keys by their number. Both make a row dissent in several
@@ -40,7 +38,8 @@ public final class BlockFrequency {
   }
 
   /** Counts the rows with one and with several dissenting dependents of each determinant. */
-  public static Supplier<BlockFrequency> countBlocks(RuleSet ruleSet, Dissent dissent, ReductionBatch batch) {
+  public static Supplier<BlockFrequency> countBlocks(
+      RuleSet ruleSet, Dissent dissent, ReductionBatch batch) {
     var counter = new BlockCounter(ruleSet);
     for (int entry = 0; entry < dissent.getEntryCount(); entry++) {
       counter.addCell(dissent.getRow(entry), dissent.getRule(entry).index());

@@ -1,12 +1,13 @@
 package dev.fdrepair.repair.inference.statistics;
 
 import dev.fdrepair.repair.collective.RecordCodec;
+import dev.fdrepair.repair.collective.Reduction;
+import dev.fdrepair.repair.collective.ReductionBatch;
 import dev.fdrepair.repair.wire.MessageReader;
-import java.util.function.Supplier;
 import dev.fdrepair.repair.wire.MessageWriter;
 import java.util.Arrays;
-import dev.fdrepair.repair.collective.ReductionBatch;
-import dev.fdrepair.repair.collective.Reduction;
+import java.util.function.Supplier;
+
 /** A fixed number of counters for each of several items, summed over the workers. */
 final class CountMatrix {
   private static final Reduction<long[]> SUMS =

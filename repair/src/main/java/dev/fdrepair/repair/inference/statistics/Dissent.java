@@ -1,28 +1,29 @@
 package dev.fdrepair.repair.inference.statistics;
 
-import java.util.function.Predicate;
-import org.jspecify.annotations.Nullable;
-import dev.fdrepair.core.rules.Rule;
-import java.util.BitSet;
-import it.unimi.dsi.fastutil.longs.LongArrayList;
-import dev.fdrepair.repair.count.ColumnSummary;
-import java.util.ArrayList;
 import com.google.common.collect.Lists;
-import dev.fdrepair.repair.table.WorkingTable;
-import dev.fdrepair.core.env.Scheduler;
-import java.util.List;
-import java.util.stream.IntStream;
-import java.util.Arrays;
-import dev.fdrepair.core.Value;
-import dev.fdrepair.repair.count.GroupRows;
 import com.google.common.primitives.Longs;
+import dev.fdrepair.core.Value;
+import dev.fdrepair.core.env.Scheduler;
+import dev.fdrepair.core.rules.Rule;
+import dev.fdrepair.repair.count.ColumnSummary;
+import dev.fdrepair.repair.count.GroupRows;
+import dev.fdrepair.repair.table.WorkingTable;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.List;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
 /**
  * This worker's cells that differ from the undisputed value of one of their groups. A cell has one
  * <em>entry</em> for each rule under which it dissents. The entries are ordered by row and then by
  * error type. Immutable.
  *
- * <p>The groups of suspected placeholders, in which nearly every cell dissents, are listed separately
- * and their cells are not read.
+ * <p>The groups of suspected placeholders, in which nearly every cell dissents, are listed
+ * separately and their cells are not read.
  */
 public final class Dissent {
   private static final int GROUPS_PER_TASK = 1024;
@@ -31,7 +32,9 @@ public final class Dissent {
 
   private final List<Rule> rules;
 
-  /** From the high bits: the row, an index into {@link #TYPES} or else its size, and the rule index. */
+  /**
+   * From the high bits: the row, an index into {@link #TYPES} or else its size, and the rule index.
+   */
   private final long[] entries;
 
   private final List<GroupRows> placeholderGroups;

@@ -1,13 +1,8 @@
 package dev.fdrepair.repair.inference.statistics;
 
-import dev.fdrepair.repair.collective.ReductionBatch;
-import com.google.common.base.Suppliers;
 import com.google.common.primitives.Longs;
 import dev.fdrepair.core.Value;
-import dev.fdrepair.core.exchange.Exchange;
-import it.unimi.dsi.fastutil.longs.Long2IntMaps;
-import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
-import java.util.ArrayList;
+import dev.fdrepair.repair.collective.ReductionBatch;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Supplier;
@@ -32,7 +27,7 @@ public final class ErrorModel {
   private final double[] rateCosts;
 
   private ErrorModel(List<ValueModel> valueModels, long rowCount, long[][] errorCounts) {
-this.valueModels = valueModels;
+    this.valueModels = valueModels;
     long dirtyColumnCount =
         Arrays.stream(errorCounts).filter(counts -> Longs.max(counts) > 0).count();
     double cellCount = (rowCount + PRIOR_ROW_COUNT) * (dirtyColumnCount + 1);
@@ -43,11 +38,11 @@ this.valueModels = valueModels;
             StrictMath.log(
                 cellCount
                     / (Arrays.stream(errorCounts).mapToLong(counts -> counts[type]).sum() + 1)));
-    
   }
 
   /** Estimates the error rates from the dissenting cells. */
-  public static Supplier<ErrorModel> estimateModel(Dissent dissent, ValueSample values, ReductionBatch batch) {
+  public static Supplier<ErrorModel> estimateModel(
+      Dissent dissent, ValueSample values, ReductionBatch batch) {
     var counts = new CountMatrix(values.getColumnCount(), TYPES.size());
     int[] latestRowsByColumn = new int[values.getColumnCount()];
     Arrays.fill(latestRowsByColumn, -1);
@@ -61,7 +56,8 @@ this.valueModels = valueModels;
       }
     }
     Supplier<long[][]> totals = counts.sumOverWorkers(batch);
-    return () -> new ErrorModel(values.getModels(), values.getRowSample().getTableRowCount(), totals.get());
+    return () ->
+        new ErrorModel(values.getModels(), values.getRowSample().getTableRowCount(), totals.get());
   }
 
   public ValueModel getValueModel(int column) {

@@ -1,15 +1,13 @@
 package dev.fdrepair.repair.inference.statistics;
 
-import java.util.stream.IntStream;
 import dev.fdrepair.core.Hashes;
 import dev.fdrepair.core.env.Scheduler;
-import dev.fdrepair.core.exchange.Exchange;
 import dev.fdrepair.core.table.ColumnVector;
 import dev.fdrepair.core.table.RowBatch;
 import dev.fdrepair.repair.table.WorkingTable;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
+import java.util.stream.IntStream;
 
 /** This worker's part of a uniform sample of the table's rows, selected by primary key hash. */
 public final class RowSample {
@@ -21,12 +19,12 @@ public final class RowSample {
   private record SampledRow(int row, long rank) {}
 
   private final long tableRowCount;
-  
+
   private final List<SampledRow> rows;
 
-  private RowSample(long tableRowCount,  List<SampledRow> rows) {
+  private RowSample(long tableRowCount, List<SampledRow> rows) {
     this.tableRowCount = tableRowCount;
-    
+
     this.rows = rows;
   }
 
@@ -42,8 +40,6 @@ public final class RowSample {
   public long getTableRowCount() {
     return tableRowCount;
   }
-
-  
 
   /** Returns the local rows of a subsample whose expected size over all workers is {@code size}. */
   int[] getRows(long size) {

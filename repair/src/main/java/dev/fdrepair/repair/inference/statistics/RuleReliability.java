@@ -1,9 +1,7 @@
 package dev.fdrepair.repair.inference.statistics;
 
-import dev.fdrepair.repair.collective.ReductionBatch;
-import java.util.function.Supplier;
-import dev.fdrepair.core.exchange.Exchange;
 import dev.fdrepair.core.rules.Rule;
+import dev.fdrepair.repair.collective.ReductionBatch;
 import dev.fdrepair.repair.count.Determinant;
 import dev.fdrepair.repair.count.GroupRows;
 import dev.fdrepair.repair.count.Grouping;
@@ -12,6 +10,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
+import java.util.function.Supplier;
 
 /**
  * Separates the rules whose violations are rare from those that are false or very noisy. Only the
@@ -39,7 +38,6 @@ public final class RuleReliability {
   private static final int COUNTER_COUNT = 4;
 
   private final BitSet unreliableRules = new BitSet();
-  
 
   /** The row counts of one rule. The dissenting rows exclude those in suspected placeholders. */
   private record RowCounts(double applicable, long dissenting, long inPlaceholders) {
@@ -62,12 +60,11 @@ public final class RuleReliability {
         Math.clamp(MEDIAN_SHARE_FACTOR * medianShare, MIN_SHARE_LIMIT, MAX_SHARE_LIMIT);
     for (int rule = 0; rule < countsByRule.size(); rule++) {
       unreliableRules.set(rule, !countsByRule.get(rule).isReliable(shareLimit));
-      
     }
   }
 
   /** Judges every rule of {@code table}, of which there is at least one. */
- public static Supplier<RuleReliability> estimateReliability(
+  public static Supplier<RuleReliability> estimateReliability(
       WorkingTable table, Dissent dissent, RowSample sample, ReductionBatch batch) {
     List<Rule> rules = table.getRuleSet().rules();
     var counts = new CountMatrix(rules.size(), COUNTER_COUNT);
@@ -84,7 +81,9 @@ public final class RuleReliability {
         counts.addCount(rule.index(), SAMPLED_APPLICABLE, applicableCount);
       }
     }
-    for (int entry = 0; entry < dissent.getEntryCount(); entry++) {counts.addCount(dissent.getRule(entry).index(), DISSENTING, 1);}
+    for (int entry = 0; entry < dissent.getEntryCount(); entry++) {
+      counts.addCount(dissent.getRule(entry).index(), DISSENTING, 1);
+    }
     for (GroupRows group : dissent.getPlaceholderGroups()) {
       for (Rule rule : PlaceholderDetector.listDispersedRules(group)) {
         counts.addCount(rule.index(), IN_PLACEHOLDERS, group.rows().length);
@@ -100,9 +99,7 @@ public final class RuleReliability {
       double applicableShare = (totals[SAMPLED_APPLICABLE] + 1.0) / (totals[SAMPLED] + 1.0);
       countsByRule.add(
           new RowCounts(
-              applicableShare * tableRowCount,
-              totals[DISSENTING],
-              totals[IN_PLACEHOLDERS]));
+              applicableShare * tableRowCount, totals[DISSENTING], totals[IN_PLACEHOLDERS]));
     }
     return new RuleReliability(countsByRule);
   }
@@ -110,6 +107,4 @@ public final class RuleReliability {
   public boolean isReliable(Rule rule) {
     return !unreliableRules.get(rule.index());
   }
-
-  
 }

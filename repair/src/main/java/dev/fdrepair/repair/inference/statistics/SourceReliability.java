@@ -1,20 +1,18 @@
 package dev.fdrepair.repair.inference.statistics;
 
-import java.util.Optional;
-import dev.fdrepair.repair.collective.ReductionBatch;
-import java.util.function.Supplier;
-import com.google.common.collect.Multiset;
 import dev.fdrepair.core.Value;
-import dev.fdrepair.core.exchange.Exchange;
 import dev.fdrepair.core.rules.RuleSet;
+import dev.fdrepair.repair.collective.ReductionBatch;
 import dev.fdrepair.repair.table.WorkingTable;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
@@ -105,17 +103,15 @@ public record SourceReliability(
     return () -> selectColumn(candidates, totals.get(), rows.getTableRowCount());
   }
 
-  private static Optional<SourceReliability> selectColumn(List<Candidate> candidates, long[][] totals, long tableRowCount) {
+  private static Optional<SourceReliability> selectColumn(
+      List<Candidate> candidates, long[][] totals, long tableRowCount) {
     return IntStream.range(0, candidates.size())
         .mapToObj(index ->
             new Histogram(
-                candidates.get(index),
-                totals[2 * index],
-                totals[2 * index + 1], tableRowCount))
+                candidates.get(index), totals[2 * index], totals[2 * index + 1], tableRowCount))
         .max(Comparator.comparingDouble(Histogram::computeSignificance))
         .filter(histogram -> histogram.computeSignificance() > MIN_SIGNIFICANCE)
-        .map(Histogram::toReliability)
-        ;
+        .map(Histogram::toReliability);
   }
 
   /** Returns the error rate of {@code source} as a multiple of the table's; 1 if it is unknown. */
@@ -129,7 +125,8 @@ public record SourceReliability(
     List<Candidate> candidates = new ArrayList<>();
     for (int column = 0; column < sample.getColumnCount(); column++) {
       ValueModel values = sample.getModels().get(column);
-      int maxSourceCount = Math.min(MAX_SOURCE_COUNT, values.getSampledCellCount() / MIN_SAMPLED_ROWS_PER_SOURCE);
+      int maxSourceCount =
+          Math.min(MAX_SOURCE_COUNT, values.getSampledCellCount() / MIN_SAMPLED_ROWS_PER_SOURCE);
       int sourceCount = values.getSampledValues().size();
       if (!dependents.get(column) && sourceCount > 1 && sourceCount <= maxSourceCount) {
         candidates.add(new Candidate(column, values.getSampledValues().stream().sorted().toList()));

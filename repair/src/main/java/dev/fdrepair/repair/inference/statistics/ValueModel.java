@@ -64,9 +64,10 @@ public final class ValueModel {
   }
 
   int getSampledCellCount() {
- return values.size(); }
+    return values.size();
+  }
 
-/** Returns the mean frequency cost of the column's non-NULL cells. */
+  /** Returns the mean frequency cost of the column's non-NULL cells. */
   public double getEntropy() {
     return entropy;
   }

@@ -1,20 +1,20 @@
 package dev.fdrepair.repair.inference.statistics;
 
-import org.jspecify.annotations.Nullable;
-import java.util.BitSet;
-import dev.fdrepair.repair.wire.MessageWriter;
-import java.util.ArrayList;
-import dev.fdrepair.repair.collective.ReductionBatch;
-import dev.fdrepair.repair.wire.MessageReader;
-import dev.fdrepair.repair.table.WorkingTable;
-import dev.fdrepair.core.env.Scheduler;
-import java.util.List;
-import java.util.function.Supplier;
-import java.util.Arrays;
-import dev.fdrepair.core.Value;
-import com.google.common.collect.Multiset;
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.LinkedHashMultiset;
+import com.google.common.collect.Multiset;
+import dev.fdrepair.core.Value;
+import dev.fdrepair.core.env.Scheduler;
+import dev.fdrepair.repair.collective.ReductionBatch;
+import dev.fdrepair.repair.table.WorkingTable;
+import dev.fdrepair.repair.wire.MessageReader;
+import dev.fdrepair.repair.wire.MessageWriter;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.List;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The values of each column in a sample of the rows, equal on all workers. Immutable.

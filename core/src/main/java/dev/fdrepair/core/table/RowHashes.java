@@ -1,0 +1,19 @@
+package dev.fdrepair.core.table;
+
+import java.util.BitSet;
+
+/**
+ * For each row of a batch, the sum of the {@link CellHasher} hashes of its cells in some columns.
+ * The sum over nearly the same columns follows from it by adding and subtracting a few cell hashes.
+ * Immutable.
+ */
+public interface RowHashes {
+  /** Returns the seed of the cell hashes. */
+  long getSeed();
+
+  /** Returns the summed columns. The caller must not modify the set. */
+  BitSet getColumns();
+
+  /** For each i below {@code rowCount}, sets {@code hashes[i]} to the sum of {@code rows[i]}. */
+  void gatherHashes(int[] rows, int rowCount, long[] hashes);
+}

@@ -1,0 +1,109 @@
+package dev.fdrepair.repair.screen;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.OptionalLong;
+import java.util.stream.IntStream;
+
+/**
+ * Builds the entries of as many leading inputs as fit in a memory budget, on all cores. Inputs with
+ * the same sources share one scan. Whenever the records exceed the budget, the last input is
+ * abandoned, unless it is the only one. The monitor guards the state that the scanning tasks share.
+ */
+final class Aggregation {
+  /** The temporary arrays and messages of a record, at its holder and at its owner. */
+  static final long BYTES_PER_RECORD = 36;
+
+  private final Worker worker;
+  private final List<ScreenInput> inputs;
+  private final long fingerprintSeed;
+  private final List<List<RecordBuffer>> buffersByInput = new ArrayList<>();
+  private final long[] recordCounts;
+  private long remainingRecordCount;
+
+  private Aggregation(
+      Worker worker, List<ScreenInput> inputs, long fingerprintSeed, long budgetBytes) {
+    this.worker = worker;
+    this.inputs = inputs;
+    this.fingerprintSeed = fingerprintSeed;
+    inputs.forEach(_ -> buffersByInput.add(new ArrayList<>()));
+    recordCounts = new long[inputs.size()];
+    remainingRecordCount = budgetBytes / BYTES_PER_RECORD;
+  }
+
+  /** Returns the entries of a non-empty prefix of {@code inputs}. */
+  static List<Entries> aggregateInputs(
+      Worker worker, List<ScreenInput> inputs, long fingerprintSeed, long budgetBytes) {
+    var aggregation = new Aggregation(worker, inputs, fingerprintSeed, budgetBytes);
+    inputs.stream().map(input -> input.sources().rows()).distinct().forEach(aggregation::scanRows);
+    List<List<RecordBuffer>> buffers = aggregation.buffersByInput;
+    return worker.mapInParallel(
+        IntStream.range(0, buffers.size()).boxed().toList(),
+        index ->
+            EntryBuilder.buildEntries(buffers.get(index), inputs.get(index).sources().tallies()));
+  }
+
+  private void scanRows(RowSet rows) {
+    int[] inputIndexes =
+        IntStream.range(0, getActiveInputCount())
+            .filter(index -> inputs.get(index).sources().rows().equals(rows))
+            .toArray();
+    List<Projection> projections =
+        Arrays.stream(inputIndexes).mapToObj(index -> inputs.get(index).projection()).toList();
+    var _ =
+        new RowScan(worker, rows, projections, OptionalLong.of(fingerprintSeed))
+            .runInParallel(hasher -> fillBuffers(hasher, inputIndexes));
+  }
+
+  /** Runs one thread of a scan, and returns its buffers. */
+  private List<RecordBuffer> fillBuffers(RowHasher hasher, int[] inputIndexes) {
+    List<RecordBuffer> buffers = new ArrayList<>();
+    for (int inputIndex : inputIndexes) {
+      buffers.add(new RecordBuffer(worker.table().getSnapshot(), inputs.get(inputIndex)));
+      registerBuffer(inputIndex, buffers.getLast());
+    }
+    while (!buffers.isEmpty() && hasher.selectNextBlock()) {
+      addBlock(hasher, inputIndexes, buffers);
+      int activeInputCount = getActiveInputCount();
+      while (!buffers.isEmpty() && inputIndexes[buffers.size() - 1] >= activeInputCount) {
+        buffers.removeLast();
+      }
+    }
+    return buffers;
+  }
+
+  /** The slices of a projection are adjacent, and share its hashes. */
+  private void addBlock(RowHasher hasher, int[] inputIndexes, List<RecordBuffer> buffers) {
+    HashedBlock block = hasher.hashBlock(0);
+    int[] addedCounts = new int[buffers.size()];
+    for (int i = 0; i < buffers.size(); i++) {
+      if (i > 0 && inputs.get(inputIndexes[i]).slice().index() == 0) {
+        block = hasher.hashBlock(i);
+      }
+      addedCounts[i] = buffers.get(i).addBlock(block);
+    }
+    chargeRecords(inputIndexes, addedCounts);
+  }
+
+  private synchronized void registerBuffer(int inputIndex, RecordBuffer buffer) {
+    if (inputIndex < buffersByInput.size()) {
+      buffersByInput.get(inputIndex).add(buffer);
+    }
+  }
+
+  private synchronized void chargeRecords(int[] inputIndexes, int[] addedCounts) {
+    for (int i = 0; i < addedCounts.length && inputIndexes[i] < buffersByInput.size(); i++) {
+      recordCounts[inputIndexes[i]] += addedCounts[i];
+      remainingRecordCount -= addedCounts[i];
+    }
+    while (remainingRecordCount < 0 && buffersByInput.size() > 1) {
+      buffersByInput.removeLast();
+      remainingRecordCount += recordCounts[buffersByInput.size()];
+    }
+  }
+
+  private synchronized int getActiveInputCount() {
+    return buffersByInput.size();
+  }
+}

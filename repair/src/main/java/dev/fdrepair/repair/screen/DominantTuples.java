@@ -1,0 +1,131 @@
+package dev.fdrepair.repair.screen;
+
+import com.google.common.math.IntMath;
+import dev.fdrepair.repair.table.Snapshot;
+import java.util.Arrays;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Pre-aggregates a projection with few keys, in a hash table that stays in the CPU cache. It
+ * belongs to one thread of a scan.
+ *
+ * <p>The first tuple that a key has twice in succession becomes its <em>dominant</em> tuple. In a
+ * mostly consistent table nearly every source has that tuple. Those sources are only counted here,
+ * from the second one on, and all others go on to be sorted.
+ */
+final class DominantTuples {
+  private static final int MAX_KEY_COUNT = 1 << 16;
+  private static final int MIN_SOURCES_PER_KEY = 8;
+
+  /** Small tables are sparse, because a collision costs a mispredicted branch for each source. */
+  private static final int MIN_SLOT_COUNT = 1 << 13;
+
+  private static final int MIN_SLOTS_PER_KEY = 3;
+
+  // The offsets of a slot's fields. The key hashes are apart, because a match does not read them.
+  private static final int FINGERPRINT = 0;
+  private static final int ROW_COUNT = 1;
+  private static final int SLOT_LENGTH = 2;
+
+  private static final long EMPTY = -1;
+  private static final int NO_SLOT = -1;
+
+  private final TallyArray sourceTallies;
+  private final long[] slots;
+  private final long[] keyHashes;
+  private final TallyArray weightsAndRecencies;
+  private int remainingKeyCount;
+
+  private DominantTuples(TallyArray sourceTallies, int slotCount) {
+    this.sourceTallies = sourceTallies;
+    slots = new long[slotCount * SLOT_LENGTH];
+    keyHashes = new long[slotCount];
+    Arrays.fill(keyHashes, EMPTY);
+    weightsAndRecencies = new TallyArray(sourceTallies.getFormat(), slotCount);
+    remainingKeyCount = slotCount / 2;
+  }
+
+  /** Returns null if the dictionaries of the key columns show that there are too many keys. */
+  static @Nullable DominantTuples createIfFewKeys(Snapshot snapshot, ScreenInput input) {
+    int sourceCount = input.sources().rows().getSourceCount();
+    int maxKeyCount = Math.min(MAX_KEY_COUNT, sourceCount / MIN_SOURCES_PER_KEY);
+    int keyCount = 1;
+    for (int column : input.projection().keyColumns()) {
+      int valueCount = findMaxDictionarySize(snapshot, column);
+      if (valueCount > maxKeyCount) {
+        return null;
+      }
+      keyCount = Math.min(maxKeyCount, IntMath.saturatedMultiply(keyCount, valueCount));
+    }
+    int slotCount = Math.max(Math.min(MIN_SLOT_COUNT, sourceCount), MIN_SLOTS_PER_KEY * keyCount);
+    return new DominantTuples(input.sources().tallies(), IntMath.ceilingPowerOfTwo(slotCount));
+  }
+
+  /** Counts the sources of {@code block} that have a dominant tuple, and excludes them from it. */
+  void countSources(HashedBlock block) {
+    long[] blockKeyHashes = block.keyHashes();
+    long[] fingerprints = block.fingerprints();
+    boolean hasOnlyRowCounts = sourceTallies.hasOnlyRowCounts();
+    for (int i = 0; i < block.size(); i++) {
+      int slot = (int) blockKeyHashes[i] & (keyHashes.length - 1);
+      if (slots[slot * SLOT_LENGTH + FINGERPRINT] != fingerprints[i]
+          || blockKeyHashes[i] == HashedBlock.EXCLUDED) {
+        slot = findOrProposeTuple(blockKeyHashes[i], fingerprints[i]);
+        if (slot == NO_SLOT) {
+          continue;
+        }
+      }
+      slots[slot * SLOT_LENGTH + ROW_COUNT] += sourceTallies.getRowCount(block.firstSource() + i);
+      blockKeyHashes[i] = HashedBlock.EXCLUDED;
+      if (!hasOnlyRowCounts) {
+        weightsAndRecencies.addWeightAndRecencies(slot, sourceTallies, block.firstSource() + i);
+      }
+    }
+  }
+
+  /** Adds the counted sources to the entries that were built from all other sources. */
+  void addToEntries(Entries entries) {
+    TallyArray tallies = entries.getTallies();
+    for (int slot = 0; slot < keyHashes.length; slot++) {
+      long rowCount = slots[slot * SLOT_LENGTH + ROW_COUNT];
+      if (rowCount > 0) {
+        int entry = entries.findEntry(keyHashes[slot], slots[slot * SLOT_LENGTH + FINGERPRINT]);
+        tallies.setRowCount(entry, tallies.getRowCount(entry) + rowCount);
+        tallies.addWeightAndRecencies(entry, weightsAndRecencies, slot);
+        entries.getDominantEntries().set(entry);
+      }
+    }
+  }
+
+  private static int findMaxDictionarySize(Snapshot snapshot, int column) {
+    return IntStream.range(0, snapshot.getBatchCount())
+        .map(batchIndex -> snapshot.getBatch(batchIndex).getColumn(column).getDictionarySize())
+        .max()
+        .orElse(1);
+  }
+
+  /** Returns the slot that has the tuple. If none has, it may become the candidate of its key. */
+  private int findOrProposeTuple(long keyHash, long fingerprint) {
+    if (keyHash == HashedBlock.EXCLUDED) {
+      return NO_SLOT;
+    }
+    int slot = (int) keyHash & (keyHashes.length - 1);
+    while (keyHashes[slot] != keyHash && keyHashes[slot] != EMPTY) {
+      slot = (slot + 1) & (keyHashes.length - 1);
+    }
+    if (keyHashes[slot] == EMPTY) {
+      if (remainingKeyCount == 0) {
+        return NO_SLOT;
+      }
+      remainingKeyCount--;
+      keyHashes[slot] = keyHash;
+    } else if (slots[slot * SLOT_LENGTH + FINGERPRINT] == fingerprint) {
+      return slot;
+    }
+    if (slots[slot * SLOT_LENGTH + ROW_COUNT] == 0) {
+      slots[slot * SLOT_LENGTH + FINGERPRINT] = fingerprint;
+    }
+    return NO_SLOT;
+  }
+}
