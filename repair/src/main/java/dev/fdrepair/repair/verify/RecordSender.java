@@ -1,5 +1,7 @@
 package dev.fdrepair.repair.verify;
 
+import java.util.concurrent.CompletableFuture;
+import dev.fdrepair.core.exchange.Exchange;
 import dev.fdrepair.core.env.Scheduler;
 import java.util.List;
 import java.util.Queue;
@@ -8,18 +10,21 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** Encodes a worker's records on all its cores, a round at a time. One task owns an instance. */
+/** Encodes a worker's records on all its cores and sends them, a round at a time. One task owns an instance. */
 final class RecordSender {
   private final Scheduler scheduler;
+  private final Exchange exchange;
   private final int workerCount;
   private final long roundBytes;
   private final List<Encoder> encoders;
   private final Queue<RecordSource> pendingSources = new ConcurrentLinkedQueue<>();
   private final AtomicLong encodedBytes = new AtomicLong();
+  private byte @Nullable [][] nextMessages;
 
-  RecordSender(Scheduler scheduler, int workerCount, long roundBytes) {
+  RecordSender(Scheduler scheduler, Exchange exchange, long roundBytes) {
     this.scheduler = scheduler;
-    this.workerCount = workerCount;
+    this.exchange = exchange;
+    this.workerCount = exchange.getWorkerCount();
     this.roundBytes = roundBytes;
     encoders = Stream.generate(Encoder::new).limit(scheduler.getParallelism()).toList();
   }
@@ -27,17 +32,39 @@ final class RecordSender {
   /** Discards the unsent records, and starts to read {@code sources}. */
   void setSources(List<RecordSource> sources) {
     encoders.forEach(encoder -> encoder.cursor = null);
+    nextMessages = null;
     pendingSources.clear();
     pendingSources.addAll(sources);
   }
 
-  /** Returns each owner's message with the next records in {@code range}. */
-  byte[][] encodeRound(PartitionRange range) {
+  /**
+   * Runs one round and returns the received messages. Meanwhile, it encodes the next round's records
+   * in {@code range}. Collective.
+   */
+  byte[][] exchangeRound(PartitionRange range) {
+    byte[][] outgoing = nextMessages == null ? encodeRound(range) : nextMessages;
+    if (!hasMoreRecords()) {
+      nextMessages = null;
+      return exchange.exchangeAll(outgoing);
+    }
+    CompletableFuture<byte[][]> encoding =
+        scheduler.startBackgroundTask("verify-encode", () -> encodeRound(range));
+    try {
+      return exchange.exchangeAll(outgoing);
+    } finally {
+      nextMessages = scheduler.await(encoding);
+    }
+  }
+
+  private boolean hasMoreRecords() {
+    return !pendingSources.isEmpty()
+        || encoders.stream().anyMatch(encoder -> encoder.cursor != null);
+  }
+
+  private byte[][] encodeRound(PartitionRange range) {
     encodedBytes.set(0);
     scheduler.runInParallel(encoders.size(), i -> encoders.get(i).fillBuffer(range));
-    boolean hasMore =
-        !pendingSources.isEmpty() || encoders.stream().anyMatch(encoder -> encoder.cursor != null);
-    var status = new RoundMessage.Status(hasMore, range.end());
+    var status = new RoundMessage.Status(hasMoreRecords(), range.end());
     List<RecordBuffer> buffers = encoders.stream().map(encoder -> encoder.buffer).toList();
     var messages = new byte[workerCount][];
     scheduler.runInParallel(

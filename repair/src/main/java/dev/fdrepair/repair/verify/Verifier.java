@@ -12,8 +12,8 @@ import java.util.stream.Stream;
 public final class Verifier {
   private static final long MAX_ROUND_BYTES = 64L << 20;
 
-  /** A round is on the heap in growing buffers, as sent messages and as received messages. */
-  private static final double ROUND_BUDGET_SHARE = 0.05;
+  /** A round is on the heap in growing buffers, and as next, sent and received messages. */
+  private static final double ROUND_BUDGET_SHARE = 0.04;
 
   /** The share of the budget for all group tables. */
   private static final double TABLE_BUDGET_SHARE = 0.75;
@@ -40,7 +40,7 @@ public final class Verifier {
         planner.getPendingScopes().stream().flatMap(Scope::streamColumns).distinct().toList();
     codecs = SharedDictionaries.createCodecs(context, largeScopeColumns, budgetBytes);
     long roundBytes = Math.min(MAX_ROUND_BYTES, getBudgetBytes(ROUND_BUDGET_SHARE));
-    sender = new RecordSender(context.scheduler(), exchange.getWorkerCount(), roundBytes);
+    sender = new RecordSender(context.scheduler(), exchange, roundBytes);
     counts = new ViolationCounts(scopes);
     deletedRows = context.batches().stream().map(RowBatch::getDeletedRows).toList();
   }
@@ -149,7 +149,7 @@ public final class Verifier {
   /** Runs one round, and returns whether any worker has more records. */
   private boolean exchangeRecords(OwnedGroups groups) {
     List<RoundMessage> messages =
-        Stream.of(exchange.exchangeAll(sender.encodeRound(groups.findFittingRange())))
+        Stream.of(sender.exchangeRound(groups.findFittingRange()))
             .map(RoundMessage::new)
             .toList();
     groups.addMessages(messages, context.scheduler());
