@@ -15,6 +15,7 @@ import java.lang.foreign.MemorySegment;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Applies a {@link DuplicatePolicy} to all rows of one load by marking the losing rows as deleted.
@@ -22,6 +23,9 @@ import java.util.List;
  * files, so the heap does not grow with the load. Confined to the thread of its {@link LoadWriter}.
  */
 final class DuplicateResolver {
+  /** About 1% of the rows are false positives after ten segments. */
+  private static final int FILTER_WORDS_PER_SEGMENT_ROW = 2;
+
   /** A segment whose deleted-row set still grows. */
   private record TaggedSegment(TableSegment rows, MemorySegment sourceTags) {
     long getSourceTag(int row) {
@@ -32,6 +36,9 @@ final class DuplicateResolver {
   private final TableFiles files;
   private final DuplicatePolicy policy;
   private final List<TaggedSegment> segments = new ArrayList<>();
+
+  /** Spares most rows the search. The first segment determines its size. */
+  private @Nullable KeyHashFilter addedKeys;
 
   DuplicateResolver(TableFiles files, DuplicatePolicy policy) {
     this.files = files;
@@ -66,8 +73,13 @@ final class DuplicateResolver {
   /** Resolves the live rows of {@code rows} against those of all earlier segments. */
   void addSegment(TableSegment rows, long[] keyHashes, LongList sourceTags) {
     var added = new TaggedSegment(rows, spillSourceTags(sourceTags));
+    if (addedKeys == null) {
+      addedKeys = new KeyHashFilter(FILTER_WORDS_PER_SEGMENT_ROW * keyHashes.length);
+    }
+    BitSet candidateRows = addedKeys.addHashes(keyHashes);
     for (TaggedSegment earlier : segments) {
-      rows.forEachLiveRow(row -> resolveRow(added, row, keyHashes[row], earlier));
+      candidateRows.andNot(rows.deletedRows());
+      candidateRows.stream().forEach(row -> resolveRow(added, row, keyHashes[row], earlier));
     }
     segments.add(added);
   }

@@ -2,16 +2,11 @@ package dev.fdrepair.workload;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import com.google.common.base.Strings;
-import com.google.common.math.LongMath;
-import com.google.common.primitives.Ints;
 import dev.fdrepair.core.Value;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
-import java.math.RoundingMode;
 import java.nio.ByteOrder;
 import java.util.Arrays;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,18 +18,15 @@ import org.jspecify.annotations.Nullable;
 public final class RowBuffer {
   private static final int INITIAL_CAPACITY = 1024;
   private static final int INITIAL_CELL_CAPACITY = 128;
-  private static final int DIGITS_PER_WORD = Integer.BYTES;
-  private static final VarHandle INT_VIEW =
-      MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.BIG_ENDIAN);
+  private static final VarHandle LONG_VIEW =
+      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
+  private static final byte[] DIGITS = "0123456789abcdefghijklmnopqrstuvwxyz".getBytes(UTF_8);
+  private static final long ASCII_ZEROS = 0x3030_3030_3030_3030L;
 
-  /** The four ASCII digits of each number below 10,000, as a big-endian int. */
-  private static final int[] DIGIT_WORDS =
-      IntStream.range(0, 10_000)
-          .map(number ->
-              Ints.fromByteArray(
-                  Strings.padStart(Integer.toString(number), DIGITS_PER_WORD, '0').getBytes(UTF_8)))
-          .toArray();
+  /** The least number whose decimal digits do not fit in an 8-byte word. */
+  private static final int WORD_LIMIT = 100_000_000;
 
+  private final byte[] radixDigits = new byte[Long.SIZE];
   private byte[] bytes = new byte[INITIAL_CAPACITY];
   private int[] offsets = new int[INITIAL_CELL_CAPACITY];
   private int size;
@@ -115,29 +107,53 @@ public final class RowBuffer {
     return this;
   }
 
-  /** Appends a non-negative decimal number, padded with zeros to at least {@code minWidth}. */
-  public RowBuffer appendDecimal(long number, int minWidth) {
-    int width = Math.max(minWidth, LongMath.log10(number | 1, RoundingMode.FLOOR) + 1);
-    if (width > DIGITS_PER_WORD) {
-      return appendDecimal(number / DIGIT_WORDS.length, width - DIGITS_PER_WORD)
-          .appendDigits((int) (number % DIGIT_WORDS.length), DIGITS_PER_WORD);
-    }
-    return appendDigits((int) number, width);
+  /** Appends the low {@code byteCount} bytes of {@code word}, the lowest first. */
+  public RowBuffer appendWord(long word, int byteCount) {
+    reserve(Long.BYTES);
+    LONG_VIEW.set(bytes, size, word);
+    size += byteCount;
+    return this;
   }
 
-  private RowBuffer appendDigits(int number, int width) {
-    reserve(DIGITS_PER_WORD);
-    INT_VIEW.set(bytes, size, DIGIT_WORDS[number] << (Byte.SIZE * (DIGITS_PER_WORD - width)));
-    size += width;
-    return this;
+  /** Appends a non-negative decimal number, padded with zeros to at least {@code minWidth}. */
+  public RowBuffer appendDecimal(long number, int minWidth) {
+    if (number >= WORD_LIMIT || minWidth > Long.BYTES) {
+      return appendDecimal(number / WORD_LIMIT, minWidth - Long.BYTES)
+          .appendDigits((int) (number % WORD_LIMIT), Long.BYTES);
+    }
+    return appendDigits((int) number, Math.max(1, minWidth));
+  }
+
+  private RowBuffer appendDigits(int number, int minWidth) {
+    long digits = splitDigits(number);
+    int width = Math.max(minWidth, Long.BYTES - Long.numberOfTrailingZeros(digits) / Byte.SIZE);
+    return appendWord((digits | ASCII_ZEROS) >>> (Long.SIZE - Byte.SIZE * width), width);
+  }
+
+  /**
+   * Returns the eight decimal digits of {@code number}, the first in the lowest byte. Each step
+   * divides all parts of the word at once, by 100 and then by 10, with a reciprocal.
+   */
+  private static long splitDigits(int number) {
+    long halves = (number / 10_000) | ((long) (number % 10_000) << 32);
+    long hundreds = ((halves * 10_486) >>> 20) & 0x0000_007F_0000_007FL;
+    long pairs = hundreds | ((halves - 100 * hundreds) << 16);
+    long tens = ((pairs * 103) >>> 10) & 0x000F_000F_000F_000FL;
+    return tens | ((pairs - 10 * tens) << 8);
   }
 
   /** Appends a non-negative number in {@code radix}, with lower-case digits. */
   public RowBuffer appendInRadix(long number, int radix) {
-    if (number >= radix) {
-      appendInRadix(number / radix, radix);
-    }
-    return append(Character.forDigit((int) (number % radix), radix));
+    int start = radixDigits.length;
+    long rest = number;
+    do {
+      radixDigits[--start] = DIGITS[(int) (rest % radix)];
+      rest /= radix;
+    } while (rest > 0);
+    reserve(radixDigits.length);
+    System.arraycopy(radixDigits, start, bytes, size, radixDigits.length - start);
+    size += radixDigits.length - start;
+    return this;
   }
 
   /** Ends the current cell and starts the next one. */
@@ -146,6 +162,18 @@ public final class RowBuffer {
       offsets = Arrays.copyOf(offsets, 2 * cellCount);
     }
     offsets[cellCount] = size;
+  }
+
+  /** Appends {@code count} complete cells of {@code source}. The current cell must be empty. */
+  public void appendCells(RowBuffer source, int firstCell, int count) {
+    int start = source.offsets[firstCell];
+    int length = source.offsets[firstCell + count] - start;
+    reserve(length);
+    System.arraycopy(source.bytes, start, bytes, size, length);
+    for (int cell = firstCell; cell < firstCell + count; cell++) {
+      size += source.getLength(cell);
+      endCell();
+    }
   }
 
   private void reserve(int byteCount) {

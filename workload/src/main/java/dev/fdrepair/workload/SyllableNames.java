@@ -2,6 +2,7 @@ package dev.fdrepair.workload;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.common.primitives.Longs;
 import java.util.Arrays;
 
 /** Maps numbers to pronounceable names. The syllables are prefix-free, so the map is injective. */
@@ -12,30 +13,36 @@ public final class SyllableNames {
     "wes", "yor"
   };
   private static final int RADIX = 32;
-  private static final byte[][] LOWER_CASE =
-      Arrays.stream(SYLLABLES).map(text -> text.getBytes(UTF_8)).toArray(byte[][]::new);
-  private static final byte[][] CAPITALIZED =
+  private static final int CASE_BIT = 'a' - 'A';
+
+  /** Each syllable's bytes, from the lowest byte of a word. */
+  private static final long[] WORDS =
       Arrays.stream(SYLLABLES)
-          .map(text -> (Character.toUpperCase(text.charAt(0)) + text.substring(1)).getBytes(UTF_8))
-          .toArray(byte[][]::new);
+          .map(text -> Arrays.copyOf(text.getBytes(UTF_8), Long.BYTES))
+          .mapToLong(bytes -> Long.reverseBytes(Longs.fromByteArray(bytes)))
+          .toArray();
 
   private SyllableNames() {}
 
   /** Appends the capitalized name of the non-negative {@code number} to the current cell. */
   public static RowBuffer appendName(RowBuffer row, long number) {
-    return appendSyllables(row, number, CAPITALIZED);
+    return appendSyllables(row, number, CASE_BIT);
   }
 
   /** Appends the lower-case name of the non-negative {@code number} to the current cell. */
   public static RowBuffer appendLowerCaseName(RowBuffer row, long number) {
-    return appendSyllables(row, number, LOWER_CASE);
+    return appendSyllables(row, number, 0);
   }
 
-  private static RowBuffer appendSyllables(RowBuffer row, long number, byte[][] firstSyllables) {
-    row.append(firstSyllables[(int) (number % RADIX)]);
+  private static RowBuffer appendSyllables(RowBuffer row, long number, int firstLetterMask) {
+    appendSyllable(row, WORDS[(int) (number % RADIX)] ^ firstLetterMask);
     for (long rest = number / RADIX + 1; rest > 0; rest /= RADIX) {
-      row.append(LOWER_CASE[(int) (rest % RADIX)]);
+      appendSyllable(row, WORDS[(int) (rest % RADIX)]);
     }
     return row;
+  }
+
+  private static void appendSyllable(RowBuffer row, long word) {
+    row.appendWord(word, Long.BYTES - Long.numberOfLeadingZeros(word) / Byte.SIZE);
   }
 }

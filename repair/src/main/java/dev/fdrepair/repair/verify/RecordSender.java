@@ -1,16 +1,19 @@
 package dev.fdrepair.repair.verify;
 
-import java.util.concurrent.CompletableFuture;
-import dev.fdrepair.core.exchange.Exchange;
 import dev.fdrepair.core.env.Scheduler;
+import dev.fdrepair.core.exchange.Exchange;
 import java.util.List;
 import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** Encodes a worker's records on all its cores and sends them, a round at a time. One task owns an instance. */
+/**
+ * Encodes a worker's records on all its cores and sends them, a round at a time. One task owns an
+ * instance.
+ */
 final class RecordSender {
   private final Scheduler scheduler;
   private final Exchange exchange;
@@ -38,8 +41,8 @@ final class RecordSender {
   }
 
   /**
-   * Runs one round and returns the received messages. Meanwhile, it encodes the next round's records
-   * in {@code range}. Collective.
+   * Runs one round and returns the received messages. Meanwhile, it encodes the next round's
+   * records in {@code range}. Collective.
    */
   byte[][] exchangeRound(PartitionRange range) {
     byte[][] outgoing = nextMessages == null ? encodeRound(range) : nextMessages;

@@ -149,9 +149,7 @@ public final class Verifier {
   /** Runs one round, and returns whether any worker has more records. */
   private boolean exchangeRecords(OwnedGroups groups) {
     List<RoundMessage> messages =
-        Stream.of(sender.exchangeRound(groups.findFittingRange()))
-            .map(RoundMessage::new)
-            .toList();
+        Stream.of(sender.exchangeRound(groups.findFittingRange())).map(RoundMessage::new).toList();
     groups.addMessages(messages, context.scheduler());
     return messages.stream().anyMatch(message -> message.getStatus().hasMore());
   }

@@ -12,13 +12,17 @@ import java.util.Arrays;
  * string, so that a whole word can be loaded at any offset. Confined to one thread.
  */
 final class ByteStrings {
-  private static final int MAX_IDLE_BYTES = 1 << 14;
   private static final VarHandle WORDS =
       MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
 
-  private byte[] bytes = new byte[Long.BYTES];
-  private int[] offsets = new int[1];
+  private byte[] bytes;
+  private int[] offsets;
   private int count;
+
+  ByteStrings(int expectedCount, int expectedByteCount) {
+    bytes = new byte[expectedByteCount + Long.BYTES];
+    offsets = new int[expectedCount + 1];
+  }
 
   static long loadWord(byte[] bytes, int offset) {
     return (long) WORDS.get(bytes, offset);
@@ -51,14 +55,8 @@ final class ByteStrings {
     return offsets[index];
   }
 
-  boolean matchesString(int index, ByteStrings other, int otherIndex) {
-    return Arrays.equals(
-        bytes,
-        offsets[index],
-        offsets[index + 1],
-        other.bytes,
-        other.offsets[otherIndex],
-        other.offsets[otherIndex + 1]);
+  boolean matchesString(int index, byte[] other, int offset, int length) {
+    return Arrays.equals(bytes, offsets[index], offsets[index + 1], other, offset, offset + length);
   }
 
   void addString(byte[] source, int offset, int length) {
@@ -83,11 +81,7 @@ final class ByteStrings {
     offsets[++count] = endOffset;
   }
 
-  /** Removes all strings. Keeps the array only if it was well used, which bounds idle capacity. */
   void clear() {
-    if (bytes.length > Math.max(MAX_IDLE_BYTES, 2 * getByteCount())) {
-      bytes = new byte[Long.BYTES];
-    }
     count = 0;
   }
 }

@@ -1,32 +1,49 @@
 package dev.fdrepair.storage.column;
 
-import com.dynatrace.hash4j.hashing.Hasher64;
 import dev.fdrepair.core.Value;
-import dev.fdrepair.core.table.CellHasher;
-import dev.fdrepair.core.table.ColumnVector;
-import dev.fdrepair.storage.file.SectionBuffer;
-import it.unimi.dsi.fastutil.ints.IntArrays;
-import java.util.Arrays;
+import it.unimi.dsi.fastutil.bytes.ByteArrays;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Dictionary-codes the cells of one column. It allocates only when an array grows, and {@link
- * #clear} keeps the arrays for the next segment. Confined to one thread.
+ * Buffers the cells of one column until a {@link ValueInterner} codes them. Coding the columns one
+ * after another keeps a single hash table in the processor's cache, instead of one per column.
+ *
+ * <p>A cell is one signed byte with its length and then its bytes. The byte is {@link #NULL_LENGTH}
+ * for NULL, and {@link #LONG_VALUE_MARKER} before a 4-byte length. Confined to one thread.
  */
 public final class ColumnBuilder {
-  private final ValueInterner interner = new ValueInterner();
-  private final ByteStrings entries = interner.getEntries();
-  private int[] codes = IntArrays.EMPTY_ARRAY;
-  private int codedRowCount;
+  static final int NULL_LENGTH = -1;
+
+  /** The array extends this far beyond the start of every cell. */
+  static final int SHORT_VALUE_BYTES = 2 * Long.BYTES;
+
+  private static final int LONG_VALUE_MARKER = Byte.MAX_VALUE;
+  private static final int MAX_IDLE_BYTES = 1 << 14;
+  private static final int STAGING_BYTES = 4096;
+
+  private byte[] cells = ByteArrays.EMPTY_ARRAY;
+  private int byteCount;
+  private int rowCount;
+
+  /** The latest cells. Appending to all columns' large arrays in turn would miss the cache. */
+  private final byte[] staging = new byte[STAGING_BYTES + LONG_VALUE_MARKER];
+
+  private int stagedByteCount;
 
   public void addNull() {
-    interner.addNull();
-    finishBatchIfFull();
+    staging[stagedByteCount] = NULL_LENGTH;
+    endCell(stagedByteCount + 1);
   }
 
   public void addBytes(byte[] bytes, int offset, int length) {
-    interner.addBytes(bytes, offset, length);
-    finishBatchIfFull();
+    if (length >= LONG_VALUE_MARKER) {
+      addLongValue(bytes, offset, length);
+      return;
+    }
+    int start = stagedByteCount + 1;
+    staging[start - 1] = (byte) length;
+    System.arraycopy(bytes, offset, staging, start, length);
+    endCell(start + length);
   }
 
   public void addValue(@Nullable Value value) {
@@ -38,78 +55,70 @@ public final class ColumnBuilder {
   }
 
   public int getRowCount() {
-    return codedRowCount + interner.getBatchCellCount();
+    return rowCount;
   }
 
-  public int getCode(int row) {
-    if (row >= codedRowCount) {
-      finishBatch();
-    }
-    return codes[row];
+  /** Returns the heap bytes that the cells occupy, without the array's spare capacity. */
+  public int getByteCount() {
+    return byteCount + stagedByteCount;
   }
 
-  /** Returns a copy of a cell that is not NULL. */
-  public Value getValue(int row) {
-    int code = getCode(row);
-    return Value.wrap(
-        Arrays.copyOfRange(
-            entries.getBytes(), entries.getOffset(code), entries.getOffset(code + 1)));
-  }
-
-  public long hashCell(int row, Hasher64 hasher) {
-    int code = getCode(row);
-    int start = entries.getOffset(code);
-    return hasher.hashBytesToLong(entries.getBytes(), start, entries.getOffset(code + 1) - start);
-  }
-
-  /** Adds the hash of each row's cell, or 0 for NULL, to {@code sums[row]}. */
-  public void addCellHashes(CellHasher hasher, long[] sums) {
-    finishBatch();
-    long[] hashesByCode = new long[entries.getCount()];
-    for (int code = ColumnVector.NULL_CODE + 1; code < hashesByCode.length; code++) {
-      int start = entries.getOffset(code);
-      hashesByCode[code] =
-          hasher.hashBytes(entries.getBytes(), start, entries.getOffset(code + 1) - start);
-    }
-    for (int row = 0; row < codedRowCount; row++) {
-      sums[row] += hashesByCode[codes[row]];
-    }
-  }
-
-  /** Returns the heap bytes that the cells occupy, without the arrays' spare capacity. */
-  public long estimateHeapBytes() {
-    return interner.estimateHeapBytes() + (long) getRowCount() * Integer.BYTES;
-  }
-
-  public void writeColumn(Compression compression, SectionBuffer output) {
-    finishBatch();
-    ValueDictionary.writeEntries(entries, codedRowCount, compression, output);
-    int distinctCount = entries.getCount() - 1;
-    if (4 * distinctCount >= 3 * codedRowCount) {
-      output.appendInt(EncodedColumn.FIRST_OCCURRENCE_ENCODING);
-      FirstOccurrenceCodes.writeCodes(codes, codedRowCount, output);
-    } else {
-      output.appendInt(EncodedColumn.PACKED_ENCODING);
-      PackedInts.writeValues(codes, codedRowCount, output);
-    }
-  }
-
+  /** Removes all cells. Keeps the array only if it was well used, which bounds idle capacity. */
   public void clear() {
-    finishBatch();
-    interner.clear();
-    codedRowCount = 0;
+    if (cells.length > Math.max(MAX_IDLE_BYTES, 2L * byteCount)) {
+      cells = ByteArrays.EMPTY_ARRAY;
+    }
+    byteCount = 0;
+    stagedByteCount = 0;
+    rowCount = 0;
   }
 
-  private void finishBatchIfFull() {
-    if (interner.isBatchFull()) {
-      finishBatch();
+  /** Returns the array that {@link #locateCells} then refers to. */
+  byte[] flushAndGetBytes() {
+    flushStaging();
+    return cells;
+  }
+
+  /** Locates {@code count} cells from {@code firstOffset}, and returns the offset after them. */
+  int locateCells(int firstOffset, int count, int[] offsets, int[] lengths) {
+    int offset = firstOffset;
+    for (int i = 0; i < count; i++) {
+      int length = cells[offset++];
+      if (length == LONG_VALUE_MARKER) {
+        length = (int) ByteStrings.loadWord(cells, offset);
+        offset += Integer.BYTES;
+      }
+      offsets[i] = offset;
+      lengths[i] = length;
+      offset += Math.max(0, length);
+    }
+    return offset;
+  }
+
+  private void endCell(int stagingEnd) {
+    stagedByteCount = stagingEnd;
+    rowCount++;
+    if (stagingEnd >= STAGING_BYTES) {
+      flushStaging();
     }
   }
 
-  private void finishBatch() {
-    int rowCount = getRowCount();
-    codes = IntArrays.grow(codes, rowCount);
-    interner.finishBatch(codes, codedRowCount);
-    codedRowCount = rowCount;
+  private void addLongValue(byte[] bytes, int offset, int length) {
+    staging[stagedByteCount] = LONG_VALUE_MARKER;
+    ByteStrings.storeWord(staging, stagedByteCount + 1, length);
+    endCell(stagedByteCount + 1 + Integer.BYTES);
+    flushStaging();
+    appendBytes(bytes, offset, length);
+  }
+
+  private void flushStaging() {
+    appendBytes(staging, 0, stagedByteCount);
+    stagedByteCount = 0;
+  }
+
+  private void appendBytes(byte[] bytes, int offset, int length) {
+    cells = ByteArrays.grow(cells, byteCount + length + SHORT_VALUE_BYTES);
+    System.arraycopy(bytes, offset, cells, byteCount, length);
+    byteCount += length;
   }
 }

@@ -14,7 +14,7 @@ public final class EncodedColumn implements ColumnVector {
   private final ValueDictionary dictionary;
   private final RowCodes rowCodes;
 
-  /** Reads what {@link ColumnBuilder#writeColumn} wrote for {@code rowCount} rows. */
+  /** Reads what {@link CodedColumn#writeColumn} wrote for {@code rowCount} rows. */
   public EncodedColumn(SectionReader input, int rowCount) {
     dictionary = new ValueDictionary(input, rowCount);
     rowCodes =

@@ -58,7 +58,7 @@ final class SymbolEncoder {
   }
 
   ByteStrings encodeStrings(ByteStrings strings) {
-    var encoded = new ByteStrings();
+    var encoded = new ByteStrings(strings.getCount(), strings.getByteCount() / 2);
     for (int i = 0; i < strings.getCount(); i++) {
       encodeString(strings.getBytes(), strings.getOffset(i), strings.getOffset(i + 1), encoded);
     }

@@ -1,211 +1,164 @@
 package dev.fdrepair.storage.column;
 
-import static com.google.common.base.Preconditions.checkState;
+import static com.google.common.base.Preconditions.checkArgument;
+import static dev.fdrepair.storage.column.ColumnBuilder.SHORT_VALUE_BYTES;
 
 import dev.fdrepair.core.Hashes;
 import dev.fdrepair.core.table.ColumnVector;
+import it.unimi.dsi.fastutil.ints.IntArrays;
+import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.util.Arrays;
 
 /**
- * Assigns dictionary codes to the cells of one column, a batch at a time.
+ * Assigns dictionary codes to the cells of one column after another, in reused arrays. It works on
+ * batches of cells in short loops, which lets their cache misses overlap.
  *
- * <p>The hash tables of a wide table's columns far exceed the processor's caches. Two measures keep
- * a cell from costing several dependent cache misses: a value of up to 13 bytes is stored in its
- * hash slot, and the slots of a whole batch are prefetched before the first is probed.
- *
- * <p>A slot is two words. The head is a short value's first 8 bytes, or a long value's hash. The
- * tail is, from its high bits down, a short value's other 5 bytes, a 4-bit size class and a 20-bit
- * code. The tail of an empty slot is 0. Confined to one thread.
+ * <p>A value's <em>signature</em> is two words. Up to 15 bytes, it is those bytes and their count,
+ * and so identifies the value. A longer value has its hash and -1, and is compared byte by byte. A
+ * hash slot is 12 bits of the signature's hash above a 20-bit code, or 0 if it is empty. Confined
+ * to one thread.
  */
 final class ValueInterner {
   private static final int BATCH_SIZE = 256;
-  private static final int MAX_INLINE_LENGTH = 13;
   private static final int CODE_BITS = 20;
   private static final int CODE_MASK = (1 << CODE_BITS) - 1;
-  private static final int TAIL_BYTES_SHIFT = 24;
-  private static final long NULL_TAIL = 0;
-  private static final long LONG_VALUE_TAIL = 15L << CODE_BITS;
-  private static final int SLOT_WORDS = 2;
+  private static final long LONG_VALUE_TAIL = -1;
+  private static final int LENGTH_SHIFT = Long.SIZE - Byte.SIZE;
+  private static final int INITIAL_SLOT_COUNT = 1 << 12;
+  private static final int SLOT_GROWTH_FACTOR = 4;
+  private static final long TAIL_MULTIPLIER = 0x9E3779B97F4A7C15L;
 
-  /** Three times a power of two, so that the table is 2/3 full at a power of two of entries. */
-  private static final int INITIAL_SLOT_COUNT = 24;
+  // By a short value's length, the masks of its bytes in the two words.
+  private static final long[] HEAD_MASKS = new long[SHORT_VALUE_BYTES];
+  private static final long[] TAIL_MASKS = new long[SHORT_VALUE_BYTES];
 
-  /** An entry's offset and its slots at the maximum load factor. */
-  private static final int ENTRY_OVERHEAD_BYTES = 28;
+  static {
+    Arrays.setAll(HEAD_MASKS, length -> ByteStrings.getPrefixMask(Math.min(length, Long.BYTES)));
+    Arrays.setAll(
+        TAIL_MASKS, length -> ByteStrings.getPrefixMask(Math.max(0, length - Long.BYTES)));
+  }
 
-  private final ByteStrings entries = new ByteStrings();
-  private long[] slots = new long[SLOT_WORDS * INITIAL_SLOT_COUNT];
+  private final ByteStrings entries = new ByteStrings(0, 0);
+  private long[] signaturesByCode = LongArrays.EMPTY_ARRAY;
+  private int[] slots = IntArrays.EMPTY_ARRAY;
+  private int slotMask;
 
-  private final long[] batchWords = new long[SLOT_WORDS * BATCH_SIZE];
-  private final ByteStrings batchLongValues = new ByteStrings();
-  private final byte[] inlineBytes = new byte[SLOT_WORDS * Long.BYTES];
-  private int batchCellCount;
+  // The cells of the batch.
+  private final int[] offsets = new int[BATCH_SIZE];
+  private final int[] lengths = new int[BATCH_SIZE];
+  private final long[] heads = new long[BATCH_SIZE];
+  private final long[] tails = new long[BATCH_SIZE];
+  private final int[] hashes = new int[BATCH_SIZE];
 
   /** Consumes the prefetching loads, which the compiler would otherwise remove. */
   private long prefetchSum;
 
-  ValueInterner() {
-    entries.endString(0);
-  }
-
-  /** Returns the distinct values of all finished batches, indexed by code. */
+  /** Returns the distinct values of the last column, indexed by code. */
   ByteStrings getEntries() {
     return entries;
   }
 
-  boolean isBatchFull() {
-    return batchCellCount == BATCH_SIZE;
-  }
-
-  int getBatchCellCount() {
-    return batchCellCount;
-  }
-
-  long estimateHeapBytes() {
-    return (long) entries.getCount() * ENTRY_OVERHEAD_BYTES
-        + entries.getByteCount()
-        + batchLongValues.getByteCount();
-  }
-
-  void addNull() {
-    addWords(0, NULL_TAIL);
-  }
-
-  void addBytes(byte[] bytes, int offset, int length) {
-    if (length > MAX_INLINE_LENGTH) {
-      batchLongValues.addString(bytes, offset, length);
-      addWords(Hashes.hashStable(bytes, offset, length), LONG_VALUE_TAIL);
-    } else if (offset + inlineBytes.length <= bytes.length) {
-      addInlineValue(bytes, offset, length);
-    } else {
-      System.arraycopy(bytes, offset, inlineBytes, 0, length);
-      addInlineValue(inlineBytes, 0, length);
-    }
-  }
-
-  /**
-   * Writes the codes of the batch to {@code codes} from {@code firstRow}, and empties the batch.
-   */
-  void finishBatch(int[] codes, int firstRow) {
-    // The table must not grow once the home indexes, which borrow the codes' elements, are
-    // computed.
-    while (3 * (entries.getCount() - 1 + batchCellCount) > 2 * (slots.length / SLOT_WORDS)) {
-      growSlots();
-    }
-    for (int i = 0; i < batchCellCount; i++) {
-      codes[firstRow + i] =
-          getHomeIndex(batchWords[SLOT_WORDS * i], batchWords[SLOT_WORDS * i + 1]);
-    }
-    prefetchSlots(codes, firstRow);
-    int longValueIndex = 0;
-    for (int i = 0; i < batchCellCount; i++) {
-      long head = batchWords[SLOT_WORDS * i];
-      long tail = batchWords[SLOT_WORDS * i + 1];
-      codes[firstRow + i] =
-          tail == NULL_TAIL
-              ? ColumnVector.NULL_CODE
-              : findOrAddEntry(codes[firstRow + i], head, tail, longValueIndex);
-      longValueIndex += tail == LONG_VALUE_TAIL ? 1 : 0;
-    }
-    batchCellCount = 0;
-    batchLongValues.clear();
-  }
-
-  /** Removes all entries. The batch must be empty. */
-  void clear() {
+  /** Replaces the entries with those of {@code column}, and writes each row's code. */
+  void internCells(ColumnBuilder column, int[] codes) {
+    int rowCount = column.getRowCount();
+    checkArgument(rowCount <= CODE_MASK, "too many rows: %s", rowCount);
     entries.clear();
     entries.endString(0);
-    Arrays.fill(slots, 0);
-  }
-
-  /** Adds a value whose array extends at least two words beyond {@code offset}. */
-  private void addInlineValue(byte[] bytes, int offset, int length) {
-    long head =
-        ByteStrings.loadWord(bytes, offset)
-            & ByteStrings.getPrefixMask(Math.min(length, Long.BYTES));
-    long rest =
-        ByteStrings.loadWord(bytes, offset + Long.BYTES)
-            & ByteStrings.getPrefixMask(Math.max(0, length - Long.BYTES));
-    addWords(head, (rest << TAIL_BYTES_SHIFT) | ((length + 1L) << CODE_BITS));
-  }
-
-  private void addWords(long head, long tail) {
-    batchWords[SLOT_WORDS * batchCellCount] = head;
-    batchWords[SLOT_WORDS * batchCellCount + 1] = tail;
-    batchCellCount++;
-  }
-
-  private void prefetchSlots(int[] homeIndexes, int first) {
-    long sum = prefetchSum;
-    for (int i = first; i < first + batchCellCount; i++) {
-      sum += slots[homeIndexes[i] + 1];
-    }
-    if (batchLongValues.getCount() > 0) {
-      for (int i = first; i < first + batchCellCount; i++) {
-        sum += entries.getBytes()[entries.getOffset((int) slots[homeIndexes[i] + 1] & CODE_MASK)];
+    signaturesByCode = LongArrays.grow(signaturesByCode, 2 * (rowCount + 1), 0);
+    resizeSlots(INITIAL_SLOT_COUNT);
+    byte[] bytes = column.flushAndGetBytes();
+    int offset = 0;
+    for (int firstRow = 0; firstRow < rowCount; firstRow += BATCH_SIZE) {
+      int count = Math.min(BATCH_SIZE, rowCount - firstRow);
+      if (2 * (entries.getCount() - 1 + count) > slotMask + 1) {
+        resizeSlots(SLOT_GROWTH_FACTOR * (slotMask + 1));
       }
+      offset = column.locateCells(offset, count, offsets, lengths);
+      hashBatch(bytes, count);
+      if (slotMask >= INITIAL_SLOT_COUNT) {
+        prefetchBatch(count);
+      }
+      codeBatch(bytes, count, codes, firstRow);
+    }
+  }
+
+  private void hashBatch(byte[] bytes, int count) {
+    for (int i = 0; i < count; i++) {
+      int length = Math.max(0, lengths[i]);
+      if (length < SHORT_VALUE_BYTES) {
+        heads[i] = ByteStrings.loadWord(bytes, offsets[i]) & HEAD_MASKS[length];
+        tails[i] =
+            (ByteStrings.loadWord(bytes, offsets[i] + Long.BYTES) & TAIL_MASKS[length])
+                | ((long) length << LENGTH_SHIFT);
+      } else {
+        heads[i] = Hashes.hashStable(bytes, offsets[i], length);
+        tails[i] = LONG_VALUE_TAIL;
+      }
+      hashes[i] = hashSignature(heads[i], tails[i]);
+    }
+  }
+
+  private static int hashSignature(long head, long tail) {
+    return (int) Hashes.mixBits(head + tail * TAIL_MULTIPLIER);
+  }
+
+  private void prefetchBatch(int count) {
+    long sum = prefetchSum;
+    for (int i = 0; i < count; i++) {
+      int slot = slots[hashes[i] & slotMask];
+      int tagMatchMask = (((slot ^ hashes[i]) >>> CODE_BITS) - 1) >> (Integer.SIZE - 1);
+      sum += signaturesByCode[2 * (slot & CODE_MASK & tagMatchMask)];
     }
     prefetchSum = sum;
   }
 
-  private int findOrAddEntry(int homeIndex, long head, long tail, int longValueIndex) {
-    int index = homeIndex;
-    for (; slots[index + 1] != 0; index = getNextIndex(index)) {
-      int code = (int) slots[index + 1] & CODE_MASK;
-      if (slots[index] == head
-          && slots[index + 1] == (tail | code)
-          && (tail != LONG_VALUE_TAIL
-              || entries.matchesString(code, batchLongValues, longValueIndex))) {
-        return code;
+  private void codeBatch(byte[] bytes, int count, int[] codes, int firstRow) {
+    for (int i = 0; i < count; i++) {
+      boolean isNull = lengths[i] == ColumnBuilder.NULL_LENGTH;
+      codes[firstRow + i] = isNull ? ColumnVector.NULL_CODE : findOrAddEntry(bytes, i);
+    }
+  }
+
+  private int findOrAddEntry(byte[] bytes, int cell) {
+    int hash = hashes[cell];
+    for (int index = hash & slotMask; ; index = (index + 1) & slotMask) {
+      int slot = slots[index];
+      if (slot == 0) {
+        return addEntry(bytes, cell, index);
+      }
+      if ((slot ^ hash) >>> CODE_BITS == 0 && matchesEntry(slot & CODE_MASK, bytes, cell)) {
+        return slot & CODE_MASK;
       }
     }
-    int code = entries.getCount();
-    addEntry(head, tail, longValueIndex);
-    slots[index] = head;
-    slots[index + 1] = tail | code;
+  }
 
+  private boolean matchesEntry(int code, byte[] bytes, int cell) {
+    return signaturesByCode[2 * code] == heads[cell]
+        && signaturesByCode[2 * code + 1] == tails[cell]
+        && (tails[cell] != LONG_VALUE_TAIL
+            || entries.matchesString(code, bytes, offsets[cell], lengths[cell]));
+  }
+
+  private int addEntry(byte[] bytes, int cell, int slotIndex) {
+    int code = entries.getCount();
+    entries.addString(bytes, offsets[cell], lengths[cell]);
+    signaturesByCode[2 * code] = heads[cell];
+    signaturesByCode[2 * code + 1] = tails[cell];
+    slots[slotIndex] = (hashes[cell] & ~CODE_MASK) | code;
     return code;
   }
 
-  private void addEntry(long head, long tail, int longValueIndex) {
-    checkState(entries.getCount() <= CODE_MASK, "the dictionary is full");
-    if (tail == LONG_VALUE_TAIL) {
-      int offset = batchLongValues.getOffset(longValueIndex);
-      entries.addString(
-          batchLongValues.getBytes(),
-          offset,
-          batchLongValues.getOffset(longValueIndex + 1) - offset);
-      return;
-    }
-    int offset = entries.getByteCount();
-    byte[] bytes = entries.reserveBytes(inlineBytes.length);
-    ByteStrings.storeWord(bytes, offset, head);
-    ByteStrings.storeWord(bytes, offset + Long.BYTES, tail >>> TAIL_BYTES_SHIFT);
-    int length = (int) ((tail & LONG_VALUE_TAIL) >>> CODE_BITS) - 1;
-    entries.endString(offset + length);
-  }
-
-  private void growSlots() {
-    long[] oldSlots = slots;
-    slots = new long[2 * oldSlots.length];
-    for (int oldIndex = 0; oldIndex < oldSlots.length; oldIndex += SLOT_WORDS) {
-      if (oldSlots[oldIndex + 1] != 0) {
-        int index = getHomeIndex(oldSlots[oldIndex], oldSlots[oldIndex + 1] & ~CODE_MASK);
-        while (slots[index + 1] != 0) {
-          index = getNextIndex(index);
-        }
-        slots[index] = oldSlots[oldIndex];
-        slots[index + 1] = oldSlots[oldIndex + 1];
+  private void resizeSlots(int slotCount) {
+    slots = IntArrays.ensureCapacity(slots, slotCount, 0);
+    Arrays.fill(slots, 0, slotCount, 0);
+    slotMask = slotCount - 1;
+    for (int code = 1; code < entries.getCount(); code++) {
+      int hash = hashSignature(signaturesByCode[2 * code], signaturesByCode[2 * code + 1]);
+      int index = hash & slotMask;
+      while (slots[index] != 0) {
+        index = (index + 1) & slotMask;
       }
+      slots[index] = (hash & ~CODE_MASK) | code;
     }
-  }
-
-  private int getHomeIndex(long head, long tail) {
-    long hash = Hashes.mixBits(Hashes.combineHashes(head, tail));
-    return SLOT_WORDS * Hashes.getBucket(hash, slots.length / SLOT_WORDS);
-  }
-
-  private int getNextIndex(int index) {
-    return index + SLOT_WORDS == slots.length ? 0 : index + SLOT_WORDS;
   }
 }

@@ -2,6 +2,7 @@ package dev.fdrepair.storage.segment;
 
 import dev.fdrepair.core.Hashes;
 import dev.fdrepair.core.Value;
+import dev.fdrepair.storage.column.CodedColumn;
 import dev.fdrepair.storage.column.ColumnBuilder;
 import dev.fdrepair.storage.column.Compression;
 import dev.fdrepair.storage.file.FramedFile;
@@ -27,11 +28,22 @@ public final class SegmentBuilder {
   /** Adding up the columns' sizes for every row would be a measurable share of a load. */
   private static final int SIZE_CHECK_INTERVAL_ROWS = 16;
 
+  /** A {@link CodedColumn}'s code, entry offset, signature and hash slots. */
+  private static final int CODING_BYTES_PER_ROW = 36;
+
+  private static final int NOT_CODED = -1;
+
   private final SegmentLayout layout;
   private final SegmentLimits limits;
   private final ColumnBuilder[] columns;
+
+  /** The key columns, in key order, as of {@link #codedKeyRowCount} rows. */
+  private final List<CodedColumn> codedKeys;
+
+  private final CodedColumn codedColumn = new CodedColumn();
   private final SectionBuffer buffer = new SectionBuffer();
   private final BitSet unindexedRows = new BitSet();
+  private int codedKeyRowCount = NOT_CODED;
   private int measuredRowCount;
   private long measuredHeapBytes;
 
@@ -40,6 +52,7 @@ public final class SegmentBuilder {
     this.limits = limits;
     this.columns = new ColumnBuilder[layout.columnCount()];
     Arrays.setAll(columns, _ -> new ColumnBuilder());
+    this.codedKeys = layout.keyColumns().stream().map(_ -> new CodedColumn()).toList();
   }
 
   public ColumnBuilder getColumn(int column) {
@@ -71,9 +84,9 @@ public final class SegmentBuilder {
   /** Returns the {@link PrimaryKey#hash} of every row. */
   public long[] hashKeys() {
     long[] hashes = new long[getRowCount()];
-    for (int column : layout.keyColumns()) {
+    for (CodedColumn column : getCodedKeys()) {
       for (int row = 0; row < hashes.length; row++) {
-        long cellHash = columns[column].hashCell(row, PrimaryKey.CELL_HASHER);
+        long cellHash = column.hashCell(row, PrimaryKey.CELL_HASHER);
         hashes[row] = Hashes.combineHashes(hashes[row], cellHash);
       }
     }
@@ -81,12 +94,12 @@ public final class SegmentBuilder {
   }
 
   public List<Value> getKeyValues(int row) {
-    return layout.keyColumns().stream().map(column -> columns[column].getValue(row)).toList();
+    return getCodedKeys().stream().map(column -> column.getValue(row)).toList();
   }
 
   public boolean haveSameKey(int firstRow, int secondRow) {
-    for (int column : layout.keyColumns()) {
-      if (columns[column].getCode(firstRow) != columns[column].getCode(secondRow)) {
+    for (CodedColumn column : getCodedKeys()) {
+      if (column.getCode(firstRow) != column.getCode(secondRow)) {
         return false;
       }
     }
@@ -119,32 +132,62 @@ public final class SegmentBuilder {
         layout, rowCount, index -> new SectionReader(IN_MEMORY_PATH, sections.get(index)));
   }
 
-  private long estimateHeapBytes() {
-    long byteCount = 0;
-    for (ColumnBuilder column : columns) {
-      byteCount += column.estimateHeapBytes();
+  private List<CodedColumn> getCodedKeys() {
+    if (codedKeyRowCount != getRowCount()) {
+      codedKeyRowCount = getRowCount();
+      for (int i = 0; i < codedKeys.size(); i++) {
+        codedKeys.get(i).codeCells(columns[layout.keyColumns().get(i)]);
+      }
     }
-    return byteCount;
+    return codedKeys;
+  }
+
+  /** Returns an object that is valid until the next call. */
+  private CodedColumn codeColumn(int column) {
+    int keyIndex = layout.keyColumns().indexOf(column);
+    if (keyIndex >= 0) {
+      return getCodedKeys().get(keyIndex);
+    }
+    codedColumn.codeCells(columns[column]);
+    return codedColumn;
+  }
+
+  /** Includes the dictionary of the largest column, which is a copy of its distinct cells. */
+  private long estimateHeapBytes() {
+    long byteCount = (long) getRowCount() * CODING_BYTES_PER_ROW * (codedKeys.size() + 1);
+    int maxColumnBytes = 0;
+    for (ColumnBuilder column : columns) {
+      byteCount += column.getByteCount();
+      maxColumnBytes = Math.max(maxColumnBytes, column.getByteCount());
+    }
+    return byteCount + maxColumnBytes;
   }
 
   private void encodeSections(Compression compression, Consumer<MemorySegment> output) {
     long[] keyHashes = hashKeys();
-    var rowHashes = new SectionBuffer();
-    if (layout.rowHashes() != null) {
-      StoredRowHashes.writeHashes(columns, layout.rowHashes(), rowHashes);
-    }
-    for (ColumnBuilder column : columns) {
+    StoredRowHashes.Writer rowHashes =
+        layout.rowHashes() == null
+            ? null
+            : new StoredRowHashes.Writer(layout.rowHashes(), getRowCount());
+    for (int column = 0; column < columns.length; column++) {
+      CodedColumn cells = codeColumn(column);
+      if (rowHashes != null) {
+        rowHashes.addColumn(column, cells);
+      }
       buffer.clear();
-      column.writeColumn(compression, buffer);
-      column.clear();
+      cells.writeColumn(compression, buffer);
       output.accept(buffer.getContent());
     }
     buffer.clear();
     KeyIndex.writeIndex(keyHashes, unindexedRows, buffer);
     output.accept(buffer.getContent());
-    if (layout.rowHashes() != null) {
-      output.accept(rowHashes.getContent());
+    if (rowHashes != null) {
+      buffer.clear();
+      rowHashes.writeHashes(buffer);
+      output.accept(buffer.getContent());
     }
+    Arrays.stream(columns).forEach(ColumnBuilder::clear);
+    codedKeyRowCount = NOT_CODED;
     unindexedRows.clear();
     measuredRowCount = 0;
     measuredHeapBytes = 0;

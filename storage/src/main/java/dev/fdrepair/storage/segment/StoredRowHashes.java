@@ -2,7 +2,7 @@ package dev.fdrepair.storage.segment;
 
 import dev.fdrepair.core.table.CellHasher;
 import dev.fdrepair.core.table.RowHashes;
-import dev.fdrepair.storage.column.ColumnBuilder;
+import dev.fdrepair.storage.column.CodedColumn;
 import dev.fdrepair.storage.file.LittleEndian;
 import dev.fdrepair.storage.file.SectionBuffer;
 import dev.fdrepair.storage.file.SectionReader;
@@ -21,17 +21,6 @@ final class StoredRowHashes implements RowHashes {
     sums = input.readSlice((long) rowCount * Long.BYTES);
   }
 
-  static void writeHashes(ColumnBuilder[] builders, RowHashLayout layout, SectionBuffer output) {
-    long[] sums = new long[builders[0].getRowCount()];
-    for (int column : layout.columns().stream().toArray()) {
-      builders[column].addCellHashes(new CellHasher(layout.seed(), column), sums);
-    }
-    output.appendLong(layout.seed());
-    for (long sum : sums) {
-      output.appendLong(sum);
-    }
-  }
-
   @Override
   public long getSeed() {
     return seed;
@@ -46,6 +35,30 @@ final class StoredRowHashes implements RowHashes {
   public void gatherHashes(int[] rows, int rowCount, long[] hashes) {
     for (int i = 0; i < rowCount; i++) {
       hashes[i] = sums.getAtIndex(LittleEndian.LONG, rows[i]);
+    }
+  }
+
+  /** Sums the cell hashes of one segment, a column at a time. Confined to one thread. */
+  static final class Writer {
+    private final RowHashLayout layout;
+    private final long[] sums;
+
+    Writer(RowHashLayout layout, int rowCount) {
+      this.layout = layout;
+      this.sums = new long[rowCount];
+    }
+
+    void addColumn(int column, CodedColumn cells) {
+      if (layout.columns().get(column)) {
+        cells.addCellHashes(new CellHasher(layout.seed(), column), sums);
+      }
+    }
+
+    void writeHashes(SectionBuffer output) {
+      output.appendLong(layout.seed());
+      for (long sum : sums) {
+        output.appendLong(sum);
+      }
     }
   }
 }

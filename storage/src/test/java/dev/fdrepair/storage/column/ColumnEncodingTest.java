@@ -23,6 +23,7 @@ class ColumnEncodingTest {
 
   private final SectionBuffer section = new SectionBuffer();
   private final ColumnBuilder builder = new ColumnBuilder();
+  private final CodedColumn codedColumn = new CodedColumn();
   private final SplittableRandom random = new SplittableRandom(1);
 
   @Test
@@ -119,7 +120,8 @@ class ColumnEncodingTest {
     builder.clear();
     section.clear();
     values.forEach(builder::addValue);
-    builder.writeColumn(Compression.SYMBOL_TABLE, section);
+    codedColumn.codeCells(builder);
+    codedColumn.writeColumn(Compression.SYMBOL_TABLE, section);
     return new EncodedColumn(openSection(), values.size());
   }
 

@@ -24,6 +24,10 @@ final class CleanRowWriter {
   private static final int STATE_COUNT = 50;
   private static final int REGION_COUNT = 10;
   private static final int PRODUCT_LINE_COUNT = 8;
+  private static final int PLAN_COUNT = 120;
+  private static final int FEED_COUNT = 30;
+  private static final int INVOICE_DAY_COUNT = 1_800;
+  private static final int START_DAY_COUNT = 5_000;
   private static final int[] INSTALLMENT_COUNTS = {12, 4, 2, 1};
   private static final byte[][] SOURCE_SYSTEMS =
       encodeAll("mainframe", "crm", "portal", "broker-gateway");
@@ -49,10 +53,6 @@ final class CleanRowWriter {
       return zip % STATE_COUNT;
     }
 
-    int getTerritory() {
-      return zip / 2_000 * STATE_COUNT + getState();
-    }
-
     int getProductLine() {
       return plan % PRODUCT_LINE_COUNT;
     }
@@ -67,6 +67,12 @@ final class CleanRowWriter {
   private final InsurerParameters parameters;
   private final int zipCount;
   private final int agentsPerRegion;
+  private final CellCache feeds = new CellCache(FEED_COUNT, CleanRowWriter::writeFeed);
+  private final CellCache invoiceDates =
+      new CellCache(INVOICE_DAY_COUNT, CleanRowWriter::writeInvoiceDates);
+  private final CellCache startDates =
+      new CellCache(START_DAY_COUNT, CleanRowWriter::writeStartDate);
+  private final CellCache planTiers;
 
   CleanRowWriter(KeyedRandom random, long rowCount, InsurerParameters parameters) {
     this.random = random;
@@ -74,6 +80,7 @@ final class CleanRowWriter {
     this.parameters = parameters;
     this.zipCount = Math.clamp(rowCount / 200, 50, 41_000);
     this.agentsPerRegion = Math.clamp(rowCount / 2_000, 2, 50_000);
+    this.planTiers = new CellCache(PLAN_COUNT * TIERS.length, this::writePlanTier);
   }
 
   void writeRow(long id, RowBuffer row) {
@@ -84,14 +91,14 @@ final class CleanRowWriter {
     writePolicy(row, entities.policy());
     writeCustomer(row, entities.customer(), attributes.birthDate());
     writeHousehold(row, entities.household(), attributes);
-    writeGeography(row, attributes);
+    writeGeography(row, attributes.zip());
     writeProduct(row, attributes);
     writeAgent(row, entities.policy(), attributes);
     writeAccount(row, entities.account(), attributes);
   }
 
   int getFeed(long id) {
-    return random.drawInt(42, id, 30);
+    return random.drawInt(42, id, FEED_COUNT);
   }
 
   private Attributes drawAttributes(RowEntities entities) {
@@ -100,19 +107,26 @@ final class CleanRowWriter {
     double planRank = random.drawDouble(5, entities.policy());
     return new Attributes(
         isHotZip ? HOT_ZIP : (int) (zipRank * zipRank * zipCount),
-        (int) (planRank * planRank * 120),
+        (int) (planRank * planRank * PLAN_COUNT),
         random.drawInt(6, entities.policy(), TIERS.length),
         LocalDate.ofEpochDay(-12_000L + random.drawInt(15, entities.customer(), 24_000)));
   }
 
   private void writeInvoice(RowBuffer row, long id) {
-    int feed = getFeed(id);
-    LocalDate invoiceDate = LocalDate.ofEpochDay(19_000L + random.drawInt(13, id, 1_800));
     writeNumber(row, id);
     writeCents(row, random.drawInt(21, id, 90_000));
     writeNumber(row, 1_790_000_000L + random.drawInt(22, id, 8_000_000));
+    feeds.copyCells(row, getFeed(id));
+    invoiceDates.copyCells(row, random.drawInt(13, id, INVOICE_DAY_COUNT));
+  }
+
+  private static void writeFeed(RowBuffer row, int feed) {
     row.append('F').appendDecimal(feed, 2).endCell();
     row.append(SOURCE_SYSTEMS[feed % SOURCE_SYSTEMS.length]).endCell();
+  }
+
+  private static void writeInvoiceDates(RowBuffer row, int day) {
+    LocalDate invoiceDate = LocalDate.ofEpochDay(19_000L + day);
     writeDate(row, invoiceDate);
     writeDate(row, invoiceDate.plusDays(30));
     row.appendDecimal(invoiceDate.getYear(), 4).append('Q');
@@ -120,8 +134,12 @@ final class CleanRowWriter {
   }
 
   private void writePolicy(RowBuffer row, long policy) {
-    LocalDate startDate = LocalDate.ofEpochDay(14_000L + random.drawInt(14, policy, 5_000));
     writeIdentifier(row.append('P'), 1, policy);
+    startDates.copyCells(row, random.drawInt(14, policy, START_DAY_COUNT));
+  }
+
+  private static void writeStartDate(RowBuffer row, int day) {
+    LocalDate startDate = LocalDate.ofEpochDay(14_000L + day);
     writeDate(row, startDate);
     row.append(MONTHS[startDate.getMonthValue() - 1]).endCell();
   }
@@ -166,36 +184,44 @@ final class CleanRowWriter {
     row.appendInRadix(random.drawLong(27, street * 41_000 + attributes.zip()) >>> 24, 32).endCell();
   }
 
-  private void writeGeography(RowBuffer row, Attributes attributes) {
-    int state = attributes.getState();
-    int city = attributes.zip() / 100 * STATE_COUNT + state;
-    int county = attributes.zip() / 600 * STATE_COUNT + state;
+  private void writeGeography(RowBuffer row, int zip) {
+    int state = zip % STATE_COUNT;
+    int city = zip / 100 * STATE_COUNT + state;
+    int county = zip / 600 * STATE_COUNT + state;
     appendName(row, 1_024L + city).appendAscii("ville").endCell();
     appendName(row, 64L + county).appendAscii(" County").endCell();
     row.append((char) ('A' + state / 5)).append((char) ('K' + state % 5)).endCell();
-    row.append('T').appendDecimal(attributes.getTerritory(), 4).endCell();
+    row.append('T').appendDecimal(getTerritory(zip), 4).endCell();
     row.append(TIMEZONES[state % TIMEZONES.length]).endCell();
     writeNumber(row.append('R'), state % REGION_COUNT);
-    writeNumber(row.append('B'), getRiskBand(attributes));
+    writeNumber(row.append('B'), getRiskBand(zip));
+  }
+
+  private void writePlanTier(RowBuffer row, int planTier) {
+    int plan = planTier / TIERS.length;
+    int tier = planTier % TIERS.length;
+    int productLine = plan % PRODUCT_LINE_COUNT;
+    row.appendAscii("PL").appendDecimal(plan, 3).endCell();
+    row.append(TIERS[tier]).endCell();
+    writeCents(row, getPremiumCents(planTier));
+    writeNumber(row, 250L * (1 + random.drawInt(28, planTier, 20)));
+    writeNumber(row, 50_000L * (1 + random.drawInt(29, planTier, 40)));
+    row.append(PRODUCT_LINES[productLine]).endCell();
+    appendName(row, 200L + plan).appendAscii(" Cover").endCell();
+    appendName(row, 500L + productLine % 5).appendAscii(" Mutual").endCell();
+    row.append(SERVICE_LEVELS[tier / 2]).endCell();
   }
 
   private void writeProduct(RowBuffer row, Attributes attributes) {
     int productLine = attributes.getProductLine();
     int birthDecade = attributes.birthDate().getYear() / 10;
-    row.appendAscii("PL").appendDecimal(attributes.plan(), 3).endCell();
-    row.append(TIERS[attributes.tier()]).endCell();
-    writeCents(row, getPremiumCents(attributes));
-    writeNumber(row, 250L * (1 + random.drawInt(28, attributes.getPlanTier(), 20)));
-    writeNumber(row, 50_000L * (1 + random.drawInt(29, attributes.getPlanTier(), 40)));
-    row.append(PRODUCT_LINES[productLine]).endCell();
-    appendName(row, 200L + attributes.plan()).appendAscii(" Cover").endCell();
-    appendName(row, 500L + productLine % 5).appendAscii(" Mutual").endCell();
-    row.append(SERVICE_LEVELS[attributes.tier() / 2]).endCell();
+    int riskBand = getRiskBand(attributes.zip());
+    planTiers.copyCells(row, attributes.getPlanTier());
     row.appendAscii("FL")
         .appendDecimal(attributes.plan() * 50L + attributes.getState(), 5)
         .endCell();
     writeCents(row, 100 + random.drawInt(30, productLine * 50L + attributes.getState(), 400));
-    writeCents(row, random.drawInt(31, getRiskBand(attributes) * 8L + productLine, 3_000));
+    writeCents(row, random.drawInt(31, riskBand * 8L + productLine, 3_000));
     writeCents(row, random.drawInt(32, birthDecade * 8L + productLine, 2_000));
   }
 
@@ -219,21 +245,29 @@ final class CleanRowWriter {
     int paymentMethod = random.drawInt(11, account, 4);
     int cycle = random.drawInt(12, account, 4);
     writeIdentifier(row.append('N'), 7, account);
-    writeIdentifier(row, 8, bank);
-    appendName(row, 100L + bank / 3).appendAscii(" Bank").endCell();
+    writeBank(row, bank);
     row.append(PAYMENT_METHODS[paymentMethod]).endCell();
     writeCents(row, paymentMethod * 125);
     writeNumber(row, 1L + random.drawInt(36, account, 28));
     row.append(BILLING_CYCLES[cycle]).endCell();
     writeNumber(row, INSTALLMENT_COUNTS[cycle]);
-    writeCents(row, getPremiumCents(attributes) / INSTALLMENT_COUNTS[cycle]);
+    writeCents(row, getPremiumCents(attributes.getPlanTier()) / INSTALLMENT_COUNTS[cycle]);
   }
 
-  private int getRiskBand(Attributes attributes) {
-    return random.drawInt(4, attributes.getTerritory(), 9);
+  private static void writeBank(RowBuffer row, int bank) {
+    writeIdentifier(row, 8, bank);
+    appendName(row, 100L + bank / 3).appendAscii(" Bank").endCell();
   }
 
-  private int getPremiumCents(Attributes attributes) {
-    return 24_000 + 1_200 * random.drawInt(7, attributes.getPlanTier(), 400);
+  private static int getTerritory(int zip) {
+    return zip / 2_000 * STATE_COUNT + zip % STATE_COUNT;
+  }
+
+  private int getRiskBand(int zip) {
+    return random.drawInt(4, getTerritory(zip), 9);
+  }
+
+  private int getPremiumCents(int planTier) {
+    return 24_000 + 1_200 * random.drawInt(7, planTier, 400);
   }
 }

@@ -1,0 +1,72 @@
+package dev.fdrepair.storage.column;
+
+import dev.fdrepair.core.table.CellHasher;
+import dev.fdrepair.core.table.ColumnVector;
+import it.unimi.dsi.fastutil.longs.LongArrays;
+import com.dynatrace.hash4j.hashing.Hasher64;
+import dev.fdrepair.core.Value;
+import dev.fdrepair.storage.file.SectionBuffer;
+import it.unimi.dsi.fastutil.ints.IntArrays;
+import java.util.Arrays;
+
+/**
+ * The dictionary and the row codes of one column after another, in reused heap arrays. Confined to
+ * one thread.
+ */
+public final class CodedColumn {
+  private final ValueInterner interner = new ValueInterner();
+  private final ByteStrings entries = interner.getEntries();
+  private int[] codes = IntArrays.EMPTY_ARRAY;
+  private long[] hashesByCode = LongArrays.EMPTY_ARRAY;
+  private int rowCount;
+
+  /** Replaces the content with the cells of {@code column}. */
+  public void codeCells(ColumnBuilder column) {
+    rowCount = column.getRowCount();
+    codes = IntArrays.grow(codes, rowCount, 0);
+    interner.internCells(column, codes);
+  }
+
+  public int getCode(int row) {
+    return codes[row];
+  }
+
+  /** Returns a copy of a cell that is not NULL. */
+  public Value getValue(int row) {
+    int code = codes[row];
+    return Value.wrap(
+        Arrays.copyOfRange(
+            entries.getBytes(), entries.getOffset(code), entries.getOffset(code + 1)));
+  }
+
+  public long hashCell(int row, Hasher64 hasher) {
+    int code = codes[row];
+    int start = entries.getOffset(code);
+    return hasher.hashBytesToLong(entries.getBytes(), start, entries.getOffset(code + 1) - start);
+  }
+
+  /** Adds the hash of each row's cell, or 0 for NULL, to {@code sums[row]}. */
+  public void addCellHashes(CellHasher hasher, long[] sums) {
+    hashesByCode = LongArrays.grow(hashesByCode, entries.getCount(), 0);
+    for (int code = ColumnVector.NULL_CODE + 1; code < entries.getCount(); code++) {
+      int start = entries.getOffset(code);
+      hashesByCode[code] =
+          hasher.hashBytes(entries.getBytes(), start, entries.getOffset(code + 1) - start);
+    }
+    for (int row = 0; row < rowCount; row++) {
+      sums[row] += hashesByCode[codes[row]];
+    }
+  }
+
+  public void writeColumn(Compression compression, SectionBuffer output) {
+    ValueDictionary.writeEntries(entries, rowCount, compression, output);
+    int distinctCount = entries.getCount() - 1;
+    if (4 * distinctCount >= 3 * rowCount) {
+      output.appendInt(EncodedColumn.FIRST_OCCURRENCE_ENCODING);
+      FirstOccurrenceCodes.writeCodes(codes, rowCount, output);
+    } else {
+      output.appendInt(EncodedColumn.PACKED_ENCODING);
+      PackedInts.writeValues(codes, rowCount, output);
+    }
+  }
+}
