@@ -12,12 +12,17 @@ import dev.fdrepair.storage.proto.StoredVotes;
 import dev.fdrepair.storage.segment.Segment;
 import dev.fdrepair.storage.segment.SegmentBuilder;
 import dev.fdrepair.storage.segment.SegmentLayout;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
-/** Maps a {@link CellRewrite} to and from one row of a patch segment. */
+/**
+ * Maps a {@link CellRewrite} to and from one row of a patch segment. An instance writes, on one
+ * thread.
+ */
 final class PatchFormat {
   private static final int OLD_VALUE_COLUMN = 0;
   private static final int NEW_VALUE_COLUMN = 1;
@@ -27,7 +32,22 @@ final class PatchFormat {
   private static final int FIRST_KEY_COLUMN = 5;
   private static final List<RewriteReason> REASONS = List.of(RewriteReason.values());
 
-  private PatchFormat() {}
+  private record Cause(
+      int column, int ruleIndex, RewriteReason reason, String decision, List<Integer> ruleIndexes) {
+    Value encodeCell() {
+      return Messages.encodeCell(
+          StoredRewriteCause.newBuilder()
+              .setColumn(column)
+              .setRuleIndex(ruleIndex)
+              .setReason(REASONS.indexOf(reason))
+              .setDecision(decision)
+              .addAllRuleIndexes(ruleIndexes)
+              .build());
+    }
+  }
+
+  /** A cause contains no cell value, so a patch has few distinct ones. */
+  private final Map<Cause, Value> cellsByCause = new HashMap<>();
 
   static SegmentLayout createLayout(Schema schema) {
     int columnCount = FIRST_KEY_COLUMN + schema.keyColumns().size();
@@ -35,19 +55,20 @@ final class PatchFormat {
         columnCount, IntStream.range(FIRST_KEY_COLUMN, columnCount).boxed().toList());
   }
 
-  static void writeRewrite(CellRewrite rewrite, SegmentBuilder builder) {
-    StoredRewriteCause cause =
-        StoredRewriteCause.newBuilder()
-            .setColumn(rewrite.column())
-            .setRuleIndex(rewrite.ruleIndex())
-            .setReason(REASONS.indexOf(rewrite.reason()))
-            .setDecision(rewrite.explanation().decision())
-            .addAllRuleIndexes(rewrite.explanation().ruleIndexes())
-            .build();
+  void writeRewrite(CellRewrite rewrite, SegmentBuilder builder) {
+    var cause =
+        new Cause(
+            rewrite.column(),
+            rewrite.ruleIndex(),
+            rewrite.reason(),
+            rewrite.explanation().decision(),
+            rewrite.explanation().ruleIndexes());
     builder.getColumn(OLD_VALUE_COLUMN).addValue(rewrite.oldValue());
     builder.getColumn(NEW_VALUE_COLUMN).addValue(rewrite.newValue());
     builder.getColumn(CLASS_ID_COLUMN).addValue(Value.wrap(Longs.toByteArray(rewrite.classId())));
-    builder.getColumn(CAUSE_COLUMN).addValue(Messages.encodeCell(cause));
+    builder
+        .getColumn(CAUSE_COLUMN)
+        .addValue(cellsByCause.computeIfAbsent(cause, Cause::encodeCell));
     builder.getColumn(VOTES_COLUMN).addValue(Messages.encodeCell(encodeVotes(rewrite)));
     for (int i = 0; i < rewrite.key().size(); i++) {
       builder.getColumn(FIRST_KEY_COLUMN + i).addValue(rewrite.key().get(i));

@@ -5,19 +5,27 @@ import static java.util.Objects.requireNonNull;
 
 import dev.fdrepair.core.Schema;
 import dev.fdrepair.core.Value;
+import dev.fdrepair.core.table.ColumnVector;
 import dev.fdrepair.core.table.Rewrite;
 import dev.fdrepair.core.table.RowBatch;
+import dev.fdrepair.storage.column.Compression;
 import dev.fdrepair.storage.file.FileKind;
 import dev.fdrepair.storage.file.FramedFile;
 import dev.fdrepair.storage.proto.SegmentFileMetadata;
 import dev.fdrepair.storage.segment.SegmentBuilder;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Writes one shard's patch file in bounded memory, on one thread at a time. Closing an unfinished
- * writer deletes the file.
+ * writer deletes the file. A pass waits for its patch, so the dictionaries are not compressed.
  */
 public final class PatchWriter implements AutoCloseable {
   private static final Comparator<Rewrite> CELL_ORDER =
@@ -26,6 +34,7 @@ public final class PatchWriter implements AutoCloseable {
   private final Schema schema;
   private final FramedFile.Writer file;
   private final SegmentBuilder builder;
+  private final PatchFormat format = new PatchFormat();
   private final SegmentFileMetadata.Builder metadata = SegmentFileMetadata.newBuilder();
 
   public PatchWriter(TableFiles files) {
@@ -37,20 +46,26 @@ public final class PatchWriter implements AutoCloseable {
 
   /** Adds all rewrites of one batch of the snapshot, in any order. */
   public void addRewrites(RowBatch batch, List<Rewrite> rewrites) {
-    for (Rewrite rewrite : rewrites.stream().sorted(CELL_ORDER).toList()) {
+    Rewrite[] sorted = rewrites.stream().sorted(CELL_ORDER).toArray(Rewrite[]::new);
+    int[] rows = Arrays.stream(sorted).mapToInt(Rewrite::row).toArray();
+    List<@Nullable Value[]> keyCells =
+        schema.keyColumns().stream().map(column -> readCells(batch, column, rows)).toList();
+    @Nullable Value[] oldValues = readOldValues(batch, sorted);
+    for (int i = 0; i < sorted.length; i++) {
+      Rewrite rewrite = sorted[i];
       checkArgument(
           !schema.isKeyColumn(rewrite.column()), "rewrite of key column %s", rewrite.column());
       checkArgument(
           !batch.getDeletedRows().get(rewrite.row()), "rewrite of deleted row %s", rewrite.row());
-      List<Value> key = new ArrayList<>();
-      for (int column : schema.keyColumns()) {
-        key.add(requireNonNull(batch.getColumn(column).getValue(rewrite.row())));
+      List<Value> key = new ArrayList<>(keyCells.size());
+      for (@Nullable Value[] cells : keyCells) {
+        key.add(requireNonNull(cells[i]));
       }
       addRewrite(
           new CellRewrite(
               key,
               rewrite.column(),
-              batch.getColumn(rewrite.column()).getValue(rewrite.row()),
+              oldValues[i],
               rewrite.newValue(),
               rewrite.classId(),
               rewrite.ruleIndex(),
@@ -64,7 +79,7 @@ public final class PatchWriter implements AutoCloseable {
    */
   public String finish() {
     if (builder.getRowCount() > 0) {
-      metadata.mergeFrom(builder.writeSegment(file));
+      metadata.mergeFrom(builder.writeSegment(file, Compression.NONE));
     }
     return file.finishDurably(metadata.build()).getName();
   }
@@ -76,9 +91,42 @@ public final class PatchWriter implements AutoCloseable {
 
   /** Adds one rewrite. The rewrites of one key must be added consecutively. */
   void addRewrite(CellRewrite rewrite) {
-    PatchFormat.writeRewrite(rewrite, builder);
+    format.writeRewrite(rewrite, builder);
     if (builder.isFull()) {
-      metadata.mergeFrom(builder.writeSegment(file));
+      metadata.mergeFrom(builder.writeSegment(file, Compression.NONE));
     }
+  }
+
+  /** Reads one column at a time, so that the cache misses of its cells overlap. */
+  private static @Nullable Value[] readOldValues(RowBatch batch, Rewrite[] rewrites) {
+    Int2ObjectMap<IntList> indexesByColumn = new Int2ObjectOpenHashMap<>();
+    for (int i = 0; i < rewrites.length; i++) {
+      indexesByColumn.computeIfAbsent(rewrites[i].column(), _ -> new IntArrayList()).add(i);
+    }
+    @Nullable Value[] oldValues = new Value[rewrites.length];
+    indexesByColumn.forEach((column, indexes) -> {
+      int[] rows = indexes.intStream().map(i -> rewrites[i].row()).toArray();
+      @Nullable Value[] cells = readCells(batch, column, rows);
+      for (int i = 0; i < cells.length; i++) {
+        oldValues[indexes.getInt(i)] = cells[i];
+      }
+    });
+    return oldValues;
+  }
+
+  private static @Nullable Value[] readCells(RowBatch batch, int column, int[] rows) {
+    ColumnVector vector = batch.getColumn(column);
+    int[] codes = new int[rows.length];
+    vector.gatherCodes(rows, rows.length, codes);
+    @Nullable Value[] cells = new Value[rows.length];
+    vector.visitValues(
+        codes,
+        codes.length,
+        (i, bytes, offset, length) -> {
+          if (codes[i] != ColumnVector.NULL_CODE) {
+            cells[i] = Value.wrap(Arrays.copyOfRange(bytes, offset, offset + length));
+          }
+        });
+    return cells;
   }
 }

@@ -38,7 +38,10 @@ record TableSegment(
   /** Moves the rows of {@code builder} into a new, fsynced file. */
   static TableSegment writeDurably(TableFiles files, SegmentBuilder builder, long changePosition) {
     try (FramedFile.Writer writer = files.createFile(FileKind.SEGMENT)) {
-      return open(files, writer.finishDurably(builder.writeSegment(writer)), changePosition);
+      return open(
+          files,
+          writer.finishDurably(builder.writeSegment(writer, Compression.SYMBOL_TABLE)),
+          changePosition);
     }
   }
 
@@ -46,7 +49,10 @@ record TableSegment(
   static TableSegment writeTemporarily(
       TableFiles files, SegmentBuilder builder, long changePosition) {
     try (FramedFile.Writer writer = files.createFile(FileKind.SEGMENT)) {
-      return open(files, writer.finishTemporarily(builder.writeSegment(writer)), changePosition);
+      return open(
+          files,
+          writer.finishTemporarily(builder.writeSegment(writer, Compression.SYMBOL_TABLE)),
+          changePosition);
     }
   }
 

@@ -1,12 +1,12 @@
 package dev.fdrepair.storage.column;
 
-import dev.fdrepair.core.table.CellHasher;
-import dev.fdrepair.core.table.ColumnVector;
-import it.unimi.dsi.fastutil.longs.LongArrays;
 import com.dynatrace.hash4j.hashing.Hasher64;
 import dev.fdrepair.core.Value;
+import dev.fdrepair.core.table.CellHasher;
+import dev.fdrepair.core.table.ColumnVector;
 import dev.fdrepair.storage.file.SectionBuffer;
 import it.unimi.dsi.fastutil.ints.IntArrays;
+import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.util.Arrays;
 
 /**

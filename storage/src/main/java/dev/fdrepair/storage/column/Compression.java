@@ -2,7 +2,7 @@ package dev.fdrepair.storage.column;
 
 /** How a column's dictionary entries are stored. */
 public enum Compression {
-  /** Unchanged, for short-lived segments, whose build time matters more than their size. */
+  /** Unchanged, for segments whose build time matters more than their size. */
   NONE,
   /** With a symbol table, where that saves space. */
   SYMBOL_TABLE

@@ -114,9 +114,9 @@ public final class SegmentBuilder {
   /**
    * Appends the segment to {@code file}, empties the builder and returns the segment's metadata.
    */
-  public SegmentFileMetadata writeSegment(FramedFile.Writer file) {
+  public SegmentFileMetadata writeSegment(FramedFile.Writer file, Compression compression) {
     int rowCount = getRowCount();
-    encodeSections(Compression.SYMBOL_TABLE, file::appendSection);
+    encodeSections(compression, file::appendSection);
     return SegmentFileMetadata.newBuilder().addRowCounts(rowCount).build();
   }
 
