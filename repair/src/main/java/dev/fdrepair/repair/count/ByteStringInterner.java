@@ -1,6 +1,7 @@
 package dev.fdrepair.repair.count;
 
 import dev.fdrepair.repair.wire.ByteSlice;
+import dev.fdrepair.repair.wire.ByteStringList;
 import java.util.Arrays;
 
 /**

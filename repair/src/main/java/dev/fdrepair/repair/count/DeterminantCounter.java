@@ -59,17 +59,14 @@ final class DeterminantCounter {
     if (splitKeyHashes.addAll(keyHashes)) {
       Projection projection = context.getProjection();
       int[] rows = scanner.findRows(projection, keyHashes::contains);
-      var updates = new UpdateBuilder(context, rowLists);
-      updates.addTuples(scanner.groupRows(projection, context.getTallyFormat(), rows));
-      updates.emitUpdates(this::submitRequest);
+      new UpdateBuilder(context, rowLists, this::submitRequest)
+          .addTuples(scanner.groupRows(projection, context.getTallyFormat(), rows));
     }
   }
 
   /** Submits the changes that this worker's table has had since {@code version}. */
   void submitChanges(int version) {
-    var updates = new UpdateBuilder(context, rowLists);
-    updates.moveChangedRows(version);
-    updates.emitUpdates(this::submitRequest);
+    new UpdateBuilder(context, rowLists, this::submitRequest).moveChangedRows(version);
   }
 
   /** Looks up the keys of {@code batch} that have one of {@code groupings}. */

@@ -2,6 +2,7 @@ package dev.fdrepair.repair.count;
 
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntArrays;
+import java.util.Arrays;
 
 /**
  * Any number of singly linked lists in two arrays. Elements are numbered from 0 in the order of
@@ -32,5 +33,10 @@ final class LinkedLists {
 
   int getNext(int element) {
     return successors.getInt(element);
+  }
+
+  void clear() {
+    Arrays.fill(heads, 0);
+    successors.clear();
   }
 }

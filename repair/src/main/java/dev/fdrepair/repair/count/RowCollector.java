@@ -4,6 +4,7 @@ import dev.fdrepair.repair.screen.ProjectionIndex;
 import dev.fdrepair.repair.screen.RowAddress;
 import dev.fdrepair.repair.table.RowOrder;
 import dev.fdrepair.repair.wire.ByteSlice;
+import dev.fdrepair.repair.wire.ByteStringList;
 import dev.fdrepair.repair.wire.MessageReader;
 import dev.fdrepair.repair.wire.MessageWriter;
 import it.unimi.dsi.fastutil.ints.IntArrayList;

@@ -7,8 +7,8 @@ import dev.fdrepair.repair.screen.RowAddress;
 import dev.fdrepair.repair.screen.Tally;
 import dev.fdrepair.repair.table.ChangeLog;
 import dev.fdrepair.repair.table.RowOrder;
+import dev.fdrepair.repair.wire.ByteStringList;
 import dev.fdrepair.repair.wire.MessageReader;
-import dev.fdrepair.repair.wire.MessageWriter;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.function.ObjIntConsumer;
 
@@ -19,12 +19,12 @@ import java.util.function.ObjIntConsumer;
 final class RowHolder {
   private final GroupingContext context;
   private final ScreenedKeys screenedKeys;
-  private final IntArrayList rows = new IntArrayList();
 
-  /** For each of {@code rows}: its resolver, its variant's tally and its variant's address. */
-  private final ByteStringList fetches = new ByteStringList();
-
-  private final MessageWriter buffer = new MessageWriter();
+  // The entry of each fetch, and the remaining fields of its body.
+  private final IntArrayList screenNumbers = new IntArrayList();
+  private final IntArrayList owners = new IntArrayList();
+  private final IntArrayList ordinals = new IntArrayList();
+  private final ByteStringList remainders = new ByteStringList();
 
   RowHolder(GroupingContext context, ScreenedKeys screenedKeys) {
     this.context = context;
@@ -33,41 +33,43 @@ final class RowHolder {
 
   void queueFetch(CountMessage fetch, int owner) {
     MessageReader reader = fetch.body().openReader();
-    ProjectionIndex index = screenedKeys.getIndex(reader.readInt());
-    int ordinal = reader.readInt();
-    boolean isSoleEntry = reader.readBoolean();
-    int resolver = reader.readInt();
-    Tally tally = context.getTallyFormat().readTally(reader);
-    int row = index.getRow(owner, ordinal);
-    RowAddress address =
-        tally.rowCount() == 1
-            ? new RowAddress(RowAddress.Kind.ROW, context.getWorker().getIndex(), 0, row)
-            : getVariantAddress(owner, ordinal, isSoleEntry);
-    buffer.clear();
-    buffer.writeVarint(resolver);
-    context.getTallyFormat().writeTally(buffer, tally);
-    AddressCodec.writeAddress(buffer, address);
-    rows.add(row);
-    fetches.addString(buffer.asSlice());
+    screenNumbers.add(reader.readInt());
+    owners.add(owner);
+    ordinals.add(reader.readInt());
+    remainders.addString(reader.readRemainingBytes());
   }
 
   /** Passes the update that answers each queued fetch to {@code consumer}, with its resolver. */
   void answerFetches(ObjIntConsumer<CountMessage> consumer) {
-    var order = RowOrder.sortRows(rows.toIntArray());
+    var order = RowOrder.sortRows(findRows());
     var cursor = new TupleCursor(context, order.rows());
     var writer = new UpdateWriter(context.getTallyFormat());
     while (cursor.advanceRow()) {
-      boolean isInGroup = cursor.encodeTuple(ChangeLog.SNAPSHOT_VERSION);
+      boolean isInGroup = cursor.encodeTuple(ChangeLog.NO_CHANGE);
       checkState(isInGroup, "the indexed row %s is in no group", cursor.getRow());
-      MessageReader fetch =
-          fetches.getString(order.originalIndexes()[cursor.getIndex()]).openReader();
-      int resolver = fetch.readInt();
-      writer.addDelta(
-          cursor.getValues(),
-          context.getTallyFormat().readTally(fetch),
-          AddressCodec.readAddress(fetch));
+      int fetch = order.originalIndexes()[cursor.getIndex()];
+      MessageReader reader = remainders.getString(fetch).openReader();
+      boolean isSoleEntry = reader.readBoolean();
+      int resolver = reader.readInt();
+      Tally tally = context.getTallyFormat().readTally(reader);
+      RowAddress address =
+          tally.rowCount() == 1
+              ? new RowAddress(
+                  RowAddress.Kind.ROW, context.getWorker().getIndex(), 0, cursor.getRow())
+              : getVariantAddress(owners.getInt(fetch), ordinals.getInt(fetch), isSoleEntry);
+      writer.addDelta(cursor.getValues(), tally, address);
       consumer.accept(writer.finishUpdate(cursor.getKey()), resolver);
     }
+  }
+
+  /** This loop does nothing else, so that its cache misses overlap. */
+  private int[] findRows() {
+    int[] rows = new int[owners.size()];
+    for (int fetch = 0; fetch < rows.length; fetch++) {
+      ProjectionIndex index = screenedKeys.getIndex(screenNumbers.getInt(fetch));
+      rows[fetch] = index.getRow(owners.getInt(fetch), ordinals.getInt(fetch));
+    }
+    return rows;
   }
 
   /** Returns the address that reaches all rows of an entry's variant in the fewest hops. */

@@ -40,9 +40,12 @@ final class RowLists {
     return new RowAddress(RowAddress.Kind.ROW_LIST, workerIndex, 0, versionsByList.size() - 1);
   }
 
-  /** Takes {@code row} out of all addresses that are older than {@code version}. */
-  void markMoved(int row, int version) {
-    versionsByMovedRow.put(row, version);
+  /** Takes {@code movedRows} out of all addresses that are older than {@code version}. */
+  void markMoved(int[] movedRows, int version) {
+    versionsByMovedRow.ensureCapacity(versionsByMovedRow.size() + movedRows.length);
+    for (int row : movedRows) {
+      versionsByMovedRow.put(row, version);
+    }
   }
 
   boolean isMoved(int row) {

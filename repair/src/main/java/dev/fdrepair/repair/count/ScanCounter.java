@@ -61,16 +61,10 @@ final class ScanCounter {
   /** Counts the matching snapshot rows, then replaces each rewritten row by its current version. */
   void sendMatches(Screen screen) {
     KeyFilter filter = createKeyExchange().receiveFilter();
-    var updates = new UpdateBuilder(context, null);
+    var updates = new UpdateBuilder(context, null, update -> sendIfMatching(update, filter));
     updates.addTuples(
         screen.countTuples(context.getProjection(), context.getTallyFormat(), filter::containsKey));
     updates.moveChangedRows(ChangeLog.SNAPSHOT_VERSION);
-    updates.emitUpdates(update -> {
-      long keyHash = context.hashKey(update.key());
-      if (filter.containsKey(keyHash)) {
-        context.sendMessage(context.getOwner(keyHash), update);
-      }
-    });
   }
 
   void sendAnswers() {
@@ -84,5 +78,12 @@ final class ScanCounter {
 
   private KeyExchange createKeyExchange() {
     return new KeyExchange(context.getWorker(), context.getChannel(), globalLookupCount);
+  }
+
+  private void sendIfMatching(CountMessage update, KeyFilter filter) {
+    long keyHash = context.hashKey(update.key());
+    if (filter.containsKey(keyHash)) {
+      context.sendMessage(context.getOwner(keyHash), update);
+    }
   }
 }

@@ -50,12 +50,12 @@ final class TupleCursor {
     return cursor.getRow();
   }
 
-  /** Encodes the current row in {@code version}, or returns false if it is in no group there. */
-  boolean encodeTuple(int version) {
-    int rowChange =
-        version == ChangeLog.SNAPSHOT_VERSION
-            ? ChangeLog.NO_CHANGE
-            : changes.findRowChange(getRow(), version);
+  /**
+   * Encodes the current row, or returns false if it is in no group.
+   *
+   * @param rowChange the last of the row's changes to apply, or {@link ChangeLog#NO_CHANGE}
+   */
+  boolean encodeTuple(int rowChange) {
     if (!satisfiesConditions(rowChange)) {
       return false;
     }
@@ -93,9 +93,9 @@ final class TupleCursor {
     for (int column : columns) {
       int change = changes.findCellChange(rowChange, column);
       if (change == ChangeLog.NO_CHANGE) {
-        tuple.writeRawBytes(cursor.getEncodedValue(column));
+        cursor.writeValue(column, tuple);
       } else {
-        tuple.writeValue(changes.getValue(change));
+        changes.writeValue(change, tuple);
       }
     }
   }

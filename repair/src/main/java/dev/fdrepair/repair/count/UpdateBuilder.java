@@ -12,46 +12,54 @@ import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** Adds up local rows into one {@link MessageType#UPDATE} per key, with one delta per variant. */
+/**
+ * Turns local rows into {@link MessageType#UPDATE}s. It adds up the rows of each variant for as
+ * long as its tables fit in the CPU cache: rows with more variants than that rarely share one.
+ */
 final class UpdateBuilder {
+  private static final int MAX_VARIANT_COUNT = 2_048;
+
   private final GroupingContext context;
   private final WorkingTable table;
   private final @Nullable RowLists rowLists;
+  private final Consumer<CountMessage> consumer;
+  private final UpdateWriter writer;
   private final VariantStore deltas;
   private final LinkedLists addedRowsByVariant = new LinkedLists();
   private final IntArrayList addedRows = new IntArrayList();
 
-  /** The version of the table in which the added rows have their tuples. */
-  private int targetVersion = ChangeLog.SNAPSHOT_VERSION;
-
-  /** Unless {@code rowLists} is null, the rows that join a variant get an address there. */
-  UpdateBuilder(GroupingContext context, @Nullable RowLists rowLists) {
+  /**
+   * Creates a builder that passes each update to {@code consumer}, during whose call it is valid.
+   *
+   * @param rowLists unless it is null, the rows that join a variant get an address there
+   */
+  UpdateBuilder(
+      GroupingContext context, @Nullable RowLists rowLists, Consumer<CountMessage> consumer) {
     this.context = context;
     this.rowLists = rowLists;
+    this.consumer = consumer;
     table = context.getWorker().table();
+    writer = new UpdateWriter(context.getTallyFormat());
     deltas = new VariantStore(context.getTallyFormat());
   }
 
-  /** Moves the rows that have changed since {@code version} from their variants in that version. */
-  void moveChangedRows(int version) {
-    ChangeLog changes = table.getChangeLog();
-    targetVersion = changes.getVersion();
-    var cursor =
-        new TupleCursor(
-            context, changes.findChangedRows(context.getProjection().getColumns(), version));
+  /** Moves the rows that have changed since {@code oldVersion} to their current variants. */
+  void moveChangedRows(int oldVersion) {
+    int version = table.getChangeLog().getVersion();
+    int[] rows =
+        table.getChangeLog().findChangedRows(context.getProjection().getColumns(), oldVersion);
+    if (rowLists != null) {
+      rowLists.markMoved(rows, version);
+    }
+    int[] latestChanges = table.getChangeLog().findLatestChanges(rows);
+    var cursor = new TupleCursor(context, rows);
     while (cursor.advanceRow()) {
-      int row = cursor.getRow();
-      long weight = table.getWeight(row, context.getGrouping().getTrusts());
-      if (rowLists != null) {
-        rowLists.markMoved(row, targetVersion);
-      }
-      if (cursor.encodeTuple(version)) {
-        addTally(cursor, context.getTallyFormat().createTally(-1, -weight));
-      }
-      if (cursor.encodeTuple(targetVersion)) {
-        addRow(addTally(cursor, context.getTallyFormat().createTally(1, weight)), row);
+      moveRow(cursor, latestChanges[cursor.getIndex()], oldVersion);
+      if (deltas.getVariantCount() >= MAX_VARIANT_COUNT) {
+        flushUpdates(version);
       }
     }
+    flushUpdates(version);
   }
 
   /** Adds snapshot rows. */
@@ -60,30 +68,30 @@ final class UpdateBuilder {
         RowOrder.sortRows(tuples.stream().mapToInt(RowScanner.TupleRows::firstRow).toArray());
     var cursor = new TupleCursor(context, order.rows());
     while (cursor.advanceRow()) {
-      RowScanner.TupleRows tuple = tuples.get(order.originalIndexes()[cursor.getIndex()]);
-      if (cursor.encodeTuple(ChangeLog.SNAPSHOT_VERSION)) {
-        int variant = addTally(cursor, tuple.tally());
-        if (rowLists != null) {
-          tuple.rowVisitor().accept(row -> addRow(variant, row));
-        }
+      addTuple(cursor, tuples.get(order.originalIndexes()[cursor.getIndex()]));
+      if (deltas.getVariantCount() >= MAX_VARIANT_COUNT) {
+        flushUpdates(ChangeLog.SNAPSHOT_VERSION);
       }
+    }
+    flushUpdates(ChangeLog.SNAPSHOT_VERSION);
+  }
+
+  private void moveRow(TupleCursor cursor, int latestChange, int oldVersion) {
+    long weight = table.getWeight(cursor.getRow(), context.getGrouping().getTrusts());
+    if (cursor.encodeTuple(table.getChangeLog().findChangeInVersion(latestChange, oldVersion))) {
+      addTally(cursor, context.getTallyFormat().createTally(-1, -weight));
+    }
+    if (cursor.encodeTuple(latestChange)) {
+      addRow(addTally(cursor, context.getTallyFormat().createTally(1, weight)), cursor.getRow());
     }
   }
 
-  /** Passes each update to {@code consumer}, during whose call it is valid. Call it only once. */
-  void emitUpdates(Consumer<CountMessage> consumer) {
-    var writer = new UpdateWriter(context.getTallyFormat());
-    var variants = new IntArrayList();
-    for (int group = 0; group < deltas.getGroupCount(); group++) {
-      deltas.listVariants(group, variants);
-      for (int i = variants.size() - 1; i >= 0; i--) {
-        int variant = variants.getInt(i);
-        writer.addDelta(
-            deltas.getValues(variant),
-            deltas.getTallies().getTally(variant),
-            createAddress(variant));
+  private void addTuple(TupleCursor cursor, RowScanner.TupleRows tuple) {
+    if (cursor.encodeTuple(ChangeLog.NO_CHANGE)) {
+      int variant = addTally(cursor, tuple.tally());
+      if (rowLists != null) {
+        tuple.rowVisitor().accept(row -> addRow(variant, row));
       }
-      consumer.accept(writer.finishUpdate(deltas.getKey(group)));
     }
   }
 
@@ -97,7 +105,26 @@ final class UpdateBuilder {
     addedRows.add(row);
   }
 
-  private @Nullable RowAddress createAddress(int variant) {
+  /** Emits one update per key. The added rows have their tuples in {@code version}. */
+  private void flushUpdates(int version) {
+    var variants = new IntArrayList();
+    for (int group = 0; group < deltas.getGroupCount(); group++) {
+      deltas.listVariants(group, variants);
+      for (int i = variants.size() - 1; i >= 0; i--) {
+        int variant = variants.getInt(i);
+        writer.addDelta(
+            deltas.getValues(variant),
+            deltas.getTallies().getTally(variant),
+            createAddress(variant, version));
+      }
+      consumer.accept(writer.finishUpdate(deltas.getKey(group)));
+    }
+    deltas.clear();
+    addedRowsByVariant.clear();
+    addedRows.clear();
+  }
+
+  private @Nullable RowAddress createAddress(int variant, int version) {
     int first = addedRowsByVariant.getFirst(variant);
     if (rowLists == null || first == LinkedLists.END) {
       return null;
@@ -105,6 +132,6 @@ final class UpdateBuilder {
     for (int index = first; index != LinkedLists.END; index = addedRowsByVariant.getNext(index)) {
       rowLists.appendRow(addedRows.getInt(index));
     }
-    return rowLists.finishList(targetVersion);
+    return rowLists.finishList(version);
   }
 }

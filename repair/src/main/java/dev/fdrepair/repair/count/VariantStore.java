@@ -5,6 +5,7 @@ import static com.google.common.base.Preconditions.checkState;
 import dev.fdrepair.repair.screen.Tally;
 import dev.fdrepair.repair.screen.TallyFormat;
 import dev.fdrepair.repair.wire.ByteSlice;
+import dev.fdrepair.repair.wire.ByteStringList;
 import dev.fdrepair.repair.wire.MessageReader;
 import dev.fdrepair.repair.wire.MessageWriter;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
@@ -13,7 +14,7 @@ import java.util.function.BiConsumer;
 /**
  * Groups as their distinct tuples of values, each with a tally and the addresses of its rows.
  * Groups and variants are int ids into a few primitive arrays, so the garbage collector has nothing
- * to trace. Nothing is ever removed. Not thread-safe.
+ * to trace. An empty variant is not removed. Not thread-safe.
  */
 final class VariantStore {
   static final int NO_GROUP = ByteStringInterner.ABSENT;
@@ -36,6 +37,10 @@ final class VariantStore {
 
   int getGroupCount() {
     return keys.getSize();
+  }
+
+  int getVariantCount() {
+    return valueTuples.getSize();
   }
 
   /** Returns the group of {@code key}, or {@link #NO_GROUP}. */
@@ -122,5 +127,14 @@ final class VariantStore {
         index = addressesByVariant.getNext(index)) {
       writer.writeRawBytes(addresses.getString(index));
     }
+  }
+
+  void clear() {
+    keys.clear();
+    valueTuples.clear();
+    variantsByGroup.clear();
+    tallies.clear();
+    addressesByVariant.clear();
+    addresses.clear();
   }
 }

@@ -2,6 +2,8 @@ package dev.fdrepair.repair.table;
 
 import dev.fdrepair.core.Value;
 import dev.fdrepair.core.table.Rewrite;
+import dev.fdrepair.repair.wire.ByteStringList;
+import dev.fdrepair.repair.wire.MessageWriter;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
@@ -20,7 +22,7 @@ public final class ChangeLog {
 
   private final IntArrayList rows = new IntArrayList();
   private final IntArrayList columns = new IntArrayList();
-  private final List<@Nullable Value> values = new ArrayList<>();
+  private final ByteStringList values = new ByteStringList();
   private final List<@Nullable RewriteCause> causes = new ArrayList<>();
 
   /** For each change, the preceding change to the same row. */
@@ -29,16 +31,37 @@ public final class ChangeLog {
   private final Int2IntOpenHashMap latestChangesByRow = new Int2IntOpenHashMap();
   private final BitSet changedRows = new BitSet();
 
-  ChangeLog() {}
+  ChangeLog() {
+    latestChangesByRow.defaultReturnValue(NO_CHANGE);
+  }
 
   /** Returns the current version, which is the number of changes. */
   public int getVersion() {
     return rows.size();
   }
 
-  /** Returns the latest change to {@code row} in {@code version}, or {@link #NO_CHANGE}. */
-  public int findRowChange(int row, int version) {
-    int change = changedRows.get(row) ? latestChangesByRow.get(row) : NO_CHANGE;
+  /** Returns the latest change to {@code row}, or {@link #NO_CHANGE}. */
+  int findLatestChange(int row) {
+    return changedRows.get(row) ? latestChangesByRow.get(row) : NO_CHANGE;
+  }
+
+  /**
+   * Like {@link #findLatestChange} for each of {@code selectedRows}, with overlapping cache misses.
+   */
+  public int[] findLatestChanges(int[] selectedRows) {
+    int[] changes = new int[selectedRows.length];
+    for (int i = 0; i < changes.length; i++) {
+      changes[i] = latestChangesByRow.get(selectedRows[i]);
+    }
+    return changes;
+  }
+
+  /**
+   * Returns the latest change in {@code version} to the row of {@code rowChange}, or {@link
+   * #NO_CHANGE}.
+   */
+  public int findChangeInVersion(int rowChange, int version) {
+    int change = rowChange;
     while (change >= version) {
       change = previousChanges.getInt(change);
     }
@@ -58,7 +81,12 @@ public final class ChangeLog {
   }
 
   public @Nullable Value getValue(int change) {
-    return values.get(change);
+    return values.getString(change).openReader().readValue();
+  }
+
+  /** Appends the new value of {@code change} to {@code writer}. */
+  public void writeValue(int change, MessageWriter writer) {
+    writer.writeRawBytes(values.getString(change));
   }
 
   /**
@@ -84,12 +112,12 @@ public final class ChangeLog {
 
   /** Appends a change, whose {@code cause} is null if it restores the snapshot value. */
   void addChange(int row, int column, @Nullable Value value, @Nullable RewriteCause cause) {
-    previousChanges.add(findRowChange(row, getVersion()));
+    previousChanges.add(findLatestChange(row));
     latestChangesByRow.put(row, getVersion());
     changedRows.set(row);
     rows.add(row);
     columns.add(column);
-    values.add(value);
+    values.addEncodedValue(value);
     causes.add(cause);
   }
 
@@ -126,7 +154,7 @@ public final class ChangeLog {
             new Rewrite(
                 relativeRow,
                 column,
-                values.get(change),
+                getValue(change),
                 cause.classId(),
                 cause.ruleIndex(),
                 cause.reason(),

@@ -66,6 +66,11 @@ public final class RowCursor {
     return cells.getSlice(cellOffsets.getInt(cell), cellOffsets.getInt(cell + 1));
   }
 
+  /** Appends a cell of the current row to {@code writer}. */
+  public void writeValue(int column, MessageWriter writer) {
+    writer.writeRawBytes(getEncodedValue(column));
+  }
+
   public @Nullable Value getValue(int column) {
     return getEncodedValue(column).openReader().readValue();
   }

@@ -87,7 +87,7 @@ public final class WorkingTable {
 
   /** Returns the cells that {@code row} has now, given its snapshot cells. */
   public RowCells applyPatch(int row, RowCells snapshotCells) {
-    int rowChange = changeLog.findRowChange(row, changeLog.getVersion());
+    int rowChange = changeLog.findLatestChange(row);
     if (rowChange == ChangeLog.NO_CHANGE) {
       return snapshotCells;
     }
@@ -241,6 +241,6 @@ public final class WorkingTable {
   }
 
   private int findChange(int row, int column) {
-    return changeLog.findCellChange(changeLog.findRowChange(row, changeLog.getVersion()), column);
+    return changeLog.findCellChange(changeLog.findLatestChange(row), column);
   }
 }
