@@ -3,7 +3,6 @@ package dev.fdrepair.repair;
 import dev.fdrepair.core.ErrorCode;
 import dev.fdrepair.core.FdRepairException;
 import dev.fdrepair.core.exchange.Exchange;
-import dev.fdrepair.core.rules.Condition;
 import dev.fdrepair.core.rules.Rule;
 import dev.fdrepair.core.table.Rewrite;
 import dev.fdrepair.repair.check.ConflictLimit;
@@ -16,6 +15,7 @@ import dev.fdrepair.repair.count.GroupCounter;
 import dev.fdrepair.repair.count.RowSelection;
 import dev.fdrepair.repair.count.Violations;
 import dev.fdrepair.repair.inference.InferenceContext;
+import dev.fdrepair.repair.inference.InferenceResult;
 import dev.fdrepair.repair.inference.InferenceStage;
 import dev.fdrepair.repair.table.TouchedCells;
 import dev.fdrepair.repair.table.WorkingTable;
@@ -65,16 +65,18 @@ public final class RepairPass {
             ? ConflictLimit.checkConflicts(context, options, table, violations)
             : List.of();
     new ProtectedConflicts(table, counter, exchange).checkRepairExists();
-    List<Condition> placeholders = List.of();
+    InferenceResult inference = InferenceResult.SKIPPED;
     if (options.policy() == RepairPolicy.GUARDED) {
       context.phaseListener().accept("inference");
-      placeholders =
+      inference =
           InferenceStage.repairRows(
               new InferenceContext(table, counter, exchange, context.scheduler()), violations);
     }
     context.phaseListener().accept("classes");
     Violations remaining =
-        violations.isTableConsistent() ? violations : repairClasses(violations.countGroups());
+        violations.isTableConsistent()
+            ? violations
+            : repairClasses(violations.countGroups(), inference);
     context.phaseListener().accept("recheck");
     recheckGroups(remaining.groupCountsByRule());
     List<List<Rewrite>> rewritesByBatch = table.getRewrites();
@@ -84,15 +86,15 @@ public final class RepairPass {
             : new RewriteLimit(options.maxRewriteShare())
                 .findBreaches(table, rewritesByBatch, exchange);
     return new RepairResult(
-        rewritesByBatch, table.getSnapshot().getLiveRowCount(), breaches, placeholders);
+        rewritesByBatch, table.getSnapshot().getLiveRowCount(), breaches, inference.placeholders());
   }
 
   /** Returns the count of all rules after the last rewrite. */
-  private Violations repairClasses(long initialGroupCount) {
+  private Violations repairClasses(long initialGroupCount, InferenceResult inference) {
     return switch (options.policy()) {
       case GUARDED ->
           new GuardedRepair(table, counter, exchange, context.memoryBudgetBytes())
-              .repairTable(initialGroupCount);
+              .repairTable(initialGroupCount, inference.isComplete());
       case MERGE -> {
         new MergeRepair(table, counter, exchange).repairTable();
         yield findViolations(RowSelection.DISSENTING);

@@ -72,6 +72,56 @@ class InferenceTest {
   }
 
   @Test
+  void blockThatTwoGroupsContradictIsRestoredWithItsConsequences() {
+    var table =
+        new TextTable(
+                "phone home zip city region", "phone -> zip", "home -> zip", "zip -> city, region")
+            .addRows("555 H 20002 Rome Viken", "555 H 10001 Oslo Viken")
+            .addRows(20, i -> "1" + i + " A" + i + " 10001 Oslo Viken")
+            .addRows(20, i -> "2" + i + " B" + i + " 20002 Rome Lazio");
+
+    assertThat(table.repairRows(GUARDED)).containsOnlyKeys("0 zip=10001 vote", "0 city=Oslo vote");
+  }
+
+  @Test
+  void detachedCellsHaveClassIdsOfTheirOwn() {
+    var table =
+        new TextTable("customer a b c d e f g h", "customer -> a, b, c, d, e, f, g, h")
+            .addRows(2, _ -> "C3" + " unrelated".repeat(8))
+            .addRows(5, _ -> "C3" + " value".repeat(8));
+
+    Map<String, Rewrite> rewrites = table.repairRows(GUARDED);
+
+    assertThat(rewrites).containsOnlyKeys("0 customer=- detach", "1 customer=- detach");
+    assertThat(rewrites.values()).map(Rewrite::classId).doesNotHaveDuplicates();
+  }
+
+  @Test
+  void ignoredMajorityYieldsToARealValue() {
+    assertThat(createPhones("C 5550000", "C 0000000", "C 0000000", "C 0000000").repairRows(GUARDED))
+        .containsOnlyKeys("1 phone=5550000 vote", "2 phone=5550000 vote", "3 phone=5550000 vote");
+  }
+
+  @Test
+  void ignoredValueLosesATie() {
+    assertThat(createPhones("C 5550000", "C 0000000", "D 0000000", "D 5550001").repairRows(GUARDED))
+        .containsOnlyKeys("1 phone=5550000 vote", "2 phone=5550001 vote");
+  }
+
+  @Test
+  void placeholderIsRemovedFromItsMostFrequentRowsAndFillsNoGap() {
+    var table =
+        new TextTable("customer phone street", "customer -> phone", "phone -> street")
+            .addRows("C - home", "C 000 home", "C 000 home")
+            .addRows(30, i -> "P" + i + " 000 street" + i)
+            .addRows(400, i -> "C" + i / 2 + " " + i / 2 + " road" + i / 2);
+
+    assertThat(table.repairRows(GUARDED).keySet())
+        .hasSize(32)
+        .allMatch(text -> text.endsWith("phone=- placeholder"));
+  }
+
+  @Test
   void repeatedErrorLosesAlthoughItHoldsTheMajority() {
     var table =
         createAddresses("", "555 10001 Oslo Viken", "555 20002 Oslo Viken", "555 20002 Oslo Viken");
@@ -169,6 +219,12 @@ class InferenceTest {
         .addRows(firstRows)
         .addRows(20, i -> "1" + i + " 10001 Oslo Viken")
         .addRows(20, i -> "2" + i + " 20002 Rome Lazio");
+  }
+
+  private static TextTable createPhones(String... firstRows) {
+    return new TextTable("customer phone", "customer -> phone", "ignore phone = '0000000'")
+        .addRows(firstRows)
+        .addRows(400, i -> "C" + i / 2 + (i < 40 ? " 0000000" : " " + (5_549_900 + i / 2)));
   }
 
   /** Sources S0 and S1 always agree, and S2 and S3 are always wrong. */

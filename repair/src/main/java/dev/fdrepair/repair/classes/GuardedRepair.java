@@ -41,11 +41,13 @@ public final class GuardedRepair {
    * Removes every violation. {@link ProtectedConflicts#checkRepairExists} must have passed.
    *
    * @param initialGroupCount the number of violating groups in the snapshot
+   * @param isInferenceComplete whether the previous stage has examined every violation
    * @return the count of all rules after the last rewrite
    */
-  public Violations repairTable(long initialGroupCount) {
+  public Violations repairTable(long initialGroupCount, boolean isInferenceComplete) {
     Violations violations =
-        runVotingIterations(new VotingBudget(dependents.size(), initialGroupCount));
+        runVotingIterations(
+            new VotingBudget(dependents.size(), initialGroupCount, isInferenceComplete));
     while (!violations.isTableConsistent()) {
       if (!mergeRigidClasses(violations)) {
         election.collectVotes(violations, (_, _) -> true, resolver::detachRow);

@@ -13,25 +13,32 @@ final class VotingBudget {
   /** Voting ends after this many iterations that leave every rule's violation count unchanged. */
   private static final int MAX_STALLED_ITERATIONS = 4;
 
+  /** For a row that inference could not explain, a chain of votes is no better than a detach. */
+  private static final Cutoff CUTOFF_AFTER_COMPLETE_INFERENCE = new Cutoff(1, 300);
+
+  private static final Cutoff CUTOFF_AFTER_PARTIAL_INFERENCE = new Cutoff(3, 10_000);
+
   /**
-   * After {@link #MIN_ITERATIONS}, voting also ends once the snapshot had this many violating
+   * After {@code minIterations}, voting ends once the snapshot had {@code groupRatio} violating
    * groups for each one that is left. In billions of rows, the few slowest rows would otherwise
    * cost more rounds than all the others.
    */
-  private static final int INITIAL_GROUPS_PER_REMAINING_GROUP = 10_000;
+  private record Cutoff(int minIterations, int groupRatio) {}
 
-  private static final int MIN_ITERATIONS = 3;
-
+  private final int minIterations;
   private final int maxIterations;
-  private final long initialGroupCount;
+  private final long negligibleGroupCount;
   private int iterationCount;
   private int stalledIterationCount;
   private long[] previousGroupCounts = {};
 
   /** Creates the budget of a pass whose snapshot had {@code initialGroupCount} violating groups. */
-  VotingBudget(int dependentCount, long initialGroupCount) {
+  VotingBudget(int dependentCount, long initialGroupCount, boolean isInferenceComplete) {
+    Cutoff cutoff =
+        isInferenceComplete ? CUTOFF_AFTER_COMPLETE_INFERENCE : CUTOFF_AFTER_PARTIAL_INFERENCE;
+    minIterations = cutoff.minIterations();
     maxIterations = dependentCount + EXTRA_ITERATIONS;
-    this.initialGroupCount = initialGroupCount;
+    negligibleGroupCount = initialGroupCount / cutoff.groupRatio();
   }
 
   /** Returns whether to vote on the violations with these counts. */
@@ -39,10 +46,8 @@ final class VotingBudget {
     boolean stalled = Arrays.equals(previousGroupCounts, groupCountsByRule);
     stalledIterationCount = stalled ? stalledIterationCount + 1 : 0;
     previousGroupCounts = groupCountsByRule;
-    boolean fewGroupsRemain =
-        Arrays.stream(groupCountsByRule).sum() * INITIAL_GROUPS_PER_REMAINING_GROUP
-            <= initialGroupCount;
-    return iterationCount++ < (fewGroupsRemain ? MIN_ITERATIONS : maxIterations)
+    boolean fewGroupsRemain = Arrays.stream(groupCountsByRule).sum() <= negligibleGroupCount;
+    return iterationCount++ < (fewGroupsRemain ? minIterations : maxIterations)
         && stalledIterationCount < MAX_STALLED_ITERATIONS;
   }
 }

@@ -1,8 +1,8 @@
 package dev.fdrepair.repair.inference;
 
+import com.google.common.collect.Iterables;
 import dev.fdrepair.core.Value;
 import dev.fdrepair.repair.inference.statistics.ErrorModel;
-import dev.fdrepair.repair.inference.statistics.ValueModel;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
@@ -19,8 +19,8 @@ final class CostFunction {
   /** The cost of claiming that the correct key is one that no other row identifies. */
   private static final double UNKNOWN_KEY_COST = 5;
 
-  /** A wrong cell is more often malformed than a correct one, so its anomaly costs at most this. */
-  private static final double MAX_WRONG_VALUE_ANOMALY_COST = 2;
+  /** The cost of claiming a block under a determinant whose keys are wrong more often. */
+  private static final double RARE_BLOCK_COST = 1.5;
 
   /** Scales the cost of adopting a value that only a part of the group's other rows hold. */
   private static final double DISPERSION_FACTOR = 1.5;
@@ -73,9 +73,26 @@ final class CostFunction {
             + ownErrors.computeCost()
             + otherErrors.computeCost()
             + detachedValues.computeCost()
-            + DISPERSION_FACTOR * dispersion;
+            + DISPERSION_FACTOR * dispersion
+            + (claimsRareBlock() ? RARE_BLOCK_COST : 0);
     return new Evaluation(
         hypothesis, cost, conflicts, conflicts.isEmpty() && !contradictsAgreeingRows);
+  }
+
+  /** Whether the row adopts several cells of one group whose determinant rarely has blocks. */
+  private boolean claimsRareBlock() {
+
+    for (List<Conflict> groupConflicts : evidence.getConflictsByGroup()) {
+      int determinant = groupConflicts.getFirst().getDeterminant();
+      if (groupConflicts.size() > 1
+          && !hypothesis.isMoved(determinant)
+          && !evidence.getModel().blocks().areFrequent(determinant)
+          && Iterables.all(
+              groupConflicts, conflict -> hypothesis.findEdit(conflict.column()) != null)) {
+        return true;
+      }
+    }
+    return false;
   }
 
   private void chargeColumn(int column) {
@@ -96,8 +113,8 @@ final class CostFunction {
     } else if (edit != null && edit.detachesRow()) {
       independentCost += UNKNOWN_KEY_COST;
     } else if (!after.isConfirmed() && edit == null && before.conflict() != null) {
-      detachedValues.addValue(errors.getValueModel(column).getFrequencyCost(value));
-      independentCost += errors.getValueModel(column).getAnomalyCost(value);
+      detachedValues.addValue(evidence.getValueCost(column, value).frequencyCost());
+      independentCost += evidence.getValueCost(column, value).anomalyCost();
     } else if (!after.isConfirmed()) {
       independentCost += getPriorCost(column, value);
     }
@@ -126,7 +143,7 @@ final class CostFunction {
     int column = conflict.column();
     Value value = hypothesis.getValue(column);
     double frequencyCost =
-        before.isUnconstrained() ? 0 : errors.getValueModel(column).getFrequencyCost(value);
+        before.isUnconstrained() ? 0 : evidence.getValueCost(column, value).frequencyCost();
     double wrongValueCost = getWrongValueCost(column, conflict.value());
     double corruptionCost = errors.getCorruptionCost(conflict.value(), value);
     // The row's own values are the correlated ones, so they take the wrong value's position.
@@ -150,13 +167,10 @@ final class CostFunction {
   }
 
   private double getPriorCost(int column, @Nullable Value value) {
-    ValueModel values = errors.getValueModel(column);
-    return values.getFrequencyCost(value) + values.getAnomalyCost(value);
+    return evidence.getValueCost(column, value).getPriorCost();
   }
 
   private double getWrongValueCost(int column, @Nullable Value value) {
-    ValueModel values = errors.getValueModel(column);
-    return values.getFrequencyCost(value)
-        + Math.min(MAX_WRONG_VALUE_ANOMALY_COST, values.getAnomalyCost(value));
+    return evidence.getValueCost(column, value).getWrongValueCost();
   }
 }

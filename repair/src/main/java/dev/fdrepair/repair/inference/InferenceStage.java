@@ -47,15 +47,14 @@ public final class InferenceStage {
    *
    * @param violations the rows that {@link RowSelection#DISSENTING_OR_DISPERSED} selects under all
    *     rules
-   * @return the placeholders that were set to NULL, equal on all workers
    */
-  public static List<Condition> repairRows(InferenceContext context, Violations violations) {
+  public static InferenceResult repairRows(InferenceContext context, Violations violations) {
     return violations.isTableConsistent()
-        ? List.of()
+        ? InferenceResult.SKIPPED
         : new InferenceStage(context, violations).repairViolations();
   }
 
-  private List<Condition> repairViolations() {
+  private InferenceResult repairViolations() {
     TableSurvey survey = TableSurvey.surveyTable(context, violations);
     Predicate<Rule> isReliable = survey.reliability()::isReliable;
     Dissent reliableDissent = survey.dissent().filterByRule(isReliable);
@@ -78,7 +77,9 @@ public final class InferenceStage {
         new SweepRunner(context, model, Sweep.FINAL).examineRows(violations, new BitSet());
       }
     }
-    return List.copyOf(model.placeholders());
+    return new InferenceResult(
+        List.copyOf(model.placeholders()),
+        table.getRuleSet().preferences().isEmpty() && rules.stream().allMatch(isReliable));
   }
 
   private InferenceModel estimateModel(
@@ -93,11 +94,7 @@ public final class InferenceStage {
     batch.reduceAll(exchange);
     return new InferenceModel(
         table,
-        new RuleIndex(
-            table.getSchema().getColumnCount(),
-            table.getRuleSet(),
-            context.counter().getDeterminants(),
-            survey.reliability()::isReliable),
+        new RuleIndex(table, context.counter().getDeterminants(), survey.reliability()::isReliable),
         errors.get(),
         blocks.get(),
         sources.get().orElse(null),

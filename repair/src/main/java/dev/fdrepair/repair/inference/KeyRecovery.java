@@ -28,7 +28,7 @@ final class KeyRecovery {
   private static final double MAX_MISSING_ENTROPY = 2;
 
   /** So many contradicting dependents make a key suspect even where blocks are frequent. */
-  static final int CONCLUSIVE_CONFLICT_COUNT = 3;
+  private static final int CONCLUSIVE_CONFLICT_COUNT = 3;
 
   private static final int MAX_ENUMERATED_VALUES = 4;
 

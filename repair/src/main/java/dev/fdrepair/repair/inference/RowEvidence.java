@@ -9,7 +9,6 @@ import dev.fdrepair.repair.count.Grouping;
 import dev.fdrepair.repair.count.ValueTally;
 import dev.fdrepair.repair.table.Recency;
 import dev.fdrepair.repair.table.RowCells;
-import dev.fdrepair.repair.table.WorkingTable;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
@@ -38,17 +37,25 @@ final class RowEvidence {
   private final BitSet conflictDeterminants = new BitSet();
   private long cohortWeight = Long.MAX_VALUE;
 
+  /** For each column, the costs of the row's own value and of the latest other value. */
+  private @Nullable ValueCost @Nullable [] valueCosts;
+
   /**
    * Creates the evidence from the violating groups for which the row was selected.
    *
+   * @param cells the cells by column; null stands for NULL or for a cell that has not been read
    * @param includesMajorities whether a cell that holds its group's winner has a conflict as well
    */
   RowEvidence(
-      InferenceModel model, int row, List<GroupRows> violatingGroups, boolean includesMajorities) {
+      InferenceModel model,
+      int row,
+      @Nullable Value[] cells,
+      List<GroupRows> violatingGroups,
+      boolean includesMajorities) {
     this.model = model;
     this.row = row;
     weight = model.table().getWeight(row);
-    cells = new Value[model.rules().getColumnCount()];
+    this.cells = cells;
     currentGroups = new Group[model.rules().getDeterminantCount()];
     for (GroupRows violating : violatingGroups) {
       var group = new Group(violating.determinant(), violating.key(), violating.summary());
@@ -114,6 +121,19 @@ final class RowEvidence {
     return value;
   }
 
+  ValueCost getValueCost(int column, @Nullable Value value) {
+    if (valueCosts == null) {
+      valueCosts = new ValueCost[2 * cells.length];
+    }
+    int index = 2 * column + (Objects.equals(value, cells[column]) ? 0 : 1);
+    ValueCost cost = valueCosts[index];
+    if (cost == null || !Objects.equals(cost.value(), value)) {
+      cost = new ValueCost(model.errors().getValueModel(column), value);
+      valueCosts[index] = cost;
+    }
+    return cost;
+  }
+
   /** Returns the weight of the rows of a current, known group that hold this row's value. */
   long getOwnWeight(Group group, int column) {
     GroupSummary summary = group.getSummary();
@@ -124,8 +144,8 @@ final class RowEvidence {
 
   /** Whether the cell is neither protected nor a candidate of a {@code prefer} directive. */
   boolean isEditable(int column) {
-    WorkingTable table = model.table();
-    return table.isRewritable(column) && table.getRecency(row, column) == Recency.NONE;
+    return model.rules().isRewritable(column)
+        && model.table().getRecency(row, column) == Recency.NONE;
   }
 
   /**

@@ -5,7 +5,9 @@ import dev.fdrepair.core.rules.RuleGraph;
 import dev.fdrepair.core.rules.RuleSet;
 import dev.fdrepair.repair.count.Determinant;
 import dev.fdrepair.repair.count.Grouping;
+import dev.fdrepair.repair.table.WorkingTable;
 import it.unimi.dsi.fastutil.ints.IntArrays;
+import java.util.BitSet;
 import java.util.List;
 import java.util.function.Function;
 import java.util.function.Predicate;
@@ -19,12 +21,12 @@ final class RuleIndex {
   private final int[][] upstreamByColumn;
   private final int[][] downstreamByColumn;
   private final int[] topologicalOrder;
+  private final BitSet rewritableColumns = new BitSet();
 
-  RuleIndex(
-      int columnCount,
-      RuleSet ruleSet,
-      List<Determinant> determinants,
-      Predicate<Rule> isReliable) {
+  RuleIndex(WorkingTable table, List<Determinant> determinants, Predicate<Rule> isReliable) {
+    int columnCount = table.getSchema().getColumnCount();
+    RuleSet ruleSet = table.getRuleSet();
+    IntStream.range(0, columnCount).filter(table::isRewritable).forEach(rewritableColumns::set);
     this.determinants = determinants;
     sizeGroupings =
         determinants.stream()
@@ -74,6 +76,10 @@ final class RuleIndex {
 
   int getColumnCount() {
     return upstreamByColumn.length;
+  }
+
+  boolean isRewritable(int column) {
+    return rewritableColumns.get(column);
   }
 
   int getDeterminantCount() {

@@ -41,14 +41,18 @@ enum Sweep {
   }
 
   /**
-   * Whether the row is left to the next sweep before its lookups: one group contradicts it in so
-   * many cells that it needs a reverse lookup.
+   * Whether the row is left to the next sweep before its lookups: one group contradicts it in
+   * several cells, and a wrong key, which needs a reverse lookup, is the usual cause.
    */
   boolean defersRow(RowSearch search) {
     RowEvidence evidence = search.getEvidence();
     return this == CONFIDENT
         && evidence.getConflictsByGroup().size() == 1
-        && evidence.getConflicts().size() >= KeyRecovery.CONCLUSIVE_CONFLICT_COUNT
+        && evidence.getConflicts().size() > 1
+        && !evidence
+            .getModel()
+            .blocks()
+            .areFrequent(evidence.getConflicts().getFirst().getDeterminant())
         && !search.getEvaluations().getFirst().hypothesis().getEdits().isEmpty()
         && !search.listReverseLookups().isEmpty();
   }

@@ -20,7 +20,11 @@ final class SweepRunner {
   /** Bounds the searches that are in memory at once. More rows take more lookup batches. */
   private static final int MAX_ROWS_PER_CHUNK = 1 << 18;
 
-  private static final int ROWS_PER_TASK = 128;
+  /** A task reads the cells of its rows in one batch, which must fit in the CPU cache. */
+  private static final int MAX_ROWS_PER_TASK = 1024;
+
+  /** Searches differ widely in cost, so each thread needs many tasks for an even load. */
+  private static final int MIN_TASKS_PER_THREAD = 32;
 
   private final InferenceContext context;
   private final InferenceModel model;
@@ -41,13 +45,15 @@ final class SweepRunner {
   @CanIgnoreReturnValue
   Set<GroupKey> examineRows(Violations violations, BitSet excludedRows) {
     var rows = new SelectedRows(violations.localGroups(), model.rules(), excludedRows);
+    int minTaskCount = MIN_TASKS_PER_THREAD * context.scheduler().getParallelism();
+    int rowsPerTask = Math.clamp(rows.getRowCount() / minTaskCount, 1, MAX_ROWS_PER_TASK);
     List<SweepTask> tasks = new ArrayList<>();
-    for (int start = 0; start < rows.getRowCount(); start += ROWS_PER_TASK) {
+    for (int start = 0; start < rows.getRowCount(); start += rowsPerTask) {
       tasks.add(
           new SweepTask(
-              model, sweep, rows, start, Math.min(start + ROWS_PER_TASK, rows.getRowCount())));
+              model, sweep, rows, start, Math.min(start + rowsPerTask, rows.getRowCount())));
     }
-    List<List<SweepTask>> chunks = Lists.partition(tasks, MAX_ROWS_PER_CHUNK / ROWS_PER_TASK);
+    List<List<SweepTask>> chunks = Lists.partition(tasks, MAX_ROWS_PER_CHUNK / rowsPerTask);
     int chunkCount =
         Chunks.countChunks(context.exchange(), violations, rows.getRowCount(), MAX_ROWS_PER_CHUNK);
     for (int index = 0; index < chunkCount; index++) {

@@ -5,8 +5,10 @@ import dev.fdrepair.core.Value;
 import dev.fdrepair.core.rules.Condition;
 import dev.fdrepair.repair.count.GroupKey;
 import dev.fdrepair.repair.count.GroupRows;
+import dev.fdrepair.repair.table.CellBatch;
 import dev.fdrepair.repair.table.RewriteCause;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -46,9 +48,7 @@ final class SweepTask {
   void advanceRows(int batchIndex) {
     requests.clear();
     if (batchIndex == 0) {
-      for (int index = startIndex; index < endIndex; index++) {
-        startRow(rows.getRow(index), rows.listGroups(index));
-      }
+      startRows();
     }
     blocks.removeIf(block -> advanceBlock(block, batchIndex));
     searches.removeIf(search -> advanceSearch(search, batchIndex));
@@ -77,10 +77,37 @@ final class SweepTask {
     }
   }
 
-  private void startRow(int row, List<GroupRows> groups) {
-    var evidence = new RowEvidence(model, row, groups, /* includesMajorities= */ false);
+  private void startRows() {
+    var batch = new CellBatch(model.table());
+    @Nullable Value[][] cellsByRow = new Value[endIndex - startIndex][];
+    Arrays.setAll(cellsByRow, offset -> prefetchCells(startIndex + offset, batch));
+    batch.readCells();
+    for (int index = startIndex; index < endIndex; index++) {
+      startRow(rows.getRow(index), cellsByRow[index - startIndex], rows.listGroups(index));
+    }
+  }
+
+  /** Returns the key cells of a row's groups, to which {@code batch} adds the violated cells. */
+  private @Nullable Value[] prefetchCells(int index, CellBatch batch) {
+    @Nullable Value[] cells = new Value[model.rules().getColumnCount()];
+    for (GroupRows group : rows.listGroups(index)) {
+      List<Integer> keyColumns = group.determinant().grouping().getKeyColumns();
+      for (int position = 0; position < keyColumns.size(); position++) {
+        cells[keyColumns.get(position)] = group.key().values().get(position);
+      }
+      for (int column : model.rules().getDependents(group.determinant().index())) {
+        if (group.summary().isViolated(column)) {
+          batch.addCell(rows.getRow(index), column, value -> cells[column] = value);
+        }
+      }
+    }
+    return cells;
+  }
+
+  private void startRow(int row, @Nullable Value[] cells, List<GroupRows> groups) {
+    var evidence = new RowEvidence(model, row, cells, groups, /* includesMajorities= */ false);
     if (evidence.getConflicts().isEmpty() && sweep == Sweep.CONTESTED) {
-      evidence = new RowEvidence(model, row, groups, /* includesMajorities= */ true);
+      evidence = new RowEvidence(model, row, cells, groups, /* includesMajorities= */ true);
     }
     List<Conflict> conflicts = evidence.getConflicts();
     if (conflicts.isEmpty() || Iterables.any(conflicts, Conflict::isDecidedByPreference)) {

@@ -30,6 +30,6 @@ record TableSurvey(Dissent dissent, RuleReliability reliability, ValueSample val
     List<Supplier<byte[]>> values = ValueSample.shareValues(table, dissent, valueRows, batch);
     batch.reduceAll(context.exchange());
     return new TableSurvey(
-        dissent, reliability.get(), ValueSample.buildModels(rows, values, scheduler));
+        dissent, reliability.get(), ValueSample.buildModels(table, rows, values, scheduler));
   }
 }

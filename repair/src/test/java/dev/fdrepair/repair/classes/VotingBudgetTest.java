@@ -7,10 +7,19 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 class VotingBudgetTest {
   @ParameterizedTest
-  @CsvSource({"0, 1, 26", "1000000, 1, 3", "0, 0, 4"})
+  @CsvSource({
+    "100, true, 1, 26",
+    "30000, true, 1, 1",
+    "30000, false, 1, 26",
+    "1000000, false, 1, 3",
+    "100, true, 0, 4"
+  })
   void votingEndsAtTheLimitOrWhenTheRestIsNegligibleOrStalled(
-      long rewriteCount, int groupsRepairedPerIteration, int expectedIterations) {
-    var budget = new VotingBudget(20, rewriteCount);
+      long initialGroupCount,
+      boolean isInferenceComplete,
+      int groupsRepairedPerIteration,
+      int expectedIterations) {
+    var budget = new VotingBudget(20, initialGroupCount, isInferenceComplete);
     int iterationCount = 0;
 
     while (budget.tryStartIteration(

@@ -26,8 +26,8 @@ import org.jspecify.annotations.Nullable;
 final class GuardedReference {
   private static final int EXTRA_VOTING_ITERATIONS = 6;
   private static final int MAX_STALLED_ITERATIONS = 4;
-  private static final int MIN_VOTING_ITERATIONS = 3;
-  private static final int INITIAL_GROUPS_PER_REMAINING_GROUP = 10_000;
+  private static final Cutoff CUTOFF_AFTER_COMPLETE_INFERENCE = new Cutoff(1, 300);
+  private static final Cutoff CUTOFF_AFTER_PARTIAL_INFERENCE = new Cutoff(3, 10_000);
   private static final int MAX_ROW_COUNT_FOR_FREQUENCIES = 1_000_000;
   private static final long INFEASIBLE_COST = Integer.MAX_VALUE;
 
@@ -36,6 +36,8 @@ final class GuardedReference {
   private final Set<Cell> votedCells = new HashSet<>();
   private final Set<Cell> detachedCells = new HashSet<>();
   private Iteration iteration;
+
+  private record Cutoff(int minIterations, int groupRatio) {}
 
   private record Cell(int row, int column) {}
 
@@ -46,8 +48,10 @@ final class GuardedReference {
     iteration = new Iteration(table, table.rows().size() <= MAX_ROW_COUNT_FOR_FREQUENCIES);
   }
 
-  void repairTable(long initialGroupCount) {
-    runVotingIterations(initialGroupCount / INITIAL_GROUPS_PER_REMAINING_GROUP);
+  void repairTable(long initialGroupCount, boolean isInferenceComplete) {
+    runVotingIterations(
+        initialGroupCount,
+        isInferenceComplete ? CUTOFF_AFTER_COMPLETE_INFERENCE : CUTOFF_AFTER_PARTIAL_INFERENCE);
     List<Rule> rigidRules = table.rules().stream().filter(table::isRigid).toList();
     while (isViolated()) {
       if (rigidRules.stream().anyMatch(table::isViolated)) {
@@ -61,14 +65,15 @@ final class GuardedReference {
     }
   }
 
-  private void runVotingIterations(long negligibleGroupCount) {
+  private void runVotingIterations(long initialGroupCount, Cutoff cutoff) {
     long limit =
         table.rules().stream().map(Rule::dependent).distinct().count() + EXTRA_VOTING_ITERATIONS;
 
     for (int i = 0, stalledCount = 0; i < limit && stalledCount < MAX_STALLED_ITERATIONS; i++) {
       List<Long> groupCounts = countViolatingGroups();
       long groupCount = groupCounts.stream().mapToLong(count -> count).sum();
-      if (groupCount <= (i < MIN_VOTING_ITERATIONS ? 0 : negligibleGroupCount)) {
+      if (groupCount
+          <= (i < cutoff.minIterations() ? 0 : initialGroupCount / cutoff.groupRatio())) {
         return;
       }
       runIteration(this::decideRow);

@@ -11,6 +11,7 @@ import dev.fdrepair.repair.RepairPolicy;
 import dev.fdrepair.repair.count.RowSelection;
 import dev.fdrepair.repair.count.Violations;
 import dev.fdrepair.repair.inference.InferenceContext;
+import dev.fdrepair.repair.inference.InferenceResult;
 import dev.fdrepair.repair.inference.InferenceStage;
 import dev.fdrepair.repair.local.HashMapGroupCounter;
 import dev.fdrepair.repair.local.InMemoryCluster;
@@ -35,25 +36,25 @@ public final class ReferenceRepair {
       case GUARDED -> {
         long initialGroupCount =
             rules.rules().stream().mapToLong(table::countViolatingGroups).sum();
-        runInference(table.cells());
-        new GuardedReference(table).repairTable(initialGroupCount);
+        InferenceResult inference = runInference(table.cells());
+        new GuardedReference(table).repairTable(initialGroupCount, inference.isComplete());
       }
       case MERGE -> new MergeReference(table).repairTable();
     }
     return table.cells().getRewrites().getFirst();
   }
 
-  private static void runInference(WorkingTable table) {
+  private static InferenceResult runInference(WorkingTable table) {
     var counter = new HashMapGroupCounter(table);
     List<Integer> dependents = table.getRuleSet().rules().stream().map(Rule::dependent).toList();
     Violations violations =
         counter.findViolations(dependents, RowSelection.DISSENTING_OR_DISPERSED);
     try (Scheduler scheduler = Environment.createReal().scheduler()) {
-      var _ =
-          new InMemoryCluster(scheduler, 1)
-              .runJob(exchange ->
-                  InferenceStage.repairRows(
-                      new InferenceContext(table, counter, exchange, scheduler), violations));
+      return new InMemoryCluster(scheduler, 1)
+          .runJob(exchange ->
+              InferenceStage.repairRows(
+                  new InferenceContext(table, counter, exchange, scheduler), violations))
+          .getFirst();
     }
   }
 }

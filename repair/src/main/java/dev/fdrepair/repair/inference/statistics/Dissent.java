@@ -7,6 +7,7 @@ import dev.fdrepair.core.env.Scheduler;
 import dev.fdrepair.core.rules.Rule;
 import dev.fdrepair.repair.count.ColumnSummary;
 import dev.fdrepair.repair.count.GroupRows;
+import dev.fdrepair.repair.table.CellBatch;
 import dev.fdrepair.repair.table.WorkingTable;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
@@ -128,6 +129,7 @@ public final class Dissent {
 
   private static Dissent collectSlice(WorkingTable table, List<GroupRows> groups) {
     var entries = new LongArrayList();
+    var cells = new CellBatch(table);
     List<GroupRows> placeholderGroups = new ArrayList<>();
     for (GroupRows group : groups) {
       if (PlaceholderDetector.isPlaceholder(group.key(), group.summary())) {
@@ -136,27 +138,36 @@ public final class Dissent {
       }
       for (Rule rule : group.determinant().rules()) {
         if (group.summary().isViolated(rule.dependent())) {
-          addEntries(table, group, rule, entries);
+          queueCells(cells, group, rule, entries);
         }
       }
     }
+    cells.readCells();
     entries.unstableSort(null);
     return new Dissent(table.getRuleSet().rules(), entries.toLongArray(), placeholderGroups);
   }
 
-  private static void addEntries(
-      WorkingTable table, GroupRows group, Rule rule, LongArrayList entries) {
+  private static void queueCells(
+      CellBatch cells, GroupRows group, Rule rule, LongArrayList entries) {
     ColumnSummary counts = group.summary().decodeColumn(rule.dependent());
     Value topValue = counts.topValues().getFirst().value();
     for (int row : group.rows()) {
-      Value value = table.getValue(row, rule.dependent());
-      if (!counts.isUndisputed(value, group.summary().weight())) {
-        long typeIndex =
-            topValue.equals(value)
-                ? TYPES.size()
-                : TYPES.indexOf(ErrorType.classifyError(value, topValue));
-        entries.add(((long) row << Integer.SIZE) | (typeIndex << RULE_BITS) | rule.index());
-      }
+      cells.addCell(
+          row,
+          rule.dependent(),
+          value -> {
+            if (!counts.isUndisputed(value, group.summary().weight())) {
+              entries.add(packEntry(row, rule, value, topValue));
+            }
+          });
     }
+  }
+
+  private static long packEntry(int row, Rule rule, @Nullable Value value, Value topValue) {
+    long typeIndex =
+        topValue.equals(value)
+            ? TYPES.size()
+            : TYPES.indexOf(ErrorType.classifyError(value, topValue));
+    return ((long) row << Integer.SIZE) | (typeIndex << RULE_BITS) | rule.index();
   }
 }

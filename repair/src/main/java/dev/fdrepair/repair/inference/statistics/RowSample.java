@@ -6,6 +6,7 @@ import dev.fdrepair.core.table.ColumnVector;
 import dev.fdrepair.core.table.RowBatch;
 import dev.fdrepair.repair.table.WorkingTable;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
 
@@ -15,6 +16,8 @@ public final class RowSample {
   static final int MAX_SIZE = 4096;
 
   private static final long HASH_SEED = 0x5A3B1E;
+
+  private static final int BLOCK_SIZE = 4096;
 
   private record SampledRow(int row, long rank) {}
 
@@ -50,29 +53,43 @@ public final class RowSample {
       WorkingTable table, int batchIndex, long tableRowCount) {
     RowBatch batch = table.getSnapshot().getBatch(batchIndex);
     int firstRow = table.getSnapshot().getFirstRow(batchIndex);
-    long[] hashes = hashKeys(batch, table.getSchema().keyColumns());
+    long[] hashes = new long[Math.min(BLOCK_SIZE, batch.getRowCount())];
+    var hasher = new KeyHasher(batch, table.getSchema().keyColumns(), hashes.length);
     List<SampledRow> rows = new ArrayList<>();
-    for (int row = 0; row < hashes.length; row++) {
-      long rank = Math.unsignedMultiplyHigh(hashes[row], tableRowCount);
-      if (rank < MAX_SIZE && !batch.getDeletedRows().get(row)) {
-        rows.add(new SampledRow(firstRow + row, rank));
+    for (int start = 0; start < batch.getRowCount(); start += BLOCK_SIZE) {
+      int size = Math.min(BLOCK_SIZE, batch.getRowCount() - start);
+      hasher.hashKeys(start, size, hashes);
+      for (int offset = 0; offset < size; offset++) {
+        long rank = Math.unsignedMultiplyHigh(hashes[offset], tableRowCount);
+        if (rank < MAX_SIZE && !batch.getDeletedRows().get(start + offset)) {
+          rows.add(new SampledRow(firstRow + start + offset, rank));
+        }
       }
     }
     return rows;
   }
 
-  private static long[] hashKeys(RowBatch batch, List<Integer> keyColumns) {
-    long[] hashes = new long[batch.getRowCount()];
-    int[] codes = new int[batch.getRowCount()];
-    for (int column : keyColumns) {
-      ColumnVector vector = batch.getColumn(column);
-      long[] hashByCode = new long[vector.getDictionarySize()];
-      vector.hashDictionary(HASH_SEED, hashByCode);
-      vector.readCodes(0, codes.length, codes);
-      for (int row = 0; row < hashes.length; row++) {
-        hashes[row] = Hashes.combineHashes(hashes[row], hashByCode[codes[row]]);
+  /** Hashes the primary keys of one block of a batch after another, in the same buffers. */
+  private static final class KeyHasher {
+    private final List<ColumnVector> columns;
+    private final int[] codes;
+    private final long[] cellHashes;
+
+    KeyHasher(RowBatch batch, List<Integer> keyColumns, int blockSize) {
+      columns = keyColumns.stream().map(batch::getColumn).toList();
+      codes = new int[blockSize];
+      cellHashes = new long[blockSize];
+    }
+
+    void hashKeys(int firstRow, int rowCount, long[] hashes) {
+      Arrays.fill(hashes, 0);
+      for (ColumnVector column : columns) {
+        column.readCodes(firstRow, rowCount, codes);
+        column.hashCodes(HASH_SEED, codes, rowCount, cellHashes);
+        for (int offset = 0; offset < rowCount; offset++) {
+          hashes[offset] = Hashes.combineHashes(hashes[offset], cellHashes[offset]);
+        }
       }
     }
-    return hashes;
   }
 }

@@ -1,12 +1,14 @@
 package dev.fdrepair.repair.inference.statistics;
 
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
 import dev.fdrepair.core.Value;
 import dev.fdrepair.core.rules.RuleSet;
 import dev.fdrepair.repair.collective.ReductionBatch;
+import dev.fdrepair.repair.table.CellBatch;
 import dev.fdrepair.repair.table.WorkingTable;
 import java.util.ArrayList;
 import java.util.BitSet;
-import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
@@ -38,12 +40,14 @@ public record SourceReliability(
   /** A possible source column with its sampled values in ascending order. */
   private record Candidate(int column, List<Value> sources) {
     void countRows(WorkingTable table, int[] rows, CountMatrix counts, int item) {
+      Multiset<@Nullable Value> values = HashMultiset.create();
+      var cells = new CellBatch(table);
       for (int row : rows) {
-        Value source = table.getValue(row, column);
-        int sourceIndex = source == null ? -1 : Collections.binarySearch(sources, source);
-        if (sourceIndex >= 0) {
-          counts.addCount(item, sourceIndex, 1);
-        }
+        cells.addCell(row, column, values::add);
+      }
+      cells.readCells();
+      for (int index = 0; index < sources.size(); index++) {
+        counts.addCount(item, index, values.count(sources.get(index)));
       }
     }
   }

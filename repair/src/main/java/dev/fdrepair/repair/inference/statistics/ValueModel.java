@@ -10,6 +10,7 @@ import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** The prior probability that a correct cell of one column holds a value. Immutable. */
@@ -29,10 +30,14 @@ public final class ValueModel {
   /** Ranks two anomalous values by how many unknown bigrams they have. */
   private static final double UNKNOWN_BIGRAM_FACTOR = 1;
 
+  /** Lets one real value overturn about as many ignored values as it would NULL cells. */
+  private static final double IGNORED_VALUE_COST = 8;
+
   /** The traits of one kind in the sample, and the cost of having a trait outside them. */
   private record KnownTraits(ValueFeature feature, IntSet codes, double unknownTraitCost) {}
 
   private final Multiset<Value> values;
+  private final Predicate<Value> isIgnored;
   private final double nullCost;
   private final double rareValueCost;
   private final double entropy;
@@ -41,7 +46,8 @@ public final class ValueModel {
   /** In descending order of cost. */
   private final List<KnownTraits> traits;
 
-  ValueModel(ValueSample.ColumnCounts counts, long tableRowCount) {
+  ValueModel(ValueSample.ColumnCounts counts, Predicate<Value> isIgnored, long tableRowCount) {
+    this.isIgnored = isIgnored;
     values = counts.values();
     int nullCount = counts.nullCount() < MIN_NULL_COUNT ? 0 : counts.nullCount();
     double nullShare = nullCount / (values.size() + nullCount + 1.0);
@@ -81,8 +87,14 @@ public final class ValueModel {
     return count < 2 ? rareValueCost : StrictMath.log(values.size() / (count - 1.0));
   }
 
-  /** Returns the additional cost of a value that has a trait that no sampled value has. */
+  /**
+   * Returns the additional cost of an ignored value, or of one with a trait that no sampled value
+   * has.
+   */
   public double getAnomalyCost(@Nullable Value value) {
+    if (value != null && isIgnored.test(value)) {
+      return IGNORED_VALUE_COST;
+    }
     if (value == null
         || value.getLength() > ValueSample.MAX_VALUE_LENGTH
         || values.contains(value)) {

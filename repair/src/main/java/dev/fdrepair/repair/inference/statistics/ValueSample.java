@@ -14,6 +14,7 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -74,12 +75,19 @@ public final class ValueSample {
 
   /** Builds the model of each column from the result of {@link #shareValues}. */
   public static ValueSample buildModels(
-      RowSample rows, List<Supplier<byte[]>> messagesByColumn, Scheduler scheduler) {
+      WorkingTable table,
+      RowSample rows,
+      List<Supplier<byte[]>> messagesByColumn,
+      Scheduler scheduler) {
     return new ValueSample(
         rows,
         scheduler.mapInParallel(
-            messagesByColumn,
-            messages -> new ValueModel(decodeValues(messages.get()), rows.getTableRowCount())));
+            IntStream.range(0, messagesByColumn.size()).boxed().toList(),
+            column ->
+                new ValueModel(
+                    decodeValues(messagesByColumn.get(column).get()),
+                    value -> table.isIgnored(column, value),
+                    rows.getTableRowCount())));
   }
 
   RowSample getRowSample() {

@@ -1,0 +1,42 @@
+package dev.fdrepair.repair.collective;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.fdrepair.core.Value;
+import dev.fdrepair.core.env.Environment;
+import dev.fdrepair.core.env.Scheduler;
+import dev.fdrepair.repair.local.InMemoryCluster;
+import dev.fdrepair.repair.wire.MessageReader;
+import java.util.List;
+import java.util.function.Supplier;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+
+class ReductionBatchTest {
+  private static final Reduction<Long> MAXIMUM =
+      new Reduction<>(
+          new RecordCodec<Long>(
+              (number, writer) -> writer.writeVarint(number), MessageReader::readVarint),
+          Math::max);
+
+  @AutoClose private final Scheduler scheduler = Environment.createReal().scheduler();
+
+  @Test
+  void reductionsShareOneRoundAndKeepTheirOwnCombiners() {
+    var cluster = new InMemoryCluster(scheduler, 3);
+
+    List<String> results =
+        cluster.runJob(exchange -> {
+          int worker = exchange.getWorkerIndex();
+          var batch = new ReductionBatch();
+          Supplier<byte[]> text =
+              batch.addConcatenation(Value.of(("w" + worker).repeat(worker)).getBytes());
+          Supplier<Long> maximum = batch.addRecord(MAXIMUM, 10L * worker);
+          batch.reduceAll(exchange);
+          return Value.wrap(text.get()) + " " + maximum.get();
+        });
+
+    assertThat(results).containsOnly("w1w2w2 20");
+    assertThat(cluster.getRoundCount()).isEqualTo(1);
+  }
+}
