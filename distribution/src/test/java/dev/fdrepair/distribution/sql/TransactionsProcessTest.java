@@ -130,7 +130,7 @@ class TransactionsProcessTest {
     var options =
         new HistoryOptions(new HistoryTable("history", 50), 1, 150, 150, Duration.ofMillis(100));
     try (var client = FdRepairClient.connect(CLUSTER.getDirectory().path(), Role.ADMIN);
-        var pool = new JdbcConnectionPool(CLUSTER.getDirectory())) {
+        var pool = new JdbcConnectionPool(CLUSTER.getDirectory(), /* connectionsPerNode= */ 16)) {
       HistoryWorkload workload =
           HistoryWorkload.start(
               client, options, table -> ClientKind.MIXED.createClient(table, pool));

@@ -19,6 +19,9 @@ import picocli.CommandLine.Option;
     description =
         "Records a history in a new table and checks it. Exits with 1 if a promise is broken.")
 public final class HistoryMain implements Callable<Integer> {
+  /** A pool carries at most its size divided by the latency. Every node accepts 100 connections. */
+  private static final int SQL_CONNECTIONS_PER_NODE = 96;
+
   @Option(
       names = "--cluster",
       required = true,
@@ -56,7 +59,9 @@ public final class HistoryMain implements Callable<Integer> {
     var options =
         new HistoryOptions(table, seed, writesPerSecond, readsPerSecond, Duration.ofMillis(500));
     try (var client = FdRepairClient.connect(clusterDirectory, Role.ADMIN);
-        var pool = new JdbcConnectionPool(new ClusterDirectory(clusterDirectory))) {
+        var pool =
+            new JdbcConnectionPool(
+                new ClusterDirectory(clusterDirectory), SQL_CONNECTIONS_PER_NODE)) {
       HistoryWorkload workload =
           HistoryWorkload.start(client, options, handle -> clientKind.createClient(handle, pool));
       System.out.printf(

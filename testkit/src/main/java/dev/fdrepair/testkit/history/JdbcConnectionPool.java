@@ -17,7 +17,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Connections to every node, each of which runs one request at a time. Thread-safe. */
 public final class JdbcConnectionPool implements AutoCloseable {
-  private static final int CONNECTIONS_PER_NODE = 16;
 
   /** Longer than the server's request timeout, so it only ends a request to an unreachable node. */
   private static final String TIMEOUT_OPTIONS = "?socketTimeout=35&loginTimeout=5";
@@ -34,10 +33,10 @@ public final class JdbcConnectionPool implements AutoCloseable {
     T execute(Connection connection) throws SQLException;
   }
 
-  public JdbcConnectionPool(ClusterDirectory cluster) {
+  public JdbcConnectionPool(ClusterDirectory cluster, int connectionsPerNode) {
     this.cluster = cluster;
     int nodeCount = cluster.readConfig().getNodeCount();
-    for (int index = 0; index < CONNECTIONS_PER_NODE * nodeCount; index++) {
+    for (int index = 0; index < connectionsPerNode * nodeCount; index++) {
       idleSlots.add(new Slot(index % nodeCount));
     }
   }
