@@ -147,7 +147,7 @@ class NettyTransportTest {
   void malformedFramesCloseOnlyTheirConnection() throws IOException {
     startCluster("127.0.0.1");
     int port = cluster.directory.readConfig().getNode(0).address().port();
-    var random = new SplittableRandom(2);
+    var random = new SplittableRandom(Long.getLong("fuzz.seed", 2));
     for (int i = 0; i < 300; i++) {
       byte[] bytes = new byte[random.nextInt(13, 200)];
       random.nextBytes(bytes);

@@ -31,7 +31,7 @@ class CorruptionTest {
   private static final int MUTATION_COUNT = Integer.getInteger("storage.mutationCount", 300);
 
   private final StoreFixture fixture = new StoreFixture();
-  private final SplittableRandom random = new SplittableRandom(1);
+  private final SplittableRandom random = new SplittableRandom(Long.getLong("fuzz.seed", 1));
   private Map<String, byte[]> originalFiles;
   private ByteString manifest;
   private long passId;

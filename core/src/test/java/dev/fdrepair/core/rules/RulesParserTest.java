@@ -120,7 +120,7 @@ class RulesParserTest {
 
   @Test
   void mutatedFileIsRefusedWithALocationOrSurvivesFormatting() {
-    var random = new SplittableRandom(1);
+    var random = new SplittableRandom(Long.getLong("fuzz.seed", 1));
     int acceptedCount = 0;
     for (int trial = 0; trial < 20_000; trial++) {
       String text = mutateText(ALL_STATEMENTS, random);

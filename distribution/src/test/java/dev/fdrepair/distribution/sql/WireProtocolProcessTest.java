@@ -45,7 +45,7 @@ class WireProtocolProcessTest {
 
   @Test
   void mutatedMessagesGetAnErrorAndLeaveTheSessionUsable() throws IOException {
-    var random = new Random(1);
+    var random = new Random(Long.getLong("fuzz.seed", 1));
     Set<String> responses = new HashSet<>();
     for (int iteration = 0; iteration < 3_000; iteration++) {
       List<String> batch = new ArrayList<>(VALID_BATCH);
@@ -62,7 +62,7 @@ class WireProtocolProcessTest {
   void mutatedStartupNeverOpensASession() throws IOException {
     String startup =
         "\0\0\0\24\0\3\0\0user\0admin\0\0p\0\0\0\41SCRAM-SHA-256\0\0\0\0\13n,,n=,r=abcQ\0\0\0\15SELECT 1\0";
-    var random = new Random(1);
+    var random = new Random(Long.getLong("fuzz.seed", 1));
     for (int iteration = 0; iteration < 300; iteration++) {
       try (var socket = new Socket()) {
         socket.connect(client.socket().getRemoteSocketAddress());

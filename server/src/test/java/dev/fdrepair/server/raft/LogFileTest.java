@@ -93,7 +93,7 @@ class LogFileTest {
   void randomDamageYieldsAnErrorOrAPrefixOfTheEntries() throws IOException {
     byte[] content = writeFrames(10);
     List<LogBatch> batches = new FrameFile(disk, path).readCompleteFile(LogBatch.parser());
-    var random = new Random(1);
+    var random = new Random(Long.getLong("fuzz.seed", 1));
     for (int iteration = 0; iteration < 2_000; iteration++) {
       byte[] damaged = Arrays.copyOf(content, 1 + random.nextInt(2 * content.length));
       random

@@ -68,7 +68,7 @@ class MessageCodecTest {
   @ParameterizedTest
   @MethodSource("listMessages")
   void damagedMessageIsDecodedOrRefusedAsInvalid(Envelope message) {
-    var random = new Random(1);
+    var random = new Random(Long.getLong("fuzz.seed", 1));
     for (int iteration = 0; iteration < 2_000; iteration++) {
       byte[] bytes = message.toByteArray();
       random.ints(2, 0, bytes.length).forEach(offset -> bytes[offset] = (byte) random.nextInt());

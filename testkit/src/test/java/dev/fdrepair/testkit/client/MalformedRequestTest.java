@@ -46,7 +46,7 @@ class MalformedRequestTest {
                   .addValues(ByteString.copyFromUtf8("1e9")))
           .build();
 
-  private final SplittableRandom random = new SplittableRandom(1);
+  private final SplittableRandom random = new SplittableRandom(Long.getLong("fuzz.seed", 1));
   private final Simulation simulation = new Simulation(1);
   private final SimulatedCluster cluster = new SimulatedCluster(simulation, 1, 100);
   private final FdRepairClient client = cluster.connectClient(cluster.startClientProcess());

@@ -189,7 +189,7 @@ class SqlParserTest {
             .map(Splitter.on(' ')::splitToList)
             .toList();
     List<String> vocabulary = statements.stream().flatMap(List::stream).toList();
-    var random = new Random(1);
+    var random = new Random(Long.getLong("fuzz.seed", 1));
     for (int iteration = 0; iteration < 20_000; iteration++) {
       List<String> tokens = new ArrayList<>(statements.get(iteration % statements.size()));
       tokens.add(random.nextInt(tokens.size()), vocabulary.get(random.nextInt(vocabulary.size())));
