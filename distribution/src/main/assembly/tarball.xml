@@ -18,10 +18,12 @@
       <directory>${project.basedir}/..</directory>
       <outputDirectory></outputDirectory>
       <includes>
+        <include>CHANGELOG.md</include>
         <include>LICENSE</include>
         <include>README.md</include>
         <include>docs/**</include>
         <include>examples/**</include>
+        <include>journal/**</include>
       </includes>
     </fileSet>
   </fileSets>

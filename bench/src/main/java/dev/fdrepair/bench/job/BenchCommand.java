@@ -12,7 +12,6 @@ import dev.fdrepair.cli.terminal.TerminalText;
 import dev.fdrepair.client.FdRepairClient;
 import dev.fdrepair.rpc.Role;
 import java.nio.file.Path;
-import java.util.OptionalInt;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -67,10 +66,8 @@ public final class BenchCommand implements PluginCommand {
       return runJob(clusterDirectory);
     }
     terminal.printNotice("Starting " + TerminalText.formatCount(nodeCount, "node"));
-    try (var directory = new TemporaryDirectory(Path.of(System.getProperty("java.io.tmpdir")))) {
-      LocalCluster cluster =
-          LocalCluster.create(directory.getPath(), nodeCount, OptionalInt.empty());
-      directory.setBeforeDeletion(cluster::kill);
+    try (var directory = new TemporaryDirectory()) {
+      LocalCluster cluster = LocalCluster.createTemporary(directory, nodeCount);
       cluster.start(
           heapBytes == null
               ? NodeOptions.TEMPORARY

@@ -3,10 +3,12 @@ package dev.fdrepair.cli.command;
 import com.google.common.base.Strings;
 import dev.fdrepair.cli.cluster.Clients;
 import dev.fdrepair.cli.cluster.LocalCluster;
+import dev.fdrepair.cli.file.FileErrors;
 import dev.fdrepair.client.FdRepairClient;
 import dev.fdrepair.core.ErrorCode;
 import dev.fdrepair.core.FdRepairException;
 import dev.fdrepair.rpc.ClusterDirectory;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
@@ -37,13 +39,21 @@ public final class ClusterOption {
   }
 
   ClusterDirectory getDirectory() {
+    Path directory = resolvePath();
+    if (Files.isRegularFile(directory)) {
+      throw FileErrors.createError(directory, "expected a cluster directory, but got a file");
+    }
+    return new ClusterDirectory(directory);
+  }
+
+  private Path resolvePath() {
     if (path != null) {
-      return new ClusterDirectory(path);
+      return path;
     }
     String variable = Strings.nullToEmpty(System.getenv(VARIABLE));
     if (variable.isEmpty()) {
       throw new FdRepairException(ErrorCode.INVALID_INPUT, "pass --cluster DIR or set " + VARIABLE);
     }
-    return new ClusterDirectory(Path.of(variable));
+    return Path.of(variable);
   }
 }

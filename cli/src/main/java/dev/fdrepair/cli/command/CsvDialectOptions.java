@@ -2,6 +2,7 @@ package dev.fdrepair.cli.command;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.common.base.Preconditions;
 import dev.fdrepair.cli.file.CsvOptions;
 import java.nio.charset.Charset;
 import java.util.Optional;
@@ -55,7 +56,9 @@ class CsvDialectOptions {
     @Override
     public Charset convert(String text) {
       try {
-        return Charset.forName(text);
+        Charset encoding = Charset.forName(text);
+        Preconditions.checkArgument(encoding.canEncode());
+        return encoding;
       } catch (IllegalArgumentException _) {
         throw new TypeConversionException(
             "expected an encoding such as utf-8, utf-16 or windows-1252, but got '" + text + "'");

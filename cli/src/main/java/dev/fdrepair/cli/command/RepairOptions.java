@@ -3,6 +3,7 @@ package dev.fdrepair.cli.command;
 import dev.fdrepair.client.admin.proto.PassOptions;
 import dev.fdrepair.core.ErrorCode;
 import dev.fdrepair.core.FdRepairException;
+import dev.fdrepair.repair.RepairPolicy;
 import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
@@ -27,7 +28,7 @@ final class RepairOptions {
       paramLabel = "guarded|merge",
       description =
           "guarded (default) detaches a row that links two large groups; merge joins the groups.")
-  PassOptions.Policy policy = PassOptions.Policy.GUARDED;
+  RepairPolicy policy = RepairPolicy.GUARDED;
 
   @Option(
       names = "--max-rewrite-share",
@@ -55,7 +56,7 @@ final class RepairOptions {
         PassOptions.newBuilder()
             .setDryRun(isDryRun)
             .setFull(isFull)
-            .setPolicy(policy)
+            .setPolicy(PassOptions.Policy.valueOf(policy.name()))
             .setRequireAllNodes(requiresAllNodes);
     if (maxRewriteShare != null) {
       if (!(maxRewriteShare >= 0 && maxRewriteShare <= 1)) {

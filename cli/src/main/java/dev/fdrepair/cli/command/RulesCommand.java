@@ -1,126 +1,27 @@
 package dev.fdrepair.cli.command;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
-import dev.fdrepair.cli.ExitCodes;
-import dev.fdrepair.cli.result.PassText;
-import dev.fdrepair.cli.terminal.TerminalText;
-import dev.fdrepair.client.FdRepairClient;
+import dev.fdrepair.cli.terminal.HelpOption;
 import dev.fdrepair.client.admin.proto.RulesVersion;
-import dev.fdrepair.client.admin.proto.SetRulesResponse;
 import dev.fdrepair.core.Schema;
 import dev.fdrepair.core.rules.RulesFormatter;
 import dev.fdrepair.core.rules.RulesParser;
-import java.nio.charset.Charset;
-import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.List;
 import picocli.CommandLine.Command;
-import picocli.CommandLine.Option;
-import picocli.CommandLine.Parameters;
+import picocli.CommandLine.Mixin;
 
 /** Stores and shows a table's rules. */
 @Command(
     name = "rules",
     description = "Set or show a table's rules.",
     synopsisSubcommandLabel = "COMMAND",
-    subcommands = {RulesCommand.SetCommand.class, RulesCommand.ShowCommand.class})
+    subcommands = {RulesSetCommand.class, RulesShowCommand.class})
 final class RulesCommand {
-  @Option(
-      names = {"-h", "--help"},
-      usageHelp = true,
-      description = "Show this help.")
-  boolean isHelpRequested;
+  @Mixin HelpOption help;
 
-  private static List<String> listStatements(RulesVersion rules, Schema schema) {
+  /** Returns the statements of {@code rules} in canonical form. */
+  static List<String> listStatements(RulesVersion rules, Schema schema) {
     return RulesFormatter.formatStatements(
         RulesParser.parseRules("rules version " + rules.getVersion(), rules.getText(), schema),
         schema);
   }
-
-  @Command(
-      name = "set",
-      description = "Validate a rules file, print the difference and store a new version.",
-      footer = {
-        "%nA rules file has one statement per line:",
-        "  phone -> street, zip",
-        "  plan, tier -> premium where country = 'US'",
-        "  ignore phone = '000-000-0000'           # treated like NULL",
-        "  protect policy_no                       # never rewritten",
-        "  trust feed = 'F07' weight 3             # these rows' votes count three times",
-        "  prefer latest updated_at for premium    # the newest row wins",
-        "  prefer edits for street, zip            # a client's edit beats loaded values"
-      })
-  static final class SetCommand extends TableCommand {
-    @Parameters(index = "1", paramLabel = "FILE", description = "The rules file.")
-    Path file;
-
-    @Option(
-        names = "--encoding",
-        paramLabel = "NAME",
-        converter = CsvDialectOptions.EncodingConverter.class,
-        description = "The file's encoding. Default: UTF-8.")
-    Charset encoding = UTF_8;
-
-    @Override
-    int runCommand(FdRepairClient client) {
-      RulesFile rules = RulesFile.readFile(file, encoding, "--encoding");
-      Schema schema = fetchSchema(client);
-      rules.checkRules(schema);
-      SetRulesResponse response = client.getAdminClient().setRules(table, rules.text());
-      List<String> previous = listStatements(response.getPrevious(), schema);
-      List<String> current = listStatements(response.getCurrent(), schema);
-      var change =
-          new RulesChange(
-              response.getCurrent().getVersion(),
-              subtractLines(current, previous),
-              subtractLines(previous, current),
-              response.getScheduleDisabled());
-      terminal.printResult(change, formatChange(change));
-      return ExitCodes.SUCCESS;
-    }
-
-    private static List<String> subtractLines(List<String> lines, List<String> otherLines) {
-      return lines.stream().filter(line -> !otherLines.contains(line)).toList();
-    }
-
-    private static String formatChange(RulesChange change) {
-      List<String> lines = new ArrayList<>();
-      change.removed().forEach(statement -> lines.add("- " + statement));
-      change.added().forEach(statement -> lines.add("+ " + statement));
-      lines.add(
-          "Stored rules version %d: %d added, %d removed."
-              .formatted(change.version(), change.added().size(), change.removed().size()));
-      if (change.scheduleDisabled()) {
-        lines.add(PassText.SCHEDULE_DISABLED);
-      }
-      return TerminalText.joinLines(lines);
-    }
-  }
-
-  @Command(name = "show", description = "Print a table's rules.")
-  static final class ShowCommand extends TableCommand {
-    @Option(
-        names = "--pass",
-        paramLabel = "N",
-        converter = PassNumberConverter.class,
-        description = "Print the rules that pass N used.")
-    int passNumber;
-
-    @Override
-    int runCommand(FdRepairClient client) {
-      RulesVersion rules = client.getAdminClient().getRules(table, passNumber);
-      String text = rules.getVersion() == 0 ? "# The table has no rules." : rules.getText();
-      terminal.printResult(
-          new RulesJson(
-              rules.getVersion(), listStatements(rules, fetchSchema(client)), rules.getText()),
-          TerminalText.escapeDocument(text));
-      return ExitCodes.SUCCESS;
-    }
-  }
-
-  record RulesChange(
-      int version, List<String> added, List<String> removed, boolean scheduleDisabled) {}
-
-  record RulesJson(int version, List<String> rules, String text) {}
 }

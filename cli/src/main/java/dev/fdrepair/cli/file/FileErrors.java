@@ -4,6 +4,7 @@ import dev.fdrepair.core.ErrorCode;
 import dev.fdrepair.core.FdRepairException;
 import java.io.IOException;
 import java.nio.file.AccessDeniedException;
+import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 
@@ -22,6 +23,7 @@ public final class FileErrors {
         switch (failure) {
           case NoSuchFileException _ -> "no such file or directory";
           case AccessDeniedException _ -> "permission denied";
+          case FileAlreadyExistsException existing -> existing.getFile() + " is not a directory";
           default -> String.valueOf(failure.getMessage());
         });
   }

@@ -9,6 +9,7 @@ import dev.fdrepair.cli.result.PassText;
 import dev.fdrepair.cli.result.RewriteView;
 import dev.fdrepair.cli.terminal.TerminalText;
 import dev.fdrepair.client.PassLog;
+import dev.fdrepair.client.admin.CommitCounts;
 import dev.fdrepair.client.admin.proto.NamedCount;
 import dev.fdrepair.client.admin.proto.Pass;
 import dev.fdrepair.client.admin.proto.PassStatistics;
@@ -81,12 +82,13 @@ public final class HtmlReport {
   }
 
   private List<Total> createTotals() {
+    CommitCounts counts = CommitCounts.of(pass);
     return List.of(
-        new Total("rows", formatCount(statistics.getRows())),
-        new Total("cells rewritten", formatCount(statistics.getRewrites())),
-        new Total("cells set to NULL", formatCount(statistics.getCellsNulled())),
-        new Total("client edits rewritten", formatCount(statistics.getClientEditsRewritten())),
-        new Total("superseded by writes", formatCount(statistics.getRewritesSuperseded())),
+        Total.of("rows", statistics.getRows()),
+        Total.of("cells rewritten", counts.rewrites()),
+        Total.of("cells set to NULL", statistics.getCellsNulled()),
+        Total.of("client edits rewritten", statistics.getClientEditsRewritten()),
+        Total.of("superseded by writes", counts.rewritesSuperseded()),
         new Total("duration", formatSeconds(pass.getSeconds())));
   }
 
@@ -136,7 +138,11 @@ public final class HtmlReport {
         votes);
   }
 
-  record Total(String label, String amount) {}
+  record Total(String label, String amount) {
+    static Total of(String label, @Nullable Long count) {
+      return new Total(label, count == null ? PassText.UNKNOWN_COUNT : formatCount(count));
+    }
+  }
 
   record Chart(String title, List<Bar> bars, List<Bar> collapsedBars, boolean hasCollapsedBars) {
     static Chart of(String title, List<Bar> bars) {

@@ -71,7 +71,7 @@ public record ClusterView(ClusterDirectory directory, ClusterStatus status) {
   }
 
   /** Returns one sentence on whether the cluster serves requests. */
-  public String summarizeStatus() {
+  private String summarizeStatus() {
     String nodes =
         countNodes(NodeStatus.State.UP) + " of " + status.getNodesCount() + " nodes are up";
     if (status.getControllerLeader() < 0) {

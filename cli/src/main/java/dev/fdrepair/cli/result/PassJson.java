@@ -2,6 +2,7 @@ package dev.fdrepair.cli.result;
 
 import com.google.common.base.Strings;
 import dev.fdrepair.cli.terminal.TerminalText;
+import dev.fdrepair.client.admin.CommitCounts;
 import dev.fdrepair.client.admin.proto.NamedCount;
 import dev.fdrepair.client.admin.proto.Pass;
 import dev.fdrepair.client.admin.proto.PassList;
@@ -32,13 +33,14 @@ public final class PassJson {
     json.put("seconds", pass.getSeconds());
     json.put("attempts", pass.getAttemptCount());
     json.put("phase", pass.getState() == Pass.State.RUNNING ? pass.getPhase() : null);
+    CommitCounts counts = CommitCounts.of(pass);
     if (pass.getKind() == OperationKind.UNDO) {
       json.put("undone_pass", pass.getUndonePass());
-      json.put("cells_restored", pass.getStatistics().getRewrites());
-      json.put("cells_skipped", pass.getStatistics().getCellsSkipped());
+      json.put("cells_restored", counts.rewrites());
+      json.put("cells_skipped", counts.cellsSkipped());
       json.put("schedule_disabled", pass.getScheduleDisabled());
     }
-    addRewrites(json, pass.getStatistics());
+    addRewrites(json, pass.getStatistics(), counts);
     addCosts(json, pass.getStatistics());
     return json;
   }
@@ -55,13 +57,14 @@ public final class PassJson {
         intervalMillis > 0, intervalMillis > 0 ? intervalMillis / 1000.0 : null);
   }
 
-  private static void addRewrites(Map<String, @Nullable Object> json, PassStatistics statistics) {
+  private static void addRewrites(
+      Map<String, @Nullable Object> json, PassStatistics statistics, CommitCounts counts) {
     json.put("rows", statistics.getRows());
-    json.put("rewrites", statistics.getRewrites());
+    json.put("rewrites", counts.rewrites());
     json.put("rewrites_by_rule", toMap(statistics.getRewritesByRuleList()));
     json.put("rewrites_by_column", toMap(statistics.getRewritesByColumnList()));
     json.put("rewrites_by_reason", toMap(statistics.getRewritesByReasonList()));
-    json.put("rewrites_superseded", statistics.getRewritesSuperseded());
+    json.put("rewrites_superseded", counts.rewritesSuperseded());
     json.put("cells_nulled", statistics.getCellsNulled());
     json.put("client_edits_rewritten", statistics.getClientEditsRewritten());
     json.put("limit_violations", List.copyOf(statistics.getLimitViolationsList()));

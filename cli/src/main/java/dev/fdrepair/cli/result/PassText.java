@@ -6,6 +6,7 @@ import static dev.fdrepair.cli.terminal.TerminalText.formatSeconds;
 import dev.fdrepair.cli.terminal.Quantities;
 import dev.fdrepair.cli.terminal.TerminalText;
 import dev.fdrepair.cli.terminal.TextTable;
+import dev.fdrepair.client.admin.CommitCounts;
 import dev.fdrepair.client.admin.proto.NamedCount;
 import dev.fdrepair.client.admin.proto.Pass;
 import dev.fdrepair.client.admin.proto.PassList;
@@ -15,12 +16,15 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Objects;
 import java.util.stream.Stream;
 
 /** Describes passes in a terminal. */
 public final class PassText {
   public static final String SCHEDULE_DISABLED =
       "The schedule is now off; `schedule --every` turns it on again.";
+
+  public static final String UNKNOWN_COUNT = "not yet known";
 
   private static final int MAX_LISTED_RULES = 10;
 
@@ -39,14 +43,7 @@ public final class PassText {
           "Pass %d aborted and changed nothing: %s"
               .formatted(pass.getNumber(), pass.getAbortReason()));
     } else if (pass.getKind() == OperationKind.UNDO) {
-      lines.add(
-          "Pass %d undid pass %d in %s: %s restored, %s skipped because of later changes."
-              .formatted(
-                  pass.getNumber(),
-                  pass.getUndonePass(),
-                  formatSeconds(pass.getSeconds()),
-                  formatCount(pass.getStatistics().getRewrites(), "cell"),
-                  formatCount(pass.getStatistics().getCellsSkipped())));
+      lines.add(describeUndo(pass));
     } else {
       lines.addAll(describeRepair(pass));
     }
@@ -84,7 +81,7 @@ public final class PassText {
           TerminalText.formatTime(pass.getStartTimeMillis()),
           formatSeconds(pass.getSeconds()),
           pass.getStatistics().getRows(),
-          pass.getStatistics().getRewrites(),
+          Objects.requireNonNullElse(CommitCounts.of(pass).rewrites(), UNKNOWN_COUNT),
           pass.getState() == Pass.State.RUNNING ? pass.getPhase() : pass.getAbortReason());
     }
     return (list.getPassesCount() == 0 ? "No passes." : table.toString())
@@ -117,6 +114,19 @@ public final class PassText {
                 "", "These values look like placeholders. If they are, add to the rules file:"),
             suggestions.stream().map(line -> "  " + line))
         .toList();
+  }
+
+  private static String describeUndo(Pass pass) {
+    String counts =
+        pass.getCountsPending()
+            ? "the number of restored cells is " + UNKNOWN_COUNT
+            : "%s restored, %s skipped because of later changes"
+                .formatted(
+                    formatCount(pass.getStatistics().getRewrites(), "cell"),
+                    formatCount(pass.getStatistics().getCellsSkipped()));
+    return "Pass %d undid pass %d in %s: %s."
+        .formatted(
+            pass.getNumber(), pass.getUndonePass(), formatSeconds(pass.getSeconds()), counts);
   }
 
   private static List<String> describeRepair(Pass pass) {

@@ -2,6 +2,7 @@ package dev.fdrepair.cli.terminal;
 
 import java.time.Duration;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Spec;
@@ -20,12 +21,7 @@ public final class Terminal {
   @Option(names = "--json", order = 100, description = "Print one JSON object on stdout.")
   boolean isJson;
 
-  @Option(
-      names = {"-h", "--help"},
-      order = 101,
-      usageHelp = true,
-      description = "Show this help.")
-  boolean isHelpRequested;
+  @Mixin HelpOption help;
 
   private long lastProgressNanos = System.nanoTime();
 

@@ -4,20 +4,13 @@ import com.google.common.base.Ascii;
 import com.google.common.base.Splitter;
 import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.ListMultimap;
-import com.google.protobuf.Empty;
-import com.google.protobuf.MessageLite;
-import dev.fdrepair.client.FdRepairClient;
-import dev.fdrepair.client.admin.AdminMethods;
 import dev.fdrepair.client.admin.proto.ClusterStatus;
 import dev.fdrepair.client.admin.proto.NodeStatus;
 import dev.fdrepair.client.admin.proto.Pass;
-import dev.fdrepair.client.controller.ControllerMethods;
 import dev.fdrepair.client.controller.proto.OperationKind;
 import dev.fdrepair.client.controller.proto.TableDescriptor;
-import dev.fdrepair.client.controller.proto.TableName;
 import dev.fdrepair.core.ErrorCode;
 import dev.fdrepair.core.FdRepairException;
-import dev.fdrepair.rpc.Method;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.MultiGauge;
 import io.micrometer.core.instrument.Tags;
@@ -48,12 +41,12 @@ final class ClusterGauges {
     }
   }
 
-  private final FdRepairClient client;
+  private final ControllerQueries controller;
   private final Map<Family, MultiGauge> gauges = new EnumMap<>(Family.class);
   private final ListMultimap<Family, MultiGauge.Row<?>> samples = ArrayListMultimap.create();
 
-  ClusterGauges(FdRepairClient client, MeterRegistry registry) {
-    this.client = client;
+  ClusterGauges(ControllerQueries controller, MeterRegistry registry) {
+    this.controller = controller;
     for (Family family : Family.values()) {
       gauges.put(
           family,
@@ -74,14 +67,10 @@ final class ClusterGauges {
 
   private boolean trySampleController() {
     try {
-      sampleCluster(callController(AdminMethods.GET_CLUSTER_STATUS, Empty.getDefaultInstance()));
-      for (TableDescriptor table :
-          callController(ControllerMethods.LIST_TABLES, Empty.getDefaultInstance())
-              .getTablesList()) {
-        TableName name = TableName.newBuilder().setName(table.getName()).build();
+      sampleCluster(controller.getClusterStatus());
+      for (TableDescriptor table : controller.listTables()) {
         samplePasses(
-            Tags.of("table", table.getName()),
-            callController(AdminMethods.LIST_PASSES, name).getPassesList().reversed());
+            Tags.of("table", table.getName()), controller.listPasses(table.getName()).reversed());
       }
       return true;
     } catch (FdRepairException failure) {
@@ -138,14 +127,5 @@ final class ClusterGauges {
 
   private void addSample(Family family, Tags tags, Number value) {
     samples.put(family, MultiGauge.Row.of(tags, value));
-  }
-
-  private <Q extends MessageLite, R extends MessageLite> R callController(
-      Method<Q, R> method, Q request) {
-    return client
-        .getEnvironment()
-        .scheduler()
-        .await(
-            client.getControllerClient().callLeader(method, request, Metrics.CONTROLLER_TIMEOUT));
   }
 }

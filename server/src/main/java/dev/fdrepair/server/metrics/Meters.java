@@ -1,6 +1,5 @@
 package dev.fdrepair.server.metrics;
 
-import dev.fdrepair.client.FdRepairClient;
 import dev.fdrepair.client.admin.proto.NodeStatus;
 import dev.fdrepair.client.admin.proto.ReplicaStatus;
 import dev.fdrepair.client.controller.ShardMap;
@@ -45,9 +44,9 @@ final class Meters {
 
   private record Series(String method, boolean isSuccess) {}
 
-  Meters(FdRepairClient client, Supplier<NodeStatus> statusSupplier) {
+  Meters(ControllerQueries controller, Supplier<NodeStatus> statusSupplier) {
     this.statusSupplier = statusSupplier;
-    this.clusterGauges = new ClusterGauges(client, registry);
+    this.clusterGauges = new ClusterGauges(controller, registry);
     new JvmMemoryMetrics().bindTo(registry);
     new UptimeMetrics().bindTo(registry);
     new DiskSpaceMetrics(new File(statusSupplier.get().getDataDirectory())).bindTo(registry);

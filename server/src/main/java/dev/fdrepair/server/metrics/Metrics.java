@@ -2,15 +2,12 @@ package dev.fdrepair.server.metrics;
 
 import com.google.common.collect.EvictingQueue;
 import com.google.common.collect.Queues;
-import com.google.protobuf.Empty;
 import dev.fdrepair.client.FdRepairClient;
 import dev.fdrepair.client.admin.proto.NodeStatus;
-import dev.fdrepair.client.controller.ControllerMethods;
 import dev.fdrepair.client.table.wire.RowMethods;
 import dev.fdrepair.core.FdRepairException;
 import dev.fdrepair.rpc.Dispatcher;
 import dev.fdrepair.rpc.RequestObserver;
-import java.time.Duration;
 import java.util.Objects;
 import java.util.Queue;
 import java.util.function.Consumer;
@@ -23,11 +20,10 @@ import org.jspecify.annotations.Nullable;
  * monitors does not pay for it. Until then only the latest requests are kept. Thread-safe.
  */
 public final class Metrics implements RequestObserver {
-  static final Duration CONTROLLER_TIMEOUT = Duration.ofSeconds(2);
 
   private static final int MAX_EARLY_REQUESTS = 4_096;
 
-  private final FdRepairClient client;
+  private final ControllerQueries controller;
   private final Supplier<NodeStatus> statusSupplier;
   private final Queue<Consumer<Meters>> earlyRequests =
       Queues.synchronizedQueue(EvictingQueue.create(MAX_EARLY_REQUESTS));
@@ -37,7 +33,7 @@ public final class Metrics implements RequestObserver {
   record Health(boolean isHealthy, String summary) {}
 
   public Metrics(FdRepairClient client, Supplier<NodeStatus> statusSupplier) {
-    this.client = client;
+    this.controller = new ControllerQueries(client);
     this.statusSupplier = statusSupplier;
   }
 
@@ -63,7 +59,7 @@ public final class Metrics implements RequestObserver {
   /** Blocks, and returns every metric in Prometheus's text format. */
   synchronized String formatMetrics() {
     Meters loadedMeters =
-        Objects.requireNonNullElseGet(meters, () -> new Meters(client, statusSupplier));
+        Objects.requireNonNullElseGet(meters, () -> new Meters(controller, statusSupplier));
     meters = loadedMeters;
     while (!earlyRequests.isEmpty()) {
       earlyRequests.remove().accept(loadedMeters);
@@ -77,16 +73,7 @@ public final class Metrics implements RequestObserver {
       return new Health(false, "recovering");
     }
     try {
-      client
-          .getEnvironment()
-          .scheduler()
-          .await(
-              client
-                  .getControllerClient()
-                  .callLeader(
-                      ControllerMethods.LIST_TABLES,
-                      Empty.getDefaultInstance(),
-                      CONTROLLER_TIMEOUT));
+      var _ = controller.listTables();
       return new Health(true, "up");
     } catch (FdRepairException _) {
       return new Health(false, "controller unavailable");

@@ -3,6 +3,7 @@ package dev.fdrepair.server.sql.relation;
 import com.google.common.base.Ascii;
 import com.google.common.base.Strings;
 import dev.fdrepair.client.FdRepairClient;
+import dev.fdrepair.client.admin.CommitCounts;
 import dev.fdrepair.client.admin.proto.Pass;
 import dev.fdrepair.client.admin.proto.PassStatistics;
 import dev.fdrepair.client.controller.proto.TableDescriptor;
@@ -64,7 +65,7 @@ final class PassesView extends PerTableView {
         pass.getRulesVersion(),
         statistics.getIncremental(),
         statistics.getRows(),
-        statistics.getRewrites(),
+        CommitCounts.of(pass).rewrites(),
         statistics.getCellsNulled(),
         statistics.getClientEditsRewritten(),
         statistics.getRounds(),
