@@ -66,7 +66,7 @@ public final class Node implements AutoCloseable {
     this.controllerClient = new ControllerClient(environment, transport, options.config());
     this.controller = new Controller(environment.scheduler(), controllerClient.getShardMap());
     this.raft = new RaftService(environment, directTransport, options.raft());
-    this.shards = new ShardHost(environment, options.getNodeId(), controllerClient);
+    this.shards = new ShardHost(environment, this.transport, options.getNodeId(), controllerClient);
   }
 
   /**

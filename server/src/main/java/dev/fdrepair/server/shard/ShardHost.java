@@ -9,6 +9,7 @@ import dev.fdrepair.core.FdRepairException;
 import dev.fdrepair.core.env.Environment;
 import dev.fdrepair.rpc.ClusterConfig;
 import dev.fdrepair.rpc.Dispatcher;
+import dev.fdrepair.rpc.Transport;
 import dev.fdrepair.server.raft.GroupId;
 import dev.fdrepair.server.raft.GroupStatus;
 import dev.fdrepair.server.raft.RaftGroup;
@@ -26,13 +27,14 @@ import java.util.concurrent.ConcurrentHashMap;
 public final class ShardHost {
   private final Environment environment;
   private final int nodeId;
-  private final DecisionFetcher decisions;
+  private final DecisionRelay decisions;
   private final Map<Integer, ShardReplica> replicasByShard = new ConcurrentHashMap<>();
 
-  public ShardHost(Environment environment, int nodeId, ControllerClient controller) {
+  public ShardHost(
+      Environment environment, Transport transport, int nodeId, ControllerClient controller) {
     this.environment = environment;
     this.nodeId = nodeId;
-    this.decisions = new DecisionFetcher(controller::getDecision);
+    this.decisions = new DecisionRelay(transport, controller, nodeId);
   }
 
   /** Declares all shards of the cluster to {@code raft}, which opens this node's replicas. */
@@ -49,6 +51,7 @@ public final class ShardHost {
     new ScanService(environment, nodeId, this::getReplica).registerHandlers(dispatcher);
     new RewriteLogService(this::getReplica).registerHandlers(dispatcher);
     new ParticipantService(this::getReplica).registerHandlers(dispatcher);
+    decisions.registerHandlers(dispatcher);
     dispatcher.register(
         LeaderRouter.PROBE_LEADER,
         probe ->
@@ -85,7 +88,8 @@ public final class ShardHost {
             group,
             () -> replicasByShard.values().removeIf(replica -> replica.getGroup().equals(group)));
     replicasByShard.put(
-        shard, new ShardReplica(environment.scheduler(), group, stateMachine, decisions));
+        shard,
+        new ShardReplica(environment.scheduler(), group, stateMachine, decisions.getFetcher()));
     return stateMachine;
   }
 
