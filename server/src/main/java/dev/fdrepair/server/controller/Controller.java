@@ -80,7 +80,7 @@ public final class Controller {
 
   /** Yields a catalog that includes every command acknowledged before the call. */
   public CompletableFuture<Catalog> readCatalog() {
-    return getGroup().awaitReadBarrier().thenApply(_ -> getLocalCatalog());
+    return getGroup().readLinearizably(this::getLocalCatalog);
   }
 
   /** Yields the local catalog as soon as it satisfies {@code condition}, or else at the timeout. */

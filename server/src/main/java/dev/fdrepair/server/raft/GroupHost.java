@@ -10,6 +10,7 @@ import dev.fdrepair.server.raft.proto.Report;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Comparator;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.concurrent.CompletableFuture;
@@ -20,7 +21,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * One group on one node. It creates the local replica when the placement includes this node, and
- * deletes it only after a leader has confirmed that it is no longer a member.
+ * deletes it only after a leader, or a candidate with the most recent log, has shown that it is not
+ * a member.
  */
 final class GroupHost<R> {
   private static final Logger LOGGER = LoggerFactory.getLogger(GroupHost.class);
@@ -65,10 +67,19 @@ final class GroupHost<R> {
   }
 
   void receiveMessage(Envelope message) {
-    Replica<R> target = replica;
-    if (target != null && target.getReplicaId().generation() == message.getTargetGeneration()) {
-      context.executor().execute(() -> target.getLifecycle().receiveMessage(message));
-    }
+    context
+        .executor()
+        .execute(() ->
+            findRecipient(message)
+                .ifPresentOrElse(
+                    instance -> instance.receiveMessage(message),
+                    () -> checkForLostVoter(message)));
+  }
+
+  CompletableFuture<Envelope> receiveAppend(Envelope append) {
+    var response = new CompletableFuture<Envelope>();
+    context.executor().execute(() -> answerAppend(append, response));
+    return response;
   }
 
   CompletableFuture<Report> receiveProbe(Probe probe) {
@@ -83,20 +94,85 @@ final class GroupHost<R> {
     }
   }
 
+  /** The response leaves as soon as the entries are durable, before earlier ones are applied. */
+  private void answerAppend(Envelope append, CompletableFuture<Envelope> response) {
+    findRecipient(append).ifPresent(instance -> instance.answerAppend(append, response));
+    if (!response.isDone()) {
+      response.completeExceptionally(
+          new FdRepairException(
+              ErrorCode.UNAVAILABLE,
+              "node %d has no running replica of %s"
+                  .formatted(context.localNode(), context.group())));
+    }
+  }
+
+  private Optional<RaftInstance<R>> findRecipient(Envelope message) {
+    Replica<R> target = replica;
+    return target != null && target.getReplicaId().generation() == message.getTargetGeneration()
+        ? target.getLifecycle().findInstance()
+        : Optional.empty();
+  }
+
   private Report answerProbe(Probe probe) {
     if (isClosed) {
       throw new FdRepairException(ErrorCode.UNAVAILABLE, "the node is shutting down");
     }
     peers.adoptPlacement(Placement.fromMessages(probe.getPlacementList()));
-    Replica<R> current = replica;
-    if (current == null) {
+    Report.Builder report = createLocalReport(probe.getSenderNode());
+    if (replica == null) {
       openPlacedReplica();
     }
-    Report.Builder report =
-        current == null
-            ? Report.newBuilder()
-            : current.getLifecycle().answerProbe(probe.getSenderNode());
     return report.addAllPlacement(peers.getPlacement().toMessages()).build();
+  }
+
+  private Report.Builder createLocalReport(int requestingNode) {
+    Replica<R> current = replica;
+    return current == null
+        ? Report.newBuilder()
+        : current.getLifecycle().answerProbe(requestingNode);
+  }
+
+  /**
+   * A node that loses its disk during a move forgets a replica that the placement no longer names,
+   * but whose vote the group may need. A candidate's request for that vote recreates it, provided
+   * that no voter has a more recent log. Like any empty replica, it then passes the stale-disk
+   * guard.
+   */
+  private void checkForLostVoter(Envelope message) {
+    var id = new ReplicaId(context.localNode(), message.getTargetGeneration());
+    Replica<R> current = replica;
+    if (!message.hasPreVoteRequest() || (current != null && !canReplace(current, id))) {
+      return;
+    }
+    var guard = new StaleDiskGuard(context, peers, createLocalReport(context.localNode()).build());
+    guard.collectReports(() -> {
+      boolean isCandidateCurrent =
+          guard.hasReport(message.getSender().getNode())
+              && guard.isCompleteLog(message.getPreVoteRequest());
+      if (isCandidateCurrent && !isClosed && Objects.equals(current, replica)) {
+        recreateVoter(id);
+      }
+    });
+  }
+
+  private void recreateVoter(ReplicaId id) {
+    Replica<R> current = replica;
+    if (current != null) {
+      if (!canReplace(current, id)) {
+        return;
+      }
+      deleteReplica(current);
+    }
+    LOGGER.warn("Recreating a lost replica of {}, whose vote is needed", context.group());
+    replica = createReplica(id);
+    startReplica();
+  }
+
+  private static boolean canReplace(Replica<?> current, ReplicaId id) {
+    GroupStatus status = current.getStatus();
+    return !current.getReplicaId().equals(id)
+        && status.state() != ReplicaState.FAILED
+        && status.leader().isEmpty();
   }
 
   private void openPlacedReplica() {
@@ -157,12 +233,16 @@ final class GroupHost<R> {
             && !report.getCurrentMembersList().contains(id.toMessage());
     if (isRemoved && isCurrent(target)) {
       LOGGER.info("Deleting the replica of {}, which has been replaced", context.group());
-      target.getLifecycle().close();
-      fileService.removeStore(target.getFiles());
-      context.disk().deleteRecursively(getReplicaDirectory(id));
-      context.disk().syncDirectory(directory);
+      deleteReplica(target);
       openPlacedReplica();
     }
+  }
+
+  private void deleteReplica(Replica<R> target) {
+    target.getLifecycle().close();
+    fileService.removeStore(target.getFiles());
+    context.disk().deleteRecursively(getReplicaDirectory(target.getReplicaId()));
+    context.disk().syncDirectory(directory);
   }
 
   private boolean isCurrent(Replica<R> target) {

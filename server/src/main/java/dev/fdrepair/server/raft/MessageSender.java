@@ -5,42 +5,48 @@ import dev.fdrepair.server.raft.proto.Envelope;
 import dev.fdrepair.server.raft.proto.Member;
 import io.microraft.RaftEndpoint;
 import io.microraft.model.message.AppendEntriesFailureResponse;
-import io.microraft.model.message.AppendEntriesRequest;
-import io.microraft.model.message.PreVoteRequest;
 import io.microraft.model.message.RaftMessage;
 import java.time.Duration;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
-import java.util.function.BooleanSupplier;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
-/** Sends MicroRaft's messages, except those that are unsafe or redundant. */
+/**
+ * Sends MicroRaft's messages. An append and its response are one call, so that each carries the TCP
+ * acknowledgement of the other. All other messages are one-way.
+ */
 final class MessageSender implements io.microraft.transport.Transport {
-  /**
-   * MicroRaft follows each commit with an empty append, which doubles the messages of a write. The
-   * next entry or heartbeat carries the commit position as well.
-   */
-  private static final Duration MIN_HEARTBEAT_INTERVAL = RaftTiming.HEARTBEAT_PERIOD.dividedBy(2);
+  /** Longer than any fsync of a working follower, because a later response is lost. */
+  private static final Duration APPEND_TIMEOUT = Duration.ofSeconds(30);
 
   private final GroupContext context;
   private final Member localMember;
   private final LogStore log;
-  private final BooleanSupplier canCampaign;
+  private final Owner owner;
   private final InstanceExecutor executor;
-  private final Map<RaftEndpoint, Long> lastAppendNanosByTarget = new HashMap<>();
 
-  MessageSender(
-      ReplicaParts<?> parts, LogStore log, InstanceExecutor executor, BooleanSupplier canCampaign) {
+  /** The response to the append that MicroRaft is handling. */
+  private @Nullable CompletableFuture<Envelope> pendingResponse;
+
+  /** The instance whose messages are sent. */
+  interface Owner {
+    /** Returns false for a message that is unsafe or redundant. */
+    boolean admitMessage(RaftEndpoint target, RaftMessage message);
+
+    void receiveMessage(Envelope message);
+  }
+
+  MessageSender(ReplicaParts<?> parts, LogStore log, InstanceExecutor executor, Owner owner) {
     this.context = parts.context();
     this.localMember = parts.id().toMessage();
     this.log = log;
     this.executor = executor;
-    this.canCampaign = canCampaign;
+    this.owner = owner;
   }
 
   @Override
   public void send(RaftEndpoint target, RaftMessage message) {
-    if (executor.isStopped() || !admitMessage(target, message)) {
+    if (executor.isStopped() || !owner.admitMessage(target, message)) {
       return;
     }
     Envelope.Builder envelope = MessageCodec.encodeMessage(message, log.getSnapshot());
@@ -59,7 +65,24 @@ final class MessageSender implements io.microraft.transport.Transport {
         .setGroup(context.group().value())
         .setSender(localMember)
         .setTargetGeneration(targetReplica.generation());
-    context.transport().send(targetReplica.node(), RaftMethods.DELIVER, envelope.build());
+    boolean isAppendResponse = envelope.hasAppendSuccess() || envelope.hasAppendFailure();
+    if (envelope.hasAppend()) {
+      callFollower(targetReplica.node(), envelope.build());
+    } else if (isAppendResponse && pendingResponse != null) {
+      pendingResponse.complete(envelope.build());
+    } else {
+      context.transport().send(targetReplica.node(), RaftMethods.DELIVER, envelope.build());
+    }
+  }
+
+  /** Passes {@code append} to the owner, and completes {@code response} if MicroRaft answers it. */
+  void answerAppend(Envelope append, CompletableFuture<Envelope> response) {
+    pendingResponse = response;
+    try {
+      owner.receiveMessage(append);
+    } finally {
+      pendingResponse = null;
+    }
   }
 
   /** MicroRaft asks only in order to transfer snapshots from followers, which is turned off. */
@@ -68,24 +91,15 @@ final class MessageSender implements io.microraft.transport.Transport {
     return true;
   }
 
-  private boolean admitMessage(RaftEndpoint target, RaftMessage message) {
-    return switch (message) {
-      case AppendEntriesRequest request -> admitAppend(target, request);
-      case PreVoteRequest _ -> canCampaign.getAsBoolean();
-      default -> true;
-    };
-  }
-
-  private boolean admitAppend(RaftEndpoint target, AppendEntriesRequest request) {
-    Long lastAppendNanos = lastAppendNanosByTarget.get(target);
-    boolean isHeartbeat = request.getFlowControlSequenceNumber() == 0;
-    if (isHeartbeat
-        && lastAppendNanos != null
-        && !context.hasElapsed(lastAppendNanos, MIN_HEARTBEAT_INTERVAL)) {
-      return false;
-    }
-    lastAppendNanosByTarget.put(target, context.getNanoTime());
-    return true;
+  /** A failure needs no handling, because MicroRaft repeats an append that has no response. */
+  private void callFollower(int node, Envelope append) {
+    context.onCompletion(
+        context.transport().call(node, RaftMethods.APPEND, append, APPEND_TIMEOUT),
+        (response, failure) -> {
+          if (failure == null) {
+            owner.receiveMessage(response);
+          }
+        });
   }
 
   /** Skips back to the end of the local log, or else to the first entry of the conflicting term. */

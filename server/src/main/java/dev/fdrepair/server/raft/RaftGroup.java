@@ -5,6 +5,7 @@ import dev.fdrepair.server.files.ReplicatedFiles;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.function.Supplier;
 
 /**
  * The local replica of a Raft group. All methods are thread-safe and none blocks.
@@ -44,11 +45,11 @@ public interface RaftGroup<R> {
   CompletableFuture<R> propose(ByteString command, List<String> files);
 
   /**
-   * Completes once the local state machine includes every command that was acknowledged before the
-   * call, which makes a subsequent read linearizable. Succeeds only on the leader. Concurrent calls
-   * share one round trip.
+   * Calls {@code reader} on the executor, once the local state machine includes every command that
+   * was acknowledged before this call. Succeeds only on the leader. Concurrent calls share one
+   * round trip.
    */
-  CompletableFuture<Void> awaitReadBarrier();
+  <T> CompletableFuture<T> readLinearizably(Supplier<T> reader);
 
   /**
    * Stops the replica because a file failed its checksum. The replica fetches the file again, or

@@ -14,6 +14,9 @@ import io.microraft.impl.RaftNodeImpl;
 import io.microraft.impl.log.RaftLog;
 import io.microraft.impl.state.RaftState;
 import io.microraft.model.log.BaseLogEntry;
+import io.microraft.model.message.AppendEntriesRequest;
+import io.microraft.model.message.PreVoteRequest;
+import io.microraft.model.message.RaftMessage;
 import io.microraft.report.RaftNodeReport;
 import io.microraft.report.RaftNodeReport.RaftNodeReportReason;
 import java.time.Duration;
@@ -22,10 +25,11 @@ import java.util.Collection;
 import java.util.List;
 import java.util.OptionalInt;
 import java.util.Random;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 
 /** One run of a MicroRaft node, from the stale-disk guard's approval to a failure or a shutdown. */
-final class RaftInstance<R> {
+final class RaftInstance<R> implements MessageSender.Owner {
   /** The other replicas wait this long after their start, so that the preferred leader wins. */
   private static final Duration CAMPAIGN_DELAY = Duration.ofSeconds(1);
 
@@ -44,6 +48,7 @@ final class RaftInstance<R> {
   private final MessageSender sender;
   private final RaftNodeImpl node;
   private final MessageReceiver receiver;
+  private final AppendThrottle throttle;
   private final Proposer<R> proposer;
   private final WriteDrain writeDrain;
   private final MembershipReconciler reconciler;
@@ -73,12 +78,13 @@ final class RaftInstance<R> {
             this::onTick,
             failure -> listener.onFailure(this, failure));
     this.clock = new RaftClock(parts.context());
-    this.sender = new MessageSender(parts, log, executor, this::canCampaign);
+    this.sender = new MessageSender(parts, log, executor, this);
     this.node = createNode();
     this.liveness = new LivenessMonitor(parts.context(), node, clock);
     this.receiver = new MessageReceiver(parts, node, clock, guard, this::receiveMessage);
+    this.throttle = new AppendThrottle(parts.context(), node);
     this.proposer = new Proposer<>(parts.context(), node);
-    this.writeDrain = new WriteDrain(parts.context(), node, sender);
+    this.writeDrain = new WriteDrain(parts.context(), node, sender, throttle);
     this.reconciler = new MembershipReconciler(parts, node, writeDrain);
   }
 
@@ -97,8 +103,27 @@ final class RaftInstance<R> {
     var _ = node.terminate();
   }
 
-  void receiveMessage(Envelope message) {
+  @Override
+  public boolean admitMessage(RaftEndpoint target, RaftMessage message) {
+    return switch (message) {
+      case AppendEntriesRequest request -> throttle.admitAppend(target, request);
+      case PreVoteRequest _ -> canCampaign();
+      default -> true;
+    };
+  }
+
+  /** Handles {@code append}, and completes {@code response} unless the instance has stopped. */
+  void answerAppend(Envelope append, CompletableFuture<Envelope> response) {
+    sender.answerAppend(append, response);
+  }
+
+  @Override
+  public void receiveMessage(Envelope message) {
     if (!executor.isStopped()) {
+      if (message.hasAppendSuccess()) {
+        throttle.recordAcknowledgement(
+            Endpoint.fromMessage(message.getSender()), message.getAppendSuccess());
+      }
       receiver.receiveMessage(message, isCaughtUp);
       if (message.hasAppend()) {
         liveness.recordAppend();
@@ -117,6 +142,7 @@ final class RaftInstance<R> {
     } else if (writeDrain.isRunning()) {
       writeDrain.deferAction(() -> proposeBatch(proposals));
     } else {
+      throttle.recordBatch(proposals.size(), proposals.getLast().result());
       proposer.appendBatch(proposals);
     }
   }
@@ -210,6 +236,7 @@ final class RaftInstance<R> {
 
   private void onTick() {
     clock.recordTick();
+    throttle.releaseAppends();
     liveness.checkSilentPeers();
     if (node.getLeaderEndpoint() != null) {
       electionTimer.reset();

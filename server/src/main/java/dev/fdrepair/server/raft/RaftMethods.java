@@ -13,6 +13,8 @@ import dev.fdrepair.server.raft.proto.TermCheck;
 final class RaftMethods {
   static final Method<Envelope, Empty> DELIVER =
       Method.of("raft.deliver", Role.NODE, Envelope.parser(), Empty.parser());
+  static final Method<Envelope, Envelope> APPEND =
+      Method.of("raft.append", Role.NODE, Envelope.parser(), Envelope.parser());
   static final Method<TermCheck, Empty> CHECK_TERM =
       Method.of("raft.checkTerm", Role.NODE, TermCheck.parser(), Empty.parser());
   static final Method<LivenessCheck, Empty> CHECK_LIVENESS =

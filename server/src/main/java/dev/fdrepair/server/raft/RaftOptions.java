@@ -1,5 +1,6 @@
 package dev.fdrepair.server.raft;
 
+import io.microraft.impl.log.RaftLog;
 import java.nio.file.Path;
 
 /**
@@ -12,10 +13,15 @@ import java.nio.file.Path;
  * @param snapshotInterval the number of log entries between two snapshots
  */
 public record RaftOptions(int nodeId, Path directory, boolean trustDisk, int snapshotInterval) {
-  /** A leader keeps a tenth of this many entries after a snapshot, for followers that lag. */
+
   private static final int DEFAULT_SNAPSHOT_INTERVAL = 20_000;
 
   public RaftOptions(int nodeId, Path directory, boolean trustDisk) {
     this(nodeId, directory, trustDisk, DEFAULT_SNAPSHOT_INTERVAL);
+  }
+
+  /** Returns how many entries MicroRaft keeps before a snapshot, for followers that lag. */
+  int getRetainedEntryCount() {
+    return RaftLog.getMaxLogEntryCountToKeepAfterSnapshot(snapshotInterval);
   }
 }

@@ -39,6 +39,8 @@ public final class RaftService implements AutoCloseable {
   public void registerHandlers(Dispatcher dispatcher) {
     dispatcher.register(RaftMethods.DELIVER, this::handleMessage);
     dispatcher.register(
+        RaftMethods.APPEND, append -> getHost(append.getGroup()).receiveAppend(append));
+    dispatcher.register(
         RaftMethods.CHECK_TERM,
         check ->
             checkInstance(check.getGroup(), instance -> instance.acceptsTerm(check.getTerm())));
@@ -115,7 +117,7 @@ public final class RaftService implements AutoCloseable {
 
   private CompletableFuture<Empty> checkInstance(int group, Predicate<RaftInstance<?>> condition) {
     Replica<?> replica = getHost(group).getReplica();
-    if (replica == null || !replica.getLifecycle().testInstance(condition)) {
+    if (replica == null || replica.getLifecycle().findInstance().filter(condition).isEmpty()) {
       throw new FdRepairException(
           ErrorCode.NOT_LEADER,
           "node %d does not confirm the leader of %s"

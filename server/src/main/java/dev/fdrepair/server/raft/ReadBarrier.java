@@ -1,11 +1,15 @@
 package dev.fdrepair.server.raft;
 
 import dev.fdrepair.core.FdRepairException;
+import dev.fdrepair.core.env.Scheduler;
 import dev.fdrepair.server.files.Quorums;
 import dev.fdrepair.server.raft.proto.TermCheck;
 import java.time.Duration;
 import java.util.List;
+import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.function.IntFunction;
 import java.util.function.Supplier;
 
 /**
@@ -20,6 +24,7 @@ final class ReadBarrier {
 
   private final GroupContext context;
   private final Supplier<GroupStatus> statusSupplier;
+  private final PreferredQuorum<Integer> quorum = new PreferredQuorum<>();
 
   ReadBarrier(GroupContext context, Supplier<GroupStatus> statusSupplier) {
     this.context = context;
@@ -41,10 +46,30 @@ final class ReadBarrier {
     }
     TermCheck request =
         TermCheck.newBuilder().setGroup(context.group().value()).setTerm(status.term()).build();
+    var hedge = new CompletableFuture<Void>();
+    Scheduler.Timer hedgeTimer =
+        context
+            .environment()
+            .scheduler()
+            .schedule(PreferredQuorum.HEDGE_DELAY, () -> hedge.complete(null));
+    Queue<Integer> responders = new ConcurrentLinkedQueue<>();
+    IntFunction<CompletableFuture<Void>> check =
+        node ->
+            context
+                .transport()
+                .call(node, RaftMethods.CHECK_TERM, request, CHECK_TIMEOUT)
+                .thenRun(() -> responders.add(node));
     return Quorums.awaitMajority(
-        status.voters(),
-        context.localNode(),
-        node -> context.transport().call(node, RaftMethods.CHECK_TERM, request, CHECK_TIMEOUT));
+            status.voters(),
+            context.localNode(),
+            node ->
+                quorum.isPreferred(node, status.voters())
+                    ? check.apply(node)
+                    : hedge.thenCompose(_ -> check.apply(node)))
+        .thenRun(() -> {
+          hedgeTimer.cancel();
+          responders.forEach(quorum::promoteFollower);
+        });
   }
 
   /** The local replica counts towards the majority, so it too must still be in {@code term}. */

@@ -14,6 +14,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -113,10 +114,12 @@ final class Replica<R> implements RaftGroup<R>, FileOwner {
   }
 
   @Override
-  public CompletableFuture<Void> awaitReadBarrier() {
-    var read = new CompletableFuture<Void>();
-    reads.addRequest(read);
-    return read;
+  public <T> CompletableFuture<T> readLinearizably(Supplier<T> reader) {
+    var barrier = new CompletableFuture<Void>();
+    // Chained first, so that the reader runs in the executor action that completes the barrier.
+    CompletableFuture<T> result = barrier.thenApply(_ -> reader.get());
+    reads.addRequest(barrier);
+    return result;
   }
 
   @Override

@@ -3,7 +3,6 @@ package dev.fdrepair.server.raft;
 import com.google.common.collect.Comparators;
 import dev.fdrepair.core.ErrorCode;
 import dev.fdrepair.core.FdRepairException;
-import dev.fdrepair.server.raft.proto.Envelope;
 import dev.fdrepair.server.raft.proto.MemberList;
 import dev.fdrepair.server.raft.proto.Report;
 import java.time.Duration;
@@ -11,10 +10,10 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
-import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -86,12 +85,6 @@ final class ReplicaLifecycle<R> implements RaftInstance.Listener {
     }
   }
 
-  void receiveMessage(Envelope message) {
-    if (phase instanceof Running<R>(var instance)) {
-      instance.receiveMessage(message);
-    }
-  }
-
   void proposeBatch(List<Proposal<R>> proposals) {
     if (phase instanceof Running<R>(var instance)) {
       instance.proposeBatch(proposals);
@@ -100,9 +93,9 @@ final class ReplicaLifecycle<R> implements RaftInstance.Listener {
     }
   }
 
-  /** Whether an instance is running and satisfies {@code condition}. Thread-safe. */
-  boolean testInstance(Predicate<RaftInstance<?>> condition) {
-    return phase instanceof Running<R>(var instance) && condition.test(instance);
+  /** Returns the running instance. Thread-safe. */
+  Optional<RaftInstance<R>> findInstance() {
+    return phase instanceof Running<R>(var instance) ? Optional.of(instance) : Optional.empty();
   }
 
   /** Reads a whole file. Thread-safe. */

@@ -58,6 +58,17 @@ final class StaleDiskGuard {
     nodes.forEach(node -> requestReport(node, listener));
   }
 
+  /** Requests the missing reports one by one, and runs {@code listener} if all arrive. */
+  void collectReports(Runnable listener) {
+    getMissingNodes().stream()
+        .findFirst()
+        .ifPresentOrElse(node -> requestReport(node, () -> collectReports(listener)), listener);
+  }
+
+  boolean hasReport(int node) {
+    return reportsByNode.containsKey(node);
+  }
+
   /** Returns the nodes that may be voters and have not reported. */
   Set<Integer> getMissingNodes() {
     long newestListPosition =

@@ -20,13 +20,16 @@ final class WriteDrain {
   private final GroupContext context;
   private final RaftNodeImpl node;
   private final MessageSender sender;
+  private final AppendThrottle throttle;
   private final Queue<Runnable> deferredActions = new ArrayDeque<>();
   private boolean isRunning;
 
-  WriteDrain(GroupContext context, RaftNodeImpl node, MessageSender sender) {
+  WriteDrain(
+      GroupContext context, RaftNodeImpl node, MessageSender sender, AppendThrottle throttle) {
     this.context = context;
     this.node = node;
     this.sender = sender;
+    this.throttle = throttle;
   }
 
   boolean isRunning() {
@@ -84,6 +87,7 @@ final class WriteDrain {
             || (isDrained(follower) && step.getAsBoolean());
     isRunning = !hasEnded;
     if (isRunning) {
+      throttle.releaseAppends();
       context.schedule(POLL_INTERVAL, () -> runWhenDrained(target, startNanos, step));
       return;
     }

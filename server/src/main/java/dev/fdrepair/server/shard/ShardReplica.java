@@ -125,16 +125,11 @@ final class ShardReplica {
     return read;
   }
 
-  /** The read is chained on the executor, so that no restore can run between the barrier and it. */
   private <T> CompletableFuture<T> readAfterBarrier(
       ViewSelector view, Function<ShardTable, T> reader, long undecidedOperationId) {
-    return CompletableFuture.completedFuture(view)
-        .thenComposeAsync(
-            _ ->
-                group
-                    .awaitReadBarrier()
-                    .thenCompose(_ -> readOrResolve(view, reader, undecidedOperationId)),
-            group.getExecutor());
+    return group
+        .readLinearizably(() -> readOrResolve(view, reader, undecidedOperationId))
+        .thenCompose(Function.identity());
   }
 
   private <T> CompletableFuture<T> readOrResolve(

@@ -13,6 +13,8 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class PlacementChangeTest {
   private final RaftCluster cluster = new RaftCluster(1, 6);
@@ -89,6 +91,26 @@ class PlacementChangeTest {
     List.of(0, 2).forEach(cluster::startNode);
 
     cluster.assertConvergence(placement);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {3, 5})
+  void groupOfTwoVotersSurvivesTheDiskLossOfOneThatIsBeingMoved(int destination) {
+    Placement first = cluster.initialPlacement.replaceReplica(2, 3);
+    cluster.assertConvergence(first);
+    List.of(1, 4, 5).forEach(node -> cluster.processes[node].kill());
+    Placement second = first.replaceReplica(1, 4);
+    cluster.awaitResult(cluster.announcePlacement(0, second));
+    cluster.waitUntil(() -> cluster.getStatus(0).voters().size() == 2);
+    cluster.commitCommands(1);
+
+    cluster.processes[3].kill();
+    cluster.disks[3] = cluster.simulation.createDisk();
+    Placement third = second.replaceReplica(2, destination);
+    cluster.awaitResult(cluster.announcePlacement(0, third));
+    List.of(1, 3, 4, 5).forEach(cluster::startNode);
+
+    cluster.assertConvergence(third);
   }
 
   @Test

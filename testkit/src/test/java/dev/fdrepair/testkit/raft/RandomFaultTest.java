@@ -135,9 +135,10 @@ class RandomFaultTest {
             : cluster.proposeCommand(node);
     String lastAcknowledged = cluster.acknowledgedCommands.getLast();
     Futures.onCompletion(
-        replica.group.awaitReadBarrier(),
-        (_, failure) -> {
-          if (failure == null && !replica.commands.reversed().contains(lastAcknowledged)) {
+        replica.group.readLinearizably(
+            () -> replica.commands.reversed().contains(lastAcknowledged)),
+        (isFound, failure) -> {
+          if (failure == null && !isFound) {
             cluster.violations.add("a read on node " + node + " missed " + lastAcknowledged);
           }
         });

@@ -7,12 +7,14 @@ import dev.fdrepair.core.ErrorCode;
 import dev.fdrepair.server.raft.Placement;
 import dev.fdrepair.server.raft.RaftGroup;
 import dev.fdrepair.server.raft.ReplicaState;
+import dev.fdrepair.testkit.sim.SimulatedDisk;
 import dev.fdrepair.testkit.sim.SimulatedProcess;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
@@ -95,11 +97,43 @@ class ReplicationTest {
   }
 
   @Test
+  void oneFollowerStoresACommandAtOnceAndTheOtherByTheNextHeartbeat() {
+    cluster.assertConvergence();
+    cluster.runForSeconds(2);
+    long[] initialBytes =
+        Arrays.stream(cluster.disks).mapToLong(SimulatedDisk::getUsedBytes).toArray();
+    IntPredicate hasGrown = node -> cluster.disks[node].getUsedBytes() > initialBytes[node];
+
+    cluster.commitCommands(1);
+    assertThat(IntStream.of(1, 2).filter(hasGrown)).hasSize(1);
+
+    cluster.simulation.runFor(Duration.ofMillis(460));
+    assertThat(IntStream.of(1, 2).filter(hasGrown)).hasSize(2);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void silentFollowerDelaysRequestsByOnlyMilliseconds(int follower) {
+    cluster.assertConvergence();
+    RaftGroup<Integer> group = cluster.replicas[0].group;
+    cluster.commitCommands(1);
+    cluster.awaitResult(group.readLinearizably(() -> true));
+    cluster.processes[follower].getScheduler().pause();
+
+    CompletableFuture<Void> write = cluster.proposeCommand(0);
+    CompletableFuture<Boolean> read = group.readLinearizably(() -> true);
+    cluster.simulation.runFor(Duration.ofMillis(15));
+
+    assertThat(write).isCompleted();
+    assertThat(read).isCompletedWithValue(true);
+  }
+
+  @Test
   void followerRefusesProposalsAndReads() {
     cluster.assertConvergence();
 
     assertThat(cluster.awaitFailure(cluster.proposeCommand(1))).isEqualTo(ErrorCode.NOT_LEADER);
-    assertThat(cluster.awaitFailure(cluster.replicas[1].group.awaitReadBarrier()))
+    assertThat(cluster.awaitFailure(cluster.replicas[1].group.readLinearizably(() -> true)))
         .isEqualTo(ErrorCode.NOT_LEADER);
   }
 
@@ -107,7 +141,7 @@ class ReplicationTest {
   void isolatedLeaderServesNoReadAndReportsAnUnknownOutcome() {
     cluster.assertConvergence();
     cluster.simulation.getNetwork().isolateEndpoint(0);
-    CompletableFuture<Void> read = cluster.replicas[0].group.awaitReadBarrier();
+    CompletableFuture<Boolean> read = cluster.replicas[0].group.readLinearizably(() -> true);
     CompletableFuture<Void> write = cluster.proposeCommand(0);
 
     assertThat(cluster.awaitFailure(read)).isEqualTo(ErrorCode.NOT_LEADER);
