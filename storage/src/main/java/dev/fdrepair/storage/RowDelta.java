@@ -5,9 +5,9 @@ import dev.fdrepair.storage.proto.StoredCellWrite;
 import dev.fdrepair.storage.proto.StoredRowDelta;
 import dev.fdrepair.storage.segment.PrimaryKey;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
-import java.util.Map;
-import java.util.TreeMap;
 
 /**
  * The net effect of one memtable's writes on one key. Immutable.
@@ -21,6 +21,8 @@ record RowDelta(boolean deletesOlderRow, long firstPutPosition, List<CellWrite> 
   static final RowDelta DELETED = new RowDelta(true, 0, List.of());
 
   private static final int CELL_OVERHEAD_BYTES = 96;
+  private static final Comparator<CellWrite> COLUMN_ORDER =
+      Comparator.comparingInt(write -> write.cell().column());
 
   record CellWrite(Cell cell, CellStamp stamp) {}
 
@@ -54,11 +56,18 @@ record RowDelta(boolean deletesOlderRow, long firstPutPosition, List<CellWrite> 
   }
 
   RowDelta withPut(List<Cell> cells, CellStamp stamp) {
-    Map<Integer, CellWrite> writesByColumn = new TreeMap<>();
-    writes.forEach(write -> writesByColumn.put(write.cell().column(), write));
-    cells.forEach(cell -> writesByColumn.put(cell.column(), new CellWrite(cell, stamp)));
+    List<CellWrite> newWrites = new ArrayList<>(writes);
+    for (Cell cell : cells) {
+      var write = new CellWrite(cell, stamp);
+      int index = Collections.binarySearch(newWrites, write, COLUMN_ORDER);
+      if (index >= 0) {
+        newWrites.set(index, write);
+      } else {
+        newWrites.add(-index - 1, write);
+      }
+    }
     long putPosition = firstPutPosition == 0 ? stamp.writePosition() : firstPutPosition;
-    return new RowDelta(deletesOlderRow, putPosition, List.copyOf(writesByColumn.values()));
+    return new RowDelta(deletesOlderRow, putPosition, List.copyOf(newWrites));
   }
 
   long estimateHeapBytes() {

@@ -5,6 +5,7 @@ import io.microraft.RaftEndpoint;
 import io.microraft.impl.RaftNodeImpl;
 import io.microraft.impl.state.FollowerState;
 import io.microraft.impl.state.LeaderState;
+import io.microraft.impl.state.RaftState;
 import io.microraft.report.RaftTerm;
 import java.time.Duration;
 import java.util.Objects;
@@ -60,6 +61,24 @@ final class LivenessMonitor {
       }
     } else if (node.getLeaderEndpoint() != null && lastAppendRaftMillis < oldestRaftMillis) {
       checkPeer(node.getLeaderEndpoint(), node::leaderHeartbeatReceived);
+    }
+  }
+
+  /** MicroRaft counts learners too, so its leader can stay although it cannot commit. */
+  void stepDownWithoutMajority() {
+    RaftState state = node.state();
+    if (state.leaderState() == null) {
+      return;
+    }
+    long oldestRaftMillis = clock.millis() - RaftTiming.toRaftMillis(RaftTiming.FAILURE_TIMEOUT);
+    int responsiveCount = 1;
+    for (RaftEndpoint voter : state.remoteVotingMembers()) {
+      if (state.leaderState().getFollowerState(voter).responseTimestamp() > oldestRaftMillis) {
+        responsiveCount++;
+      }
+    }
+    if (responsiveCount < state.logReplicationQuorumSize()) {
+      node.toFollower(state.term());
     }
   }
 

@@ -238,6 +238,7 @@ final class RaftInstance<R> implements MessageSender.Owner {
     clock.recordTick();
     throttle.releaseAppends();
     liveness.checkSilentPeers();
+    liveness.stepDownWithoutMajority();
     if (node.getLeaderEndpoint() != null) {
       electionTimer.reset();
     }

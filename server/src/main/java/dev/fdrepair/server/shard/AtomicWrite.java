@@ -1,9 +1,11 @@
 package dev.fdrepair.server.shard;
 
+import com.google.common.collect.Iterables;
 import dev.fdrepair.client.table.proto.RowMutation.Kind;
 import dev.fdrepair.client.table.proto.WriteResponse;
 import dev.fdrepair.core.Schema;
 import dev.fdrepair.core.Value;
+import dev.fdrepair.server.shard.proto.WriteCommand;
 import dev.fdrepair.storage.TableStore;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -29,7 +31,7 @@ final class AtomicWrite {
   /** The columns that the conditions test. The other cells of a pending row are not read. */
   private final List<Integer> readColumns;
 
-  AtomicWrite(TableStore store, Schema schema, List<DecodedMutation> mutations) {
+  private AtomicWrite(TableStore store, Schema schema, List<DecodedMutation> mutations) {
     this.store = store;
     this.schema = schema;
     this.mutations = mutations;
@@ -41,12 +43,25 @@ final class AtomicWrite {
             .toList();
   }
 
-  WriteResponse execute(long position, long timeMillis) {
+  static WriteResponse executeWrite(ShardTable table, WriteCommand command, long position) {
+    Schema schema = table.getSchema();
+    List<DecodedMutation> mutations = DecodedMutation.decodeAll(command.getRequest(), schema);
     WriteResponse.Builder response = WriteResponse.newBuilder().setPosition(position);
-    if (mutations.stream().allMatch(DecodedMutation::isUnconditional)) {
-      applyMutations(mutations, position, timeMillis);
-      return response.build();
+    if (!Iterables.all(mutations, DecodedMutation::isUnconditional)) {
+      mutations = new AtomicWrite(table.store(), schema, mutations).selectMutations(response);
     }
+    for (DecodedMutation mutation : mutations) {
+      if (mutation.kind() == Kind.DELETE) {
+        table.store().deleteRow(mutation.key());
+      } else {
+        table.store().putRow(mutation.key(), mutation.cells(), position, command.getTimeMillis());
+      }
+    }
+    return response.build();
+  }
+
+  /** Returns the mutations to apply, and records the failed conditions in {@code response}. */
+  private List<DecodedMutation> selectMutations(WriteResponse.Builder response) {
 
     List<DecodedMutation> acceptedMutations = new ArrayList<>();
     for (int index = 0; index < mutations.size(); index++) {
@@ -56,14 +71,11 @@ final class AtomicWrite {
       } else if (mutation.skippable()) {
         response.addUnmatchedMutations(index);
       } else {
-        return response
-            .addUnmatchedMutations(index)
-            .setStatus(WriteResponse.Status.CONDITION_FAILED)
-            .build();
+        response.addUnmatchedMutations(index).setStatus(WriteResponse.Status.CONDITION_FAILED);
+        return List.of();
       }
     }
-    applyMutations(acceptedMutations, position, timeMillis);
-    return response.build();
+    return acceptedMutations;
   }
 
   /** Records the mutation's effect for later conditions, or returns false if its own fails. */
@@ -115,16 +127,5 @@ final class AtomicWrite {
     List<@Nullable Value> cells = row.orElseGet(() -> createRow(mutation.key()));
     mutation.cells().forEach(cell -> cells.set(cell.column(), cell.value()));
     return cells;
-  }
-
-  private void applyMutations(
-      List<DecodedMutation> acceptedMutations, long position, long timeMillis) {
-    for (DecodedMutation mutation : acceptedMutations) {
-      if (mutation.kind() == Kind.DELETE) {
-        store.deleteRow(mutation.key());
-      } else {
-        store.putRow(mutation.key(), mutation.cells(), position, timeMillis);
-      }
-    }
   }
 }

@@ -1,12 +1,12 @@
 package dev.fdrepair.server.shard;
 
+import com.google.common.collect.Iterables;
 import dev.fdrepair.client.controller.proto.OperationKind;
 import dev.fdrepair.client.controller.proto.Outcome;
 import dev.fdrepair.client.table.proto.WriteRequest;
 import dev.fdrepair.client.table.proto.WriteResponse;
 import dev.fdrepair.core.ErrorCode;
 import dev.fdrepair.core.FdRepairException;
-import dev.fdrepair.core.Schema;
 import dev.fdrepair.server.raft.Checkpoint;
 import dev.fdrepair.server.shard.CommandResult.Rejected;
 import dev.fdrepair.server.shard.proto.OperationAttempt;
@@ -80,7 +80,7 @@ final class ShardState implements AutoCloseable {
   }
 
   boolean isAnyOperationOpen() {
-    return tables.values().stream().anyMatch(table -> table.participant().isOperationOpen());
+    return Iterables.any(tables.values(), table -> table.participant().isOperationOpen());
   }
 
   List<String> getLiveFiles() {
@@ -135,10 +135,7 @@ final class ShardState implements AutoCloseable {
           "the write requires table version %d, but the current version is %d"
               .formatted(request.getRequiredVersion(), table.store().getVersion()));
     }
-    Schema schema = table.getSchema();
-    WriteResponse response =
-        new AtomicWrite(table.store(), schema, DecodedMutation.decodeAll(request, schema))
-            .execute(position, command.getTimeMillis());
+    WriteResponse response = AtomicWrite.executeWrite(table, command, position);
     deduplicator.recordResponse(request.getId(), response);
     return new CommandResult.Written(response);
   }
