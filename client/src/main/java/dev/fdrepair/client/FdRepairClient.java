@@ -113,6 +113,7 @@ public final class FdRepairClient implements AutoCloseable {
   @Override
   public void close() {
     if (ownsResources) {
+      controller.getRouter().close();
       transport.close();
       environment.close();
     }

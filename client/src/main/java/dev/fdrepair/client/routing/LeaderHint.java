@@ -5,11 +5,10 @@ import dev.fdrepair.client.routing.proto.LeaderProbe;
 import dev.fdrepair.core.env.Futures;
 import dev.fdrepair.core.env.Scheduler;
 import java.time.Duration;
-import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.IntConsumer;
 
 /**
@@ -23,15 +22,15 @@ final class LeaderHint {
   private static final int MAX_PROBE_INTERVAL_FACTOR = 3;
   private static final Duration PROBE_TIMEOUT = Duration.ofSeconds(5);
 
-  /** A replica that has not answered its last probe may be overloaded, so it gets few more. */
-  private static final Duration UNANSWERED_PROBE_INTERVAL = Duration.ofSeconds(1);
-
   private static final int NO_NODE = -1;
 
   private final LeaderRouter router;
   private final int group;
   private final Set<IntConsumer> waiters = new LinkedHashSet<>();
-  private final Map<Integer, Long> unansweredProbeNanosByNode = new HashMap<>();
+
+  /** A replica that has not answered its probe may be overloaded, so it gets no other. */
+  private final Set<Integer> probedNodeIds = ConcurrentHashMap.newKeySet();
+
   private volatile int leader = NO_NODE;
 
   /** The rounds of probes since a leader last answered; 0 if no search is running. */
@@ -109,32 +108,18 @@ final class LeaderHint {
   private void sendProbes() {
     LeaderProbe probe = LeaderProbe.newBuilder().setGroup(group).build();
     for (int nodeId : router.getReplicas(group)) {
-      if (!admitProbe(nodeId)) {
+      if (!probedNodeIds.add(nodeId)) {
         continue;
       }
       Futures.onCompletion(
           router.getTransport().call(nodeId, LeaderRouter.PROBE_LEADER, probe, PROBE_TIMEOUT),
           (claim, failure) -> {
-            recordProbeEnd(nodeId);
+            probedNodeIds.remove(nodeId);
             if (failure == null && claim.getLeader()) {
               acceptClaim(nodeId, claim.getTerm()).forEach(waiter -> waiter.accept(nodeId));
             }
           });
     }
-  }
-
-  private synchronized boolean admitProbe(int nodeId) {
-    long nowNanos = router.getScheduler().getNanoTime();
-    Long probeNanos = unansweredProbeNanosByNode.get(nodeId);
-    if (probeNanos != null && nowNanos - probeNanos < UNANSWERED_PROBE_INTERVAL.toNanos()) {
-      return false;
-    }
-    unansweredProbeNanosByNode.put(nodeId, nowNanos);
-    return true;
-  }
-
-  private synchronized void recordProbeEnd(int nodeId) {
-    unansweredProbeNanosByNode.remove(nodeId);
   }
 
   /** Ends the search and returns its waiters, unless the claim is that of a deposed leader. */

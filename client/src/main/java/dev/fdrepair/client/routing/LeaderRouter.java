@@ -11,6 +11,7 @@ import dev.fdrepair.rpc.Transport;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
@@ -39,6 +40,8 @@ public final class LeaderRouter {
   private final Supplier<CompletableFuture<?>> replicaRefresher;
   private final Map<Integer, LeaderHint> hints = new ConcurrentHashMap<>();
   private final AtomicLong nextRefreshNanos;
+  private final Set<RoutedCall<?, ?>> waitingCalls = ConcurrentHashMap.newKeySet();
+  private volatile boolean isClosed;
 
   /**
    * Creates a router.
@@ -84,6 +87,22 @@ public final class LeaderRouter {
   /** Returns the node that most recently acted as the leader of {@code group}. */
   public int getPresumedLeader(int group) {
     return getHint(group).getPresumedLeader();
+  }
+
+  /** Fails every call that waits, now or later, for a leader or a retry. */
+  public void close() {
+    isClosed = true;
+    waitingCalls.forEach(RoutedCall::abortCall);
+  }
+
+  /** Registers a call that needs a timer, because the timers of a closed client never run. */
+  void addWaitingCall(RoutedCall<?, ?> call, CompletableFuture<?> result) {
+    if (waitingCalls.add(call)) {
+      Futures.onCompletion(result, (_, _) -> waitingCalls.remove(call));
+    }
+    if (isClosed) {
+      call.abortCall();
+    }
   }
 
   Scheduler getScheduler() {

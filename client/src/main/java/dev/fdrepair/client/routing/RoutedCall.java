@@ -24,8 +24,10 @@ final class RoutedCall<Q extends MessageLite, R extends MessageLite> {
   /** One attempt gets this fraction of the timeout, so that a lost message is sent again. */
   private static final int ATTEMPT_TIMEOUT_DIVISOR = 4;
 
-  /** How often an attempt without a response checks that its node still leads. */
-  private static final Duration LEADER_CHECK_INTERVAL = Duration.ofMillis(200);
+  /** An attempt without a response checks, at doubling intervals, that its node still leads. */
+  private static final long MIN_LEADER_CHECK_MILLIS = 200;
+
+  private static final long MAX_LEADER_CHECK_MILLIS = 1_600;
 
   private static final long MIN_BACKOFF_MILLIS = 10;
   private static final long MAX_BACKOFF_MILLIS = 320;
@@ -52,11 +54,18 @@ final class RoutedCall<Q extends MessageLite, R extends MessageLite> {
   /** Starts the call. Cancelling the returned future prevents further attempts. */
   CompletableFuture<R> start() {
     if (hint.isLeaderless()) {
+      router.addWaitingCall(this, result);
       waitForLeader();
     } else {
       startAttempt(hint.getPresumedLeader());
     }
     return result;
+  }
+
+  /** Fails the call because its client is closed. Thread-safe. */
+  void abortCall() {
+    ErrorCode code = request.isWrite() ? ErrorCode.OUTCOME_UNKNOWN : ErrorCode.ABORTED;
+    result.completeExceptionally(new FdRepairException(code, "the client is closed"));
   }
 
   private void startAttempt(int nodeId) {
@@ -88,6 +97,7 @@ final class RoutedCall<Q extends MessageLite, R extends MessageLite> {
     } else if (backoff.toNanos() >= getRemainingNanos()) {
       failAtDeadline();
     } else {
+      router.addWaitingCall(this, result);
       scheduler.schedule(backoff, this::waitForLeader);
     }
   }
@@ -155,12 +165,18 @@ final class RoutedCall<Q extends MessageLite, R extends MessageLite> {
     private final IntConsumer leaderWaiter = this::handleLeader;
     private volatile Scheduler.Timer checkTimer = () -> {};
 
+    private volatile long checkMillis;
+
     Attempt(int nodeId) {
       this.nodeId = nodeId;
     }
 
     void scheduleLeaderCheck() {
-      checkTimer = scheduler.schedule(LEADER_CHECK_INTERVAL, () -> hint.addWaiter(leaderWaiter));
+      long delayMillis =
+          Math.clamp(2 * checkMillis, MIN_LEADER_CHECK_MILLIS, MAX_LEADER_CHECK_MILLIS);
+      checkMillis = delayMillis;
+      checkTimer =
+          scheduler.schedule(Duration.ofMillis(delayMillis), () -> hint.addWaiter(leaderWaiter));
     }
 
     void handleResponse(R response, @Nullable FdRepairException failure) {

@@ -125,6 +125,7 @@ final class ShardReplica {
     return read;
   }
 
+  @SuppressWarnings("FutureReturnValueIgnored") // The nested future is unwrapped.
   private <T> CompletableFuture<T> readAfterBarrier(
       ViewSelector view, Function<ShardTable, T> reader, long undecidedOperationId) {
     return group
