@@ -18,6 +18,7 @@ import dev.fdrepair.core.env.Scheduler;
 import dev.fdrepair.workload.Workload;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 
 /** Loads a generated table, repairs it under live traffic, and checks the result. */
@@ -147,18 +148,25 @@ final class MainJob {
   private JobReport.Checks checkResult(ClientGroup clients, Pass pass) {
     Table table = client.openTable(tableName);
     terminal.printNotice("Verifying the rules, the writes and the rewrite log");
+    Scheduler scheduler = client.getEnvironment().scheduler();
+    CompletableFuture<AuditCounts> audit =
+        scheduler.startTask("audit", () -> auditPass(table, pass));
     ViolationReport verification =
         client.getPassClient().verifyTable(tableName, pass.getNumber(), terminal::printProgress);
-    int auditedShardCount =
-        Math.clamp(
-            Math.ceilDiv(table.getShardCount() * options.auditRowCount, workload.getRowCount()),
-            1,
-            table.getShardCount());
     return new JobReport.Checks(
         verification.getViolations(),
         verification.getSeconds(),
         workload.getRowCount() - verification.getRows(),
         clients.countLostWrites(),
-        ShardAudit.auditShards(table, workload, pass, IntStream.range(0, auditedShardCount)));
+        scheduler.await(audit));
+  }
+
+  private AuditCounts auditPass(Table table, Pass pass) {
+    int shardCount =
+        Math.clamp(
+            Math.ceilDiv(table.getShardCount() * options.auditRowCount, workload.getRowCount()),
+            1,
+            table.getShardCount());
+    return ShardAudit.auditShards(table, workload, pass, IntStream.range(0, shardCount));
   }
 }
