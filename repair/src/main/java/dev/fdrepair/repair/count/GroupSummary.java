@@ -94,16 +94,6 @@ public final class GroupSummary {
         : ColumnSummary.ofUniform(column, reader.readValue(), rowCount, weight);
   }
 
-  /** Returns the value of all cells of {@code column}, which must not be violated. */
-  public @Nullable Value getUniformValue(int column) {
-    checkArgument(!isViolated(column), "column %s is not uniform", column);
-    if (!format.isDetailed(column, false)) {
-      return openColumn(column).readValue();
-    }
-    List<ValueTally> values = decodeColumn(column).topValues();
-    return values.isEmpty() ? null : values.getFirst().value();
-  }
-
   /** Whether the cells of {@code column} are not all identical. */
   public boolean isViolated(int column) {
     checkArgument(!valueColumns.isEmpty(), "column %s is not a value column of this group", column);

@@ -6,8 +6,10 @@ package dev.fdrepair.repair.count;
  */
 enum MessageType {
   /**
-   * A request that adds to the variants of a group. Updates commute. For each variant: its values
-   * as a byte string, a tally, and the addresses of the rows that join it as a byte string.
+   * A request that adds to the variants of a group. Updates commute. For each variant: its values,
+   * a tally, and the address of the rows that join it as a possibly empty byte string. The first
+   * variant's values are a byte string. Those of a later one are the length of the prefix that they
+   * share with their predecessor, a byte string, and the length of the shared suffix.
    */
   UPDATE,
   /**

@@ -21,6 +21,7 @@ final class Resolver {
   private final GroupingContext context;
   private final VariantStore store;
   private final GroupSummarizer summarizer;
+  private final UpdateReader updateReader;
   private final Int2ObjectMap<SplitGroup> splitGroups = new Int2ObjectOpenHashMap<>();
   private final Int2ObjectMap<ByteSlice> cachedSummaries = new Int2ObjectOpenHashMap<>();
   private final IntArrayList variants = new IntArrayList();
@@ -36,6 +37,7 @@ final class Resolver {
     this.context = context;
     store = new VariantStore(context.getTallyFormat());
     summarizer = new GroupSummarizer(context, store);
+    updateReader = new UpdateReader(context.getTallyFormat());
     emptySummary = summarizer.summarizeVariants(variants);
   }
 
@@ -53,7 +55,7 @@ final class Resolver {
 
   void handleRequest(CountMessage request) {
     if (request.type() == MessageType.UPDATE) {
-      store.applyUpdate(getGroupForChange(request.key()), request.body());
+      applyUpdate(request);
     } else if (request.type() == MessageType.LOOKUP) {
       request.writeTo(pendingLookups);
     } else {
@@ -91,6 +93,14 @@ final class Resolver {
       } else {
         suspects.clear(group);
       }
+    }
+  }
+
+  private void applyUpdate(CountMessage update) {
+    int group = getGroupForChange(update.key());
+    updateReader.openUpdate(update);
+    while (updateReader.advanceDelta()) {
+      store.addDelta(group, updateReader);
     }
   }
 

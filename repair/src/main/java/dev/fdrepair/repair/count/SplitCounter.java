@@ -35,16 +35,7 @@ final class SplitCounter {
 
   /** Applies an update of this worker's rows, and sends each value's change to its counter. */
   void scatterUpdate(CountMessage update, long keyHash) {
-    List<ValueHistogram> changes = createHistograms();
-    localVariants.applyUpdate(
-        localVariants.findOrAddGroup(update.key()),
-        update.body(),
-        (values, tally) -> {
-          MessageReader cells = values.openReader();
-          for (int position = 0; position < changes.size(); position++) {
-            changes.get(position).addTally(cells.readEncodedValue(), tally);
-          }
-        });
+    List<ValueHistogram> changes = applyLocalUpdate(update);
     var bodiesByCounter = new Int2ObjectOpenHashMap<MessageWriter>();
     for (int position = 0; position < changes.size(); position++) {
       partitionValues(changes.get(position), position, keyHash, bodiesByCounter);
@@ -83,6 +74,22 @@ final class SplitCounter {
           new CountMessage(MessageType.PARTIAL_SUMMARY, key, part));
     }
     changedKeys.clear();
+  }
+
+  /** Returns the change that {@code update} makes to the value counts of each column. */
+  private List<ValueHistogram> applyLocalUpdate(CountMessage update) {
+    List<ValueHistogram> changes = createHistograms();
+    int group = localVariants.findOrAddGroup(update.key());
+    var reader = new UpdateReader(context.getTallyFormat());
+    reader.openUpdate(update);
+    while (reader.advanceDelta()) {
+      localVariants.addDelta(group, reader);
+      MessageReader cells = reader.getValues().openReader();
+      for (ValueHistogram columnChanges : changes) {
+        columnChanges.addTally(cells.readEncodedValue(), reader.getTally());
+      }
+    }
+    return changes;
   }
 
   private void partitionValues(

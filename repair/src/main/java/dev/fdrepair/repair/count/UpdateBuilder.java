@@ -12,12 +12,8 @@ import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/**
- * Turns local rows into {@link MessageType#UPDATE}s. It adds up the rows of each variant for as
- * long as its tables fit in the CPU cache: rows with more variants than that rarely share one.
- */
+/** Adds up local rows into one {@link MessageType#UPDATE} per key, with one delta per variant. */
 final class UpdateBuilder {
-  private static final int MAX_VARIANT_COUNT = 2_048;
 
   private final GroupingContext context;
   private final WorkingTable table;
@@ -55,9 +51,6 @@ final class UpdateBuilder {
     var cursor = new TupleCursor(context, rows);
     while (cursor.advanceRow()) {
       moveRow(cursor, latestChanges[cursor.getIndex()], oldVersion);
-      if (deltas.getVariantCount() >= MAX_VARIANT_COUNT) {
-        flushUpdates(version);
-      }
     }
     flushUpdates(version);
   }
@@ -69,9 +62,6 @@ final class UpdateBuilder {
     var cursor = new TupleCursor(context, order.rows());
     while (cursor.advanceRow()) {
       addTuple(cursor, tuples.get(order.originalIndexes()[cursor.getIndex()]));
-      if (deltas.getVariantCount() >= MAX_VARIANT_COUNT) {
-        flushUpdates(ChangeLog.SNAPSHOT_VERSION);
-      }
     }
     flushUpdates(ChangeLog.SNAPSHOT_VERSION);
   }

@@ -6,10 +6,8 @@ import dev.fdrepair.repair.screen.Tally;
 import dev.fdrepair.repair.screen.TallyFormat;
 import dev.fdrepair.repair.wire.ByteSlice;
 import dev.fdrepair.repair.wire.ByteStringList;
-import dev.fdrepair.repair.wire.MessageReader;
 import dev.fdrepair.repair.wire.MessageWriter;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
-import java.util.function.BiConsumer;
 
 /**
  * Groups as their distinct tuples of values, each with a tally and the addresses of its rows.
@@ -19,7 +17,6 @@ import java.util.function.BiConsumer;
 final class VariantStore {
   static final int NO_GROUP = ByteStringInterner.ABSENT;
 
-  private final TallyFormat format;
   private final ByteStringInterner keys = new ByteStringInterner();
   private final ByteStringInterner valueTuples = new ByteStringInterner();
   private final LinkedLists variantsByGroup = new LinkedLists();
@@ -31,16 +28,12 @@ final class VariantStore {
   private final ByteStringList addresses = new ByteStringList();
 
   VariantStore(TallyFormat format) {
-    this.format = format;
+
     tallies = new TallyList(format);
   }
 
   int getGroupCount() {
     return keys.getSize();
-  }
-
-  int getVariantCount() {
-    return valueTuples.getSize();
   }
 
   /** Returns the group of {@code key}, or {@link #NO_GROUP}. */
@@ -99,24 +92,12 @@ final class VariantStore {
     return variant;
   }
 
-  /** Applies the body of a {@link MessageType#UPDATE}. */
-  void applyUpdate(int group, ByteSlice body) {
-    applyUpdate(group, body, (_, _) -> {});
-  }
-
-  /** Also passes the values and the tally of each delta to {@code listener}. */
-  void applyUpdate(int group, ByteSlice body, BiConsumer<ByteSlice, Tally> listener) {
-    MessageReader reader = body.openReader();
-    while (reader.hasRemaining()) {
-      ByteSlice values = reader.readSlice();
-      Tally tally = format.readTally(reader);
-      listener.accept(values, tally);
-      int variant = addTally(group, values, tally);
-      ByteSlice addedAddresses = reader.readSlice();
-      if (addedAddresses.getLength() > 0) {
-        addressesByVariant.addElement(variant);
-        addresses.addString(addedAddresses);
-      }
+  /** Applies the current delta of {@code update}. */
+  void addDelta(int group, UpdateReader update) {
+    int variant = addTally(group, update.getValues(), update.getTally());
+    if (update.getAddress().getLength() > 0) {
+      addressesByVariant.addElement(variant);
+      addresses.addString(update.getAddress());
     }
   }
 

@@ -116,7 +116,7 @@ final class ViolationSearch {
     selectedIndexes.clear();
     if (isComplete || selection.selectsAllRows(summary)) {
       selectedIndexes.set(0, variants.size());
-    } else if (selection != RowSelection.NONE) {
+    } else {
       for (Rule rule : requestedRules) {
         if (summary.isViolated(rule.dependent())) {
           selectDissentingVariants(store, summary, rule.dependent());

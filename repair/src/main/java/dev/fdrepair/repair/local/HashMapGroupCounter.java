@@ -82,7 +82,7 @@ public final class HashMapGroupCounter implements GroupCounter {
         violatedRules.forEach(rule -> groupCounts[rule.index()]++);
         boolean isComplete = completeKeys.contains(key) || selection.selectsAllRows(summary);
         IntPredicate isSelected = row -> isComplete || isDissenting(row, summary, violatedRules);
-        if (!violatedRules.isEmpty() && (isComplete || selection != RowSelection.NONE)) {
+        if (!violatedRules.isEmpty()) {
           groups.add(selectRows(determinant, key, isSelected));
         }
       }

@@ -2,6 +2,7 @@ package dev.fdrepair.repair.table;
 
 import dev.fdrepair.core.Value;
 import dev.fdrepair.core.table.ColumnVector;
+import dev.fdrepair.core.table.ValueDecoder;
 import dev.fdrepair.repair.wire.ByteSlice;
 import dev.fdrepair.repair.wire.MessageWriter;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
@@ -88,19 +89,30 @@ public final class RowCursor {
     cellOffsets.clear();
     for (int column = columns.nextSetBit(0); column >= 0; column = columns.nextSetBit(column + 1)) {
       firstCellsByColumn[column] = cellOffsets.size();
-      ColumnVector vector = snapshot.getBatch(batchIndex).getColumn(column);
-      vector.gatherCodes(batchRows, chunkEnd - chunkStart, codes);
-      vector.visitValues(codes, chunkEnd - chunkStart, this::appendCell);
+      appendCells(snapshot.getBatch(batchIndex).getColumn(column), chunkEnd - chunkStart);
     }
     cellOffsets.add(cells.getSize());
   }
 
-  private void appendCell(int codeIndex, byte[] bytes, int offset, int length) {
-    cellOffsets.add(cells.getSize());
-    if (codes[codeIndex] == ColumnVector.NULL_CODE) {
-      cells.writeValue(null);
-    } else {
-      cells.writeValue(bytes, offset, length);
+  private void appendCells(ColumnVector vector, int rowCount) {
+    vector.gatherCodes(batchRows, rowCount, codes);
+    ValueDecoder decoder = vector.createDecoder();
+    int start = 0;
+    while (start < rowCount) {
+      int entryCount = decoder.decodeChunk(codes, start, rowCount);
+      appendEntries(decoder.getBytes(), decoder.getOffsets(), start, entryCount);
+      start += entryCount;
+    }
+  }
+
+  private void appendEntries(byte[] bytes, int[] offsets, int firstCodeIndex, int entryCount) {
+    for (int i = 0; i < entryCount; i++) {
+      cellOffsets.add(cells.getSize());
+      if (codes[firstCodeIndex + i] == ColumnVector.NULL_CODE) {
+        cells.writeValue(null);
+      } else {
+        cells.writeValue(bytes, offsets[i], offsets[i + 1] - offsets[i]);
+      }
     }
   }
 }

@@ -74,9 +74,8 @@ public final class MessageReader {
   }
 
   public long readFixedLong() {
-    long number = (long) MessageWriter.LONG_VIEW.get(message, position);
-    position += Long.BYTES;
-    return number;
+    skipBytes(Long.BYTES);
+    return (long) MessageWriter.LONG_VIEW.get(message, position - Long.BYTES);
   }
 
   public @Nullable Value readValue() {

@@ -134,11 +134,6 @@ public final class MessageWriter {
     return bytes;
   }
 
-  /** Copies {@code length} of the bytes written so far, from {@code offset} on. */
-  public void copyBytes(int offset, byte[] destination, int destinationOffset, int length) {
-    System.arraycopy(buffer, offset, destination, destinationOffset, length);
-  }
-
   /** Starts a new message in the same buffer. */
   public void clear() {
     size = 0;

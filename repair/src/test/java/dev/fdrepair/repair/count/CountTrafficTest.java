@@ -81,6 +81,31 @@ final class CountTrafficTest {
         .isLessThan(fullByteCount / 3);
   }
 
+  @Test
+  void lookupTakesOneRoundWithoutKeysThreeWithAnIndexAndFourWithout() {
+    CounterComparison comparison = createCleanChain();
+    var indexedKey =
+        new GroupKey(
+            new Grouping(List.of(0), List.of(), List.of(1), List.of()), List.of(Value.of("a7")));
+    var unindexedKey =
+        new GroupKey(
+            new Grouping(List.of(2), List.of(), List.of(0), List.of()), List.of(Value.of("c7")));
+
+    assertThat(countAddedRounds(comparison, () -> comparison.lookUpGroups(List.of()))).isEqualTo(1);
+    assertThat(countAddedRounds(comparison, () -> comparison.lookUpGroups(List.of(indexedKey))))
+        .isEqualTo(3);
+    assertThat(
+            countAddedRounds(
+                comparison, () -> comparison.lookUpGroups(List.of(indexedKey, unindexedKey))))
+        .isEqualTo(4);
+  }
+
+  private int countAddedRounds(CounterComparison comparison, Runnable call) {
+    int previousRoundCount = replayCalls(comparison, true, true).getRoundCount();
+    call.run();
+    return replayCalls(comparison, true, true).getRoundCount() - previousRoundCount;
+  }
+
   private static CounterComparison createCleanChain() {
     CounterComparison comparison =
         createComparison(

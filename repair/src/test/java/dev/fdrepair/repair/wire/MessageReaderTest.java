@@ -1,0 +1,33 @@
+package dev.fdrepair.repair.wire;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.fdrepair.core.Value;
+import org.junit.jupiter.api.Test;
+
+final class MessageReaderTest {
+  @Test
+  void rejectsAReadBeyondTheEndOfItsSlice() {
+    var writer = new MessageWriter();
+    writer.writeValue(Value.of("x".repeat(200)));
+
+    assertThatThrownBy(writer.getSlice(0, 1).openReader()::readVarint)
+        .isInstanceOf(IndexOutOfBoundsException.class);
+    assertThatThrownBy(writer.getSlice(0, 7).openReader()::readFixedLong)
+        .isInstanceOf(IndexOutOfBoundsException.class);
+    assertThatThrownBy(writer.getSlice(0, 100).openReader()::readValue)
+        .isInstanceOf(IndexOutOfBoundsException.class);
+  }
+
+  @Test
+  void encodedNullDiffersFromTheEncodedEmptyValue() {
+    var writer = new MessageWriter();
+    writer.writeValue(null);
+    writer.writeValue(Value.of(""));
+    MessageReader reader = writer.asSlice().openReader();
+
+    assertThat(reader.readEncodedValue().hasSameBytes(reader.readEncodedValue())).isFalse();
+    assertThat(reader.hasRemaining()).isFalse();
+  }
+}
