@@ -4,81 +4,114 @@ import dev.fdrepair.core.Hashes;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
+import java.util.Arrays;
+import java.util.stream.IntStream;
 
 /**
- * The seeded 64-bit hash of the cells of one column. Columns have unrelated functions and NULL
- * counts as 0, so a plain sum of cell hashes identifies a tuple. Stored {@link RowHashes} depend on
- * the results. Immutable.
+ * The seeded 128-bit hash of the cells of one column, as two halves: the <em>value hash</em> and
+ * the <em>key hash</em>. Columns have unrelated functions and NULL counts as 0, so a plain sum of
+ * cell hashes identifies a tuple. Stored {@link RowHashes} depend on the value hash. Immutable.
  *
- * <p>Like wyhash, it folds a 128-bit product for every 16 bytes. Unlike the library's hashers, it
- * masks whole words, so that no branch depends on the length of a cell of up to 16 bytes.
+ * <p>Like wyhash, it multiplies two keyed words for every 16 bytes. Unlike the library's hashers,
+ * it masks whole words, so that no branch depends on the length of a cell of up to 16 bytes.
  */
 public final class CellHasher {
+  /** The offset of the value hash in a pair of hashes. */
+  public static final int VALUE_HASH = 0;
+
+  /** The offset of the key hash in a pair of hashes. */
+  public static final int KEY_HASH = 1;
+
+  public static final int PAIR_LENGTH = 2;
+
+  /** The bytes, of any content, that must follow a string in its array. */
+  public static final int PADDING_BYTES = 2 * Long.BYTES;
+
+  private static final int STEP_BYTES = 2 * Long.BYTES;
   private static final VarHandle WORDS =
       MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
-  private static final int STEP_BYTES = 2 * Long.BYTES;
 
-  private final long initialState;
-  private final long wordKey;
+  /** Element i masks a word's first i - 8 bytes, or none or all of them. */
+  private static final long[] MASKS =
+      IntStream.range(-Long.BYTES, 3 * Long.BYTES)
+          .mapToLong(
+              count -> count >= Long.BYTES ? -1 : (1L << (Byte.SIZE * Math.max(0, count))) - 1)
+          .toArray();
+
+  private final long firstKey;
+  private final long secondKey;
   private final long lengthKey;
 
   public CellHasher(long seed, int column) {
-    initialState = Hashes.mixBits(Hashes.combineHashes(~seed, column));
-    wordKey = Hashes.mixBits(initialState + 1);
-    lengthKey = Hashes.mixBits(initialState + 2) | 1;
+    firstKey = Hashes.mixBits(Hashes.combineHashes(~seed, column + 1L));
+    secondKey = Hashes.mixBits(firstKey + 1);
+    lengthKey = Hashes.mixBits(firstKey + 2) | 1;
   }
 
-  /** Hashes a cell that is not NULL. */
-  public long hashBytes(byte[] bytes, int offset, int length) {
-    long state = initialState;
-    int position = offset;
-    int remaining = length;
-    for (; remaining > STEP_BYTES; position += STEP_BYTES, remaining -= STEP_BYTES) {
-      state = foldWords(state, loadWord(bytes, position), loadWord(bytes, position + Long.BYTES));
+  /** Returns the key hash of a cell that is not NULL. */
+  public long hashKey(byte[] bytes, int offset, int length) {
+    long[] pair = new long[PAIR_LENGTH];
+    int end = offset + length;
+    if (end <= bytes.length - PADDING_BYTES) {
+      hashStrings(bytes, new int[] {offset, end}, 1, pair, 0);
+    } else {
+      hashStrings(
+          Arrays.copyOfRange(bytes, offset, end + PADDING_BYTES),
+          new int[] {0, length},
+          1,
+          pair,
+          0);
     }
-    int firstLength = Math.min(remaining, Long.BYTES);
-    long first = loadWord(bytes, position) & getPrefixMask(firstLength);
-    long second = loadWord(bytes, position + Long.BYTES) & getPrefixMask(remaining - firstLength);
-    return Hashes.mixBits(foldWords(state, first, second) + length * lengthKey);
+    return pair[KEY_HASH];
   }
 
-  /**
-   * Sets {@code hashes[start..end)} to the hashes of {@code codes[start..end)}, which {@code
-   * decoder} has just decoded as one chunk.
-   */
-  public void hashChunk(ValueDecoder decoder, int[] codes, int start, int end, long[] hashes) {
-    byte[] bytes = decoder.getBytes();
-    int[] offsets = decoder.getOffsets();
-    for (int i = 0; i < end - start; i++) {
-      long nonNullMask = -codes[start + i] >> (Integer.SIZE - 1);
-      hashes[start + i] = nonNullMask & hashBytes(bytes, offsets[i], offsets[i + 1] - offsets[i]);
+  /** Stores the hashes of the first {@code codeCount} codes from the pair {@code firstPair} on. */
+  public void hashEntries(
+      ValueDecoder decoder, int[] codes, int codeCount, long[] pairs, int firstPair) {
+    int start = 0;
+    while (start < codeCount) {
+      int entryCount = decoder.decodeChunk(codes, start, codeCount);
+      hashStrings(decoder.getBytes(), decoder.getOffsets(), entryCount, pairs, firstPair + start);
+      start += entryCount;
+    }
+    for (int i = 0; i < codeCount; i++) {
+      if (codes[i] == ColumnVector.NULL_CODE) {
+        pairs[PAIR_LENGTH * (firstPair + i) + VALUE_HASH] = 0;
+        pairs[PAIR_LENGTH * (firstPair + i) + KEY_HASH] = 0;
+      }
     }
   }
 
-  private long foldWords(long state, long firstWord, long secondWord) {
-    long left = firstWord ^ wordKey;
-    long right = secondWord ^ state;
-    return (left * right) ^ Math.unsignedMultiplyHigh(left, right);
+  /** Hashes the {@code count} strings between successive {@code offsets}, none of which is NULL. */
+  public void hashStrings(byte[] bytes, int[] offsets, int count, long[] pairs, int firstPair) {
+    for (int i = 0; i < count; i++) {
+      int position = offsets[i];
+      int remaining = offsets[i + 1] - position;
+      long low = firstKey;
+      long high = secondKey + remaining * lengthKey;
+      do {
+        int maskIndex = Math.min(remaining, STEP_BYTES) & (MASKS.length - 1);
+        long left =
+            low
+                ^ (loadWord(bytes, position)
+                    & MASKS[(maskIndex + Long.BYTES) & (MASKS.length - 1)]);
+        long right = high ^ (loadWord(bytes, position + Long.BYTES) & MASKS[maskIndex]);
+        low = left * right + firstKey;
+        high = Math.multiplyHigh(left, right) + left;
+        position += STEP_BYTES;
+        remaining -= STEP_BYTES;
+      } while (remaining > 0);
+      pairs[PAIR_LENGTH * (firstPair + i) + VALUE_HASH] = foldProduct(low, high);
+      pairs[PAIR_LENGTH * (firstPair + i) + KEY_HASH] =
+          foldProduct(low ^ secondKey, high ^ lengthKey);
+    }
   }
 
-  /** Bytes beyond the end of the array count as 0. */
+  private static long foldProduct(long left, long right) {
+    return (left * right) ^ Math.multiplyHigh(left, right);
+  }
+
   private static long loadWord(byte[] bytes, int offset) {
-    if (offset <= bytes.length - Long.BYTES) {
-      return (long) WORDS.get(bytes, offset);
-    }
-    return loadPartialWord(bytes, offset);
-  }
-
-  private static long loadPartialWord(byte[] bytes, int offset) {
-    long word = 0;
-    for (int i = bytes.length - 1; i >= offset; i--) {
-      word = (word << Byte.SIZE) | Byte.toUnsignedLong(bytes[i]);
-    }
-    return word;
-  }
-
-  private static long getPrefixMask(int byteCount) {
-    int halfShift = byteCount * (Byte.SIZE / 2); // A single shift by 64 bits would do nothing.
-    return ~(-1L << halfShift << halfShift);
+    return (long) WORDS.get(bytes, offset);
   }
 }

@@ -1,6 +1,7 @@
 package dev.fdrepair.repair.local;
 
 import dev.fdrepair.core.Value;
+import dev.fdrepair.core.table.CellHasher;
 import dev.fdrepair.core.table.ColumnVector;
 import dev.fdrepair.core.table.RowBatch;
 import dev.fdrepair.core.table.ValueDecoder;
@@ -113,7 +114,7 @@ public final class HeapRowBatch implements RowBatch {
     }
   }
 
-  /** Each chunk is one entry, whose array needs no copy. */
+  /** Each chunk is one entry. */
   private static final class SingleValueDecoder implements ValueDecoder {
     private final ColumnVector column;
     private byte[] bytes = ByteArrays.EMPTY_ARRAY;
@@ -125,7 +126,8 @@ public final class HeapRowBatch implements RowBatch {
     @Override
     public int decodeChunk(int[] codes, int start, int end) {
       Value value = column.decodeValue(codes[start]);
-      bytes = value == null ? ByteArrays.EMPTY_ARRAY : value.getBytes();
+      byte[] entry = value == null ? ByteArrays.EMPTY_ARRAY : value.getBytes();
+      bytes = Arrays.copyOf(entry, entry.length + CellHasher.PADDING_BYTES);
       return 1;
     }
 
@@ -136,7 +138,7 @@ public final class HeapRowBatch implements RowBatch {
 
     @Override
     public int[] getOffsets() {
-      return new int[] {0, bytes.length};
+      return new int[] {0, bytes.length - CellHasher.PADDING_BYTES};
     }
   }
 }

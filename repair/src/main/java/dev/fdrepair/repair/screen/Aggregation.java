@@ -3,7 +3,6 @@ package dev.fdrepair.repair.screen;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.OptionalLong;
 import java.util.stream.IntStream;
 
 /**
@@ -17,16 +16,15 @@ final class Aggregation {
 
   private final Worker worker;
   private final List<ScreenInput> inputs;
-  private final long fingerprintSeed;
+  private final long seed;
   private final List<List<RecordBuffer>> buffersByInput = new ArrayList<>();
   private final long[] recordCounts;
   private long remainingRecordCount;
 
-  private Aggregation(
-      Worker worker, List<ScreenInput> inputs, long fingerprintSeed, long budgetBytes) {
+  private Aggregation(Worker worker, List<ScreenInput> inputs, long seed, long budgetBytes) {
     this.worker = worker;
     this.inputs = inputs;
-    this.fingerprintSeed = fingerprintSeed;
+    this.seed = seed;
     inputs.forEach(_ -> buffersByInput.add(new ArrayList<>()));
     recordCounts = new long[inputs.size()];
     remainingRecordCount = budgetBytes / BYTES_PER_RECORD;
@@ -34,8 +32,8 @@ final class Aggregation {
 
   /** Returns the entries of a non-empty prefix of {@code inputs}. */
   static List<Entries> aggregateInputs(
-      Worker worker, List<ScreenInput> inputs, long fingerprintSeed, long budgetBytes) {
-    var aggregation = new Aggregation(worker, inputs, fingerprintSeed, budgetBytes);
+      Worker worker, List<ScreenInput> inputs, long seed, long budgetBytes) {
+    var aggregation = new Aggregation(worker, inputs, seed, budgetBytes);
     inputs.stream().map(input -> input.sources().rows()).distinct().forEach(aggregation::scanRows);
     List<List<RecordBuffer>> buffers = aggregation.buffersByInput;
     return worker.mapInParallel(
@@ -52,7 +50,7 @@ final class Aggregation {
     List<Projection> projections =
         Arrays.stream(inputIndexes).mapToObj(index -> inputs.get(index).projection()).toList();
     var _ =
-        new RowScan(worker, rows, projections, OptionalLong.of(fingerprintSeed))
+        new RowScan(worker, rows, projections, seed, true)
             .runInParallel(hasher -> fillBuffers(hasher, inputIndexes));
   }
 
@@ -75,13 +73,20 @@ final class Aggregation {
 
   /** The slices of a projection are adjacent, and share its hashes. */
   private void addBlock(RowHasher hasher, int[] inputIndexes, List<RecordBuffer> buffers) {
-    HashedBlock block = hasher.hashBlock(0);
     int[] addedCounts = new int[buffers.size()];
-    for (int i = 0; i < buffers.size(); i++) {
-      if (i > 0 && inputs.get(inputIndexes[i]).slice().index() == 0) {
-        block = hasher.hashBlock(i);
-      }
-      addedCounts[i] = buffers.get(i).addBlock(block);
+    int next = 0;
+    while (next < buffers.size()) {
+      KeySlice slice = inputs.get(inputIndexes[next]).slice();
+      int start = next;
+      int end = Math.min(buffers.size(), start + slice.count() - slice.index());
+      hasher.hashBlock(
+          start,
+          chunk -> {
+            for (int i = start; i < end; i++) {
+              addedCounts[i] += buffers.get(i).addChunk(chunk);
+            }
+          });
+      next = end;
     }
     chargeRecords(inputIndexes, addedCounts);
   }

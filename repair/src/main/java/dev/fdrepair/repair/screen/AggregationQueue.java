@@ -9,7 +9,7 @@ import java.util.List;
  */
 final class AggregationQueue {
   private final Worker worker;
-  private final long fingerprintSeed;
+  private final long seed;
   private final long budgetBytes;
   private final List<ScreenInput> remainingInputs;
 
@@ -19,10 +19,9 @@ final class AggregationQueue {
   /** One input of a wave, with this worker's entries and the statistics of all workers' entries. */
   record AggregatedInput(ScreenInput input, Entries entries, KeyStatistics statistics) {}
 
-  AggregationQueue(
-      Worker worker, List<ScreenInput> inputs, long fingerprintSeed, long budgetBytes) {
+  AggregationQueue(Worker worker, List<ScreenInput> inputs, long seed, long budgetBytes) {
     this.worker = worker;
-    this.fingerprintSeed = fingerprintSeed;
+    this.seed = seed;
     this.budgetBytes = budgetBytes;
     remainingInputs = new ArrayList<>(inputs);
   }
@@ -38,8 +37,7 @@ final class AggregationQueue {
    */
   List<AggregatedInput> takeWave(int minHeavyEntryCount) {
     if (readyEntries.isEmpty()) {
-      readyEntries.addAll(
-          Aggregation.aggregateInputs(worker, remainingInputs, fingerprintSeed, budgetBytes));
+      readyEntries.addAll(Aggregation.aggregateInputs(worker, remainingInputs, seed, budgetBytes));
     }
     List<AggregatedInput> wave = new ArrayList<>();
     for (KeyStatistics statistics :

@@ -1,6 +1,5 @@
 package dev.fdrepair.repair.screen;
 
-import dev.fdrepair.core.Hashes;
 import dev.fdrepair.repair.wire.BitReader;
 import dev.fdrepair.repair.wire.BitWriter;
 import it.unimi.dsi.fastutil.ints.IntArrays;
@@ -15,6 +14,9 @@ import java.util.Arrays;
  * in order of prefix and fingerprint. A variant is a range of positions.
  */
 final class BucketEntries {
+  /** The multiplier of Fibonacci hashing. */
+  private static final long GOLDEN_RATIO = 0x9E3779B97F4A7C15L;
+
   private final EntryFormat format;
   private final RadixSort radixSort = new RadixSort();
   private int size;
@@ -53,16 +55,16 @@ final class BucketEntries {
 
   /** Reads the entries of a section, after its count, into the indexes {@code [start, end)}. */
   void readSection(BitReader stream, int start, int end, int firstArrival) {
-    int riceBitCount = format.chooseRiceBitCount(end - start);
+    stream.readRiceCodes(sortKeys, start, end, format.chooseRiceBitCount(end - start));
+    stream.readGammaCodes(rowCounts, start, end);
     int shift = RadixSort.KEY_BITS - format.getOffsetBitCount() - format.shortFingerprintBits();
     long offsetMask = -1L << format.shortFingerprintBits();
     // The index may displace short fingerprint bits. That only makes a failed checksum more likely.
     long codeMask = ~RadixSort.getIndexMask(size);
     long code = 0;
     for (int index = start; index < end; index++) {
-      code = (code & offsetMask) + stream.readRice(riceBitCount);
+      code = (code & offsetMask) + sortKeys[index];
       sortKeys[index] = ((code << shift) & codeMask) | index;
-      rowCounts[index] = stream.readGamma();
       arrivals[index] = firstArrival + index - start;
     }
     if (!weightsAndRecencies.hasOnlyRowCounts()) {
@@ -111,7 +113,7 @@ final class BucketEntries {
   void electLeaders(int bucket, OwnedVariants variants) {
     int[] nextArrivals = variants.getNextArrivals();
     linkNeighbors(nextArrivals);
-    Arrays.fill(rowCounts, 0, size, 0);
+    Arrays.fill(rowCounts, 0, size, format.electsRepresentatives() ? 1 : 0);
     long indexMask = RadixSort.getIndexMask(size);
     int firstSlot = variants.allocateSlots(bucket, size, variantCount);
     int firstPrefix = bucket << format.getOffsetBitCount();
@@ -124,7 +126,7 @@ final class BucketEntries {
       nextArrivals[arrivals[(int) (sortKeys[end - 1] & indexMask)]] =
           arrivals[(int) (sortKeys[start] & indexMask)];
       if (format.electsRepresentatives()) {
-        rowCounts[leader] = rowCount;
+        rowCounts[leader] = rowCount + 1;
       } else {
         rowCounts[leader] = (long) end - start;
         variants.setVariant(
@@ -143,19 +145,18 @@ final class BucketEntries {
   void writeRoles(BitWriter stream, int start, int end) {
     if (format.electsRepresentatives()) {
       writeVariantTallies(stream, start, end);
-      return;
-    }
-    for (int index = start; index < end; index++) {
-      stream.writeRice(rowCounts[index], 0);
+    } else {
+      stream.writeRiceCodes(rowCounts, start, end, 0);
     }
   }
 
   private void writeVariantTallies(BitWriter stream, int start, int end) {
-    boolean hasOnlyRowCounts = weightsAndRecencies.hasOnlyRowCounts();
-    for (int index = start; index < end; index++) {
-      stream.writeGamma(rowCounts[index] + 1);
-      if (!hasOnlyRowCounts && rowCounts[index] > 0) {
-        weightsAndRecencies.writeWeightAndRecencies(index, stream);
+    stream.writeGammaCodes(rowCounts, start, end);
+    if (!weightsAndRecencies.hasOnlyRowCounts()) {
+      for (int index = start; index < end; index++) {
+        if (rowCounts[index] > 1) {
+          weightsAndRecencies.writeWeightAndRecencies(index, stream);
+        }
       }
     }
   }
@@ -173,7 +174,11 @@ final class BucketEntries {
 
   /** Chooses pseudo-randomly, so that every holder gets its share of the representatives. */
   private int chooseLeader(int start, int end, long indexMask) {
-    int position = start + Hashes.getBucket(Hashes.mixBits(sortKeys[start]), end - start);
+    int position =
+        start
+            + (int)
+                ((((sortKeys[start] * GOLDEN_RATIO) >>> Integer.SIZE) * (end - start))
+                    >>> Integer.SIZE);
     return (int) (sortKeys[position] & indexMask);
   }
 

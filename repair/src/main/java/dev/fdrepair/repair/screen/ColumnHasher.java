@@ -5,102 +5,86 @@ import dev.fdrepair.core.table.ColumnVector;
 import dev.fdrepair.core.table.ValueDecoder;
 import dev.fdrepair.repair.table.Snapshot;
 import it.unimi.dsi.fastutil.longs.LongArrays;
-import java.util.List;
-import org.jspecify.annotations.Nullable;
 
 /**
- * Hashes one column of each block of a scan on first use, so that all projections share the work.
- * An entry is decoded once for all hash functions. It belongs to one thread.
+ * Reads one column of each block of a scan on first use, so that all projections share the work. It
+ * hashes a batch's whole dictionary, unless that has more entries than the scan has cells. It
+ * belongs to one thread.
  */
 final class ColumnHasher {
+  private static final int PAIR_LENGTH = CellHasher.PAIR_LENGTH;
+
   private final Snapshot snapshot;
   private final int column;
   private final RowBlock block;
-  private final List<CellHasher> functions;
-  private final long[][] cellHashes;
-  private final long[][] dictionaryHashes;
-  private @Nullable OpenBatch batch;
-  private int hashedFirstSource = -1;
+  private final CellHasher cellHasher;
+  private final int[] codes;
 
-  /**
-   * The column in the batch of the current block.
-   *
-   * @param isDictionaryHashed whether all entries were hashed in advance
-   */
-  private record OpenBatch(
-      int index, ColumnVector vector, ValueDecoder decoder, boolean isDictionaryHashed) {}
+  /** Pairs of hashes: by code if the dictionary is hashed, and otherwise by source of the block. */
+  private long[] pairs = LongArrays.EMPTY_ARRAY;
 
-  ColumnHasher(Snapshot snapshot, int column, RowBlock block, List<CellHasher> functions) {
+  private int hashedBatchIndex = -1;
+  private int loadedFirstSource = -1;
+
+  ColumnHasher(Snapshot snapshot, int column, RowBlock block, long seed) {
     this.snapshot = snapshot;
     this.column = column;
     this.block = block;
-    this.functions = functions;
-    cellHashes = new long[functions.size()][block.getCapacity()];
-    dictionaryHashes = new long[functions.size()][0];
+    cellHasher = new CellHasher(seed, column);
+    codes = new int[block.getCapacity()];
   }
 
-  /** Returns, for each function, the hashes of the current block's cells. */
-  long[][] hashCells() {
-    if (hashedFirstSource != block.getFirstSource()) {
-      hashedFirstSource = block.getFirstSource();
-      if (batch == null || batch.index() != block.getRange().batchIndex()) {
-        batch = openBatch(block.getRange());
-      }
-      hashBlock(batch);
+  /** Adds one {@code half} of the {@link CellHasher} hash of each cell of a chunk to its sum. */
+  void addHashes(HashedChunk chunk, int half, long[] sums) {
+    if (loadedFirstSource != block.getFirstSource()) {
+      loadBlock();
     }
-    return cellHashes;
+    int start = chunk.firstSource() - loadedFirstSource;
+    if (hashedBatchIndex == block.getRange().batchIndex()) {
+      addHashesByCode(start, chunk.size(), half, sums);
+    } else {
+      addHashesBySource(start, chunk.size(), half, sums);
+    }
   }
 
-  private OpenBatch openBatch(RowRange range) {
+  private void addHashesByCode(int start, int count, int half, long[] sums) {
+    for (int i = 0; i < count; i++) {
+      sums[i] += pairs[PAIR_LENGTH * codes[start + i] + half];
+    }
+  }
+
+  private void addHashesBySource(int start, int count, int half, long[] sums) {
+    for (int i = 0; i < count; i++) {
+      sums[i] += pairs[PAIR_LENGTH * (start + i) + half];
+    }
+  }
+
+  private void loadBlock() {
+    loadedFirstSource = block.getFirstSource();
+    RowRange range = block.getRange();
     ColumnVector vector = snapshot.getBatch(range.batchIndex()).getColumn(column);
-    ValueDecoder decoder = vector.createDecoder();
     boolean hashesDictionary = vector.getDictionarySize() <= range.getSourceCount() + 1;
-    if (hashesDictionary) {
-      hashDictionary(decoder, vector.getDictionarySize());
+    if (hashesDictionary && hashedBatchIndex != range.batchIndex()) {
+      hashDictionary(vector);
+      hashedBatchIndex = range.batchIndex();
     }
-    return new OpenBatch(range.batchIndex(), vector, decoder, hashesDictionary);
+    block.readCodes(vector, codes);
+    if (!hashesDictionary) {
+      pairs = LongArrays.ensureCapacity(pairs, PAIR_LENGTH * codes.length, 0);
+      cellHasher.hashEntries(vector.createDecoder(), codes, block.getSize(), pairs, 0);
+    }
   }
 
-  private void hashDictionary(ValueDecoder decoder, int entryCount) {
-    int[] codes = new int[Math.min(entryCount, block.getCapacity())];
+  private void hashDictionary(ColumnVector vector) {
+    int entryCount = vector.getDictionarySize();
+    ValueDecoder decoder = vector.createDecoder();
+    pairs = LongArrays.grow(pairs, PAIR_LENGTH * entryCount, 0);
     for (int firstCode = 0; firstCode < entryCount; firstCode += codes.length) {
       int codeCount = Math.min(codes.length, entryCount - firstCode);
       for (int i = 0; i < codeCount; i++) {
         codes[i] = firstCode + i;
       }
-      hashEntries(decoder, codes, codeCount);
-      for (int function = 0; function < cellHashes.length; function++) {
-        dictionaryHashes[function] = LongArrays.grow(dictionaryHashes[function], entryCount, 0);
-        System.arraycopy(cellHashes[function], 0, dictionaryHashes[function], firstCode, codeCount);
-      }
-    }
-  }
-
-  private void hashBlock(OpenBatch openBatch) {
-    int[] codes = block.readCodes(openBatch.vector());
-    if (openBatch.isDictionaryHashed()) {
-      for (int function = 0; function < cellHashes.length; function++) {
-        gatherHashes(dictionaryHashes[function], codes, block.getSize(), cellHashes[function]);
-      }
-    } else {
-      hashEntries(openBatch.decoder(), codes, block.getSize());
-    }
-  }
-
-  private void hashEntries(ValueDecoder decoder, int[] codes, int codeCount) {
-    int start = 0;
-    while (start < codeCount) {
-      int end = start + decoder.decodeChunk(codes, start, codeCount);
-      for (int function = 0; function < cellHashes.length; function++) {
-        functions.get(function).hashChunk(decoder, codes, start, end, cellHashes[function]);
-      }
-      start = end;
-    }
-  }
-
-  private static void gatherHashes(long[] hashesByCode, int[] codes, int codeCount, long[] hashes) {
-    for (int i = 0; i < codeCount; i++) {
-      hashes[i] = hashesByCode[codes[i]];
+      cellHasher.hashEntries(decoder, codes, codeCount, pairs, firstCode);
     }
   }
 }

@@ -32,13 +32,17 @@ final class DominantTuples {
   private static final int NO_SLOT = -1;
 
   private final TallyArray sourceTallies;
+  private final KeySlice slice;
+  private final long[] rowCounts;
   private final long[] slots;
   private final long[] keyHashes;
   private final TallyArray weightsAndRecencies;
   private int remainingKeyCount;
 
-  private DominantTuples(TallyArray sourceTallies, int slotCount) {
-    this.sourceTallies = sourceTallies;
+  private DominantTuples(ScreenInput input, int slotCount) {
+    sourceTallies = input.sources().tallies();
+    slice = input.slice();
+    rowCounts = new long[HashedChunk.getMaxSize(input.sources().rows())];
     slots = new long[slotCount * SLOT_LENGTH];
     keyHashes = new long[slotCount];
     Arrays.fill(keyHashes, EMPTY);
@@ -59,29 +63,27 @@ final class DominantTuples {
       keyCount = Math.min(maxKeyCount, IntMath.saturatedMultiply(keyCount, valueCount));
     }
     int slotCount = Math.max(Math.min(MIN_SLOT_COUNT, sourceCount), MIN_SLOTS_PER_KEY * keyCount);
-    return new DominantTuples(input.sources().tallies(), IntMath.ceilingPowerOfTwo(slotCount));
+    return new DominantTuples(input, IntMath.ceilingPowerOfTwo(slotCount));
   }
 
-  /** Counts the sources of {@code block} that have a dominant tuple, and excludes them from it. */
-  void countSources(HashedBlock block) {
-    long[] blockKeyHashes = block.keyHashes();
-    long[] fingerprints = block.fingerprints();
-    boolean hasOnlyRowCounts = sourceTallies.hasOnlyRowCounts();
-    for (int i = 0; i < block.size(); i++) {
-      int slot = (int) blockKeyHashes[i] & (keyHashes.length - 1);
-      if (slots[slot * SLOT_LENGTH + FINGERPRINT] != fingerprints[i]
-          || blockKeyHashes[i] == HashedBlock.EXCLUDED) {
-        slot = findOrProposeTuple(blockKeyHashes[i], fingerprints[i]);
-        if (slot == NO_SLOT) {
-          continue;
-        }
-      }
-      slots[slot * SLOT_LENGTH + ROW_COUNT] += sourceTallies.getRowCount(block.firstSource() + i);
-      blockKeyHashes[i] = HashedBlock.EXCLUDED;
-      if (!hasOnlyRowCounts) {
-        weightsAndRecencies.addWeightAndRecencies(slot, sourceTallies, block.firstSource() + i);
+  /**
+   * Counts the sources of {@code chunk} that have a dominant tuple. Writes the indexes of the
+   * slice's other sources to {@code selection}, and returns their number.
+   */
+  int countSources(HashedChunk chunk, int[] selection) {
+    sourceTallies.readRowCounts(chunk.firstSource(), chunk.size(), rowCounts);
+    int missCount =
+        sourceTallies.hasOnlyRowCounts()
+            ? countDirectMatches(chunk, selection)
+            : slice.selectSources(chunk, selection);
+    int selectedCount = 0;
+    for (int miss = 0; miss < missCount; miss++) {
+      int index = selection[miss];
+      if (slice.containsKey(chunk.keyHashes()[index]) && !countSource(chunk, index)) {
+        selection[selectedCount++] = index;
       }
     }
+    return selectedCount;
   }
 
   /** Adds the counted sources to the entries that were built from all other sources. */
@@ -105,12 +107,39 @@ final class DominantTuples {
         .orElse(1);
   }
 
+  /** Probes one slot for each source, without a branch, and returns the number of misses. */
+  private int countDirectMatches(HashedChunk chunk, int[] misses) {
+    long[] chunkKeyHashes = chunk.keyHashes();
+    long[] fingerprints = chunk.fingerprints();
+    int missCount = 0;
+    for (int i = 0; i < chunk.size(); i++) {
+      int offset = getHomeSlot(chunkKeyHashes[i]) * SLOT_LENGTH;
+      long difference = slots[offset + FINGERPRINT] ^ fingerprints[i];
+      long missMask = (difference | -difference | chunkKeyHashes[i]) >> (Long.SIZE - 1);
+      slots[offset + ROW_COUNT] += rowCounts[i] & ~missMask;
+      misses[missCount] = i;
+      missCount -= (int) missMask;
+    }
+    return missCount;
+  }
+
+  /** Returns whether the source has a dominant tuple. */
+  private boolean countSource(HashedChunk chunk, int index) {
+    int slot = findOrProposeTuple(chunk.keyHashes()[index], chunk.fingerprints()[index]);
+    if (slot != NO_SLOT) {
+      slots[slot * SLOT_LENGTH + ROW_COUNT] += rowCounts[index];
+      weightsAndRecencies.addWeightAndRecencies(slot, sourceTallies, chunk.firstSource() + index);
+    }
+    return slot != NO_SLOT;
+  }
+
+  private int getHomeSlot(long keyHash) {
+    return (int) (keyHash >>> KeySlice.MAX_BIT_COUNT) & (keyHashes.length - 1);
+  }
+
   /** Returns the slot that has the tuple. If none has, it may become the candidate of its key. */
   private int findOrProposeTuple(long keyHash, long fingerprint) {
-    if (keyHash == HashedBlock.EXCLUDED) {
-      return NO_SLOT;
-    }
-    int slot = (int) keyHash & (keyHashes.length - 1);
+    int slot = getHomeSlot(keyHash);
     while (keyHashes[slot] != keyHash && keyHashes[slot] != EMPTY) {
       slot = (slot + 1) & (keyHashes.length - 1);
     }

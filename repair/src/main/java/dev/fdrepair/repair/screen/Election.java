@@ -62,7 +62,7 @@ final class Election {
   /** Returns nothing if too few rows are duplicates. */
   private Optional<Representatives> findDuplicates(Projection projection, Sources allRows) {
     int sliceCount = Math.max(MIN_SLICE_COUNT, options.chooseSliceCount(table.maxWorkerRowCount()));
-    long seed = table.rowHashSeed().orElse(worker.keySpace().getFingerprintSeed());
+    long seed = table.rowHashSeed().orElse(worker.keySpace().getSeed());
     var queue =
         new AggregationQueue(
             worker,

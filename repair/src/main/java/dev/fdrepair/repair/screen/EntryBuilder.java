@@ -23,12 +23,13 @@ final class EntryBuilder {
   private final LongArrayList furtherSources = new LongArrayList();
   private int entryCount;
 
-  // The current partition: by the index of a record, and by its position in sorted order.
+  // The current partition.
   private final long[] fingerprints;
   private final int[] sources;
   private final long[] rowCounts;
   private final long[] sortKeys;
   private final int[] entriesByPosition;
+  private final long[] entryRowCounts;
   private final RadixSort radixSort = new RadixSort();
 
   private EntryBuilder(TallyArray sourceTallies, long[] records, int maxPartitionSize) {
@@ -40,6 +41,7 @@ final class EntryBuilder {
     sources = new int[maxPartitionSize];
     rowCounts = new long[maxPartitionSize];
     sortKeys = new long[maxPartitionSize];
+    entryRowCounts = new long[maxPartitionSize];
     entriesByPosition = new int[maxPartitionSize];
   }
 
@@ -79,13 +81,18 @@ final class EntryBuilder {
     loadRecords(start, size);
     sourceTallies.gatherRowCounts(sources, size, rowCounts);
     radixSort.sortKeys(sortKeys, size);
-    RadixSort.sortTies(sortKeys, size, fingerprints);
-    int previousEntryCount = entryCount;
-    mergeRecords((long) partition << KEY_REMAINDER_BITS, size);
+    long firstKeyHash = (long) partition << KEY_REMAINDER_BITS;
+    int addedCount = mergeRecords(firstKeyHash, size);
+    if (addedCount != countDistinctSortKeys(size)) {
+      RadixSort.sortTies(sortKeys, size, fingerprints);
+      addedCount = mergeRecords(firstKeyHash, size);
+    }
+    tallies.setRowCounts(entryCount, addedCount, entryRowCounts);
+    entryCount += addedCount;
     if (!tallies.hasOnlyRowCounts()) {
       addWeightsAndRecencies(size);
     }
-    if (entryCount - previousEntryCount < size) {
+    if (addedCount < size) {
       addFurtherSources(size);
     }
   }
@@ -104,11 +111,20 @@ final class EntryBuilder {
     }
   }
 
-  /** Each record overwrites its entry, which avoids a branch. The last one supplies the source. */
-  private void mergeRecords(long firstKeyHash, int size) {
+  private int countDistinctSortKeys(int size) {
+    long indexMask = RadixSort.getIndexMask(size);
+    long count = 1;
+    for (int position = 1; position < size; position++) {
+      count += (indexMask - (sortKeys[position] ^ sortKeys[position - 1])) >>> (Long.SIZE - 1);
+    }
+    return (int) count;
+  }
+
+  /** Returns the number of entries. Each record overwrites its entry, which avoids a branch. */
+  private int mergeRecords(long firstKeyHash, int size) {
     long indexMask = RadixSort.getIndexMask(size);
     int entry = entryCount - 1;
-    long previousKeyHash = HashedBlock.EXCLUDED;
+    long previousKeyHash = HashedChunk.EXCLUDED;
     long previousFingerprint = 0;
     long rowCount = 0;
     for (int position = 0; position < size; position++) {
@@ -122,12 +138,12 @@ final class EntryBuilder {
       records[RecordBuffer.RECORD_LENGTH * entry] = keyHash;
       records[RecordBuffer.RECORD_LENGTH * entry + 1] = fingerprint;
       firstSources[entry] = sources[index];
-      tallies.setRowCount(entry, rowCount);
+      entryRowCounts[entry - entryCount] = rowCount;
       entriesByPosition[position] = entry;
       previousKeyHash = keyHash;
       previousFingerprint = fingerprint;
     }
-    entryCount = entry + 1;
+    return entry + 1 - entryCount;
   }
 
   private void addWeightsAndRecencies(int size) {

@@ -4,6 +4,7 @@ import dev.fdrepair.core.Hashes;
 import dev.fdrepair.repair.wire.BitReader;
 import dev.fdrepair.repair.wire.BitWriter;
 import dev.fdrepair.repair.wire.Channel;
+import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.util.Arrays;
 import java.util.BitSet;
 
@@ -23,6 +24,10 @@ final class EntryHolder {
 
   private final BitSet[] failedBucketsByOwner;
   private boolean hasFailedBuckets;
+
+  // The fields of the current section's entries.
+  private long[] codes = LongArrays.EMPTY_ARRAY;
+  private long[] rowCounts = LongArrays.EMPTY_ARRAY;
 
   EntryHolder(Worker worker, Entries entries, EntryFormat format, Channel channel) {
     keySpace = worker.keySpace();
@@ -135,7 +140,12 @@ final class EntryHolder {
     int start = sectionBounds[section];
     int end = sectionBounds[section + 1];
     stream.writeGamma(end - start + 1L);
-    writeEntries(stream, start, end);
+    codes = LongArrays.grow(codes, end - start, 0);
+    rowCounts = LongArrays.grow(rowCounts, end - start, 0);
+    computeCodes(start, end);
+    stream.writeRiceCodes(codes, 0, end - start, format.chooseRiceBitCount(end - start));
+    entries.getTallies().readRowCounts(start, end - start, rowCounts);
+    stream.writeGammaCodes(rowCounts, 0, end - start);
     if (!entries.getTallies().hasOnlyRowCounts()) {
       for (int entry = start; entry < end; entry++) {
         entries.getTallies().writeWeightAndRecencies(entry, stream);
@@ -143,9 +153,8 @@ final class EntryHolder {
     }
   }
 
-  private void writeEntries(BitWriter stream, int start, int end) {
-    TallyArray tallies = entries.getTallies();
-    int riceBitCount = format.chooseRiceBitCount(end - start);
+  /** A code is the gap to the previous prefix, above the short fingerprint. */
+  private void computeCodes(int start, int end) {
     int shortBitCount = format.shortFingerprintBits();
     int prefixBitCount = format.prefixBitCount();
     long offsetMask = Bits.getLowMask(format.getOffsetBitCount());
@@ -153,9 +162,7 @@ final class EntryHolder {
     for (int entry = start; entry < end; entry++) {
       long offset = keySpace.getPrefix(entries.getKeyHash(entry), prefixBitCount) & offsetMask;
       long shortFingerprint = entries.getFingerprint(entry) >>> (Long.SIZE - shortBitCount);
-      stream.writeRice(
-          ((offset - previousOffset) << shortBitCount) | shortFingerprint, riceBitCount);
-      stream.writeGamma(tallies.getRowCount(entry));
+      codes[entry - start] = ((offset - previousOffset) << shortBitCount) | shortFingerprint;
       previousOffset = offset;
     }
   }
@@ -164,36 +171,40 @@ final class EntryHolder {
   private long readRoles(BitReader roles, int section) {
     int start = sectionBounds[section];
     int end = sectionBounds[section + 1];
-    return format.electsRepresentatives()
-        ? readVariantTallies(roles, start, end)
-        : readVariantSizes(roles, start, end);
-  }
-
-  private long readVariantSizes(BitReader roles, int start, int end) {
-    long checksum = 0;
-    for (int entry = start; entry < end; entry++) {
-      checksum += (1 - roles.readRice(0)) * getChecksumTerm(entry);
+    if (format.electsRepresentatives()) {
+      readVariantTallies(roles, start, end);
+      entries.getTallies().readRowCounts(start, end - start, rowCounts);
+    } else {
+      roles.readRiceCodes(codes, 0, end - start, 0);
+      Arrays.fill(rowCounts, 0, end - start, 1);
     }
-    return checksum;
+    return computeChecksum(start, end, rowCounts, codes);
   }
 
-  private long readVariantTallies(BitReader roles, int start, int end) {
-    TallyArray tallies = entries.getTallies();
-    boolean hasOnlyRowCounts = tallies.hasOnlyRowCounts();
-    long checksum = 0;
-    for (int entry = start; entry < end; entry++) {
-      long variantRowCount = roles.readGamma() - 1;
-      variantTallies.setRowCount(entry, variantRowCount);
-      if (!hasOnlyRowCounts && variantRowCount > 0) {
-        variantTallies.readWeightAndRecencies(entry, roles);
+  /** Leaves the row counts of the tallies in {@code codes}. */
+  private void readVariantTallies(BitReader roles, int start, int end) {
+    roles.readGammaCodes(codes, 0, end - start);
+    for (int i = 0; i < end - start; i++) {
+      codes[i]--;
+    }
+    variantTallies.setRowCounts(start, end - start, codes);
+    if (!variantTallies.hasOnlyRowCounts()) {
+      for (int entry = start; entry < end; entry++) {
+        if (codes[entry - start] > 0) {
+          variantTallies.readWeightAndRecencies(entry, roles);
+        }
       }
-      checksum += (tallies.getRowCount(entry) - variantRowCount) * getChecksumTerm(entry);
     }
-    return checksum;
   }
 
   /** A fingerprint is a sum of cell hashes. Mixing stops the terms of swapped cells cancelling. */
-  private long getChecksumTerm(int entry) {
-    return Hashes.mixBits(entries.getFingerprint(entry) ^ keySpace.getFingerprintSeed());
+  private long computeChecksum(int start, int end, long[] entrySizes, long[] roles) {
+    long seed = keySpace.getSeed();
+    long checksum = 0;
+    for (int i = 0; i < end - start; i++) {
+      checksum +=
+          (entrySizes[i] - roles[i]) * Hashes.mixBits(entries.getFingerprint(start + i) ^ seed);
+    }
+    return checksum;
   }
 }

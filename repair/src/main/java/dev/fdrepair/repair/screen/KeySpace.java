@@ -1,6 +1,5 @@
 package dev.fdrepair.repair.screen;
 
-import dev.fdrepair.core.Hashes;
 import dev.fdrepair.core.table.CellHasher;
 import java.util.Arrays;
 
@@ -12,22 +11,20 @@ public final class KeySpace {
   public static final int KEY_HASH_BITS = 41;
   static final long KEY_HASH_LIMIT = 1L << KEY_HASH_BITS;
 
-  private final long keySeed;
-  private final long fingerprintSeed;
+  private final long seed;
   private final int workerCount;
   private final CellHasher[] keyHashers;
 
   KeySpace(long seed, int workerCount, int columnCount) {
-    keySeed = Hashes.mixBits(seed);
-    fingerprintSeed = Hashes.mixBits(~seed);
+    this.seed = seed;
     this.workerCount = workerCount;
     keyHashers = new CellHasher[columnCount];
-    Arrays.setAll(keyHashers, column -> new CellHasher(keySeed, column));
+    Arrays.setAll(keyHashers, column -> new CellHasher(seed, column));
   }
 
   /** Returns a key cell's term of the sum that {@link #finishKeyHash} takes. */
   public long hashCell(int column, byte[] bytes, int offset, int length) {
-    return keyHashers[column].hashBytes(bytes, offset, length);
+    return keyHashers[column].hashKey(bytes, offset, length);
   }
 
   public static long finishKeyHash(long cellHashSum) {
@@ -44,16 +41,7 @@ public final class KeySpace {
     return (int) (position >>> (KEY_HASH_BITS - prefixBitCount));
   }
 
-  CellHasher getKeyHasher(int column) {
-    return keyHashers[column];
-  }
-
-  long getKeySeed() {
-    return keySeed;
-  }
-
-  /** Fingerprints have their own seed, so that they separate keys whose key hashes collide. */
-  long getFingerprintSeed() {
-    return fingerprintSeed;
+  long getSeed() {
+    return seed;
   }
 }

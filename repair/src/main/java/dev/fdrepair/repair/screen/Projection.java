@@ -25,12 +25,6 @@ public record Projection(
     return columns;
   }
 
-  /** Whether {@code column} is a key column or has a condition. */
-  boolean selectsGroupsBy(int column) {
-    return keyColumns.contains(column)
-        || conditions.stream().anyMatch(condition -> condition.column() == column);
-  }
-
   /** Whether {@code columns} contains every column that this projection reads. */
   boolean isWithin(BitSet columns) {
     BitSet missingColumns = getColumns();

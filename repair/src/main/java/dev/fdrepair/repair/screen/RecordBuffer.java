@@ -30,42 +30,42 @@ final class RecordBuffer {
 
   private final KeySlice slice;
   private final @Nullable DominantTuples dominantTuples;
+  private final int[] selection;
   private final int[] partitionSizes = new int[PARTITION_COUNT];
   private final List<Run> runs = new ArrayList<>();
   private long[] slab = LongArrays.EMPTY_ARRAY;
   private int slabEnd;
 
-  /** The records of one block, which are {@code slab[start..end)}. */
+  /** The records of one chunk, which are {@code slab[start..end)}. */
   private record Run(long[] slab, int start, int end, int firstSource) {}
 
   RecordBuffer(Snapshot snapshot, ScreenInput input) {
     slice = input.slice();
+    selection = new int[HashedChunk.getMaxSize(input.sources().rows())];
     dominantTuples =
         input.projection().findsDuplicates()
             ? null
             : DominantTuples.createIfFewKeys(snapshot, input);
   }
 
-  /** Returns the number of records added. It may modify the key hashes of a group projection. */
-  int addBlock(HashedBlock block) {
-    if (dominantTuples != null) {
-      dominantTuples.countSources(block);
+  /** Returns the number of records added. */
+  int addChunk(HashedChunk chunk) {
+    int recordCount =
+        dominantTuples == null
+            ? slice.selectSources(chunk, selection)
+            : dominantTuples.countSources(chunk, selection);
+    if (recordCount > 0) {
+      int length = recordCount * RECORD_LENGTH;
+      if (slab.length - slabEnd < length) {
+        slab =
+            new long[Math.clamp((long) SLAB_GROWTH_FACTOR * slab.length, length, MAX_SLAB_LENGTH)];
+        slabEnd = 0;
+      }
+      appendRecords(chunk, recordCount);
+      runs.add(new Run(slab, slabEnd, slabEnd + length, chunk.firstSource()));
+      slabEnd += length;
     }
-    int maxLength = block.size() * RECORD_LENGTH;
-    if (slab.length - slabEnd < maxLength) {
-      slab =
-          new long[Math.clamp((long) SLAB_GROWTH_FACTOR * slab.length, maxLength, MAX_SLAB_LENGTH)];
-      slabEnd = 0;
-    }
-    int start = slabEnd;
-    slabEnd = appendRecords(block, slab, start);
-    for (int offset = start; offset < slabEnd; offset += RECORD_LENGTH) {
-      partitionSizes[(int) (slab[offset] >>> PARTITION_SHIFT)]++;
-    }
-    if (slabEnd > start) {
-      runs.add(new Run(slab, start, slabEnd, block.firstSource()));
-    }
-    return (slabEnd - start) / RECORD_LENGTH;
+    return recordCount;
   }
 
   int getPartitionSize(int partition) {
@@ -88,18 +88,14 @@ final class RecordBuffer {
     }
   }
 
-  /** Returns the end of the appended records. */
-  private int appendRecords(HashedBlock block, long[] records, int start) {
-    long[] keyHashes = block.keyHashes();
-    long[] fingerprints = block.fingerprints();
-    int end = start;
-    for (int i = 0; i < block.size(); i++) {
-      long keyHash = keyHashes[i];
-      records[end] = (keyHash << OFFSET_BITS) | i;
-      records[end + 1] = fingerprints[i];
-      end += RECORD_LENGTH * slice.countIfContained(keyHash);
+  private void appendRecords(HashedChunk chunk, int recordCount) {
+    for (int i = 0; i < recordCount; i++) {
+      int index = selection[i];
+      long word = (chunk.keyHashes()[index] << OFFSET_BITS) | index;
+      slab[slabEnd + RECORD_LENGTH * i] = word;
+      slab[slabEnd + RECORD_LENGTH * i + 1] = chunk.fingerprints()[index];
+      partitionSizes[(int) (word >>> PARTITION_SHIFT)]++;
     }
-    return end;
   }
 
   private static void distributeRun(Run run, long[] records, int[] cursors) {

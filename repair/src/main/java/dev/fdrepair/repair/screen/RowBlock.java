@@ -22,7 +22,6 @@ final class RowBlock {
   private final RowSet rows;
   private final Queue<RowRange> ranges;
   private final int[] batchRows;
-  private final int[] codes;
   private RowRange range = new RowRange(0, 0, 0);
   private int firstSource;
   private int size;
@@ -32,7 +31,6 @@ final class RowBlock {
     this.ranges = ranges;
     int capacity = Math.clamp(rows.getSourceCount() / MIN_BLOCK_COUNT, MIN_CAPACITY, MAX_CAPACITY);
     batchRows = new int[Math.min(capacity, rows.getSourceCount())];
-    codes = new int[batchRows.length];
   }
 
   /** Returns false if no source is left. */
@@ -46,14 +44,14 @@ final class RowBlock {
       range = nextRange;
       firstSource = range.start();
     }
-    size = Math.min(range.end() - firstSource, codes.length);
+    size = Math.min(range.end() - firstSource, batchRows.length);
     rows.readBatchRows(
         new RowRange(firstSource, firstSource + size, range.batchIndex()), batchRows);
     return true;
   }
 
   int getCapacity() {
-    return codes.length;
+    return batchRows.length;
   }
 
   /** Returns all sources of the block's batch. */
@@ -69,27 +67,29 @@ final class RowBlock {
     return size;
   }
 
-  /** Returns the block's codes at the start of an array that the next call overwrites. */
-  int[] readCodes(ColumnVector column) {
+  /** Writes the codes of the block's rows to the start of {@code codes}. */
+  void readCodes(ColumnVector column, int[] codes) {
     if (rows.hasAllRows()) {
       column.readCodes(batchRows[0], size, codes);
     } else {
       column.gatherCodes(batchRows, size, codes);
     }
-    return codes;
   }
 
-  void readRowHashes(RowHashes rowHashes, long[] hashes) {
-    rowHashes.gatherHashes(batchRows, size, hashes);
+  /** Sets the fingerprints of a chunk of this block to the stored hashes of its rows. */
+  void readRowHashes(RowHashes rowHashes, HashedChunk chunk) {
+    rowHashes.gatherHashes(
+        batchRows, chunk.firstSource() - firstSource, chunk.size(), chunk.fingerprints());
   }
 
-  /** Sets the elements of {@code keyHashes} that belong to deleted rows to {@code marker}. */
-  void markDeletedRows(RowBatch batch, long[] keyHashes, long marker) {
+  /** Excludes the deleted rows from a chunk of this block. */
+  void excludeDeletedRows(RowBatch batch, HashedChunk chunk) {
     if (rows.hasAllRows()) {
       BitSet deletedRows = batch.getDeletedRows();
-      int row = deletedRows.nextSetBit(batchRows[0]);
-      for (; row >= 0 && row <= batchRows[size - 1]; row = deletedRows.nextSetBit(row + 1)) {
-        keyHashes[row - batchRows[0]] = marker;
+      int firstRow = batchRows[chunk.firstSource() - firstSource];
+      int row = deletedRows.nextSetBit(firstRow);
+      for (; row >= 0 && row < firstRow + chunk.size(); row = deletedRows.nextSetBit(row + 1)) {
+        chunk.keyHashes()[row - firstRow] = HashedChunk.EXCLUDED;
       }
     }
   }

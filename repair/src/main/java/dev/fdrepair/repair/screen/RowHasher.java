@@ -1,15 +1,16 @@
 package dev.fdrepair.repair.screen;
 
-import dev.fdrepair.core.Hashes;
 import dev.fdrepair.core.rules.Condition;
+import dev.fdrepair.core.table.CellHasher;
 import dev.fdrepair.core.table.RowBatch;
 import dev.fdrepair.repair.table.Snapshot;
 import java.util.Arrays;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
  * One thread's cursor in a {@link RowScan}. It adds up the cell hashes of a block of rows to the
- * key hashes and fingerprints of each projection.
+ * key hashes and fingerprints of each projection, a chunk at a time.
  */
 final class RowHasher {
   private static final long NULL_HASH = 0;
@@ -18,153 +19,122 @@ final class RowHasher {
   private final Snapshot snapshot;
   private final RowBlock block;
   private final @Nullable ColumnHasher[] columnHashers;
-  private final @Nullable FingerprintTerms[] termsByProjection;
   private final long[] keyHashes;
   private final long[] fingerprints;
+  private final long[] cellHashes;
+  private final long[] exclusionMasks;
 
   RowHasher(RowScan scan, RowBlock block) {
     this.scan = scan;
     this.block = block;
     snapshot = scan.worker().table().getSnapshot();
     columnHashers = new ColumnHasher[scan.worker().table().getSchema().getColumnCount()];
-    termsByProjection = new FingerprintTerms[scan.projections().size()];
-    keyHashes = new long[block.getCapacity()];
-    fingerprints = new long[block.getCapacity()];
+    keyHashes = new long[HashedChunk.getMaxSize(scan.rows())];
+    fingerprints = new long[keyHashes.length];
+    cellHashes = new long[keyHashes.length];
+    exclusionMasks = new long[keyHashes.length];
   }
 
   /** Returns false if no row is left. */
   boolean selectNextBlock() {
-    boolean hasBlock = block.selectNextBlock();
-    if (block.getFirstSource() == block.getRange().start()) {
-      Arrays.fill(termsByProjection, null);
-    }
-    return hasBlock;
+    return block.selectNextBlock();
   }
 
-  /** Hashes the block under one projection of the scan. The next call overwrites the result. */
-  HashedBlock hashBlock(int projectionIndex) {
+  /** Hashes the current block under one projection. A chunk is valid only during its visit. */
+  void hashBlock(int projectionIndex, Consumer<HashedChunk> visitor) {
     Projection projection = scan.projections().get(projectionIndex);
     RowBatch batch = snapshot.getBatch(block.getRange().batchIndex());
-    if (scan.fingerprintSeed().isPresent()) {
-      computeFingerprints(getTerms(projectionIndex, batch));
+    FingerprintTerms terms =
+        scan.computesFingerprints()
+            ? FingerprintTerms.chooseTerms(projection, batch, scan.seed())
+            : null;
+    for (int start = 0; start < block.getSize(); start += keyHashes.length) {
+      int size = Math.min(keyHashes.length, block.getSize() - start);
+      var chunk = new HashedChunk(block.getFirstSource() + start, size, keyHashes, fingerprints);
+      if (terms != null) {
+        computeFingerprints(terms, chunk);
+      }
+      if (projection.findsDuplicates()) {
+        computeTupleKeyHashes(projection, chunk);
+      } else {
+        computeGroupKeyHashes(projection, chunk);
+      }
+      block.excludeDeletedRows(batch, chunk);
+      visitor.accept(chunk);
     }
-    computeKeyHashes(projection);
-    if (!projection.findsDuplicates()) {
-      excludeRowsWithoutGroup(projection);
-    }
-    block.markDeletedRows(batch, keyHashes, HashedBlock.EXCLUDED);
-    return new HashedBlock(block.getFirstSource(), block.getSize(), keyHashes, fingerprints);
   }
 
-  private FingerprintTerms getTerms(int projectionIndex, RowBatch batch) {
-    FingerprintTerms terms = termsByProjection[projectionIndex];
-    if (terms == null) {
-      terms =
-          FingerprintTerms.chooseTerms(
-              scan.projections().get(projectionIndex), batch, scan.fingerprintSeed().orElseThrow());
-      termsByProjection[projectionIndex] = terms;
+  /** Hashes all remaining blocks under the scan's only projection. */
+  void hashAllBlocks(Consumer<HashedChunk> visitor) {
+    while (selectNextBlock()) {
+      hashBlock(0, visitor);
     }
-    return terms;
   }
 
-  private void computeFingerprints(FingerprintTerms terms) {
+  private void computeFingerprints(FingerprintTerms terms, HashedChunk chunk) {
     if (terms.rowHashes() == null) {
-      Arrays.fill(fingerprints, 0, block.getSize(), 0);
+      Arrays.fill(fingerprints, 0);
     } else {
-      block.readRowHashes(terms.rowHashes(), fingerprints);
+      block.readRowHashes(terms.rowHashes(), chunk);
+      Arrays.fill(cellHashes, 0);
+      addValueHashes(terms.subtractedColumns(), chunk, cellHashes);
+      HashArrays.subtractHashes(fingerprints, cellHashes);
     }
-    for (int column : terms.addedColumns()) {
-      addHashes(fingerprints, hashFingerprintCells(column), block.getSize());
-    }
-    for (int column : terms.subtractedColumns()) {
-      subtractHashes(fingerprints, hashFingerprintCells(column), block.getSize());
+    addValueHashes(terms.addedColumns(), chunk, fingerprints);
+  }
+
+  private void addValueHashes(int[] columns, HashedChunk chunk, long[] sums) {
+    for (int column : columns) {
+      getColumnHasher(column).addHashes(chunk, CellHasher.VALUE_HASH, sums);
     }
   }
 
-  private void computeKeyHashes(Projection projection) {
-    if (projection.findsDuplicates()) {
-      mixHashes(keyHashes, fingerprints, scan.worker().keySpace().getKeySeed(), block.getSize());
-    } else {
-      Arrays.fill(keyHashes, 0, block.getSize(), 0);
-    }
+  /** The key cells' hashes separate tuples with different keys whose fingerprints collide. */
+  private void computeTupleKeyHashes(Projection projection, HashedChunk chunk) {
+    HashArrays.mixHashes(keyHashes, fingerprints, scan.worker().keySpace().getSeed());
     for (int column : projection.keyColumns()) {
-      addHashes(keyHashes, hashKeyCells(column), block.getSize());
+      getColumnHasher(column).addHashes(chunk, CellHasher.KEY_HASH, keyHashes);
     }
-    finishKeyHashes(keyHashes, block.getSize());
+    Arrays.fill(exclusionMasks, 0);
+    HashArrays.finishKeyHashes(keyHashes, exclusionMasks);
   }
 
-  private void excludeRowsWithoutGroup(Projection projection) {
+  private void computeGroupKeyHashes(Projection projection, HashedChunk chunk) {
+    Arrays.fill(keyHashes, 0);
+    Arrays.fill(exclusionMasks, 0);
     for (int column : projection.keyColumns()) {
-      excludeEqualCells(hashKeyCells(column), NULL_HASH);
-    }
-    for (Condition ignored : scan.worker().table().getRuleSet().ignoredValues()) {
-      if (projection.keyColumns().contains(ignored.column())) {
-        excludeEqualCells(hashKeyCells(ignored.column()), hashCell(ignored));
+      readKeyCells(column, chunk);
+      HashArrays.addHashes(keyHashes, cellHashes);
+      HashArrays.excludeMatches(exclusionMasks, cellHashes, NULL_HASH, true);
+      for (Condition ignored : scan.worker().table().getRuleSet().ignoredValues()) {
+        if (ignored.column() == column) {
+          HashArrays.excludeMatches(exclusionMasks, cellHashes, hashCell(ignored), true);
+        }
       }
     }
     for (Condition condition : projection.conditions()) {
-      excludeOtherCells(hashKeyCells(condition.column()), hashCell(condition));
+      readKeyCells(condition.column(), chunk);
+      HashArrays.excludeMatches(exclusionMasks, cellHashes, hashCell(condition), false);
     }
+    HashArrays.finishKeyHashes(keyHashes, exclusionMasks);
   }
 
-  private void excludeEqualCells(long[] cellHashes, long excludedHash) {
-    for (int i = 0; i < block.getSize(); i++) {
-      long difference = cellHashes[i] ^ excludedHash;
-      keyHashes[i] |= ~(difference | -difference) >> (Long.SIZE - 1);
-    }
-  }
-
-  private void excludeOtherCells(long[] cellHashes, long requiredHash) {
-    for (int i = 0; i < block.getSize(); i++) {
-      long difference = cellHashes[i] ^ requiredHash;
-      keyHashes[i] |= (difference | -difference) >> (Long.SIZE - 1);
-    }
+  private void readKeyCells(int column, HashedChunk chunk) {
+    Arrays.fill(cellHashes, 0);
+    getColumnHasher(column).addHashes(chunk, CellHasher.KEY_HASH, cellHashes);
   }
 
   private long hashCell(Condition cell) {
     byte[] bytes = cell.value().getBytes();
-    return scan.worker().keySpace().hashCell(cell.column(), bytes, 0, bytes.length);
-  }
-
-  private long[] hashKeyCells(int column) {
-    return getColumnHasher(column).hashCells()[0];
-  }
-
-  private long[] hashFingerprintCells(int column) {
-    long[][] hashesByFunction = getColumnHasher(column).hashCells();
-    return hashesByFunction[hashesByFunction.length - 1];
+    return new CellHasher(scan.seed(), cell.column()).hashKey(bytes, 0, bytes.length);
   }
 
   private ColumnHasher getColumnHasher(int column) {
     ColumnHasher hasher = columnHashers[column];
     if (hasher == null) {
-      hasher = new ColumnHasher(snapshot, column, block, scan.listHashFunctions(column));
+      hasher = new ColumnHasher(snapshot, column, block, scan.seed());
       columnHashers[column] = hasher;
     }
     return hasher;
-  }
-
-  private static void addHashes(long[] sums, long[] hashes, int count) {
-    for (int i = 0; i < count; i++) {
-      sums[i] += hashes[i];
-    }
-  }
-
-  private static void subtractHashes(long[] sums, long[] hashes, int count) {
-    for (int i = 0; i < count; i++) {
-      sums[i] -= hashes[i];
-    }
-  }
-
-  private static void mixHashes(long[] mixedHashes, long[] hashes, long seed, int count) {
-    for (int i = 0; i < count; i++) {
-      mixedHashes[i] = Hashes.mixBits(hashes[i] + seed);
-    }
-  }
-
-  private static void finishKeyHashes(long[] sums, int count) {
-    for (int i = 0; i < count; i++) {
-      sums[i] = KeySpace.finishKeyHash(sums[i]);
-    }
   }
 }

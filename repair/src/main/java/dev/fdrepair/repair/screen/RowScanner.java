@@ -3,6 +3,7 @@ package dev.fdrepair.repair.screen;
 import com.google.common.primitives.Ints;
 import dev.fdrepair.repair.table.Snapshot;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
@@ -43,15 +44,11 @@ public final class RowScanner {
   /** Returns the snapshot key hashes of the ascending {@code rows}. */
   public LongSet hashKeys(Projection projection, int[] rows) {
     var distinctHashes = new LongOpenHashSet();
-    RowHasher hasher =
-        RowScan.ofKeys(worker, RowSet.ofLiveRows(snapshot, rows), projection).openHasher();
-    while (hasher.selectNextBlock()) {
-      HashedBlock block = hasher.hashBlock(0);
-      for (int i = 0; i < block.size(); i++) {
-        distinctHashes.add(block.keyHashes()[i]);
-      }
-    }
-    distinctHashes.remove(HashedBlock.EXCLUDED);
+    RowScan.ofKeys(worker, RowSet.ofLiveRows(snapshot, rows), projection)
+        .openHasher()
+        .hashAllBlocks(
+            chunk -> distinctHashes.addAll(LongArrayList.wrap(chunk.keyHashes(), chunk.size())));
+    distinctHashes.remove(HashedChunk.EXCLUDED);
     return distinctHashes;
   }
 
@@ -78,7 +75,7 @@ public final class RowScanner {
     var input = new ScreenInput(projection, sources, KeySlice.ALL_KEYS);
     Entries entries =
         Aggregation.aggregateInputs(
-                worker, List.of(input), worker.keySpace().getFingerprintSeed(), Long.MAX_VALUE)
+                worker, List.of(input), worker.keySpace().getSeed(), Long.MAX_VALUE)
             .getFirst();
     var lists = new SourceLists(entries, RowScan.ofTuples(worker, input));
     RowSet rows = sources.rows();
@@ -93,36 +90,36 @@ public final class RowScanner {
   }
 
   private int[] findSources(Projection projection, RowSet rows, LongPredicate keyFilter) {
-    int[][] matchesByBlock =
+    int[][] matchesByChunk =
         RowScan.ofKeys(worker, rows, projection)
-            .runInParallel(hasher -> filterBlocks(hasher, keyFilter))
+            .runInParallel(hasher -> filterChunks(hasher, keyFilter))
             .stream()
             .flatMap(List::stream)
             .sorted(Comparator.comparingInt(matches -> matches[0]))
             .toArray(int[][]::new);
-    return Ints.concat(matchesByBlock);
+    return Ints.concat(matchesByChunk);
   }
 
-  /** Returns the matching sources of each block that has any. */
-  private static List<int[]> filterBlocks(RowHasher hasher, LongPredicate keyFilter) {
-    List<int[]> matchesByBlock = new ArrayList<>();
+  /** Returns the matching sources of each chunk that has any. */
+  private static List<int[]> filterChunks(RowHasher hasher, LongPredicate keyFilter) {
+    List<int[]> matchesByChunk = new ArrayList<>();
     var matches = new IntArrayList();
-    while (hasher.selectNextBlock()) {
-      filterBlock(hasher.hashBlock(0), keyFilter, matches);
+    hasher.hashAllBlocks(chunk -> {
+      filterChunk(chunk, keyFilter, matches);
       if (!matches.isEmpty()) {
-        matchesByBlock.add(matches.toIntArray());
+        matchesByChunk.add(matches.toIntArray());
         matches.clear();
       }
-    }
-    return matchesByBlock;
+    });
+    return matchesByChunk;
   }
 
-  private static void filterBlock(
-      HashedBlock block, LongPredicate keyFilter, IntArrayList matches) {
-    long[] keyHashes = block.keyHashes();
-    for (int i = 0; i < block.size(); i++) {
-      if (keyHashes[i] != HashedBlock.EXCLUDED && keyFilter.test(keyHashes[i])) {
-        matches.add(block.firstSource() + i);
+  private static void filterChunk(
+      HashedChunk chunk, LongPredicate keyFilter, IntArrayList matches) {
+    long[] keyHashes = chunk.keyHashes();
+    for (int i = 0; i < chunk.size(); i++) {
+      if (keyHashes[i] != HashedChunk.EXCLUDED && keyFilter.test(keyHashes[i])) {
+        matches.add(chunk.firstSource() + i);
       }
     }
   }

@@ -105,7 +105,7 @@ public final class Screen {
   private List<ProjectionIndex> screenInWaves(List<ScreenInput> inputs) {
     var queue =
         new AggregationQueue(
-            worker, inputs, worker.keySpace().getFingerprintSeed(), options.memoryBudgetBytes());
+            worker, inputs, worker.keySpace().getSeed(), options.memoryBudgetBytes());
     List<ProjectionIndex> indexes = new ArrayList<>();
     while (queue.hasInputs()) {
       indexes.addAll(screenWave(queue.takeWave(getMinHeavyEntryCount())));

@@ -20,7 +20,7 @@ public record ScreenOptions(
   public static final int DEFAULT_SHORT_FINGERPRINT_BITS = 6;
 
   private static final int MIN_RECORDS_PER_SLICE = 128;
-  private static final int MAX_SLICE_COUNT = 256;
+  private static final int MAX_SLICE_COUNT = 1 << KeySlice.MAX_BIT_COUNT;
 
   public ScreenOptions {
     checkArgument(

@@ -76,17 +76,16 @@ final class SourceLists {
     int[] heads = new int[fingerprints.length];
     Arrays.fill(heads, NO_SOURCE);
     int[] nextSources = new int[scan.rows().getSourceCount()];
-    RowHasher hasher = scan.openHasher();
-    while (hasher.selectNextBlock()) {
-      HashedBlock block = hasher.hashBlock(0);
-      for (int i = 0; i < block.size(); i++) {
-        int index = indexesByFingerprint.getOrDefault(block.fingerprints()[i], -1);
-        if (index >= 0 && block.keyHashes()[i] != HashedBlock.EXCLUDED) {
-          nextSources[block.firstSource() + i] = heads[index];
-          heads[index] = block.firstSource() + i;
-        }
-      }
-    }
+    scan.openHasher()
+        .hashAllBlocks(chunk -> {
+          for (int i = 0; i < chunk.size(); i++) {
+            int index = indexesByFingerprint.getOrDefault(chunk.fingerprints()[i], -1);
+            if (index >= 0 && chunk.keyHashes()[i] != HashedChunk.EXCLUDED) {
+              nextSources[chunk.firstSource() + i] = heads[index];
+              heads[index] = chunk.firstSource() + i;
+            }
+          }
+        });
     return new LinkedSources(heads, nextSources);
   }
 }

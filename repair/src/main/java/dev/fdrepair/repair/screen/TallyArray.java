@@ -79,7 +79,39 @@ final class TallyArray {
       return;
     }
     for (int i = 0; i < count; i++) {
-      rowCounts[i] = getRowCount(indexes[i]);
+      rowCounts[i] = Byte.toUnsignedInt(smallRowCounts[indexes[i]]);
+    }
+    if (!largeRowCounts.isEmpty()) {
+      for (int i = 0; i < count; i++) {
+        rowCounts[i] = getRowCount(indexes[i]);
+      }
+    }
+  }
+
+  /** Copies {@code count} row counts, from index {@code start} on, to the start of the array. */
+  void readRowCounts(int start, int count, long[] rowCounts) {
+    if (largeRowCounts.isEmpty()) {
+      for (int i = 0; i < count; i++) {
+        rowCounts[i] = Byte.toUnsignedInt(smallRowCounts[start + i]);
+      }
+    } else {
+      for (int i = 0; i < count; i++) {
+        rowCounts[i] = getRowCount(start + i);
+      }
+    }
+  }
+
+  /** The inverse of {@link #readRowCounts}. */
+  void setRowCounts(int start, int count, long[] rowCounts) {
+    long overflowBits = 0;
+    for (int i = 0; i < count; i++) {
+      smallRowCounts[start + i] = (byte) rowCounts[i];
+      overflowBits |= rowCounts[i] + 1;
+    }
+    if (overflowBits > OVERFLOW_MARKER) {
+      for (int i = 0; i < count; i++) {
+        setRowCount(start + i, rowCounts[i]);
+      }
     }
   }
 

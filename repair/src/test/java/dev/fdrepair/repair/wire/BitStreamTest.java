@@ -50,4 +50,23 @@ final class BitStreamTest {
     writer.drainTo(message);
     return new MessageReader(message.toByteArray()).readBitStream();
   }
+
+  @Test
+  void bulkCodesRoundTripShortAndLongNumbers() {
+    long[] numbers = {1, 7, (1L << 28) - 1, 1L << 28, 2, (36L << 20) - 1, 36L << 20, 1L << 30, 3};
+    var writer = new BitWriter();
+    var message = new MessageWriter();
+    writer.writeGammaCodes(numbers, 0, numbers.length);
+    writer.writeRiceCodes(numbers, 0, numbers.length, 20);
+    writer.drainTo(message);
+
+    BitReader reader = new MessageReader(message.toByteArray()).readBitStream();
+    long[] gammaNumbers = new long[numbers.length];
+    long[] riceNumbers = new long[numbers.length];
+    reader.readGammaCodes(gammaNumbers, 0, numbers.length);
+    reader.readRiceCodes(riceNumbers, 0, numbers.length, 20);
+
+    assertThat(gammaNumbers).isEqualTo(numbers);
+    assertThat(riceNumbers).isEqualTo(numbers);
+  }
 }

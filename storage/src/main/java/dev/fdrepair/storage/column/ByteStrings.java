@@ -1,5 +1,6 @@
 package dev.fdrepair.storage.column;
 
+import dev.fdrepair.core.table.CellHasher;
 import it.unimi.dsi.fastutil.bytes.ByteArrays;
 import it.unimi.dsi.fastutil.ints.IntArrays;
 import java.lang.invoke.MethodHandles;
@@ -12,6 +13,7 @@ import java.util.Arrays;
  * string, so that a whole word can be loaded at any offset. Confined to one thread.
  */
 final class ByteStrings {
+  private static final int HASH_CHUNK_SIZE = 1_024;
   private static final VarHandle WORDS =
       MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
 
@@ -36,6 +38,20 @@ final class ByteStrings {
   static long getPrefixMask(int byteCount) {
     int halfShift = byteCount * (Byte.SIZE / 2); // A single shift by 64 bits would do nothing.
     return ~(-1L << halfShift << halfShift);
+  }
+
+  /** Sets {@code hashes[i]} to the value hash of string i. */
+  void computeValueHashes(CellHasher hasher, long[] hashes) {
+    byte[] paddedBytes = reserveBytes(CellHasher.PADDING_BYTES);
+    long[] pairs = new long[CellHasher.PAIR_LENGTH * Math.min(count, HASH_CHUNK_SIZE)];
+    for (int start = 0; start < count; start += HASH_CHUNK_SIZE) {
+      int size = Math.min(HASH_CHUNK_SIZE, count - start);
+      hasher.hashStrings(
+          paddedBytes, Arrays.copyOfRange(offsets, start, start + size + 1), size, pairs, 0);
+      for (int i = 0; i < size; i++) {
+        hashes[start + i] = pairs[CellHasher.PAIR_LENGTH * i + CellHasher.VALUE_HASH];
+      }
+    }
   }
 
   int getCount() {

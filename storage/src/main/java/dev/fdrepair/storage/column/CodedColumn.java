@@ -48,11 +48,8 @@ public final class CodedColumn {
   /** Adds the hash of each row's cell, or 0 for NULL, to {@code sums[row]}. */
   public void addCellHashes(CellHasher hasher, long[] sums) {
     hashesByCode = LongArrays.grow(hashesByCode, entries.getCount(), 0);
-    for (int code = ColumnVector.NULL_CODE + 1; code < entries.getCount(); code++) {
-      int start = entries.getOffset(code);
-      hashesByCode[code] =
-          hasher.hashBytes(entries.getBytes(), start, entries.getOffset(code + 1) - start);
-    }
+    entries.computeValueHashes(hasher, hashesByCode);
+    hashesByCode[ColumnVector.NULL_CODE] = 0;
     for (int row = 0; row < rowCount; row++) {
       sums[row] += hashesByCode[codes[row]];
     }

@@ -12,6 +12,8 @@ import java.lang.foreign.MemorySegment;
  * stored. Immutable.
  */
 final class FirstOccurrenceCodes implements RowCodes {
+  private static final int WORD_SHIFT = 6;
+
   private final MemorySegment repeatBitmap;
   private final PackedInts repeatsBeforeWord;
   private final PackedInts repeatedCodes;
@@ -73,28 +75,30 @@ final class FirstOccurrenceCodes implements RowCodes {
     }
   }
 
-  /** Reads the repeats in a loop of their own, because a branch on each row is unpredictable. */
+  /** Reads the repeats in a loop of their own, so that the first loop has no branch. */
   @Override
   public void gatherValues(int[] rows, int count, int[] output) {
-    int[] repeatIndexes = new int[count];
-    int repeatCount = 0;
     for (int i = 0; i < count; i++) {
-      output[i] = rows[i] + 1 - countRepeatsBefore(rows[i]);
-      repeatIndexes[repeatCount] = i;
-      repeatCount += (int) (loadWord(rows[i]) >>> rows[i]) & 1;
+      int row = rows[i];
+      long word = loadWord(row);
+      int repeatCount =
+          repeatsBeforeWord.get(row >>> WORD_SHIFT) + Long.bitCount(word & ((1L << row) - 1));
+      int repeatMask = -((int) (word >>> row) & 1);
+      output[i] = (row + 1 - repeatCount) ^ repeatMask;
     }
-    for (int repeat = 0; repeat < repeatCount; repeat++) {
-      int i = repeatIndexes[repeat];
-      output[i] = repeatedCodes.get(rows[i] + 1 - output[i]);
+    for (int i = 0; i < count; i++) {
+      if (output[i] < 0) {
+        output[i] = repeatedCodes.get(rows[i] + 1 - ~output[i]);
+      }
     }
   }
 
   private int countRepeatsBefore(int row) {
-    return repeatsBeforeWord.get(row / Long.SIZE)
+    return repeatsBeforeWord.get(row >>> WORD_SHIFT)
         + Long.bitCount(loadWord(row) & ((1L << row) - 1));
   }
 
   private long loadWord(int row) {
-    return repeatBitmap.getAtIndex(LittleEndian.LONG, row / Long.SIZE);
+    return repeatBitmap.getAtIndex(LittleEndian.LONG, row >>> WORD_SHIFT);
   }
 }

@@ -14,21 +14,14 @@ final class SymbolTable {
   static final int MAX_SYMBOL_COUNT = 255;
   static final int ESCAPE_CODE = 255;
 
-  /** The tables hold the byte b at this index plus b, so that decoding needs no branch. */
-  private static final int LITERAL_BASE = ESCAPE_CODE + 1;
-
   private final int symbolCount;
   private final long[] words;
   private final byte[] lengths;
 
   SymbolTable(SectionReader input) {
     symbolCount = input.readCount(MAX_SYMBOL_COUNT);
-    words = new long[symbolCount == 0 ? 0 : 2 * LITERAL_BASE];
+    words = new long[symbolCount == 0 ? 0 : MAX_SYMBOL_COUNT];
     lengths = new byte[words.length];
-    for (int index = LITERAL_BASE; index < words.length; index++) {
-      words[index] = (long) index - LITERAL_BASE;
-      lengths[index] = 1;
-    }
     for (int code = 0; code < symbolCount; code++) {
       words[code] = input.readSlice(Long.BYTES).get(LittleEndian.LONG, 0);
       lengths[code] = (byte) input.readCount(Symbol.MAX_LENGTH);
@@ -56,16 +49,31 @@ final class SymbolTable {
    *     corresponding offset in {@code output}
    */
   void decodeBytes(byte[] input, int length, byte[] output, int[] outputOffsets) {
-    int outputOffset = 0;
-    int literalBase = 0;
-    for (int offset = 0; offset < length; offset++) {
-      outputOffsets[offset] = outputOffset;
-      int code = Byte.toUnsignedInt(input[offset]);
-      ByteStrings.storeWord(output, outputOffset, words[literalBase + code]);
-      outputOffset += lengths[literalBase + code];
-      // LITERAL_BASE after an escape code that is not itself a literal, and otherwise 0.
-      literalBase = (code + 1) & ~literalBase & LITERAL_BASE;
+    outputOffsets[0] = 0;
+    int offset = decodeSymbols(input, 0, length, output, outputOffsets);
+    while (offset < length) {
+      output[outputOffsets[offset]] = input[offset + 1];
+      outputOffsets[offset + 2] = outputOffsets[offset] + 1;
+      offset = decodeSymbols(input, offset + 2, length, output, outputOffsets);
     }
-    outputOffsets[length] = outputOffset;
+  }
+
+  /** Returns the offset of the first escape code from {@code start} on, or {@code end}. */
+  private int decodeSymbols(byte[] input, int start, int end, byte[] output, int[] outputOffsets) {
+    long[] symbolWords = words;
+    byte[] symbolLengths = lengths;
+    int outputOffset = outputOffsets[start];
+    int offset = start;
+    for (; offset < end; offset++) {
+      int code = Byte.toUnsignedInt(input[offset]);
+      if (code == ESCAPE_CODE) {
+        break;
+      }
+      outputOffsets[offset] = outputOffset;
+      ByteStrings.storeWord(output, outputOffset, symbolWords[code]);
+      outputOffset += symbolLengths[code];
+    }
+    outputOffsets[offset] = outputOffset;
+    return offset;
   }
 }

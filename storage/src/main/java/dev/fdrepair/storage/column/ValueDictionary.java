@@ -2,6 +2,7 @@ package dev.fdrepair.storage.column;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import dev.fdrepair.core.table.CellHasher;
 import dev.fdrepair.core.table.ValueDecoder;
 import dev.fdrepair.storage.file.LittleEndian;
 import dev.fdrepair.storage.file.SectionBuffer;
@@ -19,7 +20,7 @@ import java.util.Objects;
 final class ValueDictionary {
   private static final int BLOCK_SHIFT = 5;
   private static final int BLOCK_ENTRY_COUNT = 1 << BLOCK_SHIFT;
-  private static final int CHUNK_ENTRY_COUNT = 64;
+  private static final int CHUNK_ENTRY_COUNT = 128;
   private static final int COPY_STEP_BYTES = 2 * Long.BYTES;
   private static final int MAX_CHUNK_BYTES = 1 << 16;
 
@@ -82,7 +83,7 @@ final class ValueDictionary {
 
   byte[] decodeEntry(int code) {
     long range = locateEntry(Objects.checkIndex(code, size));
-    int length = getLength(range);
+    int length = getCheckedLength(range);
     byte[] stored = new byte[length];
     MemorySegment.copy(entryBytes, ValueLayout.JAVA_BYTE, getOffset(range), stored, 0, length);
     if (symbols.isEmpty()) {
@@ -104,8 +105,12 @@ final class ValueDictionary {
     long bounds = relativeOffsets.getPair(code + block);
     int offset = getBlockOffset(block) + (int) bounds;
     int length = (int) (bounds >>> Integer.SIZE) - (int) bounds;
-    Objects.checkFromIndexSize(offset, length, entryBytes.byteSize()); // It sizes an allocation.
     return ((long) offset << Integer.SIZE) | length;
+  }
+
+  /** Returns a length that may size an allocation. */
+  private int getCheckedLength(long range) {
+    return Objects.checkIndex(getLength(range), (int) entryBytes.byteSize());
   }
 
   private int getBlockOffset(int block) {
@@ -172,7 +177,7 @@ final class ValueDictionary {
           block * (BLOCK_ENTRY_COUNT + 1), BLOCK_ENTRY_COUNT + 1, entryOffsets);
       int length = entryOffsets[BLOCK_ENTRY_COUNT];
       Objects.checkFromIndexSize(offset, length, entryBytes.byteSize());
-      stored = ByteArrays.grow(stored, length + COPY_STEP_BYTES, 0);
+      stored = ByteArrays.grow(stored, length + CellHasher.PADDING_BYTES, 0);
       MemorySegment.copy(entryBytes, ValueLayout.JAVA_BYTE, offset, stored, 0, length);
     }
 
@@ -185,14 +190,14 @@ final class ValueDictionary {
       int byteCount = 0;
       int count = 0;
       while (count < maxCount && byteCount <= MAX_CHUNK_BYTES) {
-        byteCount += getLength(ranges[count]);
+        byteCount += getCheckedLength(ranges[count]);
         entryOffsets[++count] = byteCount;
       }
       return count;
     }
 
     private void copyEntries(int entryCount) {
-      stored = ByteArrays.grow(stored, entryOffsets[entryCount] + COPY_STEP_BYTES, 0);
+      stored = ByteArrays.grow(stored, entryOffsets[entryCount] + CellHasher.PADDING_BYTES, 0);
       long lastWordOffset = entryBytes.byteSize() - Long.BYTES;
       for (int i = 0; i < entryCount; i++) {
         int source = getOffset(ranges[i]);
@@ -211,7 +216,7 @@ final class ValueDictionary {
 
     private void expandSymbols(int entryCount) {
       int length = entryOffsets[entryCount];
-      decoded = ByteArrays.grow(decoded, length * Symbol.MAX_LENGTH, 0);
+      decoded = ByteArrays.grow(decoded, length * Symbol.MAX_LENGTH + CellHasher.PADDING_BYTES, 0);
       decodedOffsets = IntArrays.grow(decodedOffsets, length + 1, 0);
       symbols.decodeBytes(stored, length, decoded, decodedOffsets);
       for (int i = 0; i <= entryCount; i++) {

@@ -32,9 +32,9 @@ final class StoredRowHashes implements RowHashes {
   }
 
   @Override
-  public void gatherHashes(int[] rows, int rowCount, long[] hashes) {
+  public void gatherHashes(int[] rows, int start, int rowCount, long[] hashes) {
     for (int i = 0; i < rowCount; i++) {
-      hashes[i] = sums.getAtIndex(LittleEndian.LONG, rows[i]);
+      hashes[i] = sums.getAtIndex(LittleEndian.LONG, rows[start + i]);
     }
   }
 
