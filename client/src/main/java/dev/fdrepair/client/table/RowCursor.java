@@ -3,10 +3,8 @@ package dev.fdrepair.client.table;
 import static com.google.common.base.Preconditions.checkState;
 
 import com.google.common.collect.AbstractIterator;
-import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Streams;
-import dev.fdrepair.client.table.proto.ScanPage;
 import dev.fdrepair.client.table.proto.ScanRequest;
 import java.util.ArrayDeque;
 import java.util.Collections;
@@ -27,7 +25,7 @@ public final class RowCursor implements Iterable<Row>, AutoCloseable {
   private final TableContext table;
   private final Projection projection;
   private final Iterator<ScanRequest> requests;
-  private final Deque<ShardScan> openScans = new ArrayDeque<>();
+  private final Deque<ResumableScan> openScans = new ArrayDeque<>();
   private final Iterator<Row> rows = new RowIterator();
   private Runnable closeAction = () -> {};
   private Iterator<Row> pageRows = Collections.emptyIterator();
@@ -61,7 +59,7 @@ public final class RowCursor implements Iterable<Row>, AutoCloseable {
   @Override
   public void close() {
     closed = true;
-    openScans.forEach(ShardScan::close);
+    openScans.forEach(ResumableScan::close);
     openScans.clear();
     closeAction.run();
   }
@@ -75,19 +73,18 @@ public final class RowCursor implements Iterable<Row>, AutoCloseable {
     while (!pageRows.hasNext()) {
       while (openScans.size() < MAX_OPEN_SHARDS && requests.hasNext()) {
         openScans.add(
-            new ShardScan(table, requests.next().toBuilder().setLimit(remainingLimit).build()));
+            new ResumableScan(
+                table, projection, requests.next().toBuilder().setLimit(remainingLimit).build()));
       }
       if (openScans.isEmpty()) {
         return false;
       }
-      ScanPage page = openScans.getFirst().readPage();
+      Iterable<Row> page = openScans.getFirst().readRows();
       if (page == null) {
         openScans.removeFirst().close();
       } else {
         openScans.addLast(openScans.removeFirst());
-        pageRows =
-            Iterables.concat(Lists.transform(page.getChunksList(), projection::decodeChunk))
-                .iterator();
+        pageRows = page.iterator();
       }
     }
     return true;

@@ -45,6 +45,11 @@ final class ShardScan {
     return page;
   }
 
+  /** Returns whether a node has opened a cursor for the pages after the first. */
+  boolean hasStarted() {
+    return lastToken != null;
+  }
+
   /** Releases the node's cursor. */
   void close() {
     if (lastToken != null) {

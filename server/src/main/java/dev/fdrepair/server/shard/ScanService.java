@@ -61,14 +61,17 @@ final class ScanService {
         request.getView(),
         table -> {
           TableSnapshot snapshot = table.openSnapshot(request.getView());
-          return () ->
-              readFirstPage(
-                  replica, new SnapshotScanner(snapshot.getBatches(), table.getSchema(), request));
+          boolean isImmutable =
+              request.getView().hasBeforeOperationId() || request.getView().hasAfterOperationId();
+          long writeCount = isImmutable ? 0 : table.multiRowWriteCount().get();
+          return () -> {
+            var scanner = new SnapshotScanner(snapshot.getBatches(), table.getSchema(), request);
+            return readFirstPage(new Cursor(replica, scanner, writeCount));
+          };
         });
   }
 
-  private ScanPage readFirstPage(ShardReplica replica, SnapshotScanner scanner) {
-    var cursor = new Cursor(environment.random().nextLong(), replica, scanner);
+  private ScanPage readFirstPage(Cursor cursor) {
     ScanPage page = cursor.readPage(0);
     if (page.hasNextPage()) {
       retainCursor(cursor);
@@ -108,17 +111,18 @@ final class ScanService {
 
   /** An open scan. It keeps its latest page, so that a repeated request gets the same rows. */
   private final class Cursor {
-    private final long id;
+    private final long id = environment.random().nextLong();
     private final ShardReplica replica;
     private final SnapshotScanner scanner;
+    private final long multiRowWriteCount;
     private Scheduler.Timer idleTimer = () -> {};
     private int latestPageIndex;
     private @Nullable CompletableFuture<ScanPage> latestPage;
 
-    Cursor(long id, ShardReplica replica, SnapshotScanner scanner) {
-      this.id = id;
+    Cursor(ShardReplica replica, SnapshotScanner scanner, long multiRowWriteCount) {
       this.replica = replica;
       this.scanner = scanner;
+      this.multiRowWriteCount = multiRowWriteCount;
     }
 
     synchronized CompletableFuture<ScanPage> getPage(int pageIndex) {
@@ -137,7 +141,7 @@ final class ScanService {
     }
 
     ScanPage readPage(int pageIndex) {
-      ScanPage.Builder page = scanner.readPage();
+      ScanPage.Builder page = scanner.readPage().setMultiRowWriteCount(multiRowWriteCount);
       if (scanner.advanceToRow()) {
         page.setNextPage(
             PageToken.newBuilder().setNodeId(nodeId).setCursorId(id).setPageIndex(pageIndex + 1));

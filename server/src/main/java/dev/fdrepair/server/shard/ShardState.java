@@ -136,6 +136,9 @@ final class ShardState implements AutoCloseable {
               .formatted(request.getRequiredVersion(), table.store().getVersion()));
     }
     WriteResponse response = AtomicWrite.executeWrite(table, command, position);
+    if (request.getMutationsCount() > 1) {
+      table.multiRowWriteCount().incrementAndGet();
+    }
     deduplicator.recordResponse(request.getId(), response);
     return new CommandResult.Written(response);
   }

@@ -14,9 +14,18 @@ import dev.fdrepair.storage.TableFiles;
 import dev.fdrepair.storage.TableSnapshot;
 import dev.fdrepair.storage.TableStore;
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicLong;
 
-/** One table on one replica. Only the shard's Raft executor may change it. */
-record ShardTable(TableFiles files, TableStore store, OperationParticipant participant) {
+/**
+ * One table on one replica. Only the shard's Raft executor may change it.
+ *
+ * @param multiRowWriteCount a scan can resume on another replica only while this is unchanged
+ */
+record ShardTable(
+    TableFiles files,
+    TableStore store,
+    OperationParticipant participant,
+    AtomicLong multiRowWriteCount) {
   /** Opens a checkpointed table, or an empty one if {@code stored} has no store manifest. */
   static ShardTable open(TableFiles files, FileListener listener, StoredTable stored) {
     TableStore store =
@@ -26,7 +35,8 @@ record ShardTable(TableFiles files, TableStore store, OperationParticipant parti
     return new ShardTable(
         files,
         store,
-        new OperationParticipant(store, stored.getLatestOperation(), stored.getRetention()));
+        new OperationParticipant(store, stored.getLatestOperation(), stored.getRetention()),
+        new AtomicLong(stored.getMultiRowWriteCount()));
   }
 
   Schema getSchema() {
@@ -72,6 +82,7 @@ record ShardTable(TableFiles files, TableStore store, OperationParticipant parti
             Schemas.toMessage(getSchema()).toBuilder().setRowHashSeed(files.getRowHashSeed()))
         .setStoreManifest(storeManifest)
         .setLatestOperation(participant.getLatest())
+        .setMultiRowWriteCount(multiRowWriteCount.get())
         .setRetention(participant.getRetained().toMessage())
         .build();
   }

@@ -189,14 +189,32 @@ class RowApiTest {
   }
 
   @Test
-  void aScanFailsInsteadOfEndingEarlyIfItsNodeDies() {
+  void aScanReturnsEachRowOnceIfItsNodeDies() {
     loadLargeClaims();
-    try (RowCursor cursor = table.scan(Scan.ALL)) {
+    try (RowCursor cursor = table.scan(Scan.ALL.withColumns(List.of("city")))) {
       assertThat(cursor.iterator()).hasNext();
+      cluster.getProcess(client.getControllerClient().getRouter().getPresumedLeader(0)).kill();
+      assertThat(cursor.toList())
+          .hasSize(600)
+          .doesNotHaveDuplicates()
+          .allMatch(row -> row.values().size() == 1);
+    }
+  }
+
+  @Test
+  void anInterruptedScanFailsInsteadOfReturningPartOfAnAtomicWrite() {
+    loadLargeClaims();
+    try (TableView view = table.pinVersion();
+        RowCursor cursor = view.scanShard(0, Scan.ALL)) {
+      table.writeAll(
+          cursor.stream()
+              .limit(2)
+              .map(row -> Mutation.delete(Key.of(row.getText(0), row.getText(1))))
+              .toList());
       cluster.getProcess(client.getControllerClient().getRouter().getPresumedLeader(0)).kill();
       assertFails(ErrorCode.UNAVAILABLE, cursor::toList);
     }
-    assertThat(table.scan(Scan.ALL).toList()).hasSize(600);
+    assertThat(table.scan(Scan.ALL).toList()).hasSize(598);
   }
 
   @Test
