@@ -1,5 +1,7 @@
 package dev.fdrepair.server.controller;
 
+import dev.fdrepair.core.ErrorCode;
+import dev.fdrepair.core.FdRepairException;
 import com.google.protobuf.Empty;
 import dev.fdrepair.client.admin.AdminMethods;
 import dev.fdrepair.client.admin.ClusterStatuses;
@@ -71,8 +73,11 @@ public final class ControllerService {
   }
 
   private ClusterStatus getClusterStatus() {
-    return ClusterStatuses.assembleStatus(
-        controller.getShardMap(), controller.getLeadership().getLiveness().getStatuses());
+    NodeLiveness liveness = controller.getLeadership().getLiveness();
+    if (!liveness.isComplete()) {
+      throw new FdRepairException(ErrorCode.UNAVAILABLE, "the controller's new leader is still collecting heartbeats");
+    }
+    return ClusterStatuses.assembleStatus(controller.getShardMap(), liveness.getStatuses());
   }
 
   private TableDescriptor pinVersion(TableName name) {

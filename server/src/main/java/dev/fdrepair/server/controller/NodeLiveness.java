@@ -1,5 +1,6 @@
 package dev.fdrepair.server.controller;
 
+import java.util.BitSet;
 import dev.fdrepair.client.admin.ClusterStatuses;
 import dev.fdrepair.client.admin.proto.NodeStatus;
 import java.time.Duration;
@@ -18,6 +19,7 @@ public final class NodeLiveness {
   private final NodeStatus[] statuses;
   private final long[] heartbeatNanos;
   private final int[] silenceCounts;
+  private final BitSet unreportedNodes = new BitSet();
 
   NodeLiveness(LongSupplier nanoClock, int nodeCount) {
     this.nanoClock = nanoClock;
@@ -26,12 +28,14 @@ public final class NodeLiveness {
     this.statuses = new NodeStatus[nodeCount];
     this.heartbeatNanos = new long[nodeCount];
     this.silenceCounts = new int[nodeCount];
+    unreportedNodes.set(0, nodeCount);
     Arrays.setAll(statuses, ClusterStatuses::createDownStatus);
     Arrays.fill(heartbeatNanos, nanoClock.getAsLong());
   }
 
   synchronized void recordHeartbeat(NodeStatus status) {
     statuses[status.getId()] = status;
+    unreportedNodes.clear(status.getId());
     heartbeatNanos[status.getId()] = nanoClock.getAsLong();
   }
 
@@ -54,13 +58,21 @@ public final class NodeLiveness {
     silenceCounts[nodeId] = count;
   }
 
+  /** Whether every node has either sent this leader a heartbeat or had the time to do so. */
+  synchronized boolean isComplete() {
+    return unreportedNodes.stream().allMatch(this::isHeartbeatExpired);
+  }
+
   /** Returns every node's status, in order of id. */
   public synchronized List<NodeStatus> getStatuses() {
     return IntStream.range(0, statuses.length).mapToObj(this::getStatus).toList();
   }
 
   private NodeStatus getStatus(int nodeId) {
-    boolean isExpired = getHeartbeatAge(nodeId).compareTo(heartbeatTimeout) > 0;
-    return isExpired ? ClusterStatuses.createDownStatus(nodeId) : statuses[nodeId];
+    return isHeartbeatExpired(nodeId) ? ClusterStatuses.createDownStatus(nodeId) : statuses[nodeId];
+  }
+
+  private boolean isHeartbeatExpired(int nodeId) {
+    return getHeartbeatAge(nodeId).compareTo(heartbeatTimeout) > 0;
   }
 }

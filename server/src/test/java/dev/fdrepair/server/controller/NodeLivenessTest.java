@@ -1,0 +1,37 @@
+package dev.fdrepair.server.controller;
+
+import dev.fdrepair.client.admin.proto.NodeStatus;
+import java.time.Duration;
+import java.util.concurrent.atomic.AtomicLong;
+import org.junit.jupiter.api.Test;
+import static org.assertj.core.api.Assertions.assertThat;
+class NodeLivenessTest {
+  private final AtomicLong nanoClock = new AtomicLong();
+  private final NodeLiveness liveness = new NodeLiveness(nanoClock::get, 2);
+
+  @Test
+  void viewIsCompleteOnceEveryNodeHasReported() {
+    recordHeartbeat(0);
+    assertThat(liveness.isComplete()).isFalse();
+
+    recordHeartbeat(1);
+
+    assertThat(liveness.isComplete()).isTrue();
+  }
+
+  @Test
+  void nodeThatNeverReportsIsDownAfterTheTimeout() {
+    nanoClock.set(Duration.ofSeconds(4).toNanos());
+    recordHeartbeat(0);
+
+    assertThat(liveness.isComplete()).isTrue();
+    assertThat(liveness.getStatuses())
+        .map(NodeStatus::getState)
+        .containsExactly(NodeStatus.State.UP, NodeStatus.State.DOWN);
+  }
+
+  private void recordHeartbeat(int nodeId) {
+    liveness.recordHeartbeat(
+        NodeStatus.newBuilder().setId(nodeId).setState(NodeStatus.State.UP).build());
+  }
+}
