@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class NetworkExchange implements Exchange, AutoCloseable {
   /** A bundled payload is sent once per hop, which up to this size costs less than a message. */
-  private static final int MAX_BUNDLED_BYTES = 8 << 10;
+  private static final int MAX_BUNDLED_BYTES = 16 << 10;
 
   private static final int REDUCTION_FAN_IN = 20;
 
