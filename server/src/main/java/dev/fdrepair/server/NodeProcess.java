@@ -86,7 +86,6 @@ public final class NodeProcess implements AutoCloseable {
   }
 
   private void startServices(ClusterDirectory cluster, NodeOptions options) throws IOException {
-
     Transport transport = NettyTransport.startNode(cluster, options.getNodeId(), dispatcher);
     resources.register(transport::close);
     lockDirectory(options.dataDirectory());

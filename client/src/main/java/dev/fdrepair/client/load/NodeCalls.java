@@ -49,19 +49,7 @@ public record NodeCalls(Scheduler scheduler, Transport transport) {
 
   /** Blocks until all {@code futures} have succeeded or any one has failed. */
   public <R> List<R> awaitAll(List<CompletableFuture<R>> futures) {
-    CompletableFuture<Void> all =
-        CompletableFuture.allOf(futures.toArray(CompletableFuture<?>[]::new));
-    for (CompletableFuture<R> future : futures) {
-      Futures.onCompletion(
-          future,
-          (_, failure) -> {
-            if (failure != null) {
-              all.completeExceptionally(failure);
-            }
-          });
-    }
-    scheduler.await(all);
-    return futures.stream().map(CompletableFuture::resultNow).toList();
+    return scheduler.await(Futures.collectResults(futures));
   }
 
   /** Returns {@code cause} if a retry can succeed, and otherwise throws it. */

@@ -1,5 +1,7 @@
 package dev.fdrepair.core.env;
 
+import java.util.List;
+import java.util.Optional;
 import dev.fdrepair.core.ErrorCode;
 import dev.fdrepair.core.FdRepairException;
 import java.util.concurrent.CompletableFuture;
@@ -35,5 +37,31 @@ public final class Futures {
             LOGGER.warn("{} failed", operation, failure);
           }
         });
+  }
+
+  /** Yields the results of all {@code futures}, or fails as soon as one of them does. */
+  public static <T> CompletableFuture<List<T>> collectResults(List<CompletableFuture<T>> futures) {
+    CompletableFuture<Void> completion = CompletableFuture.allOf(futures.toArray(CompletableFuture<?>[]::new));
+    for (CompletableFuture<T> future : futures) {
+      onCompletion(
+          future,
+          (_, failure) -> {
+            if (failure != null) {
+              completion.completeExceptionally(failure);
+            }
+          });
+    }
+    return completion.thenApply(_ -> futures.stream().map(CompletableFuture::resultNow).toList());
+  }
+
+  /** Yields the earliest result of {@code futures}, or nothing once all of them have failed. */
+  public static <T> CompletableFuture<Optional<T>> findFirstResult(List<CompletableFuture<T>> futures) {
+    var firstResult = new CompletableFuture<Optional<T>>();
+    CompletableFuture<?>[] reports =
+        futures.stream()
+            .map(future -> future.thenAccept(result -> firstResult.complete(Optional.of(result))))
+            .toArray(CompletableFuture<?>[]::new);
+    onCompletion(CompletableFuture.allOf(reports), (_, _) -> firstResult.complete(Optional.empty()));
+    return firstResult;
   }
 }

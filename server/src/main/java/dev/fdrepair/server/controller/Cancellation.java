@@ -68,18 +68,7 @@ public final class Cancellation {
   /** Returns the results of all {@code futures}, or throws the first failure without waiting. */
   @CanIgnoreReturnValue
   public <T> List<T> awaitAll(List<CompletableFuture<T>> futures) {
-    var completion = CompletableFuture.allOf(futures.toArray(CompletableFuture<?>[]::new));
-    for (CompletableFuture<T> future : futures) {
-      Futures.onCompletion(
-          future,
-          (_, failure) -> {
-            if (failure != null) {
-              completion.completeExceptionally(failure);
-            }
-          });
-    }
-    await(completion);
-    return futures.stream().map(CompletableFuture::resultNow).toList();
+    return await(Futures.collectResults(futures));
   }
 
   public void sleep(Duration duration) {

@@ -1,5 +1,6 @@
 package dev.fdrepair.server.controller;
 
+import java.util.Optional;
 import com.google.common.collect.Comparators;
 import dev.fdrepair.client.admin.AdminMethods;
 import dev.fdrepair.client.admin.proto.NodeStatus;
@@ -53,7 +54,7 @@ public final class HeartbeatSender {
 
   // One check or heartbeat is in progress at a time, and it owns these fields.
   private List<ReplicaStatus> reportedReplicas = List.of();
-  private OptionalInt leader = OptionalInt.empty();
+  private Optional<Integer> leader = Optional.empty();
   private long nextHeartbeatNanos;
 
   public HeartbeatSender(
@@ -100,29 +101,25 @@ public final class HeartbeatSender {
         Heartbeat.newBuilder().setStatus(status).setShardMapEpoch(shardMap.getEpoch()).build();
     List<Integer> targets =
         leader.isPresent()
-            ? List.of(leader.getAsInt())
+            ? List.of(leader.get())
             : shardMap.getReplicas(ShardMap.CONTROLLER_GROUP);
     return callReplicas(targets, heartbeat)
         .thenAccept(newLeader -> recordResult(status, newLeader));
   }
 
   /** Yields the first of {@code nodes} that accepts {@code heartbeat}, if any does. */
-  private CompletableFuture<OptionalInt> callReplicas(List<Integer> nodes, Heartbeat heartbeat) {
-    var acceptingNode = new CompletableFuture<OptionalInt>();
-    CompletableFuture<?>[] calls =
+  private CompletableFuture<Optional<Integer>> callReplicas(List<Integer> nodes, Heartbeat heartbeat) {
+    return Futures.findFirstResult(
         nodes.stream()
             .map(node ->
                 transport
                     .call(node, HEARTBEAT, heartbeat, idleInterval)
                     .thenAccept(controller::updateShardMap)
-                    .thenRun(() -> acceptingNode.complete(OptionalInt.of(node))))
-            .toArray(CompletableFuture<?>[]::new);
-    Futures.onCompletion(
-        CompletableFuture.allOf(calls), (_, _) -> acceptingNode.complete(OptionalInt.empty()));
-    return acceptingNode;
+                    .thenApply(_ -> node))
+            .toList());
   }
 
-  private void recordResult(NodeStatus status, OptionalInt newLeader) {
+  private void recordResult(NodeStatus status, Optional<Integer> newLeader) {
     if (leader.isEmpty() && newLeader.isEmpty()) {
       // The controller's replicas may have moved.
       Futures.logFailure("Refreshing the shard map", controller.refreshShardMap());

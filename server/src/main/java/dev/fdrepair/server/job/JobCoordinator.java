@@ -1,5 +1,7 @@
 package dev.fdrepair.server.job;
 
+import java.util.Optional;
+import java.util.Set;
 import com.google.protobuf.MessageLite;
 import dev.fdrepair.client.admin.proto.NodeStatus;
 import dev.fdrepair.core.ErrorCode;
@@ -50,19 +52,8 @@ public final class JobCoordinator {
   public <P extends MessageLite, R extends MessageLite> JobResult<R> runJob(
       JobType<P, R> type, P parameters, JobAttempt attempt) {
     SortedMap<Integer, List<Integer>> shardsByNode = awaitAssignment(attempt);
-    var request =
-        StartJobRequest.newBuilder()
-            .setJobId(attempt.getJobId())
-            .setSeriesId(attempt.seriesId())
-            .setAttempt(attempt.number())
-            .setJobType(type.name())
-            .setParameters(parameters.toByteString())
-            .setNodeCount(config.getNodeCount());
-    IntStream.range(0, config.getNodeCount())
-        .filter(node -> !shardsByNode.containsKey(node))
-        .forEach(request::addExcludedNodes);
+    StartJobRequest sharedRequest = createRequest(attempt, shardsByNode.keySet()).setJobType(type.name()).setParameters(parameters.toByteString()).build();
     List<WorkerMonitor> monitors = createMonitors(List.copyOf(shardsByNode.keySet()), attempt);
-    StartJobRequest sharedRequest = request.build();
     List<List<Integer>> shards = List.copyOf(shardsByNode.values());
     FanOut.startCalls(
         monitors.size(),
@@ -75,10 +66,23 @@ public final class JobCoordinator {
 
   /** Like {@link #runJob}, for an attempt whose workers an earlier leader has started. */
   public <R extends MessageLite> JobResult<R> adoptJob(JobType<?, R> type, JobAttempt attempt) {
-    StartJobRequest request = attempt.cancellation().await(findAnyWorker(attempt.getJobId()));
+    StartJobRequest request = attempt.cancellation().await(findAnyWorker(attempt.getJobId())).orElseThrow(() -> new FdRepairException(ErrorCode.UNAVAILABLE, "the last attempt has no workers"));
     List<WorkerMonitor> monitors = createMonitors(JobMethods.listWorkerNodes(request), attempt);
     FanOut.startCalls(monitors.size(), index -> monitors.get(index).startPolling());
     return awaitWorkers(type, monitors, attempt);
+  }
+
+  private StartJobRequest.Builder createRequest(JobAttempt attempt, Set<Integer> workerNodes) {
+    var request =
+        StartJobRequest.newBuilder()
+            .setJobId(attempt.getJobId())
+            .setSeriesId(attempt.seriesId())
+            .setAttempt(attempt.number())
+            .setNodeCount(config.getNodeCount());
+    IntStream.range(0, config.getNodeCount())
+        .filter(node -> !workerNodes.contains(node))
+        .forEach(request::addExcludedNodes);
+    return request;
   }
 
   private <R extends MessageLite> JobResult<R> awaitWorkers(
@@ -116,20 +120,13 @@ public final class JobCoordinator {
   }
 
   /** Yields the start request of the first node that still has a worker of the job. */
-  private CompletableFuture<StartJobRequest> findAnyWorker(long jobId) {
+  private CompletableFuture<Optional<StartJobRequest>> findAnyWorker(long jobId) {
     JobId job = JobId.newBuilder().setId(jobId).build();
-    var found = new CompletableFuture<StartJobRequest>();
-    CompletableFuture<?>[] calls =
+    List<CompletableFuture<StartJobRequest>> calls =
         IntStream.range(0, Math.min(config.getNodeCount(), MAX_DESCRIBE_CALLS))
-            .mapToObj(node ->
-                transport
-                    .call(node, JobMethods.DESCRIBE, job, DESCRIBE_TIMEOUT)
-                    .thenAccept(found::complete))
-            .toArray(CompletableFuture<?>[]::new);
-    var notFound = new FdRepairException(ErrorCode.UNAVAILABLE, "the last attempt has no workers");
-    Futures.onCompletion(
-        CompletableFuture.allOf(calls), (_, _) -> found.completeExceptionally(notFound));
-    return found;
+            .mapToObj(node -> transport.call(node, JobMethods.DESCRIBE, job, DESCRIBE_TIMEOUT))
+            .toList();
+    return Futures.findFirstResult(calls);
   }
 
   /** Workers advance in lockstep, so the first one's phase stands for the job's. */

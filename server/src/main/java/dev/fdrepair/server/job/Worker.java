@@ -24,6 +24,9 @@ import org.jspecify.annotations.Nullable;
 final class Worker {
   private static final String FIRST_PHASE = "open";
 
+  /** Longer than an election, so that a new coordinator finds the workers still running. */
+  private static final Duration LEASE_CHECK_INTERVAL = Duration.ofSeconds(20);
+
   private final StartJobRequest request;
   private final Transport transport;
   private final NetworkExchange exchange;
@@ -31,7 +34,7 @@ final class Worker {
   private final Cancellation cancellation;
   private final PhaseTimer phaseTimer;
   private final CompletableFuture<WorkerStatus> finalStatus = new CompletableFuture<>();
-  private final AtomicBoolean wasPolled = new AtomicBoolean();
+  private final PollLease lease;
 
   Worker(
       StartJobRequest request, Scheduler scheduler, Transport transport, NetworkExchange exchange) {
@@ -40,6 +43,7 @@ final class Worker {
     this.exchange = exchange;
     this.initialTraffic = transport.getTrafficCount(TrafficClass.PASS);
     this.cancellation = new Cancellation(scheduler);
+    this.lease = new PollLease(scheduler, LEASE_CHECK_INTERVAL);
     this.phaseTimer =
         new PhaseTimer(
             FIRST_PHASE,
@@ -85,7 +89,7 @@ final class Worker {
   }
 
   CompletableFuture<WorkerStatus> pollStatus(Scheduler scheduler, Duration holdTime) {
-    wasPolled.set(true);
+    lease.renew();
     if (holdTime.isZero()) {
       return CompletableFuture.completedFuture(getStatus());
     }
@@ -99,10 +103,9 @@ final class Worker {
         WorkerStatus.newBuilder().setPhase(phaseTimer.getCurrentPhase()).build());
   }
 
-  /** Returns whether the coordinator has polled since the previous call. */
-  boolean testAndClearPolled() {
-    return wasPolled.getAndSet(false);
-  }
+  PollLease getLease() {
+ return lease;
+ }
 
   void cancel() {
     cancellation.cancel(new FdRepairException(ErrorCode.ABORTED, "the job was cancelled"));

@@ -30,6 +30,9 @@ final class WorkerMonitor {
   /** The time that a worker has to respond, in addition to a poll's hold time. */
   private static final Duration RESPONSE_TIMEOUT = Duration.ofSeconds(3);
 
+  /** The last call before the silence timeout is shortened, but to no less than this. */
+  private static final Duration MIN_RESPONSE_TIMEOUT = Duration.ofMillis(1_500);
+
   /** The hold time of a poll whose phase nobody shows. It keeps the coordinator's load low. */
   private static final Duration MAX_HOLD_TIME = Duration.ofSeconds(2);
 
@@ -90,7 +93,7 @@ final class WorkerMonitor {
   /** Releases a worker that has delivered its output. An unreachable one yields no traffic. */
   CompletableFuture<WorkerTraffic> finishWorker() {
     context.liveness().setSilenceCount(nodeId, 0);
-    return callWorker(JobMethods.FINISH, jobId, Duration.ZERO)
+    return context.transport().call(nodeId, JobMethods.FINISH, jobId, RESPONSE_TIMEOUT)
         .exceptionally(_ -> WorkerTraffic.getDefaultInstance());
   }
 
@@ -119,7 +122,17 @@ final class WorkerMonitor {
 
   private <Q extends MessageLite, R extends MessageLite> CompletableFuture<R> callWorker(
       Method<Q, R> method, Q message, Duration callHoldTime) {
-    return context.transport().call(nodeId, method, message, callHoldTime.plus(RESPONSE_TIMEOUT));
+    long responseNanos = Math.clamp(getNanosUntilSilent(), MIN_RESPONSE_TIMEOUT.toNanos(), RESPONSE_TIMEOUT.toNanos());
+    return context.transport().call(nodeId, method, message, callHoldTime.plusNanos(responseNanos));
+  }
+
+  private int getSilenceMultiplier() {
+    return Math.min(context.liveness().getSilenceCount(nodeId) + 1, MAX_SILENCE_MULTIPLIER);
+  }
+
+  private long getNanosUntilSilent() {
+    long silentNanos = context.scheduler().getNanoTime() - lastResponseNanos;
+    return SILENCE_TIMEOUT.toNanos() * getSilenceMultiplier() - silentNanos;
   }
 
   private void handleStatus(WorkerStatus status) {
@@ -152,16 +165,13 @@ final class WorkerMonitor {
    * failure may be a pause of this node.
    */
   private void handleCallFailure(FdRepairException failure) {
-    long silentNanos = context.scheduler().getNanoTime() - lastResponseNanos;
-    int multiplier =
-        Math.min(context.liveness().getSilenceCount(nodeId) + 1, MAX_SILENCE_MULTIPLIER);
-    boolean isSilent = silentNanos >= SILENCE_TIMEOUT.toNanos() * multiplier;
+    boolean isSilent = getNanosUntilSilent() <= 0;
     boolean appearsLost = isSilent || failure.getCode() == ErrorCode.UNAVAILABLE;
     consecutiveFailureCount++;
     if (!appearsLost || consecutiveFailureCount == 1) {
       context.scheduler().schedule(RETRY_DELAY, () -> pollWorker(Duration.ZERO));
     } else if (!output.isDone()) {
-      context.liveness().setSilenceCount(nodeId, isSilent ? multiplier : 0);
+      context.liveness().setSilenceCount(nodeId, isSilent ? getSilenceMultiplier() : 0);
       context.liveness().markDown(nodeId);
       output.completeExceptionally(
           new FdRepairException(

@@ -33,9 +33,6 @@ import org.slf4j.LoggerFactory;
 public final class WorkerService {
   private static final Logger LOGGER = LoggerFactory.getLogger(WorkerService.class);
 
-  /** Longer than an election, so that a new coordinator finds the workers still running. */
-  private static final Duration LEASE_CHECK_INTERVAL = Duration.ofSeconds(20);
-
   private final int nodeId;
   private final Scheduler scheduler;
   private final Transport transport;
@@ -87,7 +84,7 @@ public final class WorkerService {
       var worker = new Worker(request, scheduler, transport, openExchange(request));
       startWorkerTask(request.getJobType(), worker);
       workers.put(jobId, worker);
-      scheduler.schedule(LEASE_CHECK_INTERVAL, () -> checkLease(jobId));
+      worker.getLease().scheduleExpiry(() -> finishWorker(jobId));
     }
     return pollWorker(jobId, Duration.ZERO);
   }
@@ -138,14 +135,5 @@ public final class WorkerService {
     worker.cancel();
     cancelledWorkersEnded = CompletableFuture.allOf(cancelledWorkersEnded, worker.getFinalStatus());
     return worker.measureTraffic();
-  }
-
-  private synchronized void checkLease(long jobId) {
-    Worker worker = workers.get(jobId);
-    if (worker != null && worker.testAndClearPolled()) {
-      scheduler.schedule(LEASE_CHECK_INTERVAL, () -> checkLease(jobId));
-    } else {
-      finishWorker(jobId);
-    }
   }
 }

@@ -1,5 +1,6 @@
 package dev.fdrepair.server.operation;
 
+import dev.fdrepair.core.env.Futures;
 import dev.fdrepair.client.routing.LeaderRouter;
 import dev.fdrepair.rpc.Dispatcher;
 import dev.fdrepair.rpc.Method;
@@ -38,8 +39,7 @@ public final class DelegateService {
   private CompletableFuture<OperationCounts> runStep(StepRequest request) {
     List<CompletableFuture<OperationCounts>> calls =
         request.getShardsList().stream().map(shard -> callShard(shard, request)).toList();
-    return CompletableFuture.allOf(calls.toArray(CompletableFuture<?>[]::new))
-        .thenApply(_ -> sumCounts(calls.stream().map(CompletableFuture::resultNow).toList()));
+    return Futures.collectResults(calls).thenApply(DelegateService::sumCounts);
   }
 
   private CompletableFuture<OperationCounts> callShard(int shard, StepRequest request) {

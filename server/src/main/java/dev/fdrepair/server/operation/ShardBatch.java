@@ -26,8 +26,8 @@ final class ShardBatch {
 
   private static final Duration RETRY_DELAY = Duration.ofMillis(20);
 
-  /** A shorter timeout doubles with each failure, so that overloaded shards get more time. */
-  private static final Duration MAX_TIMEOUT = Duration.ofSeconds(12);
+  /** The timeout doubles after each slow failure, so that all shards can finish within one call. */
+  private static final Duration MAX_TIMEOUT = Duration.ofHours(1);
 
   private final Scheduler scheduler;
   private final Transport transport;
@@ -73,6 +73,7 @@ final class ShardBatch {
   private void callDelegate(
       StepRequest request, Cancellation cancellation, CompletableFuture<OperationCounts> result) {
     int index = delegateIndex;
+    long startNanos = scheduler.getNanoTime();
     Duration timeout = Duration.ofMillis(request.getTimeoutMillis());
     Futures.onCompletion(
         transport.call(delegates.get(index), DelegateService.RUN_STEP, request, timeout),
@@ -81,8 +82,10 @@ final class ShardBatch {
             result.complete(counts);
           } else if (failure.getCode().isRetryable() && !cancellation.isCancelled()) {
             delegateIndex = (index + 1) % delegates.size();
+            boolean wasSlow = scheduler.getNanoTime() - startNanos >= timeout.toNanos() / 2;
+            StepRequest nextRequest = wasSlow ? extendTimeout(request) : request;
             scheduler.schedule(
-                RETRY_DELAY, () -> callDelegate(extendTimeout(request), cancellation, result));
+                RETRY_DELAY, () -> callDelegate(nextRequest, cancellation, result));
           } else {
             result.completeExceptionally(failure);
           }
@@ -90,8 +93,7 @@ final class ShardBatch {
   }
 
   private static StepRequest extendTimeout(StepRequest request) {
-    return request.getTimeoutMillis() >= MAX_TIMEOUT.toMillis()
-        ? request
-        : request.toBuilder().setTimeoutMillis(2 * request.getTimeoutMillis()).build();
+    long timeoutMillis = Math.min(2 * request.getTimeoutMillis(), MAX_TIMEOUT.toMillis());
+    return request.toBuilder().setTimeoutMillis(timeoutMillis).build();
   }
 }

@@ -1,5 +1,6 @@
 package dev.fdrepair.server.pass;
 
+import dev.fdrepair.server.job.PollLease;
 import dev.fdrepair.client.admin.proto.InspectRequest;
 import dev.fdrepair.client.admin.proto.InspectResponse;
 import dev.fdrepair.client.admin.proto.ViolationReport;
@@ -24,6 +25,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
 final class Inspection {
   private static final int MAX_ATTEMPTS = 5;
   private static final Duration RETRY_DELAY = Duration.ofSeconds(1);
+  private static final Duration LEASE_CHECK_INTERVAL = Duration.ofSeconds(10);
   private static final JobAttempt.Availability AVAILABILITY =
       new JobAttempt.Availability(false, Duration.ofSeconds(5));
 
@@ -32,7 +34,7 @@ final class Inspection {
   private final InspectRequest request;
   private final long seed;
   private final Cancellation cancellation;
-  private final AtomicBoolean wasPolled = new AtomicBoolean();
+  private final PollLease lease;
   private volatile CompletableFuture<ViolationReport> report = new CompletableFuture<>();
   private volatile String phase = "start";
 
@@ -41,6 +43,7 @@ final class Inspection {
     this.leadership = leadership;
     this.request = request;
     this.seed = environment.random().nextLong();
+    this.lease = new PollLease(scheduler, LEASE_CHECK_INTERVAL);
     this.cancellation = new Cancellation(scheduler);
   }
 
@@ -58,7 +61,7 @@ final class Inspection {
 
   /** Responds with the report as soon as it exists, or else after a short time with the phase. */
   CompletableFuture<InspectResponse> pollResponse() {
-    wasPolled.set(true);
+    lease.renew();
     CompletableFuture<InspectResponse> response =
         report.thenApply(result -> InspectResponse.newBuilder().setReport(result).build());
     scheduler.schedule(
@@ -67,10 +70,9 @@ final class Inspection {
     return response;
   }
 
-  /** Returns whether the client has polled since the previous call. */
-  boolean testAndClearPolled() {
-    return wasPolled.getAndSet(false);
-  }
+  PollLease getLease() {
+ return lease;
+ }
 
   void cancel() {
     cancellation.cancel(new FdRepairException(ErrorCode.ABORTED, "the client has stopped polling"));

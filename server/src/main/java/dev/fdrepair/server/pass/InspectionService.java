@@ -19,11 +19,6 @@ import java.util.concurrent.CompletableFuture;
  * bounds the workers' memory. Thread-safe.
  */
 public final class InspectionService {
-  /**
-   * An inspection is cancelled and forgotten after an interval in which its client did not poll.
-   */
-  private static final Duration LEASE_CHECK_INTERVAL = Duration.ofSeconds(10);
-
   private final Environment environment;
   private final Controller controller;
   private final JobCoordinator jobs;
@@ -56,7 +51,7 @@ public final class InspectionService {
     var inspection = new Inspection(environment, leadership, request);
     inspection.start(controller, jobs);
     inspections.put(request.getRequestId(), inspection);
-    scheduleLeaseCheck(request.getRequestId(), inspection);
+    inspection.getLease().scheduleExpiry(() -> discardInspection(request.getRequestId(), inspection));
     return inspection;
   }
 
@@ -72,16 +67,8 @@ public final class InspectionService {
     return response;
   }
 
-  private void scheduleLeaseCheck(long requestId, Inspection inspection) {
-    environment.scheduler().schedule(LEASE_CHECK_INTERVAL, () -> checkLease(requestId, inspection));
-  }
-
-  private synchronized void checkLease(long requestId, Inspection inspection) {
-    if (inspection.testAndClearPolled()) {
-      scheduleLeaseCheck(requestId, inspection);
-    } else {
-      inspections.remove(requestId, inspection);
-      inspection.cancel();
-    }
+  private synchronized void discardInspection(long requestId, Inspection inspection) {
+    inspections.remove(requestId, inspection);
+    inspection.cancel();
   }
 }

@@ -52,7 +52,7 @@ final class ParticipantService {
     }
     OperationAttempt operation = step.getOperation();
     return applied.thenCompose(_ ->
-        replica.readInTask(
+        replica.readInForegroundTask(
             ShardReplica.selectLiveTable(operation.getTableId()),
             table -> createCountTask(table, operation)));
   }

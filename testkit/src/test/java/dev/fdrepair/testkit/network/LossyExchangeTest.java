@@ -1,0 +1,59 @@
+package dev.fdrepair.testkit.network;
+
+import dev.fdrepair.core.env.Futures;
+import dev.fdrepair.core.exchange.Exchange;
+import dev.fdrepair.rpc.exchange.ExchangeService;
+import dev.fdrepair.testkit.sim.SimulatedProcess;
+import dev.fdrepair.testkit.sim.Simulation;
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import static org.assertj.core.api.Assertions.assertThat;
+/** The exchange on a simulated network that loses and reorders messages. */
+class LossyExchangeTest {
+  /** The worker counts need one, two and three hops. */
+  @ParameterizedTest
+  @ValueSource(ints = {5, 31, 577})
+  void everyPayloadArrivesAlthoughMessagesAreLost(int workerCount) {
+    try (var simulation = new Simulation(workerCount)) {
+      simulation.getNetwork().setLossRate(0.1);
+      List<Integer> nodeIds = IntStream.range(0, workerCount).boxed().toList();
+
+      CompletableFuture<?> workers =
+          Futures.collectResults(nodeIds.stream().map(id -> startWorker(simulation, nodeIds, id)).toList());
+      simulation.runUntil(workers::isDone, Duration.ofMinutes(10));
+
+      assertThat(workers).isCompleted();
+    }
+  }
+
+  private static CompletableFuture<Object> startWorker(Simulation simulation, List<Integer> nodeIds, int nodeId) {
+    SimulatedProcess process = simulation.startProcess(nodeId, simulation.createDisk());
+    Exchange exchange =
+        new ExchangeService(process.getScheduler(), process.getTransport(), process.getDispatcher())
+            .openExchange(1, nodeIds, nodeId);
+    return process.getScheduler().startTask("worker", Executors.callable(() -> checkRounds(exchange)));
+  }
+
+  private static void checkRounds(Exchange exchange) {
+    int worker = exchange.getWorkerIndex();
+      byte[][] outgoing = new byte[exchange.getWorkerCount()][];
+      byte[][] expected = new byte[outgoing.length][];
+      for (int peer = 0; peer < outgoing.length; peer++) {
+        outgoing[peer] = createPayload(worker, peer);
+        expected[peer] = createPayload(peer, worker);
+      }
+      assertThat(exchange.sumLongs(1)).containsExactly(outgoing.length);
+      assertThat(Arrays.deepEquals(exchange.exchangeAll(outgoing), expected)).isTrue();
+  }
+
+  private static byte[] createPayload(int sender, int receiver) {
+    return ByteBuffer.allocate(2 * Integer.BYTES).putInt(sender).putInt(receiver).array();
+  }
+}
