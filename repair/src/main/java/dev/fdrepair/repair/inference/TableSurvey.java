@@ -26,7 +26,8 @@ record TableSurvey(Dissent dissent, RuleReliability reliability, ValueSample val
     var batch = new ReductionBatch();
     Supplier<RuleReliability> reliability =
         RuleReliability.estimateReliability(table, dissent, rows, batch);
-    int[] valueRows = ValueSample.selectRows(rows, violations.countGroups());
+    long dissentingRowCount = context.exchange().sumLongs(dissent.listRows().length)[0];
+int[] valueRows = ValueSample.selectRows(rows, dissentingRowCount);
     List<Supplier<byte[]>> values = ValueSample.shareValues(table, dissent, valueRows, batch);
     batch.reduceAll(context.exchange());
     return new TableSurvey(

@@ -33,7 +33,7 @@ public final class ValueSample {
    * In a large table, keeps the sample's traffic proportional to the errors, as an incremental pass
    * requires.
    */
-  private static final int VIOLATING_GROUPS_PER_SAMPLED_ROW = 2;
+  private static final int DISSENTING_ROWS_PER_SAMPLED_ROW = 2;
 
   /** The sampled cells of one column. */
   record ColumnCounts(Multiset<Value> values, int nullCount) {}
@@ -47,10 +47,10 @@ public final class ValueSample {
   }
 
   /** Returns the local rows whose values are sampled. */
-  public static int[] selectRows(RowSample sample, long violatingGroupCount) {
+  public static int[] selectRows(RowSample sample, long dissentingRowCount) {
     int minSize = sample.getTableRowCount() <= RowSample.MAX_SIZE ? MAX_SIZE : MIN_SIZE;
     return sample.getRows(
-        Math.clamp(violatingGroupCount / VIOLATING_GROUPS_PER_SAMPLED_ROW, minSize, MAX_SIZE));
+        Math.clamp(dissentingRowCount / DISSENTING_ROWS_PER_SAMPLED_ROW, minSize, MAX_SIZE));
   }
 
   /**
