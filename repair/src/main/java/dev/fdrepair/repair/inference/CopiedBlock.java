@@ -47,17 +47,19 @@ final class CopiedBlock {
   }
 
   static boolean isSuspected(RowEvidence evidence) {
-    int rootGroupCount = 0;
+    int loneGroupCount = 0;
+    boolean hasDownstreamConflict = false;
     for (List<Conflict> conflicts : evidence.getConflictsByGroup()) {
-      if (!isDownstream(evidence, conflicts.getFirst())) {
-        if (!Iterables.all(conflicts, conflict -> isAlone(evidence, conflict))) {
-          return false;
-        }
-        rootGroupCount++;
+      if (isDownstream(evidence, conflicts.getFirst())) {
+        hasDownstreamConflict = true;
+      } else if (!Iterables.all(conflicts, CopiedBlock::isHeldByHalf)) {
+        return false;
+      } else if (Iterables.all(
+          conflicts, conflict -> evidence.getOwnWeight(conflict.group(), conflict.column()) == 1)) {
+        loneGroupCount++;
       }
     }
-    return rootGroupCount >= MIN_ROOT_GROUP_COUNT
-        && rootGroupCount < evidence.getConflictsByGroup().size();
+    return hasDownstreamConflict && loneGroupCount >= MIN_ROOT_GROUP_COUNT;
   }
 
   RowEvidence getEvidence() {
@@ -119,10 +121,9 @@ final class CopiedBlock {
     return Iterables.any(conflict.group().getKeyColumns(), evidence::hasConflict);
   }
 
-  /** Whether no other row holds this row's value, and at least half of the group holds another. */
-  private static boolean isAlone(RowEvidence evidence, Conflict conflict) {
+  /** Whether at least half of the group holds the competing value, which is not NULL. */
+  private static boolean isHeldByHalf(Conflict conflict) {
     return conflict.value() != null
-        && evidence.getOwnWeight(conflict.group(), conflict.column()) == 1
         && 2 * conflict.weight() >= conflict.group().getSummary().weight();
   }
 

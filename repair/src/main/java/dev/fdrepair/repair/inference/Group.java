@@ -3,7 +3,6 @@ package dev.fdrepair.repair.inference;
 import dev.fdrepair.core.Value;
 import dev.fdrepair.core.rules.Rule;
 import dev.fdrepair.core.table.Explanation;
-import dev.fdrepair.core.table.ValueCount;
 import dev.fdrepair.repair.count.ColumnSummary;
 import dev.fdrepair.repair.count.Determinant;
 import dev.fdrepair.repair.count.GroupKey;
@@ -14,22 +13,20 @@ import dev.fdrepair.repair.table.ClassIds;
 import dev.fdrepair.repair.table.RewriteCause;
 import it.unimi.dsi.fastutil.ints.Int2ObjectArrayMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
-import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** One row's view of a group that it is in, or would be in after some edits. */
 final class Group {
-  private static final int MAX_CONTESTED_ROW_COUNT = 64;
+  static final int MAX_CONTESTED_ROW_COUNT = 64;
 
   private final Determinant determinant;
   private final GroupKey key;
   private @Nullable GroupSummary summary;
 
   /** Cached here and not in the summary, which outlives the row's examination. */
-  private final Int2ObjectMap<ColumnSummary> decodedColumns = new Int2ObjectArrayMap<>();
+  private @Nullable Int2ObjectMap<ColumnSummary> decodedColumns;
 
   private @Nullable Boolean isPlaceholder;
 
@@ -81,7 +78,14 @@ final class Group {
     return Objects.requireNonNull(summary);
   }
 
+  void releaseCache() {
+    decodedColumns = null;
+  }
+
   ColumnSummary getColumn(int column) {
+    if (decodedColumns == null) {
+      decodedColumns = new Int2ObjectArrayMap<>();
+    }
     ColumnSummary counts = decodedColumns.get(column);
     if (counts == null) {
       counts = getSummary().decodeColumn(column);
@@ -119,13 +123,7 @@ final class Group {
 
   /** Returns the cause of a rewrite that this group's counts of {@code dependent} justify. */
   RewriteCause createCause(int dependent, @Nullable Value newValue, Decision decision) {
-    ColumnSummary counts = getColumn(dependent);
-    List<ValueCount> values = new ArrayList<>();
-    counts.topValues().forEach(tally -> values.add(new ValueCount(tally.value(), tally.weight())));
-    if (counts.nullWeight() > 0) {
-      values.add(new ValueCount(null, counts.nullWeight()));
-    }
-    values.sort(Comparator.comparingLong(ValueCount::count).reversed());
+
     Rule rule = determinant.getRule(dependent);
     return new RewriteCause(
         ClassIds.forGroup(rule, key.values(), newValue),
@@ -135,6 +133,6 @@ final class Group {
             decision.getPhrase(),
             List.of(rule.index()),
             getSummary().rowCount(),
-            List.copyOf(values)));
+            new VoteCounts(getSummary(), dependent)));
   }
 }

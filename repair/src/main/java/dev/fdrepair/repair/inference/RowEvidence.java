@@ -11,6 +11,7 @@ import dev.fdrepair.repair.table.Recency;
 import dev.fdrepair.repair.table.RowCells;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -24,6 +25,11 @@ import org.jspecify.annotations.Nullable;
 final class RowEvidence {
   /** NULL competes like any other value in a column where a correct NULL costs less than this. */
   private static final double NULLABLE_COLUMN_COST = 5;
+
+  /**
+   * In a large group, independent errors give the same wrong value to up to one in so many rows.
+   */
+  private static final int MIN_ROWS_PER_CHANCE_ERROR = 100;
 
   private final InferenceModel model;
   private final int row;
@@ -121,6 +127,21 @@ final class RowEvidence {
     return value;
   }
 
+  /**
+   * Drops what can be derived again, before the row waits for {@code requests}. The collector would
+   * otherwise copy it during the exchange rounds.
+   */
+  void releaseCaches(Collection<Group> requests) {
+    valueCosts = null;
+    otherGroups.values().removeIf(group -> !group.isKnown() && !requests.contains(group));
+    otherGroups.values().forEach(Group::releaseCache);
+    for (Group group : currentGroups) {
+      if (group != null) {
+        group.releaseCache();
+      }
+    }
+  }
+
   ValueCost getValueCost(int column, @Nullable Value value) {
     if (valueCosts == null) {
       valueCosts = new ValueCost[2 * cells.length];
@@ -134,12 +155,22 @@ final class RowEvidence {
     return cost;
   }
 
-  /** Returns the weight of the rows of a current, known group that hold this row's value. */
+  /**
+   * Returns the weight of the rows of a current, known group that hold this row's value. Rows that
+   * are too many to repeat one error, and a tiny part of the group, share it by chance and are not
+   * counted.
+   */
   long getOwnWeight(Group group, int column) {
-    GroupSummary summary = group.getSummary();
-    return group.getKey().grouping().getValueColumns().isEmpty()
-        ? summary.weight()
-        : Math.max(weight, group.getWeight(column, getValue(column)));
+    long groupWeight = group.getSummary().weight();
+    if (group.getKey().grouping().getValueColumns().isEmpty()
+        || !group.getSummary().isViolated(column)) {
+      return groupWeight;
+    }
+    long sharedWeight = group.getWeight(column, getValue(column));
+    boolean isSharedByChance =
+        sharedWeight > Group.MAX_CONTESTED_ROW_COUNT
+            && sharedWeight <= groupWeight / MIN_ROWS_PER_CHANCE_ERROR;
+    return isSharedByChance ? weight : Math.max(weight, sharedWeight);
   }
 
   /** Whether the cell is neither protected nor a candidate of a {@code prefer} directive. */

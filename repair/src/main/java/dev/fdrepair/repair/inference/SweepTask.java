@@ -6,20 +6,15 @@ import dev.fdrepair.core.rules.Condition;
 import dev.fdrepair.repair.count.GroupKey;
 import dev.fdrepair.repair.count.GroupRows;
 import dev.fdrepair.repair.table.CellBatch;
-import dev.fdrepair.repair.table.RewriteCause;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collection;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Some rows of a sweep, which one thread advances from one lookup batch to the next. */
 final class SweepTask {
-  private record PendingRewrite(
-      int row,
-      int column,
-      @Nullable Value oldValue,
-      @Nullable Value newValue,
-      RewriteCause cause) {}
 
   private final InferenceModel model;
   private final Sweep sweep;
@@ -27,7 +22,7 @@ final class SweepTask {
   private final int startIndex;
   private final int endIndex;
   private final List<Group> requests = new ArrayList<>();
-  private final List<PendingRewrite> rewrites = new ArrayList<>();
+  private final PendingRewrites rewrites = new PendingRewrites();
   private final List<GroupKey> contestedGroups = new ArrayList<>();
   private final List<CopiedBlock> blocks = new ArrayList<>();
   private final List<RowSearch> searches = new ArrayList<>();
@@ -65,16 +60,7 @@ final class SweepTask {
 
   /** Changes the table, so only the pass task calls it, after every row has decided. */
   void applyRewrites() {
-    for (PendingRewrite rewrite : rewrites) {
-      model
-          .table()
-          .replaceValue(
-              rewrite.row(),
-              rewrite.column(),
-              rewrite.oldValue(),
-              rewrite.newValue(),
-              rewrite.cause());
-    }
+    rewrites.applyTo(model.table());
   }
 
   private void startRows() {
@@ -135,7 +121,9 @@ final class SweepTask {
       }
       return true;
     }
-    if (mayRequest && requests.addAll(block.listMissingGroups())) {
+    List<Group> missing = mayRequest ? block.listMissingGroups() : List.of();
+    if (!missing.isEmpty()) {
+      addRequests(block.getEvidence(), missing);
       return false;
     }
     addRewrites(block.getEvidence(), block.getEdits());
@@ -159,31 +147,35 @@ final class SweepTask {
 
   /** Returns whether {@code search} waits for this batch or for a later one. */
   private boolean requestLookups(RowSearch search, int batchIndex) {
-    boolean isWaiting = requests.addAll(search.listMissingGroups());
+    Set<Group> missing = search.listMissingGroups();
     if (sweep.hasReverseLookups(batchIndex)) {
-      isWaiting |= requests.addAll(search.listReverseLookups());
+      missing.addAll(search.listReverseLookups());
     }
-    return isWaiting
-        || (sweep.hasReverseLookups(batchIndex + 1) && !search.listReverseLookups().isEmpty());
+    boolean isWaiting =
+        !missing.isEmpty()
+            || (sweep.hasReverseLookups(batchIndex + 1) && !search.listReverseLookups().isEmpty());
+    if (isWaiting) {
+      addRequests(search.getEvidence(), missing);
+    }
+    return isWaiting;
+  }
+
+  private void addRequests(RowEvidence evidence, Collection<Group> groups) {
+    requests.addAll(groups);
+    evidence.releaseCaches(groups);
   }
 
   /** A cell that would receive a placeholder becomes NULL, like the cells that hold it. */
   private void addRewrites(RowEvidence evidence, List<Edit> edits) {
-    int row = evidence.getRow();
     for (Edit edit : edits) {
-      int column = edit.column();
-      Value oldValue = evidence.getValue(column);
       if (writesPlaceholder(edit)) {
-        rewrites.add(
-            new PendingRewrite(
-                row,
-                column,
-                oldValue,
-                null,
-                edit.createRowCause(evidence, null, Decision.PLACEHOLDER)));
+        rewrites.addRewrite(
+            evidence,
+            edit.column(),
+            null,
+            edit.createRowCause(evidence, null, Decision.PLACEHOLDER));
       } else {
-        rewrites.add(
-            new PendingRewrite(row, column, oldValue, edit.value(), edit.createCause(evidence)));
+        rewrites.addRewrite(evidence, edit.column(), edit.value(), edit.createCause(evidence));
       }
     }
   }

@@ -27,7 +27,7 @@ record TableSurvey(Dissent dissent, RuleReliability reliability, ValueSample val
     Supplier<RuleReliability> reliability =
         RuleReliability.estimateReliability(table, dissent, rows, batch);
     long dissentingRowCount = context.exchange().sumLongs(dissent.listRows().length)[0];
-int[] valueRows = ValueSample.selectRows(rows, dissentingRowCount);
+    int[] valueRows = ValueSample.selectRows(rows, dissentingRowCount);
     List<Supplier<byte[]>> values = ValueSample.shareValues(table, dissent, valueRows, batch);
     batch.reduceAll(context.exchange());
     return new TableSurvey(

@@ -2,7 +2,6 @@ package dev.fdrepair.repair.inference.statistics;
 
 import dev.fdrepair.core.Hashes;
 import dev.fdrepair.core.Value;
-import java.util.function.IntPredicate;
 
 /** A kind of trait that the correct values of a column may have in common. */
 enum ValueFeature {
@@ -18,40 +17,38 @@ enum ValueFeature {
 
   private static final int MAX_POSITION_COUNT = 16;
 
-  /** Whether {@code predicate} holds for the code of every trait of this kind in {@code value}. */
-  boolean matchesAllTraits(Value value, IntPredicate predicate) {
+  /** Returns the code of every trait of this kind in {@code value}. */
+  int[] listTraits(Value value) {
     byte[] bytes = value.getBytes();
     return switch (this) {
-      case IDENTITY -> predicate.test(value.hashCode());
-      case LENGTH -> predicate.test(bytes.length);
-      case SHAPE -> predicate.test(hashShape(bytes));
-      case POSITION -> matchesAllPositions(bytes, predicate);
-      case BIGRAM -> matchesAllNgrams(bytes, 2, predicate);
-      case TRIGRAM -> matchesAllNgrams(bytes, 3, predicate);
+      case IDENTITY -> new int[] {value.hashCode()};
+      case LENGTH -> new int[] {bytes.length};
+      case SHAPE -> new int[] {hashShape(bytes)};
+      case POSITION -> listPositions(bytes);
+      case BIGRAM -> listNgrams(bytes, 2);
+      case TRIGRAM -> listNgrams(bytes, 3);
     };
   }
 
-  private static boolean matchesAllPositions(byte[] bytes, IntPredicate predicate) {
-    for (int index = 0; index < Math.min(bytes.length, MAX_POSITION_COUNT); index++) {
-      if (!predicate.test((index << Byte.SIZE) | Byte.toUnsignedInt(bytes[index]))) {
-        return false;
-      }
+  private static int[] listPositions(byte[] bytes) {
+    int[] codes = new int[Math.min(bytes.length, MAX_POSITION_COUNT)];
+    for (int index = 0; index < codes.length; index++) {
+      codes[index] = (index << Byte.SIZE) | Byte.toUnsignedInt(bytes[index]);
     }
-    return true;
+    return codes;
   }
 
   /** Zero bytes stand for the positions before and after the value. */
-  private static boolean matchesAllNgrams(byte[] bytes, int length, IntPredicate predicate) {
+  private static int[] listNgrams(byte[] bytes, int length) {
     int mask = (1 << (length * Byte.SIZE)) - 1;
+    int[] codes = new int[bytes.length + 1];
     int window = 0;
-    for (int index = 0; index <= bytes.length; index++) {
+    for (int index = 0; index < codes.length; index++) {
       int next = index < bytes.length ? Byte.toUnsignedInt(bytes[index]) : 0;
       window = ((window << Byte.SIZE) | next) & mask;
-      if (!predicate.test(window)) {
-        return false;
-      }
+      codes[index] = window;
     }
-    return true;
+    return codes;
   }
 
   private static int hashShape(byte[] bytes) {

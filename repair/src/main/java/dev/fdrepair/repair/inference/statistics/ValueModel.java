@@ -3,9 +3,9 @@ package dev.fdrepair.repair.inference.statistics;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Multiset;
 import dev.fdrepair.core.Value;
-import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
@@ -34,14 +34,18 @@ public final class ValueModel {
   private static final double IGNORED_VALUE_COST = 8;
 
   /** The traits of one kind in the sample, and the cost of having a trait outside them. */
-  private record KnownTraits(ValueFeature feature, IntSet codes, double unknownTraitCost) {}
+  private record KnownTraits(ValueFeature feature, IntSet codes, double unknownTraitCost) {
+    int countUnknownTraits(Value value) {
+      return countAbsentCodes(feature.listTraits(value), codes);
+    }
+  }
 
   private final Multiset<Value> values;
   private final Predicate<Value> isIgnored;
   private final double nullCost;
   private final double rareValueCost;
   private final double entropy;
-  private final IntSet bigrams;
+  private final KnownTraits bigrams;
 
   /** In descending order of cost. */
   private final List<KnownTraits> traits;
@@ -57,7 +61,7 @@ public final class ValueModel {
     entropy = values.stream().mapToDouble(this::getFrequencyCost).sorted().average().orElse(0);
     List<KnownTraits> allTraits =
         Arrays.stream(ValueFeature.values()).map(this::collectTraits).toList();
-    bigrams = Iterables.find(allTraits, known -> known.feature() == ValueFeature.BIGRAM).codes();
+    bigrams = Iterables.find(allTraits, known -> known.feature() == ValueFeature.BIGRAM);
     traits =
         allTraits.stream()
             .filter(known -> known.unknownTraitCost() >= MIN_TRAIT_COST)
@@ -101,19 +105,20 @@ public final class ValueModel {
       return 0;
     }
     for (KnownTraits known : traits) {
-      if (!known.feature().matchesAllTraits(value, known.codes()::contains)) {
+      if (known.countUnknownTraits(value) > 0) {
         return known.unknownTraitCost()
-            + UNKNOWN_BIGRAM_FACTOR * StrictMath.log1p(countUnknownBigrams(value));
+            + UNKNOWN_BIGRAM_FACTOR * StrictMath.log1p(bigrams.countUnknownTraits(value));
       }
     }
     return 0;
   }
 
-  private int countUnknownBigrams(Value value) {
-    var unknown = new IntArrayList();
-    ValueFeature.BIGRAM.matchesAllTraits(
-        value, code -> bigrams.contains(code) || unknown.add(code));
-    return unknown.size();
+  private static int countAbsentCodes(int[] codes, IntSet set) {
+    int count = 0;
+    for (int code : codes) {
+      count += set.contains(code) ? 0 : 1;
+    }
+    return count;
   }
 
   /** The Good-Turing estimate of the share of a value that the sample holds at most once. */
@@ -130,20 +135,24 @@ public final class ValueModel {
   private KnownTraits collectTraits(ValueFeature feature) {
     var codes = new IntOpenHashSet();
     var repeatedCodes = new IntOpenHashSet();
+    // Only a value that introduces a trait can have one that no other cell has.
+    List<int[]> possibleExceptions = new ArrayList<>();
     for (Multiset.Entry<Value> entry : values.entrySet()) {
+      int[] valueCodes = feature.listTraits(entry.getElement());
       boolean isRepeated = entry.getCount() > 1;
-      feature.matchesAllTraits(
-          entry.getElement(),
-          code -> {
-            if (!codes.add(code) || isRepeated) {
-              repeatedCodes.add(code);
-            }
-            return true;
-          });
+      int previousCodeCount = codes.size();
+      for (int code : valueCodes) {
+        if (!repeatedCodes.contains(code) && (!codes.add(code) || isRepeated)) {
+          repeatedCodes.add(code);
+        }
+      }
+      if (codes.size() > previousCodeCount) {
+        possibleExceptions.add(valueCodes);
+      }
     }
     long exceptionCount =
-        values.elementSet().stream()
-            .filter(value -> !feature.matchesAllTraits(value, repeatedCodes::contains))
+        possibleExceptions.stream()
+            .filter(valueCodes -> countAbsentCodes(valueCodes, repeatedCodes) > 0)
             .count();
     double cost = StrictMath.log((values.size() + PSEUDOCOUNT) / (exceptionCount + PSEUDOCOUNT));
     return new KnownTraits(feature, codes, cost);
