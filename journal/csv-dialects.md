@@ -16,3 +16,8 @@ in a Markdown fence were rejected with their line. Two were read as specified bu
 quoting every field turns NULL into the empty string, and a space after each delimiter stays in the
 cell. Both now print a notice. Of 23 variants of the rules file, 21 gave the same rules, and an empty
 file and one with terminal colour codes were rejected.
+
+**One column.** `tags`, `a;b`, `c;d` is a valid file of one column, and also a title above a table with
+semicolons. The second reading used to win, so the export of such a table could not be loaded again.
+Now the standard reading wins, with a notice. The cost is that a table without any comma needs
+`--skip-lines` if its title line lacks the delimiter too; a spreadsheet pads that line with delimiters.

@@ -8,6 +8,7 @@ import dev.fdrepair.rpc.Role;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -39,6 +40,8 @@ public final class JdbcConnectionPool implements AutoCloseable {
     for (int index = 0; index < connectionsPerNode * nodeCount; index++) {
       idleSlots.add(new Slot(index % nodeCount));
     }
+    // Otherwise the first requests would wait for hundreds of TLS handshakes and logins.
+    List.copyOf(idleSlots).parallelStream().forEach(Slot::tryConnect);
   }
 
   /** Blocks. Throws OUTCOME_UNKNOWN only for SQLSTATE 40003 and for a connection that was lost. */
@@ -104,6 +107,14 @@ public final class JdbcConnectionPool implements AutoCloseable {
         return connection != null && !connection.isClosed();
       } catch (SQLException _) {
         return false;
+      }
+    }
+
+    void tryConnect() {
+      try {
+        var _ = openConnection();
+      } catch (FdRepairException _) {
+        // The node is down. The slot's first request connects again.
       }
     }
 
