@@ -32,6 +32,7 @@ final class AppendThrottle {
 
   private final GroupContext context;
   private final RaftNodeImpl node;
+  private final HedgeTimer hedgeTimer;
   private final PreferredQuorum<RaftEndpoint> quorum = new PreferredQuorum<>();
   private final Set<RaftEndpoint> deferredFollowers = new LinkedHashSet<>();
   private final Map<RaftEndpoint, Long> lastAppendNanosByFollower = new HashMap<>();
@@ -42,6 +43,7 @@ final class AppendThrottle {
   AppendThrottle(GroupContext context, RaftNodeImpl node) {
     this.context = context;
     this.node = node;
+    this.hedgeTimer = new HedgeTimer(context.environment().scheduler());
   }
 
   /** Returns whether {@code request} is to be sent. */
@@ -74,16 +76,7 @@ final class AppendThrottle {
       releasedPosition += count;
       return;
     }
-    context
-        .environment()
-        .scheduler()
-        .schedule(
-            PreferredQuorum.HEDGE_DELAY,
-            () -> {
-              if (!commit.isDone()) {
-                node.getExecutor().submit(this::releaseAppends);
-              }
-            });
+    hedgeTimer.addRequest(commit, () -> node.getExecutor().submit(this::releaseAppends));
   }
 
   /** Sends the whole current log to all followers. */

@@ -7,6 +7,7 @@ import dev.fdrepair.server.files.FileService;
 import dev.fdrepair.server.raft.proto.Envelope;
 import dev.fdrepair.server.raft.proto.Probe;
 import dev.fdrepair.server.raft.proto.Report;
+import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Comparator;
@@ -157,11 +158,8 @@ final class GroupHost<R> {
 
   private void recreateVoter(ReplicaId id) {
     Replica<R> current = replica;
-    if (current != null) {
-      if (!canReplace(current, id)) {
-        return;
-      }
-      deleteReplica(current);
+    if (current != null && !(canReplace(current, id) && deleteReplica(current))) {
+      return;
     }
     LOGGER.warn("Recreating a lost replica of {}, whose vote is needed", context.group());
     replica = createReplica(id);
@@ -233,16 +231,27 @@ final class GroupHost<R> {
             && !report.getCurrentMembersList().contains(id.toMessage());
     if (isRemoved && isCurrent(target)) {
       LOGGER.info("Deleting the replica of {}, which has been replaced", context.group());
-      deleteReplica(target);
-      openPlacedReplica();
+      if (deleteReplica(target)) {
+        openPlacedReplica();
+      }
     }
   }
 
-  private void deleteReplica(Replica<R> target) {
+  /** Returns false if the directory remains, for example because a task still writes into it. */
+  private boolean deleteReplica(Replica<R> target) {
     target.getLifecycle().close();
     fileService.removeStore(target.getFiles());
-    context.disk().deleteRecursively(getReplicaDirectory(target.getReplicaId()));
-    context.disk().syncDirectory(directory);
+    try {
+      context.disk().deleteRecursively(getReplicaDirectory(target.getReplicaId()));
+      context.disk().syncDirectory(directory);
+      return true;
+    } catch (UncheckedIOException failure) {
+      LOGGER.warn(
+          "The deletion of the replica of {} will be repeated: {}",
+          context.group(),
+          failure.getMessage());
+      return false;
+    }
   }
 
   private boolean isCurrent(Replica<R> target) {

@@ -1,6 +1,5 @@
 package dev.fdrepair.server.raft;
 
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
@@ -13,8 +12,6 @@ import java.util.List;
  * @param <F> the type that identifies a follower
  */
 final class PreferredQuorum<F> {
-  /** How long a leader waits for the preferred followers before it asks all. */
-  static final Duration HEDGE_DELAY = Duration.ofMillis(7);
 
   /** Ordered by the time of the last useful response, newest first. */
   private final List<F> ranking = new ArrayList<>();

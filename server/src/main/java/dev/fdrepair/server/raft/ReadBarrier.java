@@ -1,7 +1,6 @@
 package dev.fdrepair.server.raft;
 
 import dev.fdrepair.core.FdRepairException;
-import dev.fdrepair.core.env.Scheduler;
 import dev.fdrepair.server.files.Quorums;
 import dev.fdrepair.server.raft.proto.TermCheck;
 import java.time.Duration;
@@ -24,11 +23,13 @@ final class ReadBarrier {
 
   private final GroupContext context;
   private final Supplier<GroupStatus> statusSupplier;
+  private final HedgeTimer hedgeTimer;
   private final PreferredQuorum<Integer> quorum = new PreferredQuorum<>();
 
   ReadBarrier(GroupContext context, Supplier<GroupStatus> statusSupplier) {
     this.context = context;
     this.statusSupplier = statusSupplier;
+    this.hedgeTimer = new HedgeTimer(context.environment().scheduler());
   }
 
   /** Starts one round trip for all of {@code reads}, and returns its future. */
@@ -47,11 +48,7 @@ final class ReadBarrier {
     TermCheck request =
         TermCheck.newBuilder().setGroup(context.group().value()).setTerm(status.term()).build();
     var hedge = new CompletableFuture<Void>();
-    Scheduler.Timer hedgeTimer =
-        context
-            .environment()
-            .scheduler()
-            .schedule(PreferredQuorum.HEDGE_DELAY, () -> hedge.complete(null));
+
     Queue<Integer> responders = new ConcurrentLinkedQueue<>();
     IntFunction<CompletableFuture<Void>> check =
         node ->
@@ -59,17 +56,16 @@ final class ReadBarrier {
                 .transport()
                 .call(node, RaftMethods.CHECK_TERM, request, CHECK_TIMEOUT)
                 .thenRun(() -> responders.add(node));
-    return Quorums.awaitMajority(
+    CompletableFuture<Void> majority =
+        Quorums.awaitMajority(
             status.voters(),
             context.localNode(),
             node ->
                 quorum.isPreferred(node, status.voters())
                     ? check.apply(node)
-                    : hedge.thenCompose(_ -> check.apply(node)))
-        .thenRun(() -> {
-          hedgeTimer.cancel();
-          responders.forEach(quorum::promoteFollower);
-        });
+                    : hedge.thenCompose(_ -> check.apply(node)));
+    hedgeTimer.addRequest(majority, () -> hedge.complete(null));
+    return majority.thenRun(() -> responders.forEach(quorum::promoteFollower));
   }
 
   /** The local replica counts towards the majority, so it too must still be in {@code term}. */
