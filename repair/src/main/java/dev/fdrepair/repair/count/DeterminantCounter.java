@@ -104,7 +104,7 @@ final class DeterminantCounter {
     var holder = new RowHolder(context, screenedKeys);
     context.receiveMessages((message, sender) -> {
       switch (message.type()) {
-        case UPDATE, LOOKUP, ROW_REQUEST -> receiveRequest(message, sender);
+        case UPDATE, LOOKUP, ROW_REQUEST -> receiveRequest(message);
         case FETCH -> holder.queueFetch(message, sender);
         case ANSWER -> requireNonNull(requester).handleAnswer(message);
         case DELIVERY -> requireNonNull(search).handleDelivery(message);
@@ -162,12 +162,11 @@ final class DeterminantCounter {
   }
 
   /** A request reaches only its key's owner and its resolver. A split group's owner resolves it. */
-  private void receiveRequest(CountMessage request, int sender) {
+  private void receiveRequest(CountMessage request) {
     long keyHash = context.hashKey(request.key());
     boolean needsRouting =
         context.getOwner(keyHash) == workerIndex && !splitKeyHashes.contains(keyHash);
-    forwardRequest(
-        request, needsRouting ? owner.findOrAssignResolver(keyHash, sender) : workerIndex);
+    forwardRequest(request, needsRouting ? owner.findOrAssignResolver(keyHash) : workerIndex);
   }
 
   private void forwardRequest(CountMessage request, int resolverIndex) {

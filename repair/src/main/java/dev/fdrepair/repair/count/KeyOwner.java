@@ -61,11 +61,11 @@ final class KeyOwner {
   }
 
   /**
-   * Returns the resolver of a key that this worker owns. A uniform group is assigned to one of its
-   * holders, preferably to {@code requester}, which reads its variant without a further round. A
-   * key that the snapshot lacks stays with the owner.
+   * Returns the resolver of a key that this worker owns. A uniform group is assigned to the holder
+   * of its leader, which reads the variant without a further round. A key that the snapshot lacks
+   * stays with the owner.
    */
-  int findOrAssignResolver(long keyHash, int requester) {
+  int findOrAssignResolver(long keyHash) {
     int screenNumber = screenedKeys.findScreenNumber(keyHash);
     ProjectionIndex index = screenedKeys.getIndex(screenNumber);
     int prefix = index.getPrefix(keyHash);
@@ -77,7 +77,7 @@ final class KeyOwner {
     if (variant == VariantDirectory.NO_VARIANT) {
       return workerIndex;
     }
-    Entry entry = index.getDirectory().chooseEntry(variant, requester);
+    Entry entry = index.getDirectory().getLeader(variant);
     resolversByPrefix.put(qualifyPrefix(screenNumber, prefix), entry.holder());
     fetchVariant(screenNumber, variant, entry, entry.holder());
     return entry.holder();

@@ -43,7 +43,14 @@ public final class VariantDirectory {
 
   /** Returns the variant's entry from {@code preferredHolder} if it has one, or else its leader. */
   public Entry chooseEntry(int variant, int preferredHolder) {
-    int arrival = rings.findArrivalOrStart(leaderArrivals[variant], preferredHolder);
+    return getEntry(rings.findArrivalOrStart(leaderArrivals[variant], preferredHolder));
+  }
+
+  public Entry getLeader(int variant) {
+    return getEntry(leaderArrivals[variant]);
+  }
+
+  private Entry getEntry(int arrival) {
     int holder = Ranges.findRange(rings.holderBounds(), arrival);
     return new Entry(holder, arrival - rings.holderBounds()[holder]);
   }
