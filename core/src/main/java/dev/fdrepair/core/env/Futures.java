@@ -1,9 +1,9 @@
 package dev.fdrepair.core.env;
 
-import java.util.List;
-import java.util.Optional;
 import dev.fdrepair.core.ErrorCode;
 import dev.fdrepair.core.FdRepairException;
+import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
@@ -41,7 +41,8 @@ public final class Futures {
 
   /** Yields the results of all {@code futures}, or fails as soon as one of them does. */
   public static <T> CompletableFuture<List<T>> collectResults(List<CompletableFuture<T>> futures) {
-    CompletableFuture<Void> completion = CompletableFuture.allOf(futures.toArray(CompletableFuture<?>[]::new));
+    CompletableFuture<Void> completion =
+        CompletableFuture.allOf(futures.toArray(CompletableFuture<?>[]::new));
     for (CompletableFuture<T> future : futures) {
       onCompletion(
           future,
@@ -55,13 +56,15 @@ public final class Futures {
   }
 
   /** Yields the earliest result of {@code futures}, or nothing once all of them have failed. */
-  public static <T> CompletableFuture<Optional<T>> findFirstResult(List<CompletableFuture<T>> futures) {
+  public static <T> CompletableFuture<Optional<T>> findFirstResult(
+      List<CompletableFuture<T>> futures) {
     var firstResult = new CompletableFuture<Optional<T>>();
     CompletableFuture<?>[] reports =
         futures.stream()
             .map(future -> future.thenAccept(result -> firstResult.complete(Optional.of(result))))
             .toArray(CompletableFuture<?>[]::new);
-    onCompletion(CompletableFuture.allOf(reports), (_, _) -> firstResult.complete(Optional.empty()));
+    onCompletion(
+        CompletableFuture.allOf(reports), (_, _) -> firstResult.complete(Optional.empty()));
     return firstResult;
   }
 }

@@ -1,8 +1,18 @@
 package dev.fdrepair.repair.count;
 
 /**
- * This worker's selected rows of one group.
- *
- * @param rows working table row indexes, ascending and never empty
+ * This worker's selected rows of one group. The key and the summary may be decoded on each call, so
+ * that a large result consists of few objects. Any thread may read it.
  */
-public record GroupRows(Determinant determinant, GroupKey key, GroupSummary summary, int[] rows) {}
+public interface GroupRows {
+  Determinant determinant();
+
+  GroupKey key();
+
+  GroupSummary summary();
+
+  /**
+   * Returns working table row indexes, ascending and never empty. The caller must not change them.
+   */
+  int[] rows();
+}

@@ -64,11 +64,6 @@ final class GroupingContext {
     return channel;
   }
 
-  /** Returns a view of an encoded summary of all value columns, whose bytes must not change. */
-  GroupSummary wrapSummary(ByteSlice encoded) {
-    return new GroupSummary(summaryFormat, grouping.getValueColumns(), encoded);
-  }
-
   /** Returns the key hash that the screen computes for a row with this key. */
   long hashKey(ByteSlice key) {
     MessageReader reader = key.openReader();

@@ -1,6 +1,6 @@
 package dev.fdrepair.repair.count;
 
-import dev.fdrepair.repair.count.KeyOwner.SuspectList;
+import dev.fdrepair.repair.count.KeyOwner.IndexSuspects;
 import dev.fdrepair.repair.screen.Projection;
 import dev.fdrepair.repair.screen.ProjectionIndex;
 import dev.fdrepair.repair.screen.RowScanner;
@@ -111,9 +111,10 @@ final class Indexer {
   /** Takes the results of a screen, and starts the exact counts of its suspects and heavy keys. */
   private void addIndexes(List<Coverage> coverages, List<ProjectionIndex> indexes) {
     List<Integer> positions = IntStream.range(0, coverages.size()).boxed().toList();
-    List<SuspectList> suspects =
+    List<IndexSuspects> suspects =
         worker.mapInParallel(positions, i -> addIndex(coverages.get(i), indexes.get(i)));
-    var assignments = suspects.stream().map(SuspectList::assignment).toList();
+    var assignments =
+        suspects.stream().map(indexSuspects -> indexSuspects.list().createAssignment()).toList();
     long[] demands =
         worker
             .exchange()
@@ -126,7 +127,7 @@ final class Indexer {
         });
   }
 
-  private SuspectList addIndex(Coverage coverage, ProjectionIndex index) {
+  private IndexSuspects addIndex(Coverage coverage, ProjectionIndex index) {
     DeterminantCounter counter = coverage.counter();
     int screenNumber = counter.getScreenedKeys().addIndex(index, coverage.coversKeyHash());
     counter.splitGroups(index.getWithheldKeyHashes(), scanner);

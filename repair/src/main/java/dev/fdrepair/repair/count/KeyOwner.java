@@ -6,7 +6,6 @@ import dev.fdrepair.repair.screen.VariantDirectory.Entry;
 import dev.fdrepair.repair.wire.ByteSlice;
 import dev.fdrepair.repair.wire.MessageWriter;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
-import java.util.List;
 
 /**
  * The owner's role for one determinant: it assigns resolvers and has the variants sent to them.
@@ -22,8 +21,8 @@ final class KeyOwner {
   private final int workerIndex;
   private final Long2IntOpenHashMap resolversByPrefix = new Long2IntOpenHashMap();
 
-  /** The suspects of one index, in the order of the groups of {@code assignment}. */
-  record SuspectList(int screenNumber, List<Suspect> suspects, ResolverAssignment assignment) {}
+  /** The suspects of one index. */
+  record IndexSuspects(int screenNumber, SuspectList list) {}
 
   KeyOwner(GroupingContext context, ScreenedKeys screenedKeys) {
     this.context = context;
@@ -34,26 +33,23 @@ final class KeyOwner {
   }
 
   /** Lists the suspects of a new index, and estimates their traffic. */
-  SuspectList listSuspects(int screenNumber) {
+  IndexSuspects listSuspects(int screenNumber) {
     VariantDirectory directory = screenedKeys.getIndex(screenNumber).getDirectory();
-    List<Suspect> suspects = Suspect.listSuspects(directory);
-    int workerCount = context.getWorker().getWorkerCount();
-    var traffic =
-        suspects.stream()
-            .map(new TrafficEstimator(directory, workerIndex, workerCount)::estimateTraffic);
-    return new SuspectList(
-        screenNumber, suspects, new ResolverAssignment(workerIndex, workerCount, traffic.toList()));
+    return new IndexSuspects(
+        screenNumber,
+        new SuspectList(directory, workerIndex, context.getWorker().getWorkerCount()));
   }
 
   /** Records each suspect's resolver, and has its variants sent there. */
-  void resolveSuspects(SuspectList list, int[] resolvers) {
-    int screenNumber = list.screenNumber();
+  void resolveSuspects(IndexSuspects suspects, int[] resolvers) {
+    SuspectList list = suspects.list();
+    int screenNumber = suspects.screenNumber();
     VariantDirectory directory = screenedKeys.getIndex(screenNumber).getDirectory();
     for (int i = 0; i < resolvers.length; i++) {
-      Suspect suspect = list.suspects().get(i);
-      int prefix = directory.getPrefix(suspect.firstVariant());
+
+      int prefix = directory.getPrefix(list.getFirstVariant(i));
       resolversByPrefix.put(qualifyPrefix(screenNumber, prefix), resolvers[i]);
-      for (int variant = suspect.firstVariant(); variant < suspect.endVariant(); variant++) {
+      for (int variant = list.getFirstVariant(i); variant < list.getEndVariant(i); variant++) {
         fetchVariant(
             screenNumber, variant, directory.chooseEntry(variant, resolvers[i]), resolvers[i]);
       }

@@ -115,7 +115,7 @@ final class Resolver {
     if (needsValues) {
       answer.writeRawBytes(summary);
     } else {
-      GroupSummary counts = context.wrapSummary(summary);
+      GroupSummary counts = context.getSummaryFormat().wrapSummary(summary);
       context.getSummaryFormat().writeCounts(answer, counts.rowCount(), counts.weight());
     }
     context.sendMessage(

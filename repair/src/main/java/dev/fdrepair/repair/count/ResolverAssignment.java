@@ -4,7 +4,9 @@ import dev.fdrepair.core.Hashes;
 import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.function.IntFunction;
 import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
 
 /**
  * Chooses a resolver for each suspect group of one owner. Choosing the cheapest resolvers under a
@@ -21,7 +23,8 @@ public final class ResolverAssignment {
 
   private static final int PRIORITY_COUNT = 8;
 
-  private final List<Group> groups;
+  private final int groupCount;
+  private final IntFunction<Group> groups;
   private final int owner;
   private final int workerCount;
 
@@ -44,6 +47,14 @@ public final class ResolverAssignment {
   }
 
   public ResolverAssignment(int owner, int workerCount, List<Group> groups) {
+    this(owner, workerCount, groups.size(), groups::get);
+  }
+
+  /**
+   * Takes a function that returns each group by its index, so that they need not all exist at once.
+   */
+  ResolverAssignment(int owner, int workerCount, int groupCount, IntFunction<Group> groups) {
+    this.groupCount = groupCount;
     this.owner = owner;
     this.workerCount = workerCount;
     this.groups = groups;
@@ -53,8 +64,10 @@ public final class ResolverAssignment {
   public static long[] sumDemands(int workerCount, List<ResolverAssignment> assignments) {
     long[] demands = new long[workerCount * PRIORITY_COUNT];
     for (ResolverAssignment assignment : assignments) {
-      assignment.groups.forEach(
-          group -> demands[assignment.getDemandIndex(group)] += group.totalBytes());
+      for (int i = 0; i < assignment.groupCount; i++) {
+        Group group = assignment.groups.apply(i);
+        demands[assignment.getDemandIndex(group)] += group.totalBytes();
+      }
     }
     return demands;
   }
@@ -66,9 +79,11 @@ public final class ResolverAssignment {
    */
   public int[] assignResolvers(ResolverStrategy strategy, long[] demands) {
     return switch (strategy) {
-      case HASH_OWNER -> groups.stream().mapToInt(_ -> owner).toArray();
+      case HASH_OWNER -> IntStream.range(0, groupCount).map(_ -> owner).toArray();
       case LARGEST_HOLDER ->
-          groups.stream().mapToInt(group -> findLargestHolder(group, _ -> true)).toArray();
+          IntStream.range(0, groupCount)
+              .map(i -> findLargestHolder(groups.apply(i), _ -> true))
+              .toArray();
       case GREEDY -> assignUnderLoadCap(computeAcceptedShares(demands));
     };
   }
@@ -90,12 +105,13 @@ public final class ResolverAssignment {
 
   /** A partly accepted demand is sampled. A rejected group avoids every worker that rejects any. */
   private int[] assignUnderLoadCap(double[] acceptedShares) {
-    var random = new SplittableRandom(Hashes.combineHashes(owner, groups.size()));
+    var random = new SplittableRandom(Hashes.combineHashes(owner, groupCount));
     IntPredicate acceptsAllGroups = worker -> acceptedShares[worker * PRIORITY_COUNT] == 1;
-    int[] resolvers = new int[groups.size()];
+    int[] resolvers = new int[groupCount];
     for (int i = 0; i < resolvers.length; i++) {
-      boolean isAccepted = random.nextDouble() < acceptedShares[getDemandIndex(groups.get(i))];
-      resolvers[i] = findLargestHolder(groups.get(i), isAccepted ? _ -> true : acceptsAllGroups);
+      Group group = groups.apply(i);
+      boolean isAccepted = random.nextDouble() < acceptedShares[getDemandIndex(group)];
+      resolvers[i] = findLargestHolder(group, isAccepted ? _ -> true : acceptsAllGroups);
     }
     return resolvers;
   }

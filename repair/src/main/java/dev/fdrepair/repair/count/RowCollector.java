@@ -30,6 +30,31 @@ final class RowCollector {
   private final IntArrayList rows = new IntArrayList();
   private final IntArrayList groups = new IntArrayList();
 
+  /** What the results of one call share. */
+  private record EncodedGroups(
+      Determinant determinant,
+      SummaryFormat format,
+      ByteStringInterner keys,
+      ByteStringList summaries) {}
+
+  private record CollectedRows(EncodedGroups groups, int group, int[] rows) implements GroupRows {
+    @Override
+    public Determinant determinant() {
+      return groups.determinant();
+    }
+
+    @Override
+    public GroupKey key() {
+      return GroupKey.readFrom(
+          groups.keys().getString(group).openReader(), determinant().grouping());
+    }
+
+    @Override
+    public GroupSummary summary() {
+      return groups.format().wrapSummary(groups.summaries().getString(group));
+    }
+  }
+
   RowCollector(GroupingContext context, ScreenedKeys screenedKeys, RowLists rowLists) {
     this.context = context;
     this.screenedKeys = screenedKeys;
@@ -67,15 +92,14 @@ final class RowCollector {
       missingRowCounts[groups.getInt(i)]++;
     }
     var order = RowOrder.sortRows(rows.toIntArray());
+    var encodedGroups = new EncodedGroups(determinant, context.getSummaryFormat(), keys, summaries);
     int[][] rowsByGroup = new int[keys.getSize()][];
     List<GroupRows> result = new ArrayList<>(keys.getSize());
     for (int i = 0; i < rows.size(); i++) {
       int group = groups.getInt(order.originalIndexes()[i]);
       if (rowsByGroup[group] == null) {
         rowsByGroup[group] = new int[missingRowCounts[group]];
-        var key = GroupKey.readFrom(keys.getString(group).openReader(), determinant.grouping());
-        GroupSummary summary = context.wrapSummary(summaries.getString(group));
-        result.add(new GroupRows(determinant, key, summary, rowsByGroup[group]));
+        result.add(new CollectedRows(encodedGroups, group, rowsByGroup[group]));
       }
       rowsByGroup[group][rowsByGroup[group].length - missingRowCounts[group]--] = order.rows()[i];
     }

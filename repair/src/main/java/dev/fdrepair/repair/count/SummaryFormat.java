@@ -3,6 +3,7 @@ package dev.fdrepair.repair.count;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import dev.fdrepair.core.Value;
+import dev.fdrepair.repair.wire.ByteSlice;
 import dev.fdrepair.repair.wire.MessageReader;
 import dev.fdrepair.repair.wire.MessageWriter;
 import java.util.Arrays;
@@ -53,6 +54,11 @@ final class SummaryFormat {
 
   boolean isDetailed(int column, boolean isViolated) {
     return isViolated || preferredColumns.get(column);
+  }
+
+  /** Returns a view of an encoded summary of all columns, whose bytes must not change. */
+  GroupSummary wrapSummary(ByteSlice encoded) {
+    return new GroupSummary(this, columns, encoded);
   }
 
   void writeDetails(MessageWriter writer, ColumnSummary counts) {

@@ -51,11 +51,11 @@ final class ViolationSearch {
     long[] groupCounts = new long[requestedRules.length];
     VariantStore store = resolver.getStore();
     resolver.visitViolatingGroups((summary, group) -> {
-      if (!countViolations(context.wrapSummary(summary), groupCounts)) {
+      if (!countViolations(context.getSummaryFormat().wrapSummary(summary), groupCounts)) {
         return;
       }
       if (resolver.isSplit(group)) {
-        selectedRowCount += context.wrapSummary(summary).rowCount();
+        selectedRowCount += context.getSummaryFormat().wrapSummary(summary).rowCount();
         broadcastSummary(store.getKey(group), summary, completeGroups.get(group));
       } else {
         deliverGroup(store, group, summary, completeGroups.get(group));
@@ -111,7 +111,7 @@ final class ViolationSearch {
 
   private void deliverGroup(
       VariantStore store, int group, ByteSlice encodedSummary, boolean isComplete) {
-    GroupSummary summary = context.wrapSummary(encodedSummary);
+    GroupSummary summary = context.getSummaryFormat().wrapSummary(encodedSummary);
     store.listOccupiedVariants(group, variants);
     selectedIndexes.clear();
     if (isComplete || selection.selectsAllRows(summary)) {

@@ -41,6 +41,10 @@ public final class HashMapGroupCounter implements GroupCounter {
   private final Map<GroupKey, GroupSummary> summaries = new HashMap<>();
   private int countedVersion;
 
+  private record SelectedRows(
+      Determinant determinant, GroupKey key, GroupSummary summary, int[] rows)
+      implements GroupRows {}
+
   public HashMapGroupCounter(WorkingTable table) {
     this.table = table;
     snapshot = table.getSnapshot();
@@ -113,7 +117,7 @@ public final class HashMapGroupCounter implements GroupCounter {
 
   private GroupRows selectRows(Determinant determinant, GroupKey key, IntPredicate isSelected) {
     int[] rows = getRows(key).stream().mapToInt(row -> row).filter(isSelected).toArray();
-    return new GroupRows(determinant, key, getSummary(key), rows);
+    return new SelectedRows(determinant, key, getSummary(key), rows);
   }
 
   private GroupSummary getSummary(GroupKey key) {

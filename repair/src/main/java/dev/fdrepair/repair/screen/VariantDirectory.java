@@ -41,6 +41,11 @@ public final class VariantDirectory {
     return tallies.getTally(variant);
   }
 
+  /** Returns the row count of {@link #getTally}. */
+  public long getRowCount(int variant) {
+    return tallies.getRowCount(variant);
+  }
+
   /** Returns the variant's entry from {@code preferredHolder} if it has one, or else its leader. */
   public Entry chooseEntry(int variant, int preferredHolder) {
     return getEntry(rings.findArrivalOrStart(leaderArrivals[variant], preferredHolder));

@@ -1,7 +1,5 @@
 package dev.fdrepair.server.controller;
 
-import dev.fdrepair.core.ErrorCode;
-import dev.fdrepair.core.FdRepairException;
 import com.google.protobuf.Empty;
 import dev.fdrepair.client.admin.AdminMethods;
 import dev.fdrepair.client.admin.ClusterStatuses;
@@ -17,6 +15,8 @@ import dev.fdrepair.client.controller.proto.TableDescriptor;
 import dev.fdrepair.client.controller.proto.TableList;
 import dev.fdrepair.client.controller.proto.TableName;
 import dev.fdrepair.client.controller.proto.VersionPin;
+import dev.fdrepair.core.ErrorCode;
+import dev.fdrepair.core.FdRepairException;
 import dev.fdrepair.core.env.Scheduler;
 import dev.fdrepair.core.rules.RulesParser;
 import dev.fdrepair.rpc.Dispatcher;
@@ -75,7 +75,8 @@ public final class ControllerService {
   private ClusterStatus getClusterStatus() {
     NodeLiveness liveness = controller.getLeadership().getLiveness();
     if (!liveness.isComplete()) {
-      throw new FdRepairException(ErrorCode.UNAVAILABLE, "the controller's new leader is still collecting heartbeats");
+      throw new FdRepairException(
+          ErrorCode.UNAVAILABLE, "the controller's new leader is still collecting heartbeats");
     }
     return ClusterStatuses.assembleStatus(controller.getShardMap(), liveness.getStatuses());
   }

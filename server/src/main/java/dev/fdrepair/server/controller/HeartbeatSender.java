@@ -1,6 +1,5 @@
 package dev.fdrepair.server.controller;
 
-import java.util.Optional;
 import com.google.common.collect.Comparators;
 import dev.fdrepair.client.admin.AdminMethods;
 import dev.fdrepair.client.admin.proto.NodeStatus;
@@ -19,7 +18,7 @@ import dev.fdrepair.rpc.Transport;
 import dev.fdrepair.server.controller.proto.Heartbeat;
 import java.time.Duration;
 import java.util.List;
-import java.util.OptionalInt;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 
@@ -108,7 +107,8 @@ public final class HeartbeatSender {
   }
 
   /** Yields the first of {@code nodes} that accepts {@code heartbeat}, if any does. */
-  private CompletableFuture<Optional<Integer>> callReplicas(List<Integer> nodes, Heartbeat heartbeat) {
+  private CompletableFuture<Optional<Integer>> callReplicas(
+      List<Integer> nodes, Heartbeat heartbeat) {
     return Futures.findFirstResult(
         nodes.stream()
             .map(node ->

@@ -1,10 +1,10 @@
 package dev.fdrepair.server.controller;
 
-import java.util.BitSet;
 import dev.fdrepair.client.admin.ClusterStatuses;
 import dev.fdrepair.client.admin.proto.NodeStatus;
 import java.time.Duration;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import java.util.function.LongSupplier;
 import java.util.stream.IntStream;

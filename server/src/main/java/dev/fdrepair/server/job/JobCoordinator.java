@@ -1,7 +1,5 @@
 package dev.fdrepair.server.job;
 
-import java.util.Optional;
-import java.util.Set;
 import com.google.protobuf.MessageLite;
 import dev.fdrepair.client.admin.proto.NodeStatus;
 import dev.fdrepair.core.ErrorCode;
@@ -19,6 +17,8 @@ import dev.fdrepair.server.job.proto.WorkerTraffic;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -52,7 +52,11 @@ public final class JobCoordinator {
   public <P extends MessageLite, R extends MessageLite> JobResult<R> runJob(
       JobType<P, R> type, P parameters, JobAttempt attempt) {
     SortedMap<Integer, List<Integer>> shardsByNode = awaitAssignment(attempt);
-    StartJobRequest sharedRequest = createRequest(attempt, shardsByNode.keySet()).setJobType(type.name()).setParameters(parameters.toByteString()).build();
+    StartJobRequest sharedRequest =
+        createRequest(attempt, shardsByNode.keySet())
+            .setJobType(type.name())
+            .setParameters(parameters.toByteString())
+            .build();
     List<WorkerMonitor> monitors = createMonitors(List.copyOf(shardsByNode.keySet()), attempt);
     List<List<Integer>> shards = List.copyOf(shardsByNode.values());
     FanOut.startCalls(
@@ -66,7 +70,12 @@ public final class JobCoordinator {
 
   /** Like {@link #runJob}, for an attempt whose workers an earlier leader has started. */
   public <R extends MessageLite> JobResult<R> adoptJob(JobType<?, R> type, JobAttempt attempt) {
-    StartJobRequest request = attempt.cancellation().await(findAnyWorker(attempt.getJobId())).orElseThrow(() -> new FdRepairException(ErrorCode.UNAVAILABLE, "the last attempt has no workers"));
+    StartJobRequest request =
+        attempt
+            .cancellation()
+            .await(findAnyWorker(attempt.getJobId()))
+            .orElseThrow(() ->
+                new FdRepairException(ErrorCode.UNAVAILABLE, "the last attempt has no workers"));
     List<WorkerMonitor> monitors = createMonitors(JobMethods.listWorkerNodes(request), attempt);
     FanOut.startCalls(monitors.size(), index -> monitors.get(index).startPolling());
     return awaitWorkers(type, monitors, attempt);

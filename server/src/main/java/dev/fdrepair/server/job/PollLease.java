@@ -3,6 +3,7 @@ package dev.fdrepair.server.job;
 import dev.fdrepair.core.env.Scheduler;
 import java.time.Duration;
 import java.util.concurrent.atomic.AtomicBoolean;
+
 /** Ends work whose requester has stopped polling for its result. Thread-safe. */
 public final class PollLease {
   private final Scheduler scheduler;

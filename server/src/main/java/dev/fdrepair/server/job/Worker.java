@@ -16,7 +16,6 @@ import dev.fdrepair.server.job.proto.WorkerStatus;
 import dev.fdrepair.server.job.proto.WorkerTraffic;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BiFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -104,8 +103,8 @@ final class Worker {
   }
 
   PollLease getLease() {
- return lease;
- }
+    return lease;
+  }
 
   void cancel() {
     cancellation.cancel(new FdRepairException(ErrorCode.ABORTED, "the job was cancelled"));

@@ -93,7 +93,9 @@ final class WorkerMonitor {
   /** Releases a worker that has delivered its output. An unreachable one yields no traffic. */
   CompletableFuture<WorkerTraffic> finishWorker() {
     context.liveness().setSilenceCount(nodeId, 0);
-    return context.transport().call(nodeId, JobMethods.FINISH, jobId, RESPONSE_TIMEOUT)
+    return context
+        .transport()
+        .call(nodeId, JobMethods.FINISH, jobId, RESPONSE_TIMEOUT)
         .exceptionally(_ -> WorkerTraffic.getDefaultInstance());
   }
 
@@ -122,7 +124,9 @@ final class WorkerMonitor {
 
   private <Q extends MessageLite, R extends MessageLite> CompletableFuture<R> callWorker(
       Method<Q, R> method, Q message, Duration callHoldTime) {
-    long responseNanos = Math.clamp(getNanosUntilSilent(), MIN_RESPONSE_TIMEOUT.toNanos(), RESPONSE_TIMEOUT.toNanos());
+    long responseNanos =
+        Math.clamp(
+            getNanosUntilSilent(), MIN_RESPONSE_TIMEOUT.toNanos(), RESPONSE_TIMEOUT.toNanos());
     return context.transport().call(nodeId, method, message, callHoldTime.plusNanos(responseNanos));
   }
 

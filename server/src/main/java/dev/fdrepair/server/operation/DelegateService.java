@@ -1,7 +1,7 @@
 package dev.fdrepair.server.operation;
 
-import dev.fdrepair.core.env.Futures;
 import dev.fdrepair.client.routing.LeaderRouter;
+import dev.fdrepair.core.env.Futures;
 import dev.fdrepair.rpc.Dispatcher;
 import dev.fdrepair.rpc.Method;
 import dev.fdrepair.rpc.Role;

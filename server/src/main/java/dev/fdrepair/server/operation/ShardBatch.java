@@ -84,8 +84,7 @@ final class ShardBatch {
             delegateIndex = (index + 1) % delegates.size();
             boolean wasSlow = scheduler.getNanoTime() - startNanos >= timeout.toNanos() / 2;
             StepRequest nextRequest = wasSlow ? extendTimeout(request) : request;
-            scheduler.schedule(
-                RETRY_DELAY, () -> callDelegate(nextRequest, cancellation, result));
+            scheduler.schedule(RETRY_DELAY, () -> callDelegate(nextRequest, cancellation, result));
           } else {
             result.completeExceptionally(failure);
           }

@@ -1,6 +1,5 @@
 package dev.fdrepair.server.pass;
 
-import dev.fdrepair.server.job.PollLease;
 import dev.fdrepair.client.admin.proto.InspectRequest;
 import dev.fdrepair.client.admin.proto.InspectResponse;
 import dev.fdrepair.client.admin.proto.ViolationReport;
@@ -16,10 +15,10 @@ import dev.fdrepair.server.controller.Leadership;
 import dev.fdrepair.server.controller.PassHistory;
 import dev.fdrepair.server.job.JobAttempt;
 import dev.fdrepair.server.job.JobCoordinator;
+import dev.fdrepair.server.job.PollLease;
 import dev.fdrepair.server.pass.proto.TableInput;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.AtomicBoolean;
 
 /** The coordinator's side of one verify or check. Thread-safe. */
 final class Inspection {
@@ -71,8 +70,8 @@ final class Inspection {
   }
 
   PollLease getLease() {
- return lease;
- }
+    return lease;
+  }
 
   void cancel() {
     cancellation.cancel(new FdRepairException(ErrorCode.ABORTED, "the client has stopped polling"));

@@ -8,7 +8,6 @@ import dev.fdrepair.rpc.Dispatcher;
 import dev.fdrepair.server.controller.Controller;
 import dev.fdrepair.server.controller.Leadership;
 import dev.fdrepair.server.job.JobCoordinator;
-import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -51,7 +50,9 @@ public final class InspectionService {
     var inspection = new Inspection(environment, leadership, request);
     inspection.start(controller, jobs);
     inspections.put(request.getRequestId(), inspection);
-    inspection.getLease().scheduleExpiry(() -> discardInspection(request.getRequestId(), inspection));
+    inspection
+        .getLease()
+        .scheduleExpiry(() -> discardInspection(request.getRequestId(), inspection));
     return inspection;
   }
 

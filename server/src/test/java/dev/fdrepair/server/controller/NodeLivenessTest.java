@@ -1,10 +1,12 @@
 package dev.fdrepair.server.controller;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import dev.fdrepair.client.admin.proto.NodeStatus;
 import java.time.Duration;
 import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
+
 class NodeLivenessTest {
   private final AtomicLong nanoClock = new AtomicLong();
   private final NodeLiveness liveness = new NodeLiveness(nanoClock::get, 2);

@@ -1,5 +1,7 @@
 package dev.fdrepair.testkit.network;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import dev.fdrepair.core.env.Futures;
 import dev.fdrepair.core.exchange.Exchange;
 import dev.fdrepair.rpc.exchange.ExchangeService;
@@ -14,7 +16,7 @@ import java.util.concurrent.Executors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import static org.assertj.core.api.Assertions.assertThat;
+
 /** The exchange on a simulated network that loses and reorders messages. */
 class LossyExchangeTest {
   /** The worker counts need one, two and three hops. */
@@ -26,31 +28,35 @@ class LossyExchangeTest {
       List<Integer> nodeIds = IntStream.range(0, workerCount).boxed().toList();
 
       CompletableFuture<?> workers =
-          Futures.collectResults(nodeIds.stream().map(id -> startWorker(simulation, nodeIds, id)).toList());
+          Futures.collectResults(
+              nodeIds.stream().map(id -> startWorker(simulation, nodeIds, id)).toList());
       simulation.runUntil(workers::isDone, Duration.ofMinutes(10));
 
       assertThat(workers).isCompleted();
     }
   }
 
-  private static CompletableFuture<Object> startWorker(Simulation simulation, List<Integer> nodeIds, int nodeId) {
+  private static CompletableFuture<Object> startWorker(
+      Simulation simulation, List<Integer> nodeIds, int nodeId) {
     SimulatedProcess process = simulation.startProcess(nodeId, simulation.createDisk());
     Exchange exchange =
         new ExchangeService(process.getScheduler(), process.getTransport(), process.getDispatcher())
             .openExchange(1, nodeIds, nodeId);
-    return process.getScheduler().startTask("worker", Executors.callable(() -> checkRounds(exchange)));
+    return process
+        .getScheduler()
+        .startTask("worker", Executors.callable(() -> checkRounds(exchange)));
   }
 
   private static void checkRounds(Exchange exchange) {
     int worker = exchange.getWorkerIndex();
-      byte[][] outgoing = new byte[exchange.getWorkerCount()][];
-      byte[][] expected = new byte[outgoing.length][];
-      for (int peer = 0; peer < outgoing.length; peer++) {
-        outgoing[peer] = createPayload(worker, peer);
-        expected[peer] = createPayload(peer, worker);
-      }
-      assertThat(exchange.sumLongs(1)).containsExactly(outgoing.length);
-      assertThat(Arrays.deepEquals(exchange.exchangeAll(outgoing), expected)).isTrue();
+    byte[][] outgoing = new byte[exchange.getWorkerCount()][];
+    byte[][] expected = new byte[outgoing.length][];
+    for (int peer = 0; peer < outgoing.length; peer++) {
+      outgoing[peer] = createPayload(worker, peer);
+      expected[peer] = createPayload(peer, worker);
+    }
+    assertThat(exchange.sumLongs(1)).containsExactly(outgoing.length);
+    assertThat(Arrays.deepEquals(exchange.exchangeAll(outgoing), expected)).isTrue();
   }
 
   private static byte[] createPayload(int sender, int receiver) {

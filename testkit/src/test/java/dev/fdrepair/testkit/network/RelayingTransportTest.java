@@ -1,5 +1,7 @@
 package dev.fdrepair.testkit.network;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import dev.fdrepair.rpc.Method;
 import dev.fdrepair.rpc.Role;
 import dev.fdrepair.rpc.Transport;
@@ -16,7 +18,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
+
 class RelayingTransportTest {
   private static final Method<JobId, JobId> ECHO =
       Method.of("test.echo", Role.NODE, JobId.parser(), JobId.parser());
@@ -28,7 +30,8 @@ class RelayingTransportTest {
 
   private final Simulation simulation = new Simulation(1);
   private final SimulatedNetwork network = simulation.getNetwork();
-  private final List<Transport> transports = IntStream.range(0, NODE_COUNT).mapToObj(this::startNode).toList();
+  private final List<Transport> transports =
+      IntStream.range(0, NODE_COUNT).mapToObj(this::startNode).toList();
 
   @AfterEach
   void stopSimulation() {
@@ -71,7 +74,8 @@ class RelayingTransportTest {
 
   private Transport startNode(int nodeId) {
     SimulatedProcess process = simulation.startProcess(nodeId, simulation.createDisk());
-    var transport = new RelayingTransport(process.getScheduler(), process.getTransport(), nodeId, NODE_COUNT);
+    var transport =
+        new RelayingTransport(process.getScheduler(), process.getTransport(), nodeId, NODE_COUNT);
     transport.registerHandlers(process.getDispatcher());
     process.getDispatcher().register(ECHO, CompletableFuture::completedFuture);
     return transport;
