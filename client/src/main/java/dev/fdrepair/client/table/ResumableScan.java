@@ -2,6 +2,7 @@ package dev.fdrepair.client.table;
 
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
+import com.google.common.collect.Streams;
 import dev.fdrepair.client.table.proto.RowChunk;
 import dev.fdrepair.client.table.proto.ScanPage;
 import dev.fdrepair.client.table.proto.ScanRequest;
@@ -131,13 +132,13 @@ final class ResumableScan {
     return Hashes.getBucket(Hashes.mixBits(key.hashCode()), partitionCount) == partition;
   }
 
-  private List<Row> decodeAllRows(RowChunk chunk) {
+  private Iterable<Row> decodeAllRows(RowChunk chunk) {
     returnedKeys.appendChunk(selectKeyColumns(chunk));
     return projection.decodeChunk(chunk);
   }
 
-  private List<Row> decodeNewRows(RowChunk chunk) {
-    List<Row> rows = projection.decodeChunk(chunk);
+  private Iterable<Row> decodeNewRows(RowChunk chunk) {
+    List<Row> rows = Lists.newArrayList(projection.decodeChunk(chunk));
     List<List<Value>> keys = decodeKeys(selectKeyColumns(chunk));
     List<Row> newRows = new ArrayList<>();
     List<List<Value>> newKeys = new ArrayList<>();
@@ -160,7 +161,7 @@ final class ResumableScan {
   }
 
   private List<List<Value>> decodeKeys(RowChunk keys) {
-    return keyProjection.decodeChunk(keys).stream()
+    return Streams.stream(keyProjection.decodeChunk(keys))
         .map(row -> List.<Value>copyOf(row.values()))
         .toList();
   }
