@@ -5,6 +5,12 @@ import com.dynatrace.hash4j.hashing.Hashing;
 
 /** The 64-bit hash functions that every node must compute identically. */
 public final class Hashes {
+  /**
+   * Hashes the cells of a primary key, which {@link #combineHashes} then combines in key order,
+   * starting from 0. Stored key indexes depend on it. It is independent of the partition hash.
+   */
+  public static final Hasher64 PRIMARY_KEY_HASHER = createHasher(0x6B65795F696E6478L);
+
   private static final Hasher64 STABLE_HASHER = createHasher(0);
 
   private Hashes() {}

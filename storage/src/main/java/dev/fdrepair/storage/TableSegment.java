@@ -84,6 +84,11 @@ record TableSegment(
   }
 
   @Override
+  public int[] findRowsByKeyHash(long maxKeyHash) {
+    return segment.findRowsByKeyHash(maxKeyHash);
+  }
+
+  @Override
   public long getEditTimeMillis(int row, int column) {
     return hasHistory(row) ? readHistory(row).getStamp(column).getVisibleEditTimeMillis() : 0;
   }

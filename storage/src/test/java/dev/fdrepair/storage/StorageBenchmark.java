@@ -118,13 +118,16 @@ final class StorageBenchmark implements FileListener {
       List<ColumnVector> vectors = batches.stream().map(batch -> batch.getColumn(column)).toList();
       int[] codes =
           IntStream.range(0, rowCount / 4 + 1).map(i -> 4 * i + random.nextInt(4)).toArray();
-      long[] hashes = new long[codes.length];
+      int[] lengths = new int[codes.length];
       measureTime(
-          "hashCodes of every 4th " + name + ", per value",
+          "visitValues of every 4th " + name + ", per value",
           vectors.stream().mapToLong(vector -> vector.getDictionarySize() / 4).sum(),
           () ->
-              vectors.forEach(
-                  vector -> vector.hashCodes(1, codes, vector.getDictionarySize() / 4, hashes)));
+              vectors.forEach(vector ->
+                  vector.visitValues(
+                      codes,
+                      vector.getDictionarySize() / 4,
+                      (index, _, _, length) -> lengths[index] = length)));
     }
     for (List<Integer> columns : List.of(allColumns.subList(26, 28), allColumns)) {
       measureTime(

@@ -61,6 +61,11 @@ public final class WorkloadTable {
     }
 
     @Override
+    public int[] findRowsByKeyHash(long maxKeyHash) {
+      return segment.findRowsByKeyHash(maxKeyHash);
+    }
+
+    @Override
     public long getEditTimeMillis(int row, int column) {
       return 0;
     }

@@ -1,9 +1,6 @@
 package dev.fdrepair.core.table;
 
-import com.dynatrace.hash4j.hashing.Hasher64;
-import dev.fdrepair.core.Hashes;
 import dev.fdrepair.core.Value;
-import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -34,27 +31,6 @@ public interface ColumnVector {
 
   /** Returns a new decoder, which is faster than {@link #decodeValue} for many entries. */
   ValueDecoder createDecoder();
-
-  /**
-   * For each i below {@code codeCount}, sets {@code hashes[i]} to the hash of the entry {@code
-   * codes[i]} under {@code Hashes.createHasher(seed)}, or to 0 for {@link #NULL_CODE}.
-   */
-  default void hashCodes(long seed, int[] codes, int codeCount, long[] hashes) {
-    Hasher64 hasher = Hashes.createHasher(seed);
-    visitValues(
-        codes,
-        codeCount,
-        (index, bytes, offset, length) ->
-            hashes[index] =
-                codes[index] == NULL_CODE ? 0 : hasher.hashBytesToLong(bytes, offset, length));
-  }
-
-  /** Sets {@code hashes[code]} for every code, as {@link #hashCodes} does. */
-  default void hashDictionary(long seed, long[] hashes) {
-    int[] allCodes = new int[getDictionarySize()];
-    Arrays.setAll(allCodes, code -> code);
-    hashCodes(seed, allCodes, allCodes.length, hashes);
-  }
 
   default @Nullable Value getValue(int row) {
     return decodeValue(getCode(row));

@@ -1,6 +1,7 @@
 package dev.fdrepair.core.table;
 
 import java.util.BitSet;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -15,6 +16,15 @@ public interface RowBatch {
   BitSet getDeletedRows();
 
   ColumnVector getColumn(int column);
+
+  /**
+   * Returns, ascending, a superset of the live rows whose {@linkplain
+   * dev.fdrepair.core.Hashes#PRIMARY_KEY_HASHER primary key hash} is at most the unsigned {@code
+   * maxKeyHash}.
+   */
+  default int[] findRowsByKeyHash(long maxKeyHash) {
+    return IntStream.range(0, getRowCount()).toArray();
+  }
 
   /** Returns the hashes that were stored with the rows, or null if there are none. */
   default @Nullable RowHashes getRowHashes() {

@@ -9,6 +9,7 @@ import dev.fdrepair.storage.file.SectionReader;
 import java.lang.foreign.MemorySegment;
 import java.util.BitSet;
 import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
 
 /** A segment's hash table from key hashes to candidate rows. Immutable. */
 final class KeyIndex {
@@ -58,6 +59,23 @@ final class KeyIndex {
       index = index + 1 == slotCount ? 0 : index + 1;
     }
     return Segment.NO_ROW;
+  }
+
+  /**
+   * Returns the rows from the first slot to the end of the probe sequence of {@code maxKeyHash}.
+   */
+  int[] findRowsUpTo(long maxKeyHash) {
+    int lastBucket = Hashes.getBucket(maxKeyHash, slotCount);
+    IntStream.Builder rows = IntStream.builder();
+    for (int index = 0; index < slotCount; index++) {
+      int slot = slots.getAtIndex(LittleEndian.INT, index);
+      if (slot != 0) {
+        rows.add((slot & ROW_MASK) - 1);
+      } else if (index >= lastBucket) {
+        break;
+      }
+    }
+    return rows.build().sorted().toArray();
   }
 
   private static int getSlotCount(int rowCount) {

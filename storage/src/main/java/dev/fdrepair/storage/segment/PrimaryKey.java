@@ -1,6 +1,5 @@
 package dev.fdrepair.storage.segment;
 
-import com.dynatrace.hash4j.hashing.Hasher64;
 import dev.fdrepair.core.Hashes;
 import dev.fdrepair.core.Value;
 import java.util.List;
@@ -11,12 +10,12 @@ import java.util.List;
  * @param hash the hash that key indexes store, which is independent of the shard's partition hash
  */
 public record PrimaryKey(List<Value> values, long hash) {
-  static final Hasher64 CELL_HASHER = Hashes.createHasher(0x6B65795F696E6478L);
 
   public static PrimaryKey of(List<Value> values) {
     long hash = 0;
     for (Value value : values) {
-      hash = Hashes.combineHashes(hash, CELL_HASHER.hashBytesToLong(value.getBytes()));
+      hash =
+          Hashes.combineHashes(hash, Hashes.PRIMARY_KEY_HASHER.hashBytesToLong(value.getBytes()));
     }
     return new PrimaryKey(List.copyOf(values), hash);
   }

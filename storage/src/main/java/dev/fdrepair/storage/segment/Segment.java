@@ -111,11 +111,23 @@ public final class Segment {
 
   /** Returns the lowest indexed row that may have {@code keyHash} and satisfies {@code isMatch}. */
   public int findCandidateRow(long keyHash, IntPredicate isMatch) {
+    return getKeyIndex().findRow(keyHash, isMatch);
+  }
+
+  /**
+   * Returns, ascending, a superset of the indexed rows with a key hash of at most {@code
+   * maxKeyHash}.
+   */
+  public int[] findRowsByKeyHash(long maxKeyHash) {
+    return getKeyIndex().findRowsUpTo(maxKeyHash);
+  }
+
+  private KeyIndex getKeyIndex() {
     KeyIndex index = keyIndex;
     if (index == null) {
       index = new KeyIndex(sections.apply(layout.columnCount()));
       keyIndex = index;
     }
-    return index.findRow(keyHash, isMatch);
+    return index;
   }
 }

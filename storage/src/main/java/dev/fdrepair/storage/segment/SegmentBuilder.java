@@ -86,7 +86,7 @@ public final class SegmentBuilder {
     long[] hashes = new long[getRowCount()];
     for (CodedColumn column : getCodedKeys()) {
       for (int row = 0; row < hashes.length; row++) {
-        long cellHash = column.hashCell(row, PrimaryKey.CELL_HASHER);
+        long cellHash = column.hashCell(row, Hashes.PRIMARY_KEY_HASHER);
         hashes[row] = Hashes.combineHashes(hashes[row], cellHash);
       }
     }

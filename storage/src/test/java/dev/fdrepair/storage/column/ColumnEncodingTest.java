@@ -2,8 +2,6 @@ package dev.fdrepair.storage.column;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.dynatrace.hash4j.hashing.Hasher64;
-import dev.fdrepair.core.Hashes;
 import dev.fdrepair.core.Value;
 import dev.fdrepair.storage.file.SectionBuffer;
 import dev.fdrepair.storage.file.SectionReader;
@@ -19,7 +17,6 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 class ColumnEncodingTest {
-  private static final long HASH_SEED = 42;
 
   private final SectionBuffer section = new SectionBuffer();
   private final ColumnBuilder builder = new ColumnBuilder();
@@ -91,19 +88,22 @@ class ColumnEncodingTest {
 
   private static void checkBulkReads(EncodedColumn column, List<Value> values, int firstRow) {
     int[] codes = new int[values.size() - firstRow];
-    long[] hashes = new long[codes.length];
+    var visited = new Value[codes.length];
     column.readCodes(firstRow, codes.length, codes);
-    column.hashCodes(HASH_SEED, codes, codes.length, hashes);
+    column.visitValues(
+        codes,
+        codes.length,
+        (index, bytes, offset, length) ->
+            visited[index] = Value.wrap(Arrays.copyOfRange(bytes, offset, offset + length)));
 
-    Hasher64 hasher = Hashes.createHasher(HASH_SEED);
     assertThat(codes)
         .isEqualTo(IntStream.range(firstRow, values.size()).map(column::getCode).toArray());
-    assertThat(hashes)
+    assertThat(visited)
         .isEqualTo(
             values.stream()
                 .skip(firstRow)
-                .mapToLong(value -> value == null ? 0 : hasher.hashBytesToLong(value.getBytes()))
-                .toArray());
+                .map(value -> value == null ? Value.of("") : value)
+                .toArray(Value[]::new));
   }
 
   /** Draws bytes from 0xFF upwards, so that the escape code and zero padding occur as data. */

@@ -2,22 +2,17 @@ package dev.fdrepair.repair.inference.statistics;
 
 import dev.fdrepair.core.Hashes;
 import dev.fdrepair.core.env.Scheduler;
-import dev.fdrepair.core.table.ColumnVector;
 import dev.fdrepair.core.table.RowBatch;
 import dev.fdrepair.repair.table.WorkingTable;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import java.util.stream.IntStream;
 
 /** This worker's part of a uniform sample of the table's rows, selected by primary key hash. */
 public final class RowSample {
   /** The expected size of the sample over all workers. */
   static final int MAX_SIZE = 4096;
-
-  private static final long HASH_SEED = 0x5A3B1E;
-
-  private static final int BLOCK_SIZE = 4096;
 
   private record SampledRow(int row, long rank) {}
 
@@ -53,43 +48,26 @@ public final class RowSample {
       WorkingTable table, int batchIndex, long tableRowCount) {
     RowBatch batch = table.getSnapshot().getBatch(batchIndex);
     int firstRow = table.getSnapshot().getFirstRow(batchIndex);
-    long[] hashes = new long[Math.min(BLOCK_SIZE, batch.getRowCount())];
-    var hasher = new KeyHasher(batch, table.getSchema().keyColumns(), hashes.length);
+    long maxKeyHash =
+        tableRowCount <= MAX_SIZE ? -1 : (Long.divideUnsigned(-1, tableRowCount) + 1) * MAX_SIZE;
     List<SampledRow> rows = new ArrayList<>();
-    for (int start = 0; start < batch.getRowCount(); start += BLOCK_SIZE) {
-      int size = Math.min(BLOCK_SIZE, batch.getRowCount() - start);
-      hasher.hashKeys(start, size, hashes);
-      for (int offset = 0; offset < size; offset++) {
-        long rank = Math.unsignedMultiplyHigh(hashes[offset], tableRowCount);
-        if (rank < MAX_SIZE && !batch.getDeletedRows().get(start + offset)) {
-          rows.add(new SampledRow(firstRow + start + offset, rank));
+    for (int row : batch.findRowsByKeyHash(maxKeyHash)) {
+      if (!batch.getDeletedRows().get(row)) {
+        long rank = Math.unsignedMultiplyHigh(hashKey(table, firstRow + row), tableRowCount);
+        if (rank < MAX_SIZE) {
+          rows.add(new SampledRow(firstRow + row, rank));
         }
       }
     }
     return rows;
   }
 
-  /** Hashes the primary keys of one block of a batch after another, in the same buffers. */
-  private static final class KeyHasher {
-    private final List<ColumnVector> columns;
-    private final int[] codes;
-    private final long[] cellHashes;
-
-    KeyHasher(RowBatch batch, List<Integer> keyColumns, int blockSize) {
-      columns = keyColumns.stream().map(batch::getColumn).toList();
-      codes = new int[blockSize];
-      cellHashes = new long[blockSize];
+  private static long hashKey(WorkingTable table, int row) {
+    long hash = 0;
+    for (int column : table.getSchema().keyColumns()) {
+      byte[] cell = Objects.requireNonNull(table.getValue(row, column)).getBytes();
+      hash = Hashes.combineHashes(hash, Hashes.PRIMARY_KEY_HASHER.hashBytesToLong(cell));
     }
-
-    void hashKeys(int firstRow, int rowCount, long[] hashes) {
-      Arrays.fill(hashes, 0);
-      for (ColumnVector column : columns) {
-        column.readCodes(firstRow, rowCount, codes);
-        column.hashCodes(HASH_SEED, codes, rowCount, cellHashes);
-        for (int offset = 0; offset < rowCount; offset++) {
-          hashes[offset] = Hashes.combineHashes(hashes[offset], cellHashes[offset]);
-        }
-      }
-    }
+    return hash;
   }
 }
