@@ -33,6 +33,17 @@ public final class NodeJvm {
   /** A smaller heap has short pauses under the serial collector, which needs no threads. */
   private static final long MIN_G1_HEAP_BYTES = 768L << 20;
 
+  /**
+   * A small young generation has short pauses that are spread evenly over time. Every exchange
+   * round would otherwise wait for whichever node is in a long collection.
+   */
+  private static final long YOUNG_BYTES_PER_PROCESSOR = 16L << 20;
+
+  private static final double MAX_YOUNG_SHARE = 0.125;
+
+  /** G1's own estimate of this threshold makes it mark continuously during a pass. */
+  private static final int MARKING_THRESHOLD_PERCENT = 65;
+
   private static final int MIN_PROCESSOR_COUNT = 2;
 
   /** With more nodes per core, each node's optimizing compiler costs more than it gains. */
@@ -53,8 +64,8 @@ public final class NodeJvm {
       NodeOptions options, int localNodeCount, List<String> arguments) {
     List<String> command = new ArrayList<>();
     command.add(getJavaExecutable());
-    command.addAll(
-        getMemoryOptions(options.heapBytes().orElseGet(() -> getDefaultHeapBytes(localNodeCount))));
+    long heapBytes = options.heapBytes().orElseGet(() -> getDefaultHeapBytes(localNodeCount));
+    command.addAll(getMemoryOptions(heapBytes, getProcessorCount(localNodeCount)));
     command.addAll(getProcessorOptions(localNodeCount));
     command.addAll(getStartupCacheOptions());
     command.add("--enable-native-access=ALL-UNNAMED");
@@ -80,7 +91,7 @@ public final class NodeJvm {
     return Map.of("CLASSPATH", System.getProperty("java.class.path"));
   }
 
-  private static List<String> getMemoryOptions(long heapBytes) {
+  private static List<String> getMemoryOptions(long heapBytes, int processorCount) {
     if (heapBytes < MIN_HEAP_BYTES) {
       throw new FdRepairException(
           ErrorCode.INVALID_INPUT,
@@ -96,21 +107,38 @@ public final class NodeJvm {
     if (heapBytes < MIN_G1_HEAP_BYTES) {
       Collections.addAll(options, "-XX:+UseSerialGC", "-Xms" + ((heapBytes / 4) >> 20) + "m");
     } else {
-      // A heap that shrinks between passes is collected more often, and faulted in again.
-      options.add("-Xms" + (heapBytes >> 20) + "m");
-      Collections.addAll(options, "-XX:+UseG1GC", "-XX:MaxGCPauseMillis=15");
-      if (System.getProperty("os.name").equals("Linux")) {
-        options.add("-XX:+UseTransparentHugePages");
-      }
+      options.addAll(getG1Options(heapBytes, processorCount));
     }
     return options;
   }
 
+  /** The measurements behind these options are in {@code journal/jvm-settings.md}. */
+  private static List<String> getG1Options(long heapBytes, int processorCount) {
+    List<String> options = new ArrayList<>();
+    Collections.addAll(options, "-XX:+UseG1GC", "-XX:MaxGCPauseMillis=15");
+    // A heap that shrinks between passes is collected more often, and faulted in again.
+    options.add("-Xms" + (heapBytes >> 20) + "m");
+    long youngBytes =
+        Math.min(YOUNG_BYTES_PER_PROCESSOR * processorCount, (long) (MAX_YOUNG_SHARE * heapBytes));
+    options.add("-Xmn" + (youngBytes >> 20) + "m");
+    // An object that survives one collection usually lives until its stage of the pass ends.
+    options.add("-XX:MaxTenuringThreshold=0");
+    options.add("-XX:-G1UseAdaptiveIHOP");
+    options.add("-XX:InitiatingHeapOccupancyPercent=" + MARKING_THRESHOLD_PERCENT);
+    if (System.getProperty("os.name").equals("Linux")) {
+      options.add("-XX:+UseTransparentHugePages");
+    }
+    return options;
+  }
+
+  private static int getProcessorCount(int localNodeCount) {
+    int coreCount = Runtime.getRuntime().availableProcessors();
+    return Math.max(MIN_PROCESSOR_COUNT, Math.ceilDiv(coreCount, localNodeCount));
+  }
+
   private static List<String> getProcessorOptions(int localNodeCount) {
     int coreCount = Runtime.getRuntime().availableProcessors();
-    String processorCount =
-        "-XX:ActiveProcessorCount="
-            + Math.max(MIN_PROCESSOR_COUNT, Math.ceilDiv(coreCount, localNodeCount));
+    String processorCount = "-XX:ActiveProcessorCount=" + getProcessorCount(localNodeCount);
     return localNodeCount > MAX_OPTIMIZED_NODES_PER_CORE * coreCount
         ? List.of(processorCount, "-XX:TieredStopAtLevel=1")
         : List.of(
