@@ -58,7 +58,8 @@ final class DeterminantCounter {
   void splitGroups(LongSet keyHashes, RowScanner scanner) {
     if (splitKeyHashes.addAll(keyHashes)) {
       Projection projection = context.getProjection();
-      int[] rows = scanner.findRows(projection, keyHashes::contains);
+      int[] rows =
+          scanner.findRows(projection, new KeyFilter(keyHashes.toLongArray(), 0)::containsKey);
       new UpdateBuilder(context, rowLists, this::submitRequest)
           .addTuples(scanner.groupRows(projection, context.getTallyFormat(), rows));
     }
@@ -66,7 +67,7 @@ final class DeterminantCounter {
 
   /** Submits the changes that this worker's table has had since {@code version}. */
   void submitChanges(int version) {
-    new UpdateBuilder(context, rowLists, this::submitRequest).moveChangedRows(version);
+    new UpdateBuilder(context, rowLists, this::submitRequest).moveChangedRows(version, _ -> true);
   }
 
   /** Looks up the keys of {@code batch} that have one of {@code groupings}. */

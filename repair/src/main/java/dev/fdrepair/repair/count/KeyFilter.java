@@ -1,9 +1,10 @@
 package dev.fdrepair.repair.count;
 
+import it.unimi.dsi.fastutil.Hash;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 
-/** A superset of the key hashes that any worker named, identical on all workers. Immutable. */
+/** A set of truncated key hashes that quickly rejects the other keys of a scan. Immutable. */
 final class KeyFilter {
   private static final int MAX_BITMAP_WORD_COUNT = 1 << 17;
 
@@ -16,7 +17,7 @@ final class KeyFilter {
   /** Takes key hashes without their lowest {@code truncatedBitCount} bits. */
   KeyFilter(long[] hashes, int truncatedBitCount) {
     this.truncatedBitCount = truncatedBitCount;
-    truncatedHashes = new LongOpenHashSet(hashes);
+    truncatedHashes = new LongOpenHashSet(hashes, Hash.FAST_LOAD_FACTOR);
     bitmap = new long[Integer.highestOneBit(Math.clamp(hashes.length, 1, MAX_BITMAP_WORD_COUNT))];
     for (long hash : hashes) {
       bitmap[getWordIndex(hash)] |= getBitMask(hash);

@@ -36,8 +36,7 @@ final class ScanCounter {
   /** Passes each of this worker's lookups to {@code consumer} with its owner, and counts them. */
   int emitLookups(ObjIntConsumer<CountMessage> consumer) {
     requester.emitLookups(
-        context.getGrouping(),
-        lookup -> consumer.accept(lookup, context.getOwner(context.hashKey(lookup.key()))));
+        context.getGrouping(), lookup -> consumer.accept(lookup, findOwner(lookup)));
     return requester.getLookupCount();
   }
 
@@ -61,10 +60,12 @@ final class ScanCounter {
   /** Counts the matching snapshot rows, then replaces each rewritten row by its current version. */
   void sendMatches(Screen screen) {
     KeyFilter filter = createKeyExchange().receiveFilter();
-    var updates = new UpdateBuilder(context, null, update -> sendIfMatching(update, filter));
+    var updates =
+        new UpdateBuilder(context, null, update -> context.sendMessage(findOwner(update), update));
     updates.addTuples(
         screen.countTuples(context.getProjection(), context.getTallyFormat(), filter::containsKey));
-    updates.moveChangedRows(ChangeLog.SNAPSHOT_VERSION);
+    updates.moveChangedRows(
+        ChangeLog.SNAPSHOT_VERSION, key -> filter.containsKey(context.hashKey(key)));
   }
 
   void sendAnswers() {
@@ -80,10 +81,7 @@ final class ScanCounter {
     return new KeyExchange(context.getWorker(), context.getChannel(), globalLookupCount);
   }
 
-  private void sendIfMatching(CountMessage update, KeyFilter filter) {
-    long keyHash = context.hashKey(update.key());
-    if (filter.containsKey(keyHash)) {
-      context.sendMessage(context.getOwner(keyHash), update);
-    }
+  private int findOwner(CountMessage request) {
+    return context.getOwner(context.hashKey(request.key()));
   }
 }

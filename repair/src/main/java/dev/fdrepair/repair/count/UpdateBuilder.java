@@ -7,9 +7,11 @@ import dev.fdrepair.repair.screen.Tally;
 import dev.fdrepair.repair.table.ChangeLog;
 import dev.fdrepair.repair.table.RowOrder;
 import dev.fdrepair.repair.table.WorkingTable;
+import dev.fdrepair.repair.wire.ByteSlice;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Adds up local rows into one {@link MessageType#UPDATE} per key, with one delta per variant. */
@@ -39,8 +41,11 @@ final class UpdateBuilder {
     deltas = new VariantStore(context.getTallyFormat());
   }
 
-  /** Moves the rows that have changed since {@code oldVersion} to their current variants. */
-  void moveChangedRows(int oldVersion) {
+  /**
+   * Moves the rows that have changed since {@code oldVersion} to their current variants, in the
+   * groups whose key passes {@code keyFilter}.
+   */
+  void moveChangedRows(int oldVersion, Predicate<ByteSlice> keyFilter) {
     int version = table.getChangeLog().getVersion();
     int[] rows =
         table.getChangeLog().findChangedRows(context.getProjection().getColumns(), oldVersion);
@@ -50,7 +55,7 @@ final class UpdateBuilder {
     int[] latestChanges = table.getChangeLog().findLatestChanges(rows);
     var cursor = new TupleCursor(context, rows);
     while (cursor.advanceRow()) {
-      moveRow(cursor, latestChanges[cursor.getIndex()], oldVersion);
+      moveRow(cursor, latestChanges[cursor.getIndex()], oldVersion, keyFilter);
     }
     flushUpdates(version);
   }
@@ -66,12 +71,14 @@ final class UpdateBuilder {
     flushUpdates(ChangeLog.SNAPSHOT_VERSION);
   }
 
-  private void moveRow(TupleCursor cursor, int latestChange, int oldVersion) {
+  private void moveRow(
+      TupleCursor cursor, int latestChange, int oldVersion, Predicate<ByteSlice> keyFilter) {
     long weight = table.getWeight(cursor.getRow(), context.getGrouping().getTrusts());
-    if (cursor.encodeTuple(table.getChangeLog().findChangeInVersion(latestChange, oldVersion))) {
+    if (cursor.encodeTuple(table.getChangeLog().findChangeInVersion(latestChange, oldVersion))
+        && keyFilter.test(cursor.getKey())) {
       addTally(cursor, context.getTallyFormat().createTally(-1, -weight));
     }
-    if (cursor.encodeTuple(latestChange)) {
+    if (cursor.encodeTuple(latestChange) && keyFilter.test(cursor.getKey())) {
       addRow(addTally(cursor, context.getTallyFormat().createTally(1, weight)), cursor.getRow());
     }
   }
