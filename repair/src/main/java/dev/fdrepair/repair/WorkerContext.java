@@ -2,6 +2,7 @@ package dev.fdrepair.repair;
 
 import dev.fdrepair.core.Schema;
 import dev.fdrepair.core.env.Scheduler;
+import dev.fdrepair.core.env.ScratchSpace;
 import dev.fdrepair.core.exchange.Exchange;
 import dev.fdrepair.core.rules.RuleSet;
 import dev.fdrepair.core.table.RowBatch;
@@ -25,6 +26,7 @@ public record WorkerContext(
     Exchange exchange,
     Scheduler scheduler,
     long memoryBudgetBytes,
+    ScratchSpace scratchSpace,
     Consumer<String> phaseListener) {
 
   /** Creates the counter of {@code table}, within this worker's memory budget. */
@@ -34,6 +36,7 @@ public record WorkerContext(
         table,
         exchange,
         scheduler,
+        scratchSpace,
         new CountOptions(
             options.seed(),
             options.resolverStrategy(),

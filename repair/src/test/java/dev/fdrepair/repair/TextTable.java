@@ -5,6 +5,7 @@ import dev.fdrepair.core.Schema;
 import dev.fdrepair.core.Value;
 import dev.fdrepair.core.env.Environment;
 import dev.fdrepair.core.env.Scheduler;
+import dev.fdrepair.core.env.ScratchSpace;
 import dev.fdrepair.core.rules.RuleSet;
 import dev.fdrepair.core.rules.RulesParser;
 import dev.fdrepair.core.table.Rewrite;
@@ -80,6 +81,7 @@ final class TextTable {
                       exchange,
                       scheduler,
                       memoryBudgetBytes,
+                      ScratchSpace.HEAP,
                       _ -> {})));
     }
   }

@@ -6,6 +6,7 @@ import dev.fdrepair.client.controller.ControllerClient;
 import dev.fdrepair.client.controller.ShardMap;
 import dev.fdrepair.core.env.Environment;
 import dev.fdrepair.core.env.Scheduler;
+import dev.fdrepair.core.env.ScratchDirectory;
 import dev.fdrepair.rpc.Dispatcher;
 import dev.fdrepair.rpc.Transport;
 import dev.fdrepair.rpc.exchange.ExchangeService;
@@ -137,7 +138,9 @@ public final class Node implements AutoCloseable {
     Scheduler scheduler = environment.scheduler();
     var exchanges = new ExchangeService(scheduler, transport, dispatcher);
     var workers = new WorkerService(options.getNodeId(), scheduler, transport, exchanges);
-    var snapshots = new LocalSnapshots(scheduler, shards, options.jobMemoryBytes());
+    var scratchSpace =
+        new ScratchDirectory(environment.disk(), options.dataDirectory().resolve("job-scratch"));
+    var snapshots = new LocalSnapshots(scheduler, shards, options.jobMemoryBytes(), scratchSpace);
     var patches =
         new PatchStager(environment, options.getNodeId(), shards, controllerClient.getRouter());
     patches.registerHandlers(dispatcher);

@@ -47,7 +47,9 @@ final class ScreenBenchmark extends Comparison {
             fingerprintBits, usesRepresentatives, true, CountOptions.DEFAULT_MEMORY_BUDGET_BYTES);
     return (context, hashSeed) -> {
       var table = new WorkingTable(context.schema(), context.rules(), context.batches());
-      Worker worker = Worker.create(table, context.exchange(), context.scheduler(), hashSeed);
+      Worker worker =
+          Worker.create(
+              table, context.exchange(), context.scheduler(), context.scratchSpace(), hashSeed);
       List<Integer> dependents = context.rules().rules().stream().map(Rule::dependent).toList();
       return LongList.of(
           new DistributedGroupCounter(worker, options, ResolverStrategy.GREEDY)

@@ -4,6 +4,7 @@ import com.google.common.primitives.Longs;
 import dev.fdrepair.core.Hashes;
 import dev.fdrepair.core.Schema;
 import dev.fdrepair.core.env.Scheduler;
+import dev.fdrepair.core.env.ScratchSpace;
 import dev.fdrepair.core.rules.RuleSet;
 import dev.fdrepair.core.table.ColumnVector;
 import dev.fdrepair.core.table.RowBatch;
@@ -111,6 +112,7 @@ public final class WorkloadTable {
                     exchange,
                     scheduler,
                     MEMORY_BUDGET_BYTES,
+                    ScratchSpace.HEAP,
                     _ -> {})));
     return new JobOutcome<>(
         results,

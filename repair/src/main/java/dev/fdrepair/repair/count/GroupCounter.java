@@ -1,6 +1,7 @@
 package dev.fdrepair.repair.count;
 
 import dev.fdrepair.core.env.Scheduler;
+import dev.fdrepair.core.env.ScratchSpace;
 import dev.fdrepair.core.exchange.Exchange;
 import dev.fdrepair.repair.screen.Worker;
 import dev.fdrepair.repair.table.WorkingTable;
@@ -20,8 +21,12 @@ import java.util.List;
 public interface GroupCounter {
   /** Creates the only counter of {@code table}. Does not communicate. */
   static GroupCounter create(
-      WorkingTable table, Exchange exchange, Scheduler scheduler, CountOptions options) {
-    var worker = Worker.create(table, exchange, scheduler, options.seed());
+      WorkingTable table,
+      Exchange exchange,
+      Scheduler scheduler,
+      ScratchSpace scratchSpace,
+      CountOptions options) {
+    var worker = Worker.create(table, exchange, scheduler, scratchSpace, options.seed());
     return new DistributedGroupCounter(
         worker, options.getScreenOptions(), options.resolverStrategy());
   }

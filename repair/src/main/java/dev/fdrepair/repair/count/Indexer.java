@@ -1,10 +1,12 @@
 package dev.fdrepair.repair.count;
 
 import dev.fdrepair.repair.count.KeyOwner.IndexSuspects;
+import dev.fdrepair.repair.screen.KeySlice;
 import dev.fdrepair.repair.screen.Projection;
 import dev.fdrepair.repair.screen.ProjectionIndex;
 import dev.fdrepair.repair.screen.RowScanner;
 import dev.fdrepair.repair.screen.Screen;
+import dev.fdrepair.repair.screen.UnscreenedRows;
 import dev.fdrepair.repair.screen.Worker;
 import dev.fdrepair.repair.table.Snapshot;
 import dev.fdrepair.repair.table.TouchedCells;
@@ -34,6 +36,7 @@ final class Indexer {
   private final Screen screen;
   private final ResolverStrategy strategy;
   private final List<DeterminantCounter> counters;
+  private final List<UnscreenedRows> unscreenedRows;
   private boolean coversAllKeys;
 
   /** The keys of one determinant that a screen covers. */
@@ -41,7 +44,16 @@ final class Indexer {
     Projection getProjection() {
       return counter.getContext().getProjection();
     }
+
+    Coverage restrictTo(KeySlice slice) {
+      return slice.count() == 1
+          ? this
+          : new Coverage(counter, coversKeyHash.and(slice::containsKey));
+    }
   }
+
+  /** The suspects of one index, before they have resolvers. */
+  private record PendingSuspects(IndexSuspects suspects, ResolverAssignment assignment) {}
 
   Indexer(Screen screen, ResolverStrategy strategy, List<DeterminantCounter> counters) {
     this.worker = screen.getWorker();
@@ -49,6 +61,10 @@ final class Indexer {
     this.screen = screen;
     this.strategy = strategy;
     this.counters = counters;
+    unscreenedRows =
+        counters.stream()
+            .map(counter -> screen.createUnscreenedRows(counter.getContext().getProjection()))
+            .toList();
   }
 
   Screen getScreen() {
@@ -97,41 +113,56 @@ final class Indexer {
     if (coverages.isEmpty()) {
       return;
     }
-    List<int[]> rows = worker.mapInParallel(coverages, this::findUnscreenedRows);
+    List<int[]> rows = worker.mapInParallel(coverages, this::takeUnscreenedRows);
     addIndexes(coverages, screen.screenRows(listProjections(coverages), rows));
   }
 
-  private int[] findUnscreenedRows(Coverage coverage) {
-    ScreenedKeys screenedKeys = coverage.counter().getScreenedKeys();
-    return scanner.findRows(
-        coverage.getProjection(),
-        keyHash -> coverage.coversKeyHash().test(keyHash) && !screenedKeys.isScreened(keyHash));
+  private int[] takeUnscreenedRows(Coverage coverage) {
+    return unscreenedRows
+        .get(counters.indexOf(coverage.counter()))
+        .takeRows(coverage.coversKeyHash());
   }
 
   /** Takes the results of a screen, and starts the exact counts of its suspects and heavy keys. */
   private void addIndexes(List<Coverage> coverages, List<ProjectionIndex> indexes) {
-    List<Integer> positions = IntStream.range(0, coverages.size()).boxed().toList();
-    List<IndexSuspects> suspects =
-        worker.mapInParallel(positions, i -> addIndex(coverages.get(i), indexes.get(i)));
+    List<List<PendingSuspects>> suspects =
+        worker.mapInParallel(coverages, coverage -> addSlices(coverage, indexes));
     var assignments =
-        suspects.stream().map(indexSuspects -> indexSuspects.list().createAssignment()).toList();
+        suspects.stream().flatMap(List::stream).map(PendingSuspects::assignment).toList();
     long[] demands =
         worker
             .exchange()
             .sumLongs(ResolverAssignment.sumDemands(worker.getWorkerCount(), assignments));
-    worker.runInParallel(
-        positions,
-        i -> {
-          int[] resolvers = assignments.get(i).assignResolvers(strategy, demands);
-          coverages.get(i).counter().getOwner().resolveSuspects(suspects.get(i), resolvers);
-        });
+    worker
+        .scheduler()
+        .runInParallel(
+            coverages.size(),
+            i -> {
+              for (PendingSuspects pending : suspects.get(i)) {
+                int[] resolvers = pending.assignment().assignResolvers(strategy, demands);
+                coverages
+                    .get(i)
+                    .counter()
+                    .getOwner()
+                    .resolveSuspects(pending.suspects(), resolvers);
+              }
+            });
   }
 
-  private IndexSuspects addIndex(Coverage coverage, ProjectionIndex index) {
+  /** Adds those of {@code indexes} that belong to one determinant, in order. */
+  private List<PendingSuspects> addSlices(Coverage coverage, List<ProjectionIndex> indexes) {
+    return indexes.stream()
+        .filter(index -> index.getProjection().equals(coverage.getProjection()))
+        .map(index -> addIndex(coverage.restrictTo(index.getSlice()), index))
+        .toList();
+  }
+
+  private PendingSuspects addIndex(Coverage coverage, ProjectionIndex index) {
     DeterminantCounter counter = coverage.counter();
     int screenNumber = counter.getScreenedKeys().addIndex(index, coverage.coversKeyHash());
     counter.splitGroups(index.getWithheldKeyHashes(), scanner);
-    return counter.getOwner().listSuspects(screenNumber);
+    IndexSuspects suspects = counter.getOwner().listSuspects(screenNumber);
+    return new PendingSuspects(suspects, suspects.list().createAssignment());
   }
 
   private LongSet hashTouchedKeys(DeterminantCounter counter, TouchedCells touchedCells) {

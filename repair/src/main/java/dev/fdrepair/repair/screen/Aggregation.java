@@ -8,32 +8,34 @@ import java.util.stream.IntStream;
 /**
  * Builds the entries of as many leading inputs as fit in a memory budget, on all cores. Inputs with
  * the same sources share one scan. Whenever the records exceed the budget, the last input is
- * abandoned, unless it is the only one. The monitor guards the state that the scanning tasks share.
+ * abandoned. The monitor guards the state that the scanning tasks share.
  */
 final class Aggregation {
-  /** The temporary arrays and messages of a record, at its holder and at its owner. */
-  static final long BYTES_PER_RECORD = 36;
-
   private final Worker worker;
   private final List<ScreenInput> inputs;
   private final long seed;
   private final List<List<RecordBuffer>> buffersByInput = new ArrayList<>();
-  private final long[] recordCounts;
-  private long remainingRecordCount;
+  private final long[] bytesByInput;
+  private final int minInputCount;
+  private long remainingBytes;
 
-  private Aggregation(Worker worker, List<ScreenInput> inputs, long seed, long budgetBytes) {
+  /** The first {@code minInputCount} inputs are aggregated even if they exceed the budget. */
+  record Limit(long budgetBytes, int minInputCount) {}
+
+  private Aggregation(Worker worker, List<ScreenInput> inputs, long seed, Limit limit) {
     this.worker = worker;
     this.inputs = inputs;
     this.seed = seed;
     inputs.forEach(_ -> buffersByInput.add(new ArrayList<>()));
-    recordCounts = new long[inputs.size()];
-    remainingRecordCount = budgetBytes / BYTES_PER_RECORD;
+    bytesByInput = new long[inputs.size()];
+    remainingBytes = limit.budgetBytes();
+    minInputCount = limit.minInputCount();
   }
 
-  /** Returns the entries of a non-empty prefix of {@code inputs}. */
+  /** Returns the entries of a prefix of {@code inputs}. */
   static List<Entries> aggregateInputs(
-      Worker worker, List<ScreenInput> inputs, long seed, long budgetBytes) {
-    var aggregation = new Aggregation(worker, inputs, seed, budgetBytes);
+      Worker worker, List<ScreenInput> inputs, long seed, Limit limit) {
+    var aggregation = new Aggregation(worker, inputs, seed, limit);
     inputs.stream().map(input -> input.sources().rows()).distinct().forEach(aggregation::scanRows);
     List<List<RecordBuffer>> buffers = aggregation.buffersByInput;
     return worker.mapInParallel(
@@ -57,7 +59,8 @@ final class Aggregation {
   /** Runs one thread of a scan, and returns its buffers. */
   private List<RecordBuffer> fillBuffers(RowHasher hasher, int[] inputIndexes) {
     List<RecordBuffer> buffers = new ArrayList<>();
-    for (int inputIndex : inputIndexes) {
+    for (int i = 0; i < inputIndexes.length && inputIndexes[i] < getActiveInputCount(); i++) {
+      int inputIndex = inputIndexes[i];
       buffers.add(new RecordBuffer(worker.table().getSnapshot(), inputs.get(inputIndex)));
       registerBuffer(inputIndex, buffers.getLast());
     }
@@ -94,17 +97,24 @@ final class Aggregation {
   private synchronized void registerBuffer(int inputIndex, RecordBuffer buffer) {
     if (inputIndex < buffersByInput.size()) {
       buffersByInput.get(inputIndex).add(buffer);
+      bytesByInput[inputIndex] += buffer.getFixedBytes();
+      remainingBytes -= buffer.getFixedBytes();
+      abandonExcessInputs();
     }
   }
 
   private synchronized void chargeRecords(int[] inputIndexes, int[] addedCounts) {
     for (int i = 0; i < addedCounts.length && inputIndexes[i] < buffersByInput.size(); i++) {
-      recordCounts[inputIndexes[i]] += addedCounts[i];
-      remainingRecordCount -= addedCounts[i];
+      bytesByInput[inputIndexes[i]] += addedCounts[i] * ScreenMemory.BYTES_PER_RECORD;
+      remainingBytes -= addedCounts[i] * ScreenMemory.BYTES_PER_RECORD;
     }
-    while (remainingRecordCount < 0 && buffersByInput.size() > 1) {
+    abandonExcessInputs();
+  }
+
+  private void abandonExcessInputs() {
+    while (remainingBytes < 0 && buffersByInput.size() > minInputCount) {
       buffersByInput.removeLast();
-      remainingRecordCount += recordCounts[buffersByInput.size()];
+      remainingBytes += bytesByInput[buffersByInput.size()];
     }
   }
 

@@ -10,18 +10,25 @@ import org.jspecify.annotations.Nullable;
  * Pre-aggregates a projection with few keys, in a hash table that stays in the CPU cache. It
  * belongs to one thread of a scan.
  *
- * <p>The first tuple that a key has twice in succession becomes its <em>dominant</em> tuple. In a
- * mostly consistent table nearly every source has that tuple. Those sources are only counted here,
- * from the second one on, and all others go on to be sorted.
+ * <p>The first tuple that a key has several times in succession becomes its <em>dominant</em>
+ * tuple. In a mostly consistent table nearly every source has that tuple. From then on those
+ * sources are only counted here, and all others go on to be sorted.
  */
 final class DominantTuples {
   private static final int MAX_KEY_COUNT = 1 << 16;
-  private static final int MIN_SOURCES_PER_KEY = 8;
+  private static final int MIN_SOURCES_PER_KEY = 24;
 
   /** Small tables are sparse, because a collision costs a mispredicted branch for each source. */
   private static final int MIN_SLOT_COUNT = 1 << 13;
 
   private static final int MIN_SLOTS_PER_KEY = 3;
+
+  // A tuple becomes dominant after a run that neither an error nor a mistyped key is likely to
+  // have,
+  // because a request for its sources costs another scan. The run is a fraction of a key's sources.
+  private static final int MIN_RUN_LENGTH = 4;
+  private static final int MAX_RUN_LENGTH = 64;
+  private static final int SOURCES_PER_RUN_SOURCE = 16;
 
   // The offsets of a slot's fields. The key hashes are apart, because a match does not read them.
   private static final int FINGERPRINT = 0;
@@ -34,12 +41,22 @@ final class DominantTuples {
   private final TallyArray sourceTallies;
   private final KeySlice slice;
   private final long[] rowCounts;
+
+  /** A fingerprint is stored plus the number of sources that its run still lacks. */
   private final long[] slots;
+
+  private final int runLength;
   private final long[] keyHashes;
   private final TallyArray weightsAndRecencies;
   private int remainingKeyCount;
 
-  private DominantTuples(ScreenInput input, int slotCount) {
+  private DominantTuples(ScreenInput input, int keyCount) {
+    int sourceCount = input.sources().rows().getSourceCount();
+    int minSlotCount =
+        Math.max(Math.min(MIN_SLOT_COUNT, sourceCount), MIN_SLOTS_PER_KEY * keyCount);
+    int slotCount = IntMath.ceilingPowerOfTwo(minSlotCount);
+    runLength =
+        Math.clamp(sourceCount / keyCount / SOURCES_PER_RUN_SOURCE, MIN_RUN_LENGTH, MAX_RUN_LENGTH);
     sourceTallies = input.sources().tallies();
     slice = input.slice();
     rowCounts = new long[HashedChunk.getMaxSize(input.sources().rows())];
@@ -62,8 +79,7 @@ final class DominantTuples {
       }
       keyCount = Math.min(maxKeyCount, IntMath.saturatedMultiply(keyCount, valueCount));
     }
-    int slotCount = Math.max(Math.min(MIN_SLOT_COUNT, sourceCount), MIN_SLOTS_PER_KEY * keyCount);
-    return new DominantTuples(input, IntMath.ceilingPowerOfTwo(slotCount));
+    return new DominantTuples(input, keyCount);
   }
 
   /**
@@ -84,6 +100,10 @@ final class DominantTuples {
       }
     }
     return selectedCount;
+  }
+
+  long getByteCount() {
+    return ((long) slots.length + keyHashes.length) * Long.BYTES;
   }
 
   /** Adds the counted sources to the entries that were built from all other sources. */
@@ -149,12 +169,17 @@ final class DominantTuples {
       }
       remainingKeyCount--;
       keyHashes[slot] = keyHash;
-    } else if (slots[slot * SLOT_LENGTH + FINGERPRINT] == fingerprint) {
-      return slot;
     }
-    if (slots[slot * SLOT_LENGTH + ROW_COUNT] == 0) {
-      slots[slot * SLOT_LENGTH + FINGERPRINT] = fingerprint;
+    return extendRun(slot * SLOT_LENGTH, fingerprint) ? slot : NO_SLOT;
+  }
+
+  /** Returns whether the tuple was dominant already. Otherwise it continues or starts a run. */
+  private boolean extendRun(int offset, long fingerprint) {
+    long missingCount = slots[offset + FINGERPRINT] - fingerprint;
+    if (missingCount != 0 && slots[offset + ROW_COUNT] == 0) {
+      boolean isCandidate = missingCount > 0 && missingCount < runLength;
+      slots[offset + FINGERPRINT] = fingerprint + (isCandidate ? missingCount : runLength) - 1;
     }
-    return NO_SLOT;
+    return missingCount == 0;
   }
 }

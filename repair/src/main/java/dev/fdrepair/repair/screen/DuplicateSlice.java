@@ -9,10 +9,10 @@ package dev.fdrepair.repair.screen;
  */
 record DuplicateSlice(
     HeldEntries heldEntries, VariantRings rings, int[] leaders, TallyArray variantTallies) {
-  static DuplicateSlice ofScreen(ScreenRounds screen) {
+  static DuplicateSlice ofScreen(ScreenRounds screen, ScreenMemory memory) {
     return new DuplicateSlice(
-        screen.createHeldEntries(),
-        screen.getOwnedVariants().createRings(),
+        screen.createHeldEntries(memory),
+        screen.getOwnedVariants().createRings(memory),
         listLeaders(screen.getEntries(), screen.getVariantTallies()),
         screen.getVariantTallies());
   }

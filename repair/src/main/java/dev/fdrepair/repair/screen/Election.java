@@ -26,9 +26,11 @@ final class Election {
   private final Worker worker;
   private final ScreenOptions options;
   private final TableStatistics table;
+  private final ScreenMemory memory;
   private final Map<BitSet, Representatives> familiesByColumns = new LinkedHashMap<>();
 
-  Election(Worker worker, ScreenOptions options, TableStatistics table) {
+  Election(Worker worker, ScreenOptions options, TableStatistics table, ScreenMemory memory) {
+    this.memory = memory;
     this.worker = worker;
     this.options = options;
     this.table = table;
@@ -61,14 +63,11 @@ final class Election {
 
   /** Returns nothing if too few rows are duplicates. */
   private Optional<Representatives> findDuplicates(Projection projection, Sources allRows) {
-    int sliceCount = Math.max(MIN_SLICE_COUNT, options.chooseSliceCount(table.maxWorkerRowCount()));
+    int sliceCount = Math.max(MIN_SLICE_COUNT, memory.chooseSliceCount(table.maxWorkerRowCount()));
     long seed = table.rowHashSeed().orElse(worker.keySpace().getSeed());
     var queue =
         new AggregationQueue(
-            worker,
-            ScreenInput.createSlices(projection, allRows, sliceCount).toList(),
-            seed,
-            options.memoryBudgetBytes());
+            worker, ScreenInput.createSlices(projection, allRows, sliceCount), seed, memory);
     List<DuplicateSlice> slices = new ArrayList<>();
     while (queue.hasInputs()) {
       List<AggregatedInput> wave = queue.takeWave(Integer.MAX_VALUE);
@@ -91,6 +90,6 @@ final class Election {
     List<ScreenRounds> screens =
         wave.stream().map(slice -> new ScreenRounds(worker, slice, options)).toList();
     ScreenRounds.electLeaders(worker, screens);
-    return worker.mapInParallel(screens, DuplicateSlice::ofScreen);
+    return worker.mapInParallel(screens, screen -> DuplicateSlice.ofScreen(screen, memory));
   }
 }

@@ -51,11 +51,11 @@ final class OwnedVariants {
     return nextArrivals;
   }
 
-  VariantRings createRings() {
-    return new VariantRings(holderBounds, nextArrivals);
+  VariantRings createRings(ScreenMemory memory) {
+    return new VariantRings(holderBounds, memory.storeInts(nextArrivals));
   }
 
-  VariantDirectory createDirectory() {
+  VariantDirectory createDirectory(ScreenMemory memory) {
     int variantCount = Arrays.stream(variantCountsByBucket).sum();
     int[] densePrefixes = new int[variantCount];
     int[] denseLeaders = new int[variantCount];
@@ -69,6 +69,10 @@ final class OwnedVariants {
       denseTallies.copyTallies(variant, tallies, slot, count);
       variant += count;
     }
-    return new VariantDirectory(densePrefixes, denseLeaders, denseTallies, createRings());
+    return new VariantDirectory(
+        memory.storeInts(densePrefixes),
+        memory.storeInts(denseLeaders),
+        denseTallies,
+        createRings(memory));
   }
 }

@@ -17,13 +17,22 @@ public final class ProjectionIndex {
   private final HeldEntries heldEntries;
   private final VariantDirectory directory;
 
-  ProjectionIndex(KeySpace keySpace, ScreenRounds screen) {
+  ProjectionIndex(KeySpace keySpace, ScreenRounds screen, ScreenMemory memory) {
     this.keySpace = keySpace;
     input = screen.getInput();
     withheldKeyHashes = screen.getWithheldKeyHashes();
     prefixBitCount = screen.getFormat().prefixBitCount();
-    heldEntries = screen.createHeldEntries();
-    directory = screen.getOwnedVariants().createDirectory();
+    heldEntries = screen.createHeldEntries(memory);
+    directory = screen.getOwnedVariants().createDirectory(memory);
+  }
+
+  public Projection getProjection() {
+    return input.projection();
+  }
+
+  /** Returns the part of the screened keys that this index has. */
+  public KeySlice getSlice() {
+    return input.slice();
   }
 
   /** Returns the hashes of the heavy keys, which the index lacks. They are equal on all workers. */

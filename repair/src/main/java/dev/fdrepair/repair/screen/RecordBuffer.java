@@ -68,6 +68,11 @@ final class RecordBuffer {
     return recordCount;
   }
 
+  /** Returns the heap that this buffer occupies apart from its records. */
+  long getFixedBytes() {
+    return dominantTuples == null ? 0 : dominantTuples.getByteCount();
+  }
+
   int getPartitionSize(int partition) {
     return partitionSizes[partition];
   }

@@ -1,6 +1,7 @@
 package dev.fdrepair.repair.screen;
 
 import com.google.common.primitives.Ints;
+import dev.fdrepair.core.env.ScratchSpace;
 import dev.fdrepair.repair.table.Snapshot;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
@@ -75,9 +76,9 @@ public final class RowScanner {
     var input = new ScreenInput(projection, sources, KeySlice.ALL_KEYS);
     Entries entries =
         Aggregation.aggregateInputs(
-                worker, List.of(input), worker.keySpace().getSeed(), Long.MAX_VALUE)
+                worker, List.of(input), worker.keySpace().getSeed(), new Aggregation.Limit(0, 1))
             .getFirst();
-    var lists = new SourceLists(entries, RowScan.ofTuples(worker, input));
+    var lists = new SourceLists(entries, RowScan.ofTuples(worker, input), ScratchSpace.HEAP);
     RowSet rows = sources.rows();
     return IntStream.range(0, entries.getSize())
         .mapToObj(entry ->

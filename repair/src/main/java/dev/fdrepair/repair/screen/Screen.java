@@ -25,6 +25,7 @@ public final class Screen {
   private final ScreenOptions options;
   private final TallyFormat tallyFormat;
   private final TableStatistics table;
+  private final ScreenMemory memory;
   private final Election election;
 
   public Screen(Worker worker, ScreenOptions options, TallyFormat tallyFormat) {
@@ -33,7 +34,12 @@ public final class Screen {
     this.options = options;
     this.tallyFormat = tallyFormat;
     table = TableStatistics.shareStatistics(worker);
-    election = new Election(worker, options, table);
+    memory =
+        new ScreenMemory(
+            options.memoryBudgetBytes(),
+            worker.table().getSnapshot().getLiveRowCount(),
+            worker.scratchSpace());
+    election = new Election(worker, options, table, memory);
   }
 
   public Worker getWorker() {
@@ -49,7 +55,7 @@ public final class Screen {
     return table.rowCount();
   }
 
-  /** Screens the whole snapshot under each projection. */
+  /** Screens the whole snapshot under each projection. A sliced projection has several indexes. */
   public List<ProjectionIndex> screenAllRows(List<Projection> projections) {
     Sources allRows =
         Sources.ofRows(worker.table(), tallyFormat, RowSet.ofAllRows(worker.table().getSnapshot()));
@@ -64,6 +70,12 @@ public final class Screen {
                     election.findRepresentatives(projection).orElse(allRows),
                     KeySlice.ALL_KEYS))
             .toList());
+  }
+
+  /** Returns all rows, from which the inputs of {@link #screenRows} can be taken. It is local. */
+  public UnscreenedRows createUnscreenedRows(Projection projection) {
+    RowSet allRows = RowSet.ofAllRows(worker.table().getSnapshot());
+    return new UnscreenedRows(RowScan.ofKeys(worker, allRows, projection), memory);
   }
 
   /**
@@ -103,9 +115,7 @@ public final class Screen {
   }
 
   private List<ProjectionIndex> screenInWaves(List<ScreenInput> inputs) {
-    var queue =
-        new AggregationQueue(
-            worker, inputs, worker.keySpace().getSeed(), options.memoryBudgetBytes());
+    var queue = new AggregationQueue(worker, inputs, worker.keySpace().getSeed(), memory);
     List<ProjectionIndex> indexes = new ArrayList<>();
     while (queue.hasInputs()) {
       indexes.addAll(screenWave(queue.takeWave(getMinHeavyEntryCount())));
@@ -117,7 +127,8 @@ public final class Screen {
     List<ScreenRounds> screens =
         worker.mapInParallel(wave, input -> new ScreenRounds(worker, input, options));
     ScreenRounds.findVariants(worker, screens);
-    return worker.mapInParallel(screens, screen -> new ProjectionIndex(worker.keySpace(), screen));
+    return worker.mapInParallel(
+        screens, screen -> new ProjectionIndex(worker.keySpace(), screen, memory));
   }
 
   private int getMinHeavyEntryCount() {

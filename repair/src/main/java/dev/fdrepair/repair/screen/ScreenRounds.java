@@ -83,9 +83,9 @@ final class ScreenRounds {
     return getOwner().getVariants();
   }
 
-  HeldEntries createHeldEntries() {
+  HeldEntries createHeldEntries(ScreenMemory memory) {
     return new HeldEntries(
-        holder.getOwnerBounds(), new SourceLists(entries, RowScan.ofTuples(worker, input)));
+        holder.getOwnerBounds(), new SourceLists(entries, RowScan.ofTuples(worker, input), memory));
   }
 
   private void receiveEntries() {

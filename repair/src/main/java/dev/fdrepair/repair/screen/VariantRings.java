@@ -1,6 +1,7 @@
 package dev.fdrepair.repair.screen;
 
 import dev.fdrepair.repair.table.Ranges;
+import java.nio.IntBuffer;
 
 /**
  * An owner's circular list of the entries of each variant, indexed by arrival.
@@ -8,7 +9,7 @@ import dev.fdrepair.repair.table.Ranges;
  * @param holderBounds the arrivals {@code [holderBounds[w], holderBounds[w + 1])} came from worker
  *     w
  */
-record VariantRings(int[] holderBounds, int[] nextArrivals) {
+record VariantRings(int[] holderBounds, IntBuffer nextArrivals) {
   /** Visits the given entry and all other entries of its variant. */
   void visitVariant(int holder, int ordinal, EntryVisitor visitor) {
     visitVariant(holderBounds[holder] + ordinal, visitor);
@@ -16,10 +17,10 @@ record VariantRings(int[] holderBounds, int[] nextArrivals) {
 
   /** Returns an arrival from {@code holder} in the ring of {@code start}, or else {@code start}. */
   int findArrivalOrStart(int start, int holder) {
-    int arrival = nextArrivals[start];
+    int arrival = nextArrivals.get(start);
     while (arrival != start
         && (arrival < holderBounds[holder] || arrival >= holderBounds[holder + 1])) {
-      arrival = nextArrivals[arrival];
+      arrival = nextArrivals.get(arrival);
     }
     return arrival;
   }
@@ -29,7 +30,7 @@ record VariantRings(int[] holderBounds, int[] nextArrivals) {
     do {
       int holder = Ranges.findRange(holderBounds, arrival);
       visitor.visitEntry(holder, arrival - holderBounds[holder]);
-      arrival = nextArrivals[arrival];
+      arrival = nextArrivals.get(arrival);
     } while (arrival != firstArrival);
   }
 }

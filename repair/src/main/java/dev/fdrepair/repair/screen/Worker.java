@@ -1,6 +1,7 @@
 package dev.fdrepair.repair.screen;
 
 import dev.fdrepair.core.env.Scheduler;
+import dev.fdrepair.core.env.ScratchSpace;
 import dev.fdrepair.core.exchange.Exchange;
 import dev.fdrepair.repair.table.WorkingTable;
 import java.util.List;
@@ -9,13 +10,21 @@ import java.util.function.Function;
 
 /** What every part of one worker's count needs. */
 public record Worker(
-    WorkingTable table, Exchange exchange, Scheduler scheduler, KeySpace keySpace) {
+    WorkingTable table,
+    Exchange exchange,
+    Scheduler scheduler,
+    ScratchSpace scratchSpace,
+    KeySpace keySpace) {
   /** Creates the worker of a pass whose hash functions have the given {@code seed}. */
   public static Worker create(
-      WorkingTable table, Exchange exchange, Scheduler scheduler, long seed) {
+      WorkingTable table,
+      Exchange exchange,
+      Scheduler scheduler,
+      ScratchSpace scratchSpace,
+      long seed) {
     var keySpace =
         new KeySpace(seed, exchange.getWorkerCount(), table.getSchema().getColumnCount());
-    return new Worker(table, exchange, scheduler, keySpace);
+    return new Worker(table, exchange, scheduler, scratchSpace, keySpace);
   }
 
   public int getIndex() {

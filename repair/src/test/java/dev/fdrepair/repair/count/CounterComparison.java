@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.fdrepair.core.Schema;
 import dev.fdrepair.core.Value;
 import dev.fdrepair.core.env.Scheduler;
+import dev.fdrepair.core.env.ScratchSpace;
 import dev.fdrepair.core.rules.RuleSet;
 import dev.fdrepair.core.table.Explanation;
 import dev.fdrepair.core.table.RewriteReason;
@@ -108,7 +109,8 @@ final class CounterComparison {
     var cluster = new InMemoryCluster(scheduler, workerCount);
     cluster.runJob(exchange -> {
       int firstBatch = exchange.getWorkerIndex() * BATCHES_PER_WORKER;
-      Worker worker = Worker.create(createTable(firstBatch), exchange, scheduler, seed);
+      Worker worker =
+          Worker.create(createTable(firstBatch), exchange, scheduler, ScratchSpace.HEAP, seed);
       var counter = new DistributedGroupCounter(worker, options, strategy);
       var part = new Part(worker, counter, wholeTable.getSnapshot().getFirstRow(firstBatch));
       steps.forEach(step -> step.accept(part));

@@ -7,6 +7,7 @@ import dev.fdrepair.core.Schema;
 import dev.fdrepair.core.Value;
 import dev.fdrepair.core.env.Environment;
 import dev.fdrepair.core.env.Scheduler;
+import dev.fdrepair.core.env.ScratchSpace;
 import dev.fdrepair.core.rules.Condition;
 import dev.fdrepair.core.rules.Rule;
 import dev.fdrepair.core.rules.RuleSet;
@@ -71,6 +72,7 @@ class VerifierTest {
                             exchange,
                             scheduler,
                             budgetBytes,
+                            ScratchSpace.HEAP,
                             _ -> {})));
 
         assertThat(results)

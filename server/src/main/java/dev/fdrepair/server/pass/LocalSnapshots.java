@@ -5,6 +5,7 @@ import dev.fdrepair.client.table.proto.ViewSelector;
 import dev.fdrepair.core.FdRepairException;
 import dev.fdrepair.core.Schema;
 import dev.fdrepair.core.env.Scheduler;
+import dev.fdrepair.core.env.ScratchSpace;
 import dev.fdrepair.core.rules.RuleSet;
 import dev.fdrepair.core.rules.RulesParser;
 import dev.fdrepair.core.table.RowBatch;
@@ -28,6 +29,7 @@ public final class LocalSnapshots {
   private final Scheduler scheduler;
   private final ShardHost host;
   private final long memoryBudgetBytes;
+  private final ScratchSpace scratchSpace;
 
   /** One shard's rows. */
   record Part(int shardNumber, LocalShard shard, TableSnapshot snapshot) {}
@@ -44,10 +46,12 @@ public final class LocalSnapshots {
     }
   }
 
-  public LocalSnapshots(Scheduler scheduler, ShardHost host, long memoryBudgetBytes) {
+  public LocalSnapshots(
+      Scheduler scheduler, ShardHost host, long memoryBudgetBytes, ScratchSpace scratchSpace) {
     this.scheduler = scheduler;
     this.host = host;
     this.memoryBudgetBytes = memoryBudgetBytes;
+    this.scratchSpace = scratchSpace;
   }
 
   static long countRows(WorkerContext context) {
@@ -90,6 +94,7 @@ public final class LocalSnapshots {
             job.exchange(),
             scheduler,
             memoryBudgetBytes,
+            scratchSpace,
             job.phaseListener());
     return new WorkerInput(context, parts, job);
   }

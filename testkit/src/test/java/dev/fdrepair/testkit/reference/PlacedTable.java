@@ -3,6 +3,7 @@ package dev.fdrepair.testkit.reference;
 import com.google.common.collect.Lists;
 import dev.fdrepair.core.Value;
 import dev.fdrepair.core.env.Scheduler;
+import dev.fdrepair.core.env.ScratchSpace;
 import dev.fdrepair.core.rules.RuleSet;
 import dev.fdrepair.core.table.RowBatch;
 import dev.fdrepair.repair.WorkerContext;
@@ -51,6 +52,7 @@ record PlacedTable(
                     exchange,
                     scheduler,
                     memoryBudgetBytes,
+                    ScratchSpace.HEAP,
                     _ -> {})));
   }
 }
