@@ -10,14 +10,38 @@ a round costs a worker n - 1 messages, and a 1,000-node cluster a million connec
 | Question | Chosen | Rejected, and why |
 |---|---|---|
 | Programming model | Every worker runs the same blocking function. The simulator runs such tasks as coroutines. | A state machine per step would have split each algorithm at every round. |
-| Small payloads | Above 24 workers, payloads of up to 2 KiB take two hops over a grid: about 2√n messages per round. | Relaying everything would double the shipped bytes. |
-| Large payloads | Sent directly. A flag in the grid message tells the receiver to expect one. | Agreeing on the route first would cost another round. |
-| Reliability | Each chunk is acknowledged and repeated. | One-way messages halve the packets, but a reset connection between two live nodes would stall the round until the pass's timeout. |
+| Small payloads | Above 24 workers, payloads of up to 16 KiB travel in bundles, by Bruck's algorithm: two hops up to 576 workers, then three. | Bundling everything would double the shipped bytes. The earlier two-hop grid needed 62 messages per round at 1,000 workers; this needs 27. |
+| Large payloads | Sent directly. A flag in the bundle tells the receiver to expect one. | Agreeing on the route first would cost another round. |
+| Reliability | Chunks are acknowledged and repeated. A message of up to 4 KiB is first sent without an acknowledgement, and repeated unless the next round ends within 0.4 to 0.8 s. | With one-way messages alone, a reset connection would stall the round until the pass's timeout. |
+| Connections | A job over many rows connects to all workers, 32 at a time, while it computes its first round. Its own gain was not measured. | Connecting at start-up would cost a million idle connections at 1,000 nodes. |
 | Isolation | Pass, bulk and interactive traffic have separate connections, and interactive traffic has its own threads. At most 4 MiB per worker is unacknowledged. | On one connection a Raft heartbeat would queue behind megabytes. |
 
-The rejected options were reasoned about, not built, and the thresholds were not tuned.
+## The cost of a round
 
-## Measured
+`bench.exchange.ExchangeBenchmark` on 100 two-core machines with TLS. Each range covers consecutive means of 15
+rounds, in milliseconds. The variants ran one after another, not alternately.
+
+| Bytes per pair | Grid, bundles up to 2 KiB, all acknowledged (`c6dc393`) | Now, radix 10 | Radix 5: three hops, 11 messages | Direct |
+|--:|--:|--:|--:|--:|
+| 8 | 19-25 | 14-17 | 16-40 | |
+| 4,000 | 74-84 | 33-40; 20-23 with a pre-touched heap | 33-48 | 34-39, one-way, pre-touched |
+| 8,000 | | 31-35, pre-touched | | |
+| 9,000 | | | | 70-82, pre-touched |
+| 16,000 | 77-90 | 102-151 | | |
+| 32,000 | | | | 72-85, pre-touched |
+| 128,000 | | | | 165-239; with a 32 MB window 213-237, both pre-touched |
+| A reduction | 11-14 | 10-14 | 19-22 with a fan-in of 5 | |
+
+So a hop costs about 3 ms, an acknowledged message 0.7 ms, a one-way message half of that, and a byte 10 ns.
+By these costs bundles win up to about 30 KB per pair. The 16,000-byte row disagrees, probably because that
+run touched its heap pages for the first time; it was not repeated. The limit is 16 KiB because bundled
+bytes are shipped twice.
+
+Deeper trees lose, for reductions and for bundles: hops cost more than we assumed. A tree for rounds in which
+few workers have data was therefore not built. A larger window gains nothing. Extrapolated to 400 machines, a
+small round takes 20 to 25 ms and a direct one at least 0.3 s.
+
+## Measured with the grid
 
 - On 400 machines a small round costs about 60 ms: the class stage of a 20-million-row pass took 3.94 s
   for 64 rounds. On 4 machines it took 0.50 s for 73 rounds.
@@ -37,5 +61,5 @@ The rejected options were reasoned about, not built, and the thresholds were not
   shard's leader hashes every id and generates only its own rows: 137 s, together with a faster segment
   builder.
 - A chunk was first given up after 20 tries, about a minute. On 400 machines, single links between live
-  machines failed for longer than that, and a new attempt with the same workers gains nothing. It is now
-  repeated 100 times.
+  machines failed for longer than that, and a new attempt with the same workers gains nothing. Requests
+  are now relayed; see [broken-links.md](broken-links.md).

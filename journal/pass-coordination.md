@@ -20,7 +20,7 @@ for other reasons delayed the detection of a machine that was really gone.
 
 At 400 nodes, 1,000 polls and 1,000 heartbeats per second cost the controller's leader 0.4 of its 2 cores
 and made it the slowest worker. Polls are now held for 2 s instead of 400 ms, except the one that reports
-progress, and a node sends a heartbeat every second unless its replicas have changed: 600 messages in all.
+progress, and a node sends a heartbeat every 2 s unless its replicas have changed: 400 messages in all.
 
 ## Where a shard is read
 
@@ -42,7 +42,10 @@ Now a job's id is a hash of the operation id and the attempt number, so the new 
 any worker for the list of workers and poll them. It needs no extra record. The cost: if the old leader's
 machine is really gone, the new one waits for its silence timeout before it restarts the pass.
 
-A lost node still restarts the computation from the beginning, because there are no checkpoints.
+A lost node still restarts the computation from the beginning, because there are no checkpoints. Two
+nodes then scan three shards in place of two. Splitting a shard between its replicas would even that out, and
+could also favor fast machines. It was not built: replicas compact independently, so they would have to divide
+rows by key and merge two patches, and a follower's segments are not in the page cache.
 
 ## Fixed cost
 
@@ -58,4 +61,27 @@ that have changed since the marker.
 
 The steps first went to all shards at once. At 1,000 nodes that meant 1,000 simultaneous TLS handshakes on
 the controller's leader, the controller had no leader for 20 s, and a load's lease expired during its
-markers. At most 64 calls are now in flight, and the lease starts after the markers.
+markers. The lease now starts after the markers, and the steps go through delegates; see
+[thousand-nodes.md](thousand-nodes.md).
+
+The commit starts a compaction on every replica, so we expected the count to gain from running at normal
+priority (`7213d17`). In alternating runs of `bench --nodes 4 --rows 4000000` on a busy machine, the commit took
+0.23, 0.50 and 0.26 s with that change and 0.33, 0.24 and 0.67 s without. It was removed again.
+
+With delegates, on 100 machines with 500,000 rows each, the snapshot took 0.03 s, prepare 0.04 s and commit
+0.16 s; [broken-links.md](broken-links.md) has the command.
+
+## Counts that arrive after the commit
+
+A client waits at most 5 s for the shards to apply a commit, and the counts that only they know were then
+reported as 0. Waiting longer would hide a commit for as long as one shard has no majority. The pass is now
+marked `counts_pending` until it closes, and those counts are shown as unknown.
+
+## Disk use under a schedule
+
+A 10,000-row table was still growing after 200 scheduled passes. We suspected the one-hour lease of new files,
+but a listing showed replaced segments being deleted after about two minutes. Two bounded effects multiply:
+such a table is compacted every 8 s, so retained snapshots and checkpoints hold about 12 copies of it, and each
+copy grows until every cell carries a write position. In `bench churn --rows 10000 --write-rate 2000
+--scheduled-passes 700` on 3 nodes, a node's data was 71 MB after 100 passes and 112 MB after 300, and stayed
+between 120 and 143 MB from pass 400 on. Only the rewrite log keeps growing, by 7 KB per pass.

@@ -52,7 +52,7 @@ final class ParticipantService {
     }
     OperationAttempt operation = step.getOperation();
     return applied.thenCompose(_ ->
-        replica.readInForegroundTask(
+        replica.readInTask(
             ShardReplica.selectLiveTable(operation.getTableId()),
             table -> createCountTask(table, operation)));
   }

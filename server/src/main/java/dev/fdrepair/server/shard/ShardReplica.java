@@ -78,15 +78,6 @@ final class ShardReplica {
     return readTable(view, taskFactory).thenCompose(this::startReadTask);
   }
 
-  /**
-   * Like {@link #readInTask}, for a short task that must not share its CPU time with compaction.
-   */
-  <T> CompletableFuture<T> readInForegroundTask(
-      ViewSelector view, Function<ShardTable, Callable<T>> taskFactory) {
-    return readTable(view, taskFactory)
-        .thenCompose(task -> reportCorruption(scheduler.startTask("shard-read", task)));
-  }
-
   /** Runs {@code task}, which reads this replica's files, in the background. */
   <T> CompletableFuture<T> startReadTask(Callable<T> task) {
     return reportCorruption(scheduler.startBackgroundTask("shard-read", task));
