@@ -12,6 +12,25 @@ public final class EditDistance {
     if (Math.abs(left.length - right.length) > limit) {
       return exceeded;
     }
+    // A common prefix and suffix do not change the distance, and are nearly all of a typo.
+    int start = Arrays.mismatch(left, right);
+    if (start < 0) {
+      return 0;
+    }
+    int leftEnd = left.length;
+    int rightEnd = right.length;
+    while (leftEnd > start && rightEnd > start && left[leftEnd - 1] == right[rightEnd - 1]) {
+      leftEnd--;
+      rightEnd--;
+    }
+    return computeInBand(
+        Arrays.copyOfRange(left, start, leftEnd),
+        Arrays.copyOfRange(right, start, rightEnd),
+        limit);
+  }
+
+  private static int computeInBand(byte[] left, byte[] right, int limit) {
+    int exceeded = limit + 1;
     // band[k] is the distance between the first i bytes of left and i + k - limit - 1 of right.
     int[] band = new int[2 * limit + 3];
     Arrays.setAll(band, k -> k > limit ? k - limit - 1 : exceeded);

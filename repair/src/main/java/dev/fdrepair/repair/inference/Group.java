@@ -6,6 +6,7 @@ import dev.fdrepair.core.table.Explanation;
 import dev.fdrepair.repair.count.ColumnSummary;
 import dev.fdrepair.repair.count.Determinant;
 import dev.fdrepair.repair.count.GroupKey;
+import dev.fdrepair.repair.count.GroupRows;
 import dev.fdrepair.repair.count.GroupSummary;
 import dev.fdrepair.repair.count.ValueTally;
 import dev.fdrepair.repair.inference.statistics.PlaceholderDetector;
@@ -29,6 +30,10 @@ final class Group {
   private @Nullable Int2ObjectMap<ColumnSummary> decodedColumns;
 
   private @Nullable Boolean isPlaceholder;
+
+  Group(GroupRows rows) {
+    this(rows.determinant(), rows.key(), rows.summary());
+  }
 
   Group(Determinant determinant, GroupKey key) {
     this(determinant, key, null);
@@ -69,7 +74,7 @@ final class Group {
   /** Whether the key identifies nothing. */
   boolean isPlaceholder() {
     if (isPlaceholder == null) {
-      isPlaceholder = PlaceholderDetector.isPlaceholder(key, getSummary());
+      isPlaceholder = PlaceholderDetector.isPlaceholder(determinant, getSummary());
     }
     return isPlaceholder;
   }

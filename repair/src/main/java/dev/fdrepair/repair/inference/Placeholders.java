@@ -73,8 +73,7 @@ final class Placeholders {
         Collections.max(
                 rows.summary().columns(), Comparator.comparingLong(ColumnSummary::distinctCount))
             .column();
-    return new Group(rows.determinant(), rows.key(), rows.summary())
-        .createCause(dependent, null, Decision.PLACEHOLDER);
+    return new Group(rows).createCause(dependent, null, Decision.PLACEHOLDER);
   }
 
   private static Condition getKey(GroupRows group) {

@@ -3,7 +3,6 @@ package dev.fdrepair.repair.inference;
 import dev.fdrepair.core.Value;
 import dev.fdrepair.repair.count.ColumnSummary;
 import dev.fdrepair.repair.count.GroupKey;
-import dev.fdrepair.repair.count.GroupRows;
 import dev.fdrepair.repair.count.GroupSummary;
 import dev.fdrepair.repair.count.Grouping;
 import dev.fdrepair.repair.count.ValueTally;
@@ -49,23 +48,16 @@ final class RowEvidence {
   /**
    * Creates the evidence from the violating groups for which the row was selected.
    *
-   * @param cells the cells by column; null stands for NULL or for a cell that has not been read
    * @param includesMajorities whether a cell that holds its group's winner has a conflict as well
    */
-  RowEvidence(
-      InferenceModel model,
-      int row,
-      @Nullable Value[] cells,
-      List<GroupRows> violatingGroups,
-      boolean includesMajorities) {
+  RowEvidence(InferenceModel model, SelectedRow selected, boolean includesMajorities) {
     this.model = model;
-    this.row = row;
+    row = selected.row();
     weight = model.table().getWeight(row);
-    this.cells = cells;
+    cells = selected.cells();
     currentGroups = new Group[model.rules().getDeterminantCount()];
-    for (GroupRows violating : violatingGroups) {
-      var group = new Group(violating.determinant(), violating.key(), violating.summary());
-      currentGroups[violating.determinant().index()] = group;
+    for (Group group : selected.groups()) {
+      currentGroups[group.getDeterminant().index()] = group;
       int firstIndex = conflicts.size();
       addConflicts(group, includesMajorities);
       if (conflicts.size() > firstIndex) {

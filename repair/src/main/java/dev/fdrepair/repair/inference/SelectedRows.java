@@ -42,11 +42,11 @@ final class SelectedRows {
   }
 
   /** Returns the groups of the row at {@code index}, in the order of their determinants. */
-  List<GroupRows> listGroups(int index) {
+  List<Group> listGroups(int index) {
     int firstPair = firstPairs.getInt(index);
-    var rowGroups = new GroupRows[firstPairs.getInt(index + 1) - firstPair];
+    var rowGroups = new Group[firstPairs.getInt(index + 1) - firstPair];
     for (int offset = 0; offset < rowGroups.length; offset++) {
-      rowGroups[offset] = groups.get((int) pairs[firstPair + offset]);
+      rowGroups[offset] = new Group(groups.get((int) pairs[firstPair + offset]));
     }
     return Arrays.asList(rowGroups);
   }

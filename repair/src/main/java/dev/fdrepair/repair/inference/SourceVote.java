@@ -60,7 +60,7 @@ final class SourceVote {
         if (columns.contains(counts.column())
             && counts.isViolated()
             && !PlaceholderDetector.isPlaceholder(
-                groups.get(index).key(), groups.get(index).summary())) {
+                groups.get(index).determinant(), groups.get(index).summary())) {
           applyWinner(context.table(), groups.get(index), summaries.get(index), counts.column());
         }
       }

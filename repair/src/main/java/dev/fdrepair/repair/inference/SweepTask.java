@@ -1,17 +1,13 @@
 package dev.fdrepair.repair.inference;
 
 import com.google.common.collect.Iterables;
-import dev.fdrepair.core.Value;
 import dev.fdrepair.core.rules.Condition;
 import dev.fdrepair.repair.count.GroupKey;
-import dev.fdrepair.repair.count.GroupRows;
 import dev.fdrepair.repair.table.CellBatch;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Collection;
 import java.util.List;
 import java.util.Set;
-import org.jspecify.annotations.Nullable;
 
 /** Some rows of a sweep, which one thread advances from one lookup batch to the next. */
 final class SweepTask {
@@ -65,35 +61,20 @@ final class SweepTask {
 
   private void startRows() {
     var batch = new CellBatch(model.table());
-    @Nullable Value[][] cellsByRow = new Value[endIndex - startIndex][];
-    Arrays.setAll(cellsByRow, offset -> prefetchCells(startIndex + offset, batch));
-    batch.readCells();
+    List<SelectedRow> selectedRows = new ArrayList<>(endIndex - startIndex);
     for (int index = startIndex; index < endIndex; index++) {
-      startRow(rows.getRow(index), cellsByRow[index - startIndex], rows.listGroups(index));
+      selectedRows.add(
+          SelectedRow.prefetchRow(
+              rows.getRow(index), rows.listGroups(index), model.rules(), batch));
     }
+    batch.readCells();
+    selectedRows.forEach(this::startRow);
   }
 
-  /** Returns the key cells of a row's groups, to which {@code batch} adds the violated cells. */
-  private @Nullable Value[] prefetchCells(int index, CellBatch batch) {
-    @Nullable Value[] cells = new Value[model.rules().getColumnCount()];
-    for (GroupRows group : rows.listGroups(index)) {
-      List<Integer> keyColumns = group.determinant().grouping().getKeyColumns();
-      for (int position = 0; position < keyColumns.size(); position++) {
-        cells[keyColumns.get(position)] = group.key().values().get(position);
-      }
-      for (int column : model.rules().getDependents(group.determinant().index())) {
-        if (group.summary().isViolated(column)) {
-          batch.addCell(rows.getRow(index), column, value -> cells[column] = value);
-        }
-      }
-    }
-    return cells;
-  }
-
-  private void startRow(int row, @Nullable Value[] cells, List<GroupRows> groups) {
-    var evidence = new RowEvidence(model, row, cells, groups, /* includesMajorities= */ false);
+  private void startRow(SelectedRow row) {
+    var evidence = new RowEvidence(model, row, /* includesMajorities= */ false);
     if (evidence.getConflicts().isEmpty() && sweep == Sweep.CONTESTED) {
-      evidence = new RowEvidence(model, row, cells, groups, /* includesMajorities= */ true);
+      evidence = new RowEvidence(model, row, /* includesMajorities= */ true);
     }
     List<Conflict> conflicts = evidence.getConflicts();
     if (conflicts.isEmpty() || Iterables.any(conflicts, Conflict::isDecidedByPreference)) {

@@ -24,6 +24,21 @@ public final class CellBatch {
     this.table = table;
   }
 
+  /** Returns the current cells of {@code rows} in {@code column}, in the same order. */
+  public static @Nullable Value[] readValues(WorkingTable table, int[] rows, int column) {
+    @Nullable Value[] values = new Value[rows.length];
+    RowOrder order = RowOrder.sortRows(rows);
+    var columns = new BitSet();
+    columns.set(column);
+    var cursor = new RowCursor(table.getSnapshot(), columns, order.rows());
+    RowCells snapshotCells = cursor::getValue;
+    while (cursor.advanceRow()) {
+      values[order.originalIndexes()[cursor.getIndex()]] =
+          table.applyPatch(cursor.getRow(), snapshotCells).getValue(column);
+    }
+    return values;
+  }
+
   /** Queues a cell, whose value {@link #readCells} passes to {@code receiver}. */
   public void addCell(int row, int column, Consumer<@Nullable Value> receiver) {
     requestsByColumn
@@ -40,14 +55,9 @@ public final class CellBatch {
   private void readColumn(int column, List<Request> requests) {
     int[] rows = new int[requests.size()];
     Arrays.setAll(rows, index -> requests.get(index).row());
-    RowOrder order = RowOrder.sortRows(rows);
-    var columns = new BitSet();
-    columns.set(column);
-    var cursor = new RowCursor(table.getSnapshot(), columns, order.rows());
-    RowCells snapshotCells = cursor::getValue;
-    while (cursor.advanceRow()) {
-      Request request = requests.get(order.originalIndexes()[cursor.getIndex()]);
-      request.receiver().accept(table.applyPatch(request.row(), snapshotCells).getValue(column));
+    @Nullable Value[] values = readValues(table, rows, column);
+    for (int index = 0; index < values.length; index++) {
+      requests.get(index).receiver().accept(values[index]);
     }
   }
 }

@@ -7,6 +7,7 @@ import dev.fdrepair.core.env.Scheduler;
 import dev.fdrepair.core.rules.Rule;
 import dev.fdrepair.repair.count.ColumnSummary;
 import dev.fdrepair.repair.count.GroupRows;
+import dev.fdrepair.repair.count.GroupSummary;
 import dev.fdrepair.repair.table.CellBatch;
 import dev.fdrepair.repair.table.WorkingTable;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
@@ -132,13 +133,14 @@ public final class Dissent {
     var cells = new CellBatch(table);
     List<GroupRows> placeholderGroups = new ArrayList<>();
     for (GroupRows group : groups) {
-      if (PlaceholderDetector.isPlaceholder(group.key(), group.summary())) {
+      GroupSummary summary = group.summary();
+      if (PlaceholderDetector.isPlaceholder(group.determinant(), summary)) {
         placeholderGroups.add(group);
         continue;
       }
       for (Rule rule : group.determinant().rules()) {
-        if (group.summary().isViolated(rule.dependent())) {
-          queueCells(cells, group, rule, entries);
+        if (summary.isViolated(rule.dependent())) {
+          queueCells(cells, group.rows(), summary, rule, entries);
         }
       }
     }
@@ -148,15 +150,15 @@ public final class Dissent {
   }
 
   private static void queueCells(
-      CellBatch cells, GroupRows group, Rule rule, LongArrayList entries) {
-    ColumnSummary counts = group.summary().decodeColumn(rule.dependent());
+      CellBatch cells, int[] rows, GroupSummary summary, Rule rule, LongArrayList entries) {
+    ColumnSummary counts = summary.decodeColumn(rule.dependent());
     Value topValue = counts.topValues().getFirst().value();
-    for (int row : group.rows()) {
+    for (int row : rows) {
       cells.addCell(
           row,
           rule.dependent(),
           value -> {
-            if (!counts.isUndisputed(value, group.summary().weight())) {
+            if (!counts.isUndisputed(value, summary.weight())) {
               entries.add(packEntry(row, rule, value, topValue));
             }
           });

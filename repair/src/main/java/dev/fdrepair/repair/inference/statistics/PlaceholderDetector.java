@@ -1,7 +1,7 @@
 package dev.fdrepair.repair.inference.statistics;
 
 import dev.fdrepair.core.rules.Rule;
-import dev.fdrepair.repair.count.GroupKey;
+import dev.fdrepair.repair.count.Determinant;
 import dev.fdrepair.repair.count.GroupRows;
 import dev.fdrepair.repair.count.GroupSummary;
 import java.util.List;
@@ -15,8 +15,8 @@ public final class PlaceholderDetector {
    * Whether a dependent of the group is dispersed. A composite key never qualifies, because it does
    * not show which of its columns holds the placeholder.
    */
-  public static boolean isPlaceholder(GroupKey key, GroupSummary summary) {
-    return key.values().size() == 1 && summary.hasDispersedColumn();
+  public static boolean isPlaceholder(Determinant determinant, GroupSummary summary) {
+    return determinant.grouping().getKeyColumns().size() == 1 && summary.hasDispersedColumn();
   }
 
   /** Returns the rules of {@code group} whose dependent is dispersed. */

@@ -1,16 +1,21 @@
 package dev.fdrepair.repair.inference.statistics;
 
+import dev.fdrepair.core.Value;
 import dev.fdrepair.core.rules.Rule;
+import dev.fdrepair.core.rules.RuleGraph;
 import dev.fdrepair.repair.collective.ReductionBatch;
 import dev.fdrepair.repair.count.Determinant;
 import dev.fdrepair.repair.count.GroupRows;
 import dev.fdrepair.repair.count.Grouping;
+import dev.fdrepair.repair.table.CellBatch;
+import dev.fdrepair.repair.table.RowCells;
 import dev.fdrepair.repair.table.WorkingTable;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Separates the rules whose violations are rare from those that are false or very noisy. Only the
@@ -69,10 +74,11 @@ public final class RuleReliability {
     List<Rule> rules = table.getRuleSet().rules();
     var counts = new CountMatrix(rules.size(), COUNTER_COUNT);
     int[] sampledRows = sample.getRows(RowSample.MAX_SIZE);
+    List<RowCells> sampledCells = readInputs(table, sampledRows);
     for (Determinant determinant : Determinant.listDeterminants(table.getRuleSet())) {
       Grouping grouping = determinant.grouping();
       long applicableCount =
-          Arrays.stream(sampledRows)
+          sampledCells.stream()
               .filter(row ->
                   table.getKey(row, grouping.getKeyColumns(), grouping.getConditions()) != null)
               .count();
@@ -91,6 +97,21 @@ public final class RuleReliability {
     }
     Supplier<long[][]> totals = counts.sumOverWorkers(batch);
     return () -> judgeRules(totals.get(), sample.getTableRowCount());
+  }
+
+  /** Returns the cells of {@code rows} in the columns that are an input of a rule. */
+  private static List<RowCells> readInputs(WorkingTable table, int[] rows) {
+    int columnCount = table.getSchema().getColumnCount();
+    var graph = new RuleGraph(columnCount, table.getRuleSet().rules());
+    @Nullable Value[][] cellsByColumn = new Value[columnCount][];
+    for (int column = 0; column < columnCount; column++) {
+      if (!graph.getDownstreamRules(column).isEmpty()) {
+        cellsByColumn[column] = CellBatch.readValues(table, rows, column);
+      }
+    }
+    return IntStream.range(0, rows.length)
+        .<RowCells>mapToObj(index -> column -> cellsByColumn[column][index])
+        .toList();
   }
 
   private static RuleReliability judgeRules(long[][] totalsByRule, long tableRowCount) {

@@ -9,6 +9,7 @@ import dev.fdrepair.repair.table.CellBatch;
 import dev.fdrepair.repair.table.WorkingTable;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
@@ -41,11 +42,7 @@ public record SourceReliability(
   private record Candidate(int column, List<Value> sources) {
     void countRows(WorkingTable table, int[] rows, CountMatrix counts, int item) {
       Multiset<@Nullable Value> values = HashMultiset.create();
-      var cells = new CellBatch(table);
-      for (int row : rows) {
-        cells.addCell(row, column, values::add);
-      }
-      cells.readCells();
+      Collections.addAll(values, CellBatch.readValues(table, rows, column));
       for (int index = 0; index < sources.size(); index++) {
         counts.addCount(item, index, values.count(sources.get(index)));
       }

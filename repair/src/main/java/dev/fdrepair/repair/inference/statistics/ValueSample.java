@@ -6,6 +6,7 @@ import com.google.common.collect.Multiset;
 import dev.fdrepair.core.Value;
 import dev.fdrepair.core.env.Scheduler;
 import dev.fdrepair.repair.collective.ReductionBatch;
+import dev.fdrepair.repair.table.CellBatch;
 import dev.fdrepair.repair.table.WorkingTable;
 import dev.fdrepair.repair.wire.MessageReader;
 import dev.fdrepair.repair.wire.MessageWriter;
@@ -62,10 +63,11 @@ public final class ValueSample {
     List<BitSet> dissentingColumns = Arrays.stream(rows).mapToObj(dissent::findColumns).toList();
     List<Supplier<byte[]>> messages = new ArrayList<>();
     for (int column = 0; column < table.getSchema().getColumnCount(); column++) {
+      @Nullable Value[] cells = CellBatch.readValues(table, rows, column);
       Multiset<@Nullable Value> values = LinkedHashMultiset.create();
       for (int index = 0; index < rows.length; index++) {
         if (!dissentingColumns.get(index).get(column)) {
-          values.add(table.getValue(rows[index], column));
+          values.add(cells[index]);
         }
       }
       messages.add(batch.addConcatenation(encodeValues(values)));
