@@ -24,10 +24,10 @@ final class RoutedCall<Q extends MessageLite, R extends MessageLite> {
   /** One attempt gets this fraction of the timeout, so that a lost message is sent again. */
   private static final int ATTEMPT_TIMEOUT_DIVISOR = 4;
 
-  /** An attempt without a response checks, at doubling intervals, that its node still leads. */
+  /** An attempt without a response checks, at growing intervals, that its node still leads. */
   private static final long MIN_LEADER_CHECK_MILLIS = 200;
 
-  private static final long MAX_LEADER_CHECK_MILLIS = 1_600;
+  private static final long MAX_LEADER_CHECK_MILLIS = 400;
 
   private static final long MIN_BACKOFF_MILLIS = 10;
   private static final long MAX_BACKOFF_MILLIS = 320;

@@ -3,6 +3,7 @@ package dev.fdrepair.server.shard;
 import dev.fdrepair.client.controller.ControllerClient;
 import dev.fdrepair.client.controller.proto.OperationDecision;
 import dev.fdrepair.client.controller.proto.OperationId;
+import dev.fdrepair.core.env.Scheduler;
 import dev.fdrepair.rpc.Dispatcher;
 import dev.fdrepair.rpc.Method;
 import dev.fdrepair.rpc.Role;
@@ -20,20 +21,22 @@ import java.util.concurrent.CompletableFuture;
 final class DecisionRelay {
   private static final Method<OperationId, OperationDecision> RELAY_DECISION =
       Method.of("shard.relayDecision", Role.NODE, OperationId.parser(), OperationDecision.parser());
-  private static final Duration PRIMARY_TIMEOUT = Duration.ofMillis(150);
+  private static final Duration SECONDARY_DELAY = Duration.ofMillis(150);
 
   /** Longer than a failover of the controller, whose successor must not be called by all nodes. */
-  private static final Duration SECONDARY_TIMEOUT = Duration.ofSeconds(4);
+  private static final Duration RELAY_TIMEOUT = Duration.ofSeconds(4);
 
+  private final Scheduler scheduler;
   private final Transport transport;
   private final int primaryRelayId;
   private final int secondaryRelayId;
   private final DecisionFetcher controllerFetcher;
   private final DecisionFetcher relayFetcher = new DecisionFetcher(this::askRelays);
 
-  DecisionRelay(Transport transport, ControllerClient controller, int nodeId) {
+  DecisionRelay(Scheduler scheduler, Transport transport, ControllerClient controller, int nodeId) {
     int nodeCount = controller.getShardMap().getNodeCount();
     int blockSize = (int) Math.sqrt(nodeCount);
+    this.scheduler = scheduler;
     this.transport = transport;
     this.secondaryRelayId = nodeId - nodeId % blockSize;
     this.primaryRelayId = Math.min(secondaryRelayId + blockSize, nodeCount) - 1;
@@ -50,12 +53,17 @@ final class DecisionRelay {
         RELAY_DECISION, request -> controllerFetcher.fetchDecision(request.getId()));
   }
 
+  /** The primary relay may only be waiting for the controller, so its late answer still counts. */
   private CompletableFuture<OperationDecision> askRelays(long operationId) {
     OperationId request = OperationId.newBuilder().setId(operationId).build();
-    return transport
-        .call(primaryRelayId, RELAY_DECISION, request, PRIMARY_TIMEOUT)
-        .exceptionallyCompose(
-            _ -> transport.call(secondaryRelayId, RELAY_DECISION, request, SECONDARY_TIMEOUT))
-        .exceptionallyCompose(_ -> controllerFetcher.fetchDecision(operationId));
+    CompletableFuture<OperationDecision> primaryAnswer =
+        transport.call(primaryRelayId, RELAY_DECISION, request, RELAY_TIMEOUT);
+    CompletableFuture<OperationDecision> firstAnswer =
+        scheduler
+            .withTimeout(primaryAnswer, SECONDARY_DELAY, RELAY_DECISION.name())
+            .exceptionallyCompose(
+                _ -> transport.call(secondaryRelayId, RELAY_DECISION, request, RELAY_TIMEOUT));
+    var _ = primaryAnswer.thenAccept(firstAnswer::complete);
+    return firstAnswer.exceptionallyCompose(_ -> controllerFetcher.fetchDecision(operationId));
   }
 }

@@ -34,7 +34,7 @@ public final class ShardHost {
       Environment environment, Transport transport, int nodeId, ControllerClient controller) {
     this.environment = environment;
     this.nodeId = nodeId;
-    this.decisions = new DecisionRelay(transport, controller, nodeId);
+    this.decisions = new DecisionRelay(environment.scheduler(), transport, controller, nodeId);
   }
 
   /** Declares all shards of the cluster to {@code raft}, which opens this node's replicas. */
