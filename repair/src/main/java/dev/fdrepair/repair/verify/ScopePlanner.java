@@ -4,7 +4,6 @@ import dev.fdrepair.core.rules.Rule;
 import dev.fdrepair.core.table.RowBatch;
 import dev.fdrepair.repair.WorkerContext;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
@@ -51,11 +50,12 @@ final class ScopePlanner {
     pendingScopes.remove(scope);
   }
 
-  /** Returns the pending scope that determines the most columns. */
-  Scope selectRoot() {
-    return Collections.max(
-        pendingScopes,
-        Comparator.comparingInt(scope -> determinedColumnsByScope.get(scope.index()).size()));
+  /** Returns the pending scopes, with those that determine the most columns first. */
+  List<Scope> listRootCandidates() {
+    return pendingScopes.stream()
+        .sorted(
+            Comparator.comparingInt(scope -> -determinedColumnsByScope.get(scope.index()).size()))
+        .toList();
   }
 
   /** Returns the other pending scopes whose columns {@code root} determines. */

@@ -53,16 +53,10 @@ public final class Verifier {
 
   private List<RuleViolations> verifyRules() {
     checkSmallScopes();
-    while (!planner.getPendingScopes().isEmpty()) {
-      Scope root = planner.selectRoot();
-      List<Scope> derivedScopes = planner.findDerivedScopes(root);
-      if (!derivedScopes.isEmpty() && tryCheckTogether(root, derivedScopes)) {
-        derivedScopes.forEach(planner::markChecked);
-      } else {
-        TupleLayout layout = TupleLayout.create(root, List.of(), codecs::get);
-        checkRecords(createBatchSources(layout, deletedRows), getBudgetBytes(TABLE_BUDGET_SHARE));
-      }
-      planner.markChecked(root);
+    checkRoots();
+    for (Scope scope : planner.getPendingScopes()) {
+      TupleLayout layout = TupleLayout.create(scope, List.of(), codecs::get);
+      checkRecords(createBatchSources(layout, deletedRows), getBudgetBytes(TABLE_BUDGET_SHARE));
     }
     return counts.sumCounts(exchange);
   }
@@ -75,6 +69,20 @@ public final class Verifier {
       sources.addAll(createBatchSources(layout, deletedRows));
     }
     checkRecords(sources, getBudgetBytes(TABLE_BUDGET_SHARE));
+  }
+
+  /** Stops at the first root that does not fit, because each such attempt ships a whole budget. */
+  private void checkRoots() {
+    for (Scope root : planner.listRootCandidates()) {
+      List<Scope> derivedScopes = planner.findDerivedScopes(root);
+      if (planner.getPendingScopes().contains(root) && !derivedScopes.isEmpty()) {
+        if (!tryCheckTogether(root, derivedScopes)) {
+          return;
+        }
+        planner.markChecked(root);
+        derivedScopes.forEach(planner::markChecked);
+      }
+    }
   }
 
   /** Returns false, and counts nothing, if the root's distinct tuples exceed a worker's budget. */
