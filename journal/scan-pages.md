@@ -25,8 +25,31 @@ transposing the chunk, and the third won that back.
 
 A CSV `export` already read all shards in parallel. It went from 6.3-6.5 s to 3.7-5.5 s.
 
-## Not built
+## Export
 
-A scan cannot continue on another replica, because replicas compact independently and order their rows
-differently. Returning rows in key order would allow it, but needs a sort per scan and random access
-to every column.
+With 1.5 million rows and 3 nodes on 4 busy cores, a CSV export took 9.6 s and loading that file 6.3 s, which
+made the export the worst gap among the commands. The client allocated a chunk's cells column by column and then
+read them row by row, with a cache miss for each. Seconds for `export --output FILE`, alternating:
+
+| Variant | CSV | Parquet |
+|---|---|---|
+| 27d4e4b | 9.0, 9.8, 8.6 | 15.9, 17.2, 15.2 |
+| Rows are decoded one at a time (64a2763) | 7.0, 7.9, 5.8 | 14.5, 15.7, 19.1 |
+| ... and Parquet dictionaries of at most 16 KiB | | 13.5, 11.3, 11.2 |
+
+The small dictionaries made the file 26% larger, so they were not kept.
+
+## Resuming a scan
+
+Replicas compact independently and order their rows differently, so a position on one means nothing on another.
+
+| Option | Verdict |
+|---|---|
+| Rows in key order | Not built. It needs a sort per scan and random access to every column. |
+| Rows in ranges of the key hash | Not built. Every scan would decode sparse rows, for the sake of a rare failure. |
+| 64-bit hashes of the returned keys | Not built. A collision would silently drop a row. |
+| **The client logs the returned keys and skips them in a new scan** | A scan without a failure only copies its key column. |
+
+The first version overlooked that a write of several rows between the two scans could appear in part. Shards now
+count such writes, and the scan fails if the count has changed. In one test, a node was killed after a quarter of
+an export with a 128 MB client heap. The export took 7.4 s, and had the same rows as one without a failure.

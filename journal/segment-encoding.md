@@ -41,6 +41,41 @@ The batched builder's first version grew its table in the middle of a batch, aft
 indexes had been computed, and so gave one value two codes. The round-trip test's count of distinct
 values caught it.
 
+## One column at a time
+
+The interner still took 4.5 of a generated row's 9.3 µs, because 65 hash tables took turns in the cache. Since
+5a9480b the builder buffers a segment's cells and codes the columns one after another, in one table.
+
+Generating and loading 10 million rows of the 4-billion-row table on two threads took 111.9 and 91.5 CPU
+seconds before, and 84.6 and 78.1 after, with both versions running at the same time. On three 2-core machines
+the load of 30 million rows went from 124 to 115 s, in single runs; there the kernel and stolen time take half
+of the cores, for writing and replicating the files. The aim was a factor of two. Profiles of single runs
+divide the gain as follows:
+
+| Change | µs per row before | After |
+|---|---|---|
+| Cells are buffered, then coded column by column | 4.5 | 4.3 |
+| ... through a 4 KiB staging array per column | 4.3 | 3.2 |
+| A Bloom filter before the search for a key in earlier segments | 0.6 | under 0.3 |
+| Generator: eight digits at once, and syllables as words (timed alone) | 2.1 | 2.1 |
+| Generator: dates, feeds and plans are formatted once (timed alone) | 1.9 | 1.6 to 2.1 |
+
+Wrong guesses:
+
+- We expected 0.7 µs from coding by column. Appending to 65 large arrays in turn missed the cache on every
+  line, which the staging arrays cure. The rest is a flat profile of about 40 ns per cell.
+- Formatting the cells of all 41,000 zips and 10,000 banks once made the generator slower, 2.4 to 3.0 µs
+  against 2.1 to 2.3. A cache miss costs more than formatting seven cells.
+- With 800 shards, each shard hashes all 4 billion ids to find its own, at about 7 ns each. Keeping the ids'
+  text in a block changed nothing measurable, because the hash function itself is the cost.
+
+## Patches
+
+Writing the 93,773 rewrites of a real pass took 205 to 382 ms of CPU in seven warm repeats, and 500 ms cold.
+With b8c11ec it takes 117 to 153 ms, and 270 ms cold. In the earlier profile, symbol compression was 20%,
+reading keys and old values cell by cell 21%, and encoding each rewrite's cause about 15%. Patches are no longer
+compressed, which makes them 22% larger: 40 bytes per rewrite instead of 33.
+
 ## Decoding for hashes
 
 A loop that hashes every fourth entry of a 500,000-row column; best elapsed time of 100, per JVM run:

@@ -29,7 +29,54 @@ bytes per group, gained little: 80.6, 74.8 and 71.0 CPU seconds against 83.2, 77
 worker with 10 million rows, both versions running at the same time. What remains looks like cache
 misses: 37% in decoding and sorting the records, and 35% in the owner's comparison.
 
+## One record per row
+
+On 400 machines that version took 222 s. Nine determinants each shipped one record per row, and every
+key range decoded a sparse sample of all dictionaries. The redesign (96583c4) has three parts, which were
+measured only together:
+
+- The records of `policy_no` include the columns of the other eight. Its owners deduplicate them, and the
+  eight read a quarter as many tuples. By arithmetic this alone saves records but hardly any bytes.
+- The small dictionaries of one batch are broadcast, and their values travel as codes of 1 to 3 bytes. Other
+  values stay literals, so typos need no global dictionary. Eight trailing digits take 4 bytes.
+- Batches are read once, in row order, and the owners keep the groups. Owners that run out of memory evict
+  hash partitions, which a further read then covers.
+
+Ten million rows in segments, 1% dirty, one worker with two threads and a 3.6 GB heap, no network. Both
+versions ran at the same time on a busy machine, three scans in one JVM each, with equal results.
+
+| | c6dc393, CPU s | Bytes per row | 8f45223, CPU s | Bytes per row |
+|---|---|---|---|---|
+| The whole table | 54.1, 46.9, 40.1 | 409 | 32.6, 30.3, 30.2 | 227 |
+| A sample of 4 billion rows, so that no identifier repeats | 59.0, 61.4, 54.3 | 571 | 61.6, 58.5, 50.8 | 485 |
+| The whole table with a 256 MB heap, one run | | | 113 | 514 |
+
+`fdrepair verify` on three 2-core machines with 30 million rows, alternating, each run after a restart. Only
+the `verify` package differed between the versions.
+
+| Version | Seconds |
+|---|---|
+| c6dc393 | 133, 139, 175 |
+| One record per row (96583c4) | 70, 83, 81 |
+| ... and the next round is encoded during the exchange (6d79e63) | 73, 67, 79 |
+
+The aim was a factor of four. What went wrong:
+
+- We expected the overlap to hide the encoding, as the cores were a third idle. Its gain is within the noise,
+  and two runs of each version directly after a load took 61 and 61 s against 65 and 61 s. A shipped byte
+  cost about 27 ns there, with the tunnels and stolen time, and not the assumed 8 ns. That is over half of
+  the CPU time.
+- The first version tried the next root whenever one exceeded the budget. Without repeated identifiers it
+  shipped 768 bytes per row and took 98 CPU seconds against the old version's 47. It now stops after one
+  failure.
+- Blocks of 1,024 rows instead of 256 took 30.1, 27.9 and 29.5 CPU seconds against 33.4, 28.8 and 31.1 under
+  a profiler. The small block stayed, because it bounds the memory for large rows.
+
+After a commit, `verify` also competes with the compaction of all of a node's replicas for the disk. Merging
+the patch for the scan takes only 0.7 CPU seconds per shard of 5 million rows.
+
 ## Not built
 
+- A shared symbol table for the literals would save an estimated 30% of the bytes, for 0.6 µs per row.
 - Shipping a 128-bit hash of the dependents would save most bytes, but `verify` would then be
   probabilistic like the screen that it checks.
