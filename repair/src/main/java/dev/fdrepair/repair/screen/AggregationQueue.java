@@ -17,8 +17,15 @@ final class AggregationQueue {
   /** The entries of the first remaining inputs. */
   private final List<Entries> readyEntries = new ArrayList<>();
 
-  /** One input of a wave, with this worker's entries and the statistics of all workers' entries. */
-  record AggregatedInput(ScreenInput input, Entries entries, KeyStatistics statistics) {}
+  private long aggregationNanos;
+
+  /**
+   * One input of a wave, with this worker's entries and the statistics of all workers' entries.
+   *
+   * @param aggregationNanos the time that this worker took to build the entries of the wave
+   */
+  record AggregatedInput(
+      ScreenInput input, Entries entries, KeyStatistics statistics, long aggregationNanos) {}
 
   /** Creates a queue whose cell hashes have {@code seed}. */
   AggregationQueue(Worker worker, List<ScreenInput> inputs, long seed, ScreenMemory memory) {
@@ -43,14 +50,19 @@ final class AggregationQueue {
       ScreenInput first = remainingInputs.getFirst();
       boolean canSlice = first.slice().count() == 1 && chooseSliceCount(first) > 1;
       var limit = new Aggregation.Limit(memory.getWaveBudgetBytes(), canSlice ? 0 : 1);
+      long startNanos = worker.scheduler().getNanoTime();
       readyEntries.addAll(Aggregation.aggregateInputs(worker, remainingInputs, seed, limit));
+      aggregationNanos = worker.scheduler().getNanoTime() - startNanos;
     }
     List<AggregatedInput> wave = new ArrayList<>();
     for (KeyStatistics statistics :
         KeyStatistics.shareStatistics(worker.exchange(), readyEntries, minHeavyEntryCount)) {
       wave.add(
           new AggregatedInput(
-              remainingInputs.removeFirst(), readyEntries.removeFirst(), statistics));
+              remainingInputs.removeFirst(),
+              readyEntries.removeFirst(),
+              statistics,
+              aggregationNanos));
     }
     if (wave.isEmpty()) {
       sliceFirstInput();

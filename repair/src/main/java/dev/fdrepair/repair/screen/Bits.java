@@ -14,6 +14,12 @@ final class Bits {
     return (1L << bitCount) - 1;
   }
 
+  /** Returns the smaller of two non-negative numbers. The JIT may compile Math.min to a branch. */
+  static long chooseMinimum(long left, long right) {
+    long difference = left - right;
+    return right + (difference & (difference >> (Long.SIZE - 1)));
+  }
+
   /** Returns 0 for 0, and otherwise 1. */
   static int countIfNonZero(long number) {
     return (int) ((number | -number) >>> (Long.SIZE - 1));

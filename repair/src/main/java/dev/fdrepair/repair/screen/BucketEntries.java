@@ -14,9 +14,6 @@ import java.util.Arrays;
  * in order of prefix and fingerprint. A variant is a range of positions.
  */
 final class BucketEntries {
-  /** The multiplier of Fibonacci hashing. */
-  private static final long GOLDEN_RATIO = 0x9E3779B97F4A7C15L;
-
   private final EntryFormat format;
   private final RadixSort radixSort = new RadixSort();
   private int size;
@@ -26,6 +23,7 @@ final class BucketEntries {
   private int[] arrivals = IntArrays.EMPTY_ARRAY;
   private long[] rowCounts = LongArrays.EMPTY_ARRAY;
   private long[] fingerprints = LongArrays.EMPTY_ARRAY;
+  private int[] ranks = IntArrays.EMPTY_ARRAY;
   private TallyArray weightsAndRecencies;
 
   // By position.
@@ -34,6 +32,9 @@ final class BucketEntries {
   // By variant, with one more element: the numbers of entries and of rows in all earlier variants.
   private int[] variantBounds = new int[1];
   private long[] rowBounds = new long[1];
+
+  /** By variant, the index of its entry with the lowest rank. */
+  private int[] leaders = IntArrays.EMPTY_ARRAY;
 
   BucketEntries(EntryFormat format) {
     this.format = format;
@@ -47,6 +48,8 @@ final class BucketEntries {
       arrivals = IntArrays.grow(arrivals, size, 0);
       rowCounts = new long[arrivals.length];
       weightsAndRecencies = new TallyArray(format.tallyFormat(), arrivals.length);
+      ranks = new int[arrivals.length];
+      leaders = new int[arrivals.length];
       sortKeys = new long[arrivals.length];
       variantBounds = new int[arrivals.length + 1];
       rowBounds = new long[arrivals.length + 1];
@@ -74,6 +77,13 @@ final class BucketEntries {
     }
   }
 
+  /** Ranks the entries of the section just read as candidates for leader. */
+  void rankEntries(int start, int end, int holderCost) {
+    for (int index = start; index < end; index++) {
+      ranks[index] = LeaderRanks.drawRank(sortKeys[index], holderCost);
+    }
+  }
+
   /** Reads the whole fingerprints that follow a repeated section. */
   void readFingerprints(BitReader stream, int start, int end) {
     fingerprints = LongArrays.ensureCapacity(fingerprints, size);
@@ -92,14 +102,20 @@ final class BucketEntries {
     long previousKey = -1;
     long previousFingerprint = 0;
     long rowCount = 0;
+    long lowestRankAndIndex = 0;
     int count = 0;
     for (int position = 0; position < size; position++) {
       long key = sortKeys[position];
       int index = (int) (key & indexMask);
       long fingerprint = comparesFingerprints ? fingerprints[index] : 0;
-      count +=
+      int startCount =
           Bits.countIfNonZero(
               ((key ^ previousKey) & ~indexMask) | (fingerprint ^ previousFingerprint));
+      count += startCount;
+      long rankAndIndex = ((long) ranks[index] << Integer.SIZE) | index;
+      lowestRankAndIndex =
+          Bits.chooseMinimum(rankAndIndex, lowestRankAndIndex | (startCount * Long.MAX_VALUE));
+      leaders[count - 1] = (int) lowestRankAndIndex;
       rowCount += rowCounts[index];
       variantBounds[count] = position + 1;
       rowBounds[count] = rowCount;
@@ -122,7 +138,7 @@ final class BucketEntries {
       int start = variantBounds[variant];
       int end = variantBounds[variant + 1];
       long rowCount = rowBounds[variant + 1] - rowBounds[variant];
-      int leader = chooseLeader(start, end, indexMask);
+      int leader = leaders[variant];
       nextArrivals[arrivals[(int) (sortKeys[end - 1] & indexMask)]] =
           arrivals[(int) (sortKeys[start] & indexMask)];
       if (format.electsRepresentatives()) {
@@ -172,21 +188,11 @@ final class BucketEntries {
     }
   }
 
-  /** Chooses pseudo-randomly, so that every holder gets its share of the representatives. */
-  private int chooseLeader(int start, int end, long indexMask) {
-    int position =
-        start
-            + (int)
-                ((((sortKeys[start] * GOLDEN_RATIO) >>> Integer.SIZE) * (end - start))
-                    >>> Integer.SIZE);
-    return (int) (sortKeys[position] & indexMask);
-  }
-
   /** Adds each follower's weight and recencies to those of its leader. */
   private void sumWeightsAndRecencies(TallyArray variantTallies, int firstSlot) {
     long indexMask = RadixSort.getIndexMask(size);
     for (int variant = 0; variant < variantCount; variant++) {
-      int leader = chooseLeader(variantBounds[variant], variantBounds[variant + 1], indexMask);
+      int leader = leaders[variant];
       for (int position = variantBounds[variant];
           position < variantBounds[variant + 1];
           position++) {

@@ -43,7 +43,7 @@ final class EntryHolder {
   }
 
   /** Writes round 1. */
-  void sendEntries() {
+  void sendEntries(long aggregationMillis) {
     var stream = new BitWriter();
     for (int owner = 0; owner < ownerCount; owner++) {
       int firstSection = getSection(owner, 0);
@@ -58,6 +58,7 @@ final class EntryHolder {
         writeSection(stream, section);
       }
       channel.getWriter(owner).writeVarint(sectionBounds[endSection] - start);
+      channel.getWriter(owner).writeVarint(aggregationMillis);
       stream.drainTo(channel.getWriter(owner));
     }
   }

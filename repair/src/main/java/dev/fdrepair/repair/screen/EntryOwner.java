@@ -38,6 +38,8 @@ final class EntryOwner {
 
     final BitWriter roles = new BitWriter();
     @Nullable BitReader sections;
+    long aggregationMillis;
+    int leaderCost;
 
     Holder(int index, int bucketCount) {
       this.index = index;
@@ -57,6 +59,7 @@ final class EntryOwner {
     channel.readMessages((reader, index) -> {
       var holder = new Holder(index, format.getBucketCount());
       holderBounds[index + 1] = reader.readInt();
+      holder.aggregationMillis = reader.readVarint();
       holder.sections = reader.readBitStream();
       holdersByIndex.put(index, holder);
     });
@@ -65,6 +68,12 @@ final class EntryOwner {
     }
     holders = List.copyOf(holdersByIndex.values());
     holders.forEach(holder -> holder.sectionBounds[0] = holderBounds[holder.index]);
+    int[] costs =
+        LeaderRanks.computeCosts(
+            holders.stream().mapToLong(holder -> holder.aggregationMillis).toArray());
+    for (int i = 0; i < costs.length; i++) {
+      holders.get(i).leaderCost = costs[i];
+    }
     variants = new OwnedVariants(format, holderBounds);
   }
 
@@ -142,6 +151,7 @@ final class EntryOwner {
       int end = start + holder.getSectionSize(bucket);
       BitReader stream = requireNonNull(holder.sections);
       entries.readSection(stream, start, end, holder.sectionBounds[bucket]);
+      entries.rankEntries(start, end, holder.leaderCost);
       if (hasFingerprints) {
         entries.readFingerprints(stream, start, end);
       }

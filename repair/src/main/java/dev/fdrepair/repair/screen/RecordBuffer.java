@@ -26,7 +26,7 @@ final class RecordBuffer {
   /** Just under 4 MiB: G1 neither copies such an array nor wastes the rest of a region. */
   private static final int MAX_SLAB_LENGTH = (1 << 19) - 8;
 
-  private static final int SLAB_GROWTH_FACTOR = 4;
+  private static final int SLAB_GROWTH_FACTOR = 2;
 
   private final KeySlice slice;
   private final @Nullable DominantTuples dominantTuples;

@@ -7,6 +7,7 @@ import dev.fdrepair.repair.wire.Channel;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.Comparator;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -16,6 +17,7 @@ final class ScreenRounds {
   private final ScreenInput input;
   private final Entries entries;
   private final LongSet withheldKeyHashes;
+  private final long aggregationMillis;
   private final EntryFormat format;
   private final Channel channel = new Channel();
   private final EntryHolder holder;
@@ -27,6 +29,7 @@ final class ScreenRounds {
     input = aggregated.input();
     entries = aggregated.entries();
     withheldKeyHashes = aggregated.statistics().heavyKeyHashes();
+    aggregationMillis = TimeUnit.NANOSECONDS.toMillis(aggregated.aggregationNanos());
     entries.removeKeys(withheldKeyHashes);
     format =
         EntryFormat.chooseFormat(input, aggregated.statistics(), worker.getWorkerCount(), options);
@@ -35,7 +38,7 @@ final class ScreenRounds {
 
   /** Runs rounds 1 to 5 for all {@code screens} together. */
   static void findVariants(Worker worker, List<ScreenRounds> screens) {
-    runRound(worker, screens, screen -> screen.holder.sendEntries());
+    runRound(worker, screens, screen -> screen.holder.sendEntries(screen.aggregationMillis));
     runRound(worker, screens, ScreenRounds::receiveEntries);
     runRound(worker, screens, screen -> screen.holder.sendChecksums());
     runRound(
