@@ -83,6 +83,11 @@ final class FakeDisk implements Disk {
   public void createDirectories(Path directory) {}
 
   @Override
+  public TemporaryFile createTemporaryFile() {
+    throw new UnsupportedOperationException("storage uses only named files");
+  }
+
+  @Override
   public void syncDirectory(Path directory) {}
 
   @Override

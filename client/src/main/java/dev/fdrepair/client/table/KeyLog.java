@@ -1,19 +1,13 @@
 package dev.fdrepair.client.table;
 
-import static java.nio.file.StandardOpenOption.DELETE_ON_CLOSE;
-import static java.nio.file.StandardOpenOption.READ;
-import static java.nio.file.StandardOpenOption.WRITE;
-
 import dev.fdrepair.client.table.proto.RowChunk;
 import dev.fdrepair.core.FdRepairException;
-import java.io.BufferedInputStream;
+import dev.fdrepair.core.env.Disk;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
-import java.nio.channels.Channels;
-import java.nio.channels.FileChannel;
-import java.nio.file.Files;
+import java.io.UncheckedIOException;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -22,13 +16,15 @@ import org.jspecify.annotations.Nullable;
  * file, which is unlinked when it is opened. Not thread-safe.
  */
 final class KeyLog implements AutoCloseable {
+  private final Disk disk;
   private final int maxBufferBytes;
   private final ByteArrayOutputStream buffer = new ByteArrayOutputStream();
-  private @Nullable FileChannel file;
+  private Disk.@Nullable TemporaryFile file;
   private long cellCount;
   private long byteCount;
 
-  KeyLog(int maxBufferBytes) {
+  KeyLog(Disk disk, int maxBufferBytes) {
+    this.disk = disk;
     this.maxBufferBytes = maxBufferBytes;
   }
 
@@ -48,7 +44,7 @@ final class KeyLog implements AutoCloseable {
       if (buffer.size() > maxBufferBytes) {
         spillBuffer();
       }
-    } catch (IOException failure) {
+    } catch (IOException | UncheckedIOException failure) {
       throw FdRepairException.from(failure);
     }
   }
@@ -56,7 +52,7 @@ final class KeyLog implements AutoCloseable {
   void forEachChunk(Consumer<RowChunk> action) {
     try {
       if (file != null) {
-        readChunks(new BufferedInputStream(Channels.newInputStream(file.position(0))), action);
+        readChunks(file.readContent(), action);
       }
       readChunks(new ByteArrayInputStream(buffer.toByteArray()), action);
     } catch (IOException failure) {
@@ -77,11 +73,9 @@ final class KeyLog implements AutoCloseable {
 
   private void spillBuffer() throws IOException {
     if (file == null) {
-      file =
-          FileChannel.open(
-              Files.createTempFile("fdrepair-scan", ".keys"), READ, WRITE, DELETE_ON_CLOSE);
+      file = disk.createTemporaryFile();
     }
-    buffer.writeTo(Channels.newOutputStream(file.position(file.size())));
+    file.append(buffer.toByteArray());
     buffer.reset();
   }
 

@@ -39,7 +39,7 @@ final class ResumableScan {
   /** Selects the projection's columns, and then the other key columns. */
   private final ScanRequest request;
 
-  private final KeyLog returnedKeys = new KeyLog(KEY_BUFFER_BYTES);
+  private final KeyLog returnedKeys;
   private final Set<List<Value>> skippedKeys = new HashSet<>();
   private ShardScan scan;
   private long multiRowWriteCount;
@@ -50,6 +50,7 @@ final class ResumableScan {
   ResumableScan(TableContext table, Projection projection, ScanRequest projectionRequest) {
     this.table = table;
     this.projection = projection;
+    returnedKeys = new KeyLog(table.client().getDisk(), KEY_BUFFER_BYTES);
     List<Integer> keyColumns = table.schema().keyColumns();
     keyProjection =
         new Projection(Lists.transform(keyColumns, table.schema()::getColumnName), keyColumns);

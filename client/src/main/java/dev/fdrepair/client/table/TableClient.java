@@ -6,6 +6,7 @@ import dev.fdrepair.client.controller.Schemas;
 import dev.fdrepair.client.controller.proto.TableDescriptor;
 import dev.fdrepair.client.routing.Partitioner;
 import dev.fdrepair.core.Schema;
+import dev.fdrepair.core.env.Disk;
 import dev.fdrepair.core.env.Environment;
 import dev.fdrepair.core.env.Scheduler;
 import dev.fdrepair.rpc.Transport;
@@ -39,6 +40,10 @@ public final class TableClient {
     Schema schema = Schemas.fromTable(table);
     var partitioner = new Partitioner(schema, controller.getShardMap().getShardCount());
     return new Table(new TableContext(this, table, schema, partitioner, DEFAULT_TIMEOUT));
+  }
+
+  Disk getDisk() {
+    return environment.disk();
   }
 
   Scheduler getScheduler() {

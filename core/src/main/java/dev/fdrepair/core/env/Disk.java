@@ -1,5 +1,8 @@
 package dev.fdrepair.core.env;
 
+import java.io.Closeable;
+import java.io.IOException;
+import java.io.InputStream;
 import java.lang.foreign.MemorySegment;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
@@ -43,6 +46,9 @@ public interface Disk {
   /** Returns the free space of the file system that holds {@code directory}. */
   long getUsableBytes(Path directory);
 
+  /** Creates a file without a name, which disappears when it is closed or the process ends. */
+  TemporaryFile createTemporaryFile();
+
   /** Opens {@code file} as an empty file. */
   default OutputFile createFile(Path file) {
     return openForAppend(file, 0);
@@ -57,6 +63,14 @@ public interface Disk {
     }
     renameFile(temporaryFile, file);
     syncDirectory(Objects.requireNonNull(file.toAbsolutePath().getParent()));
+  }
+
+  /** Scratch data of one thread at a time. */
+  interface TemporaryFile extends Closeable {
+    void append(byte[] bytes) throws IOException;
+
+    /** Returns the content, which is valid until the next call. The caller must not close it. */
+    InputStream readContent() throws IOException;
   }
 
   /** An append-only file. {@link #sync} may run concurrently with {@link #append}. */

@@ -2,11 +2,14 @@ package dev.fdrepair.core.env;
 
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
+import java.io.BufferedInputStream;
 import java.io.IOException;
+import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.nio.ByteBuffer;
+import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
@@ -90,6 +93,17 @@ public final class FileSystemDisk implements Disk {
   }
 
   @Override
+  public TemporaryFile createTemporaryFile() {
+    return callUnchecked(() ->
+        new UnlinkedFile(
+            FileChannel.open(
+                Files.createTempFile("fdrepair", null),
+                StandardOpenOption.READ,
+                StandardOpenOption.WRITE,
+                StandardOpenOption.DELETE_ON_CLOSE)));
+  }
+
+  @Override
   public void syncDirectory(Path directory) {
     runUnchecked(() -> {
       try (FileChannel channel = FileChannel.open(directory)) {
@@ -145,6 +159,23 @@ public final class FileSystemDisk implements Disk {
     @Override
     public void close() {
       runUnchecked(channel::close);
+    }
+  }
+
+  private record UnlinkedFile(FileChannel channel) implements TemporaryFile {
+    @Override
+    public void append(byte[] bytes) throws IOException {
+      Channels.newOutputStream(channel.position(channel.size())).write(bytes);
+    }
+
+    @Override
+    public InputStream readContent() throws IOException {
+      return new BufferedInputStream(Channels.newInputStream(channel.position(0)));
+    }
+
+    @Override
+    public void close() throws IOException {
+      channel.close();
     }
   }
 }

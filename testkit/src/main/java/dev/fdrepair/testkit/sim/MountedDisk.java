@@ -1,7 +1,10 @@
 package dev.fdrepair.testkit.sim;
 
 import dev.fdrepair.core.env.Disk;
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.lang.foreign.MemorySegment;
 import java.nio.ByteBuffer;
@@ -87,6 +90,11 @@ record MountedDisk(SimulatedDisk disk, Runnable writeHook) implements Disk {
   }
 
   @Override
+  public TemporaryFile createTemporaryFile() {
+    return new HeapFile(new ByteArrayOutputStream());
+  }
+
+  @Override
   public void syncDirectory(Path directory) {
     writeHook.run();
     disk.syncDirectory(directory);
@@ -95,5 +103,20 @@ record MountedDisk(SimulatedDisk disk, Runnable writeHook) implements Disk {
   @Override
   public long getUsableBytes(Path directory) {
     return disk.getUsableBytes();
+  }
+
+  private record HeapFile(ByteArrayOutputStream content) implements TemporaryFile {
+    @Override
+    public void append(byte[] bytes) {
+      content.writeBytes(bytes);
+    }
+
+    @Override
+    public InputStream readContent() {
+      return new ByteArrayInputStream(content.toByteArray());
+    }
+
+    @Override
+    public void close() {}
   }
 }
