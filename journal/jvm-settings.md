@@ -32,10 +32,44 @@ Less inlining is the default. Without speculation the screen's loops ran half as
 | **G1** | 4 machines, 2 million rows each, `2fb4293` | 26.0 s | 10.3 s | 60 ms |
 | Generational Shenandoah | 4 other machines | 33.0 s | 15.1 s | 24 ms |
 
-This is a real trade-off: a concurrent collector brings the p99 close to the idle 20 ms, and makes the pass
-25 to 45% longer. G1 stays the default, because the pass's time is the main figure and because neither
-concurrent collector was tried with 10 million rows per node, where the heap is much fuller. An operator
-who prefers latency sets `FDREPAIR_NODE_JAVA_OPTS="-XX:-UseG1GC -XX:+UseZGC"`.
+At that size a concurrent collector brought the p99 close to the idle 20 ms, and made the pass 25 to 45%
+longer.
+
+## Collector, with 10 million rows per node
+
+A profile at `c6dc393` gave G1 about 12 core-seconds per pass, beside 39 for the pass's own threads. Its
+adaptive threshold had fallen to about 700 MB of a 3.6 GB heap, so every large array started a marking
+cycle. The first experiments gave four of 16 machines each setting, in one cluster. The figures are per
+node, for one warm pass. All G1 settings have a fixed threshold of 65%.
+
+| Commit | Setting | Process CPU, s | Sum of pauses, s | Longest pause, ms |
+|---|---|---|---|---|
+| `6035b28` | G1, adaptive young generation | 41-51 | 1.3-1.6 | 108-201 |
+| | G1, 32 MB young, no survivor spaces | 41-52 | 1.9-2.4 | 28-63 |
+| | ZGC | 50-64 | 0.04-0.18 | 8-102 |
+| | Shenandoah | 58-63 | 0.02-0.04 | 4-14 |
+| `c170022` | **G1, 32 MB young, no survivor spaces** | 26-35 | 1.3-2.0 | 29-45 |
+| | G1, 16 MB young | not recorded | 2.0-2.5 | 28-44 |
+| | G1, 16 MB young, one collector thread | 31-37 | 2.7-3.6 | 57-74 |
+| | ZGC | 24-42 | 0.01-0.03 | 5-8 |
+
+Wrong guess: ZGC's CPU time now looked equal to G1's, so we expected to get its pauses for free. With one
+setting on all 16 machines:
+
+| Commit | Setting | Passes 2 to 5, s | Inference, s | Read and write p99, ms |
+|---|---|---|---|---|
+| `4b6baa5` | ZGC | 33.6, 29.9, 30.7, 32.5 | 12.9-16.6 | 32, 37 |
+| `7213d17` | **G1, 32 MB young** | 24.6, 24.5, 24.3, 21.6 | 8.7-9.8 | 37, 42 |
+
+The second commit also has a cheaper screen and cheaper updates, so the difference is not the collector's
+alone. Each node's CPU time per second showed the mechanism. Under ZGC, a collection during inference took
+1 to 3.5 s on a slow node and displaced the pass's threads, and the nodes collected at different times.
+Every round waited for whichever node was collecting, and the mean node used 0.8 of its 2 cores. A small
+young generation does the same work in about 160 equal steps, which no round has to wait for.
+
+On one machine, with 1.25 million rows per node, the setting gains nothing: 5.4 s (4.4-6.3) against 4.8 s
+(4.7-4.9), and 4.9 s (4.8-5.2) with a pre-touched 2 GB heap, in three alternating runs. Pre-touching the heap
+only moved page faults from the load to the start-up, so it is off.
 
 ## Priorities and heap size
 
