@@ -12,7 +12,7 @@ import java.util.Queue;
  */
 final class RowBlock {
   /** A block is large enough to amortize loading a dictionary's hashes into the CPU cache. */
-  private static final int MAX_CAPACITY = 1 << 16;
+  private static final int MAX_CAPACITY = 1 << 18;
 
   private static final int MIN_CAPACITY = 1 << 11;
 

@@ -202,15 +202,14 @@ final class ValueDictionary {
       for (int i = 0; i < entryCount; i++) {
         int source = getOffset(ranges[i]);
         int target = entryOffsets[i];
-        int length = getLength(ranges[i]);
-        if (length <= COPY_STEP_BYTES) {
+        do {
           int secondSource = Math.min(source + Long.BYTES, (int) lastWordOffset);
           ByteStrings.storeWord(stored, target, entryBytes.get(LittleEndian.LONG, source));
           ByteStrings.storeWord(
               stored, target + Long.BYTES, entryBytes.get(LittleEndian.LONG, secondSource));
-        } else {
-          MemorySegment.copy(entryBytes, ValueLayout.JAVA_BYTE, source, stored, target, length);
-        }
+          source += COPY_STEP_BYTES;
+          target += COPY_STEP_BYTES;
+        } while (target < entryOffsets[i + 1]);
       }
     }
 
