@@ -13,9 +13,15 @@ import java.util.ArrayDeque;
 import java.util.HexFormat;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 
-/** The blocking transfer of one file from one node. It leaves the whole file or nothing. */
-record Download(FileContext context, String name, int sourceNode) {
+/**
+ * The blocking transfer of one file from one node. It leaves the whole file or nothing.
+ *
+ * @param abortSignal ends the transfer by failing, and never succeeds
+ */
+record Download(
+    FileContext context, String name, int sourceNode, CompletableFuture<Chunk> abortSignal) {
   private static final String PARTIAL_SUFFIX = "~partial";
 
   /** The chunks in flight. 2 MiB sustain 1 GB/s at a round trip of 2 ms. */
@@ -69,7 +75,8 @@ record Download(FileContext context, String name, int sourceNode) {
         ChunkRequest.newBuilder().setGroup(context.group()).setName(name).setOffset(offset).build();
     return context
         .transport()
-        .call(sourceNode, FileMethods.getReadMethod(name), request, CHUNK_TIMEOUT);
+        .call(sourceNode, FileMethods.getReadMethod(name), request, CHUNK_TIMEOUT)
+        .applyToEither(abortSignal, Function.identity());
   }
 
   private Chunk awaitChunk(CompletableFuture<Chunk> firstAttempt, long offset) {

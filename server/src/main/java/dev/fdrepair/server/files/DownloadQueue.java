@@ -3,6 +3,7 @@ package dev.fdrepair.server.files;
 import dev.fdrepair.core.ErrorCode;
 import dev.fdrepair.core.FdRepairException;
 import dev.fdrepair.core.env.Futures;
+import dev.fdrepair.server.files.proto.Chunk;
 import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.List;
@@ -37,12 +38,27 @@ final class DownloadQueue {
     }
     Request request = incompleteRequests.get(name);
     if (request == null) {
-      request = new Request(name, sourceNodes, new CompletableFuture<>());
+      request =
+          new Request(name, sourceNodes, new CompletableFuture<>(), new CompletableFuture<>());
       incompleteRequests.put(name, request);
       waitingRequests.add(request);
       startNextDownload();
     }
     return request.result();
+  }
+
+  /** Fails, with ABORTED, the downloads that cannot use {@code sourceNode}. */
+  synchronized void abortDownloadsWithoutSource(int sourceNode) {
+    for (Request request : List.copyOf(incompleteRequests.values())) {
+      if (!request.sourceNodes().contains(sourceNode)) {
+        request
+            .abortSignal()
+            .completeExceptionally(
+                new FdRepairException(
+                    ErrorCode.ABORTED,
+                    "node " + sourceNode + " has replaced the source of " + request.name()));
+      }
+    }
   }
 
   private void startNextDownload() {
@@ -62,7 +78,7 @@ final class DownloadQueue {
         new FdRepairException(ErrorCode.NOT_FOUND, "no replica has the file " + request.name());
     for (int sourceNode : request.sourceNodes()) {
       try {
-        new Download(context, request.name(), sourceNode).run();
+        new Download(context, request.name(), sourceNode, request.abortSignal()).run();
         return;
       } catch (FdRepairException failure) {
         lastFailure = failure;
@@ -84,5 +100,8 @@ final class DownloadQueue {
   }
 
   private record Request(
-      String name, List<Integer> sourceNodes, CompletableFuture<Boolean> result) {}
+      String name,
+      List<Integer> sourceNodes,
+      CompletableFuture<Boolean> result,
+      CompletableFuture<Chunk> abortSignal) {}
 }

@@ -87,6 +87,11 @@ public final class FileStore implements ReplicatedFiles {
             .toArray(CompletableFuture<?>[]::new));
   }
 
+  /** Fails, with ABORTED, the downloads that cannot use {@code sourceNode}. */
+  public void abortDownloadsWithoutSource(int sourceNode) {
+    downloads.abortDownloadsWithoutSource(sourceNode);
+  }
+
   public List<String> listCompleteFiles() {
     return listFiles().stream().filter(FileContext::isValidName).toList();
   }

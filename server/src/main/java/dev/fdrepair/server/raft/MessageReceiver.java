@@ -126,6 +126,8 @@ final class MessageReceiver {
    * as a heartbeat. It has no flow sequence number, so its response does not prompt a retry.
    */
   private void withholdMessage(Envelope message, List<String> names, Append substitute) {
+    // A former leader may be silent, and its downloads would block these until they time out.
+    files.abortDownloadsWithoutSource(message.getSender().getNode());
     boolean isFetching = withheldMessage != null;
     withheldMessage = message;
     deliverMessage(message.toBuilder().setAppend(substitute).clearFlowSequence().build());
@@ -139,7 +141,7 @@ final class MessageReceiver {
   private void finishFetch(@Nullable FdRepairException failure) {
     Envelope message = Objects.requireNonNull(withheldMessage);
     withheldMessage = null;
-    if (failure == null) {
+    if (failure == null || failure.getCode() == ErrorCode.ABORTED) {
       redelivery.accept(message);
     } else if (failure.getCode() == ErrorCode.IO_ERROR) {
       diskFailure = Optional.of(failure.getMessage());

@@ -59,6 +59,19 @@ class FileReplicationTest {
   }
 
   @Test
+  void downloadFromASilentLeaderDoesNotDelayItsSuccessor() {
+    cluster.simulation.getNetwork().isolateEndpoint(2);
+    cluster.commitFile(content);
+    cluster.simulation.getNetwork().healPartition();
+    cluster.waitUntil(() -> !cluster.listFiles(2, "~partial").isEmpty());
+
+    cluster.simulation.getNetwork().isolateEndpoint(0);
+    cluster.runForSeconds(3);
+
+    assertThat(cluster.streamLeaders()).containsExactly(1);
+  }
+
+  @Test
   void commandIsNotAppendedUnlessAMajorityHasItsFile() {
     cluster.disks[1].setCapacityBytes(content.length / 2);
     cluster.disks[2].setCapacityBytes(content.length / 2);
