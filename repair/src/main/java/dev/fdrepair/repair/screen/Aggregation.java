@@ -16,7 +16,7 @@ final class Aggregation {
   private final long seed;
   private final List<List<RecordBuffer>> buffersByInput = new ArrayList<>();
   private final long[] bytesByInput;
-  private final int minInputCount;
+  private final Limit limit;
   private long remainingBytes;
 
   /** The first {@code minInputCount} inputs are aggregated even if they exceed the budget. */
@@ -29,7 +29,7 @@ final class Aggregation {
     inputs.forEach(_ -> buffersByInput.add(new ArrayList<>()));
     bytesByInput = new long[inputs.size()];
     remainingBytes = limit.budgetBytes();
-    minInputCount = limit.minInputCount();
+    this.limit = limit;
   }
 
   /** Returns the entries of a prefix of {@code inputs}. */
@@ -53,7 +53,7 @@ final class Aggregation {
         Arrays.stream(inputIndexes).mapToObj(index -> inputs.get(index).projection()).toList();
     var _ =
         new RowScan(worker, rows, projections, seed, true)
-            .runInParallel(hasher -> fillBuffers(hasher, inputIndexes));
+            .runInParallel(limit.budgetBytes(), hasher -> fillBuffers(hasher, inputIndexes));
   }
 
   /** Runs one thread of a scan, and returns its buffers. */
@@ -112,7 +112,7 @@ final class Aggregation {
   }
 
   private void abandonExcessInputs() {
-    while (remainingBytes < 0 && buffersByInput.size() > minInputCount) {
+    while (remainingBytes < 0 && buffersByInput.size() > limit.minInputCount()) {
       buffersByInput.removeLast();
       remainingBytes += bytesByInput[buffersByInput.size()];
     }

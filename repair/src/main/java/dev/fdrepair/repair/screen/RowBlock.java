@@ -11,14 +11,6 @@ import java.util.Queue;
  * ranges from one queue. It belongs to one thread.
  */
 final class RowBlock {
-  /** A block is large enough to amortize loading a dictionary's hashes into the CPU cache. */
-  private static final int MAX_CAPACITY = 1 << 18;
-
-  private static final int MIN_CAPACITY = 1 << 11;
-
-  /** Keeps the hashes of a block's cells small beside the records of the whole scan. */
-  private static final int MIN_BLOCK_COUNT = 16;
-
   private final RowSet rows;
   private final Queue<RowRange> ranges;
   private final int[] batchRows;
@@ -26,10 +18,9 @@ final class RowBlock {
   private int firstSource;
   private int size;
 
-  RowBlock(RowSet rows, Queue<RowRange> ranges) {
+  RowBlock(RowSet rows, Queue<RowRange> ranges, int capacity) {
     this.rows = rows;
     this.ranges = ranges;
-    int capacity = Math.clamp(rows.getSourceCount() / MIN_BLOCK_COUNT, MIN_CAPACITY, MAX_CAPACITY);
     batchRows = new int[Math.min(capacity, rows.getSourceCount())];
   }
 

@@ -76,7 +76,10 @@ public final class RowScanner {
     var input = new ScreenInput(projection, sources, KeySlice.ALL_KEYS);
     Entries entries =
         Aggregation.aggregateInputs(
-                worker, List.of(input), worker.keySpace().getSeed(), new Aggregation.Limit(0, 1))
+                worker,
+                List.of(input),
+                worker.keySpace().getSeed(),
+                new Aggregation.Limit(Long.MAX_VALUE, 1))
             .getFirst();
     var lists = new SourceLists(entries, RowScan.ofTuples(worker, input), ScratchSpace.HEAP);
     RowSet rows = sources.rows();
