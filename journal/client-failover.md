@@ -48,3 +48,17 @@ Each shard keeps the responses that a client may still ask for, as part of its r
 - Now each write carries a log position that the client had seen before its first attempt. A retry is
   executed only if no evicted session wrote after that position. Otherwise the client gets
   `OUTCOME_UNKNOWN`.
+
+## Failovers that took over 3 s
+
+| Cause | Wait | Remedy |
+|---|---|---|
+| A follower was downloading a file from the leader when that became silent. The new leader needed the follower to commit, and the download had to time out first. | 5.2 s in the fault suite, up to 15 s per file | A follower aborts the downloads whose source is not its leader. |
+| Prepared shards ask the controller through a relay node, so that it has √N callers and not N. The first version left the primary relay after 150 ms. If the controller's leader had failed and was also the secondary relay, they waited for that call's timeout. | 4.2 to 4.5 s, in 3 of 88 faults | The primary's late answer still counts. |
+
+The simulator found neither, because it checks no latency. The relay's own gain was not measured.
+
+## The probe storm
+
+With 1,000 nodes, a client that once fell behind probed all replicas of 2,000 shards seven times per second, and
+never recovered: 4 million probes were queued. A replica now has at most one probe per group outstanding.

@@ -40,9 +40,11 @@ The rejected options were judged from the library's source and not built. The ch
   blocked executor also no longer counts as a failure, because the network thread vouches for it.
 - **That fix had a regression.** The leader also vouched for itself to a follower that it had removed,
   which then never looked for the new placement. 6 of 600 whole-cluster seeds found it.
-- **Not fixed:** one `RandomFaultTest` seed (1429 at `80bea7d`) left two voters, one of them already
+- **Two voters and a lost disk.** One `RandomFaultTest` seed (1429 at `80bea7d`) left two voters, one of them already
   replaced in the placement, and then gave that one an old disk. Its node came back as the newer replica,
-  so the group had no majority. A remedy would recreate a replica that a peer's member list still names.
+  so the group had no majority. A candidate's pre-vote now recreates the lost replica. The test for that
+  found a second defect: MicroRaft counts a learner's responses, so the leader stayed without a majority and
+  never asked for a vote.
 
 ## Idle cost
 

@@ -47,7 +47,7 @@ final class DownloadQueue {
     return request.result();
   }
 
-  /** Fails, with ABORTED, the downloads that cannot use {@code sourceNode}. */
+  /** Fails, with NOT_LEADER, the downloads that cannot use {@code sourceNode}. */
   synchronized void abortDownloadsWithoutSource(int sourceNode) {
     for (Request request : List.copyOf(incompleteRequests.values())) {
       if (!request.sourceNodes().contains(sourceNode)) {
@@ -55,7 +55,7 @@ final class DownloadQueue {
             .abortSignal()
             .completeExceptionally(
                 new FdRepairException(
-                    ErrorCode.ABORTED,
+                    ErrorCode.NOT_LEADER,
                     "node " + sourceNode + " has replaced the source of " + request.name()));
       }
     }

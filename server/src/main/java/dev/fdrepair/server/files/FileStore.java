@@ -87,7 +87,7 @@ public final class FileStore implements ReplicatedFiles {
             .toArray(CompletableFuture<?>[]::new));
   }
 
-  /** Fails, with ABORTED, the downloads that cannot use {@code sourceNode}. */
+  /** Fails, with NOT_LEADER, the downloads that cannot use {@code sourceNode}. */
   public void abortDownloadsWithoutSource(int sourceNode) {
     downloads.abortDownloadsWithoutSource(sourceNode);
   }

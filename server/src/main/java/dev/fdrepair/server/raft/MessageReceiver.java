@@ -141,7 +141,7 @@ final class MessageReceiver {
   private void finishFetch(@Nullable FdRepairException failure) {
     Envelope message = Objects.requireNonNull(withheldMessage);
     withheldMessage = null;
-    if (failure == null || failure.getCode() == ErrorCode.ABORTED) {
+    if (failure == null || failure.getCode() == ErrorCode.NOT_LEADER) {
       redelivery.accept(message);
     } else if (failure.getCode() == ErrorCode.IO_ERROR) {
       diskFailure = Optional.of(failure.getMessage());
