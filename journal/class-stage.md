@@ -73,3 +73,26 @@ further rounds, only to label the log. An id therefore names the group whose vot
 Each search for violations had two reductions: one asked whether any worker had changes, and one
 added up the violating groups. The first is gone, and the second travels in the round that delivers
 the rows. A whole pass over 500,000 insurer rows on 8 workers fell from 137 to 125 rounds.
+
+## A shorter tail
+
+On 8 million rows, five voting iterations started with 178, 48, 43, 28 and 17 violating groups. After the
+first, these were a handful of rows whose rewrites propagated one column per iteration, at 9 rounds each.
+The estimate of 19 damaged cells per abandoned group no longer held: for a row that inference cannot explain,
+such a chain of votes is wrong at least as often as a detach. Correct cells damaged / mean rounds of the
+whole pass:
+
+| Voting ends after | Insurer, 2 x 1 M rows | Repeated errors, 2 x 500,000 | 30 random tables |
+|---|---|---|---|
+| 3 iterations, at 1 group in 10,000 | 177 / 79 | 712 / 104 | 3,939 / 76 |
+| 1 iteration, at 1 in 1,000 | 167 / 71 | 706 / 99 | 3,934 / 76 |
+| The same with a cost for rare blocks (base of the rows below) | 159 / 71 | 521 / 105 | 3,869 / 76 |
+| At 1 in 300 (chosen) | 159 / 71 | 512 / 85 | 3,884 / 75 |
+| At 1 in 30 | 159 / 71 | 512 / 85 | 3,883 / 73 |
+
+At 1 in 30, recall on the random tables fell by 0.002. The ratio refers to the snapshot's violating groups,
+which every worker knows without a reduction. With a `prefer` directive or a noisy rule the first line still
+applies, because there the votes are the intended repair and their consequences must follow.
+
+The frequency tie-break scans each column that has a tie, and a large table has ties in nearly every column.
+It took 186 of the stage's 230 ms on 8 million rows, and is now limited to tables of 1 million rows.
