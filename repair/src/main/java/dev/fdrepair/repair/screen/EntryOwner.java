@@ -58,7 +58,7 @@ final class EntryOwner {
     int[] holderBounds = new int[workerCount + 1];
     channel.readMessages((reader, index) -> {
       var holder = new Holder(index, format.getBucketCount());
-      holderBounds[index + 1] = reader.readInt();
+      holderBounds[index + 1] = reader.readElementCount();
       holder.aggregationMillis = reader.readVarint();
       holder.sections = reader.readBitStream();
       holdersByIndex.put(index, holder);

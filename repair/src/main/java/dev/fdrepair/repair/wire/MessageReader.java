@@ -69,6 +69,11 @@ public final class MessageReader {
     return (zigzag >>> 1) ^ -(zigzag & 1);
   }
 
+  /** Reads the number of the elements that follow, each of which occupies at least one bit. */
+  public int readElementCount() {
+    return (int) Objects.checkIndex(readInt(), (long) Byte.SIZE * (end - position) + 1);
+  }
+
   public boolean readBoolean() {
     return readVarint() != 0;
   }

@@ -4,6 +4,7 @@ import com.google.common.collect.Lists;
 import dev.fdrepair.core.Value;
 import dev.fdrepair.core.env.Scheduler;
 import dev.fdrepair.core.env.ScratchSpace;
+import dev.fdrepair.core.exchange.Exchange;
 import dev.fdrepair.core.rules.RuleSet;
 import dev.fdrepair.core.table.RowBatch;
 import dev.fdrepair.repair.WorkerContext;
@@ -13,6 +14,7 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.function.Function;
+import java.util.function.UnaryOperator;
 
 /** A table's rows, spread at random over workers and batches, with deleted rows between them. */
 record PlacedTable(
@@ -41,6 +43,12 @@ record PlacedTable(
 
   /** Returns each worker's result. */
   <T> List<T> runJob(Scheduler scheduler, Function<WorkerContext, T> job) {
+    return runJob(scheduler, UnaryOperator.identity(), job);
+  }
+
+  /** Returns each worker's result, with its exchange wrapped by {@code decorator}. */
+  <T> List<T> runJob(
+      Scheduler scheduler, UnaryOperator<Exchange> decorator, Function<WorkerContext, T> job) {
     RuleSet rules = table.parseRules();
     return new InMemoryCluster(scheduler, batchesByWorker.size())
         .runJob(exchange ->
@@ -49,7 +57,7 @@ record PlacedTable(
                     table.schema(),
                     rules,
                     batchesByWorker.get(exchange.getWorkerIndex()),
-                    exchange,
+                    decorator.apply(exchange),
                     scheduler,
                     memoryBudgetBytes,
                     ScratchSpace.HEAP,

@@ -55,7 +55,7 @@ final class CountMatrix {
   }
 
   private static long[] readCounts(MessageReader reader) {
-    long[] counts = new long[reader.readInt()];
+    long[] counts = new long[reader.readElementCount()];
     Arrays.setAll(counts, _ -> reader.readVarint());
     return counts;
   }

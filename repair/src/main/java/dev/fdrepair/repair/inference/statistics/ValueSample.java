@@ -14,6 +14,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -29,6 +30,9 @@ public final class ValueSample {
 
   private static final int MIN_SIZE = 256;
   private static final int MAX_SIZE = 1024;
+
+  /** Far above any sample's size. It bounds the memory that a malformed message can claim. */
+  private static final int COUNT_LIMIT = 1 << 20;
 
   /**
    * In a large table, keeps the sample's traffic proportional to the errors, as an incremental pass
@@ -124,7 +128,7 @@ public final class ValueSample {
       if (value == null) {
         nullCount += reader.readInt();
       } else {
-        values.add(value, reader.readInt());
+        values.add(value, Objects.checkIndex(reader.readInt(), COUNT_LIMIT));
       }
     }
     return new ColumnCounts(values, nullCount);

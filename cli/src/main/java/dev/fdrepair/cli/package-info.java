@@ -1,0 +1,2 @@
+/** The entry point of the command line, with its exit codes and error reporting. */
+package dev.fdrepair.cli;

@@ -1,0 +1,2 @@
+/** The interface through which the workers of a job communicate. */
+package dev.fdrepair.core.exchange;

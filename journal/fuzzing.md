@@ -1,0 +1,15 @@
+# Fuzzing the exchange messages
+
+**Problem.** Every parser had a fuzz test except the decoders of the exchange messages, which are spread
+over the screen, the count, inference and verify. They have no common entry point, so
+`MalformedExchangeTest` runs whole jobs on small tables and mutates one received message in each.
+
+| Finding | Result |
+|---|---|
+| Three decoders sized an array by a count from the message, two of them to the point of `OutOfMemoryError` in the test | Each checks the count first |
+| A changed minimum or maximum, such as the memory budget, kept a job running | Not fixed |
+| A changed flag sent the workers to different steps, where they misread each other's messages indefinitely: about 10 of 45,600 jobs | Not fixed |
+
+In the last two cases the message is well-formed, so no parser can refuse it. A checksum per message
+would catch the mutation but not a faulty sender, and TLS already covers the network. The test therefore
+leaves reductions of plain numbers intact, and ends a trial when the workers' call stacks differ.
