@@ -25,4 +25,4 @@ run_checker pyflakes3 "${python_files[@]}"
 run_checker mypy --strict --cache-dir=/dev/null "${python_files[@]}"
 
 # Without clean, classes that ./fdrepair compiled would escape the static checks.
-./mvnw -B --no-transfer-progress clean spotless:check verify "$@"
+./mvnw -B -T2 --no-transfer-progress clean spotless:check verify "$@"

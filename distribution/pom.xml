@@ -9,6 +9,12 @@
   <artifactId>fdrepair-distribution</artifactId>
   <description>The runnable class path, the tarball and the tests on real processes.</description>
 
+  <properties>
+    <!-- Each process test runs a whole cluster, so they run one at a time. -->
+    <forkCount>1</forkCount>
+    <test.jvm.options/>
+  </properties>
+
   <dependencies>
     <dependency>
       <groupId>dev.fdrepair</groupId>
