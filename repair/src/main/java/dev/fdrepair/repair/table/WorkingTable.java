@@ -30,7 +30,6 @@ public final class WorkingTable {
   private final @Nullable TouchedCells touchedCells;
   private final Set<Condition> ignoredValues;
   private final ChangeLog changeLog = new ChangeLog();
-  private int rewriteCount;
 
   /** Creates the table of a full pass. */
   public WorkingTable(Schema schema, RuleSet ruleSet, List<? extends RowBatch> batches) {
@@ -126,15 +125,6 @@ public final class WorkingTable {
     boolean wasRewritten = getCause(row, column) != null;
     boolean isRestored = wasRewritten && Objects.equals(newValue, snapshot.getValue(row, column));
     changeLog.addChange(row, column, newValue, isRestored ? null : cause);
-    if (!wasRewritten) {
-      rewriteCount++;
-    } else if (isRestored) {
-      rewriteCount--;
-    }
-  }
-
-  public int getRewriteCount() {
-    return rewriteCount;
   }
 
   /** Returns the patch as one list per batch, each ordered by row and column. */

@@ -55,7 +55,6 @@ final class WorkingTableTest {
     table.setValue(0, CITY, Value.of("Lynn"), CAUSE);
     table.setValue(0, CITY, Value.of("Boston"), CAUSE);
 
-    assertThat(table.getRewriteCount()).isZero();
     assertThat(table.getRewrites()).allMatch(List::isEmpty);
   }
 
