@@ -48,7 +48,8 @@ The hash cache first lived for the whole pass. With 10 million rows per node it 
 heap, which kept G1 marking continuously. It now shrinks to the representatives' cells after their
 election, and is freed after a full screen.
 
-## What is left
+## What was left
 
-No method takes more than a tenth of the screen. Decoding and hashing dictionaries is 20% of it. Stored
-hashes would remove that, but need about 84 bytes per row on disk, beyond the limit of 200 per replica.
+No method took more than a tenth of the screen, and decoding and hashing dictionaries was 20% of it. Stored
+cell hashes would need about 84 bytes per row on disk, beyond the limit of 200 per replica.
+[screen-rewrite.md](screen-rewrite.md) continues from here, and replaces the hash cache.

@@ -23,7 +23,7 @@ final class ScreenBenchmark extends Comparison {
       names = "--fingerprint-bits",
       split = ",",
       defaultValue = "" + ScreenOptions.DEFAULT_SHORT_FINGERPRINT_BITS,
-      description = "Lengths of the short fingerprint. Default: ${DEFAULT-VALUE}.")
+      description = "Short fingerprint bits beyond log2(workers). Default: ${DEFAULT-VALUE}.")
   int[] fingerprintWidths = {};
 
   @Option(names = "--also-all-rows", description = "Also run without representatives.")

@@ -4,6 +4,7 @@ import dev.fdrepair.core.Value;
 import dev.fdrepair.core.table.CellHasher;
 import dev.fdrepair.core.table.ColumnVector;
 import dev.fdrepair.core.table.RowBatch;
+import dev.fdrepair.core.table.RowHashes;
 import dev.fdrepair.core.table.ValueDecoder;
 import it.unimi.dsi.fastutil.bytes.ByteArrays;
 import it.unimi.dsi.fastutil.objects.Object2IntOpenHashMap;
@@ -19,6 +20,7 @@ public final class HeapRowBatch implements RowBatch {
   private final ColumnVector[] columns;
   private final BitSet deletedRows;
   private final EditTimes editTimes;
+  private final @Nullable RowHashes rowHashes;
 
   /** Supplies {@link RowBatch#getEditTimeMillis}. */
   @FunctionalInterface
@@ -27,26 +29,40 @@ public final class HeapRowBatch implements RowBatch {
   }
 
   private HeapRowBatch(
-      int rowCount, ColumnVector[] columns, BitSet deletedRows, EditTimes editTimes) {
+      int rowCount,
+      ColumnVector[] columns,
+      BitSet deletedRows,
+      EditTimes editTimes,
+      @Nullable RowHashes rowHashes) {
     this.rowCount = rowCount;
     this.columns = columns;
     this.deletedRows = deletedRows;
     this.editTimes = editTimes;
+    this.rowHashes = rowHashes;
   }
 
   /** Encodes rows of {@code columnCount} cells, none of them deleted or edited by a client. */
   public static HeapRowBatch of(int columnCount, List<@Nullable Value[]> rows) {
     var columns = new ColumnVector[columnCount];
     Arrays.setAll(columns, column -> HeapColumn.encodeColumn(rows, column));
-    return new HeapRowBatch(rows.size(), columns, new BitSet(), (_, _) -> 0);
+    return new HeapRowBatch(rows.size(), columns, new BitSet(), (_, _) -> 0, null);
   }
 
   public HeapRowBatch withDeletedRows(BitSet rows) {
-    return new HeapRowBatch(rowCount, columns, rows, editTimes);
+    return new HeapRowBatch(rowCount, columns, rows, editTimes, rowHashes);
   }
 
   public HeapRowBatch withEditTimes(EditTimes times) {
-    return new HeapRowBatch(rowCount, columns, deletedRows, times);
+    return new HeapRowBatch(rowCount, columns, deletedRows, times, rowHashes);
+  }
+
+  public HeapRowBatch withRowHashes(RowHashes hashes) {
+    return new HeapRowBatch(rowCount, columns, deletedRows, editTimes, hashes);
+  }
+
+  @Override
+  public @Nullable RowHashes getRowHashes() {
+    return rowHashes;
   }
 
   @Override

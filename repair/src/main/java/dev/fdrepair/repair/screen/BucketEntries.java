@@ -125,7 +125,10 @@ final class BucketEntries {
     variantCount = count;
   }
 
-  /** Stores the variants as those of {@code bucket}, and replaces each row count by a role. */
+  /**
+   * Stores the variants as those of {@code bucket}, and replaces each row count by the number that
+   * encodes its role.
+   */
   void electLeaders(int bucket, OwnedVariants variants) {
     int[] nextArrivals = variants.getNextArrivals();
     linkNeighbors(nextArrivals);

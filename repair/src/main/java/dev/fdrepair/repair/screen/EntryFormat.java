@@ -29,6 +29,12 @@ record EntryFormat(
   /** Balances the checksums' bytes against the entries that a failed bucket repeats. */
   private static final int MIN_ENTRIES_PER_SECTION = 80;
 
+  /**
+   * Where most keys have one row, few prefixes have several tuples for the fingerprints to
+   * separate.
+   */
+  private static final int UNIQUE_KEY_SAVED_BITS = 3;
+
   static EntryFormat chooseFormat(
       ScreenInput input, KeyStatistics statistics, int workerCount, ScreenOptions options) {
     boolean findsDuplicates = input.projection().findsDuplicates();
@@ -41,12 +47,20 @@ record EntryFormat(
         statistics.entryCount() / workerCount / workerCount / MIN_ENTRIES_PER_SECTION;
     // A bucket has a section from every worker, and any collision in it fails its checksum.
     int shortBitCount = options.shortFingerprintBits() + Bits.countBits(workerCount - 1);
+    if (!findsDuplicates && hasNearlyUniqueKeys(input, statistics)) {
+      shortBitCount = Math.max(1, shortBitCount - UNIQUE_KEY_SAVED_BITS);
+    }
     return new EntryFormat(
         prefixBitCount,
         Math.clamp(Bits.countBits(bucketCount) - 1L, 0, prefixBitCount),
         Math.min(MAX_SHORT_FINGERPRINT_BITS, shortBitCount),
         findsDuplicates,
         input.sources().tallies().getFormat());
+  }
+
+  private static boolean hasNearlyUniqueKeys(ScreenInput input, KeyStatistics statistics) {
+    return input.sources().representatives() == null
+        && 2 * statistics.estimateKeyCount() > statistics.entryCount();
   }
 
   int getBucketCount() {

@@ -21,25 +21,42 @@
  *       different fingerprints, so a prefix collision only adds a suspect.
  * </ul>
  *
+ * <h2>Steps</h2>
+ *
+ * <p>One {@code RowScan} hashes the rows under all projections of a wave. {@code DominantTuples}
+ * counts the usual tuples of projections with few keys, {@code RecordBuffer} collects all others,
+ * and {@code EntryBuilder} sorts them into entries. {@code ScreenRounds} then runs the rounds
+ * between each {@code EntryHolder} and {@code EntryOwner}.
+ *
  * <h2>Rounds</h2>
  *
+ * <p>A <em>bucket</em> is a range of an owner's prefixes, and a <em>section</em> is one holder's
+ * entries in one bucket. The <em>size</em> of an entry is its row count when electing
+ * representatives, and otherwise 1. Its <em>role</em> is the sum of the sizes in its variant if it
+ * is the leader, and otherwise 0.
+ *
  * <ol>
- *   <li>Holder to owner: the entry count as a varint, then a bit stream with each entry's prefix
- *       (the Rice-coded gap to its predecessor), short fingerprint and tally.
- *   <li>Owner to holder: the number of bucket bits as a varint, then each entry's role: bit 1 for a
- *       follower; bits 0, 0 for a leader without followers; bits 0, 1 and the followers' tally.
- *   <li>Holder to owner: a 64-bit checksum for each bucket, a range of prefixes, that has one of
- *       its entries. A follower adds its fingerprint times its row count, and a leader subtracts
- *       its own fingerprint times its followers' row count. The sum over all holders is 0 if equal
- *       short fingerprints meant equal fingerprints.
+ *   <li>Holder to owner: the entry count and the milliseconds that the aggregation took, as
+ *       varints; then a bit stream with each section. A section has the gamma code of its entry
+ *       count plus 1; for each entry the Rice code of the gap to the previous prefix above the
+ *       short fingerprint; for each entry the gamma code of its row count; and then any weights and
+ *       recencies.
+ *   <li>Owner to holder: each section's roles, in unary. When electing representatives, they are
+ *       the gamma codes of the roles plus 1, followed by any weights and recencies of the leaders'
+ *       variants.
+ *   <li>Holder to owner: a 64-bit checksum of each section that is not empty, to which an entry
+ *       adds its mixed fingerprint times its size less its role. A bucket's checksums add up to 0
+ *       if equal short fingerprints meant equal fingerprints.
  *   <li>Owner to every worker: the buckets whose sum is not 0, as a bitmap. If no owner has one,
  *       the screen ends here.
- *   <li>Holder to owner: the whole fingerprint of each entry in those buckets.
- *   <li>Only when electing representatives, owner to holder: the corrected roles of those entries.
+ *   <li>Holder to owner: the sections of those buckets again, each followed by its whole
+ *       fingerprints.
+ *   <li>Only when electing representatives, owner to holder: the corrected roles in those buckets.
  * </ol>
  *
  * <p>Two different tuples are therefore counted as one variant only if they have the same prefix
- * and the same 64-bit fingerprint, or their checksum terms cancel, under a seed drawn for the pass.
+ * and the same 64-bit fingerprint, or their checksum terms cancel. The seed is drawn for the pass,
+ * but the fingerprints of an election have the seed of the table's stored row hashes.
  *
  * <h2>Representatives</h2>
  *

@@ -40,6 +40,7 @@ final class CounterComparison {
   private final int workerCount;
   private final List<Consumer<Part>> steps = new ArrayList<>();
   private TouchedCells touchedCells;
+  private ScratchSpace scratchSpace = ScratchSpace.HEAP;
 
   private record Part(Worker worker, GroupCounter counter, int firstRow) {
     boolean containsRow(int row) {
@@ -68,6 +69,10 @@ final class CounterComparison {
   /** Makes the replay incremental. The batch indexes are those of the whole table. */
   void setTouchedCells(TouchedCells touchedCells) {
     this.touchedCells = touchedCells;
+  }
+
+  void setScratchSpace(ScratchSpace scratchSpace) {
+    this.scratchSpace = scratchSpace;
   }
 
   void setValue(int row, int column, Value value) {
@@ -110,7 +115,7 @@ final class CounterComparison {
     cluster.runJob(exchange -> {
       int firstBatch = exchange.getWorkerIndex() * BATCHES_PER_WORKER;
       Worker worker =
-          Worker.create(createTable(firstBatch), exchange, scheduler, ScratchSpace.HEAP, seed);
+          Worker.create(createTable(firstBatch), exchange, scheduler, scratchSpace, seed);
       var counter = new DistributedGroupCounter(worker, options, strategy);
       var part = new Part(worker, counter, wholeTable.getSnapshot().getFirstRow(firstBatch));
       steps.forEach(step -> step.accept(part));
