@@ -151,13 +151,14 @@ final class MainJob {
     Scheduler scheduler = client.getEnvironment().scheduler();
     CompletableFuture<AuditCounts> audit =
         scheduler.startTask("audit", () -> auditPass(table, pass));
+    long lostWriteCount = clients.countLostWrites();
     ViolationReport verification =
         client.getPassClient().verifyTable(tableName, pass.getNumber(), terminal::printProgress);
     return new JobReport.Checks(
         verification.getViolations(),
         verification.getSeconds(),
         workload.getRowCount() - verification.getRows(),
-        clients.countLostWrites(),
+        lostWriteCount,
         scheduler.await(audit));
   }
 
