@@ -1,5 +1,7 @@
 package dev.fdrepair.repair.classes;
 
+import dev.fdrepair.core.ErrorCode;
+import dev.fdrepair.core.FdRepairException;
 import dev.fdrepair.core.exchange.Exchange;
 import dev.fdrepair.core.rules.Rule;
 import dev.fdrepair.repair.count.GroupCounter;
@@ -49,13 +51,25 @@ public final class GuardedRepair {
         runVotingIterations(
             new VotingBudget(dependents.size(), initialGroupCount, isInferenceComplete));
     while (!violations.isTableConsistent()) {
+      int previousVersion = table.getChangeLog().getVersion();
       if (!mergeRigidClasses(violations)) {
         election.collectVotes(violations, (_, _) -> true, resolver::detachRow);
         resolver.applyWrites();
       }
+      checkProgress(previousVersion, violations);
       violations = findViolations();
     }
     return violations;
+  }
+
+  /** Throws unless a cell has changed. Only counts that disagree with the rows can cause that. */
+  private void checkProgress(int previousVersion, Violations violations) {
+    if (exchange.sumLongs(table.getChangeLog().getVersion() - previousVersion)[0] == 0) {
+      throw new FdRepairException(
+          ErrorCode.INTERNAL,
+          "the class stage found no rewrite for %d violating groups"
+              .formatted(violations.countGroups()));
+    }
   }
 
   /** Returns the violations that are left. */

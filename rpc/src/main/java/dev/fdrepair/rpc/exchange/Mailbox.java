@@ -1,14 +1,15 @@
 package dev.fdrepair.rpc.exchange;
 
+import com.google.common.primitives.Bytes;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.fdrepair.core.ErrorCode;
 import dev.fdrepair.core.FdRepairException;
 import dev.fdrepair.core.env.Scheduler;
 import dev.fdrepair.rpc.proto.ExchangeChunk;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.Map;
-import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -33,6 +34,7 @@ final class Mailbox {
   }
 
   void addChunk(ExchangeChunk chunk) {
+    checkBounds(chunk);
     PartialMessage message;
     synchronized (this) {
       if (closeReason != null || chunk.getTag() < minimumTag) {
@@ -40,8 +42,9 @@ final class Mailbox {
       }
       message = getMessage(chunk.getTag(), chunk.getSenderIndex());
     }
-    if (message.addChunk(chunk)) {
-      message.content.complete(message.buffer);
+    byte[] content = message.addChunk(chunk);
+    if (content != null) {
+      message.content.complete(content);
     }
   }
 
@@ -105,28 +108,42 @@ final class Mailbox {
     closeAction.run();
   }
 
+  private static void checkBounds(ExchangeChunk chunk) {
+    int byteCount = chunk.getData().size();
+    if (chunk.getOffset() < 0 || (long) chunk.getOffset() + byteCount > chunk.getMessageLength()) {
+      throw new FdRepairException(
+          ErrorCode.INVALID_INPUT,
+          "a chunk of %d bytes at offset %d lies outside its message of %d bytes"
+              .formatted(byteCount, chunk.getOffset(), chunk.getMessageLength()));
+    }
+  }
+
   private synchronized PartialMessage getMessage(int tag, int senderIndex) {
     checkOpen();
     return messages.computeIfAbsent(new MessageId(tag, senderIndex), _ -> new PartialMessage());
   }
 
+  /** Holds only bytes that have arrived, so a wrong message length allocates nothing. */
   private static final class PartialMessage {
     final CompletableFuture<byte[]> content = new CompletableFuture<>();
-    private final Set<Integer> receivedOffsets = new HashSet<>();
-    private byte @Nullable [] buffer;
-    private int receivedBytes;
+    private final SortedMap<Integer, byte[]> chunksByOffset = new TreeMap<>();
+    private long receivedBytes;
+    private boolean isComplete;
 
-    /** Returns whether {@code chunk} has completed the message, which is true only once. */
-    synchronized boolean addChunk(ExchangeChunk chunk) {
-      if (!receivedOffsets.add(chunk.getOffset())) {
-        return false;
+    /** Returns the message if {@code chunk} has completed it, which happens only once. */
+    synchronized byte @Nullable [] addChunk(ExchangeChunk chunk) {
+      if (isComplete || chunksByOffset.containsKey(chunk.getOffset())) {
+        return null;
       }
-      if (buffer == null) {
-        buffer = new byte[chunk.getMessageLength()];
-      }
-      chunk.getData().copyTo(buffer, chunk.getOffset());
+      chunksByOffset.put(chunk.getOffset(), chunk.getData().toByteArray());
       receivedBytes += chunk.getData().size();
-      return receivedBytes == buffer.length;
+      if (receivedBytes < chunk.getMessageLength()) {
+        return null;
+      }
+      isComplete = true;
+      byte[][] chunks = chunksByOffset.values().toArray(byte[][]::new);
+      chunksByOffset.clear();
+      return chunks.length == 1 ? chunks[0] : Bytes.concat(chunks);
     }
   }
 }
