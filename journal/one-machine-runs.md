@@ -25,8 +25,8 @@ parents on an idle machine.
 Requests compete with the pass for CPUs. With four warm-up passes and 10 million rows, bc18c9b took 4.77 s
 at 2,000 writes/s and 2,000 reads/s, and about 3.7 s at 400 writes/s and 100 reads/s.
 
-Runs became faster over the life of each guest, for both commits of a pair, by about 15 to 25% from the
-first to the third. The cause was not determined. A comparison needs alternating runs.
+In the pairs with 4 million rows, both commits became faster by 15% or more from the guest's
+first run to its third. The cause was not determined. A comparison needs alternating runs.
 
 ## Search for performance cliffs
 
@@ -43,3 +43,13 @@ small heaps.
 - **The random workload loads slowly:** 27 to 76 s for 2 million rows, against 6 s for the insurer. This
   was not profiled. The four passes took 1.8 to 4.4 s, with precision 0.86 to 0.97 and recall 0.78 to 0.83,
   except for a recall of 0.39 on seed 222726319.
+
+## Regression check for 0.2.0
+
+With the full-pass command of docs/one-machine.md on another guest, 207741d took 5.94 s (5.36-7.77) and
+1846468 took 5.66 s (5.19-10.02). In the run of 10.02 s, the guest's CPUs waited 287 CPU-seconds for the
+host. All six runs passed all checks.
+
+Mean precision was 0.9882 in the twelve runs of that command at these two commits, at both request rates,
+and 0.9906 in four runs of v0.1.0. The seeds differ and the ranges overlap, so these runs neither show nor
+exclude a small drop.
