@@ -16,8 +16,19 @@ commits differ by many changes; the other entries give those changes' own gains.
 | `9865f8c` | 1,000 / 400 | 4,000 M | A mistake; see below. |
 | `e78d8c8` | 400 / 400 | 4,000 M | First 130 s, verified. |
 | `edd2b47` | 16 / 16 | 160 M | 126 s with a destroyed machine, verified. |
+| `c6dc393` | 16 / 16 | 160 M | 69, 48, 51 and 50 s; after an undo 49, 47 and 48 s. Not verified. |
+| `6035b28`, mixed collectors | 16 / 16 | 160 M | 72, 56 and 50 s, verified. |
+| `c170022`, mixed collectors | 16 / 16 | 160 M | 50, 38, 34, 28 and 31 s. Stopped during the checks. |
+| `4b6baa5`, ZGC | 16 / 16 | 160 M | 47, 34, 30, 31 and 33 s. Not verified. |
+| `7213d17`, small young generation | 16 / 16 | 160 M | 42, 25, 25, 24 and 22 s. Not verified. |
+| `3088bba` | 128 / 128 | 1,280 M | 62, 37, 33 and 49 s, verified. Then 55 s with a destroyed machine, not verified. |
+| `207741d` | 400 / 400 | 20 M | First 16 s. Not verified. |
+| `207741d` | 400 / 400 | 4,000 M | With broken links 143, 49, 45 and 43 s; the checks did not finish. After an undo 39 and 36 s, verified. After another, 68 s with a destroyed machine, verified. |
+| `207741d` | 16 / 16 | 160 M | 38, 24, 22 and 21 s, verified. |
+| `207741d` | 64 / 64 | 640 M | 47, 28, 27 and 25 s, verified. |
 
-The runs at `12b4998` and `9865f8c` also had the longer chunk retries of `fb2465d`.
+The runs at `12b4998` and `9865f8c` also had the longer chunk retries of `fb2465d`. The runs on 100
+machines are in [thousand-nodes.md](thousand-nodes.md) and [broken-links.md](broken-links.md).
 
 ## What each run taught
 
@@ -31,15 +42,16 @@ The runs at `12b4998` and `9865f8c` also had the longer chunk retries of `fb2465
 - **The controller's leader** spent about 0.4 cores on heartbeats and job polls at 400 nodes. Both are now
   less frequent in a large cluster. The gain was not measured by itself.
 - **Broken links.** Two live machines could not reach many of their peers. `verify` restarted three times
-  and then failed. The coordinator, which reached both, never excluded them, and it still would not.
+  and then failed. The coordinator, which reached both, never excluded them. Requests now go through a neighbor.
 - **1,000 nodes.** The first operation called all 2,000 shards at once. The controller's leader then had
   2,001 connections, and the controller had no leader for 20 s, probably because of the handshakes and
-  leader probes. The fan-out is now limited to 64 calls. That fix has run on 400 nodes only.
+  leader probes. Limiting the fan-out to 64 calls was not the remedy; see
+  [thousand-nodes.md](thousand-nodes.md).
 - **The mistake.** Two scripts shared a hosts file, so the intended 400-node run started 1,000 nodes, with
   up to three 3.6 GB heaps on an 8 GiB machine. The load stalled at 3.98 billion rows with four of the five
   controller nodes down. We blamed the network for ten minutes.
 
-## Why not 30 s
+## Why 130 s and not 10
 
 The estimate of under 10 s assumed 2 to 3 ns per row and dependent, and that traffic would dominate. Traffic
 is 25 bytes per row and costs about 2 core-seconds. The time goes elsewhere:
@@ -51,5 +63,30 @@ is 25 bytes per row and costs about 2 core-seconds. The time goes elsewhere:
 - Each of 178 rounds waits for the slowest machine. For the same work, the 64 machines' CPU times ranged
   from 230 to 373 s.
 
-Not tried: storing a fingerprint per row and family at load time, scanning on the least loaded replica, and
-one log and one fsync for all groups of a node.
+## From 130 to 36 s
+
+The changes are in [screen-rewrite.md](screen-rewrite.md), [counter-arrays.md](counter-arrays.md),
+[inference-cost.md](inference-cost.md), [exchange.md](exchange.md), [request-cost.md](request-cost.md) and
+[jvm-settings.md](jvm-settings.md). The 130 s was a first pass and the 36 s is not, so part of the
+difference is compilation. On 16 machines, first and later passes can be compared like for like.
+
+- **One slow machine sets the time.** In the 33 s pass on 128 machines, the median node used 27
+  core-seconds and was idle for 25; the slowest used 40. In the next pass one machine ran several times
+  slower for 20 s, with about a fifth of its time stolen by the host, and the pass took 49 s.
+- **Links failed again at 400 machines.** During the first large pass, ten machines lost their links to
+  between a few and over 300 peers, and some stayed broken for over six minutes. We assume that this pass's
+  101 s screen was mostly timeouts and route searches, but did not trace it. The next three passes ran over
+  relays, and the busiest node received 1.4 times the mean.
+- **Clients have no relays.** After the 43 s pass, the benchmark's main client could not reach a shard's
+  leader to read its writes back, so that pass does not count. We undid it and ran again from another client
+  machine, on the same table, with the read-back moved before `verify`. No link was reported broken by then.
+- **Losing a machine costs less than we estimated.** We expected the second attempt to take 1.4 times as
+  long, because two nodes scan three shards. It took 39 s against 36 s. A loaded worker now gets fewer
+  representatives, but the run on 128 machines had no such delay either, before that change.
+
+## Why not 30 s
+
+The node profiles are flat: no method takes more than a tenth of the pass's CPU time. The largest remaining
+loss is waiting for slow machines. Dividing each shard's rows among its three replicas by measured speed
+could recover up to a third of the time. We did not build it. A follower's segments are not in the page
+cache, patches would have to move to the leader, and a machine's speed changes from one pass to the next.
