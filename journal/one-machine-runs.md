@@ -50,6 +50,18 @@ With the full-pass command of docs/one-machine.md on another guest, 207741d took
 1846468 took 5.66 s (5.19-10.02). In the run of 10.02 s, the guest's CPUs waited 287 CPU-seconds for the
 host. All six runs passed all checks.
 
-Mean precision was 0.9882 in the twelve runs of that command at these two commits, at both request rates,
-and 0.9906 in four runs of v0.1.0. The seeds differ and the ranges overlap, so these runs neither show nor
-exclude a small drop.
+## Precision is slightly below that of v0.1.0
+
+Mean precision was 0.9882 in twelve runs of that command at these two commits, at both request rates, and
+0.9906 in four runs of v0.1.0. Four of the seeds were then repeated with the other version. They include the
+two worst of the new code and the best of v0.1.0, so the table probably overstates the difference.
+
+| Seed | Precision, v0.1.0 | New code | Wrong cells left, v0.1.0 | New code |
+|---|---|---|---|---|
+| 977639459 | 0.9913 | 0.9849 | 609 | 744 |
+| 712813078 | 0.9887 | 0.9845 | 633 | 719 |
+| 302913719 | 0.9922 | 0.9897 | 569 | 615 |
+| 859822892 | 0.9913 | 0.9843 | 595 | 727 |
+
+Each audit began with about 20,000 wrong cells. Recall differs by at most 0.0004. The responsible commit was
+not determined; 9865f8c, before the screen's rewrite, had 0.989 on other seeds.
