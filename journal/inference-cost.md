@@ -47,3 +47,17 @@ the changed cells, which a later call still has to ship.
 
 Testing a placeholder again after the first sweep was a mistake: rows with NULL had adopted it by then,
 a small one no longer qualified, and precision on random seed 5 fell from 0.946 to 0.832.
+
+## What the scan budget trades
+
+Precision at 10 million rows is about 0.002 below that of `v0.1.0`. Raising `SCANNED_ROWS_PER_REQUEST` a
+thousandfold at `1846468` shows that the reverse lookups' budget is most of that:
+
+| | With the budget | Without |
+|---|---|---|
+| Precision, `bench quality --rows 10000000`, seeds 7707 and 7708 | 0.9885, 0.9880 | 0.9901, 0.9895 |
+| Correct cells damaged | 1,363, 1,380 | 1,196, 1,224 |
+| Third pass on 8 nodes and 16 cores at 400 writes/s, alternating | 3.29, 3.42, 3.52 s | 3.56, 3.85, 3.87 s |
+
+The budget stays, because the extra scans' cost on 400 machines is unmeasured, and precision there is 0.992
+with the budget.

@@ -32,6 +32,7 @@ import org.junit.jupiter.api.Timeout;
 class MalformedExchangeTest {
   private static final int JOB_COUNT = 100;
   private static final int MAX_ROUND_COUNT = 5_000;
+  private static final long UNREMOVABLE_VIOLATION_SEED = 1095;
   private static final List<Function<WorkerContext, ?>> JOBS =
       List.of(
           context -> RepairPass.runFullPass(context, new RepairOptions(RepairPolicy.GUARDED, 1, 1)),
@@ -44,7 +45,17 @@ class MalformedExchangeTest {
   @Test
   @Timeout(60)
   void mutatedMessageCausesNoHangAndNoOutOfMemoryError() {
-    var random = new SplittableRandom(Long.getLong("fuzz.seed", 1));
+    runMutatedJobs(Long.getLong("fuzz.seed", 1));
+  }
+
+  @Test
+  @Timeout(60)
+  void classStageFailsWhenNoRewriteRemovesAViolation() {
+    runMutatedJobs(UNREMOVABLE_VIOLATION_SEED);
+  }
+
+  private void runMutatedJobs(long seed) {
+    var random = new SplittableRandom(seed);
     int failureCount = 0;
     for (int index = 0; index < JOB_COUNT; index++) {
       Function<WorkerContext, ?> job = JOBS.get(index % JOBS.size());
