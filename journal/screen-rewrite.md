@@ -12,7 +12,7 @@ whole policies of a 4-billion-row table, dealt out so that identifiers are uniqu
 nodes. Figures are process CPU time per row in warm runs. The first table is from a four-core AMD EPYC virtual
 machine that ran nothing else, in three alternating processes per version.
 
-| Version | Session 1 | Session 2 |
+| Version | Series 1 | Series 2 |
 |---|--:|--:|
 | Before (c6dc393), 25 rounds | 1.64-1.81 µs | 1.58-1.83 µs |
 | d2ed0c9 with the stored row hashes ignored | 1.28-1.38 | |
