@@ -4,8 +4,9 @@ import dev.fdrepair.core.Value;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One column of a {@link RowBatch}. Within the batch, two cells are equal exactly if their codes
- * are. Codes of different batches are unrelated.
+ * One column of a {@link RowBatch}. Cells with equal codes are equal, and NULL has only {@link
+ * #NULL_CODE}. Another value can have several codes, because cells that changed after the batch was
+ * encoded get further dictionary entries. Codes of different batches are unrelated.
  */
 public interface ColumnVector {
   /** The code of NULL in every dictionary. */

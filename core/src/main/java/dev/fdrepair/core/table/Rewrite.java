@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
  * @param row the row's index in its batch
  * @param classId identifies the class; independent of placement, seeds and node count
  * @param ruleIndex the rule that caused the rewrite
+ * @param spreadEditTime the logical time of the edit whose value this rewrite spreads, or 0
  */
 public record Rewrite(
     int row,
@@ -18,4 +19,17 @@ public record Rewrite(
     long classId,
     int ruleIndex,
     RewriteReason reason,
-    Explanation explanation) {}
+    Explanation explanation,
+    long spreadEditTime) {
+  /** Creates a rewrite that spreads no edit. */
+  public Rewrite(
+      int row,
+      int column,
+      @Nullable Value newValue,
+      long classId,
+      int ruleIndex,
+      RewriteReason reason,
+      Explanation explanation) {
+    this(row, column, newValue, classId, ruleIndex, reason, explanation, 0);
+  }
+}

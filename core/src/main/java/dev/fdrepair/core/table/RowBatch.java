@@ -32,8 +32,38 @@ public interface RowBatch {
   }
 
   /**
-   * Returns when a client's row write set this cell, in milliseconds since the epoch, or 0 if a
-   * load or a pass set it.
+   * Returns the index of {@code column}, or null if it has none yet. The batches of one snapshot
+   * can differ in this, and no result may depend on it.
    */
-  long getEditTimeMillis(int row, int column);
+  default @Nullable ColumnIndex findIndex(int column) {
+    return null;
+  }
+
+  default RowHistory getHistory(int row) {
+    return RowHistory.LOADED;
+  }
+
+  /**
+   * Returns the rows, deleted ones too, whose history has {@code feature}. The caller must not
+   * modify the set.
+   */
+  default BitSet findRowsWithHistory(RowHistory.Feature feature) {
+    var rows = new BitSet();
+    for (int row = 0; row < getRowCount(); row++) {
+      RowHistory history = getHistory(row);
+      if (!history.cellsByColumn().isEmpty() && history.hasFeature(feature)) {
+        rows.set(row);
+      }
+    }
+    return rows;
+  }
+
+  /** Returns the logical time at which a client wrote this cell's value, or 0 if none did. */
+  default long getEditTimeMillis(int row, int column) {
+    CellHistory cell = getHistory(row).getCell(column);
+    return switch (cell.getOrigin()) {
+      case INSERT, EDIT, SPREAD_EDIT -> cell.getWriteTime();
+      case LOAD, REWRITE -> 0;
+    };
+  }
 }

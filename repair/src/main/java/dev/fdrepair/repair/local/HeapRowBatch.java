@@ -1,10 +1,13 @@
 package dev.fdrepair.repair.local;
 
 import dev.fdrepair.core.Value;
+import dev.fdrepair.core.table.CellChange;
 import dev.fdrepair.core.table.CellHasher;
+import dev.fdrepair.core.table.CellOrigin;
 import dev.fdrepair.core.table.ColumnVector;
 import dev.fdrepair.core.table.RowBatch;
 import dev.fdrepair.core.table.RowHashes;
+import dev.fdrepair.core.table.RowHistory;
 import dev.fdrepair.core.table.ValueDecoder;
 import it.unimi.dsi.fastutil.bytes.ByteArrays;
 import it.unimi.dsi.fastutil.objects.Object2IntOpenHashMap;
@@ -12,6 +15,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
+import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
 /** A {@link RowBatch} that is built from rows on the heap. */
@@ -19,7 +23,7 @@ public final class HeapRowBatch implements RowBatch {
   private final int rowCount;
   private final ColumnVector[] columns;
   private final BitSet deletedRows;
-  private final EditTimes editTimes;
+  private final IntFunction<RowHistory> histories;
   private final @Nullable RowHashes rowHashes;
 
   /** Supplies {@link RowBatch#getEditTimeMillis}. */
@@ -32,12 +36,12 @@ public final class HeapRowBatch implements RowBatch {
       int rowCount,
       ColumnVector[] columns,
       BitSet deletedRows,
-      EditTimes editTimes,
+      IntFunction<RowHistory> histories,
       @Nullable RowHashes rowHashes) {
     this.rowCount = rowCount;
     this.columns = columns;
     this.deletedRows = deletedRows;
-    this.editTimes = editTimes;
+    this.histories = histories;
     this.rowHashes = rowHashes;
   }
 
@@ -45,19 +49,34 @@ public final class HeapRowBatch implements RowBatch {
   public static HeapRowBatch of(int columnCount, List<@Nullable Value[]> rows) {
     var columns = new ColumnVector[columnCount];
     Arrays.setAll(columns, column -> HeapColumn.encodeColumn(rows, column));
-    return new HeapRowBatch(rows.size(), columns, new BitSet(), (_, _) -> 0, null);
+    return new HeapRowBatch(rows.size(), columns, new BitSet(), _ -> RowHistory.LOADED, null);
   }
 
   public HeapRowBatch withDeletedRows(BitSet rows) {
-    return new HeapRowBatch(rowCount, columns, rows, editTimes, rowHashes);
+    return new HeapRowBatch(rowCount, columns, rows, histories, rowHashes);
   }
 
+  public HeapRowBatch withHistories(IntFunction<RowHistory> historiesByRow) {
+    return new HeapRowBatch(rowCount, columns, deletedRows, historiesByRow, rowHashes);
+  }
+
+  /** Returns a batch in which each cell with a positive time is an edit that replaced NULL. */
   public HeapRowBatch withEditTimes(EditTimes times) {
-    return new HeapRowBatch(rowCount, columns, deletedRows, times, rowHashes);
+    return withHistories(row -> {
+      RowHistory history = RowHistory.LOADED;
+      for (int column = 0; column < columns.length; column++) {
+        long time = times.getEditTimeMillis(row, column);
+        if (time > 0) {
+          var edit = new CellChange(CellOrigin.EDIT, time, null, columns[column].getValue(row));
+          history = history.withChange(column, edit);
+        }
+      }
+      return history;
+    });
   }
 
   public HeapRowBatch withRowHashes(RowHashes hashes) {
-    return new HeapRowBatch(rowCount, columns, deletedRows, editTimes, hashes);
+    return new HeapRowBatch(rowCount, columns, deletedRows, histories, hashes);
   }
 
   @Override
@@ -81,8 +100,8 @@ public final class HeapRowBatch implements RowBatch {
   }
 
   @Override
-  public long getEditTimeMillis(int row, int column) {
-    return editTimes.getEditTimeMillis(row, column);
+  public RowHistory getHistory(int row) {
+    return histories.apply(row);
   }
 
   /** The value with code c is at index c - 1 of {@code dictionary}. */

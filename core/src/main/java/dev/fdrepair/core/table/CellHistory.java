@@ -1,0 +1,117 @@
+package dev.fdrepair.core.table;
+
+import dev.fdrepair.core.Value;
+import java.util.ArrayList;
+import java.util.EnumSet;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * How a cell got its value. Immutable, and independent of shards, replicas and compaction.
+ *
+ * @param insertOrigin {@link CellOrigin#LOAD} or {@link CellOrigin#INSERT}: what inserted the row
+ * @param insertTime the {@linkplain CellChange#time logical time} of the row's insertion
+ * @param changes the changes since the insertion, the latest first. It retains the last three, the
+ *     last three edits or spread edits, and the last change of each origin.
+ * @param isNew whether a client or a load inserted the row or changed the cell after the snapshot
+ *     of the last repair that committed and was not undone
+ * @param exception the mark that is in force, if any
+ */
+public record CellHistory(
+    CellOrigin insertOrigin,
+    long insertTime,
+    List<CellChange> changes,
+    boolean isNew,
+    @Nullable ExceptionMark exception) {
+  private static final int RETAINED_CHANGE_COUNT = 3;
+  private static final int RETAINED_EDIT_COUNT = 3;
+
+  public CellHistory {
+    changes = List.copyOf(changes);
+  }
+
+  /** Returns the history of a cell whose row has just been inserted. */
+  public static CellHistory ofInsert(CellOrigin origin, long time) {
+    return new CellHistory(origin, time, List.of(), true, null);
+  }
+
+  /** Returns the origin of the current value. */
+  public CellOrigin getOrigin() {
+    return changes.isEmpty() ? insertOrigin : changes.getFirst().origin();
+  }
+
+  /** Returns the logical time of the current value. */
+  public long getWriteTime() {
+    return changes.isEmpty() ? insertTime : changes.getFirst().time();
+  }
+
+  /** Returns the last edit or spread edit, even if a pass or a load has replaced its value. */
+  public @Nullable CellChange findLastEdit() {
+    for (CellChange change : changes) {
+      if (change.origin().isEditOrSpreadEdit()) {
+        return change;
+      }
+    }
+    return null;
+  }
+
+  /** Returns the last change that has {@code origin}. */
+  public @Nullable CellChange findLastChange(CellOrigin origin) {
+    for (CellChange change : changes) {
+      if (change.origin() == origin) {
+        return change;
+      }
+    }
+    return null;
+  }
+
+  /** Returns the history after {@code change}. */
+  public CellHistory withChange(CellChange change) {
+    List<CellChange> retained = new ArrayList<>(List.of(change));
+    EnumSet<CellOrigin> origins = EnumSet.of(change.origin());
+    int editCount = change.origin().isEditOrSpreadEdit() ? 1 : 0;
+    for (CellChange older : changes) {
+      boolean isLastOfOrigin = origins.add(older.origin());
+      boolean isRecentEdit =
+          older.origin().isEditOrSpreadEdit() && ++editCount <= RETAINED_EDIT_COUNT;
+      if (isLastOfOrigin || isRecentEdit || retained.size() < RETAINED_CHANGE_COUNT) {
+        retained.add(older);
+      }
+    }
+    return change.origin().isMadeByPass()
+        ? new CellHistory(insertOrigin, insertTime, retained, isNew, exception)
+        : new CellHistory(insertOrigin, insertTime, retained, true, null);
+  }
+
+  /**
+   * Returns the history without the pass's change that an undo reverts. If that change is no longer
+   * retained, the undo is recorded as a rewrite at {@code time}.
+   */
+  public CellHistory withUndo(
+      @Nullable Value currentValue, @Nullable Value restoredValue, long time) {
+    for (int i = 0; i < changes.size() && changes.get(i).origin().isMadeByPass(); i++) {
+      List<CellChange> older = changes.subList(i + 1, changes.size());
+      if (Objects.equals(changes.get(i).oldValue(), restoredValue)
+          && (older.isEmpty() || Objects.equals(older.getFirst().newValue(), restoredValue))) {
+        return new CellHistory(insertOrigin, insertTime, older, isNew, exception);
+      }
+    }
+    return withChange(new CellChange(CellOrigin.REWRITE, time, currentValue, restoredValue));
+  }
+
+  /** Returns the history after a client or a load changed {@code column} of the same row. */
+  public CellHistory withChangedDeterminant(int column) {
+    return exception != null && exception.determinantColumns().contains(column)
+        ? withException(null)
+        : this;
+  }
+
+  public CellHistory withException(@Nullable ExceptionMark mark) {
+    return new CellHistory(insertOrigin, insertTime, changes, isNew, mark);
+  }
+
+  public CellHistory withNew(boolean isNewValue) {
+    return new CellHistory(insertOrigin, insertTime, changes, isNewValue, exception);
+  }
+}
