@@ -46,7 +46,7 @@ class WorkloadsTest {
         List<Value> key = rule.determinant().stream().map(column -> row[column]).toList();
         if (!key.contains(null)
             && rule.conditions().stream()
-                .allMatch(condition -> condition.value().equals(row[condition.column()]))) {
+                .allMatch(condition -> condition.matchesCell(row[condition.column()]))) {
           assertThat(row[rule.dependent()])
               .as(rule.text())
               .isEqualTo(firstRowByKey.computeIfAbsent(key, _ -> row)[rule.dependent()]);

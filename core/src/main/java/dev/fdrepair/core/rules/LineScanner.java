@@ -1,5 +1,7 @@
 package dev.fdrepair.core.rules;
 
+import com.google.common.collect.ImmutableMap;
+import org.jspecify.annotations.Nullable;
 import com.google.common.base.Ascii;
 import com.google.common.base.CharMatcher;
 import dev.fdrepair.core.ErrorCode;
@@ -10,7 +12,9 @@ import java.util.List;
 
 /** A cursor over the tokens of one rules-file line, which also creates errors with a location. */
 final class LineScanner {
-  private static final String ARROW = "->";
+  private static final ImmutableMap<String, Kind> OPERATORS =
+      ImmutableMap.of("->", Kind.ARROW, "~>", Kind.APPROXIMATE_ARROW, "!=", Kind.NOT_EQUALS, "<>", Kind.NOT_EQUALS);
+  private static final int OPERATOR_LENGTH = 2;
   private static final CharMatcher WORD_DELIMITER =
       CharMatcher.whitespace().or(CharMatcher.anyOf(",=#\"'"));
   private static final int MAX_DISPLAYED_LENGTH = 80;
@@ -19,6 +23,9 @@ final class LineScanner {
   private final String line;
   private final List<Token> tokens = new ArrayList<>();
   private int tokenIndex;
+
+  /** Parentheses delimit only a value list, so a name such as {@code price(usd)} needs no quotes. */
+  private boolean isInValueList;
 
   LineScanner(String sourceName, int lineNumber, String line) {
     this.location = sourceName + ":" + lineNumber;
@@ -89,8 +96,17 @@ final class LineScanner {
 
   /** Adds the token that begins at {@code start} and returns the offset after it. */
   private int scanToken(int start) {
-    if (line.startsWith(ARROW, start)) {
-      return addToken(Kind.ARROW, start, start + ARROW.length());
+    Kind operator = findOperator(start);
+    if (operator != null) {
+      return addToken(operator, start, start + OPERATOR_LENGTH);
+    }
+    if (line.charAt(start) == '(' && !tokens.isEmpty() && tokens.getLast().isKeyword("in")) {
+      isInValueList = true;
+      return addToken(Kind.LEFT_PARENTHESIS, start, start + 1);
+    }
+    if (line.charAt(start) == ')' && isInValueList) {
+      isInValueList = false;
+      return addToken(Kind.RIGHT_PARENTHESIS, start, start + 1);
     }
     return switch (line.charAt(start)) {
       case ',' -> addToken(Kind.COMMA, start, start + 1);
@@ -104,11 +120,22 @@ final class LineScanner {
   private int scanWord(int start) {
     int end = start;
     while (end < line.length()
-        && !WORD_DELIMITER.matches(line.charAt(end))
-        && !line.startsWith(ARROW, end)) {
+        && !isWordEnd(start, end)) {
       end++;
     }
     return addToken(Kind.WORD, start, end);
+  }
+
+  private boolean isWordEnd(int start, int end) {
+    return switch (line.charAt(end)) {
+      case '(' -> end - start == "in".length() && line.regionMatches(true, start, "in", 0, end - start);
+      case ')' -> isInValueList;
+      default -> WORD_DELIMITER.matches(line.charAt(end)) || findOperator(end) != null;
+    };
+  }
+
+  private @Nullable Kind findOperator(int start) {
+    return OPERATORS.get(line.substring(start, Math.min(start + OPERATOR_LENGTH, line.length())));
   }
 
   private int scanQuoted(Kind kind, int start) {

@@ -1,5 +1,8 @@
 package dev.fdrepair.core.rules;
 
+import java.util.Map;
+import dev.fdrepair.core.Value;
+import org.jspecify.annotations.Nullable;
 import java.util.List;
 
 /**
@@ -7,13 +10,15 @@ import java.util.List;
  *
  * @param ignoredValues determinant values that put a row in no group, like NULL
  * @param protectedColumns columns that are never rewritten, in addition to the primary key
+ * @param referenceValues by the index of a rule with a {@code from} clause, the dependent's value for each key
+ *     of the reference table. The parser leaves it empty, and a job reads the tables
  */
 public record RuleSet(
     List<Rule> rules,
     List<Condition> ignoredValues,
     List<Integer> protectedColumns,
     List<Trust> trusts,
-    List<Preference> preferences) {
+    List<Preference> preferences, Map<Integer, Map<List<Value>, Value>> referenceValues) {
   public RuleSet {
     rules = List.copyOf(rules);
     ignoredValues = List.copyOf(ignoredValues);
@@ -22,10 +27,27 @@ public record RuleSet(
     preferences = List.copyOf(preferences);
   }
 
+  /** Creates a rule set whose reference tables have not been read. */
+  public RuleSet(List<Rule> rules, List<Condition> ignoredValues, List<Integer> protectedColumns, List<Trust> trusts, List<Preference> preferences) {
+    this(rules, ignoredValues, protectedColumns, trusts, preferences, Map.of());
+  }
+
+  public RuleSet withReferenceValues(Map<Integer, Map<List<Value>, Value>> values) {
+    return new RuleSet(rules, ignoredValues, protectedColumns, trusts, preferences, values);
+  }
+
+  /**
+   * Returns the value that the reference table of {@code rule} prescribes for the group {@code
+   * key}, or null if the group is decided as usual.
+   */
+  public @Nullable Value findReferenceValue(Rule rule, List<Value> key) {
+    return referenceValues.getOrDefault(rule.index(), Map.of()).get(key);
+  }
+
   /** A row's vote counts as the largest {@code weight} among the trusts that it matches, or 1. */
   public record Trust(Condition condition, int weight) {}
 
-  /** Decides the value of a class of {@code column()} before any counts do. */
+  /** Replaces the default use of time as evidence for the values of {@code column()}. */
   public sealed interface Preference {
     int column();
   }
@@ -35,4 +57,7 @@ public record RuleSet(
 
   /** The cell that a client edited last wins over all loaded values. */
   public record PreferEdits(int column) implements Preference {}
+
+  /** Edits are no evidence: an edited cell counts like a loaded one. */
+  public record PreferMajority(int column) implements Preference {}
 }

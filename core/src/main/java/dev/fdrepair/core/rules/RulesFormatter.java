@@ -1,5 +1,7 @@
 package dev.fdrepair.core.rules;
 
+import org.jspecify.annotations.Nullable;
+import dev.fdrepair.core.rules.RuleSet.PreferMajority;
 import static java.util.stream.Collectors.joining;
 
 import dev.fdrepair.core.Schema;
@@ -41,17 +43,41 @@ public final class RulesFormatter {
     return "ignore " + formatCondition(schema, placeholder);
   }
 
-  static String formatRule(
-      Schema schema, List<Integer> determinant, int dependent, List<Condition> conditions) {
+  /** Returns the statement that declares {@code rule} with {@code ~>}. */
+  public static String formatAsApproximate(Schema schema, Rule rule) {
+    return formatRule(schema, rule.determinant(), rule.dependent(), rule.conditions(), true, rule.referenceTable());
+  }
+
+  static String formatRule(Schema schema, List<Integer> determinant, int dependent,
+      List<ColumnPredicate> conditions, boolean isApproximate, @Nullable String referenceTable) {
     var text = new StringBuilder();
     text.append(
         determinant.stream().map(column -> formatColumn(schema, column)).collect(joining(", ")));
-    text.append(" -> ").append(formatColumn(schema, dependent));
+    text.append(isApproximate ? " ~> " : " -> ").append(formatColumn(schema, dependent));
+    if (referenceTable != null) {
+      text.append(" from ").append(formatName(referenceTable));
+    }
     for (int index = 0; index < conditions.size(); index++) {
+      ColumnPredicate condition = conditions.get(index);
       text.append(index == 0 ? " where " : " and ")
-          .append(formatCondition(schema, conditions.get(index)));
+          .append(formatColumn(schema, condition.column()))
+          .append(formatComparison(condition));
     }
     return text.toString();
+  }
+
+  private static String formatComparison(ColumnPredicate predicate) {
+    int valueCount = predicate.values().size();
+    String values = predicate.values().stream().map(value -> quoteText(value.toString(), "'")).collect(joining(", "));
+    return switch (predicate.operator()) {
+      case IN -> valueCount == 1 ? " = " + values : " in (" + values + ")";
+      case NOT_IN -> switch (valueCount) {
+        case 0 -> " is not null";
+        case 1 -> " != " + values;
+        default -> " not in (" + values + ")";
+      };
+      case IS_NULL -> " is null";
+    };
   }
 
   static String formatName(String name) {
@@ -62,6 +88,7 @@ public final class RulesFormatter {
     String criterion =
         switch (preference) {
           case PreferEdits _ -> "edits";
+case PreferMajority _ -> "majority";
           case PreferLatest latest -> "latest " + formatColumn(schema, latest.timestampColumn());
         };
     return "prefer " + criterion + " for " + formatColumn(schema, preference.column());

@@ -1,5 +1,8 @@
 package dev.fdrepair.core.rules;
 
+import java.util.ArrayList;
+import dev.fdrepair.core.rules.ColumnPredicate.Operator;
+import dev.fdrepair.core.rules.RuleSet.PreferMajority;
 import com.google.common.primitives.Ints;
 import dev.fdrepair.core.ColumnMatcher;
 import dev.fdrepair.core.ErrorCode;
@@ -40,9 +43,11 @@ public final class RulesParser {
   private static final String BYTE_ORDER_MARK = "\uFEFF";
   private static final Pattern NUMBER = Pattern.compile("-?[0-9]+(\\.[0-9]+)?");
 
-  private final Schema schema;
+  private record Dependency(List<Integer> determinant, int dependent, List<ColumnPredicate> conditions) {}
+
+ private final Schema schema;
   private final ColumnMatcher matcher;
-  private final Map<String, Rule> rulesByText = new LinkedHashMap<>();
+  private final Map<Dependency, Rule> rulesByDependency = new LinkedHashMap<>();
   private final Set<Condition> ignoredValues = new LinkedHashSet<>();
   private final Set<Integer> protectedColumns = new TreeSet<>();
   private final Map<Condition, Trust> trusts = new LinkedHashMap<>();
@@ -72,7 +77,7 @@ public final class RulesParser {
       parser.parseStatement(new LineScanner(sourceName, index + 1, lines.get(index)));
     }
     return new RuleSet(
-        List.copyOf(parser.rulesByText.values()),
+        List.copyOf(parser.rulesByDependency.values()),
         List.copyOf(parser.ignoredValues),
         List.copyOf(parser.protectedColumns),
         List.copyOf(parser.trusts.values()),
@@ -105,17 +110,24 @@ public final class RulesParser {
       throw line.createError(
           0, "the determinant has more than " + MAX_DETERMINANT_SIZE + " columns");
     }
-    line.expectToken(Kind.ARROW, "\",\" or \"->\"");
+    boolean isApproximate = line.acceptToken(Kind.APPROXIMATE_ARROW);
+    if (!isApproximate) {
+      line.expectToken(Kind.ARROW, "\",\", \"->\" or \"~>\"");
+    }
     Map<Integer, Token> dependents = parseColumns(line);
-    List<Condition> conditions = line.acceptKeyword("where") ? parseConditions(line) : List.of();
+    String referenceTable = line.acceptKeyword("from") ? parseTableName(line) : null;
+    List<ColumnPredicate> conditions = line.acceptKeyword("where") ? parseWhereClause(line, determinant) : List.of();
     dependents.forEach((dependent, token) -> {
       if (determinant.contains(dependent)) {
         throw createColumnError(line, token, "is on both sides of the rule");
       }
-      String text = RulesFormatter.formatRule(schema, determinant, dependent, conditions);
-      rulesByText.putIfAbsent(
-          text, new Rule(rulesByText.size(), determinant, dependent, conditions, text));
-      if (rulesByText.size() > MAX_RULE_COUNT) {
+      String text = RulesFormatter.formatRule(schema, determinant, dependent, conditions, isApproximate, referenceTable);
+      Rule previous = rulesByDependency.putIfAbsent(new Dependency(determinant, dependent, conditions),
+          new Rule(rulesByDependency.size(), determinant, dependent, conditions, isApproximate, referenceTable, text));
+      if (previous != null && !previous.text().equals(text)) {
+        throw createColumnError(line, token, "already has this rule with another arrow or reference table");
+      }
+      if (rulesByDependency.size() > MAX_RULE_COUNT) {
         throw line.createError(token.offset(), "more than " + MAX_RULE_COUNT + " rules");
       }
     });
@@ -138,11 +150,13 @@ public final class RulesParser {
   private void parsePreference(LineScanner line) {
     if (line.acceptKeyword("edits")) {
       parsePreferredColumns(line, PreferEdits::new);
+    } else if (line.acceptKeyword("majority")) {
+      parsePreferredColumns(line, PreferMajority::new);
     } else if (line.acceptKeyword("latest")) {
       int timestampColumn = parseColumn(line);
       parsePreferredColumns(line, column -> new PreferLatest(column, timestampColumn));
     } else {
-      throw line.createSyntaxError(line.peekToken(0), "\"latest\" or \"edits\"");
+      throw line.createSyntaxError(line.peekToken(0), "\"latest\", \"edits\" or \"majority\"");
     }
   }
 
@@ -190,27 +204,74 @@ public final class RulesParser {
     return matches.getFirst();
   }
 
-  private List<Condition> parseConditions(LineScanner line) {
-    Map<Integer, Condition> conditionsByColumn = new TreeMap<>();
+  private static String parseTableName(LineScanner line) {
+    Token token = line.readToken();
+    if (!token.isName()) {
+      throw line.createSyntaxError(token, "a table name");
+    }
+    return token.text();
+  }
+
+  private List<ColumnPredicate> parseWhereClause(LineScanner line, List<Integer> determinant) {
+    Map<Integer, ColumnPredicate> predicatesByColumn = new TreeMap<>();
     do {
       Token token = line.peekToken(0);
-      Condition condition = parseCondition(line);
-      if (conditionsByColumn.put(condition.column(), condition) != null) {
-        throw createColumnError(line, token, "has more than one condition");
+      ColumnPredicate predicate = parsePredicate(line);
+      if (predicate.matchesCell(null) && determinant.contains(predicate.column())) {
+        throw createColumnError(line, token, "is in the determinant, so the rule applies to no row in which it is NULL");
       }
+      predicatesByColumn.merge(predicate.column(), predicate, (first, second) ->
+          first.intersectWith(second).orElseThrow(() -> createColumnError(line, token, "has conditions that contradict each other")));
     } while (line.acceptKeyword("and"));
-    return List.copyOf(conditionsByColumn.values());
+    return List.copyOf(predicatesByColumn.values());
+  }
+
+  private ColumnPredicate parsePredicate(LineScanner line) {
+    int column = parseColumn(line);
+    if (line.acceptToken(Kind.EQUALS)) {
+      return ColumnPredicate.ofEquality(column, parseValue(line));
+    }
+    if (line.acceptToken(Kind.NOT_EQUALS)) {
+      return new ColumnPredicate(column, Operator.NOT_IN, List.of(parseValue(line)));
+    }
+    if (line.acceptKeyword("in")) {
+      return new ColumnPredicate(column, Operator.IN, parseValueList(line));
+    }
+    if (line.acceptKeyword("not")) {
+      line.expectKeyword("in");
+      return new ColumnPredicate(column, Operator.NOT_IN, parseValueList(line));
+    }
+    if (line.acceptKeyword("is")) {
+      Operator operator = line.acceptKeyword("not") ? Operator.NOT_IN : Operator.IS_NULL;
+      line.expectKeyword("null");
+      return new ColumnPredicate(column, operator, List.of());
+    }
+    throw line.createSyntaxError(line.peekToken(0), "\"=\", \"!=\", \"in\", \"not in\" or \"is\"");
+  }
+
+  private static List<Value> parseValueList(LineScanner line) {
+    line.expectToken(Kind.LEFT_PARENTHESIS, "\"(\"");
+    List<Value> values = new ArrayList<>();
+    do {
+      values.add(parseValue(line));
+    } while (line.acceptToken(Kind.COMMA));
+    line.expectToken(Kind.RIGHT_PARENTHESIS, "\",\" or \")\"");
+    return values;
   }
 
   private Condition parseCondition(LineScanner line) {
     int column = parseColumn(line);
     line.expectToken(Kind.EQUALS, "\"=\"");
+    return new Condition(column, parseValue(line));
+  }
+
+  private static Value parseValue(LineScanner line) {
     Token token = line.readToken();
     boolean isNumber = token.kind() == Kind.WORD && NUMBER.matcher(token.text()).matches();
     if (token.kind() != Kind.STRING && !isNumber) {
       throw line.createSyntaxError(token, "a value in single quotes");
     }
-    return new Condition(column, Value.of(token.text()));
+    return Value.of(token.text());
   }
 
   private static FdRepairException createColumnError(LineScanner line, Token name, String cause) {

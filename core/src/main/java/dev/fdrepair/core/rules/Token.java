@@ -11,9 +11,7 @@ record Token(Kind kind, String text, int offset) {
     WORD,
     QUOTED_NAME,
     STRING,
-    ARROW,
-    COMMA,
-    EQUALS,
+    ARROW, APPROXIMATE_ARROW, COMMA, EQUALS, NOT_EQUALS, LEFT_PARENTHESIS, RIGHT_PARENTHESIS,
     END
   }
 

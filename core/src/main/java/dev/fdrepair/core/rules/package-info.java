@@ -5,14 +5,18 @@
  * case-insensitive and not reserved. Inside quotes, a doubled quote stands for one quote.
  *
  * <pre>{@code
- * statement = columns "->" columns [ "where" condition { "and" condition } ]
- *           | "ignore" condition
+ * statement = columns ( "->" | "~>" ) columns [ "from" name ]
+ *               [ "where" predicate { "and" predicate } ]
+ *           | "ignore" name "=" value
  *           | "protect" columns
- *           | "trust" condition "weight" integer
- *           | "prefer" ( "latest" column | "edits" ) "for" columns
- * columns   = column { "," column }
- * column    = word | double-quoted name
- * condition = column "=" ( single-quoted text | decimal number )
+ *           | "trust" name "=" value "weight" integer
+ *           | "prefer" ( "latest" name | "edits" | "majority" ) "for" columns
+ * predicate = name ( "=" | "!=" | "<>" ) value
+ *           | name [ "not" ] "in" "(" value { "," value } ")"
+ *           | name "is" [ "not" ] "null"
+ * columns   = name { "," name }
+ * name      = word | double-quoted text
+ * value     = single-quoted text | decimal number
  * }</pre>
  */
 package dev.fdrepair.core.rules;

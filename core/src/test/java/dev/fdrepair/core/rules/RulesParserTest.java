@@ -1,5 +1,9 @@
 package dev.fdrepair.core.rules;
 
+import java.util.stream.Stream;
+import static java.util.stream.Collectors.joining;
+import dev.fdrepair.core.rules.ColumnPredicate.Operator;
+import dev.fdrepair.core.rules.RuleSet.PreferMajority;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -37,10 +41,41 @@ class RulesParserTest {
       prefer edits for phone, "Zip Code"
       """;
 
+  private static final String ALL_CLAUSES =
+      """
+      phone~>street from addresses where feed!='a' and feed NOT IN('c', 'b') and id is not null
+      phone -> feed where street is null and trust in (1, 2, 3) and trust <> 2
+      prefer majority for feed
+      """;
+
   @Test
-  void parsesEveryStatement() {
-    List<Condition> conditions =
-        List.of(new Condition(4, Value.of("it's #1")), new Condition(5, Value.of("7")));
+  void parsesEveryClauseIntoItsCanonicalForm() {
+    assertThat(RulesFormatter.formatStatements(parseText(ALL_CLAUSES), SCHEMA)).containsExactly(
+        "phone ~> street from addresses where id is not null and feed not in ('a', 'b', 'c')",
+        "phone -> feed where street is null and trust in ('1', '3')",
+        "prefer majority for feed");
+  }
+
+  @ParameterizedTest
+  @CsvSource(delimiter = '|', value = {"= 1|1", "!= 1|2 3", "in (1, 3)|1 3", "not in (1, 3)|2", "is null|null", "is not null|1 2 3"})
+  void nullSatisfiesOnlyIsNull(String comparison, String expectedCells) {
+    ColumnPredicate predicate = parseText("phone -> street where feed " + comparison).rules().getFirst().conditions().getFirst();
+    assertThat(Stream.of("1", "2", "3", null).filter(cell -> predicate.matchesCell(Value.ofNullable(cell))).collect(joining(" "))).isEqualTo(expectedCells);
+  }
+
+  @Test
+  void nameWithParenthesesNeedsNoQuotes() {
+    Schema schema = Schema.of(List.of("id", "margin(usd)"), List.of("id"), List.of());
+    assertThat(RulesParser.parseRules("f", "id -> margin(usd)", schema).rules()).hasSize(1);
+  }
+
+  @Test
+  void refusesOneRuleWithBothArrows() {
+    assertThatThrownBy(() -> parseText("phone -> street\nphone ~> street")).hasMessageContaining("already has this rule with another arrow");
+  }
+
+  @Test void parsesEveryStatement() {
+    List<ColumnPredicate> conditions = List.of(ColumnPredicate.ofEquality(4, Value.of("it's #1")), ColumnPredicate.ofEquality(5, Value.of("7")));
     assertThat(parseText(ALL_STATEMENTS))
         .isEqualTo(
             new RuleSet(
@@ -87,16 +122,20 @@ class RulesParserTest {
           phone -> stret                     | 2:10: unknown column "stret"; the nearest name is street
           zip_code -> street                 | 2:1: unknown column "zip_code"; the nearest name is "Zip Code"
           phone -> tier                      | 2:10: column "tier" is ambiguous
-          phone street                       | 2:7: expected "," or "->", found "street"
+          phone street                       | 2:7: expected ",", "->" or "~>", found "street"
           phone ->                           | 2:9: expected a column name, found the end of the line
           phone -> street -> feed            | 2:17: expected the end of the line
           phone -> street, phone             | 2:18: column "phone" is on both sides
           phone -> "street                   | 2:10: the opening " has no closing "
           ignore phone = NULL                | 2:16: expected a value in single quotes
           trust feed = 'F' weight 0          | 2:25: expected an integer weight
-          prefer oldest id for street        | 2:8: expected "latest" or "edits"
+          prefer oldest id for street        | 2:8: expected "latest", "edits" or "majority"
           prefer latest id for feed          | 2:22: column "feed" already has a different preference
-          id -> feed where id = 1 and id = 2 | 2:29: column "id" has more than one condition
+          id -> feed where id = 1 and id = 2 | 2:29: column "id" has conditions that contradict each other
+          id -> feed where id is null        | 2:18: column "id" is in the determinant
+          id -> feed where phone in ()       | 2:28: expected a value in single quotes, found ")"
+          id -> feed where phone < 3         | 2:24: expected "=", "!=", "in", "not in" or "is"
+          id -> feed from                    | 2:16: expected a table name
           """)
   void errorNamesFileLineColumnAndCause(String line, String expectedMessage) {
     assertThatThrownBy(() -> parseText("prefer edits for feed\n" + line))
@@ -123,7 +162,7 @@ class RulesParserTest {
     var random = new SplittableRandom(Long.getLong("fuzz.seed", 1));
     int acceptedCount = 0;
     for (int trial = 0; trial < 20_000; trial++) {
-      String text = mutateText(ALL_STATEMENTS, random);
+      String text = mutateText(trial % 2 == 0 ? ALL_STATEMENTS : ALL_CLAUSES, random);
       RuleSet ruleSet;
       try {
         ruleSet = parseText(text);

@@ -1,5 +1,6 @@
 package dev.fdrepair.repair.count;
 
+import dev.fdrepair.core.rules.ColumnPredicate;
 import dev.fdrepair.core.rules.Condition;
 import dev.fdrepair.core.rules.RuleSet.Trust;
 import java.util.List;
@@ -14,14 +15,14 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Grouping {
   private final List<Integer> keyColumns;
-  private final List<Condition> conditions;
+  private final List<ColumnPredicate> conditions;
   private final List<Integer> valueColumns;
   private final List<Trust> trusts;
   private final int hashCode;
 
   public Grouping(
       List<Integer> keyColumns,
-      List<Condition> conditions,
+      List<ColumnPredicate> conditions,
       List<Integer> valueColumns,
       List<Trust> trusts) {
     this.keyColumns = List.copyOf(keyColumns);
@@ -35,7 +36,7 @@ public final class Grouping {
     return keyColumns;
   }
 
-  public List<Condition> getConditions() {
+  public List<ColumnPredicate> getConditions() {
     return conditions;
   }
 

@@ -1,5 +1,8 @@
 package dev.fdrepair.repair.count;
 
+import dev.fdrepair.core.rules.ColumnPredicate;
+import java.util.List;
+import dev.fdrepair.core.rules.ColumnPredicate.Operator;
 import dev.fdrepair.core.rules.Condition;
 import dev.fdrepair.core.rules.RuleSet.Trust;
 import dev.fdrepair.repair.wire.ByteSlice;
@@ -8,12 +11,14 @@ import dev.fdrepair.repair.wire.MessageWriter;
 
 /** Encodes a {@link Grouping} as four lists: key columns, conditions, value columns and trusts. */
 final class GroupingCodec {
-  private GroupingCodec() {}
+  private static final List<Operator> OPERATORS = List.of(Operator.values());
+
+private GroupingCodec() {}
 
   static byte[] encodeGrouping(Grouping grouping) {
     var writer = new MessageWriter();
     writer.writeList(grouping.getKeyColumns(), column -> writer.writeVarint(column));
-    writer.writeList(grouping.getConditions(), condition -> writeCondition(writer, condition));
+    writer.writeList(grouping.getConditions(), condition -> writePredicate(writer, condition));
     writer.writeList(grouping.getValueColumns(), column -> writer.writeVarint(column));
     writer.writeList(grouping.getTrusts(), trust -> writeTrust(writer, trust));
     return writer.toByteArray();
@@ -23,7 +28,7 @@ final class GroupingCodec {
     MessageReader reader = encoded.openReader();
     return new Grouping(
         reader.readList(reader::readInt),
-        reader.readList(() -> readCondition(reader)),
+        reader.readList(() -> readPredicate(reader)),
         reader.readList(reader::readInt),
         reader.readList(() -> new Trust(readCondition(reader), reader.readInt())));
   }
@@ -40,5 +45,15 @@ final class GroupingCodec {
 
   private static Condition readCondition(MessageReader reader) {
     return new Condition(reader.readInt(), reader.readNonNullValue());
+  }
+
+  private static void writePredicate(MessageWriter writer, ColumnPredicate predicate) {
+    writer.writeVarint(predicate.column());
+    writer.writeVarint(OPERATORS.indexOf(predicate.operator()));
+    writer.writeList(predicate.values(), writer::writeValue);
+  }
+
+  private static ColumnPredicate readPredicate(MessageReader reader) {
+    return new ColumnPredicate(reader.readInt(), OPERATORS.get(reader.readInt()), reader.readList(reader::readNonNullValue));
   }
 }

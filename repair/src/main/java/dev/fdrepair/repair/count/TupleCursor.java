@@ -1,5 +1,6 @@
 package dev.fdrepair.repair.count;
 
+import dev.fdrepair.core.rules.ColumnPredicate;
 import com.google.common.primitives.Ints;
 import dev.fdrepair.core.Value;
 import dev.fdrepair.core.rules.Condition;
@@ -19,7 +20,7 @@ final class TupleCursor {
   private final WorkingTable table;
   private final ChangeLog changes;
   private final RowCursor cursor;
-  private final List<Condition> conditions;
+  private final List<ColumnPredicate> conditions;
   private final int[] keyColumns;
   private final int[] valueColumns;
   private final boolean hasIgnoredValues;
@@ -82,7 +83,7 @@ final class TupleCursor {
       int change = changes.findCellChange(rowChange, column);
       Value value =
           change == ChangeLog.NO_CHANGE ? cursor.getValue(column) : changes.getValue(change);
-      if (!conditions.get(i).value().equals(value)) {
+      if (!conditions.get(i).matchesCell(value)) {
         return false;
       }
     }

@@ -1,5 +1,6 @@
 package dev.fdrepair.repair.screen;
 
+import dev.fdrepair.core.rules.ColumnPredicate;
 import dev.fdrepair.core.rules.Condition;
 import java.util.BitSet;
 import java.util.List;
@@ -13,7 +14,7 @@ import java.util.List;
  */
 public record Projection(
     List<Integer> keyColumns,
-    List<Condition> conditions,
+    List<ColumnPredicate> conditions,
     List<Integer> valueColumns,
     boolean findsDuplicates) {
   /** Returns every column that this projection reads. */

@@ -1,5 +1,8 @@
 package dev.fdrepair.repair.screen;
 
+import dev.fdrepair.core.Value;
+import dev.fdrepair.core.rules.ColumnPredicate;
+import dev.fdrepair.core.rules.ColumnPredicate.Operator;
 import dev.fdrepair.core.rules.Condition;
 import dev.fdrepair.core.table.CellHasher;
 import dev.fdrepair.core.table.RowBatch;
@@ -108,13 +111,13 @@ final class RowHasher {
       HashArrays.excludeMatches(exclusionMasks, cellHashes, NULL_HASH, true);
       for (Condition ignored : scan.worker().table().getRuleSet().ignoredValues()) {
         if (ignored.column() == column) {
-          HashArrays.excludeMatches(exclusionMasks, cellHashes, hashCell(ignored), true);
+          HashArrays.excludeMatches(exclusionMasks, cellHashes, hashCell(column, ignored.value()), true);
         }
       }
     }
-    for (Condition condition : projection.conditions()) {
+    for (ColumnPredicate condition : projection.conditions()) {
       readKeyCells(condition.column(), chunk);
-      HashArrays.excludeMatches(exclusionMasks, cellHashes, hashCell(condition), false);
+      excludeMismatches(condition);
     }
     HashArrays.finishKeyHashes(keyHashes, exclusionMasks);
   }
@@ -124,9 +127,18 @@ final class RowHasher {
     getColumnHasher(column).addHashes(chunk, CellHasher.KEY_HASH, cellHashes);
   }
 
-  private long hashCell(Condition cell) {
-    byte[] bytes = cell.value().getBytes();
-    return new CellHasher(scan.seed(), cell.column()).hashKey(bytes, 0, bytes.length);
+  private void excludeMismatches(ColumnPredicate condition) {
+    long[] listedHashes = condition.values().stream().mapToLong(value -> hashCell(condition.column(), value)).sorted().toArray();
+    HashArrays.excludeMatches(exclusionMasks, cellHashes, NULL_HASH, !condition.matchesCell(null));
+    boolean acceptsListed = condition.operator() == Operator.IN;
+    for (int i = 0; i < cellHashes.length; i++) {
+      boolean isListed = Arrays.binarySearch(listedHashes, cellHashes[i]) >= 0;
+      exclusionMasks[i] |= isListed == acceptsListed ? 0 : -1;
+    }
+  }
+
+  private long hashCell(int column, Value value) { byte[] bytes = value.getBytes();
+    return new CellHasher(scan.seed(), column).hashKey(bytes, 0, bytes.length);
   }
 
   private ColumnHasher getColumnHasher(int column) {

@@ -1,5 +1,7 @@
 package dev.fdrepair.repair.table;
 
+import dev.fdrepair.core.rules.ColumnPredicate;
+import dev.fdrepair.core.rules.RuleSet.PreferMajority;
 import dev.fdrepair.core.Hashes;
 import dev.fdrepair.core.Schema;
 import dev.fdrepair.core.Timestamps;
@@ -152,15 +154,14 @@ public final class WorkingTable {
    * NULL or ignored, or the row fails one of {@code conditions}.
    */
   public @Nullable List<Value> getKey(
-      int row, List<Integer> keyColumns, List<Condition> conditions) {
+      int row, List<Integer> keyColumns, List<ColumnPredicate> conditions) {
     return getKey(column -> getValue(row, column), keyColumns, conditions);
   }
 
   /** Like {@link #getKey(int, List, List)}, for any version of a row. */
   public @Nullable List<Value> getKey(
-      RowCells cells, List<Integer> keyColumns, List<Condition> conditions) {
-    for (Condition condition : conditions) {
-      if (!condition.value().equals(cells.getValue(condition.column()))) {
+      RowCells cells, List<Integer> keyColumns, List<ColumnPredicate> conditions) {
+    for (ColumnPredicate condition : conditions) { if (!condition.matchesCell(cells.getValue(condition.column()))) {
         return null;
       }
     }
@@ -209,7 +210,8 @@ public final class WorkingTable {
 
   private long getRecency(int row, Preference preference) {
     return switch (preference) {
-      case PreferEdits(int column) -> {
+      case PreferMajority _ -> Recency.NONE;
+case PreferEdits(int column) -> {
         long editTimeMillis = snapshot.getEditTimeMillis(row, column);
         yield editTimeMillis == 0 ? Recency.NONE : Recency.fromEditTime(editTimeMillis);
       }

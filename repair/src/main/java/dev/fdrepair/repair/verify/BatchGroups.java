@@ -1,5 +1,6 @@
 package dev.fdrepair.repair.verify;
 
+import dev.fdrepair.core.rules.ColumnPredicate;
 import dev.fdrepair.core.table.ColumnVector;
 import dev.fdrepair.core.table.RowBatch;
 import it.unimi.dsi.fastutil.ints.IntArrays;
@@ -42,8 +43,9 @@ final class BatchGroups {
     Scope scope = layout.scope();
     List<ColumnVector> groupingColumns =
         scope.filters().stream()
-            .map(filter -> batch.getColumn(filter.column()))
-            .sorted(Comparator.comparingInt(ColumnVector::getDictionarySize).reversed())
+            
+// The first column must reject NULL; see groupByColumn.
+.sorted(Comparator.comparing((ColumnPredicate filter) -> filter.matchesCell(null)).thenComparingInt(filter -> -batch.getColumn(filter.column()).getDictionarySize())).map(filter -> batch.getColumn(filter.column()))
             .toList();
     groupByColumn(groupingColumns.getFirst(), excludedIndexes);
     groupingColumns.stream().skip(1).forEach(this::splitGroups);
@@ -151,19 +153,20 @@ final class BatchGroups {
     excludedIndexes.stream().forEach(index -> rowCounts[index] = 0);
   }
 
-  private void filterGroups(ColumnVector column, Scope.Filter filter) {
+  private void filterGroups(ColumnVector column, ColumnPredicate filter) {
     var testedCodes = new BitSet();
     var rejectedCodes = new BitSet();
     testedCodes.set(ColumnVector.NULL_CODE);
-    rejectedCodes.set(ColumnVector.NULL_CODE);
+    rejectedCodes.set(ColumnVector.NULL_CODE, !filter.matchesCell(null));
+boolean acceptsEveryValue = filter.values().isEmpty() && !filter.matchesCell(null);
     int acceptedCount = 0;
     for (int i = 0; i < groupCount; i++) {
       int group = groups[i];
       int code = column.getCode(rows[group]);
-      if (!filter.values().isEmpty() && !testedCodes.get(code)) {
+      if (!acceptsEveryValue && !testedCodes.get(code)) {
         testedCodes.set(code);
         rejectedCodes.set(
-            code, filter.values().contains(column.decodeValue(code)) != filter.acceptsListed());
+            code, !filter.matchesCell(column.decodeValue(code)));
       }
       if (rejectedCodes.get(code)) {
         rowCounts[group] = 0;

@@ -1,5 +1,6 @@
 package dev.fdrepair.repair.verify;
 
+import dev.fdrepair.core.rules.ColumnPredicate;
 import java.util.Arrays;
 import java.util.List;
 
@@ -10,13 +11,13 @@ import java.util.List;
 final class ProjectionCursor implements RecordSource.Cursor {
   private static final int MAX_MERGED_GROUP_COUNT = 2048;
 
-  /** A {@link Scope.Filter} on the encoded cell {@code cell} of the root's tuples. */
-  private record CellFilter(int cell, List<byte[]> values, boolean acceptsListed) {
-    static CellFilter create(Scope.Filter filter, TupleLayout rootLayout) {
+  /** A {@link ColumnPredicate} on the encoded cell {@code cell} of the root's tuples. */
+  private record CellFilter(int cell, List<byte[]> values, boolean acceptsListed, boolean acceptsNull) {
+    static CellFilter create(ColumnPredicate filter, TupleLayout rootLayout) {
       int cell = rootLayout.columns().indexOf(filter.column());
       CellCodec codec = rootLayout.codecs().get(cell);
       return new CellFilter(
-          cell, filter.values().stream().map(codec::encodeValue).toList(), filter.acceptsListed());
+          cell, filter.values().stream().map(codec::encodeValue).toList(), filter.operator() == ColumnPredicate.Operator.IN, filter.matchesCell(null));
     }
 
     boolean acceptsCell(byte[] bytes, int start, int end) {
@@ -25,7 +26,7 @@ final class ProjectionCursor implements RecordSource.Cursor {
           return acceptsListed;
         }
       }
-      return !acceptsListed && !CellCodec.isNull(bytes, start);
+      return !acceptsListed && CellCodec.isNull(bytes, start) == acceptsNull;
     }
   }
 

@@ -1,5 +1,7 @@
 package dev.fdrepair.repair.verify;
 
+import dev.fdrepair.core.rules.ColumnPredicate;
+import dev.fdrepair.core.rules.ColumnPredicate.Operator;
 import com.google.common.collect.Lists;
 import dev.fdrepair.core.Value;
 import dev.fdrepair.core.rules.Condition;
@@ -17,15 +19,8 @@ import java.util.stream.Stream;
  * @param index this scope's position in the result of {@link #createScopes}
  * @param filters a row is in a group if it passes all of them
  */
-record Scope(int index, List<Rule> rules, List<Filter> filters) {
-  /**
-   * Rejects NULL.
-   *
-   * @param acceptsListed whether it accepts only {@code values}, or only all other values
-   */
-  record Filter(int column, List<Value> values, boolean acceptsListed) {}
-
-  private record Grouping(List<Integer> determinant, List<Condition> conditions) {}
+record Scope(int index, List<Rule> rules, List<ColumnPredicate> filters) {
+  private record Grouping(List<Integer> determinant, List<ColumnPredicate> conditions) {}
 
   static List<Scope> createScopes(RuleSet ruleSet) {
     Map<Grouping, List<Rule>> rulesByGrouping = new LinkedHashMap<>();
@@ -54,21 +49,18 @@ record Scope(int index, List<Rule> rules, List<Filter> filters) {
 
   /** Returns the key, condition and dependent columns, possibly with repeats. */
   Stream<Integer> streamColumns() {
-    return Stream.concat(filters.stream().map(Filter::column), getDependents().stream());
+    return Stream.concat(filters.stream().map(ColumnPredicate::column), getDependents().stream());
   }
 
-  private static List<Filter> createFilters(Grouping grouping, RuleSet ruleSet) {
-    List<Filter> filters = new ArrayList<>();
-    for (Condition condition : grouping.conditions()) {
-      filters.add(new Filter(condition.column(), List.of(condition.value()), true));
-    }
+  private static List<ColumnPredicate> createFilters(Grouping grouping, RuleSet ruleSet) {
+    List<ColumnPredicate> filters = new ArrayList<>(grouping.conditions());
     for (int column : grouping.determinant()) {
       List<Value> ignoredValues =
           ruleSet.ignoredValues().stream()
               .filter(ignored -> ignored.column() == column)
               .map(Condition::value)
               .toList();
-      filters.add(new Filter(column, ignoredValues, false));
+      filters.add(new ColumnPredicate(column, Operator.NOT_IN, ignoredValues));
     }
     return filters;
   }

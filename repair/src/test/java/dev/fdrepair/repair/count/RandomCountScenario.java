@@ -1,5 +1,7 @@
 package dev.fdrepair.repair.count;
 
+import dev.fdrepair.core.rules.ColumnPredicate;
+import dev.fdrepair.core.rules.ColumnPredicate.Operator;
 import dev.fdrepair.core.Schema;
 import dev.fdrepair.core.Value;
 import dev.fdrepair.core.rules.Condition;
@@ -114,7 +116,7 @@ final class RandomCountScenario {
       int secondKeyColumn = random.nextInt(4) == 0 ? drawColumn() : keyColumn;
       List<Integer> key = Stream.of(keyColumn, secondKeyColumn).distinct().sorted().toList();
       if (!key.contains(dependent)) {
-        rules.add(new Rule(rules.size(), key, dependent, drawRarely(this::drawCondition), ""));
+        rules.add(new Rule(rules.size(), key, dependent, drawRarely(this::drawPredicate), ""));
       }
     }
     Supplier<Preference> preference =
@@ -190,6 +192,17 @@ final class RandomCountScenario {
 
   private Trust drawTrust() {
     return new Trust(drawCondition(), random.nextInt(1, 6));
+  }
+
+  private ColumnPredicate drawPredicate() {
+    int column = drawColumn();
+    Operator operator = Operator.values()[random.nextInt(Operator.values().length)];
+    int valueCount = switch (operator) {
+      case IN -> random.nextInt(1, 4);
+      case NOT_IN -> random.nextInt(3);
+      case IS_NULL -> 0;
+    };
+    return new ColumnPredicate(column, operator, random.ints(valueCount, 0, entityCount).mapToObj(entity -> getValue(entity, column)).toList());
   }
 
   private Condition drawCondition() {

@@ -161,7 +161,7 @@ class VerifierTest {
 
   private static boolean isInGroup(Value[] row, Rule rule) {
     return rule.conditions().stream()
-            .allMatch(condition -> condition.value().equals(row[condition.column()]))
+            .allMatch(condition -> condition.matchesCell(row[condition.column()]))
         && rule.determinant().stream()
             .noneMatch(
                 i -> row[i] == null || RULES.ignoredValues().contains(new Condition(i, row[i])));

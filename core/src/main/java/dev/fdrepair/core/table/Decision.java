@@ -1,0 +1,28 @@
+package dev.fdrepair.core.table;
+
+import dev.fdrepair.core.Value;
+import org.jspecify.annotations.Nullable;
+import java.util.List;
+/**
+ * The choice of one repair for one conflict. Its rewrites may lie on many shards, and all of them
+ * carry equal instances. No field depends on placement, seeds or node count.
+ *
+ * @param id unique within its pass
+ * @param ruleIndex the rule of the conflict's principal group
+ * @param key that group's determinant cells
+ * @param chosen the values that the decision gives its cells, one per column
+ * @param secondBest the values of the next cheapest repair; empty if there was no other
+ * @param confidence the probability that the decision is right
+ * @param expectedDamage {@code 1 - confidence} times the harm of all its rewrites on all shards if
+ *     it is wrong, where an ordinary cell counts 1
+ * @param oldValueProbability the probability that the values it overwrites were right, be it
+ *     instead of the chosen ones or beside them, as an exception to the rule
+ * @param isTie whether the two cheapest repairs cost the same
+ * @param isConfirmed whether independent rows, or a reference table, confirm the chosen values
+ */
+public record Decision(
+    long id, int ruleIndex, List<Value> key, List<ColumnValue> chosen, List<ColumnValue> secondBest,
+    float confidence, float expectedDamage, float oldValueProbability, boolean isTie, boolean isConfirmed) {
+  /** A value, or NULL, for one column. */
+  public record ColumnValue(int column, @Nullable Value value) {}
+}
