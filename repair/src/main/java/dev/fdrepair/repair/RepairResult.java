@@ -1,8 +1,10 @@
 package dev.fdrepair.repair;
 
 import dev.fdrepair.core.rules.Condition;
+import dev.fdrepair.core.table.Decision;
 import dev.fdrepair.core.table.Rewrite;
 import java.util.List;
+import java.util.OptionalInt;
 
 /**
  * One worker's output of a pass.
@@ -12,9 +14,23 @@ import java.util.List;
  * @param limitBreaches a message for each rule that exceeds the rewrite limit, equal on all
  *     workers; the pass must not commit unless the list is empty
  * @param placeholders values that the pass set to NULL as placeholders, equal on all workers
+ * @param withheldDecisions the decisions under approximate rules that were too uncertain to apply;
+ *     each is on one worker
+ * @param sourceColumn the column that predicts errors, such as the feed; equal on all workers
  */
 public record RepairResult(
     List<List<Rewrite>> rewritesByBatch,
     long rowCount,
     List<String> limitBreaches,
-    List<Condition> placeholders) {}
+    List<Condition> placeholders,
+    List<Decision> withheldDecisions,
+    OptionalInt sourceColumn) {
+  /** Creates the result of a pass that withheld no decision and found no source column. */
+  public RepairResult(
+      List<List<Rewrite>> rewritesByBatch,
+      long rowCount,
+      List<String> limitBreaches,
+      List<Condition> placeholders) {
+    this(rewritesByBatch, rowCount, limitBreaches, placeholders, List.of(), OptionalInt.empty());
+  }
+}

@@ -1,11 +1,12 @@
 package dev.fdrepair.core.rules;
 
-import java.util.Optional;
-import org.jspecify.annotations.Nullable;
 import dev.fdrepair.core.Value;
 import java.util.Collections;
-import java.util.stream.Stream;
 import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
 /**
  * What a rule's {@code where} clause requires of one column. Every operator is one of three: {@code
  * =} is {@code IN} with one value, {@code !=} is {@code NOT_IN} with one value, and {@code is not
@@ -14,7 +15,11 @@ import java.util.List;
  * @param values distinct and ascending; empty under {@code IS_NULL}
  */
 public record ColumnPredicate(int column, Operator operator, List<Value> values) {
-  public enum Operator { IN, NOT_IN, IS_NULL }
+  public enum Operator {
+    IN,
+    NOT_IN,
+    IS_NULL
+  }
 
   public ColumnPredicate {
     values = values.stream().distinct().sorted().toList();
@@ -38,12 +43,16 @@ public record ColumnPredicate(int column, Operator operator, List<Value> values)
   Optional<ColumnPredicate> intersectWith(ColumnPredicate other) {
     if (operator == Operator.IN) {
       List<Value> common = values.stream().filter(other::matchesCell).toList();
-      return common.isEmpty() ? Optional.empty() : Optional.of(new ColumnPredicate(column, operator, common));
+      return common.isEmpty()
+          ? Optional.empty()
+          : Optional.of(new ColumnPredicate(column, operator, common));
     }
     if (other.operator == Operator.IN) {
       return other.intersectWith(this);
     }
     List<Value> union = Stream.concat(values.stream(), other.values.stream()).toList();
-    return operator == other.operator ? Optional.of(new ColumnPredicate(column, operator, union)) : Optional.empty();
+    return operator == other.operator
+        ? Optional.of(new ColumnPredicate(column, operator, union))
+        : Optional.empty();
   }
 }

@@ -1,19 +1,27 @@
 package dev.fdrepair.core.rules;
 
-import com.google.common.collect.ImmutableMap;
-import org.jspecify.annotations.Nullable;
 import com.google.common.base.Ascii;
 import com.google.common.base.CharMatcher;
+import com.google.common.collect.ImmutableMap;
 import dev.fdrepair.core.ErrorCode;
 import dev.fdrepair.core.FdRepairException;
 import dev.fdrepair.core.rules.Token.Kind;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** A cursor over the tokens of one rules-file line, which also creates errors with a location. */
 final class LineScanner {
   private static final ImmutableMap<String, Kind> OPERATORS =
-      ImmutableMap.of("->", Kind.ARROW, "~>", Kind.APPROXIMATE_ARROW, "!=", Kind.NOT_EQUALS, "<>", Kind.NOT_EQUALS);
+      ImmutableMap.of(
+          "->",
+          Kind.ARROW,
+          "~>",
+          Kind.APPROXIMATE_ARROW,
+          "!=",
+          Kind.NOT_EQUALS,
+          "<>",
+          Kind.NOT_EQUALS);
   private static final int OPERATOR_LENGTH = 2;
   private static final CharMatcher WORD_DELIMITER =
       CharMatcher.whitespace().or(CharMatcher.anyOf(",=#\"'"));
@@ -24,7 +32,9 @@ final class LineScanner {
   private final List<Token> tokens = new ArrayList<>();
   private int tokenIndex;
 
-  /** Parentheses delimit only a value list, so a name such as {@code price(usd)} needs no quotes. */
+  /**
+   * Parentheses delimit only a value list, so a name such as {@code price(usd)} needs no quotes.
+   */
   private boolean isInValueList;
 
   LineScanner(String sourceName, int lineNumber, String line) {
@@ -119,8 +129,7 @@ final class LineScanner {
 
   private int scanWord(int start) {
     int end = start;
-    while (end < line.length()
-        && !isWordEnd(start, end)) {
+    while (end < line.length() && !isWordEnd(start, end)) {
       end++;
     }
     return addToken(Kind.WORD, start, end);
@@ -128,7 +137,8 @@ final class LineScanner {
 
   private boolean isWordEnd(int start, int end) {
     return switch (line.charAt(end)) {
-      case '(' -> end - start == "in".length() && line.regionMatches(true, start, "in", 0, end - start);
+      case '(' ->
+          end - start == "in".length() && line.regionMatches(true, start, "in", 0, end - start);
       case ')' -> isInValueList;
       default -> WORD_DELIMITER.matches(line.charAt(end)) || findOperator(end) != null;
     };

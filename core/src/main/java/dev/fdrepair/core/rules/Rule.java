@@ -1,8 +1,9 @@
 package dev.fdrepair.core.rules;
 
+import java.util.List;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
-import java.util.List;
+
 /**
  * One functional dependency with a single dependent column. Columns are schema indexes.
  *
@@ -14,8 +15,13 @@ import java.util.List;
  * @param text the rule in rules-file syntax, for logs and messages
  */
 public record Rule(
-    int index, List<Integer> determinant, int dependent, List<ColumnPredicate> conditions,
-    boolean isApproximate, @Nullable String referenceTable, String text) {
+    int index,
+    List<Integer> determinant,
+    int dependent,
+    List<ColumnPredicate> conditions,
+    boolean isApproximate,
+    @Nullable String referenceTable,
+    String text) {
   /** The least confidence with which a pass rewrites a cell under an approximate rule. */
   public static final double MIN_APPROXIMATE_CONFIDENCE = 0.9;
 
@@ -25,7 +31,12 @@ public record Rule(
   }
 
   /** Creates an exact rule without a reference table. */
-  public Rule(int index, List<Integer> determinant, int dependent, List<ColumnPredicate> conditions, String text) {
+  public Rule(
+      int index,
+      List<Integer> determinant,
+      int dependent,
+      List<ColumnPredicate> conditions,
+      String text) {
     this(index, determinant, dependent, conditions, false, null, text);
   }
 

@@ -26,14 +26,19 @@ public final class RuleGraph {
     for (Rule rule : rules) {
       rulesByDependent.get(rule.dependent()).add(rule);
       getInputs(rule).forEach(input -> rulesByInput.get(input).add(rule));
- rule.conditions().stream().filter(condition -> condition.matchesCell(null)).forEach(condition -> rulesByInput.get(condition.column()).add(rule));
+      rule.conditions().stream()
+          .filter(condition -> condition.matchesCell(null))
+          .forEach(condition -> rulesByInput.get(condition.column()).add(rule));
     }
     for (int column = 0; column < columnCount; column++) {
       markSuccessors(column, reachableColumns.get(column));
     }
   }
 
-  /** Returns the columns in which a NULL takes a row out of the rule's groups, ascending. These are all inputs but those under {@code is null}. */
+  /**
+   * Returns the columns in which a NULL takes a row out of the rule's groups, ascending. These are
+   * all inputs but those under {@code is null}.
+   */
   public List<Integer> getInputs(Rule rule) {
     return inputsByRule.get(rule.index());
   }
@@ -93,7 +98,10 @@ public final class RuleGraph {
 
   private static List<Integer> collectInputs(Rule rule) {
     return Stream.concat(
-            rule.determinant().stream(), rule.conditions().stream().filter(condition -> !condition.matchesCell(null)).map(ColumnPredicate::column))
+            rule.determinant().stream(),
+            rule.conditions().stream()
+                .filter(condition -> !condition.matchesCell(null))
+                .map(ColumnPredicate::column))
         .distinct()
         .sorted()
         .toList();

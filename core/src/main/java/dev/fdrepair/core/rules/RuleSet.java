@@ -1,24 +1,25 @@
 package dev.fdrepair.core.rules;
 
-import java.util.Map;
 import dev.fdrepair.core.Value;
-import org.jspecify.annotations.Nullable;
 import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A parsed rules file, resolved against a schema.
  *
  * @param ignoredValues determinant values that put a row in no group, like NULL
  * @param protectedColumns columns that are never rewritten, in addition to the primary key
- * @param referenceValues by the index of a rule with a {@code from} clause, the dependent's value for each key
- *     of the reference table. The parser leaves it empty, and a job reads the tables
+ * @param referenceValues by the index of a rule with a {@code from} clause, the dependent's value
+ *     for each key of the reference table. The parser leaves it empty, and a job reads the tables
  */
 public record RuleSet(
     List<Rule> rules,
     List<Condition> ignoredValues,
     List<Integer> protectedColumns,
     List<Trust> trusts,
-    List<Preference> preferences, Map<Integer, Map<List<Value>, Value>> referenceValues) {
+    List<Preference> preferences,
+    Map<Integer, Map<List<Value>, Value>> referenceValues) {
   public RuleSet {
     rules = List.copyOf(rules);
     ignoredValues = List.copyOf(ignoredValues);
@@ -28,7 +29,12 @@ public record RuleSet(
   }
 
   /** Creates a rule set whose reference tables have not been read. */
-  public RuleSet(List<Rule> rules, List<Condition> ignoredValues, List<Integer> protectedColumns, List<Trust> trusts, List<Preference> preferences) {
+  public RuleSet(
+      List<Rule> rules,
+      List<Condition> ignoredValues,
+      List<Integer> protectedColumns,
+      List<Trust> trusts,
+      List<Preference> preferences) {
     this(rules, ignoredValues, protectedColumns, trusts, preferences, Map.of());
   }
 

@@ -1,17 +1,17 @@
 package dev.fdrepair.core.rules;
 
-import org.jspecify.annotations.Nullable;
-import dev.fdrepair.core.rules.RuleSet.PreferMajority;
 import static java.util.stream.Collectors.joining;
 
 import dev.fdrepair.core.Schema;
 import dev.fdrepair.core.rules.RuleSet.PreferEdits;
 import dev.fdrepair.core.rules.RuleSet.PreferLatest;
+import dev.fdrepair.core.rules.RuleSet.PreferMajority;
 import dev.fdrepair.core.rules.RuleSet.Preference;
 import dev.fdrepair.core.rules.RuleSet.Trust;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /** Writes rules in the canonical syntax, which {@link RulesParser} reads back unchanged. */
 public final class RulesFormatter {
@@ -45,11 +45,22 @@ public final class RulesFormatter {
 
   /** Returns the statement that declares {@code rule} with {@code ~>}. */
   public static String formatAsApproximate(Schema schema, Rule rule) {
-    return formatRule(schema, rule.determinant(), rule.dependent(), rule.conditions(), true, rule.referenceTable());
+    return formatRule(
+        schema,
+        rule.determinant(),
+        rule.dependent(),
+        rule.conditions(),
+        true,
+        rule.referenceTable());
   }
 
-  static String formatRule(Schema schema, List<Integer> determinant, int dependent,
-      List<ColumnPredicate> conditions, boolean isApproximate, @Nullable String referenceTable) {
+  static String formatRule(
+      Schema schema,
+      List<Integer> determinant,
+      int dependent,
+      List<ColumnPredicate> conditions,
+      boolean isApproximate,
+      @Nullable String referenceTable) {
     var text = new StringBuilder();
     text.append(
         determinant.stream().map(column -> formatColumn(schema, column)).collect(joining(", ")));
@@ -68,14 +79,18 @@ public final class RulesFormatter {
 
   private static String formatComparison(ColumnPredicate predicate) {
     int valueCount = predicate.values().size();
-    String values = predicate.values().stream().map(value -> quoteText(value.toString(), "'")).collect(joining(", "));
+    String values =
+        predicate.values().stream()
+            .map(value -> quoteText(value.toString(), "'"))
+            .collect(joining(", "));
     return switch (predicate.operator()) {
       case IN -> valueCount == 1 ? " = " + values : " in (" + values + ")";
-      case NOT_IN -> switch (valueCount) {
-        case 0 -> " is not null";
-        case 1 -> " != " + values;
-        default -> " not in (" + values + ")";
-      };
+      case NOT_IN ->
+          switch (valueCount) {
+            case 0 -> " is not null";
+            case 1 -> " != " + values;
+            default -> " not in (" + values + ")";
+          };
       case IS_NULL -> " is null";
     };
   }
@@ -88,7 +103,7 @@ public final class RulesFormatter {
     String criterion =
         switch (preference) {
           case PreferEdits _ -> "edits";
-case PreferMajority _ -> "majority";
+          case PreferMajority _ -> "majority";
           case PreferLatest latest -> "latest " + formatColumn(schema, latest.timestampColumn());
         };
     return "prefer " + criterion + " for " + formatColumn(schema, preference.column());

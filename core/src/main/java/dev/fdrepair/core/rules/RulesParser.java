@@ -1,19 +1,19 @@
 package dev.fdrepair.core.rules;
 
-import java.util.ArrayList;
-import dev.fdrepair.core.rules.ColumnPredicate.Operator;
-import dev.fdrepair.core.rules.RuleSet.PreferMajority;
 import com.google.common.primitives.Ints;
 import dev.fdrepair.core.ColumnMatcher;
 import dev.fdrepair.core.ErrorCode;
 import dev.fdrepair.core.FdRepairException;
 import dev.fdrepair.core.Schema;
 import dev.fdrepair.core.Value;
+import dev.fdrepair.core.rules.ColumnPredicate.Operator;
 import dev.fdrepair.core.rules.RuleSet.PreferEdits;
 import dev.fdrepair.core.rules.RuleSet.PreferLatest;
+import dev.fdrepair.core.rules.RuleSet.PreferMajority;
 import dev.fdrepair.core.rules.RuleSet.Preference;
 import dev.fdrepair.core.rules.RuleSet.Trust;
 import dev.fdrepair.core.rules.Token.Kind;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -43,9 +43,10 @@ public final class RulesParser {
   private static final String BYTE_ORDER_MARK = "\uFEFF";
   private static final Pattern NUMBER = Pattern.compile("-?[0-9]+(\\.[0-9]+)?");
 
-  private record Dependency(List<Integer> determinant, int dependent, List<ColumnPredicate> conditions) {}
+  private record Dependency(
+      List<Integer> determinant, int dependent, List<ColumnPredicate> conditions) {}
 
- private final Schema schema;
+  private final Schema schema;
   private final ColumnMatcher matcher;
   private final Map<Dependency, Rule> rulesByDependency = new LinkedHashMap<>();
   private final Set<Condition> ignoredValues = new LinkedHashSet<>();
@@ -116,16 +117,29 @@ public final class RulesParser {
     }
     Map<Integer, Token> dependents = parseColumns(line);
     String referenceTable = line.acceptKeyword("from") ? parseTableName(line) : null;
-    List<ColumnPredicate> conditions = line.acceptKeyword("where") ? parseWhereClause(line, determinant) : List.of();
+    List<ColumnPredicate> conditions =
+        line.acceptKeyword("where") ? parseWhereClause(line, determinant) : List.of();
     dependents.forEach((dependent, token) -> {
       if (determinant.contains(dependent)) {
         throw createColumnError(line, token, "is on both sides of the rule");
       }
-      String text = RulesFormatter.formatRule(schema, determinant, dependent, conditions, isApproximate, referenceTable);
-      Rule previous = rulesByDependency.putIfAbsent(new Dependency(determinant, dependent, conditions),
-          new Rule(rulesByDependency.size(), determinant, dependent, conditions, isApproximate, referenceTable, text));
+      String text =
+          RulesFormatter.formatRule(
+              schema, determinant, dependent, conditions, isApproximate, referenceTable);
+      Rule previous =
+          rulesByDependency.putIfAbsent(
+              new Dependency(determinant, dependent, conditions),
+              new Rule(
+                  rulesByDependency.size(),
+                  determinant,
+                  dependent,
+                  conditions,
+                  isApproximate,
+                  referenceTable,
+                  text));
       if (previous != null && !previous.text().equals(text)) {
-        throw createColumnError(line, token, "already has this rule with another arrow or reference table");
+        throw createColumnError(
+            line, token, "already has this rule with another arrow or reference table");
       }
       if (rulesByDependency.size() > MAX_RULE_COUNT) {
         throw line.createError(token.offset(), "more than " + MAX_RULE_COUNT + " rules");
@@ -218,10 +232,19 @@ public final class RulesParser {
       Token token = line.peekToken(0);
       ColumnPredicate predicate = parsePredicate(line);
       if (predicate.matchesCell(null) && determinant.contains(predicate.column())) {
-        throw createColumnError(line, token, "is in the determinant, so the rule applies to no row in which it is NULL");
+        throw createColumnError(
+            line,
+            token,
+            "is in the determinant, so the rule applies to no row in which it is NULL");
       }
-      predicatesByColumn.merge(predicate.column(), predicate, (first, second) ->
-          first.intersectWith(second).orElseThrow(() -> createColumnError(line, token, "has conditions that contradict each other")));
+      predicatesByColumn.merge(
+          predicate.column(),
+          predicate,
+          (first, second) ->
+              first
+                  .intersectWith(second)
+                  .orElseThrow(() ->
+                      createColumnError(line, token, "has conditions that contradict each other")));
     } while (line.acceptKeyword("and"));
     return List.copyOf(predicatesByColumn.values());
   }

@@ -1,8 +1,9 @@
 package dev.fdrepair.core.table;
 
 import dev.fdrepair.core.Value;
-import org.jspecify.annotations.Nullable;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
+
 /**
  * The choice of one repair for one conflict. Its rewrites may lie on many shards, and all of them
  * carry equal instances. No field depends on placement, seeds or node count.
@@ -12,7 +13,7 @@ import java.util.List;
  * @param key that group's determinant cells
  * @param chosen the values that the decision gives its cells, one per column
  * @param secondBest the values of the next cheapest repair; empty if there was no other
- * @param confidence the probability that the decision is right
+ * @param confidence the probability that the decision is right, or NaN if it is unknown
  * @param expectedDamage {@code 1 - confidence} times the harm of all its rewrites on all shards if
  *     it is wrong, where an ordinary cell counts 1
  * @param oldValueProbability the probability that the values it overwrites were right, be it
@@ -21,8 +22,31 @@ import java.util.List;
  * @param isConfirmed whether independent rows, or a reference table, confirm the chosen values
  */
 public record Decision(
-    long id, int ruleIndex, List<Value> key, List<ColumnValue> chosen, List<ColumnValue> secondBest,
-    float confidence, float expectedDamage, float oldValueProbability, boolean isTie, boolean isConfirmed) {
+    long id,
+    int ruleIndex,
+    List<Value> key,
+    List<ColumnValue> chosen,
+    List<ColumnValue> secondBest,
+    float confidence,
+    float expectedDamage,
+    float oldValueProbability,
+    boolean isTie,
+    boolean isConfirmed) {
   /** A value, or NULL, for one column. */
   public record ColumnValue(int column, @Nullable Value value) {}
+
+  /** Returns a decision of unknown confidence for the cells of one class. */
+  public static Decision fromClass(long classId, int ruleIndex, int column, @Nullable Value value) {
+    return new Decision(
+        classId,
+        ruleIndex,
+        List.of(),
+        List.of(new ColumnValue(column, value)),
+        List.of(),
+        Float.NaN,
+        0,
+        0,
+        false,
+        false);
+  }
 }

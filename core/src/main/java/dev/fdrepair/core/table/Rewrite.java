@@ -11,6 +11,8 @@ import org.jspecify.annotations.Nullable;
  * @param classId identifies the class; independent of placement, seeds and node count
  * @param ruleIndex the rule that caused the rewrite
  * @param spreadEditTime the logical time of the edit whose value this rewrite spreads, or 0
+ * @param decision the decision that this rewrite is part of
+ * @param overrulesEdit whether the cell's snapshot value is a client's edit
  */
 public record Rewrite(
     int row,
@@ -20,7 +22,32 @@ public record Rewrite(
     int ruleIndex,
     RewriteReason reason,
     Explanation explanation,
-    long spreadEditTime) {
+    long spreadEditTime,
+    Decision decision,
+    boolean overrulesEdit) {
+  /** Creates a rewrite whose class is a decision of unknown confidence. */
+  public Rewrite(
+      int row,
+      int column,
+      @Nullable Value newValue,
+      long classId,
+      int ruleIndex,
+      RewriteReason reason,
+      Explanation explanation,
+      long spreadEditTime) {
+    this(
+        row,
+        column,
+        newValue,
+        classId,
+        ruleIndex,
+        reason,
+        explanation,
+        spreadEditTime,
+        Decision.fromClass(classId, ruleIndex, column, newValue),
+        false);
+  }
+
   /** Creates a rewrite that spreads no edit. */
   public Rewrite(
       int row,

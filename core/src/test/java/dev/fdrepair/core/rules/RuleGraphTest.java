@@ -27,7 +27,8 @@ class RuleGraphTest {
 
   @Test
   void whereColumnCountsAsAnInput() {
-    var conditional = new Rule(1, List.of(0), 2, List.of(ColumnPredicate.ofEquality(1, Value.of("US"))), "");
+    var conditional =
+        new Rule(1, List.of(0), 2, List.of(ColumnPredicate.ofEquality(1, Value.of("US"))), "");
     var graph = new RuleGraph(3, List.of(createRule(0, 0, 1), conditional));
 
     assertThat(graph.getInputs(conditional)).containsExactly(0, 1);

@@ -1,9 +1,6 @@
 package dev.fdrepair.core.rules;
 
-import java.util.stream.Stream;
 import static java.util.stream.Collectors.joining;
-import dev.fdrepair.core.rules.ColumnPredicate.Operator;
-import dev.fdrepair.core.rules.RuleSet.PreferMajority;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -17,6 +14,7 @@ import dev.fdrepair.core.rules.RuleSet.Trust;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -50,17 +48,36 @@ class RulesParserTest {
 
   @Test
   void parsesEveryClauseIntoItsCanonicalForm() {
-    assertThat(RulesFormatter.formatStatements(parseText(ALL_CLAUSES), SCHEMA)).containsExactly(
-        "phone ~> street from addresses where id is not null and feed not in ('a', 'b', 'c')",
-        "phone -> feed where street is null and trust in ('1', '3')",
-        "prefer majority for feed");
+    assertThat(RulesFormatter.formatStatements(parseText(ALL_CLAUSES), SCHEMA))
+        .containsExactly(
+            "phone ~> street from addresses where id is not null and feed not in ('a', 'b', 'c')",
+            "phone -> feed where street is null and trust in ('1', '3')",
+            "prefer majority for feed");
   }
 
   @ParameterizedTest
-  @CsvSource(delimiter = '|', value = {"= 1|1", "!= 1|2 3", "in (1, 3)|1 3", "not in (1, 3)|2", "is null|null", "is not null|1 2 3"})
+  @CsvSource(
+      delimiter = '|',
+      value = {
+        "= 1|1",
+        "!= 1|2 3",
+        "in (1, 3)|1 3",
+        "not in (1, 3)|2",
+        "is null|null",
+        "is not null|1 2 3"
+      })
   void nullSatisfiesOnlyIsNull(String comparison, String expectedCells) {
-    ColumnPredicate predicate = parseText("phone -> street where feed " + comparison).rules().getFirst().conditions().getFirst();
-    assertThat(Stream.of("1", "2", "3", null).filter(cell -> predicate.matchesCell(Value.ofNullable(cell))).collect(joining(" "))).isEqualTo(expectedCells);
+    ColumnPredicate predicate =
+        parseText("phone -> street where feed " + comparison)
+            .rules()
+            .getFirst()
+            .conditions()
+            .getFirst();
+    assertThat(
+            Stream.of("1", "2", "3", null)
+                .filter(cell -> predicate.matchesCell(Value.ofNullable(cell)))
+                .collect(joining(" ")))
+        .isEqualTo(expectedCells);
   }
 
   @Test
@@ -71,11 +88,16 @@ class RulesParserTest {
 
   @Test
   void refusesOneRuleWithBothArrows() {
-    assertThatThrownBy(() -> parseText("phone -> street\nphone ~> street")).hasMessageContaining("already has this rule with another arrow");
+    assertThatThrownBy(() -> parseText("phone -> street\nphone ~> street"))
+        .hasMessageContaining("already has this rule with another arrow");
   }
 
-  @Test void parsesEveryStatement() {
-    List<ColumnPredicate> conditions = List.of(ColumnPredicate.ofEquality(4, Value.of("it's #1")), ColumnPredicate.ofEquality(5, Value.of("7")));
+  @Test
+  void parsesEveryStatement() {
+    List<ColumnPredicate> conditions =
+        List.of(
+            ColumnPredicate.ofEquality(4, Value.of("it's #1")),
+            ColumnPredicate.ofEquality(5, Value.of("7")));
     assertThat(parseText(ALL_STATEMENTS))
         .isEqualTo(
             new RuleSet(
@@ -161,7 +183,7 @@ class RulesParserTest {
   void mutatedFileIsRefusedWithALocationOrSurvivesFormatting() {
     var random = new SplittableRandom(Long.getLong("fuzz.seed", 1));
     int acceptedCount = 0;
-    for (int trial = 0; trial < 20_000; trial++) {
+    for (int trial = 0; trial < 40_000; trial++) {
       String text = mutateText(trial % 2 == 0 ? ALL_STATEMENTS : ALL_CLAUSES, random);
       RuleSet ruleSet;
       try {

@@ -1,7 +1,6 @@
 package dev.fdrepair.repair.count;
 
 import dev.fdrepair.core.rules.ColumnPredicate;
-import dev.fdrepair.core.rules.Condition;
 import dev.fdrepair.core.rules.RuleSet.Trust;
 import java.util.List;
 import java.util.Objects;

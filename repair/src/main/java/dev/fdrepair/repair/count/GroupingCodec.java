@@ -1,19 +1,19 @@
 package dev.fdrepair.repair.count;
 
 import dev.fdrepair.core.rules.ColumnPredicate;
-import java.util.List;
 import dev.fdrepair.core.rules.ColumnPredicate.Operator;
 import dev.fdrepair.core.rules.Condition;
 import dev.fdrepair.core.rules.RuleSet.Trust;
 import dev.fdrepair.repair.wire.ByteSlice;
 import dev.fdrepair.repair.wire.MessageReader;
 import dev.fdrepair.repair.wire.MessageWriter;
+import java.util.List;
 
 /** Encodes a {@link Grouping} as four lists: key columns, conditions, value columns and trusts. */
 final class GroupingCodec {
   private static final List<Operator> OPERATORS = List.of(Operator.values());
 
-private GroupingCodec() {}
+  private GroupingCodec() {}
 
   static byte[] encodeGrouping(Grouping grouping) {
     var writer = new MessageWriter();
@@ -54,6 +54,9 @@ private GroupingCodec() {}
   }
 
   private static ColumnPredicate readPredicate(MessageReader reader) {
-    return new ColumnPredicate(reader.readInt(), OPERATORS.get(reader.readInt()), reader.readList(reader::readNonNullValue));
+    return new ColumnPredicate(
+        reader.readInt(),
+        OPERATORS.get(reader.readInt()),
+        reader.readList(reader::readNonNullValue));
   }
 }

@@ -1,9 +1,8 @@
 package dev.fdrepair.repair.count;
 
-import dev.fdrepair.core.rules.ColumnPredicate;
 import com.google.common.primitives.Ints;
 import dev.fdrepair.core.Value;
-import dev.fdrepair.core.rules.Condition;
+import dev.fdrepair.core.rules.ColumnPredicate;
 import dev.fdrepair.repair.table.ChangeLog;
 import dev.fdrepair.repair.table.RowCursor;
 import dev.fdrepair.repair.table.WorkingTable;

@@ -1,7 +1,6 @@
 package dev.fdrepair.repair.screen;
 
 import dev.fdrepair.core.rules.ColumnPredicate;
-import dev.fdrepair.core.rules.Condition;
 import java.util.BitSet;
 import java.util.List;
 

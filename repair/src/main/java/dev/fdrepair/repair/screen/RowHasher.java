@@ -111,7 +111,8 @@ final class RowHasher {
       HashArrays.excludeMatches(exclusionMasks, cellHashes, NULL_HASH, true);
       for (Condition ignored : scan.worker().table().getRuleSet().ignoredValues()) {
         if (ignored.column() == column) {
-          HashArrays.excludeMatches(exclusionMasks, cellHashes, hashCell(column, ignored.value()), true);
+          HashArrays.excludeMatches(
+              exclusionMasks, cellHashes, hashCell(column, ignored.value()), true);
         }
       }
     }
@@ -128,7 +129,11 @@ final class RowHasher {
   }
 
   private void excludeMismatches(ColumnPredicate condition) {
-    long[] listedHashes = condition.values().stream().mapToLong(value -> hashCell(condition.column(), value)).sorted().toArray();
+    long[] listedHashes =
+        condition.values().stream()
+            .mapToLong(value -> hashCell(condition.column(), value))
+            .sorted()
+            .toArray();
     HashArrays.excludeMatches(exclusionMasks, cellHashes, NULL_HASH, !condition.matchesCell(null));
     boolean acceptsListed = condition.operator() == Operator.IN;
     for (int i = 0; i < cellHashes.length; i++) {
@@ -137,7 +142,8 @@ final class RowHasher {
     }
   }
 
-  private long hashCell(int column, Value value) { byte[] bytes = value.getBytes();
+  private long hashCell(int column, Value value) {
+    byte[] bytes = value.getBytes();
     return new CellHasher(scan.seed(), column).hashKey(bytes, 0, bytes.length);
   }
 

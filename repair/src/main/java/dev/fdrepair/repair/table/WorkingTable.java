@@ -1,15 +1,15 @@
 package dev.fdrepair.repair.table;
 
-import dev.fdrepair.core.rules.ColumnPredicate;
-import dev.fdrepair.core.rules.RuleSet.PreferMajority;
 import dev.fdrepair.core.Hashes;
 import dev.fdrepair.core.Schema;
 import dev.fdrepair.core.Timestamps;
 import dev.fdrepair.core.Value;
+import dev.fdrepair.core.rules.ColumnPredicate;
 import dev.fdrepair.core.rules.Condition;
 import dev.fdrepair.core.rules.RuleSet;
 import dev.fdrepair.core.rules.RuleSet.PreferEdits;
 import dev.fdrepair.core.rules.RuleSet.PreferLatest;
+import dev.fdrepair.core.rules.RuleSet.PreferMajority;
 import dev.fdrepair.core.rules.RuleSet.Preference;
 import dev.fdrepair.core.rules.RuleSet.Trust;
 import dev.fdrepair.core.table.Rewrite;
@@ -133,8 +133,11 @@ public final class WorkingTable {
   public List<List<Rewrite>> getRewrites() {
     List<List<Rewrite>> rewritesByBatch = new ArrayList<>();
     for (int i = 0; i < snapshot.getBatchCount(); i++) {
+      int firstRow = snapshot.getFirstRow(i);
       rewritesByBatch.add(
-          changeLog.listRewrites(snapshot.getFirstRow(i), snapshot.getFirstRow(i + 1)));
+          changeLog.listRewrites(firstRow, snapshot.getFirstRow(i + 1)).stream()
+              .map(rewrite -> VoteDecisions.addDecision(this, firstRow + rewrite.row(), rewrite))
+              .toList());
     }
     return rewritesByBatch;
   }
@@ -161,7 +164,8 @@ public final class WorkingTable {
   /** Like {@link #getKey(int, List, List)}, for any version of a row. */
   public @Nullable List<Value> getKey(
       RowCells cells, List<Integer> keyColumns, List<ColumnPredicate> conditions) {
-    for (ColumnPredicate condition : conditions) { if (!condition.matchesCell(cells.getValue(condition.column()))) {
+    for (ColumnPredicate condition : conditions) {
+      if (!condition.matchesCell(cells.getValue(condition.column()))) {
         return null;
       }
     }
@@ -211,7 +215,7 @@ public final class WorkingTable {
   private long getRecency(int row, Preference preference) {
     return switch (preference) {
       case PreferMajority _ -> Recency.NONE;
-case PreferEdits(int column) -> {
+      case PreferEdits(int column) -> {
         long editTimeMillis = snapshot.getEditTimeMillis(row, column);
         yield editTimeMillis == 0 ? Recency.NONE : Recency.fromEditTime(editTimeMillis);
       }

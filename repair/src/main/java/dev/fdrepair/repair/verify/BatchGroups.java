@@ -43,9 +43,13 @@ final class BatchGroups {
     Scope scope = layout.scope();
     List<ColumnVector> groupingColumns =
         scope.filters().stream()
-            
-// The first column must reject NULL; see groupByColumn.
-.sorted(Comparator.comparing((ColumnPredicate filter) -> filter.matchesCell(null)).thenComparingInt(filter -> -batch.getColumn(filter.column()).getDictionarySize())).map(filter -> batch.getColumn(filter.column()))
+
+            // The first column must reject NULL; see groupByColumn.
+            .sorted(
+                Comparator.comparing((ColumnPredicate filter) -> filter.matchesCell(null))
+                    .thenComparingInt(
+                        filter -> -batch.getColumn(filter.column()).getDictionarySize()))
+            .map(filter -> batch.getColumn(filter.column()))
             .toList();
     groupByColumn(groupingColumns.getFirst(), excludedIndexes);
     groupingColumns.stream().skip(1).forEach(this::splitGroups);
@@ -158,15 +162,14 @@ final class BatchGroups {
     var rejectedCodes = new BitSet();
     testedCodes.set(ColumnVector.NULL_CODE);
     rejectedCodes.set(ColumnVector.NULL_CODE, !filter.matchesCell(null));
-boolean acceptsEveryValue = filter.values().isEmpty() && !filter.matchesCell(null);
+    boolean acceptsEveryValue = filter.values().isEmpty() && !filter.matchesCell(null);
     int acceptedCount = 0;
     for (int i = 0; i < groupCount; i++) {
       int group = groups[i];
       int code = column.getCode(rows[group]);
       if (!acceptsEveryValue && !testedCodes.get(code)) {
         testedCodes.set(code);
-        rejectedCodes.set(
-            code, !filter.matchesCell(column.decodeValue(code)));
+        rejectedCodes.set(code, !filter.matchesCell(column.decodeValue(code)));
       }
       if (rejectedCodes.get(code)) {
         rowCounts[group] = 0;

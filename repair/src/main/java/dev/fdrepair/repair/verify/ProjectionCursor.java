@@ -12,12 +12,16 @@ final class ProjectionCursor implements RecordSource.Cursor {
   private static final int MAX_MERGED_GROUP_COUNT = 2048;
 
   /** A {@link ColumnPredicate} on the encoded cell {@code cell} of the root's tuples. */
-  private record CellFilter(int cell, List<byte[]> values, boolean acceptsListed, boolean acceptsNull) {
+  private record CellFilter(
+      int cell, List<byte[]> values, boolean acceptsListed, boolean acceptsNull) {
     static CellFilter create(ColumnPredicate filter, TupleLayout rootLayout) {
       int cell = rootLayout.columns().indexOf(filter.column());
       CellCodec codec = rootLayout.codecs().get(cell);
       return new CellFilter(
-          cell, filter.values().stream().map(codec::encodeValue).toList(), filter.operator() == ColumnPredicate.Operator.IN, filter.matchesCell(null));
+          cell,
+          filter.values().stream().map(codec::encodeValue).toList(),
+          filter.operator() == ColumnPredicate.Operator.IN,
+          filter.matchesCell(null));
     }
 
     boolean acceptsCell(byte[] bytes, int start, int end) {

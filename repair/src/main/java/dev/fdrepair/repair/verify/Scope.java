@@ -1,9 +1,9 @@
 package dev.fdrepair.repair.verify;
 
-import dev.fdrepair.core.rules.ColumnPredicate;
-import dev.fdrepair.core.rules.ColumnPredicate.Operator;
 import com.google.common.collect.Lists;
 import dev.fdrepair.core.Value;
+import dev.fdrepair.core.rules.ColumnPredicate;
+import dev.fdrepair.core.rules.ColumnPredicate.Operator;
 import dev.fdrepair.core.rules.Condition;
 import dev.fdrepair.core.rules.Rule;
 import dev.fdrepair.core.rules.RuleSet;

@@ -1,9 +1,9 @@
 package dev.fdrepair.repair.count;
 
-import dev.fdrepair.core.rules.ColumnPredicate;
-import dev.fdrepair.core.rules.ColumnPredicate.Operator;
 import dev.fdrepair.core.Schema;
 import dev.fdrepair.core.Value;
+import dev.fdrepair.core.rules.ColumnPredicate;
+import dev.fdrepair.core.rules.ColumnPredicate.Operator;
 import dev.fdrepair.core.rules.Condition;
 import dev.fdrepair.core.rules.Rule;
 import dev.fdrepair.core.rules.RuleSet;
@@ -180,7 +180,7 @@ final class RandomCountScenario {
       default ->
           new Grouping(
               Stream.of(drawColumn(), drawColumn()).distinct().toList(),
-              drawRarely(this::drawCondition),
+              drawRarely(this::drawPredicate),
               drawColumns(2),
               drawRarely(this::drawTrust));
     };
@@ -197,12 +197,19 @@ final class RandomCountScenario {
   private ColumnPredicate drawPredicate() {
     int column = drawColumn();
     Operator operator = Operator.values()[random.nextInt(Operator.values().length)];
-    int valueCount = switch (operator) {
-      case IN -> random.nextInt(1, 4);
-      case NOT_IN -> random.nextInt(3);
-      case IS_NULL -> 0;
-    };
-    return new ColumnPredicate(column, operator, random.ints(valueCount, 0, entityCount).mapToObj(entity -> getValue(entity, column)).toList());
+    int valueCount =
+        switch (operator) {
+          case IN -> random.nextInt(1, 4);
+          case NOT_IN -> random.nextInt(3);
+          case IS_NULL -> 0;
+        };
+    return new ColumnPredicate(
+        column,
+        operator,
+        random
+            .ints(valueCount, 0, entityCount)
+            .mapToObj(entity -> getValue(entity, column))
+            .toList());
   }
 
   private Condition drawCondition() {
