@@ -97,6 +97,12 @@ final class PatchFormat {
             topValues));
   }
 
+  static CellEffect readEffect(Segment segment, int row) {
+    StoredRewriteCause cause = readCause(segment, row);
+    boolean isUndo = decodeReason(cause) == RewriteReason.UNDO;
+    return new CellEffect(cause.getColumn(), readNewValue(segment, row), isUndo, 0, null, false);
+  }
+
   static StoredRewriteCause readCause(Segment segment, int row) {
     return segment.parseCell(row, CAUSE_COLUMN, StoredRewriteCause.parser());
   }

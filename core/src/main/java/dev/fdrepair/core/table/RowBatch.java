@@ -26,7 +26,20 @@ public interface RowBatch {
     return IntStream.range(0, getRowCount()).toArray();
   }
 
-  /** Returns the hashes that were stored with the rows, or null if there are none. */
+  /**
+   * Returns the rows as they were encoded, without deletions and later changes. It is the same
+   * object in every snapshot that has it, and its codes have the same values in this batch.
+   */
+  default RowBatch getBase() {
+    return this;
+  }
+
+  /** Returns a new set of the rows whose cell may differ from that of {@link #getBase}. */
+  default BitSet getOverlaidRows(int column) {
+    return new BitSet();
+  }
+
+  /** Returns the stored hashes of the rows, or null if there are none or a cell is overlaid. */
   default @Nullable RowHashes getRowHashes() {
     return null;
   }

@@ -13,7 +13,11 @@ public enum FileKind {
   /** The superseded flags of one committed patch. */
   SUPERSEDED(5, "superseded"),
   /** The source tags of one segment's rows, which exist only while a load is written. */
-  SOURCE_TAGS(6, "tags");
+  SOURCE_TAGS(6, "tags"),
+  /** Cells that replace those of segments. */
+  DELTA(20, "delta"),
+  /** The indexes of some columns of one segment. */
+  INDEX(21, "index");
 
   private final int code;
   private final String suffix;
