@@ -3,15 +3,20 @@ package dev.fdrepair.core.env;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.UncheckedIOException;
 import java.lang.foreign.MemorySegment;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Consumer;
 
 /**
  * A file system. Written bytes are durable after {@link OutputFile#sync}, and a creation, rename or
  * deletion after {@link #syncDirectory}. Methods block and throw UncheckedIOException.
+ *
+ * <p>Linux marks the pages of a failed fsync as clean. They stay readable, and a second fsync
+ * succeeds without writing them. After a failure the caller must write the data again or delete it.
  */
 public interface Disk {
   /** Durably creates {@code directory} and its missing parents. */
@@ -56,10 +61,18 @@ public interface Disk {
 
   /** Durably replaces {@code file}. A crash leaves either the old or the new content. */
   default void writeFileAtomically(Path file, byte[] content) {
+    writeFileAtomically(file, output -> output.append(ByteBuffer.wrap(content)));
+  }
+
+  /** Durably and atomically replaces {@code file} with what {@code writer} appends. */
+  default void writeFileAtomically(Path file, Consumer<OutputFile> writer) {
     Path temporaryFile = file.resolveSibling(file.getFileName() + ".tmp");
     try (OutputFile output = createFile(temporaryFile)) {
-      output.append(ByteBuffer.wrap(content));
+      writer.accept(output);
       output.sync();
+    } catch (UncheckedIOException failure) {
+      deleteRecursively(temporaryFile);
+      throw failure;
     }
     renameFile(temporaryFile, file);
     syncDirectory(Objects.requireNonNull(file.toAbsolutePath().getParent()));

@@ -30,7 +30,13 @@ public final class FileSystemDisk implements Disk {
     if (parent != null && !Files.isDirectory(directory)) {
       createDirectories(parent);
       runUnchecked(() -> Files.createDirectories(directory));
-      syncDirectory(parent);
+      try {
+        syncDirectory(parent);
+      } catch (UncheckedIOException failure) {
+        // The next call would take the existing directory for a durable one.
+        runUnchecked(() -> Files.delete(directory));
+        throw failure;
+      }
     }
   }
 

@@ -7,6 +7,7 @@ import dev.fdrepair.core.FdRepairException;
 import dev.fdrepair.core.env.Disk;
 import dev.fdrepair.server.files.proto.Chunk;
 import dev.fdrepair.server.files.proto.ChunkRequest;
+import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -52,7 +53,13 @@ record Download(
     } finally {
       disk.deleteRecursively(partialFile);
     }
-    disk.syncDirectory(context.directory());
+    try {
+      disk.syncDirectory(context.directory());
+    } catch (UncheckedIOException failure) {
+      // A file that exists counts as durable.
+      disk.deleteRecursively(file);
+      throw failure;
+    }
   }
 
   private void copyRemainingChunks(long fileSize, Disk.OutputFile output) {

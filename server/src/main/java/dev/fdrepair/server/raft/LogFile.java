@@ -1,5 +1,7 @@
 package dev.fdrepair.server.raft;
 
+import dev.fdrepair.core.ErrorCode;
+import dev.fdrepair.core.FdRepairException;
 import dev.fdrepair.core.env.Disk;
 import dev.fdrepair.server.raft.proto.Entry;
 import dev.fdrepair.server.raft.proto.LogBatch;
@@ -9,6 +11,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The active log file: a snapshot and the entries after it, which are also kept in memory. Appends
@@ -18,16 +21,26 @@ final class LogFile implements AutoCloseable {
   static final String ACTIVE_EXTENSION = "activelog";
   static final String SEALED_EXTENSION = "sealedlog";
 
+  /** Bounds the heap that {@link #rewriteFile} needs for encoding. */
+  private static final int REWRITE_FRAME_BYTES = 1 << 20;
+
+  private final Disk disk;
+  private final Path path;
   private final FrameFile frames;
-  private final Disk.OutputFile output;
   private final Snapshot snapshot;
   private final List<Entry> entries;
+
+  /** Null until this object has written the file. */
+  private Disk.@Nullable OutputFile output;
+
   private int flushedEntryCount;
   private long writtenBytes;
+  private boolean isClosed;
 
-  private LogFile(FrameFile frames, Disk.OutputFile output, List<LogBatch> batches) {
-    this.frames = frames;
-    this.output = output;
+  private LogFile(Disk disk, Path path, List<LogBatch> batches) {
+    this.disk = disk;
+    this.path = path;
+    this.frames = new FrameFile(disk, path);
     this.snapshot = batches.getFirst().getSnapshot();
     this.entries = mergeBatches(batches);
     this.flushedEntryCount = entries.size();
@@ -35,23 +48,20 @@ final class LogFile implements AutoCloseable {
 
   /** Writes and fsyncs a new file. */
   static LogFile create(Disk disk, Path path, Snapshot snapshot, List<Entry> entries) {
-    var frames = new FrameFile(disk, path);
     LogBatch batch = LogBatch.newBuilder().setSnapshot(snapshot).addAllEntries(entries).build();
-    var file = new LogFile(frames, disk.createFile(path), List.of(batch));
-    file.appendAndSync(frames.encodeFrame(batch));
+    var file = new LogFile(disk, path, List.of(batch));
+    file.output = disk.createFile(path);
+    file.appendAndSync(file.output, batch);
     return file;
   }
 
-  /** Opens an existing file and truncates its torn tail. */
+  /**
+   * Reads an existing file, except a torn tail. Its content is durable only after the first {@link
+   * #flush}, which writes it again: a readable frame may be one whose fsync failed or never ran.
+   */
   static LogFile open(Disk disk, Path path) {
-    var frames = new FrameFile(disk, path);
-    FrameFile.Content<LogBatch> content = frames.readContent(LogBatch.parser());
-    var file =
-        new LogFile(frames, disk.openForAppend(path, content.validBytes()), content.messages());
-    file.writtenBytes = content.validBytes();
-    // A killed process may have written a whole frame that it never fsynced.
-    file.appendAndSync(new byte[0]);
-    return file;
+    return new LogFile(
+        disk, path, new FrameFile(disk, path).readContent(LogBatch.parser()).messages());
   }
 
   /** Returns the entries of a sealed file, or throws CORRUPT_DATA. */
@@ -81,25 +91,56 @@ final class LogFile implements AutoCloseable {
     flushedEntryCount = Math.min(flushedEntryCount, entries.size());
   }
 
+  /** Makes all entries durable. */
   void flush() {
-    if (flushedEntryCount < entries.size()) {
-      List<Entry> newEntries = entries.subList(flushedEntryCount, entries.size());
-      appendAndSync(frames.encodeFrame(LogBatch.newBuilder().addAllEntries(newEntries).build()));
-      flushedEntryCount = entries.size();
+    if (isClosed) {
+      throw new FdRepairException(ErrorCode.IO_ERROR, "cannot flush the closed log file " + path);
     }
+    if (output == null) {
+      rewriteFile();
+    } else if (flushedEntryCount < entries.size()) {
+      List<Entry> newEntries = entries.subList(flushedEntryCount, entries.size());
+      appendAndSync(output, LogBatch.newBuilder().addAllEntries(newEntries).build());
+    }
+    flushedEntryCount = entries.size();
   }
 
   @Override
   public void close() {
-    output.close();
+    isClosed = true;
+    if (output != null) {
+      output.close();
+    }
   }
 
-  /** A failure closes the file, because a frame after a partial one would read as corruption. */
-  private void appendAndSync(byte[] bytes) {
+  private void rewriteFile() {
+    disk.writeFileAtomically(path, this::appendAllEntries);
+    writtenBytes = disk.getFileSize(path);
+    output = disk.openForAppend(path, writtenBytes);
+  }
+
+  private void appendAllEntries(Disk.OutputFile target) {
+    LogBatch.Builder batch = LogBatch.newBuilder().setSnapshot(snapshot);
+    int batchBytes = 0;
+    for (Entry entry : entries) {
+      if (batchBytes >= REWRITE_FRAME_BYTES) {
+        target.append(ByteBuffer.wrap(frames.encodeFrame(batch.build())));
+        batch = LogBatch.newBuilder();
+        batchBytes = 0;
+      }
+      batch.addEntries(entry);
+      batchBytes += entry.getSerializedSize();
+    }
+    target.append(ByteBuffer.wrap(frames.encodeFrame(batch.build())));
+  }
+
+  /** A failure closes the file, because no later fsync can make the frame durable. */
+  private void appendAndSync(Disk.OutputFile target, LogBatch batch) {
+    byte[] frame = frames.encodeFrame(batch);
     try {
-      output.append(ByteBuffer.wrap(bytes));
-      output.sync();
-      writtenBytes += bytes.length;
+      target.append(ByteBuffer.wrap(frame));
+      target.sync();
+      writtenBytes += frame.length;
     } catch (RuntimeException failure) {
       close();
       throw failure;

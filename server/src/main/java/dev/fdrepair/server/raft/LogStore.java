@@ -60,7 +60,11 @@ final class LogStore implements RaftStore, AutoCloseable {
     this.metadataFile = new FrameFile(disk, directory.resolve(METADATA_FILE));
     if (disk.exists(directory.resolve(METADATA_FILE))) {
       metadata = metadataFile.readCompleteFile(LogMetadata.parser()).getFirst();
-      sealPreviousFile();
+      if (hasPreviousFile()) {
+        // The metadata's fsync may have failed, and its predecessor names the unsealed file.
+        writeMetadata(metadata);
+        sealPreviousFile();
+      }
       log = LogFile.open(disk, files.getDirectory().resolve(metadata.getLogFile()));
       log.getEntries().forEach(this::recordEntryFiles);
     } else {
@@ -254,10 +258,15 @@ final class LogStore implements RaftStore, AutoCloseable {
   /** Needs no fsync, because the metadata describes the rename until the next snapshot. */
   private void sealPreviousFile() {
     Path previousFile = files.getDirectory().resolve(metadata.getPreviousLogFile());
-    if (!metadata.getPreviousLogFile().isEmpty() && disk.exists(previousFile)) {
+    if (hasPreviousFile()) {
       disk.renameFile(previousFile, previousFile.resolveSibling(metadata.getPreviousSealedName()));
       files.releaseLocally(List.of(metadata.getPreviousSealedName()));
     }
+  }
+
+  private boolean hasPreviousFile() {
+    return !metadata.getPreviousLogFile().isEmpty()
+        && disk.exists(files.getDirectory().resolve(metadata.getPreviousLogFile()));
   }
 
   private void writeMetadata(LogMetadata newMetadata) {

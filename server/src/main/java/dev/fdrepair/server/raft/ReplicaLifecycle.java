@@ -241,6 +241,7 @@ final class ReplicaLifecycle<R> implements RaftInstance.Listener {
   }
 
   private void startInstance(LogStore openLog, StaleDiskGuard guard) {
+    openLog.flush();
     openLog.writeTerm(guard.getResumeTerm(parts.id()), null);
     var instance = new RaftInstance<>(parts, openLog, guard, this);
     phase = new Running<>(instance);

@@ -24,8 +24,9 @@
  * <p>The header checksum is the CRC32C of the file name up to its first dot, and of the other
  * fields.
  *
- * <p>A log file's frames are LogBatch messages, one per fsync, so only the last can be torn. An
- * invalid frame that a valid one follows is corruption. The first frame holds a snapshot. The next
- * snapshot starts a new file, and seals the old one, which then travels like any immutable file.
+ * <p>A log file's frames are LogBatch messages, and each appended one has its own fsync, so only
+ * the last can be torn. An invalid frame that a valid one follows is corruption. The first frame
+ * holds a snapshot. The next snapshot starts a new file, and seals the old one, which then travels
+ * like any immutable file.
  */
 package dev.fdrepair.server.raft;

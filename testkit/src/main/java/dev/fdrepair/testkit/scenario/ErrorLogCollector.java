@@ -15,7 +15,7 @@ final class ErrorLogCollector extends AppenderBase<ILoggingEvent> implements Aut
   /** The Raft library logs these consequences of injected faults as errors. */
   private static final Pattern INJECTED_FAULT =
       Pattern.compile(
-          "No space left|ProcessKilledError|CorruptFileException|terminating after a fatal failure|the replica has stopped");
+          "No space left|Input/output error|ProcessKilledError|CorruptFileException|terminating after a fatal failure|the replica has stopped");
 
   private final Logger productLogger = (Logger) LoggerFactory.getLogger("dev.fdrepair");
   private final Logger raftLogger = (Logger) LoggerFactory.getLogger("io.microraft");

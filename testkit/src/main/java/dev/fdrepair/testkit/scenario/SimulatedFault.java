@@ -24,6 +24,8 @@ enum SimulatedFault {
   SLOW_COORDINATION,
   CLOCK_SKEW,
   FULL_DISK,
+  /** One fsync fails on every node, and all nodes later lose power. */
+  FAILED_FSYNC,
   EMPTY_DISK,
   /** The node restarts from a copy of its disk that was made when the fault began. */
   OLD_DISK,

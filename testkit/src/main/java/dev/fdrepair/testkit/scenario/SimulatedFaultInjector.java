@@ -21,6 +21,7 @@ final class SimulatedFaultInjector {
   static final String COORDINATION_METHOD = "shard.appendCommand";
 
   private static final int MAX_WRITES_BEFORE_POWER_LOSS = 12;
+  private static final int MAX_SYNCS_BEFORE_FAILURE = 40;
   private static final double MAX_LOSS_RATE = 0.3;
   private static final double ONE_WAY_LINK_SHARE = 0.3;
   private static final int MAX_MESSAGE_DELAY_MILLIS = 300;
@@ -61,6 +62,7 @@ final class SimulatedFaultInjector {
           case SLOW_COORDINATION -> delayCoordination();
           case CLOCK_SKEW -> skewClock(nodeId);
           case FULL_DISK -> fillDisk(nodeId);
+          case FAILED_FSYNC -> failSyncs();
           case EMPTY_DISK -> replaceDiskAtEnd(nodeId, simulation.createDisk());
           case OLD_DISK -> replaceDiskAtEnd(nodeId, cluster.getDisk(nodeId).copy());
           case STALE_MAJORITY -> createStaleMajority(nodeId);
@@ -144,6 +146,15 @@ final class SimulatedFaultInjector {
     SimulatedDisk disk = cluster.getDisk(nodeId);
     disk.setCapacityBytes(disk.getUsedBytes());
     return () -> disk.setCapacityBytes(SimulatedDisk.DEFAULT_CAPACITY_BYTES);
+  }
+
+  private Runnable failSyncs() {
+    List<SimulatedDisk> disks = streamNodeIds().mapToObj(cluster::getDisk).toList();
+    disks.forEach(disk -> disk.failSyncAfter(random.nextInt(MAX_SYNCS_BEFORE_FAILURE)));
+    return () -> {
+      disks.forEach(disk -> disk.failSyncAfter(Long.MAX_VALUE));
+      cutClusterPower().run();
+    };
   }
 
   private Runnable replaceDiskAtEnd(int nodeId, SimulatedDisk disk) {

@@ -40,7 +40,7 @@ record MountedDisk(SimulatedDisk disk, Runnable writeHook) implements Disk {
       @Override
       public void sync() {
         writeHook.run();
-        file.sync();
+        disk.syncFile(file);
       }
 
       @Override

@@ -1,6 +1,7 @@
 package dev.fdrepair.testkit.sim;
 
 import dev.fdrepair.core.env.Disk;
+import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
@@ -25,6 +26,7 @@ public final class SimulatedDisk {
   private final Set<Path> directories = new TreeSet<>();
   private final List<DirectoryChange> unsyncedChanges = new ArrayList<>();
   private long capacityBytes = DEFAULT_CAPACITY_BYTES;
+  private long syncsUntilFailure = Long.MAX_VALUE;
 
   /**
    * Atomically removes the entries at and below {@code removedPath}, and adds {@code additions}.
@@ -67,6 +69,14 @@ public final class SimulatedDisk {
   /** Makes appends fail once the files hold {@code byteCount} bytes. */
   public void setCapacityBytes(long byteCount) {
     capacityBytes = byteCount;
+  }
+
+  /**
+   * Makes one fsync fail after {@code syncCount} successful ones. The bytes or directory changes
+   * that it covers stay visible, but never become durable.
+   */
+  public void failSyncAfter(long syncCount) {
+    syncsUntilFailure = syncCount;
   }
 
   public long getUsedBytes() {
@@ -134,10 +144,26 @@ public final class SimulatedDisk {
     Predicate<DirectoryChange> isSynced =
         change ->
             directory.equals(change.directory()) || directory.startsWith(change.removedPath());
+    if (syncsUntilFailure-- == 0) {
+      unsyncedChanges.removeIf(isSynced);
+      throw createDeviceError();
+    }
     unsyncedChanges.stream()
         .filter(isSynced)
         .forEachOrdered(change -> change.applyTo(durableFiles));
     unsyncedChanges.removeIf(isSynced.or(change -> !exists(change.directory())));
+  }
+
+  void syncFile(SimulatedFile file) {
+    if (syncsUntilFailure-- == 0) {
+      file.failSync();
+      throw createDeviceError();
+    }
+    file.sync();
+  }
+
+  private static UncheckedIOException createDeviceError() {
+    return new UncheckedIOException(new IOException("Input/output error"));
   }
 
   private void applyChange(DirectoryChange change) {

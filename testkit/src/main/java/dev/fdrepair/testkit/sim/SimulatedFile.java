@@ -3,6 +3,7 @@ package dev.fdrepair.testkit.sim;
 import java.lang.foreign.MemorySegment;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.random.RandomGenerator;
 
 /**
@@ -16,6 +17,9 @@ final class SimulatedFile {
 
   /** The length of the prefix that the current and the synced content share. */
   private int stableLength;
+
+  /** The offsets of the bytes whose fsync failed. They are readable until the power is lost. */
+  private final BitSet unwrittenOffsets = new BitSet();
 
   SimulatedFile(byte[] content) {
     bytes = content;
@@ -49,6 +53,12 @@ final class SimulatedFile {
     bytes = Arrays.copyOf(copyContent(), newLength);
     length = newLength;
     stableLength = Math.min(stableLength, newLength);
+    unwrittenOffsets.clear(newLength, Integer.MAX_VALUE);
+  }
+
+  /** Like Linux, marks the unsynced bytes as clean, so that no later fsync writes them. */
+  void failSync() {
+    unwrittenOffsets.set(stableLength, length);
   }
 
   void sync() {
@@ -66,6 +76,8 @@ final class SimulatedFile {
       length = random.nextInt(stableLength, length + 1);
     }
     truncate(length);
+    unwrittenOffsets.stream().forEach(offset -> bytes[offset] = 0);
+    unwrittenOffsets.clear();
     sync();
   }
 }

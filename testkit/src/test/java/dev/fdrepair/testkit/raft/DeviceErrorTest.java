@@ -1,0 +1,59 @@
+package dev.fdrepair.testkit.raft;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.fdrepair.testkit.sim.SimulatedProcess;
+import java.util.Arrays;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class DeviceErrorTest {
+  private final RaftCluster cluster = new RaftCluster(1, 3);
+
+  @BeforeEach
+  void commitInitialCommands() {
+    cluster.assertConvergence();
+    cluster.commitCommands(3);
+    cluster.assertConvergence();
+  }
+
+  @AfterEach
+  void closeCluster() {
+    cluster.close();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void commandsAfterAFailedFsyncSurviveAPowerLoss(boolean restartsProcesses) {
+    Arrays.stream(cluster.disks).forEach(disk -> disk.failSyncAfter(0));
+    cluster.awaitFailure(cluster.proposeCommand(cluster.awaitLeader()));
+    if (restartsProcesses) {
+      Arrays.stream(cluster.processes).forEach(SimulatedProcess::kill);
+      IntStream.range(0, 3).forEach(cluster::startNode);
+    }
+    cluster.runForSeconds(10);
+    cluster.commitCommands(3);
+    cluster.assertConvergence();
+
+    Arrays.stream(cluster.processes).forEach(SimulatedProcess::losePower);
+    IntStream.range(0, 3).forEach(cluster::startNode);
+
+    cluster.assertConvergence();
+  }
+
+  /** The first fsync of a download is the file's, and the second is the directory's. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void downloadWhoseFsyncFailedIsRepeated(int successfulSyncCount) {
+    cluster.simulation.getNetwork().isolateEndpoint(2);
+    cluster.disks[1].failSyncAfter(successfulSyncCount);
+
+    String name = cluster.commitFile(new byte[] {1, 2, 3});
+    cluster.processes[1].losePower();
+
+    assertThat(cluster.replicas[1].readFile(name)).containsExactly(1, 2, 3);
+  }
+}
