@@ -2,6 +2,7 @@ package dev.fdrepair.bench.job;
 
 import dev.fdrepair.bench.engine.EngineBenchmarks;
 import dev.fdrepair.bench.quality.QualityCommand;
+import dev.fdrepair.bench.timeline.TimelineCommand;
 import dev.fdrepair.cli.PluginCommand;
 import dev.fdrepair.cli.cluster.LocalCluster;
 import dev.fdrepair.cli.cluster.NodeOptions;
@@ -25,6 +26,7 @@ import picocli.CommandLine.Option;
       AuditCommand.class,
       ClientCommand.class,
       QualityCommand.class,
+      TimelineCommand.class,
       ChurnCommand.class,
       EngineBenchmarks.class
     })
