@@ -1,7 +1,5 @@
 package dev.fdrepair.repair;
 
-import dev.fdrepair.core.ErrorCode;
-import dev.fdrepair.core.FdRepairException;
 import dev.fdrepair.core.exchange.Exchange;
 import dev.fdrepair.core.rules.Rule;
 import dev.fdrepair.core.table.Rewrite;
@@ -70,15 +68,16 @@ public final class RepairPass {
       context.phaseListener().accept("inference");
       inference =
           InferenceStage.repairRows(
-              new InferenceContext(table, counter, exchange, context.scheduler()), violations);
+              new InferenceContext(
+                  table, counter, exchange, context.scheduler(), context.memoryBudgetBytes()),
+              violations);
     }
     context.phaseListener().accept("classes");
-    Violations remaining =
-        violations.isTableConsistent()
-            ? violations
-            : repairClasses(violations.countGroups(), inference);
+    if (!violations.isTableConsistent()) {
+      repairClasses(violations.countGroups(), inference);
+    }
     context.phaseListener().accept("recheck");
-    recheckGroups(remaining.groupCountsByRule());
+    Recheck.checkTable(context, table, options.countOptions());
     List<List<Rewrite>> rewritesByBatch = table.getRewrites();
     List<String> breaches =
         !earlyBreaches.isEmpty()
@@ -89,37 +88,18 @@ public final class RepairPass {
         rewritesByBatch, table.getSnapshot().getLiveRowCount(), breaches, inference.placeholders());
   }
 
-  /** Returns the count of all rules after the last rewrite. */
-  private Violations repairClasses(long initialGroupCount, InferenceResult inference) {
-    return switch (options.policy()) {
+  private void repairClasses(long initialGroupCount, InferenceResult inference) {
+    switch (options.policy()) {
       case GUARDED ->
           new GuardedRepair(table, counter, exchange, context.memoryBudgetBytes())
               .repairTable(initialGroupCount, inference.isComplete());
-      case MERGE -> {
-        new MergeRepair(table, counter, exchange).repairTable();
-        yield findViolations(RowSelection.DISSENTING);
-      }
-    };
+      case MERGE -> new MergeRepair(table, counter, exchange).repairTable();
+    }
   }
 
   private Violations findViolations(RowSelection selection) {
     List<Integer> dependents =
         context.rules().rules().stream().map(Rule::dependent).distinct().toList();
     return counter.findViolations(dependents, selection);
-  }
-
-  /** Aborts unless the exact counts of every violating or rewritten group are now uniform. */
-  private void recheckGroups(long[] groupCounts) {
-    for (Rule rule : context.rules().rules()) {
-      if (groupCounts[rule.index()] > 0) {
-        throw new FdRepairException(
-            ErrorCode.ABORTED,
-            "the recheck found "
-                + groupCounts[rule.index()]
-                + " groups that violate rule \""
-                + rule.text()
-                + "\"");
-      }
-    }
   }
 }

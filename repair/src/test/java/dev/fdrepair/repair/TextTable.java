@@ -1,5 +1,6 @@
 package dev.fdrepair.repair;
 
+import com.google.common.reflect.Reflection;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.fdrepair.core.Schema;
 import dev.fdrepair.core.Value;
@@ -12,6 +13,8 @@ import dev.fdrepair.core.table.Rewrite;
 import dev.fdrepair.core.table.RowBatch;
 import dev.fdrepair.repair.local.HeapRowBatch;
 import dev.fdrepair.repair.local.InMemoryCluster;
+import java.lang.reflect.InvocationHandler;
+import java.lang.reflect.InvocationTargetException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -25,17 +28,18 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
- * A table for scenario tests, dealt out to three workers. A row is a line of cells separated by
- * spaces, in which "-" is NULL. The primary key {@code id} is the row's index.
+ * A table for scenario tests, distributed over several workers. A row is a line of cells separated
+ * by spaces, in which "-" is NULL. The primary key {@code id} is the row's index.
  */
 final class TextTable {
-  private static final int WORKER_COUNT = 3;
 
   private final Schema schema;
   private final RuleSet rules;
   private final List<Value[]> rows = new ArrayList<>();
   private final BitSet editedRows = new BitSet();
   private long memoryBudgetBytes = 64 << 20;
+  private int workerCount = 3;
+  private int parallelism = 2;
 
   TextTable(String header, String... ruleLines) {
     schema = Schema.of(List.of(("id " + header).split(" ")), List.of("id"), List.of());
@@ -64,6 +68,14 @@ final class TextTable {
     return addRows(line);
   }
 
+  void setWorkerCount(int count) {
+    workerCount = count;
+  }
+
+  void setParallelism(int coreCount) {
+    parallelism = coreCount;
+  }
+
   void setMemoryBudget(long bytes) {
     memoryBudgetBytes = bytes;
   }
@@ -71,7 +83,7 @@ final class TextTable {
   /** Returns each worker's result. */
   <T> List<T> runJob(Function<WorkerContext, T> job) {
     try (Scheduler scheduler = Environment.createReal().scheduler()) {
-      return new InMemoryCluster(scheduler, WORKER_COUNT)
+      return new InMemoryCluster(scheduler, workerCount)
           .runJob(exchange ->
               job.apply(
                   new WorkerContext(
@@ -79,7 +91,7 @@ final class TextTable {
                       rules,
                       List.of(createBatch(exchange.getWorkerIndex())),
                       exchange,
-                      scheduler,
+                      overrideParallelism(scheduler),
                       memoryBudgetBytes,
                       ScratchSpace.HEAP,
                       _ -> {})));
@@ -95,12 +107,12 @@ final class TextTable {
   Map<String, Rewrite> repairRows(RepairPolicy policy) {
     List<RepairResult> results = runPass(policy, 1);
     Map<String, Rewrite> rewrites = new TreeMap<>();
-    for (int worker = 0; worker < WORKER_COUNT; worker++) {
+    for (int worker = 0; worker < workerCount; worker++) {
       for (Rewrite rewrite : results.get(worker).rewritesByBatch().getFirst()) {
         String text =
             "%s %s=%s %s"
                 .formatted(
-                    rewrite.row() * WORKER_COUNT + worker,
+                    rewrite.row() * workerCount + worker,
                     schema.getColumnName(rewrite.column()),
                     Objects.toString(rewrite.newValue(), "-"),
                     rewrite.reason().getLabel());
@@ -110,8 +122,25 @@ final class TextTable {
     return rewrites;
   }
 
+  private Scheduler overrideParallelism(Scheduler scheduler) {
+    return Reflection.newProxy(
+        Scheduler.class,
+        (proxy, method, arguments) -> {
+          if (method.getName().equals("getParallelism")) {
+            return parallelism;
+          }
+          try {
+            return method.isDefault()
+                ? InvocationHandler.invokeDefault(proxy, method, arguments)
+                : method.invoke(scheduler, arguments);
+          } catch (InvocationTargetException failure) {
+            throw failure.getCause();
+          }
+        });
+  }
+
   private RowBatch createBatch(int worker) {
-    int[] ids = IntStream.range(0, rows.size()).filter(id -> id % WORKER_COUNT == worker).toArray();
+    int[] ids = IntStream.range(0, rows.size()).filter(id -> id % workerCount == worker).toArray();
     return HeapRowBatch.of(schema.getColumnCount(), Arrays.stream(ids).mapToObj(rows::get).toList())
         .withEditTimes((row, _) -> editedRows.get(ids[row]) ? 1 : 0);
   }

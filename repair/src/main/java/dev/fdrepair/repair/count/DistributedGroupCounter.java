@@ -17,6 +17,7 @@ import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -91,15 +92,17 @@ public final class DistributedGroupCounter implements GroupCounter {
   }
 
   @Override
-  public List<GroupSummary> lookUpGroups(List<GroupKey> keys) {
+  public Optional<List<GroupSummary>> lookUpGroupsIfAny(List<GroupKey> keys) {
     Screen screen = getIndexer().getScreen();
     var batch = new LookupBatch(keys);
     List<Grouping> unindexedGroupings = submitIndexedLookups(batch);
     var scans = new UnindexedLookups(screen, batch, unindexedGroupings);
     unindexedLookups = scans;
-    sharedCounts.sendCounts(batch.getGroupings().size() > unindexedGroupings.size() ? 1 : 0);
+    sharedCounts.sendCounts(
+        batch.getGroupings().size() > unindexedGroupings.size() ? 1 : 0, keys.size());
     runFirstPhase();
-    boolean hasIndexedLookups = sharedCounts.receiveSums(1)[0] > 0;
+    long[] sums = sharedCounts.receiveSums(2);
+    boolean hasIndexedLookups = sums[0] > 0;
     if (hasIndexedLookups) {
       worker.runInParallel(counters, DeterminantCounter::answerLookups);
       runPhase();
@@ -109,7 +112,7 @@ public final class DistributedGroupCounter implements GroupCounter {
       runPhase();
     }
     unindexedLookups = null;
-    return batch.getSummaries();
+    return sums[1] == 0 ? Optional.empty() : Optional.of(batch.getSummaries());
   }
 
   private DeterminantCounter createCounter(Determinant determinant) {

@@ -7,6 +7,7 @@ import dev.fdrepair.repair.screen.Worker;
 import dev.fdrepair.repair.table.WorkingTable;
 import java.util.Collection;
 import java.util.List;
+import java.util.Optional;
 
 /**
  * Counts values by key over the working tables of all workers.
@@ -63,5 +64,10 @@ public interface GroupCounter {
    * Grouping#withValueColumns with fewer value columns}. Its keys cost a few messages each. Any
    * other grouping costs a scan of its key columns on every worker, and its keys are broadcast.
    */
-  List<GroupSummary> lookUpGroups(List<GroupKey> keys);
+  default List<GroupSummary> lookUpGroups(List<GroupKey> keys) {
+    return lookUpGroupsIfAny(keys).orElse(List.of());
+  }
+
+  /** Like {@link #lookUpGroups}, but empty on all workers if none of them has a key. */
+  Optional<List<GroupSummary>> lookUpGroupsIfAny(List<GroupKey> keys);
 }

@@ -57,11 +57,6 @@ final class Group {
     return key.grouping().getKeyColumns();
   }
 
-  /** Whether this is the set of rows with given dependents, and not with a given key. */
-  boolean isReverseLookup() {
-    return !getKeyColumns().equals(determinant.grouping().getKeyColumns());
-  }
-
   /** Whether the row has received the summary, which the remaining methods require. */
   boolean isKnown() {
     return summary != null;

@@ -7,4 +7,8 @@ import dev.fdrepair.repair.table.WorkingTable;
 
 /** One worker's table and its means of computing and communicating. */
 public record InferenceContext(
-    WorkingTable table, GroupCounter counter, Exchange exchange, Scheduler scheduler) {}
+    WorkingTable table,
+    GroupCounter counter,
+    Exchange exchange,
+    Scheduler scheduler,
+    long memoryBudgetBytes) {}

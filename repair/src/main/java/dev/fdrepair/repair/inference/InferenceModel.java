@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
  * What the examinations of all rows share. Any thread may read it while the table is unchanged.
  *
  * @param sources null if no column identifies sources of different reliability
- * @param placeholders the reported placeholders, in the same order on all workers
+ * @param placeholders all placeholders, in the same order on all workers
  */
 record InferenceModel(
     WorkingTable table,

@@ -25,6 +25,7 @@ import java.util.function.Supplier;
 
 /** Runs the inference stage on one worker. The pass task owns it. */
 public final class InferenceStage {
+  private static final int MAX_REPORTED_PLACEHOLDER_COUNT = 1000;
 
   private final InferenceContext context;
   private final WorkingTable table;
@@ -78,7 +79,7 @@ public final class InferenceStage {
       }
     }
     return new InferenceResult(
-        List.copyOf(model.placeholders()),
+        model.placeholders().stream().limit(MAX_REPORTED_PLACEHOLDER_COUNT).toList(),
         table.getRuleSet().preferences().isEmpty() && rules.stream().allMatch(isReliable));
   }
 

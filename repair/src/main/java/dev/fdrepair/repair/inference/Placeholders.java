@@ -19,8 +19,6 @@ import java.util.stream.Stream;
 
 /** The keys that identify nothing. Setting them to NULL keeps the dependents of their rows. */
 final class Placeholders {
-  /** Bounds the list that all workers share, but not the rewrites. */
-  private static final int MAX_LISTED_COUNT = 1000;
 
   private static final Comparator<Condition> ORDER =
       Comparator.comparingInt(Condition::column).thenComparing(Condition::value);
@@ -42,7 +40,7 @@ final class Placeholders {
         groups.stream().filter(group -> table.isRewritable(getKey(group).column())).toList();
   }
 
-  /** Returns the first {@link #MAX_LISTED_COUNT} placeholders of all workers. */
+  /** Returns the placeholders of all workers. */
   Supplier<List<Condition>> listKeys(ReductionBatch batch) {
     return batch.addRecord(
         new Reduction<>(CODEC.toListCodec(), Placeholders::mergeLists),
@@ -82,10 +80,6 @@ final class Placeholders {
   }
 
   private static List<Condition> mergeLists(List<Condition> left, List<Condition> right) {
-    return Stream.concat(left.stream(), right.stream())
-        .distinct()
-        .sorted(ORDER)
-        .limit(MAX_LISTED_COUNT)
-        .toList();
+    return Stream.concat(left.stream(), right.stream()).distinct().sorted(ORDER).toList();
   }
 }

@@ -17,8 +17,8 @@ import java.util.Set;
  * The pass task owns it.
  */
 final class SweepRunner {
-  /** Bounds the searches that are in memory at once. More rows take more lookup batches. */
-  private static final int MAX_ROWS_PER_CHUNK = 1 << 18;
+  /** The heap that one row's search occupies. */
+  private static final int BYTES_PER_ROW = 4096;
 
   /** A task reads the cells of its rows in one batch, which must fit in the CPU cache. */
   private static final int MAX_ROWS_PER_TASK = 1024;
@@ -47,15 +47,19 @@ final class SweepRunner {
     var rows = new SelectedRows(violations.localGroups(), model.rules(), excludedRows);
     int minTaskCount = MIN_TASKS_PER_THREAD * context.scheduler().getParallelism();
     int rowsPerTask = Math.clamp(rows.getRowCount() / minTaskCount, 1, MAX_ROWS_PER_TASK);
+    long budgetBytes =
+        context.exchange().reduceLongs(new long[] {context.memoryBudgetBytes()}, Math::min)[0];
+    int rowsPerChunk = Math.clamp(budgetBytes / BYTES_PER_ROW, 1, Integer.MAX_VALUE);
     List<SweepTask> tasks = new ArrayList<>();
     for (int start = 0; start < rows.getRowCount(); start += rowsPerTask) {
       tasks.add(
           new SweepTask(
               model, sweep, rows, start, Math.min(start + rowsPerTask, rows.getRowCount())));
     }
-    List<List<SweepTask>> chunks = Lists.partition(tasks, MAX_ROWS_PER_CHUNK / rowsPerTask);
+    int tasksPerChunk = Math.ceilDiv(rowsPerChunk, rowsPerTask);
+    List<List<SweepTask>> chunks = Lists.partition(tasks, tasksPerChunk);
     int chunkCount =
-        Chunks.countChunks(context.exchange(), violations, rows.getRowCount(), MAX_ROWS_PER_CHUNK);
+        Chunks.countChunks(context.exchange(), violations, rows.getRowCount(), rowsPerChunk);
     for (int index = 0; index < chunkCount; index++) {
       runTasks(index < chunks.size() ? chunks.get(index) : List.of());
     }
@@ -72,7 +76,7 @@ final class SweepRunner {
       advanceTasks(tasks, batchIndex);
       List<Group> requests = new ArrayList<>();
       tasks.forEach(task -> requests.addAll(task.getRequests()));
-      lookUpGroups(sweep.hasReverseLookups(batchIndex) ? applyBudget(requests) : requests);
+      lookUpGroups(requests);
     }
     advanceTasks(tasks, sweep.getLookupBatchCount());
   }
@@ -81,19 +85,6 @@ final class SweepRunner {
     context
         .scheduler()
         .runInParallel(tasks.size(), index -> tasks.get(index).advanceRows(batchIndex));
-  }
-
-  private List<Group> applyBudget(List<Group> requests) {
-    long[] counts = new long[model.rules().getDeterminantCount()];
-    requests.stream()
-        .filter(Group::isReverseLookup)
-        .forEach(lookup -> counts[lookup.getDeterminant().index()]++);
-    var budget =
-        new ReverseLookupBudget(
-            context.exchange().sumLongs(counts), context.counter().getTableRowCount());
-    return requests.stream()
-        .filter(group -> !group.isReverseLookup() || budget.allowsLookup(group))
-        .toList();
   }
 
   private void lookUpGroups(List<Group> groups) {

@@ -23,6 +23,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.IntFunction;
 import java.util.function.IntPredicate;
@@ -96,9 +97,11 @@ public final class HashMapGroupCounter implements GroupCounter {
   }
 
   @Override
-  public List<GroupSummary> lookUpGroups(List<GroupKey> keys) {
+  public Optional<List<GroupSummary>> lookUpGroupsIfAny(List<GroupKey> keys) {
     discardStaleCounts();
-    return keys.stream().map(this::getSummary).toList();
+    return keys.isEmpty()
+        ? Optional.empty()
+        : Optional.of(keys.stream().map(this::getSummary).toList());
   }
 
   private void discardStaleCounts() {

@@ -53,7 +53,8 @@ public final class ReferenceRepair {
       return new InMemoryCluster(scheduler, 1)
           .runJob(exchange ->
               InferenceStage.repairRows(
-                  new InferenceContext(table, counter, exchange, scheduler), violations))
+                  new InferenceContext(table, counter, exchange, scheduler, Long.MAX_VALUE),
+                  violations))
           .getFirst();
     }
   }
