@@ -1,5 +1,6 @@
 package dev.fdrepair.rpc;
 
+import java.util.Arrays;
 import com.google.common.base.Splitter;
 import dev.fdrepair.core.ErrorCode;
 import dev.fdrepair.core.FdRepairException;
@@ -26,7 +27,7 @@ import java.util.Properties;
  * <ul>
  *   <li>{@code cluster.properties}: the format version and the {@link ClusterConfig}
  *   <li>{@code ROLE.password}: one random password per {@link Role}
- *   <li>{@code pgpass}: the client roles' passwords in PostgreSQL's format
+ *   <li>{@code pgpass}: the client roles' passwords for each node, in PostgreSQL's format
  *   <li>{@code cluster.crt}, {@code cluster.key}: the nodes' TLS certificate and private key
  * </ul>
  *
@@ -37,6 +38,7 @@ public record ClusterDirectory(Path path) {
   private static final String INITIAL_HOST_SUFFIX = ".initial_host";
   private static final int PASSWORD_BYTES = 24;
   private static final int CLUSTER_ID_BYTES = 8;
+  private static final List<String> LOOPBACK_NAMES = List.of("127.0.0.1", "localhost");
   private static final SecureRandom RANDOM = new SecureRandom();
   private static final Disk DISK = new FileSystemDisk();
 
@@ -53,6 +55,12 @@ public record ClusterDirectory(Path path) {
     var config = ClusterConfig.of(generateHex(CLUSTER_ID_BYTES), nodes);
     DISK.createDirectories(path);
     directory.writePasswords();
+    directory.writePgpass(
+        config,
+        Arrays.stream(Role.values())
+            .filter(role -> role != Role.NODE)
+            .map(role -> role.getUserName() + ":" + directory.readPassword(role))
+            .toList());
     TlsIdentity identity =
         TlsIdentity.generate(nodes.stream().map(node -> node.address().host()).distinct().toList());
     directory.writePrivateFile(directory.getCertificateFile(), identity.certificatePem());
@@ -111,6 +119,18 @@ public record ClusterDirectory(Path path) {
       throw new UncheckedIOException(failure);
     }
     writePrivateFile(getConfigFile(), text.toString());
+    if (Files.exists(getPgpassFile())) {
+      writePgpass(config, readPgpassCredentials());
+    }
+  }
+
+  /** Restricts a {@code pgpass} of release 0.2.0, which matches every server, to the nodes. */
+  public void migratePgpass() {
+    if (Files.isWritable(path)
+        && Files.isReadable(getPgpassFile())
+        && readFile(getPgpassFile()).startsWith("*:")) {
+      writePgpass(readConfig(), readPgpassCredentials());
+    }
   }
 
   public boolean hasPassword(Role role) {
@@ -141,21 +161,33 @@ public record ClusterDirectory(Path path) {
     return path.resolve(role.getUserName() + ".password");
   }
 
+  private Path getPgpassFile() {
+    return path.resolve("pgpass");
+  }
+
   private void writePasswords() {
-    var pgpass = new StringBuilder();
     for (Role role : Role.values()) {
-      String password = generateHex(PASSWORD_BYTES);
-      writePrivateFile(getPasswordFile(role), password + "\n");
-      if (role != Role.NODE) {
-        pgpass
-            .append("*:*:*:")
-            .append(role.getUserName())
-            .append(':')
-            .append(password)
-            .append('\n');
+      writePrivateFile(getPasswordFile(role), generateHex(PASSWORD_BYTES) + "\n");
+    }
+  }
+
+  /** Names every node, because libpq offers a password to any server that its line matches. */
+  private void writePgpass(ClusterConfig config, List<String> credentials) {
+    var text = new StringBuilder();
+    for (NodeConfig node : config.nodes()) {
+      String nodeHost = node.address().host().replace(":", "\\:");
+      for (String host : LOOPBACK_NAMES.contains(nodeHost) ? LOOPBACK_NAMES : List.of(nodeHost)) {
+        for (String credential : credentials) {
+          text.append(host + ":" + node.address().getSqlPort() + ":*:" + credential + "\n");
+        }
       }
     }
-    writePrivateFile(path.resolve("pgpass"), pgpass.toString());
+    writePrivateFile(getPgpassFile(), text.toString());
+  }
+
+  /** Returns the distinct {@code USER:PASSWORD} suffixes of the lines of {@code pgpass}. */
+  private List<String> readPgpassCredentials() {
+    return readFile(getPgpassFile()).lines().map(line -> line.replaceFirst(".*:\\*:", "")).distinct().toList();
   }
 
   private void writePrivateFile(Path file, String content) {

@@ -43,7 +43,9 @@ public final class ClusterOption {
     if (Files.isRegularFile(directory)) {
       throw FileErrors.createError(directory, "expected a cluster directory, but got a file");
     }
-    return new ClusterDirectory(directory);
+    var cluster = new ClusterDirectory(directory);
+    cluster.migratePgpass();
+    return cluster;
   }
 
   private Path resolvePath() {

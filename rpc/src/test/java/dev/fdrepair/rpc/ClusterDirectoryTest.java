@@ -1,0 +1,45 @@
+package dev.fdrepair.rpc;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.fdrepair.rpc.ClusterConfig.NodeConfig;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class ClusterDirectoryTest {
+  private ClusterDirectory cluster;
+  private Path pgpassFile;
+
+  @BeforeEach
+  void createCluster(@TempDir Path path) {
+    cluster =
+        ClusterDirectory.create(path, List.of(new NodeConfig(NodeAddress.parse("db1:7400"), "")));
+    pgpassFile = path.resolve("pgpass");
+  }
+
+  @Test
+  void pgpassMatchesOnlyTheCurrentNodes() throws IOException {
+    assertThat(Files.readAllLines(pgpassFile)).hasSize(3).allMatch(line -> line.startsWith("db1:7401:"));
+
+    cluster.writeConfig(cluster.readConfig().withAddress(0, NodeAddress.parse("[fd00::1]:7500")));
+
+    assertThat(Files.readAllLines(pgpassFile))
+        .hasSize(3)
+        .contains("fd00\\:\\:1:7501:*:admin:" + cluster.readPassword(Role.ADMIN));
+  }
+
+  @Test
+  void migrationRemovesTheWildcardHost() throws IOException {
+    Files.writeString(pgpassFile, "*:*:*:reader:a1\n*:*:*:admin:b2\n");
+
+    cluster.migratePgpass();
+
+    assertThat(Files.readAllLines(pgpassFile))
+        .containsExactly("db1:7401:*:reader:a1", "db1:7401:*:admin:b2");
+  }
+}
