@@ -3,6 +3,9 @@ package dev.fdrepair.distribution.sql;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.fdrepair.client.FdRepairClient;
+import dev.fdrepair.client.table.Key;
+import java.util.Map;
 import dev.fdrepair.rpc.ClusterDirectory;
 import dev.fdrepair.rpc.Role;
 import dev.fdrepair.testkit.history.JdbcConnections;
@@ -192,6 +195,34 @@ class StatementsProcessTest {
             sql.copyIn(
                 "COPY cells FROM STDIN CSV", ("bad-1,a,b\n" + line + "\n").getBytes(ISO_8859_1)));
     assertThat(sql.selectRows("SELECT * FROM cells WHERE id = 'bad-1'")).isEmpty();
+  }
+
+  @Test
+  void copyParsesQuotesAndLineTerminatorsLikePostgresql() throws Exception {
+    sql.copyIn("COPY cells FROM STDIN CSV", "quote-1, \"a,\"\"b\"c,\"\"\rquote-2,\"\r\",\r");
+
+    assertThat(sql.selectRows("SELECT a, b FROM cells WHERE id IN ('quote-1', 'quote-2')"))
+        .containsExactly("\r,null", " a,\"bc,");
+  }
+
+  @Test
+  void nulIsRefusedInParametersLiteralsAndCopy() throws SQLException {
+    SqlClient.assertSqlState("22021", () -> sql.execute("INSERT INTO cells VALUES ('nul', ?)", "a\0b"));
+    sql.assertFailure("22021", "INSERT INTO cells VALUES ('nul', E'a\\000b')");
+    SqlClient.assertSqlState("22021", () -> sql.copyIn("COPY cells FROM STDIN CSV", "nul,a\0b,c\n"));
+    SqlClient.assertSqlState("22021", () -> sql.copyIn("COPY cells FROM STDIN", "nul\t\\x00\tc\n"));
+    assertThat(sql.selectRows("SELECT * FROM cells WHERE id = 'nul'")).isEmpty();
+  }
+
+  @Test
+  void storedNulFailsTheQueryInsteadOfTruncatingTheCell() throws SQLException {
+    sql.execute("CREATE TABLE nul (id text PRIMARY KEY, a text)");
+    try (var client = FdRepairClient.connect(CLUSTER.getDirectory().path(), Role.WRITER)) {
+      client.openTable("nul").put(Key.of("1"), Map.of("a", "a\0b"));
+    }
+
+    sql.assertFailure("22021", "SELECT a FROM nul");
+    assertThat(sql.selectRows("SELECT id FROM nul")).containsExactly("1");
   }
 
   @Test

@@ -67,6 +67,25 @@ class TransactionsProcessTest {
   }
 
   @Test
+  void commitToAReplacedTableFailsAndCanBeRepeated() throws SQLException {
+    String creation = "CREATE TABLE recreated (id text PRIMARY KEY, city text)";
+    String upsert =
+        "INSERT INTO recreated VALUES (1, 'Boston') ON CONFLICT (id) DO UPDATE SET city = excluded.city";
+    other.execute(creation);
+    assertThat(sql.selectRows("SELECT * FROM recreated")).isEmpty();
+    sql.connection().commit();
+    other.execute("DROP TABLE recreated");
+    other.execute(creation);
+
+    sql.execute(upsert);
+    SqlClient.assertSqlState("40001", sql.connection()::commit);
+    assertThat(other.selectRows("SELECT * FROM recreated")).isEmpty();
+    sql.execute(upsert);
+    sql.connection().commit();
+    assertThat(other.selectRows("SELECT * FROM recreated")).containsExactly("1,Boston");
+  }
+
+  @Test
   void writeToASecondPartitionFailsTheWholeTransaction() throws SQLException {
     sql.execute("INSERT INTO items VALUES ('c', 1)");
     sql.assertFailure("0A000", "INSERT INTO items VALUES ('d', 1)");

@@ -30,10 +30,6 @@ import org.jspecify.annotations.Nullable;
 public record CopySource(
     Spool spool, CopyFormat format, Columns columns, List<Integer> targetColumns)
     implements RowSource {
-  static void checkRecordLength(long length) {
-    RowLimits.checkLimit("the length of the record", length, RowLimits.MAX_WRITE_BYTES);
-  }
-
   /** Returns the number of rows, or throws SqlException for the first malformed one. */
   public long validateRows() {
     return readRows((cells, _) -> {
@@ -80,7 +76,7 @@ public record CopySource(
         }
       }
       return rowCount;
-    } catch (IOException | UncheckedIOException | CsvParseException | SqlException failure) {
+    } catch (IOException | UncheckedIOException | SqlException failure) {
       SqlException cause = translateFailure(Throwables.getRootCause(failure));
       throw new SqlException(
           cause.getState(), "%s: %s", describePosition(0, line), cause.getMessage());
@@ -88,18 +84,9 @@ public record CopySource(
   }
 
   private Iterator<List<@Nullable Value>> parseRecords() throws IOException {
-    if (!format.isCsv()) {
-      return new TextRecords(spool.openReader(), format);
-    }
-    return CsvReader.builder()
-        .fieldSeparator(format.delimiter())
-        .skipEmptyLines(false)
-        .allowUnclosedQuote(false)
-        .extraFieldStrategy(FieldMismatchStrategy.IGNORE)
-        .missingFieldStrategy(FieldMismatchStrategy.IGNORE)
-        .maxBufferSize(RowLimits.MAX_WRITE_BYTES)
-        .build(new CsvFieldHandler(format.nullText()), spool.openReader())
-        .iterator();
+    return format.isCsv()
+        ? new CsvRecords(spool.openReader(), format)
+        : new TextRecords(spool.openReader(), format);
   }
 
   private void checkFieldCount(int fieldCount) {
@@ -113,11 +100,8 @@ public record CopySource(
   }
 
   private static SqlException translateFailure(Throwable failure) {
-    return switch (failure) {
-      case CharacterCodingException _ -> TextDecoding.createEncodingError();
-      case CsvParseException _ ->
-          new SqlException(SqlState.BAD_COPY_FILE_FORMAT, "%s", failure.getMessage());
-      default -> SqlException.from(failure);
-    };
+    return failure instanceof CharacterCodingException
+        ? TextDecoding.createEncodingError()
+        : SqlException.from(failure);
   }
 }

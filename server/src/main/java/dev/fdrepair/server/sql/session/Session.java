@@ -36,6 +36,8 @@ public final class Session implements AutoCloseable {
   /** Keeps the controller off the path of row requests. The shards refuse a dropped table's id. */
   private final Map<String, OpenTable> tablesByName = new HashMap<>();
 
+  private long tableCacheHitCount;
+
   public Session(FdRepairClient client, Path spoolDirectory, Role role, Settings initialSettings) {
     this.client = client;
     this.spoolDirectory = spoolDirectory;
@@ -92,6 +94,9 @@ public final class Session implements AutoCloseable {
 
   public OpenTable openTable(RelationName name) {
     transaction.getWrites().checkNoOperation();
+    if (tablesByName.containsKey(name.getTableName())) {
+      tableCacheHitCount++;
+    }
     return tablesByName.computeIfAbsent(
         name.getTableName(), table -> new OpenTable(client.openTable(table)));
   }
@@ -162,14 +167,18 @@ public final class Session implements AutoCloseable {
     return retryIfTableIsStale(() -> statement.execute(this, arguments));
   }
 
-  /** Another session may have replaced a cached table. Both errors precede any effect. */
+  /**
+   * Repeats an action that took a table from the cache and failed because another session has
+   * replaced that table. Both errors precede any effect. COMMIT, which discards the pending writes
+   * when it fails, opens no table and is therefore never repeated.
+   */
   private <T> T retryIfTableIsStale(Supplier<T> action) {
-    boolean hasCachedTables = !tablesByName.isEmpty();
+    long initialHitCount = tableCacheHitCount;
     try {
       return action.get();
     } catch (SqlException | FdRepairException failure) {
       SqlState state = SqlException.from(failure).getState();
-      if (!hasCachedTables
+      if (tableCacheHitCount == initialHitCount
           || (state != SqlState.UNDEFINED_TABLE && state != SqlState.UNDEFINED_COLUMN)) {
         throw failure;
       }

@@ -1,5 +1,7 @@
 package dev.fdrepair.server.sql.session;
 
+import dev.fdrepair.core.ErrorCode;
+import dev.fdrepair.core.FdRepairException;
 import com.google.common.collect.Lists;
 import dev.fdrepair.client.table.Mutation;
 import dev.fdrepair.client.table.WriteResult;
@@ -173,9 +175,19 @@ public final class Transaction {
 
   /** Writes that may depend on the rows of a pinned version require that it is still current. */
   private WriteResult writeMutations(OpenTable table, List<Mutation> mutations) {
-    return versions.isPinned(table)
-        ? versions.pinVersion(table).writeAll(mutations)
-        : table.table().writeAll(mutations);
+    try {
+      return versions.isPinned(table)
+          ? versions.pinVersion(table).writeAll(mutations)
+          : table.table().writeAll(mutations);
+    } catch (FdRepairException failure) {
+      if (failure.getCode() != ErrorCode.TABLE_NOT_FOUND) {
+        throw failure;
+      }
+      throw new SqlException(
+          SqlState.SERIALIZATION_FAILURE,
+          "the table \"%s\" was dropped or replaced; nothing was written",
+          table.getName());
+    }
   }
 
   private int findSavepoint(String name) {

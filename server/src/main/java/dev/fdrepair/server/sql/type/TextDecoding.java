@@ -11,7 +11,7 @@ import java.util.regex.MatchResult;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
-/** Turns a client's bytes into text, and refuses what is not UTF-8 instead of replacing it. */
+/** Turns a client's bytes into text, and refuses NUL and what is not UTF-8. */
 public final class TextDecoding {
   /** A backslash and one of these letters stand for the same index of CONTROL_CHARACTERS. */
   public static final String ESCAPE_LETTERS = "bfnrt";
@@ -27,7 +27,11 @@ public final class TextDecoding {
 
   public static String decodeUtf8(ByteBuffer bytes) {
     try {
-      return UTF_8.newDecoder().decode(bytes).toString();
+      String text = UTF_8.newDecoder().decode(bytes).toString();
+      if (text.indexOf(0) >= 0) {
+        throw createEncodingError();
+      }
+      return text;
     } catch (CharacterCodingException _) {
       throw createEncodingError();
     }
@@ -35,7 +39,7 @@ public final class TextDecoding {
 
   public static SqlException createEncodingError() {
     return new SqlException(
-        SqlState.CHARACTER_NOT_IN_REPERTOIRE, "invalid byte sequence for encoding \"UTF8\"");
+        SqlState.CHARACTER_NOT_IN_REPERTOIRE, "invalid byte sequence for encoding \"UTF8\", or a NUL byte");
   }
 
   /** Resolves the backslash escapes of a field in COPY's text format. */

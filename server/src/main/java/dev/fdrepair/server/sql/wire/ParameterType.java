@@ -1,5 +1,8 @@
 package dev.fdrepair.server.sql.wire;
 
+import com.google.common.base.Ascii;
+import dev.fdrepair.server.sql.type.NumberText;
+import dev.fdrepair.server.sql.type.SqlType;
 import com.google.common.base.Preconditions;
 import dev.fdrepair.client.table.wire.RowLimits;
 import dev.fdrepair.server.sql.type.ArrayText;
@@ -32,7 +35,6 @@ enum ParameterType {
   private static final int UNKNOWN_OID = 705;
   private static final int NUMERIC_NEGATIVE_SIGN = 0x4000;
   private static final int NUMERIC_GROUP_DIGITS = 4;
-  private static final int MAX_NUMERIC_DIGITS = 1_000;
 
   private final int oid;
   private final int arrayOid;
@@ -51,13 +53,8 @@ enum ParameterType {
   static Datum decodeParameter(int oid, boolean isBinary, @Nullable ByteBuffer bytes) {
     for (ParameterType type : TYPES) {
       if (oid == type.oid || oid == type.arrayOid) {
-        if (bytes == null || !isBinary) {
-          return new Datum(bytes == null ? null : TextDecoding.decodeUtf8(bytes), type.isNumber());
-        }
         return new Datum(
-            oid == type.oid
-                ? type.decodeBinary(bytes)
-                : type.decodeBinaryArray(new Message(Message.BIND, bytes)),
+            bytes == null ? null : type.decodeValue(oid == type.arrayOid, isBinary, bytes),
             type.isNumber());
       }
     }
@@ -74,6 +71,49 @@ enum ParameterType {
     return compareTo(INT2) >= 0;
   }
 
+  /** Returns the same text for a value in either format, however a driver spells it. */
+  private String decodeValue(boolean isArray, boolean isBinary, ByteBuffer bytes) {
+    if (isBinary) {
+      return isArray ? decodeBinaryArray(new Message(Message.BIND, bytes)) : decodeBinary(bytes);
+    }
+    String text = TextDecoding.decodeUtf8(bytes);
+    if (!isArray) {
+      return normalizeText(text);
+    }
+    return ArrayText.formatElements(
+        ArrayText.parseElements(Datum.ofText(text)).stream()
+            .map(element -> element.text() == null ? element : Datum.ofText(normalizeText(element.text())))
+            .toList());
+  }
+
+  private String normalizeText(String text) {
+    try {
+      return switch (this) {
+        case TEXT, VARCHAR, BPCHAR, NAME -> text;
+        case BOOLEAN -> Boolean.toString(SqlType.parseBoolean(text.strip()));
+        case INT2, INT4, INT8 -> Long.toString(Long.parseLong(text.strip()));
+        case FLOAT4 -> NumberText.formatFloat(Float.parseFloat(toJavaNotation(text)));
+        case FLOAT8 -> NumberText.formatDouble(Double.parseDouble(toJavaNotation(text)));
+        case NUMERIC -> {
+          NumberText.checkDigitCount(text.length());
+          yield NumberText.formatNumeric(new BigDecimal(text.strip()));
+        }
+      };
+    } catch (NumberFormatException _) {
+      throw new SqlException(
+          SqlState.INVALID_TEXT_REPRESENTATION, "a parameter is not a value of type %s", this);
+    }
+  }
+
+  private static String toJavaNotation(String floatText) {
+    return switch (Ascii.toLowerCase(floatText)) {
+      case "nan" -> "NaN";
+      case "inf", "infinity" -> "Infinity";
+      case "-inf", "-infinity" -> "-Infinity";
+      default -> floatText;
+    };
+  }
+
   private String decodeBinary(ByteBuffer bytes) {
     try {
       String text =
@@ -83,16 +123,16 @@ enum ParameterType {
             case INT2 -> Short.toString(bytes.getShort());
             case INT4 -> Integer.toString(bytes.getInt());
             case INT8 -> Long.toString(bytes.getLong());
-            case FLOAT4 -> new BigDecimal(Float.toString(bytes.getFloat())).toPlainString();
-            case FLOAT8 -> BigDecimal.valueOf(bytes.getDouble()).toPlainString();
-            case NUMERIC -> decodeNumeric(bytes).toPlainString();
+            case FLOAT4 -> NumberText.formatFloat(bytes.getFloat());
+            case FLOAT8 -> NumberText.formatDouble(bytes.getDouble());
+            case NUMERIC -> NumberText.formatNumeric(decodeNumeric(bytes));
           };
       Preconditions.checkArgument(!bytes.hasRemaining());
       return text;
     } catch (BufferUnderflowException | IllegalArgumentException | ArithmeticException _) {
       throw new SqlException(
           SqlState.INVALID_BINARY_REPRESENTATION,
-          "a binary parameter is not a finite value of type %s",
+          "a binary parameter is not a value of type %s",
           this);
     }
   }
@@ -104,10 +144,8 @@ enum ParameterType {
     int sign = bytes.getShort();
     int scale = bytes.getShort();
     Preconditions.checkArgument(sign == 0 || sign == NUMERIC_NEGATIVE_SIGN);
-    RowLimits.checkLimit(
-        "the number of digits of a numeric parameter",
-        Math.max(Math.abs(scale), NUMERIC_GROUP_DIGITS * Math.max(groupCount, Math.abs(weight))),
-        MAX_NUMERIC_DIGITS);
+    NumberText.checkDigitCount(
+        Math.max(Math.abs(scale), NUMERIC_GROUP_DIGITS * Math.max(groupCount, Math.abs(weight))));
     BigDecimal magnitude = BigDecimal.ZERO;
     for (int group = 0; group < groupCount; group++) {
       magnitude =

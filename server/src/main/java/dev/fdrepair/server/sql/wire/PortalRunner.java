@@ -1,5 +1,8 @@
 package dev.fdrepair.server.sql.wire;
 
+import dev.fdrepair.server.sql.type.SqlException;
+import dev.fdrepair.server.sql.type.SqlState;
+import com.google.common.primitives.Bytes;
 import dev.fdrepair.core.Value;
 import dev.fdrepair.rpc.RequestObserver;
 import dev.fdrepair.server.sql.copy.CopyEncoder;
@@ -114,9 +117,19 @@ record PortalRunner(
     long rowCount = 0;
     for (; rows.iterator().hasNext(); rowCount++) {
       List<@Nullable Value> row = rows.iterator().next();
+      row.forEach(PortalRunner::checkNoNul);
       output.writeMessage(response, body -> encoder.accept(row, body));
     }
     return rowCount;
+  }
+
+  /** Files and the Java client can store a NUL byte, at which libpq would truncate the cell. */
+  private static void checkNoNul(@Nullable Value cell) {
+    if (cell != null && Bytes.contains(cell.getBytes(), (byte) 0)) {
+      throw new SqlException(
+          SqlState.CHARACTER_NOT_IN_REPERTOIRE,
+          "a selected cell has a NUL byte, which SQL text cannot contain; read it with `fdrepair get`, `fdrepair export` or the Java client");
+    }
   }
 
   private void sendCompletion(String tag) {
