@@ -30,8 +30,16 @@ class CsvDialectOptions {
       description = "The CSV encoding, such as windows-1252. Default: UTF-8.")
   Charset encoding = UTF_8;
 
+  @Option(
+      names = "--quote",
+      paramLabel = "CHAR|none",
+      order = 51,
+      converter = QuoteConverter.class,
+      description = "The CSV quote character, or 'none' if fields are never quoted. Default: \".")
+  @Nullable Character quote;
+
   CsvOptions toCsvOptions() {
-    return new CsvOptions(Optional.ofNullable(delimiter), encoding, getSkippedLineCount());
+    return new CsvOptions(Optional.ofNullable(delimiter), encoding, getSkippedLineCount(), Optional.ofNullable(quote));
   }
 
   OptionalInt getSkippedLineCount() {
@@ -47,6 +55,20 @@ class CsvDialectOptions {
       if (!text.matches("[^\"#\r\n]") || text.length() != 1) {
         throw new TypeConversionException(
             "expected 'tab' or one character other than a quote or #, but got '" + text + "'");
+      }
+      return text.charAt(0);
+    }
+  }
+
+  static final class QuoteConverter implements ITypeConverter<Character> {
+    @Override
+    public Character convert(String text) {
+      if (text.equalsIgnoreCase("none")) {
+        return CsvOptions.NO_QUOTE;
+      }
+      if (!text.matches("[\\p{Punct}&&[^#,;|]]")) {
+        throw new TypeConversionException(
+            "expected 'none' or one punctuation character other than #,;| but got '" + text + "'");
       }
       return text.charAt(0);
     }

@@ -8,6 +8,7 @@ import java.util.List;
 /** A CSV input file. A row's position is the line on which it starts. Blank rows are skipped. */
 final class CsvFile implements TableFile {
   static final long DEFAULT_SPLIT_BYTES = 32 << 20;
+  static final String QUOTE_HINT = "; if quotes are ordinary characters in this file, pass --quote none";
 
   private final CsvInput input;
   private final CsvSplitter splitter;
@@ -19,7 +20,7 @@ final class CsvFile implements TableFile {
     input = new CsvInput(path, options);
     boolean hasByteOrderMark = input.hasByteOrderMark();
     header = CsvHeader.readHeader(input);
-    format = new CsvFormat(header.delimiter(), options.encoding(), hasByteOrderMark);
+    format = new CsvFormat(header.delimiter(), options.getQuoteCharacter(), options.encoding(), hasByteOrderMark);
     columnNames = header.getColumnNames();
     splitter = new CsvSplitter(input, format, splitBytes);
   }
@@ -47,7 +48,7 @@ final class CsvFile implements TableFile {
   @Override
   public void readSplit(int split, RowSink sink) {
     CsvRange range = splitter.findRange(split);
-    var handler = new CsvRowHandler(columnNames.size(), range.precedingLineCount());
+    var handler = new CsvRowHandler(columnNames.size(), range.precedingLineCount(), isQuotingUncertain() ? new UnquotedLines(header.delimiter(), header.fields().size()) : null);
     try {
       input.parseRecords(
           range,
@@ -64,7 +65,7 @@ final class CsvFile implements TableFile {
       // The parser counts lines from the start of the range.
       String cause = String.valueOf(failure.getMessage()).replaceFirst(" \\(record starting.*", "");
       throw FileErrors.createError(
-          input.describeLine(handler.getLine()), "malformed quotes: " + cause);
+          input.describeLine(handler.getLine()), "malformed quotes: " + cause + QUOTE_HINT);
     }
   }
 
@@ -83,7 +84,19 @@ final class CsvFile implements TableFile {
     return header.notices().stream().map(notice -> describeHeader() + ": " + notice).toList();
   }
 
+  /** Files with tabs or bars are often written without quoting. */
+  private boolean isQuotingUncertain() {
+    return input.options().quote().isEmpty() && header.delimiter() != ',' && header.delimiter() != ';';
+  }
+
   private void checkFields(CsvRowHandler row) {
+    if (row.isSeveralUnquotedRows()) {
+      throw FileErrors.createError(
+          input.describeLine(row.getLine()),
+          "a quoted field spans several lines, each of which is also a complete row"
+              + QUOTE_HINT
+              + ", and otherwise --quote '\"'");
+    }
     int fieldCount = row.getFieldCount();
     String cause;
     if (fieldCount < columnNames.size() || fieldCount > header.fields().size()) {

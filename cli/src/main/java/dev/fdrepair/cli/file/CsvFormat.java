@@ -2,6 +2,7 @@ package dev.fdrepair.cli.file;
 
 import static java.util.Objects.requireNonNull;
 
+import de.siegmar.fastcsv.writer.QuoteStrategies;
 import com.google.common.base.CharMatcher;
 import de.siegmar.fastcsv.writer.CsvWriter;
 import de.siegmar.fastcsv.writer.LineDelimiter;
@@ -25,13 +26,13 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Writes CSV with LF line ends. NULL is an empty field, and the empty string is quoted. */
-record CsvFormat(char delimiter, Charset encoding, boolean hasByteOrderMark) implements FileFormat {
+record CsvFormat(char delimiter, char quote, Charset encoding, boolean hasByteOrderMark) implements FileFormat {
   static CsvFormat of(CsvOptions options) {
-    return new CsvFormat(options.delimiter().orElse(','), options.encoding(), false);
+    return new CsvFormat(options.delimiter().orElse(','), options.getQuoteCharacter(), options.encoding(), false);
   }
 
   CsvFormat withDelimiter(char newDelimiter) {
-    return new CsvFormat(newDelimiter, encoding, hasByteOrderMark);
+    return new CsvFormat(newDelimiter, quote, encoding, hasByteOrderMark);
   }
 
   @Override
@@ -42,7 +43,7 @@ record CsvFormat(char delimiter, Charset encoding, boolean hasByteOrderMark) imp
   @Override
   public RowWriter createWriter(Path file, List<String> columnNames) {
     try {
-      return new CsvRowWriter(startFile(Files.newOutputStream(file), columnNames), encoding);
+      return new CsvRowWriter(startFile(Files.newOutputStream(file), columnNames), this);
     } catch (IOException failure) {
       throw FileErrors.createAccessError(file, failure);
     }
@@ -67,6 +68,16 @@ record CsvFormat(char delimiter, Charset encoding, boolean hasByteOrderMark) imp
     }
   }
 
+  private String toField(Value cell) {
+    String text = cell.toString();
+    if (quote == CsvOptions.NO_QUOTE && CharMatcher.anyOf(delimiter + "\r\n").matchesAnyOf(text)) {
+      throw new FdRepairException(
+          ErrorCode.INVALID_INPUT,
+          "a cell contains the delimiter or a line break, which --quote none cannot write");
+    }
+    return text;
+  }
+
   private CsvWriter startFile(OutputStream output, List<String> columnNames) throws IOException {
     Writer writer = new OutputStreamWriter(output, encoding.newEncoder());
     if (hasByteOrderMark) {
@@ -74,8 +85,9 @@ record CsvFormat(char delimiter, Charset encoding, boolean hasByteOrderMark) imp
     }
     return CsvWriter.builder()
         .fieldSeparator(delimiter)
+.quoteCharacter(quote)
         .lineDelimiter(LineDelimiter.LF)
-        .quoteStrategy(new BlankFieldQuoting())
+        .quoteStrategy(quote == CsvOptions.NO_QUOTE ? QuoteStrategies.REQUIRED : new BlankFieldQuoting())
         .build(writer)
         .writeRecord(columnNames);
   }
@@ -93,13 +105,13 @@ record CsvFormat(char delimiter, Charset encoding, boolean hasByteOrderMark) imp
     }
   }
 
-  private record CsvRowWriter(CsvWriter writer, Charset encoding) implements RowWriter {
+  private record CsvRowWriter(CsvWriter writer, CsvFormat format) implements RowWriter {
     @Override
     public void writeRow(List<@Nullable Value> cells) {
       try {
         CsvWriter.CsvWriterRecord fields = writer.writeRecord();
         for (Value cell : cells) {
-          fields.writeField(cell == null ? null : cell.toString());
+          fields.writeField(cell == null ? null : format.toField(cell));
         }
         fields.endRecord();
       } catch (UncheckedIOException failure) {
@@ -120,7 +132,7 @@ record CsvFormat(char delimiter, Charset encoding, boolean hasByteOrderMark) imp
       return failure instanceof CharacterCodingException
           ? new FdRepairException(
               ErrorCode.INVALID_INPUT,
-              "a cell has a character that " + encoding + " cannot encode; pass --encoding utf-8")
+              "a cell has a character that " + format.encoding + " cannot encode; pass --encoding utf-8")
           : FdRepairException.from(failure);
     }
   }

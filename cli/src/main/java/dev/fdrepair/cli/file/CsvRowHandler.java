@@ -1,5 +1,6 @@
 package dev.fdrepair.cli.file;
 
+import org.jspecify.annotations.Nullable;
 import com.google.common.base.CharMatcher;
 import de.siegmar.fastcsv.reader.AbstractBaseCsvCallbackHandler;
 import dev.fdrepair.client.load.RowBuilder;
@@ -10,10 +11,12 @@ final class CsvRowHandler extends AbstractBaseCsvCallbackHandler<RowBuilder> {
   private final int columnCount;
   private final long precedingLineCount;
   private final RowBuilder row;
+  private final @Nullable UnquotedLines unquotedLines;
   private boolean isBlank;
   private boolean hasExtraValue;
 
-  CsvRowHandler(int columnCount, long precedingLineCount) {
+  CsvRowHandler(int columnCount, long precedingLineCount, @Nullable UnquotedLines unquotedLines) {
+    this.unquotedLines = unquotedLines;
     this.precedingLineCount = precedingLineCount;
     this.columnCount = columnCount;
     this.row = new RowBuilder(columnCount);
@@ -39,8 +42,16 @@ final class CsvRowHandler extends AbstractBaseCsvCallbackHandler<RowBuilder> {
     return hasExtraValue;
   }
 
+  /** Whether the record is also valid as several rows whose quotes are ordinary characters. */
+  boolean isSeveralUnquotedRows() {
+    return unquotedLines != null && unquotedLines.isSeveralRows();
+  }
+
   @Override
   protected void handleBegin(long startingLineNumber) {
+    if (unquotedLines != null) {
+      unquotedLines.clear();
+    }
     row.clear();
     isBlank = true;
     hasExtraValue = false;
@@ -48,6 +59,9 @@ final class CsvRowHandler extends AbstractBaseCsvCallbackHandler<RowBuilder> {
 
   @Override
   protected void handleField(int index, char[] buffer, int offset, int length, boolean isQuoted) {
+    if (unquotedLines != null) {
+      unquotedLines.addField(buffer, offset, isQuoted ? length : 0);
+    }
     if (isBlank) {
       isBlank =
           !isQuoted

@@ -22,6 +22,7 @@ final class CsvSplitter {
 
   private final CsvInput input;
   private final char delimiter;
+  private final char quote;
   private final long splitBytes;
   private final int splitCount;
   private final List<CsvRange> ranges = new ArrayList<>();
@@ -34,6 +35,7 @@ final class CsvSplitter {
   CsvSplitter(CsvInput input, CsvFormat format, long splitBytes) {
     this.input = input;
     this.delimiter = format.delimiter();
+    this.quote = format.quote();
     this.splitBytes = splitBytes;
     boolean isSplittable =
         format.encoding().equals(UTF_8) && CharMatcher.ascii().matches(delimiter);
@@ -85,7 +87,7 @@ final class CsvSplitter {
         index = findSpecialByte(buffer, index + 1, length)) {
       byte current = buffer[index];
       byte previous = index == 0 ? previousByte : buffer[index - 1];
-      if (current == '"') {
+      if (current == quote) {
         scanQuote(previous, offset + index);
       } else if (current == '\r' || previous != '\r') {
         lineCount++;
@@ -118,10 +120,10 @@ final class CsvSplitter {
     offset += length;
   }
 
-  private static int findSpecialByte(byte[] buffer, int start, int end) {
+  private int findSpecialByte(byte[] buffer, int start, int end) {
     for (int index = start; index < end; index++) {
       byte current = buffer[index];
-      if (current == '"' || current == '\n' || current == '\r') {
+      if (current == quote || current == '\n' || current == '\r') {
         return index;
       }
     }

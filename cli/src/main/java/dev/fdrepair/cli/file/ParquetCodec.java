@@ -1,5 +1,6 @@
 package dev.fdrepair.cli.file;
 
+import com.google.common.base.Strings;
 import com.google.common.base.Utf8;
 import dev.fdrepair.core.Value;
 import java.math.BigDecimal;
@@ -116,11 +117,22 @@ record ParquetCodec(
         text -> extendSign(parser.apply(text), type.getTypeLength()));
   }
 
+  /** The hour is not limited to 23, because PostgreSQL and DuckDB write 24:00:00. */
   private static ParquetCodec createTimeCodec(PrimitiveType type, ChronoUnit unit) {
+    long unitsPerHour = Duration.ofHours(1).dividedBy(unit.getDuration());
     return createIntegerCodec(
         type,
-        amount -> DateTimeFormatter.ISO_LOCAL_TIME.format(LocalTime.MIDNIGHT.plus(amount, unit)),
-        text -> unit.between(LocalTime.MIDNIGHT, LocalTime.parse(text)));
+        amount -> {
+          LocalTime remainder = LocalTime.MIDNIGHT.plus(Math.floorMod(amount, unitsPerHour), unit);
+          return Strings.padStart(Long.toString(Math.floorDiv(amount, unitsPerHour)), 2, '0')
+              + DateTimeFormatter.ISO_LOCAL_TIME.format(remainder).substring(2);
+        },
+        text -> {
+          int hourLength = Math.max(0, text.indexOf(':'));
+          return Long.parseLong(text, 0, hourLength, 10) * unitsPerHour
+              + unit.between(
+                  LocalTime.MIDNIGHT, LocalTime.parse("00" + text.substring(hourLength)));
+        });
   }
 
   private static ParquetCodec createTimestampCodec(

@@ -30,6 +30,7 @@ final class ParquetFile implements TableFile {
   private final ParquetMetadata footer;
   private final MessageType schema;
   private final List<ParquetCodec> codecs;
+  private final ParquetFormat format;
 
   ParquetFile(Path path) {
     this.path = path;
@@ -52,6 +53,7 @@ final class ParquetFile implements TableFile {
     }
     codecs =
         schema.getFields().stream().map(field -> ParquetCodec.of(field.asPrimitiveType())).toList();
+    format = ParquetFormat.of(path, footer.getFileMetaData());
   }
 
   @Override
@@ -66,7 +68,7 @@ final class ParquetFile implements TableFile {
 
   @Override
   public FileFormat getFormat() {
-    return ParquetFormat.of(schema);
+    return format;
   }
 
   @Override

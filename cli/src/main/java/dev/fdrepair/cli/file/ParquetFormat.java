@@ -1,5 +1,8 @@
 package dev.fdrepair.cli.file;
 
+import org.apache.parquet.format.SchemaElement;
+import org.apache.parquet.format.FieldRepetitionType;
+import org.apache.parquet.hadoop.metadata.FileMetaData;
 import blue.strategic.parquet.ParquetReader;
 import dev.fdrepair.core.FdRepairException;
 import dev.fdrepair.core.Value;
@@ -28,18 +31,35 @@ import org.jspecify.annotations.Nullable;
  * Writes Snappy-compressed Parquet. Every column is nullable, because a repair can write NULL.
  *
  * @param columnTypes the types by column name; any other column is a string
+ * @param storedTypes the same types as the input's footer has them
+ * @param keyValueMetadata the input's metadata, in which pandas and Spark keep their own types
  */
-record ParquetFormat(Map<String, Type> columnTypes) implements FileFormat {
-  static final ParquetFormat ALL_STRINGS = new ParquetFormat(Map.of());
+record ParquetFormat(
+    Map<String, Type> columnTypes,
+    Map<String, SchemaElement> storedTypes,
+    Map<String, String> keyValueMetadata)
+    implements FileFormat {
+  static final ParquetFormat ALL_STRINGS = new ParquetFormat(Map.of(), Map.of(), Map.of());
 
   private static final long ROW_GROUP_BYTES = 32L << 20;
 
-  /** Returns the format that keeps the types of {@code schema}. */
-  static ParquetFormat of(MessageType schema) {
-    return new ParquetFormat(
-        schema.getFields().stream()
-            .collect(
-                Collectors.toMap(Type::getName, field -> toNullable(field.asPrimitiveType()))));
+  /** Returns the format that keeps the types and the {@code metadata} of {@code file}. */
+  static ParquetFormat of(Path file, FileMetaData metadata) {
+    try {
+      return new ParquetFormat(
+          metadata.getSchema().getFields().stream()
+              .collect(
+                  Collectors.toMap(Type::getName, field -> toNullable(field.asPrimitiveType()))),
+          ParquetFooter.readFooter(file).metadata().getSchema().stream()
+              .skip(1)
+              .collect(
+                  Collectors.toMap(
+                      SchemaElement::getName,
+                      element -> element.setRepetition_type(FieldRepetitionType.OPTIONAL))),
+          metadata.getKeyValueMetaData());
+    } catch (IOException failure) {
+      throw FileErrors.createAccessError(file, failure);
+    }
   }
 
   @Override
@@ -78,8 +98,14 @@ record ParquetFormat(Map<String, Type> columnTypes) implements FileFormat {
         writer.appendFile(ParquetReader.makeInputFile(part.toFile()));
         Files.delete(part);
       }
-      writer.end(Map.of());
+      writer.end(keyValueMetadata);
     }
+    ParquetFooter footer = ParquetFooter.readFooter(target);
+    List<SchemaElement> elements = footer.metadata().getSchema();
+    elements
+        .subList(1, elements.size())
+        .replaceAll(element -> storedTypes.getOrDefault(element.getName(), element));
+    footer.writeFooter(target);
   }
 
   private MessageType createSchema(List<String> columnNames) {

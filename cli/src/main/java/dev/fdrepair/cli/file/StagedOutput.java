@@ -2,6 +2,13 @@ package dev.fdrepair.cli.file;
 
 import static java.util.Objects.requireNonNull;
 
+import java.util.Set;
+import java.util.stream.Stream;
+import java.nio.channels.FileChannel;
+import java.nio.file.FileSystemException;
+import java.nio.file.attribute.PosixFileAttributes;
+import java.nio.file.attribute.PosixFilePermission;
+import java.nio.file.attribute.PosixFilePermissions;
 import dev.fdrepair.core.env.Disk;
 import dev.fdrepair.core.env.FileSystemDisk;
 import java.io.IOException;
@@ -13,7 +20,7 @@ import java.util.List;
 import java.util.stream.IntStream;
 
 /**
- * An output file or directory that appears complete or not at all. It is written in a hidden
+ * An output file or directory that appears complete or not at all, also after a power loss. It is written in a hidden
  * directory beside its target, which {@link #close} deletes. A file replaces an existing file, but
  * a directory must be new or empty.
  */
@@ -26,8 +33,10 @@ public final class StagedOutput implements AutoCloseable {
   private StagedOutput(Path target) {
     try {
       this.target = Files.exists(target) ? target.toRealPath() : target.toAbsolutePath();
-      stagingDirectory =
-          new TemporaryDirectory(Files.createDirectories(requireNonNull(this.target.getParent())));
+      DISK.createDirectories(getParentDirectory());
+      stagingDirectory = new TemporaryDirectory(getParentDirectory());
+    } catch (UncheckedIOException failure) {
+      throw FileErrors.createAccessError(target, requireNonNull(failure.getCause()));
     } catch (IOException failure) {
       throw FileErrors.createAccessError(target, failure);
     }
@@ -94,10 +103,17 @@ public final class StagedOutput implements AutoCloseable {
     commit();
   }
 
-  /** Atomically renames the output to its target. */
+  /** Durably renames the output to its target, whose permissions it takes if that exists. */
   public void commit() {
-    try {
+    try (Stream<Path> paths = Files.walk(getPath())) {
+      if (Files.exists(target)) {
+        copyPermissions();
+      }
+      for (Path path : paths.toList()) {
+        syncPath(path);
+      }
       Files.move(getPath(), target, StandardCopyOption.ATOMIC_MOVE);
+      syncPath(getParentDirectory());
     } catch (IOException failure) {
       throw FileErrors.createAccessError(target, failure);
     }
@@ -106,5 +122,27 @@ public final class StagedOutput implements AutoCloseable {
   @Override
   public void close() {
     stagingDirectory.close();
+  }
+
+  private Path getParentDirectory() {
+    return requireNonNull(target.getParent());
+  }
+
+  /** The group's permissions are copied only together with the group. */
+  private void copyPermissions() throws IOException {
+    PosixFileAttributes attributes = Files.readAttributes(target, PosixFileAttributes.class);
+    Set<PosixFilePermission> permissions = attributes.permissions();
+    try {
+      Files.setAttribute(getPath(), "posix:group", attributes.group());
+    } catch (FileSystemException _) {
+      permissions.removeAll(PosixFilePermissions.fromString("---rwx---"));
+    }
+    Files.setPosixFilePermissions(getPath(), permissions);
+  }
+
+  private static void syncPath(Path path) throws IOException {
+    try (FileChannel channel = FileChannel.open(path)) {
+      channel.force(true);
+    }
   }
 }

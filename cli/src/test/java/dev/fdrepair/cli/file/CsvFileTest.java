@@ -55,6 +55,27 @@ class CsvFileTest {
   }
 
   @Test
+  void tsvFileWhoseQuotesMayBeLiteralNeedsTheQuoteOption() throws IOException {
+    String text = "id\tnote\n1\t\"Open late\n2\tnone\n3\tpipe 12\"\n";
+    Path file = writeFile(text);
+    var unquoted = new InputFiles(List.of(file), createOptions(CsvOptions.NO_QUOTE));
+    Path output = directory.resolve("output.tsv");
+
+    FileRows.writeRows(output, unquoted.getFiles().getFirst().getFormat(), readRows(unquoted));
+
+    assertThatThrownBy(() -> readRows(file)).hasMessageContainingAll(":2:", "--quote none");
+    assertThat(readRows(unquoted)).hasSize(4).contains(createRow("1", "\"Open late"));
+    assertThat(output).hasContent(text);
+    assertThat(readRows(new InputFiles(List.of(file), createOptions('"')))).hasSize(2);
+  }
+
+  @Test
+  void readsAQuotedLineBreakInATsvFile() throws IOException {
+    assertThat(readRows(writeFile("id\tnote\n1\t\"two\nlines\"\n")))
+        .containsExactly(createRow("id", "note"), createRow("1", "two\nlines"));
+  }
+
+  @Test
   void writesTabsToATsvFileByDefault() {
     Path output = directory.resolve("output.tsv");
 
@@ -131,7 +152,7 @@ class CsvFileTest {
   void skipsStatedLinesAndStillCountsThem() throws IOException {
     Path file = writeFile("Export, March\nid,a,b\n1,x,y\n2\n");
     var input =
-        new InputFiles(List.of(file), new CsvOptions(Optional.empty(), UTF_8, OptionalInt.of(1)));
+        new InputFiles(List.of(file), new CsvOptions(Optional.empty(), UTF_8, OptionalInt.of(1), Optional.empty()));
 
     assertThat(input.getColumnNames()).containsExactly("id", "a", "b");
     assertThatThrownBy(() -> readRows(input)).hasMessageContaining("input.csv:4:");
@@ -151,14 +172,14 @@ class CsvFileTest {
             readRows(
                 new InputFiles(
                     List.of(file),
-                    new CsvOptions(Optional.empty(), WINDOWS_1252, OptionalInt.empty()))))
+                    new CsvOptions(Optional.empty(), WINDOWS_1252, OptionalInt.empty(), Optional.empty()))))
         .last()
         .isEqualTo(createRow("2", "Köln"));
   }
 
   @Test
   void refusesToWriteACharacterThatTheEncodingLacks() {
-    var format = new CsvFormat(',', WINDOWS_1252, false);
+    var format = new CsvFormat(',', '"', WINDOWS_1252, false);
 
     assertThatThrownBy(() ->
             FileRows.writeRows(
@@ -186,6 +207,10 @@ class CsvFileTest {
 
     assertThatThrownBy(() -> readRows(directory))
         .hasMessageContainingAll("b.csv:1:", "\"rate\" is missing");
+  }
+
+  private static CsvOptions createOptions(char quote) {
+    return new CsvOptions(Optional.empty(), UTF_8, OptionalInt.empty(), Optional.of(quote));
   }
 
   private Path writeFile(String text) throws IOException {

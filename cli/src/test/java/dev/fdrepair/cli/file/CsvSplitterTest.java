@@ -38,7 +38,7 @@ class CsvSplitterTest {
               + pickElement(LINE_ENDS, random));
     }
     Path path = Files.writeString(directory.resolve("input.csv"), text);
-    var options = new CsvOptions(Optional.empty(), UTF_8, OptionalInt.of(1));
+    var options = new CsvOptions(Optional.empty(), UTF_8, OptionalInt.of(1), Optional.empty());
     var whole = new CsvFile(path, options, Integer.MAX_VALUE);
     var split = new CsvFile(path, options, splitBytes);
 

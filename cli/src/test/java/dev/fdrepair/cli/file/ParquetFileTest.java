@@ -5,6 +5,7 @@ import static dev.fdrepair.cli.file.FileRows.readRows;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import org.apache.parquet.format.KeyValue;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -60,6 +61,8 @@ class ParquetFileTest {
         "DECIMAL(38,10)|-1.2500000000",
         "DATE|1969-12-31",
         "TIME|08:30:00",
+"TIME|23:59:59.5",
+"TIME|24:00:00",
         "TIMESTAMP|1969-12-31T23:59:59.000001",
         "TIMESTAMP_MS|2026-01-02T03:04:00",
         "TIMESTAMP_NS|2026-01-02T03:04:05.123456789",
@@ -93,6 +96,22 @@ class ParquetFileTest {
             IntStream.range(0, 10_000)
                 .mapToObj(id -> createRow(Integer.toString(id), "v" + id % 7))
                 .toList());
+  }
+
+  @Test
+  void mergedOutputKeepsAnIntervalAndTheKeyValueMetadata() throws SQLException, IOException {
+    Path input =
+        writeWithDuckDb("SELECT INTERVAL 14 MONTHS AS term", "snappy, KV_METADATA {pandas: '{}'}");
+    Path part = directory.resolve("part");
+    Path output = directory.resolve("output.parquet");
+    FileFormat format = new ParquetFile(input).getFormat();
+
+    FileRows.writeRows(part, format, readRows(input));
+    format.mergeFiles(List.of(part), output, List.of("term"));
+
+    assertThat(readWithDuckDb(output)).containsExactly("INTERVAL 1 year 2 months");
+    assertThat(ParquetFooter.readFooter(output).metadata().getKey_value_metadata())
+        .containsExactly(new KeyValue("pandas").setValue("{}"));
   }
 
   @Test

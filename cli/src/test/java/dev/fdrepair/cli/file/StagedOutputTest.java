@@ -4,6 +4,9 @@ import static dev.fdrepair.cli.file.FileRows.createRow;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.nio.file.attribute.PosixFilePermissions;
+import java.util.ArrayList;
+import jdk.jfr.consumer.RecordingStream;
 import java.io.IOException;
 import java.nio.charset.Charset;
 import java.nio.file.Files;
@@ -23,7 +26,7 @@ class StagedOutputTest {
   @CsvSource({"rows.csv,utf-8", "rows.csv,utf-16", "rows.parquet,utf-8"})
   void mergesPartsInOrderWithOneHeader(String name, Charset encoding) {
     Path target = directory.resolve(name);
-    var options = new CsvOptions(Optional.empty(), encoding, OptionalInt.empty());
+    var options = new CsvOptions(Optional.empty(), encoding, OptionalInt.empty(), Optional.empty());
     FileFormat format = FileFormats.chooseFormat(target, options);
     List<String> header = createRow("id", "city");
 
@@ -49,6 +52,29 @@ class StagedOutputTest {
 
     assertThat(target).hasContent("old");
     assertThat(directory.toFile().list()).containsExactly("rows.csv");
+  }
+
+  @Test
+  void commitSyncsTheFileAndItsDirectoryAndKeepsThePermissions() throws IOException {
+    Path target = Files.writeString(directory.resolve("rows.csv"), "old");
+    Files.setPosixFilePermissions(target, PosixFilePermissions.fromString("rw-------"));
+    List<String> syncedPaths = new ArrayList<>();
+
+    try (StagedOutput output = StagedOutput.createFile(target);
+        var recording = new RecordingStream()) {
+      Files.writeString(output.getPath(), "new");
+      recording.enable("jdk.FileForce").withoutThreshold();
+      recording.onEvent("jdk.FileForce", event -> syncedPaths.add(event.getString("path")));
+      recording.startAsync();
+      output.commit();
+      recording.stop();
+      assertThat(syncedPaths)
+          .containsExactly(output.getPath().toString(), directory.toRealPath().toString());
+    }
+
+    assertThat(target).hasContent("new");
+    assertThat(PosixFilePermissions.toString(Files.getPosixFilePermissions(target)))
+        .isEqualTo("rw-------");
   }
 
   @Test
