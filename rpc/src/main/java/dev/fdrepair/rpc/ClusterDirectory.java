@@ -1,6 +1,5 @@
 package dev.fdrepair.rpc;
 
-import java.util.Arrays;
 import com.google.common.base.Splitter;
 import dev.fdrepair.core.ErrorCode;
 import dev.fdrepair.core.FdRepairException;
@@ -17,6 +16,7 @@ import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.security.SecureRandom;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Properties;
@@ -187,7 +187,11 @@ public record ClusterDirectory(Path path) {
 
   /** Returns the distinct {@code USER:PASSWORD} suffixes of the lines of {@code pgpass}. */
   private List<String> readPgpassCredentials() {
-    return readFile(getPgpassFile()).lines().map(line -> line.replaceFirst(".*:\\*:", "")).distinct().toList();
+    return readFile(getPgpassFile())
+        .lines()
+        .map(line -> line.replaceFirst(".*:\\*:", ""))
+        .distinct()
+        .toList();
   }
 
   private void writePrivateFile(Path file, String content) {

@@ -24,7 +24,9 @@ class ClusterDirectoryTest {
 
   @Test
   void pgpassMatchesOnlyTheCurrentNodes() throws IOException {
-    assertThat(Files.readAllLines(pgpassFile)).hasSize(3).allMatch(line -> line.startsWith("db1:7401:"));
+    assertThat(Files.readAllLines(pgpassFile))
+        .hasSize(3)
+        .allMatch(line -> line.startsWith("db1:7401:"));
 
     cluster.writeConfig(cluster.readConfig().withAddress(0, NodeAddress.parse("[fd00::1]:7500")));
 

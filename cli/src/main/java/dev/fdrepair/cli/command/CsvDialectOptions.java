@@ -39,7 +39,11 @@ class CsvDialectOptions {
   @Nullable Character quote;
 
   CsvOptions toCsvOptions() {
-    return new CsvOptions(Optional.ofNullable(delimiter), encoding, getSkippedLineCount(), Optional.ofNullable(quote));
+    return new CsvOptions(
+        Optional.ofNullable(delimiter),
+        encoding,
+        getSkippedLineCount(),
+        Optional.ofNullable(quote));
   }
 
   OptionalInt getSkippedLineCount() {

@@ -8,7 +8,8 @@ import java.util.List;
 /** A CSV input file. A row's position is the line on which it starts. Blank rows are skipped. */
 final class CsvFile implements TableFile {
   static final long DEFAULT_SPLIT_BYTES = 32 << 20;
-  static final String QUOTE_HINT = "; if quotes are ordinary characters in this file, pass --quote none";
+  static final String QUOTE_HINT =
+      "; if quotes are ordinary characters in this file, pass --quote none";
 
   private final CsvInput input;
   private final CsvSplitter splitter;
@@ -20,7 +21,9 @@ final class CsvFile implements TableFile {
     input = new CsvInput(path, options);
     boolean hasByteOrderMark = input.hasByteOrderMark();
     header = CsvHeader.readHeader(input);
-    format = new CsvFormat(header.delimiter(), options.getQuoteCharacter(), options.encoding(), hasByteOrderMark);
+    format =
+        new CsvFormat(
+            header.delimiter(), options.getQuoteCharacter(), options.encoding(), hasByteOrderMark);
     columnNames = header.getColumnNames();
     splitter = new CsvSplitter(input, format, splitBytes);
   }
@@ -48,7 +51,13 @@ final class CsvFile implements TableFile {
   @Override
   public void readSplit(int split, RowSink sink) {
     CsvRange range = splitter.findRange(split);
-    var handler = new CsvRowHandler(columnNames.size(), range.precedingLineCount(), isQuotingUncertain() ? new UnquotedLines(header.delimiter(), header.fields().size()) : null);
+    var handler =
+        new CsvRowHandler(
+            columnNames.size(),
+            range.precedingLineCount(),
+            isQuotingUncertain()
+                ? new UnquotedLines(header.delimiter(), header.fields().size())
+                : null);
     try {
       input.parseRecords(
           range,
@@ -86,7 +95,9 @@ final class CsvFile implements TableFile {
 
   /** Files with tabs or bars are often written without quoting. */
   private boolean isQuotingUncertain() {
-    return input.options().quote().isEmpty() && header.delimiter() != ',' && header.delimiter() != ';';
+    return input.options().quote().isEmpty()
+        && header.delimiter() != ','
+        && header.delimiter() != ';';
   }
 
   private void checkFields(CsvRowHandler row) {

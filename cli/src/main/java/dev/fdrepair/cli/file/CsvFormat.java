@@ -2,10 +2,10 @@ package dev.fdrepair.cli.file;
 
 import static java.util.Objects.requireNonNull;
 
-import de.siegmar.fastcsv.writer.QuoteStrategies;
 import com.google.common.base.CharMatcher;
 import de.siegmar.fastcsv.writer.CsvWriter;
 import de.siegmar.fastcsv.writer.LineDelimiter;
+import de.siegmar.fastcsv.writer.QuoteStrategies;
 import de.siegmar.fastcsv.writer.QuoteStrategy;
 import dev.fdrepair.core.ErrorCode;
 import dev.fdrepair.core.FdRepairException;
@@ -26,9 +26,11 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Writes CSV with LF line ends. NULL is an empty field, and the empty string is quoted. */
-record CsvFormat(char delimiter, char quote, Charset encoding, boolean hasByteOrderMark) implements FileFormat {
+record CsvFormat(char delimiter, char quote, Charset encoding, boolean hasByteOrderMark)
+    implements FileFormat {
   static CsvFormat of(CsvOptions options) {
-    return new CsvFormat(options.delimiter().orElse(','), options.getQuoteCharacter(), options.encoding(), false);
+    return new CsvFormat(
+        options.delimiter().orElse(','), options.getQuoteCharacter(), options.encoding(), false);
   }
 
   CsvFormat withDelimiter(char newDelimiter) {
@@ -85,9 +87,10 @@ record CsvFormat(char delimiter, char quote, Charset encoding, boolean hasByteOr
     }
     return CsvWriter.builder()
         .fieldSeparator(delimiter)
-.quoteCharacter(quote)
+        .quoteCharacter(quote)
         .lineDelimiter(LineDelimiter.LF)
-        .quoteStrategy(quote == CsvOptions.NO_QUOTE ? QuoteStrategies.REQUIRED : new BlankFieldQuoting())
+        .quoteStrategy(
+            quote == CsvOptions.NO_QUOTE ? QuoteStrategies.REQUIRED : new BlankFieldQuoting())
         .build(writer)
         .writeRecord(columnNames);
   }
@@ -132,7 +135,9 @@ record CsvFormat(char delimiter, char quote, Charset encoding, boolean hasByteOr
       return failure instanceof CharacterCodingException
           ? new FdRepairException(
               ErrorCode.INVALID_INPUT,
-              "a cell has a character that " + format.encoding + " cannot encode; pass --encoding utf-8")
+              "a cell has a character that "
+                  + format.encoding
+                  + " cannot encode; pass --encoding utf-8")
           : FdRepairException.from(failure);
     }
   }

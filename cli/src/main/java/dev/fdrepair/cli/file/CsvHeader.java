@@ -43,7 +43,8 @@ record CsvHeader(
     if (candidates.isEmpty()) {
       throw FileErrors.createError(
           input.describeLine(input.options().skippedLineCount().orElse(0) + 1L),
-          "expected a header with the column names, but the file is empty or its quotes are unbalanced" + CsvFile.QUOTE_HINT);
+          "expected a header with the column names, but the file is empty or its quotes are unbalanced"
+              + CsvFile.QUOTE_HINT);
     }
     CsvHeader header = candidates.getFirst();
     if (candidates.size() > 1 && header.isAmbiguousWith(candidates.get(1))) {

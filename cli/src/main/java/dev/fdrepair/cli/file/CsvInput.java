@@ -38,7 +38,8 @@ record CsvInput(Path path, CsvOptions options) {
               new InputStreamReader(
                   ByteStreams.limit(bytes, range.end() - range.start()),
                   options.encoding().newDecoder()));
-      CsvReader<T> reader = createParser(delimiter).quoteCharacter(options.getQuoteCharacter()).build(handler, text);
+      CsvReader<T> reader =
+          createParser(delimiter).quoteCharacter(options.getQuoteCharacter()).build(handler, text);
       if (range.start() == 0) {
         skipByteOrderMark(text);
         reader.skipLines(options.skippedLineCount().orElse(0));

@@ -16,7 +16,10 @@ import java.util.TreeMap;
  * @param quote the quote character or {@link #NO_QUOTE}, or empty if the user has stated none
  */
 public record CsvOptions(
-    Optional<Character> delimiter, Charset encoding, OptionalInt skippedLineCount, Optional<Character> quote) {
+    Optional<Character> delimiter,
+    Charset encoding,
+    OptionalInt skippedLineCount,
+    Optional<Character> quote) {
   /** The quote of a file without quoting: a Unicode noncharacter. */
   public static final char NO_QUOTE = '\uFFFF';
 
@@ -39,7 +42,7 @@ public record CsvOptions(
         skippedLineCount == null
             ? OptionalInt.empty()
             : OptionalInt.of(Integer.parseInt(skippedLineCount)),
- Optional.ofNullable(arguments.get(QUOTE)).map(text -> text.charAt(0)));
+        Optional.ofNullable(arguments.get(QUOTE)).map(text -> text.charAt(0)));
   }
 
   /** Returns a mutable map that carries these options to the nodes. */

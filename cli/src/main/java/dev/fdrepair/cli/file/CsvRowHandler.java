@@ -1,10 +1,10 @@
 package dev.fdrepair.cli.file;
 
-import org.jspecify.annotations.Nullable;
 import com.google.common.base.CharMatcher;
 import de.siegmar.fastcsv.reader.AbstractBaseCsvCallbackHandler;
 import dev.fdrepair.client.load.RowBuilder;
 import java.nio.CharBuffer;
+import org.jspecify.annotations.Nullable;
 
 /** Copies the parser's current record into a {@link RowBuilder} without creating strings. */
 final class CsvRowHandler extends AbstractBaseCsvCallbackHandler<RowBuilder> {

@@ -1,8 +1,5 @@
 package dev.fdrepair.cli.file;
 
-import org.apache.parquet.format.SchemaElement;
-import org.apache.parquet.format.FieldRepetitionType;
-import org.apache.parquet.hadoop.metadata.FileMetaData;
 import blue.strategic.parquet.ParquetReader;
 import dev.fdrepair.core.FdRepairException;
 import dev.fdrepair.core.Value;
@@ -14,10 +11,13 @@ import java.util.Map;
 import java.util.stream.Collectors;
 import org.apache.hadoop.conf.Configuration;
 import org.apache.parquet.column.ParquetProperties;
+import org.apache.parquet.format.FieldRepetitionType;
+import org.apache.parquet.format.SchemaElement;
 import org.apache.parquet.hadoop.ParquetFileWriter;
 import org.apache.parquet.hadoop.ParquetWriter;
 import org.apache.parquet.hadoop.api.WriteSupport;
 import org.apache.parquet.hadoop.metadata.CompressionCodecName;
+import org.apache.parquet.hadoop.metadata.FileMetaData;
 import org.apache.parquet.io.LocalOutputFile;
 import org.apache.parquet.schema.LogicalTypeAnnotation;
 import org.apache.parquet.schema.MessageType;

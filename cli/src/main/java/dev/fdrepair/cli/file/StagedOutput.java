@@ -2,27 +2,27 @@ package dev.fdrepair.cli.file;
 
 import static java.util.Objects.requireNonNull;
 
-import java.util.Set;
-import java.util.stream.Stream;
-import java.nio.channels.FileChannel;
-import java.nio.file.FileSystemException;
-import java.nio.file.attribute.PosixFileAttributes;
-import java.nio.file.attribute.PosixFilePermission;
-import java.nio.file.attribute.PosixFilePermissions;
 import dev.fdrepair.core.env.Disk;
 import dev.fdrepair.core.env.FileSystemDisk;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.nio.file.attribute.PosixFileAttributes;
+import java.nio.file.attribute.PosixFilePermission;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
- * An output file or directory that appears complete or not at all, also after a power loss. It is written in a hidden
- * directory beside its target, which {@link #close} deletes. A file replaces an existing file, but
- * a directory must be new or empty.
+ * An output file or directory that appears complete or not at all, also after a power loss. It is
+ * written in a hidden directory beside its target, which {@link #close} deletes. A file replaces an
+ * existing file, but a directory must be new or empty.
  */
 public final class StagedOutput implements AutoCloseable {
   private static final Disk DISK = new FileSystemDisk();

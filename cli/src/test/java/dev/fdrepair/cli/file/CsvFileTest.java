@@ -152,7 +152,9 @@ class CsvFileTest {
   void skipsStatedLinesAndStillCountsThem() throws IOException {
     Path file = writeFile("Export, March\nid,a,b\n1,x,y\n2\n");
     var input =
-        new InputFiles(List.of(file), new CsvOptions(Optional.empty(), UTF_8, OptionalInt.of(1), Optional.empty()));
+        new InputFiles(
+            List.of(file),
+            new CsvOptions(Optional.empty(), UTF_8, OptionalInt.of(1), Optional.empty()));
 
     assertThat(input.getColumnNames()).containsExactly("id", "a", "b");
     assertThatThrownBy(() -> readRows(input)).hasMessageContaining("input.csv:4:");
@@ -172,7 +174,8 @@ class CsvFileTest {
             readRows(
                 new InputFiles(
                     List.of(file),
-                    new CsvOptions(Optional.empty(), WINDOWS_1252, OptionalInt.empty(), Optional.empty()))))
+                    new CsvOptions(
+                        Optional.empty(), WINDOWS_1252, OptionalInt.empty(), Optional.empty()))))
         .last()
         .isEqualTo(createRow("2", "Köln"));
   }

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.fdrepair.client.FdRepairClient;
 import dev.fdrepair.client.table.Key;
-import java.util.Map;
 import dev.fdrepair.rpc.ClusterDirectory;
 import dev.fdrepair.rpc.Role;
 import dev.fdrepair.testkit.history.JdbcConnections;
@@ -14,6 +13,7 @@ import java.sql.DriverManager;
 import java.sql.SQLException;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
@@ -207,9 +207,11 @@ class StatementsProcessTest {
 
   @Test
   void nulIsRefusedInParametersLiteralsAndCopy() throws SQLException {
-    SqlClient.assertSqlState("22021", () -> sql.execute("INSERT INTO cells VALUES ('nul', ?)", "a\0b"));
+    SqlClient.assertSqlState(
+        "22021", () -> sql.execute("INSERT INTO cells VALUES ('nul', ?)", "a\0b"));
     sql.assertFailure("22021", "INSERT INTO cells VALUES ('nul', E'a\\000b')");
-    SqlClient.assertSqlState("22021", () -> sql.copyIn("COPY cells FROM STDIN CSV", "nul,a\0b,c\n"));
+    SqlClient.assertSqlState(
+        "22021", () -> sql.copyIn("COPY cells FROM STDIN CSV", "nul,a\0b,c\n"));
     SqlClient.assertSqlState("22021", () -> sql.copyIn("COPY cells FROM STDIN", "nul\t\\x00\tc\n"));
     assertThat(sql.selectRows("SELECT * FROM cells WHERE id = 'nul'")).isEmpty();
   }

@@ -2,13 +2,9 @@ package dev.fdrepair.server.sql.copy;
 
 import com.google.common.base.Throwables;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
-import de.siegmar.fastcsv.reader.CsvParseException;
-import de.siegmar.fastcsv.reader.CsvReader;
-import de.siegmar.fastcsv.reader.FieldMismatchStrategy;
 import dev.fdrepair.client.load.RowBuilder;
 import dev.fdrepair.client.load.RowSink;
 import dev.fdrepair.client.load.RowSource;
-import dev.fdrepair.client.table.wire.RowLimits;
 import dev.fdrepair.core.Value;
 import dev.fdrepair.server.sql.relation.Columns;
 import dev.fdrepair.server.sql.type.SqlException;

@@ -1,14 +1,9 @@
 package dev.fdrepair.server.sql.copy;
 
-import com.google.common.collect.AbstractIterator;
 import dev.fdrepair.core.Value;
-import dev.fdrepair.server.sql.type.SqlException;
-import dev.fdrepair.server.sql.type.SqlState;
 import dev.fdrepair.server.sql.type.TextDecoding;
-import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.Reader;
-import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;

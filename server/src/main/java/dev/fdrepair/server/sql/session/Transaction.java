@@ -1,11 +1,11 @@
 package dev.fdrepair.server.sql.session;
 
-import dev.fdrepair.core.ErrorCode;
-import dev.fdrepair.core.FdRepairException;
 import com.google.common.collect.Lists;
 import dev.fdrepair.client.table.Mutation;
 import dev.fdrepair.client.table.WriteResult;
 import dev.fdrepair.client.table.wire.RowLimits;
+import dev.fdrepair.core.ErrorCode;
+import dev.fdrepair.core.FdRepairException;
 import dev.fdrepair.core.env.Scheduler;
 import dev.fdrepair.server.sql.type.SqlException;
 import dev.fdrepair.server.sql.type.SqlState;

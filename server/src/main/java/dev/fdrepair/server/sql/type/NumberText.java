@@ -41,6 +41,9 @@ public final class NumberText {
     return exponent >= MIN_PLAIN_EXPONENT && exponent <= maxPlainExponent
         ? decimal.toPlainString()
         : String.format(
-            Locale.ROOT, "%se%+03d", decimal.scaleByPowerOfTen(-exponent).toPlainString(), exponent);
+            Locale.ROOT,
+            "%se%+03d",
+            decimal.scaleByPowerOfTen(-exponent).toPlainString(),
+            exponent);
   }
 }

@@ -39,7 +39,8 @@ public final class TextDecoding {
 
   public static SqlException createEncodingError() {
     return new SqlException(
-        SqlState.CHARACTER_NOT_IN_REPERTOIRE, "invalid byte sequence for encoding \"UTF8\", or a NUL byte");
+        SqlState.CHARACTER_NOT_IN_REPERTOIRE,
+        "invalid byte sequence for encoding \"UTF8\", or a NUL byte");
   }
 
   /** Resolves the backslash escapes of a field in COPY's text format. */

@@ -1,14 +1,13 @@
 package dev.fdrepair.server.sql.wire;
 
 import com.google.common.base.Ascii;
-import dev.fdrepair.server.sql.type.NumberText;
-import dev.fdrepair.server.sql.type.SqlType;
 import com.google.common.base.Preconditions;
-import dev.fdrepair.client.table.wire.RowLimits;
 import dev.fdrepair.server.sql.type.ArrayText;
 import dev.fdrepair.server.sql.type.Datum;
+import dev.fdrepair.server.sql.type.NumberText;
 import dev.fdrepair.server.sql.type.SqlException;
 import dev.fdrepair.server.sql.type.SqlState;
+import dev.fdrepair.server.sql.type.SqlType;
 import dev.fdrepair.server.sql.type.TextDecoding;
 import java.math.BigDecimal;
 import java.nio.BufferUnderflowException;
@@ -82,7 +81,8 @@ enum ParameterType {
     }
     return ArrayText.formatElements(
         ArrayText.parseElements(Datum.ofText(text)).stream()
-            .map(element -> element.text() == null ? element : Datum.ofText(normalizeText(element.text())))
+            .map(element ->
+                element.text() == null ? element : Datum.ofText(normalizeText(element.text())))
             .toList());
   }
 

@@ -1,7 +1,5 @@
 package dev.fdrepair.server.sql.wire;
 
-import dev.fdrepair.server.sql.type.SqlException;
-import dev.fdrepair.server.sql.type.SqlState;
 import com.google.common.primitives.Bytes;
 import dev.fdrepair.core.Value;
 import dev.fdrepair.rpc.RequestObserver;
@@ -12,6 +10,8 @@ import dev.fdrepair.server.sql.session.Portal;
 import dev.fdrepair.server.sql.session.Result;
 import dev.fdrepair.server.sql.session.Session;
 import dev.fdrepair.server.sql.type.Field;
+import dev.fdrepair.server.sql.type.SqlException;
+import dev.fdrepair.server.sql.type.SqlState;
 import dev.fdrepair.server.sql.type.SqlType;
 import io.netty.buffer.ByteBuf;
 import java.util.List;
