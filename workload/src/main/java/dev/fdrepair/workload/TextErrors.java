@@ -1,5 +1,6 @@
 package dev.fdrepair.workload;
 
+import com.google.common.base.Strings;
 import java.util.random.RandomGenerator;
 
 /** Errors of manual entry. */
@@ -25,6 +26,18 @@ public final class TextErrors {
       result = typo.toString();
     }
     return result;
+  }
+
+  /** Names the difference between two unequal values, of which an empty one is NULL. */
+  static String classifyError(String dirty, String clean) {
+    if (dirty.isEmpty() || clean.isEmpty()) {
+      return dirty.isEmpty() ? "missing value" : "placeholder";
+    }
+    int commonLength =
+        Strings.commonPrefix(dirty, clean).length() + Strings.commonSuffix(dirty, clean).length();
+    return commonLength + 1 >= Math.max(dirty.length(), clean.length())
+        ? "one character differs"
+        : "other value";
   }
 
   private static char drawSimilarCharacter(char character, RandomGenerator random) {

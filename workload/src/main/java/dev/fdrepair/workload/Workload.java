@@ -4,6 +4,7 @@ import dev.fdrepair.core.Schema;
 import dev.fdrepair.core.Value;
 import dev.fdrepair.core.rules.RuleSet;
 import dev.fdrepair.core.rules.RulesParser;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,6 +25,13 @@ public interface Workload {
 
   /** Replaces the content of {@code row} with row {@code id}, including its errors. */
   void generateDirtyRow(long id, RowBuffer row);
+
+  /** Describes the error in a wrong cell. The default infers it from the dirty and clean values. */
+  default String getErrorType(long id, int column) {
+    return TextErrors.classifyError(
+        Objects.toString(getDirtyRow(id)[column], ""),
+        Objects.toString(getCleanRow(id)[column], ""));
+  }
 
   default RuleSet parseRules() {
     return RulesParser.parseRules("workload rules", getRulesText(), getSchema());

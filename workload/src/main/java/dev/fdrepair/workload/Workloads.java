@@ -6,6 +6,7 @@ import dev.fdrepair.core.FdRepairException;
 import dev.fdrepair.workload.cascade.BridgeWorkload;
 import dev.fdrepair.workload.cascade.ChainWorkload;
 import dev.fdrepair.workload.cascade.PathWorkload;
+import dev.fdrepair.workload.claims.ClaimsWorkload;
 import dev.fdrepair.workload.insurer.InsurerWorkload;
 import dev.fdrepair.workload.logistics.LogisticsWorkload;
 import dev.fdrepair.workload.random.RandomWorkload;
@@ -18,6 +19,7 @@ public final class Workloads {
   private static final ImmutableMap<String, Function<WorkloadParameters, Workload>> FACTORIES =
       ImmutableMap.<String, Function<WorkloadParameters, Workload>>builder()
           .put("insurer", InsurerWorkload::new)
+          .put("claims", ClaimsWorkload::new)
           .put("random", RandomWorkload::new)
           .put("logistics", LogisticsWorkload::new)
           .put("chain", ChainWorkload::createChain)

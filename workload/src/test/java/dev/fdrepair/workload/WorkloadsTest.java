@@ -8,6 +8,7 @@ import com.google.common.hash.Hasher;
 import com.google.common.hash.Hashing;
 import dev.fdrepair.core.Value;
 import dev.fdrepair.core.rules.Rule;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -35,7 +36,7 @@ class WorkloadsTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"insurer", "random", "logistics"})
+  @ValueSource(strings = {"insurer", "claims", "random", "logistics"})
   void cleanRowsSatisfyTheRules(String name) {
     Workload workload = Workloads.createWorkload(name, 3_000, 1, Map.of());
     List<Value[]> rows =
@@ -66,6 +67,18 @@ class WorkloadsTest {
                 .filter(id -> Value.of(value).equals(workload.getDirtyRow(id)[column]))
                 .count())
         .isBetween(2_800L, 3_200L);
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {1_000_000, 4_000_000_000L})
+  void claimsHaveSeventyRulesAndOnePercentDirtyRows(long rowCount) {
+    Workload workload = Workloads.createWorkload("claims", rowCount, 1, Map.of());
+    assertThat(workload.parseRules().rules()).hasSizeBetween(65, 75);
+    assertThat(
+            LongStream.range(rowCount - 20_000, rowCount)
+                .filter(id -> !Arrays.equals(workload.getDirtyRow(id), workload.getCleanRow(id)))
+                .count())
+        .isBetween(140L, 260L);
   }
 
   @Test

@@ -19,6 +19,10 @@ public interface LabelledTable {
   /** Returns the mechanism that produced a wrong stored cell. */
   String getErrorType(int rowId, int column);
 
+  default boolean isCorrect(int rowId, int column) {
+    return getStoredRow(rowId).get(column).equals(getTrueRow(rowId).get(column));
+  }
+
   /** Returns the determinant of {@code rule} in {@code row}, or no cells if one of them is NULL. */
   static List<String> getGroupKey(Rule rule, List<String> row) {
     List<String> key = rule.determinant().stream().map(row::get).toList();

@@ -1,5 +1,7 @@
 package dev.fdrepair.bench.quality;
 
+import static dev.fdrepair.bench.quality.Calibration.formatRatio;
+
 import com.google.common.math.Quantiles;
 import dev.fdrepair.cli.ExitCodes;
 import dev.fdrepair.cli.terminal.Terminal;
@@ -16,7 +18,6 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.Callable;
@@ -69,6 +70,15 @@ public final class QualityCommand implements Callable<Integer> {
       description = "guarded (the default) or merge.")
   RepairPolicy policy = RepairPolicy.GUARDED;
 
+  @Option(
+      names = "--samples",
+      paramLabel = "N",
+      description = "Print N wrong decisions per table, with their rows and the true error types.")
+  int sampleCount;
+
+  @Option(names = "--reliability", description = "Print each table's accuracy by confidence.")
+  boolean printsReliability;
+
   private record Report(
       Map<String, QualityScore> tables,
       double medianPrecision,
@@ -88,7 +98,7 @@ public final class QualityCommand implements Callable<Integer> {
             computeMedian(scores, QualityScore::getPrecision),
             computeMedian(scores, QualityScore::getErrorReduction),
             scores.values().stream().filter(score -> score.getErrorReduction() < 0).count());
-    terminal.printResult(report, formatReport(report));
+    terminal.printResult(report, formatDetails(scores) + formatReport(report));
     return ExitCodes.SUCCESS;
   }
 
@@ -96,7 +106,8 @@ public final class QualityCommand implements Callable<Integer> {
     Map<String, QualityScore> scores = new LinkedHashMap<>();
     try (Scheduler scheduler = Environment.createReal().scheduler()) {
       Function<Workload, QualityScore> evaluator =
-          workload -> QualityScore.evaluatePass(workload, policy, WORKER_COUNT, scheduler);
+          workload ->
+              QualityScore.evaluatePass(workload, policy, WORKER_COUNT, sampleCount, scheduler);
       for (Path dataset : datasets) {
         scores.put(dataset.toString(), evaluator.apply(new DatasetWorkload(dataset)));
       }
@@ -126,7 +137,10 @@ public final class QualityCommand implements Callable<Integer> {
             "precision",
             "recall",
             "F1",
-            "error reduction");
+            "error reduction",
+            "above 0.99",
+            "their accuracy",
+            "found by review");
     report
         .tables()
         .forEach((name, score) ->
@@ -138,7 +152,10 @@ public final class QualityCommand implements Callable<Integer> {
                 formatRatio(score.getPrecision()),
                 formatRatio(score.getRecall()),
                 formatRatio(score.getF1()),
-                formatRatio(score.getErrorReduction())));
+                formatRatio(score.getErrorReduction()),
+                formatRatio(score.calibration().confidentShare()),
+                formatRatio(score.calibration().confidentAccuracy()),
+                formatRatio(score.calibration().reviewRecall())));
     return "%s\nmedian precision %s, median error reduction %s, tables made worse: %d"
         .formatted(
             table.toString().stripTrailing(),
@@ -147,7 +164,14 @@ public final class QualityCommand implements Callable<Integer> {
             report.tablesMadeWorse());
   }
 
-  private static String formatRatio(double ratio) {
-    return String.format(Locale.ROOT, "%.4f", ratio);
+  private String formatDetails(Map<String, QualityScore> scores) {
+    var text = new StringBuilder();
+    scores.forEach((name, score) -> {
+      score.samples().forEach(sample -> text.append(name + ": " + sample + "\n"));
+      if (printsReliability) {
+        text.append(name + "\n" + score.calibration().formatReport() + "\n");
+      }
+    });
+    return text.toString();
   }
 }

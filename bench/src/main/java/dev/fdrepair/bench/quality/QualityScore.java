@@ -11,6 +11,7 @@ import dev.fdrepair.repair.RepairPass;
 import dev.fdrepair.repair.RepairPolicy;
 import dev.fdrepair.repair.RepairResult;
 import dev.fdrepair.workload.Workload;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.IntStream;
@@ -23,19 +24,43 @@ import org.jspecify.annotations.Nullable;
  * @param wrongCells the cells that were wrong before the pass
  * @param correctedCells the rewritten cells that now hold their true value
  * @param damagedCells the rewritten cells that held their true value before
+ * @param samples descriptions of some wrong decisions
  */
-record QualityScore(long wrongCells, long rewrittenCells, long correctedCells, long damagedCells) {
+record QualityScore(
+    long wrongCells,
+    long rewrittenCells,
+    long correctedCells,
+    long damagedCells,
+    Calibration calibration,
+    List<String> samples) {
   /** Runs a pass over {@code workload} in this process. Throws if the pass leaves a violation. */
   static QualityScore evaluatePass(
-      Workload workload, RepairPolicy policy, int workerCount, Scheduler scheduler) {
+      Workload workload,
+      RepairPolicy policy,
+      int workerCount,
+      int sampleCount,
+      Scheduler scheduler) {
     var options = new RepairOptions(policy, RepairOptions.DEFAULT_MAX_REWRITE_SHARE, workerCount);
-    return new WorkloadTable(workload, workerCount, scheduler)
-            .runJob(context ->
-                scoreRewrites(
-                    workload, context.batches(), RepairPass.runFullPass(context, options)))
-            .results()
-            .stream()
-            .reduce(new QualityScore(countWrongCells(workload), 0, 0, 0), QualityScore::plus);
+    List<ObservedRewrite> rewrites =
+        new WorkloadTable(workload, workerCount, scheduler)
+                .runJob(context ->
+                    listRewrites(context.batches(), RepairPass.runFullPass(context, options)))
+                .results()
+                .stream()
+                .flatMap(List::stream)
+                .toList();
+    var table = new LabelledWorkload(workload);
+    var decisions = new DecisionScorer(sampleCount);
+    decisions.addPass(table, rewrites);
+    return new QualityScore(
+        countWrongCells(workload),
+        rewrites.size(),
+        rewrites.stream().filter(rewrite -> rewrite.isCorrect(table)).count(),
+        rewrites.stream()
+            .filter(rewrite -> table.isCorrect(rewrite.rowId(), rewrite.column()))
+            .count(),
+        decisions.computeCalibration(),
+        decisions.getSamples());
   }
 
   public double getPrecision() {
@@ -57,28 +82,23 @@ record QualityScore(long wrongCells, long rewrittenCells, long correctedCells, l
     return (double) (correctedCells - damagedCells) / Math.max(1, wrongCells);
   }
 
-  private QualityScore plus(QualityScore other) {
-    return new QualityScore(
-        wrongCells + other.wrongCells,
-        rewrittenCells + other.rewrittenCells,
-        correctedCells + other.correctedCells,
-        damagedCells + other.damagedCells);
-  }
-
-  private static QualityScore scoreRewrites(
-      Workload workload, List<RowBatch> batches, RepairResult result) {
-    var score = new QualityScore(0, 0, 0, 0);
+  private static List<ObservedRewrite> listRewrites(List<RowBatch> batches, RepairResult result) {
+    List<ObservedRewrite> rewrites = new ArrayList<>();
     for (int index = 0; index < batches.size(); index++) {
       ColumnVector ids = batches.get(index).getColumn(0);
       for (Rewrite rewrite : result.rewritesByBatch().get(index)) {
-        long id = Long.parseLong(String.valueOf(ids.getValue(rewrite.row())));
-        Value truth = workload.getCleanRow(id)[rewrite.column()];
-        boolean isCorrected = Objects.equals(truth, rewrite.newValue());
-        boolean isDamaged = Objects.equals(truth, workload.getDirtyRow(id)[rewrite.column()]);
-        score = score.plus(new QualityScore(0, 1, isCorrected ? 1 : 0, isDamaged ? 1 : 0));
+        rewrites.add(
+            new ObservedRewrite(
+                Integer.parseInt(String.valueOf(ids.getValue(rewrite.row()))),
+                rewrite.column(),
+                Objects.toString(rewrite.newValue(), ""),
+                rewrite.ruleIndex(),
+                rewrite.reason().getLabel(),
+                rewrite.decision().id(),
+                rewrite.decision().confidence()));
       }
     }
-    return score;
+    return rewrites;
   }
 
   private static long countWrongCells(Workload workload) {

@@ -31,7 +31,10 @@ public final class TimelineCommand implements Callable<Integer> {
 
   @Mixin Terminal terminal = new Terminal();
 
-  @Option(names = "--workload", paramLabel = "NAME", description = "billing (the default).")
+  @Option(
+      names = "--workload",
+      paramLabel = "NAME",
+      description = "billing (the default), or purchasing, which is held out from tuning.")
   String workloadName = "billing";
 
   @Option(names = "--rows", paramLabel = "N", description = "Default: ${DEFAULT-VALUE}.")

@@ -60,10 +60,6 @@ final class TrackedTable implements LabelledTable {
     return errorTypes.getOrDefault(new CellId(rowId, column), CORRECT);
   }
 
-  boolean isCorrect(int rowId, int column) {
-    return getStoredRow(rowId).get(column).equals(getTrueRow(rowId).get(column));
-  }
-
   void changeTruth(Event.TruthChange change) {
     int rowId = change.rowId();
     if (rowId == storedRows.size()) {

@@ -51,7 +51,7 @@ class RepairQualityTest {
 
   private static QualityScore evaluatePass(Workload workload, int workerCount) {
     try (Scheduler scheduler = Environment.createReal().scheduler()) {
-      return QualityScore.evaluatePass(workload, RepairPolicy.GUARDED, workerCount, scheduler);
+      return QualityScore.evaluatePass(workload, RepairPolicy.GUARDED, workerCount, 0, scheduler);
     }
   }
 }

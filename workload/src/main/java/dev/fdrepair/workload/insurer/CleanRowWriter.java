@@ -8,6 +8,7 @@ import static dev.fdrepair.workload.insurer.CellFormats.writeDate;
 import static dev.fdrepair.workload.insurer.CellFormats.writeIdentifier;
 import static dev.fdrepair.workload.insurer.CellFormats.writeNumber;
 
+import dev.fdrepair.workload.KeyedRandom;
 import dev.fdrepair.workload.RowBuffer;
 import java.time.LocalDate;
 import java.time.Month;

@@ -2,6 +2,7 @@ package dev.fdrepair.workload.insurer;
 
 import static dev.fdrepair.workload.insurer.InsurerWorkload.COLUMN_NAMES;
 
+import dev.fdrepair.workload.KeyedRandom;
 import dev.fdrepair.workload.RowBuffer;
 import java.util.SplittableRandom;
 import org.jspecify.annotations.Nullable;

@@ -6,6 +6,7 @@ import com.google.common.base.CharMatcher;
 import com.google.common.base.Splitter;
 import com.google.common.io.Resources;
 import dev.fdrepair.core.Schema;
+import dev.fdrepair.workload.KeyedRandom;
 import dev.fdrepair.workload.RowBuffer;
 import dev.fdrepair.workload.Workload;
 import dev.fdrepair.workload.WorkloadParameters;

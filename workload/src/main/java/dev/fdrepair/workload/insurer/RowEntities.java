@@ -1,5 +1,7 @@
 package dev.fdrepair.workload.insurer;
 
+import dev.fdrepair.workload.KeyedRandom;
+
 /**
  * The entities that a row belongs to. Entities are nested runs of slots: on average 4 rows per
  * policy, 6.7 per customer and 9.5 per household. An entity's number is its first slot.

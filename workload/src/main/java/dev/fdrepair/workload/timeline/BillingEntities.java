@@ -40,13 +40,6 @@ final class BillingEntities {
   private int lastCustomerNumber = 4_100_000;
   private int lastContractNumber = 70_200_000;
 
-  /** A change that has happened to {@code entity}, and that affects {@code columns}. */
-  record Change(Entity entity, List<String> columns) {
-    Change(Entity entity, String... columns) {
-      this(entity, List.of(columns));
-    }
-  }
-
   BillingEntities(int rowCount, Sampler random) {
     this.random = random;
     List<String> states = Stream.generate(() -> random.drawUniqueCode("??")).limit(12).toList();

@@ -3,7 +3,6 @@ package dev.fdrepair.workload.timeline;
 import static dev.fdrepair.workload.timeline.TimelineBuilder.DAY_SECONDS;
 
 import dev.fdrepair.workload.TextErrors;
-import dev.fdrepair.workload.timeline.BillingEntities.Change;
 import dev.fdrepair.workload.timeline.Event.Writer;
 import java.util.List;
 import java.util.Map;

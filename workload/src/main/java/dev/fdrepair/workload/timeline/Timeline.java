@@ -29,9 +29,11 @@ public record Timeline(
     }
     return switch (name) {
       case "billing" -> new BillingTimeline(rowCount, seed).generateDays(dayCount);
+      case "purchasing" -> new PurchasingTimeline(rowCount, seed).generateDays(dayCount);
       default ->
           throw new FdRepairException(
-              ErrorCode.INVALID_INPUT, "unknown timeline \"" + name + "\"; expected billing");
+              ErrorCode.INVALID_INPUT,
+              "unknown timeline \"" + name + "\"; expected billing or purchasing");
     };
   }
 

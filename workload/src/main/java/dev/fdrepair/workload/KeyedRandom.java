@@ -1,35 +1,35 @@
-package dev.fdrepair.workload.insurer;
+package dev.fdrepair.workload;
 
 import static dev.fdrepair.core.Hashes.mixBits;
 
 import java.util.Arrays;
 
 /** Random draws that are pure functions of (seed, salt, key). Immutable. */
-final class KeyedRandom {
+public final class KeyedRandom {
   private static final int SALT_COUNT = 64;
   private static final int FIRST_PERMUTATION_SALT = 50;
   private static final int PERMUTATION_ROUND_COUNT = 4;
 
   private final long[] seedBySalt = new long[SALT_COUNT];
 
-  KeyedRandom(long seed) {
+  public KeyedRandom(long seed) {
     Arrays.setAll(seedBySalt, salt -> mixBits(mixBits(seed) + salt));
   }
 
-  int drawInt(int salt, long key, int bound) {
+  public int drawInt(int salt, long key, int bound) {
     return Math.floorMod(drawLong(salt, key), bound);
   }
 
-  double drawDouble(int salt, long key) {
+  public double drawDouble(int salt, long key) {
     return (drawLong(salt, key) >>> 11) * 0x1.0p-53;
   }
 
-  long drawLong(int salt, long key) {
+  public long drawLong(int salt, long key) {
     return mixBits(seedBySalt[salt] + key * 0x9E3779B97F4A7C15L);
   }
 
   /** A bijection on [0, size): a Feistel network with cycle walking. */
-  long permuteIndex(long index, long size) {
+  public long permuteIndex(long index, long size) {
     int halfBits = (Long.SIZE + 1 - Long.numberOfLeadingZeros(size)) / 2;
     long mask = (1L << halfBits) - 1;
     long result = index;

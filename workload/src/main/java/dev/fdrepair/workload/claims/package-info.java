@@ -1,0 +1,2 @@
+/** Medical claims: a table whose rows join several independent entities. */
+package dev.fdrepair.workload.claims;
