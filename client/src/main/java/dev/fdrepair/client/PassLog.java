@@ -1,8 +1,8 @@
 package dev.fdrepair.client;
 
 import com.google.common.collect.Comparators;
+import com.google.common.collect.Iterables;
 import dev.fdrepair.client.admin.proto.Pass;
-import dev.fdrepair.client.controller.proto.OperationKind;
 import dev.fdrepair.client.table.RewriteEntry;
 import dev.fdrepair.client.table.Table;
 import dev.fdrepair.core.Value;
@@ -12,6 +12,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
@@ -28,7 +29,16 @@ public record PassLog(Table table, Pass pass, List<Rule> rules) {
           .thenComparingInt(RewriteEntry::column);
 
   private static final List<String> LOG_COLUMN_NAMES =
-      List.of("column", "old_value", "new_value", "class_id", "rule", "reason", "superseded");
+      List.of(
+          "column",
+          "old_value",
+          "new_value",
+          "class_id",
+          "rule",
+          "reason",
+          "superseded",
+          "decision_id",
+          "confidence");
   private static final String KEY_PREFIX = "key_";
 
   public static PassLog openLog(FdRepairClient client, Table table, int passNumber) {
@@ -36,7 +46,7 @@ public record PassLog(Table table, Pass pass, List<Rule> rules) {
     Pass pass = client.getPassClient().getPass(tableName, passNumber);
     // An undo's entries keep the rule indexes of the repair that they reverse.
     Pass repair = pass;
-    while (repair.getKind() == OperationKind.UNDO) {
+    while (repair.getUndonePass() != 0) {
       repair = client.getPassClient().getPass(tableName, repair.getUndonePass());
     }
     String rulesText = client.getAdminClient().getRules(tableName, repair.getNumber()).getText();
@@ -50,6 +60,15 @@ public record PassLog(Table table, Pass pass, List<Rule> rules) {
 
   public Iterable<RewriteEntry> readShard(int shard) {
     return table.getRewriteLog().readShard(pass, shard);
+  }
+
+  /**
+   * Returns the decisions with at most {@code maxConfidence}, the greatest expected damage first.
+   */
+  public Iterable<DecisionLine> readDecisions(double maxConfidence) {
+    return Iterables.transform(
+        table.getReviewReader().readDecisions(pass, maxConfidence),
+        decision -> DecisionLine.of(this, decision));
   }
 
   public String getRuleText(int ruleIndex) {
@@ -85,14 +104,26 @@ public record PassLog(Table table, Pass pass, List<Rule> rules) {
     cells.add(Value.of(table.getSchema().getColumnName(entry.column())));
     cells.add(entry.oldValue());
     cells.add(entry.newValue());
-    cells.add(Value.of(formatClassId(entry.classId())));
+    cells.add(Value.of(formatId(entry.classId())));
     cells.add(Value.of(getRuleText(entry.ruleIndex())));
     cells.add(Value.of(entry.reason().getLabel()));
     cells.add(Value.of(Boolean.toString(entry.superseded())));
+    cells.add(Value.of(formatId(entry.decisionId())));
+    cells.add(Value.ofNullable(Objects.toString(toDecimal(entry.confidence()), null)));
     return cells;
   }
 
   public static String formatClassId(long classId) {
-    return HexFormat.of().toHexDigits(classId);
+    return formatId(classId);
+  }
+
+  /** Formats the id of a class, a decision or an exception. */
+  public static String formatId(long id) {
+    return HexFormat.of().toHexDigits(id);
+  }
+
+  /** Returns the shortest decimal that identifies {@code number}, or null for NaN. */
+  public static @Nullable Double toDecimal(float number) {
+    return Float.isNaN(number) ? null : Double.valueOf(Float.toString(number));
   }
 }

@@ -15,7 +15,7 @@ import java.util.OptionalInt;
  *     workers; the pass must not commit unless the list is empty
  * @param placeholders values that the pass set to NULL as placeholders, equal on all workers
  * @param withheldDecisions the decisions under approximate rules that were too uncertain to apply;
- *     each is on one worker
+ *     one element per cell
  * @param sourceColumn the column that predicts errors, such as the feed; equal on all workers
  */
 public record RepairResult(

@@ -1,5 +1,6 @@
 package dev.fdrepair.server;
 
+import dev.fdrepair.client.FdRepairClient;
 import dev.fdrepair.client.admin.proto.NodeStatus;
 import dev.fdrepair.client.admin.proto.ReplicaStatus;
 import dev.fdrepair.client.controller.ControllerClient;
@@ -140,7 +141,9 @@ public final class Node implements AutoCloseable {
     var workers = new WorkerService(options.getNodeId(), scheduler, transport, exchanges);
     var scratchSpace =
         new ScratchDirectory(environment.disk(), options.dataDirectory().resolve("job-scratch"));
-    var snapshots = new LocalSnapshots(scheduler, shards, options.jobMemoryBytes(), scratchSpace);
+    var snapshots =
+        new LocalSnapshots(
+            scheduler, createClient(), shards, options.jobMemoryBytes(), scratchSpace);
     var patches =
         new PatchStager(environment, options.getNodeId(), shards, controllerClient.getRouter());
     patches.registerHandlers(dispatcher);
@@ -151,6 +154,10 @@ public final class Node implements AutoCloseable {
     shards.registerHandlers(dispatcher, raft);
     new LoadService(environment, transport, options.getNodeId(), controllerClient, shards)
         .registerHandlers(dispatcher);
+  }
+
+  private FdRepairClient createClient() {
+    return FdRepairClient.create(environment, transport, controllerClient);
   }
 
   private static ReplicaStatus describeReplica(GroupId group, GroupStatus status) {

@@ -8,7 +8,7 @@ import java.util.ArrayList;
 import java.util.List;
 
 /** A patch file, whose rewrites are numbered in file order. Immutable. */
-record Patch(String fileName, List<Segment> segments) {
+record Patch(String fileName, List<Segment> segments, DecisionBlocks decisionBlocks) {
   /** The rewrite with the number {@code index}, which is one row of a segment. */
   record Entry(int index, Segment segment, int row) {}
 
@@ -16,7 +16,13 @@ record Patch(String fileName, List<Segment> segments) {
   static Patch open(TableFiles files, String fileName) {
     FramedFile file = files.openFile(fileName, FileKind.PATCH);
     return new Patch(
-        fileName, Segment.readSegments(file, PatchFormat.createLayout(files.getSchema())));
+        fileName,
+        Segment.readSegments(file, PatchFormat.createLayout(files.getSchema())),
+        new DecisionBlocks(file));
+  }
+
+  boolean isEmpty() {
+    return segments.isEmpty() && decisionBlocks.getBlockCount() == 0;
   }
 
   int getEntryCount() {

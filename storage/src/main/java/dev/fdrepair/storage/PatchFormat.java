@@ -1,8 +1,8 @@
 package dev.fdrepair.storage;
 
-import com.google.common.primitives.Longs;
 import dev.fdrepair.core.Schema;
 import dev.fdrepair.core.Value;
+import dev.fdrepair.core.table.ExceptionMark;
 import dev.fdrepair.core.table.Explanation;
 import dev.fdrepair.core.table.RewriteReason;
 import dev.fdrepair.core.table.ValueCount;
@@ -12,6 +12,7 @@ import dev.fdrepair.storage.proto.StoredVotes;
 import dev.fdrepair.storage.segment.Segment;
 import dev.fdrepair.storage.segment.SegmentBuilder;
 import dev.fdrepair.storage.segment.SegmentLayout;
+import java.nio.ByteBuffer;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -26,28 +27,52 @@ import org.jspecify.annotations.Nullable;
 final class PatchFormat {
   private static final int OLD_VALUE_COLUMN = 0;
   private static final int NEW_VALUE_COLUMN = 1;
-  private static final int CLASS_ID_COLUMN = 2;
+  private static final int IDS_COLUMN = 2;
   private static final int CAUSE_COLUMN = 3;
   private static final int VOTES_COLUMN = 4;
   private static final int FIRST_KEY_COLUMN = 5;
   private static final List<RewriteReason> REASONS = List.of(RewriteReason.values());
 
   private record Cause(
-      int column, int ruleIndex, RewriteReason reason, String decision, List<Integer> ruleIndexes) {
+      int column,
+      int ruleIndex,
+      RewriteReason reason,
+      boolean clearsException,
+      String decision,
+      List<Integer> ruleIndexes,
+      @Nullable List<Integer> exceptionDeterminants) {
     Value encodeCell() {
       return Messages.encodeCell(
           StoredRewriteCause.newBuilder()
               .setColumn(column)
               .setRuleIndex(ruleIndex)
               .setReason(REASONS.indexOf(reason))
+              .setClearsException(clearsException)
               .setDecision(decision)
               .addAllRuleIndexes(ruleIndexes)
+              .setSetsException(exceptionDeterminants != null)
+              .addAllExceptionDeterminants(
+                  Objects.requireNonNullElse(exceptionDeterminants, List.of()))
               .build());
+    }
+  }
+
+  /** A cell of the ids column. In format version 1 it ends after the class id. */
+  private record Ids(long classId, long decisionId, float confidence, long spreadEditTime) {
+    static Ids readCell(Segment segment, int row) {
+      ByteBuffer cell = ByteBuffer.wrap(segment.getRequiredValue(row, IDS_COLUMN).getBytes());
+      long classId = cell.getLong();
+      return cell.hasRemaining()
+          ? new Ids(
+              classId, cell.getLong(), cell.getFloat(), cell.hasRemaining() ? cell.getLong() : 0)
+          : new Ids(classId, classId, Float.NaN, 0);
     }
   }
 
   /** A cause contains no cell value, so a patch has few distinct ones. */
   private final Map<Cause, Value> cellsByCause = new HashMap<>();
+
+  private final ByteBuffer idsCell = ByteBuffer.allocate(3 * Long.BYTES + Float.BYTES);
 
   static SegmentLayout createLayout(Schema schema) {
     int columnCount = FIRST_KEY_COLUMN + schema.keyColumns().size();
@@ -61,11 +86,21 @@ final class PatchFormat {
             rewrite.column(),
             rewrite.ruleIndex(),
             rewrite.reason(),
+            rewrite.exception() == null && !rewrite.isLogged(),
             rewrite.explanation().decision(),
-            rewrite.explanation().ruleIndexes());
+            rewrite.explanation().ruleIndexes(),
+            rewrite.exception() == null ? null : rewrite.exception().determinantColumns());
     builder.getColumn(OLD_VALUE_COLUMN).addValue(rewrite.oldValue());
     builder.getColumn(NEW_VALUE_COLUMN).addValue(rewrite.newValue());
-    builder.getColumn(CLASS_ID_COLUMN).addValue(Value.wrap(Longs.toByteArray(rewrite.classId())));
+    idsCell
+        .clear()
+        .putLong(rewrite.classId())
+        .putLong(rewrite.decisionId())
+        .putFloat(rewrite.confidence());
+    if (rewrite.spreadEditTime() != 0) {
+      idsCell.putLong(rewrite.spreadEditTime());
+    }
+    builder.getColumn(IDS_COLUMN).addBytes(idsCell.array(), 0, idsCell.position());
     builder
         .getColumn(CAUSE_COLUMN)
         .addValue(cellsByCause.computeIfAbsent(cause, Cause::encodeCell));
@@ -82,25 +117,40 @@ final class PatchFormat {
     Value newValue = readNewValue(segment, row);
     List<ValueCount> topValues =
         votes.getVotesList().stream().map(vote -> decodeVote(vote, oldValue, newValue)).toList();
+    Ids ids = Ids.readCell(segment, row);
     return new CellRewrite(
         segment.getKey(row).values(),
         cause.getColumn(),
         oldValue,
         newValue,
-        Longs.fromByteArray(segment.getRequiredValue(row, CLASS_ID_COLUMN).getBytes()),
+        ids.classId(),
         cause.getRuleIndex(),
         decodeReason(cause),
         new Explanation(
             cause.getDecision(),
             List.copyOf(cause.getRuleIndexesList()),
             votes.getCellCount(),
-            topValues));
+            topValues),
+        ids.decisionId(),
+        ids.confidence(),
+        ids.spreadEditTime(),
+        decodeException(cause, ids));
+  }
+
+  static long readDecisionId(Segment segment, int row) {
+    return Ids.readCell(segment, row).decisionId();
   }
 
   static CellEffect readEffect(Segment segment, int row) {
     StoredRewriteCause cause = readCause(segment, row);
-    boolean isUndo = decodeReason(cause) == RewriteReason.UNDO;
-    return new CellEffect(cause.getColumn(), readNewValue(segment, row), isUndo, 0, null, false);
+    Ids ids = Ids.readCell(segment, row);
+    return new CellEffect(
+        cause.getColumn(),
+        readNewValue(segment, row),
+        decodeReason(cause) == RewriteReason.UNDO,
+        ids.spreadEditTime(),
+        decodeException(cause, ids),
+        cause.getClearsException());
   }
 
   static StoredRewriteCause readCause(Segment segment, int row) {
@@ -144,5 +194,11 @@ final class PatchFormat {
           case VALUE_NOT_SET -> null;
         };
     return new ValueCount(value, vote.getCount());
+  }
+
+  private static @Nullable ExceptionMark decodeException(StoredRewriteCause cause, Ids ids) {
+    return cause.getSetsException()
+        ? new ExceptionMark(ids.decisionId(), cause.getExceptionDeterminantsList())
+        : null;
   }
 }

@@ -3,9 +3,11 @@ package dev.fdrepair.storage;
 import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.Objects.requireNonNull;
 
+import com.google.protobuf.MessageLite;
 import dev.fdrepair.core.Schema;
 import dev.fdrepair.core.Value;
 import dev.fdrepair.core.table.ColumnVector;
+import dev.fdrepair.core.table.Decision;
 import dev.fdrepair.core.table.Rewrite;
 import dev.fdrepair.core.table.RowBatch;
 import dev.fdrepair.storage.column.Compression;
@@ -17,10 +19,12 @@ import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
+import java.lang.foreign.MemorySegment;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
+import java.util.function.ToDoubleFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -34,6 +38,7 @@ public final class PatchWriter implements AutoCloseable {
   private final Schema schema;
   private final FramedFile.Writer file;
   private final SegmentBuilder builder;
+  private final List<MessageLite> decisionBlocks = new ArrayList<>();
   private final PatchFormat format = new PatchFormat();
   private final SegmentFileMetadata.Builder metadata = SegmentFileMetadata.newBuilder();
 
@@ -46,6 +51,12 @@ public final class PatchWriter implements AutoCloseable {
 
   /** Adds all rewrites of one batch of the snapshot, in any order. */
   public void addRewrites(RowBatch batch, List<Rewrite> rewrites) {
+    addRewrites(batch, rewrites, Decision::confidence);
+  }
+
+  /** Like {@link #addRewrites(RowBatch, List)}, with each decision's confidence over all shards. */
+  public void addRewrites(
+      RowBatch batch, List<Rewrite> rewrites, ToDoubleFunction<Decision> confidences) {
     Rewrite[] sorted = rewrites.stream().sorted(CELL_ORDER).toArray(Rewrite[]::new);
     int[] rows = Arrays.stream(sorted).mapToInt(Rewrite::row).toArray();
     List<@Nullable Value[]> keyCells =
@@ -70,8 +81,17 @@ public final class PatchWriter implements AutoCloseable {
               rewrite.classId(),
               rewrite.ruleIndex(),
               rewrite.reason(),
-              rewrite.explanation()));
+              rewrite.explanation(),
+              rewrite.decision().id(),
+              (float) confidences.applyAsDouble(rewrite.decision()),
+              rewrite.spreadEditTime(),
+              null));
     }
+  }
+
+  /** Appends {@code block} to the patch's {@link DecisionBlocks}. */
+  public void addDecisionBlock(MessageLite block) {
+    decisionBlocks.add(block);
   }
 
   /**
@@ -81,6 +101,8 @@ public final class PatchWriter implements AutoCloseable {
     if (builder.getRowCount() > 0) {
       metadata.mergeFrom(builder.writeSegment(file, Compression.NONE));
     }
+    decisionBlocks.forEach(block -> file.appendSection(MemorySegment.ofArray(block.toByteArray())));
+    metadata.setTrailingSectionCount(decisionBlocks.size());
     return file.finishDurably(metadata.build()).getName();
   }
 

@@ -41,6 +41,16 @@ public final class RewriteLog {
     return readEntry(patch.getEntry(index));
   }
 
+  /** Returns the decision id of one entry, which is much cheaper than reading the entry. */
+  public long getDecisionId(int index) {
+    Patch.Entry entry = patch.getEntry(index);
+    return PatchFormat.readDecisionId(entry.segment(), entry.row());
+  }
+
+  public DecisionBlocks getDecisionBlocks() {
+    return patch.decisionBlocks();
+  }
+
   /** Returns the entries of one row, in column order. */
   public List<LogEntry> findEntries(List<Value> key) {
     return patch.findEntries(PrimaryKey.of(key)).stream().map(this::readEntry).toList();

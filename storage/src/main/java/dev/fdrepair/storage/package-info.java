@@ -15,9 +15,11 @@
  * <ul>
  *   <li>{@code .segment}: one {@linkplain dev.fdrepair.storage.segment segment} with the table's
  *       columns and a last column of {@code StoredRowHistory}, which is NULL in loaded rows.
- *   <li>{@code .patch}: segments with one row per rewrite: old value, new value, class id (8 bytes,
- *       big-endian), {@code StoredRewriteCause}, {@code StoredVotes} and the key columns. The
- *       rewrites of one key are adjacent.
+ *   <li>{@code .patch}: segments with one row per rewrite: old value, new value, ids, {@code
+ *       StoredRewriteCause}, {@code StoredVotes} and the key columns. The rewrites of one key are
+ *       adjacent. The ids are big-endian: the class id (8 bytes), and from version 2 on the
+ *       decision id (8), its confidence (a float) and, for a spread edit, its time (8). In version
+ *       2, one section per decision block follows the segments.
  *   <li>{@code .list}, {@code .memtable} and {@code .superseded}: metadata only.
  * </ul>
  */

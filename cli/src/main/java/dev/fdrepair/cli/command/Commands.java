@@ -26,7 +26,7 @@ public final class Commands {
         AbortCommand.class,
         VerifyCommand.class,
         ExportCommand.class,
-        LogCommand.class,
+        LogCommand.class, DecisionsCommand.class,
         ExplainCommand.class,
         ReportCommand.class,
         UndoCommand.class);

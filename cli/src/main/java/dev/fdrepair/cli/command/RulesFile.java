@@ -1,5 +1,7 @@
 package dev.fdrepair.cli.command;
 
+import dev.fdrepair.core.rules.RuleSet;
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.fdrepair.cli.file.TextFiles;
 import dev.fdrepair.core.ErrorCode;
 import dev.fdrepair.core.FdRepairException;
@@ -17,10 +19,12 @@ record RulesFile(Path path, String text) {
   }
 
   /** Validates the text on the client, where an error can name the file. */
-  void checkRules(Schema schema) {
-    if (RulesParser.parseRules(path.toString(), text, schema).rules().isEmpty()) {
+  @CanIgnoreReturnValue
+RuleSet checkRules(Schema schema) {
+RuleSet ruleSet = RulesParser.parseRules(path.toString(), text, schema);
+if (ruleSet.rules().isEmpty()) {
       throw new FdRepairException(
-          ErrorCode.INVALID_RULES, path + ": expected at least one rule, such as `zip -> city`");
-    }
+          ErrorCode.INVALID_RULES, path + ": expected at least one rule, such as `zip -> city`"); }
+return ruleSet;
   }
 }

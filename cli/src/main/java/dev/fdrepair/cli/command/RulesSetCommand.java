@@ -24,11 +24,15 @@ import picocli.CommandLine.Parameters;
       "%nA rules file has one statement per line:",
       "  phone -> street, zip",
       "  plan, tier -> premium where country = 'US'",
+      "  plan -> fee where status != 'closed' and region in ('NE', 'SE') and ended_on is null",
+      "  email ~> name                           # true of most rows",
+      "  zip -> city, state from zip_codes       # another table is the authority",
       "  ignore phone = '000-000-0000'           # treated like NULL",
       "  protect policy_no                       # never rewritten",
       "  trust feed = 'F07' weight 3             # these rows' votes count three times",
       "  prefer latest updated_at for premium    # the newest row wins",
-      "  prefer edits for street, zip            # a client's edit beats loaded values"
+      "  prefer edits for street, zip            # a client's edit beats loaded values",
+      "  prefer majority for fee                 # edits are no evidence"
     })
 final class RulesSetCommand extends TableCommand {
   @Parameters(index = "1", paramLabel = "FILE", description = "The rules file.")

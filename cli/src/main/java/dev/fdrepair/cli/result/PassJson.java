@@ -1,5 +1,7 @@
 package dev.fdrepair.cli.result;
 
+import dev.fdrepair.client.PassLog;
+import dev.fdrepair.client.admin.PassKind;
 import com.google.common.base.Strings;
 import dev.fdrepair.cli.terminal.TerminalText;
 import dev.fdrepair.client.admin.CommitCounts;
@@ -24,7 +26,7 @@ public final class PassJson {
     json.put("state", TerminalText.formatConstant(pass.getState()));
     json.put("abort_reason", Strings.emptyToNull(pass.getAbortReason()));
     json.put("retryable", pass.getRetryable());
-    json.put("kind", TerminalText.formatConstant(pass.getKind()));
+    json.put("kind", TerminalText.formatConstant(PassKind.of(pass)));
     json.put("policy", TerminalText.formatConstant(pass.getOptions().getPolicy()));
     json.put("rules_version", pass.getRulesVersion());
     json.put("scheduled", pass.getScheduled());
@@ -35,7 +37,8 @@ public final class PassJson {
     json.put("phase", pass.getState() == Pass.State.RUNNING ? pass.getPhase() : null);
     CommitCounts counts = CommitCounts.of(pass);
     if (pass.getKind() == OperationKind.UNDO) {
-      json.put("undone_pass", pass.getUndonePass());
+      json.put("undone_pass", pass.getUndonePass() == 0 ? null : pass.getUndonePass());
+json.put("decision_ids", pass.getReviewedDecisionIdsList().stream().map(PassLog::formatId).toList());
       json.put("cells_restored", counts.rewrites());
       json.put("cells_skipped", counts.cellsSkipped());
       json.put("schedule_disabled", pass.getScheduleDisabled());
@@ -64,10 +67,18 @@ public final class PassJson {
     json.put("rewrites_by_rule", toMap(statistics.getRewritesByRuleList()));
     json.put("rewrites_by_column", toMap(statistics.getRewritesByColumnList()));
     json.put("rewrites_by_reason", toMap(statistics.getRewritesByReasonList()));
-    json.put("rewrites_superseded", counts.rewritesSuperseded());
+    json.put("source_column", Strings.emptyToNull(statistics.getSourceColumn()));
+json.put("rewrites_by_source", toMap(statistics.getRewritesBySourceList()));
+json.put("rewrites_superseded", counts.rewritesSuperseded());
     json.put("cells_nulled", statistics.getCellsNulled());
     json.put("client_edits_rewritten", statistics.getClientEditsRewritten());
-    json.put("limit_violations", List.copyOf(statistics.getLimitViolationsList()));
+    json.put("edits_spread", statistics.getEditsSpread());
+json.put("decisions", statistics.getDecisions());
+json.put("uncertain_decisions", statistics.getUncertainDecisions());
+json.put("ties", statistics.getTies());
+json.put("withheld_decisions", statistics.getWithheldDecisions());
+json.put("suspected_false_rules", List.copyOf(statistics.getSuspectedFalseRulesList()));
+json.put("limit_violations", List.copyOf(statistics.getLimitViolationsList()));
     json.put("suggestions", List.copyOf(statistics.getSuggestionsList()));
   }
 

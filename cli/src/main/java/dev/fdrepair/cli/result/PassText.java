@@ -1,5 +1,7 @@
 package dev.fdrepair.cli.result;
 
+import dev.fdrepair.core.rules.Rule;
+import dev.fdrepair.client.admin.PassKind;
 import static dev.fdrepair.cli.terminal.TerminalText.formatCount;
 import static dev.fdrepair.cli.terminal.TerminalText.formatSeconds;
 
@@ -42,10 +44,15 @@ public final class PassText {
       lines.add(
           "Pass %d aborted and changed nothing: %s"
               .formatted(pass.getNumber(), pass.getAbortReason()));
-    } else if (pass.getKind() == OperationKind.UNDO) {
-      lines.add(describeUndo(pass));
     } else {
-      lines.addAll(describeRepair(pass));
+      lines.addAll(switch (PassKind.of(pass)) {
+        case REPAIR -> describeRepair(pass);
+        case UNDO -> List.of(describeRestoration(pass, "undid"));
+        case REJECT -> List.of(
+            describeRestoration(pass, "rejected " + formatCount(pass.getReviewedDecisionIdsCount(), "decision") + " of"),
+            "Passes now leave each of these values until its cell or its determinant is written.");
+        case DELETE_EXCEPTIONS -> List.of("Pass %d deleted %s. The next repair decides these cells again.".formatted(pass.getNumber(), formatCount(pass.getReviewedDecisionIdsCount(), "exception")));
+      });
     }
     if (pass.getScheduleDisabled()) {
       lines.add(SCHEDULE_DISABLED);
@@ -53,18 +60,17 @@ public final class PassText {
     return TerminalText.joinLines(lines);
   }
 
-  /** Returns the commands that review and commit a dry run, and nothing for any other pass. */
+  /** Returns the commands that review a pass that needs it, and that commit a dry run. */
   public static String formatNextSteps(String table, Pass pass) {
-    if (pass.getState() != Pass.State.DRY_RUN) {
+    boolean isDryRun = pass.getState() == Pass.State.DRY_RUN;
+    boolean needsReview = pass.getState() == Pass.State.COMMITTED && !describeRisks(pass.getStatistics()).isEmpty();
+    if (!isDryRun && !needsReview) {
       return "";
     }
-    List<String> lines =
-        new ArrayList<>(
-            List.of(
-                "",
-                "Review: fdrepair report %s --pass %d --output report.html"
-                    .formatted(table, pass.getNumber())));
-    if (pass.getStatistics().getLimitViolationsCount() == 0) {
+    List<String> lines = new ArrayList<>(List.of("",
+        "Review: fdrepair report %s --pass %d --output report.html".formatted(table, pass.getNumber()),
+        "        fdrepair decisions %s --pass %d".formatted(table, pass.getNumber())));
+    if (isDryRun && pass.getStatistics().getLimitViolationsCount() == 0) {
       lines.add("Commit: fdrepair repair %s --apply %d".formatted(table, pass.getNumber()));
     }
     return TerminalText.joinLines(lines);
@@ -99,10 +105,12 @@ public final class PassText {
   }
 
   public static String describeKind(Pass pass) {
-    if (pass.getKind() == OperationKind.UNDO) {
-      return "undo of pass " + pass.getUndonePass();
-    }
-    return pass.getStatistics().getIncremental() ? "incremental repair" : "repair";
+    return switch (PassKind.of(pass)) {
+      case REPAIR -> pass.getStatistics().getIncremental() ? "incremental repair" : "repair";
+      case UNDO -> "undo of pass " + pass.getUndonePass();
+      case REJECT -> "reject from pass " + pass.getUndonePass();
+      case DELETE_EXCEPTIONS -> "deletion of exceptions";
+    };
   }
 
   static List<String> formatSuggestions(List<String> suggestions) {
@@ -116,7 +124,7 @@ public final class PassText {
         .toList();
   }
 
-  private static String describeUndo(Pass pass) {
+  private static String describeRestoration(Pass pass, String action) {
     String counts =
         pass.getCountsPending()
             ? "the number of restored cells is " + UNKNOWN_COUNT
@@ -124,9 +132,7 @@ public final class PassText {
                 .formatted(
                     formatCount(pass.getStatistics().getRewrites(), "cell"),
                     formatCount(pass.getStatistics().getCellsSkipped()));
-    return "Pass %d undid pass %d in %s: %s."
-        .formatted(
-            pass.getNumber(), pass.getUndonePass(), formatSeconds(pass.getSeconds()), counts);
+    return "Pass %d %s pass %d in %s: %s.".formatted(pass.getNumber(), action, pass.getUndonePass(), formatSeconds(pass.getSeconds()), counts);
   }
 
   private static List<String> describeRepair(Pass pass) {
@@ -141,18 +147,32 @@ public final class PassText {
                 formatCount(statistics.getRewrites(), "rewrite"),
                 formatCount(statistics.getRows(), "row"),
                 formatCount(statistics.getCellsNulled(), "cell")));
-    if (statistics.getClientEditsRewritten() > 0) {
-      lines.add(
-          "It rewrites "
-              + formatCount(statistics.getClientEditsRewritten(), "client edit")
-              + "; a `prefer edits` rule would keep them.");
-    }
+lines.addAll(describeRisks(statistics));
     lines.addAll(formatTopRules(statistics.getRewritesByRuleList()));
     statistics
         .getLimitViolationsList()
         .forEach(
             violation -> Collections.addAll(lines, "", "Over the rewrite limit: " + violation));
+    statistics.getSuspectedFalseRulesList().forEach(message -> Collections.addAll(lines, "", "Warning: " + message));
     lines.addAll(formatSuggestions(statistics.getSuggestionsList()));
+    return lines;
+  }
+
+  /** Returns a line for each kind of decision that a person should look at. */
+  private static List<String> describeRisks(PassStatistics statistics) {
+    List<String> lines = new ArrayList<>();
+    if (statistics.getUncertainDecisions() > 0) {
+      lines.add("Confidence is below %s for %s of %s.".formatted(Rule.MIN_APPROXIMATE_CONFIDENCE, formatCount(statistics.getUncertainDecisions()), formatCount(statistics.getDecisions(), "decision")));
+    }
+    if (statistics.getTies() > 0) {
+      lines.add("It breaks %s, where another repair is just as probable.".formatted(formatCount(statistics.getTies(), "tie")));
+    }
+    if (statistics.getClientEditsRewritten() > 0 || statistics.getEditsSpread() > 0) {
+      lines.add("It overrules %s and spreads edits to %s.".formatted(formatCount(statistics.getClientEditsRewritten(), "client edit"), formatCount(statistics.getEditsSpread(), "cell")));
+    }
+    if (statistics.getWithheldDecisions() > 0) {
+      lines.add("It leaves %s under approximate rules for review.".formatted(formatCount(statistics.getWithheldDecisions(), "conflict")));
+    }
     return lines;
   }
 

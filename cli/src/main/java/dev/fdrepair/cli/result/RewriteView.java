@@ -33,7 +33,7 @@ public record RewriteView(
     long classCells,
     String decision,
     List<String> rules,
-    List<CountedValue> values) {
+    List<CountedValue> values, String decisionId, @Nullable Double confidence, boolean spreadsEdit) {
   public static RewriteView of(PassLog log, RewriteEntry entry) {
     Explanation explanation = entry.explanation();
     return new RewriteView(
@@ -51,8 +51,7 @@ public record RewriteView(
         explanation.decision(),
         explanation.ruleIndexes().stream().map(log::getRuleText).toList(),
         explanation.topValues().stream()
-            .map(value -> new CountedValue(decodeCell(value.value()), value.count()))
-            .toList());
+            .map(value -> new CountedValue(decodeCell(value.value()), value.count())).toList(), PassLog.formatId(entry.decisionId()), PassLog.toDecimal(entry.confidence()), entry.spreadsEdit());
   }
 
   public String toText() {
@@ -67,6 +66,12 @@ public record RewriteView(
     if (!values.isEmpty()) {
       lines.add("  class   " + classId + " with " + TerminalText.formatCount(classCells, "cell"));
       lines.add("  values  " + CountedValue.formatValues(values));
+    }
+    if (confidence != null) {
+      lines.add("  Part of decision %s, with confidence %s.".formatted(decisionId, TerminalText.formatConfidence(confidence)));
+    }
+    if (spreadsEdit) {
+      lines.add("  The new value is a client's edit of another row.");
     }
     if (superseded) {
       lines.add("  A later write had replaced the cell by the time of the commit.");

@@ -1,5 +1,6 @@
 package dev.fdrepair.cli.result;
 
+import org.jspecify.annotations.Nullable;
 import dev.fdrepair.client.admin.proto.GroupSample;
 import dev.fdrepair.client.admin.proto.RuleViolations;
 import dev.fdrepair.client.admin.proto.ViolationReport;
@@ -13,11 +14,12 @@ public final class ViolationJson {
 
   public static Object toVerifyJson(ViolationReport report) {
     Map<String, Long> violationsByRule = new LinkedHashMap<>();
-    report
-        .getRulesList()
-        .forEach(rule -> violationsByRule.put(rule.getRule(), rule.getViolatingGroups()));
+Map<String, Long> approximateViolationsByRule = new LinkedHashMap<>();
+for (RuleViolations rule : report.getRulesList()) {
+  (rule.getApproximate() ? approximateViolationsByRule : violationsByRule).put(rule.getRule(), rule.getViolatingGroups());
+}
     return new VerifyJson(
-        report.getViolations(), report.getRows(), report.getSeconds(), violationsByRule);
+        report.getViolations(), report.getRows(), report.getSeconds(), violationsByRule, report.getApproximateViolations(), approximateViolationsByRule, report.getExceptions(), report.getExemptCells(), report.getReferencesChanged());
   }
 
   public static Object toCheckJson(ViolationReport report) {
@@ -26,7 +28,7 @@ public final class ViolationJson {
         report.getRows(),
         report.getSeconds(),
         report.getRulesList().stream().map(ViolationJson::toRuleJson).toList(),
-        List.copyOf(report.getSuggestionsList()));
+        List.copyOf(report.getSuggestionsList()), report.getApproximateViolations(), report.getExceptions());
   }
 
   private static RuleJson toRuleJson(RuleViolations rule) {
@@ -36,20 +38,20 @@ public final class ViolationJson {
         rule.getApplicableRows(),
         rule.getRowsInViolatingGroups(),
         rule.getMinorityCells(),
-        rule.getSuspectedFalse(),
+        rule.getSuspectedFalse(), List.copyOf(rule.getAbortReasonsList()), rule.getApproximate(), rule.getReferenceMismatches(), rule.getWhereMatchesNoRow(),
         rule.getSamplesList().stream().map(ViolationJson::toGroupJson).toList());
   }
 
   private static GroupJson toGroupJson(GroupSample group) {
     return new GroupJson(
-        List.copyOf(group.getKeyList()), group.getRowCount(), CountedValue.listValues(group));
+        List.copyOf(group.getKeyList()), group.getRowCount(), CountedValue.listValues(group), group.hasReferenceValue() ? group.getReferenceValue() : null);
   }
 
   record VerifyJson(
-      long violations, long rows, double seconds, Map<String, Long> violationsByRule) {}
+      long violations, long rows, double seconds, Map<String, Long> violationsByRule, long approximateViolations, Map<String, Long> approximateViolationsByRule, long exceptions, long exemptCells, boolean referencesChanged) {}
 
   record CheckJson(
-      long violations, long rows, double seconds, List<RuleJson> rules, List<String> suggestions) {}
+      long violations, long rows, double seconds, List<RuleJson> rules, List<String> suggestions, long approximateViolations, long exceptions) {}
 
   record RuleJson(
       String rule,
@@ -57,8 +59,8 @@ public final class ViolationJson {
       long applicableRows,
       long rowsInViolatingGroups,
       long minorityCells,
-      boolean suspectedFalse,
+      boolean suspectedFalse, List<String> abortReasons, boolean approximate, long referenceMismatches, boolean whereMatchesNoRow,
       List<GroupJson> samples) {}
 
-  record GroupJson(List<String> key, long rows, List<CountedValue> values) {}
+  record GroupJson(List<String> key, long rows, List<CountedValue> values, @Nullable String referenceValue) {}
 }

@@ -1,5 +1,6 @@
 package dev.fdrepair.cli.result;
 
+import java.util.Collections;
 import static dev.fdrepair.cli.terminal.TerminalText.formatCount;
 import static java.util.stream.Collectors.joining;
 
@@ -21,22 +22,18 @@ public final class ViolationText {
     var table = new TextTable("GROUPS", "RULE");
     listViolatedRules(report)
         .forEach(rule -> table.addRow(rule.getViolatingGroups(), rule.getRule()));
-    return (report.getViolations() == 0 ? "" : table + "\n") + summarizeReport(report);
+    return (listViolatedRules(report).isEmpty() ? "" : table + "\n") + TerminalText.joinLines(summarizeReport(report));
   }
 
   public static String formatCheck(ViolationReport report) {
     List<RuleViolations> rules = listViolatedRules(report);
     List<String> lines = new ArrayList<>();
     rules.forEach(rule -> lines.addAll(describeRule(rule)));
-    lines.add(summarizeReport(report));
-    for (RuleViolations rule : rules) {
-      if (rule.getSuspectedFalse()) {
-        lines.add(
-            "The rule `%s` looks false: %s of its rows differ from their group's most frequent value."
-                .formatted(
-                    rule.getRule(),
-                    TerminalText.formatShare(
-                        (double) rule.getMinorityCells() / rule.getApplicableRows())));
+lines.addAll(summarizeReport(report));
+    for (RuleViolations rule : report.getRulesList()) {
+      rule.getAbortReasonsList().forEach(reason -> Collections.addAll(lines, "", "A pass would abort: " + reason + "."));
+      if (rule.getWhereMatchesNoRow()) {
+        Collections.addAll(lines, "", "The `where` of rule `%s` matches no row. Values are compared as exact text.".formatted(rule.getRule()));
       }
     }
     lines.addAll(PassText.formatSuggestions(report.getSuggestionsList()));
@@ -62,26 +59,29 @@ public final class ViolationText {
 
   private static String describeGroup(GroupSample group) {
     String key = group.getKeyList().stream().map(TerminalText::quoteCell).collect(joining(", "));
-    return "  " + key + " -> " + CountedValue.formatValues(CountedValue.listValues(group));
+    String reference = group.hasReferenceValue() ? "; the reference has " + TerminalText.quoteCell(group.getReferenceValue()) : "";
+return "  " + key + " -> " + CountedValue.formatValues(CountedValue.listValues(group)) + reference;
   }
 
   private static List<RuleViolations> listViolatedRules(ViolationReport report) {
     return report.getRulesList().stream().filter(rule -> rule.getViolatingGroups() > 0).toList();
   }
 
-  private static String summarizeReport(ViolationReport report) {
-    String scope =
-        "%s (%s, %s)."
-            .formatted(
-                formatCount(report.getRulesCount(), "rule"),
-                formatCount(report.getRows(), "row"),
-                TerminalText.formatSeconds(report.getSeconds()));
-    return report.getViolations() == 0
-        ? "No violations of " + scope
-        : "%s under %d of %s"
-            .formatted(
-                formatCount(report.getViolations(), "violating group"),
-                listViolatedRules(report).size(),
-                scope);
+  private static List<String> summarizeReport(ViolationReport report) {
+    String scope = "%s (%s, %s).".formatted(formatCount(report.getRulesCount(), "rule"), formatCount(report.getRows(), "row"), TerminalText.formatSeconds(report.getSeconds()));
+    long violatedRuleCount = listViolatedRules(report).stream().filter(rule -> !rule.getApproximate()).count();
+    List<String> lines = new ArrayList<>();
+    lines.add(report.getViolations() == 0 ? "No violations of " + scope
+        : "%s under %d of %s".formatted(formatCount(report.getViolations(), "violating group"), violatedRuleCount, scope));
+    if (report.getApproximateViolations() > 0) {
+      lines.add("Not counted: %s under approximate rules.".formatted(formatCount(report.getApproximateViolations(), "violating group")));
+    }
+    if (report.getExceptions() > 0) {
+      lines.add("Not counted: %s under %s.".formatted(formatCount(report.getExemptCells(), "cell"), formatCount(report.getExceptions(), "exception")));
+    }
+    if (report.getReferencesChanged()) {
+      lines.add("The reference tables have changed since the pass, so the rows were not compared with them.");
+    }
+    return lines;
   }
 }

@@ -1,5 +1,7 @@
 package dev.fdrepair.cli.run;
 
+import dev.fdrepair.core.FdRepairException;
+import dev.fdrepair.core.ErrorCode;
 import dev.fdrepair.cli.file.InputFiles;
 import dev.fdrepair.client.load.LoadRequest;
 import dev.fdrepair.client.load.RowSource;
@@ -19,6 +21,15 @@ public record KeyedInput(InputFiles files, RowSource rows, LoadRequest loadReque
     RowSource rows = keyColumns.isEmpty() ? new NumberedRows(files) : files;
     List<String> key = keyColumns.isEmpty() ? List.of(rows.getColumnNames().getLast()) : keyColumns;
     return new KeyedInput(files, rows, LoadRequest.of(TABLE_NAME, key, List.of()));
+  }
+
+  /** Returns the reference table {@code name}, whose rows are numbered. */
+  public static KeyedInput ofReference(String name, InputFiles files) {
+    if (name.equals(TABLE_NAME)) {
+      throw new FdRepairException(ErrorCode.INVALID_INPUT, "the table name \"" + TABLE_NAME + "\" is reserved for --input; rename the reference table");
+    }
+    var rows = new NumberedRows(files);
+    return new KeyedInput(files, rows, LoadRequest.of(name, List.of(rows.getColumnNames().getLast()), List.of()));
   }
 
   public String getTableName() {

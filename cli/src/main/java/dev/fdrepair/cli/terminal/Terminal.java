@@ -1,5 +1,10 @@
 package dev.fdrepair.cli.terminal;
 
+import java.util.List;
+import com.google.common.collect.Iterators;
+import java.util.Iterator;
+import java.io.PrintWriter;
+import static java.util.stream.Collectors.joining;
 import java.time.Duration;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -14,6 +19,7 @@ import picocli.CommandLine.Spec;
 @Command(sortOptions = false, sortSynopsis = false, abbreviateSynopsis = true)
 public final class Terminal {
   private static final Duration PROGRESS_INTERVAL = Duration.ofSeconds(1);
+private static final int JSON_CHUNK_SIZE = 1024;
 
   @Spec(Spec.Target.MIXEE)
   CommandSpec command;
@@ -28,6 +34,24 @@ public final class Terminal {
   /** Prints {@code json}, a map or a record, with {@code --json}, and otherwise {@code text}. */
   public void printResult(Object json, String text) {
     command.commandLine().getOut().println(isJson ? Json.formatObject(json) : text.stripTrailing());
+  }
+
+  public boolean isJson() { return isJson; }
+
+  /** Prints the fields of {@code json}, and an array that need not fit in memory, as one object. */
+  public void printJsonWithArray(Object json, String arrayName, Iterable<?> elements) {
+    PrintWriter output = command.commandLine().getOut();
+    Iterator<? extends List<?>> chunks = Iterators.partition(elements.iterator(), JSON_CHUNK_SIZE);
+    // A request that is refused fails here, before any output.
+    boolean hasNext = chunks.hasNext();
+    String fields = Json.formatObject(json);
+    output.print(fields.substring(0, fields.length() - 1) + ",\"" + arrayName + "\":[");
+    while (hasNext && !output.checkError()) {
+      output.print(chunks.next().stream().map(Json::formatObject).collect(joining(",")));
+      hasNext = chunks.hasNext();
+      output.print(hasNext ? "," : "");
+    }
+    output.println("]}");
   }
 
   /** Prints one line on stderr. */

@@ -1,5 +1,7 @@
 package dev.fdrepair.cli.terminal;
 
+import java.math.RoundingMode;
+import java.math.BigDecimal;
 import static java.util.stream.Collectors.joining;
 
 import com.google.common.base.Splitter;
@@ -18,13 +20,19 @@ public final class TerminalText {
   private static final Pattern CONTROL_CHARACTER =
       Pattern.compile("[\\p{Cc}\\p{Zl}\\p{Zp}\\x{202A}-\\x{202E}\\x{2066}-\\x{2069}]");
 
+  /** Characters that print as nothing or as an ordinary space, and accents that are not composed. */
+  private static final Pattern INVISIBLE_CHARACTER = Pattern.compile("[\\p{Cc}\\p{Cf}\\p{Z}\\x{0300}-\\x{036F}\\x{FE00}-\\x{FE0F}&&[^ ]]");
+
   private TerminalText() {}
 
   /** Replaces each character that a terminal would interpret with a visible escape sequence. */
   public static String escapeControls(String text) {
-    return CONTROL_CHARACTER
-        .matcher(text)
-        .replaceAll(match -> Matcher.quoteReplacement(escapeCharacter(match.group().charAt(0))));
+    return escapeMatches(CONTROL_CHARACTER, text);
+  }
+
+  /** Like {@link #escapeControls}, but also shows the differences between values that look alike. */
+  public static String escapeInvisible(String text) {
+    return escapeMatches(INVISIBLE_CHARACTER, text);
   }
 
   /** Escapes each line's control characters, and ends each line with a line feed. */
@@ -45,7 +53,7 @@ public final class TerminalText {
 
   /** Formats a cell as an SQL literal, so that NULL, 'NULL' and '' are distinct. */
   public static String quoteCell(@Nullable String cell) {
-    return cell == null ? "NULL" : "'" + escapeControls(cell.replace("'", "''")) + "'";
+    return cell == null ? "NULL" : "'" + escapeInvisible(cell.replace("'", "''")) + "'";
   }
 
   /** Formats a number with thousands separators. */
@@ -74,6 +82,15 @@ public final class TerminalText {
   /** Formats a share from 0 to 1 as a percentage. */
   public static String formatShare(double share) {
     return String.format(Locale.ROOT, "%.1f%%", 100 * share);
+  }
+
+  /** Formats a probability, rounded down, so that only certainty prints as 1. */
+  public static String formatConfidence(double confidence) {
+    return BigDecimal.valueOf(confidence).setScale(3, RoundingMode.DOWN).toPlainString();
+  }
+
+  private static String escapeMatches(Pattern pattern, String text) {
+    return pattern.matcher(text).replaceAll(match -> Matcher.quoteReplacement(match.group().chars().mapToObj(unit -> escapeCharacter((char) unit)).collect(joining())));
   }
 
   private static String escapeCharacter(char character) {

@@ -18,6 +18,9 @@ import org.jspecify.annotations.Nullable;
  * @param column the rewritten column's index in the schema
  * @param ruleIndex an index into the rules that the pass used
  * @param superseded whether a write or a delete had replaced the cell by the time of the commit
+ * @param confidence the probability that the decision is right; NaN in an undo and in a pass of
+ *     version 0.2.0
+ * @param spreadsEdit whether the new value comes from a client's edit of another row
  */
 public record RewriteEntry(
     int pass,
@@ -29,7 +32,10 @@ public record RewriteEntry(
     int ruleIndex,
     RewriteReason reason,
     boolean superseded,
-    Explanation explanation) {
+    Explanation explanation,
+    long decisionId,
+    float confidence,
+    boolean spreadsEdit) {
   private static final List<RewriteReason> REASONS = List.of(RewriteReason.values());
 
   static RewriteEntry fromMessage(int pass, LoggedRewrite message, Schema schema) {
@@ -54,6 +60,9 @@ public record RewriteEntry(
             message.getDecision(),
             message.getClassRuleIndexesList(),
             message.getClassCellCount(),
-            votes));
+            votes),
+        message.getDecisionId(),
+        message.getConfidence(),
+        message.getSpreadsEdit());
   }
 }

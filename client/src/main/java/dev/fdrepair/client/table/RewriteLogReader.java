@@ -16,6 +16,7 @@ import dev.fdrepair.core.ErrorCode;
 import dev.fdrepair.core.FdRepairException;
 import dev.fdrepair.rpc.Method;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Locale;
@@ -37,17 +38,26 @@ public final class RewriteLogReader {
 
   /** Returns the log of pass number {@code pass}, which is fetched during the iteration. */
   public Iterable<RewriteEntry> readPass(int pass) {
-    Pass record = table.client().getPasses().getPass(table.descriptor().getName(), pass);
+    return readRewrites(
+        table.client().getPasses().getPass(table.descriptor().getName(), pass), List.of());
+  }
+
+  /** Returns the log lines of the listed decisions, or all lines if none is listed. */
+  public Iterable<RewriteEntry> readRewrites(Pass pass, Collection<Long> decisionIds) {
     return Iterables.concat(
         IntStream.range(0, table.partitioner().getShardCount())
-            .mapToObj(shard -> readShard(record, shard))
+            .mapToObj(shard -> readShard(pass, shard, decisionIds))
             .toList());
   }
 
   /** Returns one shard's part of the log of {@code pass}, for a parallel export. */
   public Iterable<RewriteEntry> readShard(Pass pass, int shard) {
+    return readShard(pass, shard, List.of());
+  }
+
+  private Iterable<RewriteEntry> readShard(Pass pass, int shard, Collection<Long> decisionIds) {
     checkHasResult(pass);
-    return () -> Iterators.concat(new PageIterator(pass, shard));
+    return () -> Iterators.concat(new PageIterator(pass, shard, decisionIds));
   }
 
   /** Returns the rewrites of one row by all committed passes and undos, in order of pass. */
@@ -101,13 +111,14 @@ public final class RewriteLogReader {
     private final RewriteLogRequest.Builder request;
     private boolean hasMore = true;
 
-    PageIterator(Pass pass, int shard) {
+    PageIterator(Pass pass, int shard, Collection<Long> decisionIds) {
       this.pass = pass;
       this.request =
           RewriteLogRequest.newBuilder()
               .setShard(shard)
               .setTableId(table.getTableId())
-              .setOperationId(pass.getOperationId());
+              .setOperationId(pass.getOperationId())
+              .addAllDecisionIds(decisionIds);
     }
 
     @Override
@@ -118,7 +129,7 @@ public final class RewriteLogReader {
       RewritePage page =
           fetchPage(request.getShard(), RowMethods.READ_REWRITE_LOG, request.build());
       hasMore = page.getHasMore();
-      request.setFirstIndex(request.getFirstIndex() + page.getRewritesCount());
+      request.setFirstIndex(page.getNextIndex());
       return decodeEntries(pass, page.getRewritesList()).iterator();
     }
   }

@@ -174,6 +174,11 @@ public final class Table {
     return new RewriteLogReader(table);
   }
 
+  /** Returns the reader of decisions and exceptions. */
+  public ReviewReader getReviewReader() {
+    return new ReviewReader(table);
+  }
+
   private TableView openPinnedView(TableDescriptor pinned) {
     checkSameTable(pinned.getTableId());
     long version = pinned.getVersion();

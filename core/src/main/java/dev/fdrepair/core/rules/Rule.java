@@ -47,4 +47,9 @@ public record Rule(
     columns.add(dependent);
     return List.copyOf(columns);
   }
+
+  /** Returns the words with which a message about this rule begins. */
+  public String toMessageSubject() {
+    return "rule \"" + text + "\"";
+  }
 }

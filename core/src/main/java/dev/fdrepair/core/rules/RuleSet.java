@@ -3,6 +3,7 @@ package dev.fdrepair.core.rules;
 import dev.fdrepair.core.Value;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -36,6 +37,14 @@ public record RuleSet(
       List<Trust> trusts,
       List<Preference> preferences) {
     this(rules, ignoredValues, protectedColumns, trusts, preferences, Map.of());
+  }
+
+  /** Returns the distinct tables that the {@code from} clauses name. */
+  public List<String> listReferenceTables() {
+    return rules.stream()
+        .flatMap(rule -> Stream.ofNullable(rule.referenceTable()))
+        .distinct()
+        .toList();
   }
 
   public RuleSet withReferenceValues(Map<Integer, Map<List<Value>, Value>> values) {

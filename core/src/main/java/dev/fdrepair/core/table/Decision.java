@@ -5,8 +5,10 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The choice of one repair for one conflict. Its rewrites may lie on many shards, and all of them
- * carry equal instances. No field depends on placement, seeds or node count.
+ * The choice of one repair for one conflict. Its rewrites may lie on many shards. Each carries an
+ * instance with the same id and its own row's estimates; the decision as a whole has their least
+ * confidence and the sum of their expected damage. No field depends on placement, seeds or node
+ * count.
  *
  * @param id unique within its pass
  * @param ruleIndex the rule of the conflict's principal group
@@ -14,8 +16,8 @@ import org.jspecify.annotations.Nullable;
  * @param chosen the values that the decision gives its cells, one per column
  * @param secondBest the values of the next cheapest repair; empty if there was no other
  * @param confidence the probability that the decision is right, or NaN if it is unknown
- * @param expectedDamage {@code 1 - confidence} times the harm of all its rewrites on all shards if
- *     it is wrong, where an ordinary cell counts 1
+ * @param expectedDamage {@code 1 - confidence} times the harm of this one rewrite if it is wrong,
+ *     where an ordinary cell counts 1
  * @param oldValueProbability the probability that the values it overwrites were right, be it
  *     instead of the chosen ones or beside them, as an exception to the rule
  * @param isTie whether the two cheapest repairs cost the same

@@ -11,6 +11,7 @@ import dev.fdrepair.repair.RepairOptions;
 import dev.fdrepair.repair.WorkerContext;
 import dev.fdrepair.repair.count.ColumnSummary;
 import dev.fdrepair.repair.count.GroupRows;
+import dev.fdrepair.repair.count.GroupSummary;
 import dev.fdrepair.repair.count.ValueTally;
 import dev.fdrepair.repair.count.Violations;
 import dev.fdrepair.repair.table.WorkingTable;
@@ -20,7 +21,6 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
-import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,7 +30,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>At least one of a rule's columns must be rewritten in as many rows as differ from their
  * group's most frequent value. If that exceeds the limit even when spread evenly over those
- * columns, the rule is reported.
+ * columns, the rule is reported. As under the limit itself, NULL cells and the rows of a probable
+ * placeholder do not count, and neither do approximate rules, which may leave their conflicts.
  */
 public final class ConflictLimit {
   /** A row that conflicts with a false rule typically causes about ten rewrites. */
@@ -38,6 +39,9 @@ public final class ConflictLimit {
 
   /** A table with fewer conflicts is repaired quickly, and judged by its exact rewrite counts. */
   private static final int MIN_CONFLICT_COUNT = 10_000;
+
+  /** The groups of a false rule are dispersed too, but rarely hold this share of the table. */
+  private static final double MIN_PLACEHOLDER_SHARE = 0.05;
 
   private static final int MIN_RULE_COLUMN_COUNT = 2;
   private static final int GROUPS_PER_TASK = 1024;
@@ -50,9 +54,10 @@ public final class ConflictLimit {
    */
   public static List<String> checkConflicts(
       WorkerContext context, RepairOptions options, WorkingTable table, Violations violations) {
-    long[] localCounts = countConflictingRows(context, table, violations);
+    long rowCount = context.exchange().sumLongs(table.getSnapshot().getLiveRowCount())[0];
+    long[] localCounts = countConflictingRows(context, table, violations, rowCount);
     List<String> breaches =
-        findBreaches(table, localCounts, options.maxRewriteShare(), context.exchange());
+        findBreaches(table, localCounts, rowCount, options.maxRewriteShare(), context.exchange());
     if (breaches.isEmpty()) {
       return breaches;
     }
@@ -87,31 +92,41 @@ public final class ConflictLimit {
   }
 
   private static long[] countConflictingRows(
-      WorkerContext context, WorkingTable table, Violations violations) {
+      WorkerContext context, WorkingTable table, Violations violations, long tableRowCount) {
     long[] rowCounts = new long[table.getRuleSet().rules().size()];
     List<List<GroupRows>> slices = Lists.partition(violations.localGroups(), GROUPS_PER_TASK);
     for (long[] counts :
-        context.scheduler().mapInParallel(slices, slice -> countSlice(table, slice))) {
+        context
+            .scheduler()
+            .mapInParallel(slices, slice -> countSlice(table, slice, tableRowCount))) {
       Arrays.setAll(rowCounts, rule -> rowCounts[rule] + counts[rule]);
     }
     return rowCounts;
   }
 
-  private static long[] countSlice(WorkingTable table, List<GroupRows> groups) {
+  private static long[] countSlice(WorkingTable table, List<GroupRows> groups, long tableRowCount) {
     long[] rowCounts = new long[table.getRuleSet().rules().size()];
     for (GroupRows group : groups) {
       for (Rule rule : group.determinant().rules()) {
         ColumnSummary counts = group.summary().getColumn(rule.dependent());
-        if (counts.isViolated()) {
+        if (counts.isViolated()
+            && !rule.isApproximate()
+            && !isProbablePlaceholder(group.summary(), rule, tableRowCount)) {
           Value mostFrequent = findMostFrequentValue(counts);
           for (int row : group.rows()) {
-            rowCounts[rule.index()] +=
-                Objects.equals(table.getValue(row, rule.dependent()), mostFrequent) ? 0 : 1;
+            Value value = table.getValue(row, rule.dependent());
+            rowCounts[rule.index()] += value == null || value.equals(mostFrequent) ? 0 : 1;
           }
         }
       }
     }
     return rowCounts;
+  }
+
+  private static boolean isProbablePlaceholder(GroupSummary group, Rule rule, long tableRowCount) {
+    return rule.determinant().size() == 1
+        && group.rowCount() > MIN_PLACEHOLDER_SHARE * tableRowCount
+        && group.isDispersed(rule.dependent());
   }
 
   private static @Nullable Value findMostFrequentValue(ColumnSummary counts) {
@@ -122,11 +137,8 @@ public final class ConflictLimit {
 
   /** The table's row count bounds the rows that any rule applies to. */
   private static List<String> findBreaches(
-      WorkingTable table, long[] localCounts, double maxShare, Exchange exchange) {
-    long[] totals =
-        exchange.sumLongs(
-            Longs.concat(localCounts, new long[] {table.getSnapshot().getLiveRowCount()}));
-    long rowCount = totals[localCounts.length];
+      WorkingTable table, long[] localCounts, long rowCount, double maxShare, Exchange exchange) {
+    long[] totals = exchange.sumLongs(localCounts);
     var limit = new RewriteLimit(maxShare);
     List<String> breaches = new ArrayList<>();
     for (Rule rule : table.getRuleSet().rules()) {
@@ -135,6 +147,7 @@ public final class ConflictLimit {
       if (isExceeded(limit, conflictCount, columnCount, rowCount)) {
         breaches.add(
             limit.formatBreach(
+                table.getSchema(),
                 rule,
                 String.format(
                     Locale.ROOT,

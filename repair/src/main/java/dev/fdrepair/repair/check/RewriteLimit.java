@@ -1,11 +1,17 @@
 package dev.fdrepair.repair.check;
 
 import com.google.common.collect.Iterables;
+import dev.fdrepair.core.Schema;
 import dev.fdrepair.core.exchange.Exchange;
 import dev.fdrepair.core.rules.Rule;
+import dev.fdrepair.core.rules.RulesFormatter;
+import dev.fdrepair.core.table.ColumnVector;
 import dev.fdrepair.core.table.Rewrite;
+import dev.fdrepair.core.table.RewriteReason;
+import dev.fdrepair.core.table.RowBatch;
 import dev.fdrepair.repair.collective.RecordCodec;
 import dev.fdrepair.repair.collective.Reduction;
+import dev.fdrepair.repair.table.Snapshot;
 import dev.fdrepair.repair.table.WorkingTable;
 import dev.fdrepair.repair.wire.MessageReader;
 import dev.fdrepair.repair.wire.MessageWriter;
@@ -21,7 +27,8 @@ import java.util.stream.LongStream;
 /**
  * Stops a false rule from destroying a column. A rule exceeds the limit if it rewrites one column
  * in more than {@code maxShare} of the snapshot rows that it applies to, and in more than {@link
- * #ALWAYS_ALLOWED_REWRITES} rows.
+ * #ALWAYS_ALLOWED_REWRITES} rows. Clearing a placeholder, and filling a NULL with a confirmed
+ * value, destroy nothing and do not count.
  */
 public record RewriteLimit(double maxShare) {
   private static final int ALWAYS_ALLOWED_REWRITES = 200;
@@ -75,7 +82,7 @@ public record RewriteLimit(double maxShare) {
         exchange.sumLongs(
             suspects.stream()
                 .map(counter -> rules.get(counter.target().ruleIndex()))
-                .mapToLong(rule -> ApplicableRows.countRows(table, rule, Long.MAX_VALUE))
+                .mapToLong(rule -> countApplicableRows(table, rule, Long.MAX_VALUE))
                 .toArray());
     return IntStream.range(0, suspects.size())
         .filter(i -> isExceeded(suspects.get(i).rewriteCount(), rowCounts[i]))
@@ -85,9 +92,12 @@ public record RewriteLimit(double maxShare) {
 
   private List<Counter> countRewrites(WorkingTable table, List<List<Rewrite>> rewritesByBatch) {
     var rewriteCounts = new Object2LongOpenHashMap<Target>();
-    for (List<Rewrite> rewrites : rewritesByBatch) {
-      rewrites.forEach(
-          rewrite -> rewriteCounts.addTo(new Target(rewrite.ruleIndex(), rewrite.column()), 1));
+    for (int batch = 0; batch < rewritesByBatch.size(); batch++) {
+      for (Rewrite rewrite : rewritesByBatch.get(batch)) {
+        if (isCounted(table.getSnapshot().getBatch(batch), rewrite)) {
+          rewriteCounts.addTo(new Target(rewrite.ruleIndex(), rewrite.column()), 1);
+        }
+      }
     }
     return rewriteCounts.keySet().stream()
         .sorted(Target.ORDER)
@@ -95,11 +105,24 @@ public record RewriteLimit(double maxShare) {
         .toList();
   }
 
+  private static boolean isCounted(RowBatch batch, Rewrite rewrite) {
+    boolean isConfirmedFill =
+        rewrite.decision().isConfirmed()
+            && batch.getColumn(rewrite.column()).getCode(rewrite.row()) == ColumnVector.NULL_CODE;
+    return rewrite.reason() != RewriteReason.PLACEHOLDER && !isConfirmedFill;
+  }
+
+  private static long countApplicableRows(WorkingTable table, Rule rule, long limit) {
+    Snapshot snapshot = table.getSnapshot();
+    List<RowBatch> batches =
+        IntStream.range(0, snapshot.getBatchCount()).mapToObj(snapshot::getBatch).toList();
+    return ApplicableRows.countRows(batches, table.getRuleSet(), rule, limit);
+  }
+
   private Counter createCounter(WorkingTable table, Target target, long rewriteCount) {
     Rule rule = table.getRuleSet().rules().get(target.ruleIndex());
     long sufficientRowCount = (long) Math.ceil(rewriteCount / maxShare);
-    return new Counter(
-        target, rewriteCount, ApplicableRows.countRows(table, rule, sufficientRowCount));
+    return new Counter(target, rewriteCount, countApplicableRows(table, rule, sufficientRowCount));
   }
 
   private static List<Counter> addCounters(List<Counter> left, List<Counter> right) {
@@ -118,15 +141,21 @@ public record RewriteLimit(double maxShare) {
             table.getSchema().getColumnName(target.column()),
             counter.rewriteCount(),
             applicableRowCount);
-    return formatBreach(table.getRuleSet().rules().get(target.ruleIndex()), cause);
+    return formatBreach(
+        table.getSchema(), table.getRuleSet().rules().get(target.ruleIndex()), cause);
   }
 
-  String formatBreach(Rule rule, String cause) {
-    return "rule \""
-        + rule.text()
-        + "\" exceeds the rewrite limit: "
+  String formatBreach(Schema schema, Rule rule, String cause) {
+    String approximateHint =
+        rule.isApproximate()
+            ? ""
+            : " declare it as `" + RulesFormatter.formatAsApproximate(schema, rule) + "`,";
+    return rule.toMessageSubject()
+        + " exceeds the rewrite limit: "
         + cause
-        + "; correct the rule, or raise --max-rewrite-share from "
+        + "; correct the rule,"
+        + approximateHint
+        + " or raise --max-rewrite-share from "
         + maxShare;
   }
 }

@@ -53,11 +53,18 @@ public final class RuleChecker {
 
     List<GroupRows> groups = selectGroupsToReport(violations.localGroups(), exchange);
     List<RuleTally> tallies = TALLY_SUMS.reduceAll(exchange, tallyGroups(groups, rules.size()));
-    long[] rowCounts =
-        exchange.sumLongs(countApplicableRows(context, table, counter.getDeterminants()));
+    long[] rowCounts = exchange.sumLongs(countApplicableRows(context, counter.getDeterminants()));
     return IntStream.range(0, rules.size())
         .mapToObj(i -> tallies.get(i).createReport(i, rowCounts[i]))
         .toList();
+  }
+
+  /** Whether {@code rule} has a {@code where} clause that no row of the table satisfies. */
+  public static boolean hasUnmatchedWhereClause(WorkerContext context, Rule rule) {
+    return !rule.conditions().isEmpty()
+        && context.exchange()
+                .sumLongs(ApplicableRows.hasMatchingRow(context.batches(), rule) ? 1 : 0)[0]
+            == 0;
   }
 
   /** Several workers may hold dissenting rows of a group. The first of them reports it. */
@@ -90,8 +97,7 @@ public final class RuleChecker {
     return tallies;
   }
 
-  private static long[] countApplicableRows(
-      WorkerContext context, WorkingTable table, List<Determinant> determinants) {
+  private static long[] countApplicableRows(WorkerContext context, List<Determinant> determinants) {
     long[] rowCounts = new long[context.rules().rules().size()];
     context
         .scheduler()
@@ -99,7 +105,9 @@ public final class RuleChecker {
             determinants.size(),
             i -> {
               List<Rule> rules = determinants.get(i).rules();
-              long rowCount = ApplicableRows.countRows(table, rules.getFirst(), Long.MAX_VALUE);
+              long rowCount =
+                  ApplicableRows.countRows(
+                      context.batches(), context.rules(), rules.getFirst(), Long.MAX_VALUE);
               rules.forEach(rule -> rowCounts[rule.index()] = rowCount);
             });
     return rowCounts;

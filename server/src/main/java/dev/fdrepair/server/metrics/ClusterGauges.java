@@ -7,6 +7,7 @@ import com.google.common.collect.ListMultimap;
 import dev.fdrepair.client.admin.proto.ClusterStatus;
 import dev.fdrepair.client.admin.proto.NodeStatus;
 import dev.fdrepair.client.admin.proto.Pass;
+import dev.fdrepair.client.admin.proto.PassStatistics;
 import dev.fdrepair.client.controller.proto.OperationKind;
 import dev.fdrepair.client.controller.proto.TableDescriptor;
 import dev.fdrepair.core.ErrorCode;
@@ -32,7 +33,18 @@ final class ClusterGauges {
     LAST_PASS_ABORTED("1 if the table's latest finished pass was aborted"),
     LAST_COMMITTED_PASS_AGE_SECONDS("The time since the table's latest repair committed"),
     LAST_COMMITTED_PASS_DURATION_SECONDS("The duration of the table's latest committed repair"),
-    LAST_COMMITTED_PASS_REWRITES("The cells that the table's latest committed repair rewrote");
+    LAST_COMMITTED_PASS_REWRITES("The cells that the table's latest committed repair rewrote"),
+    LAST_COMMITTED_PASS_CELLS_NULLED("The cells that the latest committed repair set to NULL"),
+    LAST_COMMITTED_PASS_EDITS_OVERRULED(
+        "The client edits that the latest committed repair overwrote"),
+    LAST_COMMITTED_PASS_EDITS_SPREAD(
+        "The cells to which the latest committed repair copied a client edit"),
+    LAST_COMMITTED_PASS_DECISIONS("The decisions that the latest committed repair applied"),
+    LAST_COMMITTED_PASS_UNCERTAIN_DECISIONS(
+        "The decisions with a confidence below 0.9 that the latest committed repair applied"),
+    LAST_COMMITTED_PASS_TIES("The ties that the latest committed repair decided"),
+    LAST_COMMITTED_PASS_WITHHELD_DECISIONS(
+        "The conflicts under approximate rules that the latest committed repair left for review");
 
     private final String description;
 
@@ -122,7 +134,18 @@ final class ClusterGauges {
         tags,
         (System.currentTimeMillis() - pass.getEndTimeMillis()) / MILLIS_PER_SECOND);
     addSample(Family.LAST_COMMITTED_PASS_DURATION_SECONDS, tags, pass.getSeconds());
-    addSample(Family.LAST_COMMITTED_PASS_REWRITES, tags, pass.getStatistics().getRewrites());
+    PassStatistics statistics = pass.getStatistics();
+    addSample(Family.LAST_COMMITTED_PASS_REWRITES, tags, statistics.getRewrites());
+    addSample(Family.LAST_COMMITTED_PASS_CELLS_NULLED, tags, statistics.getCellsNulled());
+    addSample(
+        Family.LAST_COMMITTED_PASS_EDITS_OVERRULED, tags, statistics.getClientEditsRewritten());
+    addSample(Family.LAST_COMMITTED_PASS_EDITS_SPREAD, tags, statistics.getEditsSpread());
+    addSample(Family.LAST_COMMITTED_PASS_DECISIONS, tags, statistics.getDecisions());
+    addSample(
+        Family.LAST_COMMITTED_PASS_UNCERTAIN_DECISIONS, tags, statistics.getUncertainDecisions());
+    addSample(Family.LAST_COMMITTED_PASS_TIES, tags, statistics.getTies());
+    addSample(
+        Family.LAST_COMMITTED_PASS_WITHHELD_DECISIONS, tags, statistics.getWithheldDecisions());
   }
 
   private void addSample(Family family, Tags tags, Number value) {

@@ -26,7 +26,8 @@ final class BaselineChanges {
   /** Returns the changed cells, or on every worker nothing if the pass must be a full one. */
   static Optional<TouchedCells> findTouchedCells(
       RepairParameters parameters, LocalSnapshots.WorkerInput input) {
-    if (parameters.getBaselineOperationId() == 0) {
+    if (parameters.getBaselineOperationId() == 0
+        || parameters.getBaselineReferenceFingerprint() != input.referenceFingerprint()) {
       return Optional.empty();
     }
     List<Baseline> baselines =
@@ -41,7 +42,7 @@ final class BaselineChanges {
     if (!isIncrementalCheaper(input.context(), changedRows)) {
       return Optional.empty();
     }
-    if (parameters.getUndoSinceBaseline()) {
+    if (parameters.getTouchesWholeRows()) {
       return Optional.of((batch, _) -> changedRows.get(batch));
     }
     List<List<BitSet>> writtenCells =

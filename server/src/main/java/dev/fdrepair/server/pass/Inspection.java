@@ -118,12 +118,16 @@ final class Inspection {
             .getVersionPins()
             .pinCurrentVersion(controller::getLocalCatalog, request.getTable());
     ViewSelector.Builder view = ViewSelector.newBuilder().setTableId(table.getTableId());
+    TableInput.Builder input = TableInput.newBuilder();
     if (pass == 0) {
       view.setVersion(table.getVersion());
+      input.addAllGuardedRules(GuardedRules.listRuleIndexes(history));
     } else {
       view.setAfterOperationId(history.getRetainedPass(pass).getOperationId());
+      input.setReferenceFingerprint(
+          history.getPass(pass).getStatistics().getReferenceFingerprint());
     }
-    return TableInput.newBuilder()
+    return input
         .setView(view)
         .setSchema(table.getSchema())
         .setRulesText(history.getRules(pass).getText())

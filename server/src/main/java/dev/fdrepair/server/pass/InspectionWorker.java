@@ -19,17 +19,26 @@ public final class InspectionWorker {
   public static void registerFunctions(WorkerService workers, LocalSnapshots snapshots) {
     workers.registerFunction(
         VERIFY_JOB,
-        (job, input) ->
-            snapshots.readShards(
-                job, input, local -> inspectTable(local, ViolationReports::verifyTable)));
+        (job, input) -> snapshots.readShards(job, input, local -> verifyTable(local, input)));
     workers.registerFunction(
         CHECK_JOB,
-        (job, input) ->
-            snapshots.readShards(job, input, local -> checkTable(local, input.getSeed())));
+        (job, input) -> snapshots.readShards(job, input, local -> checkTable(local, input)));
   }
 
-  private static ViolationReport checkTable(LocalSnapshots.WorkerInput input, long seed) {
-    return inspectTable(input, context -> ViolationReports.checkTable(context, seed));
+  private static ViolationReport verifyTable(
+      LocalSnapshots.WorkerInput input, TableInput parameters) {
+    boolean haveReferencesChanged =
+        parameters.hasReferenceFingerprint()
+            && parameters.getReferenceFingerprint() != input.referenceFingerprint();
+    return inspectTable(
+        input,
+        context ->
+            ViolationReports.verifyTable(context).setReferencesChanged(haveReferencesChanged));
+  }
+
+  private static ViolationReport checkTable(
+      LocalSnapshots.WorkerInput input, TableInput parameters) {
+    return inspectTable(input, context -> ViolationReports.checkTable(context, parameters));
   }
 
   private static ViolationReport inspectTable(

@@ -1,17 +1,15 @@
 package dev.fdrepair.server.pass;
 
+import dev.fdrepair.client.FdRepairClient;
 import dev.fdrepair.client.controller.Schemas;
 import dev.fdrepair.client.table.proto.ViewSelector;
 import dev.fdrepair.core.FdRepairException;
 import dev.fdrepair.core.Schema;
 import dev.fdrepair.core.env.Scheduler;
 import dev.fdrepair.core.env.ScratchSpace;
-import dev.fdrepair.core.rules.RuleSet;
-import dev.fdrepair.core.rules.RulesParser;
 import dev.fdrepair.core.table.RowBatch;
 import dev.fdrepair.repair.WorkerContext;
 import dev.fdrepair.server.controller.Cancellation;
-import dev.fdrepair.server.controller.ControllerService;
 import dev.fdrepair.server.job.JobContext;
 import dev.fdrepair.server.pass.proto.TableInput;
 import dev.fdrepair.server.shard.LocalShard;
@@ -27,6 +25,7 @@ public final class LocalSnapshots {
   private static final int ROUND_BYTES_PER_ROW = 4;
 
   private final Scheduler scheduler;
+  private final FdRepairClient client;
   private final ShardHost host;
   private final long memoryBudgetBytes;
   private final ScratchSpace scratchSpace;
@@ -35,7 +34,8 @@ public final class LocalSnapshots {
   record Part(int shardNumber, LocalShard shard, TableSnapshot snapshot) {}
 
   /** {@code context.batches()} is the concatenation of the batches of {@code parts}. */
-  record WorkerInput(WorkerContext context, List<Part> parts, JobContext job) {
+  record WorkerInput(
+      WorkerContext context, List<Part> parts, JobContext job, long referenceFingerprint) {
     Cancellation cancellation() {
       return job.cancellation();
     }
@@ -47,8 +47,13 @@ public final class LocalSnapshots {
   }
 
   public LocalSnapshots(
-      Scheduler scheduler, ShardHost host, long memoryBudgetBytes, ScratchSpace scratchSpace) {
+      Scheduler scheduler,
+      FdRepairClient client,
+      ShardHost host,
+      long memoryBudgetBytes,
+      ScratchSpace scratchSpace) {
     this.scheduler = scheduler;
+    this.client = client;
     this.host = host;
     this.memoryBudgetBytes = memoryBudgetBytes;
     this.scratchSpace = scratchSpace;
@@ -79,8 +84,7 @@ public final class LocalSnapshots {
     List<CompletableFuture<Part>> openingParts =
         job.shards().stream().map(shardNumber -> openPart(shardNumber, input.getView())).toList();
     Schema schema = Schemas.fromMessage(input.getSchema());
-    RuleSet rules =
-        RulesParser.parseRules(ControllerService.RULES_SOURCE_NAME, input.getRulesText(), schema);
+    JobRules rules = JobRules.readRules(client, input, schema, job.exchange());
     List<Part> parts = job.cancellation().awaitAll(openingParts);
     // The first call merges a snapshot's recent writes into batches.
     scheduler.runInParallel(parts.size(), index -> parts.get(index).snapshot().getBatches());
@@ -89,13 +93,13 @@ public final class LocalSnapshots {
     var context =
         new WorkerContext(
             schema,
-            rules,
+            rules.rules(),
             batches,
             job.exchange(),
             scheduler,
             memoryBudgetBytes,
             scratchSpace,
             job.phaseListener());
-    return new WorkerInput(context, parts, job);
+    return new WorkerInput(context, parts, job, rules.referenceFingerprint());
   }
 }

@@ -2,12 +2,14 @@ package dev.fdrepair.server.pass;
 
 import com.google.protobuf.Empty;
 import dev.fdrepair.client.routing.LeaderRouter;
+import dev.fdrepair.client.table.proto.DecisionRecord;
 import dev.fdrepair.core.ErrorCode;
 import dev.fdrepair.core.FdRepairException;
 import dev.fdrepair.core.env.Environment;
 import dev.fdrepair.core.table.Rewrite;
 import dev.fdrepair.core.table.RowBatch;
 import dev.fdrepair.repair.RepairResult;
+import dev.fdrepair.repair.review.PassDecisions;
 import dev.fdrepair.rpc.Dispatcher;
 import dev.fdrepair.rpc.Method;
 import dev.fdrepair.rpc.Role;
@@ -53,9 +55,16 @@ public final class PatchStager {
     dispatcher.register(FORWARD_PATCH, this::stageForwardedPatch);
   }
 
-  /** Stages one patch for each of the worker's shards, concurrently. */
+  /**
+   * Stages one patch for each of the worker's shards, concurrently. The first has the worker's
+   * decision {@code records}.
+   */
   CompletableFuture<?> stagePatches(
-      LocalSnapshots.WorkerInput input, OperationAttempt operation, RepairResult result) {
+      LocalSnapshots.WorkerInput input,
+      OperationAttempt operation,
+      RepairResult result,
+      PassDecisions decisions,
+      List<DecisionRecord> records) {
     List<CompletableFuture<?>> stagings = new ArrayList<>();
     int firstBatch = 0;
     for (LocalSnapshots.Part part : input.parts()) {
@@ -65,8 +74,11 @@ public final class PatchStager {
       var files =
           new TableFiles(
               environment, part.shard().getFiles().getDirectory(), input.context().schema());
+      List<DecisionRecord> shardRecords = stagings.isEmpty() ? records : List.of();
       Supplier<CompletableFuture<?>> staging =
-          () -> stageFile(part, operation, writePatch(files, batches, rewrites));
+          () ->
+              stageFile(
+                  part, operation, writePatch(files, batches, rewrites, decisions, shardRecords));
       stagings.add(
           environment
               .scheduler()
@@ -127,11 +139,16 @@ public final class PatchStager {
   }
 
   private static String writePatch(
-      TableFiles files, List<RowBatch> batches, List<List<Rewrite>> rewrites) {
+      TableFiles files,
+      List<RowBatch> batches,
+      List<List<Rewrite>> rewrites,
+      PassDecisions decisions,
+      List<DecisionRecord> records) {
     try (var writer = new PatchWriter(files)) {
       for (int index = 0; index < batches.size(); index++) {
-        writer.addRewrites(batches.get(index), rewrites.get(index));
+        writer.addRewrites(batches.get(index), rewrites.get(index), decisions::getConfidence);
       }
+      DecisionRecords.writeBlocks(records, writer);
       return writer.finish();
     }
   }

@@ -1,5 +1,6 @@
 package dev.fdrepair.server.pass;
 
+import com.google.common.collect.Iterables;
 import dev.fdrepair.client.admin.proto.Pass;
 import dev.fdrepair.client.admin.proto.PassOptions;
 import dev.fdrepair.client.admin.proto.PassStatistics;
@@ -17,6 +18,7 @@ import dev.fdrepair.server.operation.StagingAttempt;
 import dev.fdrepair.server.pass.proto.RepairParameters;
 import dev.fdrepair.server.pass.proto.TableInput;
 import java.time.Duration;
+import java.util.List;
 import java.util.Optional;
 import java.util.random.RandomGenerator;
 
@@ -47,9 +49,13 @@ public final class RepairStager implements Stager {
     if (options.getDryRun()) {
       return new Stager.Result(Outcome.DRY_RUN, statistics, "");
     }
-    if (statistics.getLimitViolationsCount() > 0) {
-      return new Stager.Result(
-          Outcome.ABORTED, statistics, String.join("; ", statistics.getLimitViolationsList()));
+    String abortReason =
+        String.join(
+            "; ",
+            Iterables.concat(
+                statistics.getSuspectedFalseRulesList(), statistics.getLimitViolationsList()));
+    if (!abortReason.isEmpty()) {
+      return new Stager.Result(Outcome.ABORTED, statistics, abortReason);
     }
     return Stager.Result.forCommit(statistics);
   }
@@ -67,7 +73,11 @@ public final class RepairStager implements Stager {
 
   private RepairParameters createParameters(
       OperationRecord operation, PassHistory history, PassOptions options) {
-    Optional<Pass> baseline = options.getFull() ? Optional.empty() : history.findBaseline();
+    // A conflict that the baseline left may be decided differently once the table has changed.
+    Optional<Pass> baseline =
+        history
+            .findBaseline()
+            .filter(pass -> !options.getFull() && pass.getStatistics().getWithheldDecisions() == 0);
     TableDescriptor table = operation.getTable();
     var input =
         TableInput.newBuilder()
@@ -77,13 +87,19 @@ public final class RepairStager implements Stager {
                     .setBeforeOperationId(operation.getId()))
             .setSchema(table.getSchema())
             .setRulesText(history.getRules(operation.getPassNumber()).getText())
+            .addAllGuardedRules(
+                options.getMaxRewriteShare() < 1
+                    ? GuardedRules.listRuleIndexes(history)
+                    : List.of())
             .setSeed(random.nextLong());
     return RepairParameters.newBuilder()
         .setInput(input)
         .setOperation(Participants.describeAttempt(operation))
         .setOptions(options)
         .setBaselineOperationId(baseline.map(Pass::getOperationId).orElse(0L))
-        .setUndoSinceBaseline(baseline.filter(history::hasUndoAfter).isPresent())
+        .setBaselineReferenceFingerprint(
+            baseline.map(pass -> pass.getStatistics().getReferenceFingerprint()).orElse(0L))
+        .setTouchesWholeRows(baseline.filter(history::hasUndoAfter).isPresent())
         .build();
   }
 }

@@ -1,14 +1,18 @@
 package dev.fdrepair.server.pass;
 
 import dev.fdrepair.client.admin.proto.PassStatistics;
+import dev.fdrepair.client.table.proto.DecisionRecord;
 import dev.fdrepair.repair.RepairOptions;
 import dev.fdrepair.repair.RepairPass;
 import dev.fdrepair.repair.RepairResult;
 import dev.fdrepair.repair.WorkerContext;
+import dev.fdrepair.repair.check.FalseRuleGuard;
+import dev.fdrepair.repair.review.PassDecisions;
 import dev.fdrepair.repair.table.TouchedCells;
 import dev.fdrepair.server.job.JobType;
 import dev.fdrepair.server.job.WorkerService;
 import dev.fdrepair.server.pass.proto.RepairParameters;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 
@@ -43,13 +47,25 @@ public final class RepairWorker {
             ? RepairPass.runIncrementalPass(context, options, touchedCells.get())
             : RepairPass.runFullPass(context, options);
     context.phaseListener().accept("stage");
-    boolean willAbort = !result.limitBreaches().isEmpty() && !parameters.getOptions().getDryRun();
+    PassDecisions decisions = PassDecisions.combineDecisions(result, context.exchange());
+    List<DecisionRecord> records = DecisionRecords.encodeDecisions(decisions);
+    List<String> suspectedRules =
+        FalseRuleGuard.findSuspectedRules(
+            context, parameters.getInput().getGuardedRulesList(), result.rewritesByBatch());
+    boolean passesGuards = suspectedRules.isEmpty() && result.limitBreaches().isEmpty();
+    boolean willAbort = !passesGuards && !parameters.getOptions().getDryRun();
     CompletableFuture<?> staging =
         willAbort
             ? CompletableFuture.allOf()
-            : stager.stagePatches(input, parameters.getOperation(), result);
-    PassStatistics.Builder statistics = RewriteStatistics.describeResult(context, result);
+            : stager.stagePatches(input, parameters.getOperation(), result, decisions, records);
+    PassStatistics.Builder statistics = RewriteStatistics.describeResult(context, result, records);
     input.cancellation().await(staging);
-    return statistics.setIncremental(touchedCells.isPresent()).build();
+    if (context.exchange().getWorkerIndex() == 0) {
+      statistics.addAllSuspectedFalseRules(suspectedRules);
+    }
+    return statistics
+        .setIncremental(touchedCells.isPresent())
+        .setReferenceFingerprint(input.referenceFingerprint())
+        .build();
   }
 }

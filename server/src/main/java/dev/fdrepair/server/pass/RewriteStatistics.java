@@ -1,52 +1,71 @@
 package dev.fdrepair.server.pass;
 
+import dev.fdrepair.client.admin.RewriteCounts;
 import dev.fdrepair.client.admin.proto.NamedCount;
 import dev.fdrepair.client.admin.proto.PassStatistics;
+import dev.fdrepair.client.table.proto.DecisionRecord;
+import dev.fdrepair.core.Schema;
+import dev.fdrepair.core.Value;
+import dev.fdrepair.core.rules.Rule;
 import dev.fdrepair.core.rules.RulesFormatter;
+import dev.fdrepair.core.table.ColumnVector;
 import dev.fdrepair.core.table.Rewrite;
 import dev.fdrepair.core.table.RewriteReason;
 import dev.fdrepair.core.table.RowBatch;
 import dev.fdrepair.repair.RepairResult;
 import dev.fdrepair.repair.WorkerContext;
+import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import java.util.Arrays;
-import java.util.Comparator;
 import java.util.EnumMap;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.TreeMap;
-import java.util.function.Function;
+import java.util.Objects;
 import java.util.function.IntFunction;
-import java.util.function.ToLongFunction;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
-/** Counts one worker's rewrites, and sums the workers' counts. One task owns an instance. */
+/** Counts rewrites and decisions, and sums the workers' counts. One task owns an instance. */
 final class RewriteStatistics {
-  /** Bounds the size of the commit record. */
+  /** These two limits bound the size of the commit record. */
   private static final int MAX_SUGGESTIONS = 100;
 
-  private final WorkerContext context;
+  private static final int MAX_SOURCES = 100;
+
+  private final Schema schema;
+  private final List<Rule> rules;
   private final long[] countsByRule;
   private final long[] countsByColumn;
   private final Map<RewriteReason, Long> countsByReason = new EnumMap<>(RewriteReason.class);
-  private long nulledCount;
-  private long clientEditCount;
+  private final Map<String, Long> countsBySource = new HashMap<>();
 
-  private RewriteStatistics(WorkerContext context) {
-    this.context = context;
-    this.countsByRule = new long[context.rules().rules().size()];
-    this.countsByColumn = new long[context.schema().getColumnCount()];
+  RewriteStatistics(Schema schema, List<Rule> rules) {
+    this.schema = schema;
+    this.rules = rules;
+    this.countsByRule = new long[rules.size()];
+    this.countsByColumn = new long[schema.getColumnCount()];
   }
 
   /** Describes one worker's result. Only the first worker reports what is equal on all of them. */
-  static PassStatistics.Builder describeResult(WorkerContext context, RepairResult result) {
-    var counts = new RewriteStatistics(context);
+  static PassStatistics.Builder describeResult(
+      WorkerContext context, RepairResult result, List<DecisionRecord> decisions) {
+    var counts = new RewriteStatistics(context.schema(), context.rules().rules());
     for (int index = 0; index < context.batches().size(); index++) {
       RowBatch batch = context.batches().get(index);
-      result.rewritesByBatch().get(index).forEach(rewrite -> counts.countRewrite(batch, rewrite));
+      List<Rewrite> rewrites = result.rewritesByBatch().get(index);
+      rewrites.forEach(
+          rewrite -> counts.countRewrite(rewrite.ruleIndex(), rewrite.column(), rewrite.reason()));
+      if (!rewrites.isEmpty() && result.sourceColumn().isPresent()) {
+        counts.countSources(batch.getColumn(result.sourceColumn().getAsInt()), rewrites);
+      }
     }
-    PassStatistics.Builder statistics = counts.toStatistics().setRows(result.rowCount());
+    PassStatistics.Builder statistics = counts.toStatistics(decisions).setRows(result.rowCount());
     if (context.exchange().getWorkerIndex() == 0) {
       statistics.addAllLimitViolations(result.limitBreaches());
+      result
+          .sourceColumn()
+          .ifPresent(column -> statistics.setSourceColumn(context.schema().getColumnName(column)));
       result.placeholders().stream()
           .limit(MAX_SUGGESTIONS)
           .forEach(value ->
@@ -56,71 +75,60 @@ final class RewriteStatistics {
   }
 
   static PassStatistics.Builder sumWorkerStatistics(List<PassStatistics> workers) {
-    return PassStatistics.newBuilder()
-        .setIncremental(workers.getFirst().getIncremental())
-        .addAllLimitViolations(workers.getFirst().getLimitViolationsList())
-        .addAllSuggestions(workers.getFirst().getSuggestionsList())
-        .setRows(sumField(workers, PassStatistics::getRows))
-        .setRewrites(sumField(workers, PassStatistics::getRewrites))
-        .setCellsNulled(sumField(workers, PassStatistics::getCellsNulled))
-        .setClientEditsRewritten(sumField(workers, PassStatistics::getClientEditsRewritten))
-        .addAllRewritesByRule(sumCounts(workers, PassStatistics::getRewritesByRuleList))
-        .addAllRewritesByColumn(sumCounts(workers, PassStatistics::getRewritesByColumnList))
-        .addAllRewritesByReason(sumCounts(workers, PassStatistics::getRewritesByReasonList));
+    PassStatistics.Builder sum = RewriteCounts.sumCounts(workers);
+    List<NamedCount> topSources =
+        sum.getRewritesBySourceList().stream().limit(MAX_SOURCES).toList();
+    return sum.setRows(workers.stream().mapToLong(PassStatistics::getRows).sum())
+        .clearRewritesBySource()
+        .addAllRewritesBySource(topSources);
   }
 
-  private void countRewrite(RowBatch batch, Rewrite rewrite) {
-    countsByRule[rewrite.ruleIndex()]++;
-    countsByColumn[rewrite.column()]++;
-    countsByReason.merge(rewrite.reason(), 1L, Long::sum);
-    if (rewrite.newValue() == null) {
-      nulledCount++;
-    }
-    if (batch.getEditTimeMillis(rewrite.row(), rewrite.column()) != 0) {
-      clientEditCount++;
-    }
+  void countRewrite(int ruleIndex, int column, RewriteReason reason) {
+    countsByRule[ruleIndex]++;
+    countsByColumn[column]++;
+    countsByReason.merge(reason, 1L, Long::sum);
   }
 
-  private PassStatistics.Builder toStatistics() {
+  void countSource(@Nullable Value source, long rewriteCount) {
+    countsBySource.merge(Objects.toString(source, "NULL"), rewriteCount, Long::sum);
+  }
+
+  PassStatistics.Builder toStatistics(List<DecisionRecord> decisions) {
+    List<DecisionRecord> applied =
+        decisions.stream().filter(decision -> decision.getRewrites() > 0).toList();
+    Map<String, Long> countsByLabel = new HashMap<>();
+    countsByReason.forEach((reason, count) -> countsByLabel.put(reason.getLabel(), count));
     return PassStatistics.newBuilder()
         .setRewrites(Arrays.stream(countsByColumn).sum())
-        .setCellsNulled(nulledCount)
-        .setClientEditsRewritten(clientEditCount)
-        .addAllRewritesByRule(
-            nameCounts(countsByRule, rule -> context.rules().rules().get(rule).text()))
-        .addAllRewritesByColumn(nameCounts(countsByColumn, context.schema()::getColumnName))
-        .addAllRewritesByReason(
-            countsByReason.entrySet().stream()
-                .map(entry -> createCount(entry.getKey().getLabel(), entry.getValue()))
-                .toList());
+        .setCellsNulled(applied.stream().mapToLong(DecisionRecord::getCellsNulled).sum())
+        .setClientEditsRewritten(
+            applied.stream().mapToLong(DecisionRecord::getEditsOverruled).sum())
+        .setEditsSpread(applied.stream().mapToLong(DecisionRecord::getEditsSpread).sum())
+        .setDecisions(applied.size())
+        .setUncertainDecisions(
+            applied.stream()
+                .filter(decision -> decision.getConfidence() < Rule.MIN_APPROXIMATE_CONFIDENCE)
+                .count())
+        .setTies(applied.stream().filter(DecisionRecord::getTie).count())
+        .setWithheldDecisions(decisions.size() - applied.size())
+        .addAllRewritesByRule(nameCounts(countsByRule, rule -> rules.get(rule).text()))
+        .addAllRewritesByColumn(nameCounts(countsByColumn, schema::getColumnName))
+        .addAllRewritesByReason(RewriteCounts.sortCounts(countsByLabel))
+        .addAllRewritesBySource(RewriteCounts.sortCounts(countsBySource));
+  }
+
+  private void countSources(ColumnVector sources, List<Rewrite> rewrites) {
+    var countsByCode = new Int2IntOpenHashMap();
+    rewrites.forEach(rewrite -> countsByCode.addTo(sources.getCode(rewrite.row()), 1));
+    countsByCode
+        .int2IntEntrySet()
+        .forEach(entry -> countSource(sources.decodeValue(entry.getIntKey()), entry.getIntValue()));
   }
 
   private static List<NamedCount> nameCounts(long[] counts, IntFunction<String> names) {
-    return IntStream.range(0, counts.length)
-        .filter(index -> counts[index] > 0)
-        .mapToObj(index -> createCount(names.apply(index), counts[index]))
-        .toList();
-  }
-
-  private static long sumField(List<PassStatistics> workers, ToLongFunction<PassStatistics> field) {
-    return workers.stream().mapToLong(field).sum();
-  }
-
-  private static List<NamedCount> sumCounts(
-      List<PassStatistics> workers, Function<PassStatistics, List<NamedCount>> field) {
-    Map<String, Long> totals = new TreeMap<>();
-    for (PassStatistics worker : workers) {
-      field
-          .apply(worker)
-          .forEach(count -> totals.merge(count.getName(), count.getCount(), Long::sum));
-    }
-    return totals.entrySet().stream()
-        .sorted(Map.Entry.comparingByValue(Comparator.reverseOrder()))
-        .map(total -> createCount(total.getKey(), total.getValue()))
-        .toList();
-  }
-
-  private static NamedCount createCount(String name, long count) {
-    return NamedCount.newBuilder().setName(name).setCount(count).build();
+    return RewriteCounts.sortCounts(
+        IntStream.range(0, counts.length)
+            .boxed()
+            .collect(Collectors.toMap(names::apply, index -> counts[index])));
   }
 }

@@ -92,12 +92,19 @@ final class RewriteLogService {
     int entryCount = log.getEntryCount();
     int index = request.getFirstIndex();
     int byteCount = 0;
-    while (index < entryCount && byteCount < PAGE_BYTES) {
-      LoggedRewrite rewrite = encodeEntry(request.getOperationId(), log.getEntry(index++));
-      page.addRewrites(rewrite);
-      byteCount += rewrite.getSerializedSize();
+    Set<Long> decisionIds = Set.copyOf(request.getDecisionIdsList());
+    for (; index < entryCount && byteCount < PAGE_BYTES; index++) {
+      if (!decisionIds.isEmpty() && !decisionIds.contains(log.getDecisionId(index))) {
+        continue;
+      }
+      LogEntry entry = log.getEntry(index);
+      if (entry.rewrite().isLogged()) {
+        LoggedRewrite rewrite = encodeEntry(request.getOperationId(), entry);
+        page.addRewrites(rewrite);
+        byteCount += rewrite.getSerializedSize();
+      }
     }
-    return page.setHasMore(index < entryCount).build();
+    return page.setHasMore(index < entryCount).setNextIndex(index).build();
   }
 
   private static RewritePage findEntries(Map<Long, RewriteLog> logs, List<Value> key) {
@@ -124,6 +131,9 @@ final class RewriteLogService {
         .setRuleIndex(rewrite.ruleIndex())
         .setReason(rewrite.reason().ordinal())
         .setSuperseded(entry.superseded())
+        .setDecisionId(rewrite.decisionId())
+        .setConfidence(rewrite.confidence())
+        .setSpreadsEdit(rewrite.spreadEditTime() != 0)
         .setDecision(explanation.decision())
         .addAllClassRuleIndexes(explanation.ruleIndexes())
         .setClassCellCount(explanation.cellCount())

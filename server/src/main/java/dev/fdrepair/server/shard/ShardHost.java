@@ -50,6 +50,7 @@ public final class ShardHost {
     new RowService(environment.scheduler(), this::getReplica).registerHandlers(dispatcher);
     new ScanService(environment, nodeId, this::getReplica).registerHandlers(dispatcher);
     new RewriteLogService(this::getReplica).registerHandlers(dispatcher);
+    new ReviewService(this::getReplica).registerHandlers(dispatcher);
     new ParticipantService(this::getReplica).registerHandlers(dispatcher);
     decisions.registerHandlers(dispatcher);
     dispatcher.register(

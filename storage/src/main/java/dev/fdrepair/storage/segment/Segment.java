@@ -38,9 +38,11 @@ public final class Segment {
 
   /** Returns the segments of {@code file} without reading their rows. */
   public static List<Segment> readSegments(FramedFile file, SegmentLayout layout) {
-    List<Integer> rowCounts = file.parseMetadata(SegmentFileMetadata.parser()).getRowCountsList();
+    SegmentFileMetadata metadata = file.parseMetadata(SegmentFileMetadata.parser());
+    List<Integer> rowCounts = metadata.getRowCountsList();
     file.checkFormat(
-        file.getDataSectionCount() == (long) rowCounts.size() * layout.getSectionCount(),
+        file.getDataSectionCount() - metadata.getTrailingSectionCount()
+            == (long) rowCounts.size() * layout.getSectionCount(),
         "its section count does not match the table's column count");
     List<Segment> segments = new ArrayList<>();
     for (int rowCount : rowCounts) {

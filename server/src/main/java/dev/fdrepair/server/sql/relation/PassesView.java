@@ -4,6 +4,7 @@ import com.google.common.base.Ascii;
 import com.google.common.base.Strings;
 import dev.fdrepair.client.FdRepairClient;
 import dev.fdrepair.client.admin.CommitCounts;
+import dev.fdrepair.client.admin.PassKind;
 import dev.fdrepair.client.admin.proto.Pass;
 import dev.fdrepair.client.admin.proto.PassStatistics;
 import dev.fdrepair.client.controller.proto.TableDescriptor;
@@ -35,7 +36,12 @@ final class PassesView extends PerTableView {
               new Field("cells_nulled", SqlType.BIGINT),
               new Field("client_edits_rewritten", SqlType.BIGINT),
               new Field("rounds", SqlType.BIGINT),
-              new Field("bytes_shipped", SqlType.BIGINT)));
+              new Field("bytes_shipped", SqlType.BIGINT),
+              new Field("edits_spread", SqlType.BIGINT),
+              new Field("decisions", SqlType.BIGINT),
+              new Field("uncertain_decisions", SqlType.BIGINT),
+              new Field("ties", SqlType.BIGINT),
+              new Field("withheld_decisions", SqlType.BIGINT)));
 
   PassesView(FdRepairClient client) {
     super(client);
@@ -56,7 +62,7 @@ final class PassesView extends PerTableView {
     return SqlType.formatRow(
         table.getName(),
         pass.getNumber(),
-        Ascii.toLowerCase(pass.getKind().name()),
+        Ascii.toLowerCase(PassKind.of(pass).name()),
         Ascii.toLowerCase(pass.getState().name()),
         Strings.emptyToNull(pass.getPhase()),
         Strings.emptyToNull(pass.getAbortReason()),
@@ -69,6 +75,11 @@ final class PassesView extends PerTableView {
         statistics.getCellsNulled(),
         statistics.getClientEditsRewritten(),
         statistics.getRounds(),
-        statistics.getBytesShipped());
+        statistics.getBytesShipped(),
+        statistics.getEditsSpread(),
+        statistics.getDecisions(),
+        statistics.getUncertainDecisions(),
+        statistics.getTies(),
+        statistics.getWithheldDecisions());
   }
 }

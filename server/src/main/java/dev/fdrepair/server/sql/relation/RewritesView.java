@@ -37,7 +37,9 @@ final class RewritesView extends PerTableView {
               Field.ofText("class_id"),
               Field.ofText("rule"),
               Field.ofText("reason"),
-              new Field("superseded", SqlType.BOOLEAN)));
+              new Field("superseded", SqlType.BOOLEAN),
+              Field.ofText("decision_id"),
+              new Field("confidence", SqlType.DOUBLE)));
 
   RewritesView(FdRepairClient client) {
     super(client);
@@ -83,7 +85,9 @@ final class RewritesView extends PerTableView {
         PassLog.formatClassId(entry.classId()),
         log.getRuleText(entry.ruleIndex()),
         entry.reason().getLabel(),
-        entry.superseded());
+        entry.superseded(),
+        PassLog.formatId(entry.decisionId()),
+        PassLog.toDecimal(entry.confidence()));
   }
 
   /** A composite key is one CSV record, as on the command line. */

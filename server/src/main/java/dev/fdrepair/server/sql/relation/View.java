@@ -8,7 +8,8 @@ import java.util.stream.Stream;
 /** The read-only views. The node of the session evaluates their filters. */
 public enum View {
   PASSES,
-  REWRITES;
+  REWRITES,
+  DECISIONS;
 
   public static Optional<View> findView(RelationName name) {
     return name.schema().equals(RelationName.VIEW_SCHEMA)
@@ -24,6 +25,7 @@ public enum View {
     return switch (this) {
       case PASSES -> new PassesView(client);
       case REWRITES -> new RewritesView(client);
+      case DECISIONS -> new DecisionsView(client);
     };
   }
 }

@@ -1,0 +1,22 @@
+package dev.fdrepair.client.admin;
+
+import dev.fdrepair.client.admin.proto.Pass;
+import dev.fdrepair.client.controller.proto.OperationKind;
+
+/** What a pass does. */
+public enum PassKind {
+  REPAIR,
+  UNDO,
+  REJECT,
+  DELETE_EXCEPTIONS;
+
+  public static PassKind of(Pass pass) {
+    if (pass.getKind() != OperationKind.UNDO) {
+      return REPAIR;
+    }
+    if (pass.getReviewedDecisionIdsCount() == 0) {
+      return UNDO;
+    }
+    return pass.getUndonePass() == 0 ? DELETE_EXCEPTIONS : REJECT;
+  }
+}

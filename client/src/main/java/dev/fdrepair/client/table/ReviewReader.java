@@ -1,0 +1,153 @@
+package dev.fdrepair.client.table;
+
+import com.google.common.collect.AbstractIterator;
+import com.google.common.collect.ImmutableList;
+import com.google.common.collect.Iterators;
+import dev.fdrepair.client.admin.proto.Pass;
+import dev.fdrepair.client.controller.proto.OperationKind;
+import dev.fdrepair.client.table.proto.DecisionPage;
+import dev.fdrepair.client.table.proto.DecisionRecord;
+import dev.fdrepair.client.table.proto.DecisionsRequest;
+import dev.fdrepair.client.table.proto.ExceptionPage;
+import dev.fdrepair.client.table.proto.ExceptionRecord;
+import dev.fdrepair.client.table.proto.ExceptionsRequest;
+import dev.fdrepair.client.table.wire.ReviewMessages;
+import dev.fdrepair.core.ErrorCode;
+import dev.fdrepair.core.FdRepairException;
+import java.util.Collection;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** Reads the decisions of one table's passes, and its exceptions. Reads block. Thread-safe. */
+public final class ReviewReader {
+  /**
+   * The decisions that one iteration requests from all shards together, which bounds its memory.
+   */
+  private static final int BUFFERED_DECISION_COUNT = 16_384;
+
+  private final TableContext table;
+
+  ReviewReader(TableContext table) {
+    this.table = table;
+  }
+
+  /**
+   * Returns the decisions of {@code pass} with a confidence of at most {@code maxConfidence}, in
+   * descending order of expected damage. They are fetched during the iteration.
+   */
+  public Iterable<DecisionRecord> readDecisions(Pass pass, double maxConfidence) {
+    return mergeShards(
+        pass, DecisionsRequest.newBuilder().setMaxConfidence((float) maxConfidence).build());
+  }
+
+  /**
+   * Returns those decisions of {@code pass} that have one of {@code ids}, which must not be empty.
+   */
+  public List<DecisionRecord> findDecisions(Pass pass, Collection<Long> ids) {
+    return ImmutableList.copyOf(
+        mergeShards(
+            pass, DecisionsRequest.newBuilder().setMaxConfidence(1).addAllIds(ids).build()));
+  }
+
+  private Iterable<DecisionRecord> mergeShards(Pass pass, DecisionsRequest filter) {
+    RewriteLogReader.checkHasResult(pass);
+    if (pass.getKind() != OperationKind.REPAIR) {
+      throw new FdRepairException(
+          ErrorCode.FAILED_PRECONDITION,
+          "pass %d is not a repair, so it has no decisions".formatted(pass.getNumber()));
+    }
+    if (pass.getStatistics().getRewrites() > 0 && pass.getStatistics().getDecisions() == 0) {
+      throw new FdRepairException(
+          ErrorCode.FAILED_PRECONDITION,
+          "pass %d was made by version 0.2.0, which recorded no decisions; use `log` and `undo`"
+              .formatted(pass.getNumber()));
+    }
+    Set<Long> removedIds = Set.copyOf(pass.getRemovedDecisionIdsList());
+    return () -> {
+      List<Iterator<DecisionRecord>> shards =
+          IntStream.range(0, table.partitioner().getShardCount())
+              .mapToObj(shard -> Iterators.concat(new PageIterator(pass, shard, filter)))
+              .toList();
+      return Iterators.filter(
+          Iterators.mergeSorted(shards, ReviewMessages.DECISION_ORDER),
+          decision -> !removedIds.contains(decision.getId()));
+    };
+  }
+
+  /** Returns the exceptions that are in force, in order of id. */
+  public List<ExceptionRecord> listExceptions() {
+    Map<Long, ExceptionRecord> exceptionsById = new TreeMap<>(Long::compareUnsigned);
+    try (TableView view = new Table(table).pinVersion()) {
+      List<CompletableFuture<ExceptionPage>> shards =
+          IntStream.range(0, table.partitioner().getShardCount())
+              .mapToObj(shard ->
+                  fetchExceptions(
+                      ExceptionsRequest.newBuilder().setShard(shard).setView(view.getSelector())))
+              .toList();
+      for (CompletableFuture<ExceptionPage> shard : shards) {
+        for (ExceptionRecord part : table.await(shard).getExceptionsList()) {
+          exceptionsById.merge(part.getId(), part, ReviewMessages::mergeExceptions);
+        }
+      }
+    }
+    return List.copyOf(exceptionsById.values());
+  }
+
+  /** Yields the concatenation of the requested page and all later ones. */
+  private CompletableFuture<ExceptionPage> fetchExceptions(ExceptionsRequest.Builder request) {
+    return table
+        .getRouter()
+        .callLeader(
+            request.getShard(),
+            ReviewMessages.LIST_EXCEPTIONS,
+            request.build(),
+            table.getPageTimeout())
+        .thenCompose(page ->
+            page.getHasMore()
+                ? fetchExceptions(request.setAfterId(page.getExceptionsList().getLast().getId()))
+                    .thenApply(rest -> page.toBuilder().mergeFrom(rest).build())
+                : CompletableFuture.completedFuture(page));
+  }
+
+  /** Iterates over one shard's pages, and fetches one page ahead. */
+  private final class PageIterator extends AbstractIterator<Iterator<DecisionRecord>> {
+    private final DecisionsRequest.Builder request;
+    private @Nullable CompletableFuture<DecisionPage> nextPage;
+
+    PageIterator(Pass pass, int shard, DecisionsRequest filter) {
+      request =
+          filter.toBuilder()
+              .setShard(shard)
+              .setTableId(table.getTableId())
+              .setOperationId(pass.getOperationId())
+              .setPageSize(BUFFERED_DECISION_COUNT / table.partitioner().getShardCount());
+      nextPage = fetchPage(0);
+    }
+
+    @Override
+    protected @Nullable Iterator<DecisionRecord> computeNext() {
+      if (nextPage == null) {
+        return endOfData();
+      }
+      DecisionPage page = table.await(nextPage);
+      nextPage = page.hasNextBlock() ? fetchPage(page.getNextBlock()) : null;
+      return page.getDecisionsList().iterator();
+    }
+
+    private CompletableFuture<DecisionPage> fetchPage(int firstBlock) {
+      return table
+          .getRouter()
+          .callLeader(
+              request.getShard(),
+              ReviewMessages.READ_DECISIONS,
+              request.setFirstBlock(firstBlock).build(),
+              table.getPageTimeout());
+    }
+  }
+}

@@ -1,0 +1,79 @@
+package dev.fdrepair.client.table.wire;
+
+import com.google.common.base.Ascii;
+import com.google.common.collect.Comparators;
+import com.google.common.collect.Lists;
+import dev.fdrepair.client.table.proto.ColumnText;
+import dev.fdrepair.client.table.proto.DecisionPage;
+import dev.fdrepair.client.table.proto.DecisionRecord;
+import dev.fdrepair.client.table.proto.DecisionsRequest;
+import dev.fdrepair.client.table.proto.ExceptionPage;
+import dev.fdrepair.client.table.proto.ExceptionRecord;
+import dev.fdrepair.client.table.proto.ExceptionsRequest;
+import dev.fdrepair.client.table.proto.ExemptCell;
+import dev.fdrepair.core.Value;
+import dev.fdrepair.rpc.Method;
+import dev.fdrepair.rpc.Role;
+import dev.fdrepair.rpc.TrafficClass;
+import java.util.Comparator;
+import java.util.List;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** The methods of {@code review.proto}, and the orders and limits that both sides apply. */
+public final class ReviewMessages {
+  public static final Method<DecisionsRequest, DecisionPage> READ_DECISIONS =
+      Method.of(
+              "review.readDecisions", Role.READER, DecisionsRequest.parser(), DecisionPage.parser())
+          .withTrafficClass(TrafficClass.BULK);
+  public static final Method<ExceptionsRequest, ExceptionPage> LIST_EXCEPTIONS =
+      Method.of(
+              "review.listExceptions",
+              Role.READER,
+              ExceptionsRequest.parser(),
+              ExceptionPage.parser())
+          .withTrafficClass(TrafficClass.BULK);
+
+  /** The greatest expected damage first. */
+  public static final Comparator<DecisionRecord> DECISION_ORDER =
+      Comparator.comparingDouble(DecisionRecord::getExpectedDamage)
+          .reversed()
+          .thenComparingLong(DecisionRecord::getId);
+
+  private static final Comparator<ExemptCell> CELL_ORDER =
+      Comparator.<ExemptCell, Iterable<String>>comparing(
+              ExemptCell::getKeyList,
+              Comparators.lexicographical(
+                  Comparator.comparingInt(String::length).thenComparing(Comparator.naturalOrder())))
+          .thenComparingInt(cell -> cell.getCell().getColumn());
+  private static final int MAX_LISTED_CELLS = 10;
+  private static final int MAX_TEXT_LENGTH = 200;
+
+  private ReviewMessages() {}
+
+  public static List<String> encodeKey(List<Value> key) {
+    return Lists.transform(key, ReviewMessages::truncateValue);
+  }
+
+  public static ColumnText encodeCell(int column, @Nullable Value value) {
+    ColumnText.Builder cell = ColumnText.newBuilder().setColumn(column);
+    return (value == null ? cell : cell.setValue(truncateValue(value))).build();
+  }
+
+  /** Combines two disjoint parts of one exception. */
+  public static ExceptionRecord mergeExceptions(ExceptionRecord left, ExceptionRecord right) {
+    return ExceptionRecord.newBuilder()
+        .setId(left.getId())
+        .setCellCount(left.getCellCount() + right.getCellCount())
+        .addAllCells(
+            Stream.concat(left.getCellsList().stream(), right.getCellsList().stream())
+                .sorted(CELL_ORDER)
+                .limit(MAX_LISTED_CELLS)
+                .toList())
+        .build();
+  }
+
+  private static String truncateValue(Value value) {
+    return Ascii.truncate(value.toString(), MAX_TEXT_LENGTH, "...");
+  }
+}

@@ -1,0 +1,120 @@
+package dev.fdrepair.server.pass;
+
+import com.google.common.collect.Comparators;
+import com.google.common.collect.Iterables;
+import com.google.common.collect.Lists;
+import com.google.common.collect.Maps;
+import dev.fdrepair.client.FdRepairClient;
+import dev.fdrepair.client.table.Row;
+import dev.fdrepair.client.table.Scan;
+import dev.fdrepair.client.table.Table;
+import dev.fdrepair.core.Schema;
+import dev.fdrepair.core.Value;
+import dev.fdrepair.core.rules.ReferenceColumns;
+import dev.fdrepair.core.rules.Rule;
+import dev.fdrepair.core.rules.RuleSet;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.function.IntFunction;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Scans the reference tables of one job. One task uses an instance. */
+final class ReferenceReader {
+  /** Every node holds the values during a job, at about 150 bytes each. */
+  static final int MAX_VALUE_COUNT = 500_000;
+
+  static final int MAX_BYTE_COUNT = 16 << 20;
+
+  private final FdRepairClient client;
+  private final Schema schema;
+  private final RuleSet rules;
+  private final Map<Integer, Map<List<Value>, Value>> valuesByRule = new TreeMap<>();
+  private int valueCount;
+  private long byteCount;
+
+  private ReferenceReader(FdRepairClient client, Schema schema, RuleSet rules) {
+    this.client = client;
+    this.schema = schema;
+    this.rules = rules;
+  }
+
+  /**
+   * Returns the argument of {@link RuleSet#withReferenceValues}, from one version of each table.
+   */
+  static Map<Integer, Map<List<Value>, Value>> readValues(
+      FdRepairClient client, Schema schema, RuleSet rules) {
+    var reader = new ReferenceReader(client, schema, rules);
+    rules.listReferenceTables().forEach(reader::readTable);
+    return reader.valuesByRule;
+  }
+
+  private void readTable(String name) {
+    Optional<Table> table = client.getAdminClient().findTable(name).map(client::openTable);
+    Map<Rule, ReferenceColumns> columnsByRule =
+        Maps.toMap(
+            Iterables.filter(rules.rules(), rule -> name.equals(rule.referenceTable())),
+            rule ->
+                ReferenceColumns.resolveColumns(
+                    rule, schema, table.map(Table::getSchema).orElse(null)));
+    Schema referenceSchema = table.orElseThrow().getSchema();
+    List<Integer> scannedColumns =
+        columnsByRule.values().stream()
+            .flatMap(ReferenceColumns::streamColumns)
+            .distinct()
+            .toList();
+    try (var rows =
+        table
+            .orElseThrow()
+            .scan(
+                Scan.ALL.withColumns(
+                    Lists.transform(scannedColumns, referenceSchema::getColumnName)))) {
+      for (Row row : rows) {
+        columnsByRule.forEach((rule, columns) ->
+            addValue(rule, columns, column -> row.values().get(scannedColumns.indexOf(column))));
+      }
+    }
+  }
+
+  private void addValue(Rule rule, ReferenceColumns columns, IntFunction<@Nullable Value> cells) {
+    List<Value> key =
+        columns.determinant().stream()
+            .flatMap(column -> Stream.ofNullable(cells.apply(column)))
+            .toList();
+    Value value = cells.apply(columns.dependent());
+    if (value == null
+        || key.size() < columns.determinant().size()
+        || !columns.conditions().stream()
+            .allMatch(condition -> condition.matchesCell(cells.apply(condition.column())))) {
+      return;
+    }
+    Value previous =
+        valuesByRule.computeIfAbsent(rule.index(), _ -> new HashMap<>()).putIfAbsent(key, value);
+    if (previous == null) {
+      checkLimits(rule, key, value);
+    } else if (!previous.equals(value)) {
+      throw ReferenceColumns.createError(
+          rule,
+          "has both '%s' and '%s' for the key %s; correct or delete one of these rows"
+              .formatted(Comparators.min(previous, value), Comparators.max(previous, value), key));
+    }
+  }
+
+  private void checkLimits(Rule rule, List<Value> key, Value value) {
+    valueCount++;
+    byteCount += value.getLength() + key.stream().mapToLong(Value::getLength).sum();
+    if (valueCount > MAX_VALUE_COUNT || byteCount > MAX_BYTE_COUNT) {
+      throw ReferenceColumns.createError(
+          rule,
+          String.format(
+              Locale.ROOT,
+              "is too large; the rules of a table may use %,d reference values, counting one per key and rule, of %d MiB in all",
+              MAX_VALUE_COUNT,
+              MAX_BYTE_COUNT >> 20));
+    }
+  }
+}

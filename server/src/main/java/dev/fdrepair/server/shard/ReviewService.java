@@ -1,0 +1,117 @@
+package dev.fdrepair.server.shard;
+
+import dev.fdrepair.client.table.proto.DecisionPage;
+import dev.fdrepair.client.table.proto.DecisionRecord;
+import dev.fdrepair.client.table.proto.DecisionsRequest;
+import dev.fdrepair.client.table.proto.ExceptionPage;
+import dev.fdrepair.client.table.proto.ExceptionRecord;
+import dev.fdrepair.client.table.proto.ExceptionsRequest;
+import dev.fdrepair.client.table.proto.ExemptCell;
+import dev.fdrepair.client.table.wire.ReviewMessages;
+import dev.fdrepair.core.ErrorCode;
+import dev.fdrepair.core.FdRepairException;
+import dev.fdrepair.core.Schema;
+import dev.fdrepair.core.table.MarkedCell;
+import dev.fdrepair.rpc.Dispatcher;
+import dev.fdrepair.storage.DecisionBlocks;
+import dev.fdrepair.storage.RewriteLog;
+import dev.fdrepair.storage.TableSnapshot;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.IntFunction;
+
+/** Serves decisions and exceptions. It keeps no state, and reads in background tasks. */
+final class ReviewService {
+  private static final int PAGE_BYTES = 512 << 10;
+  private static final int MAX_EXCEPTIONS_PER_PAGE = 128;
+  private static final int MAX_PENDING_REQUESTS = 64;
+
+  private final IntFunction<ShardReplica> replicas;
+
+  ReviewService(IntFunction<ShardReplica> replicas) {
+    this.replicas = replicas;
+  }
+
+  void registerHandlers(Dispatcher dispatcher) {
+    var limiter = new RequestLimiter("reads of decisions and exceptions", MAX_PENDING_REQUESTS);
+    dispatcher.register(ReviewMessages.READ_DECISIONS, limiter.limitHandler(this::readDecisions));
+    dispatcher.register(ReviewMessages.LIST_EXCEPTIONS, limiter.limitHandler(this::listExceptions));
+  }
+
+  private CompletableFuture<DecisionPage> readDecisions(DecisionsRequest request) {
+    if (request.getFirstBlock() < 0) {
+      throw new FdRepairException(
+          ErrorCode.INVALID_INPUT, "first_block " + request.getFirstBlock() + " is negative");
+    }
+    return replicas
+        .apply(request.getShard())
+        .readInTask(
+            ShardReplica.selectLiveTable(request.getTableId()),
+            table -> {
+              RewriteLog log = table.getRewriteLog(request.getOperationId());
+              return () -> readDecisionPage(log.getDecisionBlocks(), request);
+            });
+  }
+
+  private CompletableFuture<ExceptionPage> listExceptions(ExceptionsRequest request) {
+    return replicas
+        .apply(request.getShard())
+        .readInTask(
+            request.getView(),
+            table -> {
+              TableSnapshot snapshot = table.openSnapshot(request.getView());
+              Schema schema = table.getSchema();
+              return () -> readExceptionPage(snapshot, schema, request);
+            });
+  }
+
+  private static DecisionPage readDecisionPage(DecisionBlocks blocks, DecisionsRequest request) {
+    DecisionPage.Builder page = DecisionPage.newBuilder();
+    Set<Long> ids = Set.copyOf(request.getIdsList());
+    int byteCount = 0;
+    for (int block = request.getFirstBlock(); block < blocks.getBlockCount(); block++) {
+      if (byteCount >= PAGE_BYTES
+          || page.getDecisionsCount() >= Math.max(1, request.getPageSize())) {
+        return page.setNextBlock(block).build();
+      }
+      for (DecisionRecord decision :
+          blocks.parseBlock(block, DecisionPage.parser()).getDecisionsList()) {
+        if (decision.getConfidence() <= request.getMaxConfidence()
+            && (ids.isEmpty() || ids.contains(decision.getId()))) {
+          page.addDecisions(decision);
+          byteCount += decision.getSerializedSize();
+        }
+      }
+    }
+    return page.build();
+  }
+
+  private static ExceptionPage readExceptionPage(
+      TableSnapshot snapshot, Schema schema, ExceptionsRequest request) {
+    var exceptionsById = new TreeMap<Long, ExceptionRecord>();
+    ExceptionPage.Builder page = ExceptionPage.newBuilder();
+    MarkedCell.findCells(snapshot.getBatches())
+        .filter(cell -> !request.hasAfterId() || cell.exceptionId() > request.getAfterId())
+        .forEach(cell -> {
+          exceptionsById.merge(
+              cell.exceptionId(), encodeException(cell, schema), ReviewMessages::mergeExceptions);
+          if (exceptionsById.size() > MAX_EXCEPTIONS_PER_PAGE) {
+            exceptionsById.pollLastEntry();
+            page.setHasMore(true);
+          }
+        });
+    return page.addAllExceptions(exceptionsById.values()).build();
+  }
+
+  private static ExceptionRecord encodeException(MarkedCell cell, Schema schema) {
+    return ExceptionRecord.newBuilder()
+        .setId(cell.exceptionId())
+        .setCellCount(1)
+        .addCells(
+            ExemptCell.newBuilder()
+                .addAllKey(ReviewMessages.encodeKey(cell.getKey(schema)))
+                .setCell(ReviewMessages.encodeCell(cell.column(), cell.getValue())))
+        .build();
+  }
+}
