@@ -113,10 +113,6 @@ public record PassLog(Table table, Pass pass, List<Rule> rules) {
     return cells;
   }
 
-  public static String formatClassId(long classId) {
-    return formatId(classId);
-  }
-
   /** Formats the id of a class, a decision or an exception. */
   public static String formatId(long id) {
     return HexFormat.of().toHexDigits(id);

@@ -10,6 +10,6 @@ class PassLogTest {
   void headerPrefixesKeyColumnsThatHaveTheNameOfALogColumn() {
     assertThat(PassLog.createHeader(List.of("id", "rule", "key_rule", "Reason")))
         .startsWith("id", "key_key_rule", "key_rule", "key_Reason", "column")
-        .endsWith("rule", "reason", "superseded");
+        .endsWith("rule", "reason", "superseded", "decision_id", "confidence");
   }
 }

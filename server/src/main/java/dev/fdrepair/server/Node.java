@@ -124,7 +124,7 @@ public final class Node implements AutoCloseable {
             scheduler, controller, participants, new RepairStager(environment.random(), jobs));
     new ControllerService(scheduler, controller).registerHandlers(dispatcher);
     new OperationService(controller, operations).registerHandlers(dispatcher);
-    new PassService(scheduler, controller, operations).registerHandlers(dispatcher);
+    new PassService(scheduler, controller, operations, createClient()).registerHandlers(dispatcher);
     new InspectionService(environment, controller, jobs).registerHandlers(dispatcher);
     new MembershipService(environment, transport, raft, controller, controllerClient)
         .start(dispatcher, options.dataDirectory());

@@ -1,6 +1,5 @@
 package dev.fdrepair.storage;
 
-import com.google.protobuf.Parser;
 import dev.fdrepair.storage.file.FramedFile;
 import dev.fdrepair.storage.proto.SegmentFileMetadata;
 import java.util.Objects;
@@ -19,8 +18,9 @@ public final class DecisionBlocks {
     return blockCount;
   }
 
-  public <T> T parseBlock(int index, Parser<T> parser) {
-    return file.parseSection(
-        file.getDataSectionCount() - blockCount + Objects.checkIndex(index, blockCount), parser);
+  public byte[] readBlock(int index) {
+    return file.openSection(
+            file.getDataSectionCount() - blockCount + Objects.checkIndex(index, blockCount))
+        .readRemainingBytes();
   }
 }

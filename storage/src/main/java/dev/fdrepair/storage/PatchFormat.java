@@ -59,13 +59,23 @@ final class PatchFormat {
 
   /** A cell of the ids column. In format version 1 it ends after the class id. */
   private record Ids(long classId, long decisionId, float confidence, long spreadEditTime) {
+    private static final int DECISION_ID_OFFSET = 8;
+    private static final int CONFIDENCE_OFFSET = 16;
+    private static final int SPREAD_TIME_OFFSET = 20;
+
     static Ids readCell(Segment segment, int row) {
       ByteBuffer cell = ByteBuffer.wrap(segment.getRequiredValue(row, IDS_COLUMN).getBytes());
-      long classId = cell.getLong();
-      return cell.hasRemaining()
-          ? new Ids(
-              classId, cell.getLong(), cell.getFloat(), cell.hasRemaining() ? cell.getLong() : 0)
-          : new Ids(classId, classId, Float.NaN, 0);
+      long classId = cell.getLong(0);
+      if (cell.limit() == DECISION_ID_OFFSET) {
+        return new Ids(classId, classId, Float.NaN, 0);
+      }
+      long spreadEditTime =
+          cell.limit() == SPREAD_TIME_OFFSET ? 0 : cell.getLong(SPREAD_TIME_OFFSET);
+      return new Ids(
+          classId,
+          cell.getLong(DECISION_ID_OFFSET),
+          cell.getFloat(CONFIDENCE_OFFSET),
+          spreadEditTime);
     }
   }
 

@@ -3,7 +3,6 @@ package dev.fdrepair.storage;
 import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.Objects.requireNonNull;
 
-import com.google.protobuf.MessageLite;
 import dev.fdrepair.core.Schema;
 import dev.fdrepair.core.Value;
 import dev.fdrepair.core.table.ColumnVector;
@@ -38,7 +37,7 @@ public final class PatchWriter implements AutoCloseable {
   private final Schema schema;
   private final FramedFile.Writer file;
   private final SegmentBuilder builder;
-  private final List<MessageLite> decisionBlocks = new ArrayList<>();
+  private final List<byte[]> decisionBlocks = new ArrayList<>();
   private final PatchFormat format = new PatchFormat();
   private final SegmentFileMetadata.Builder metadata = SegmentFileMetadata.newBuilder();
 
@@ -90,7 +89,7 @@ public final class PatchWriter implements AutoCloseable {
   }
 
   /** Appends {@code block} to the patch's {@link DecisionBlocks}. */
-  public void addDecisionBlock(MessageLite block) {
+  public void addDecisionBlock(byte[] block) {
     decisionBlocks.add(block);
   }
 
@@ -101,7 +100,7 @@ public final class PatchWriter implements AutoCloseable {
     if (builder.getRowCount() > 0) {
       metadata.mergeFrom(builder.writeSegment(file, Compression.NONE));
     }
-    decisionBlocks.forEach(block -> file.appendSection(MemorySegment.ofArray(block.toByteArray())));
+    decisionBlocks.forEach(block -> file.appendSection(MemorySegment.ofArray(block)));
     metadata.setTrailingSectionCount(decisionBlocks.size());
     return file.finishDurably(metadata.build()).getName();
   }

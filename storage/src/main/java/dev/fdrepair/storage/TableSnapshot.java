@@ -72,20 +72,24 @@ public final class TableSnapshot {
     try (var writer = new PatchWriter(files)) {
       int entryCount = log.getEntryCount();
       long restoredCount = 0;
+      long skippedCount = 0;
       for (int index = 0; index < entryCount; index++) {
         CellRewrite rewrite = log.getEntry(index).rewrite();
         if (isInEffect(rewrite, log.getMarkerPosition())) {
           writer.addRewrite(invertRewrite(rewrite));
           restoredCount++;
+        } else if (rewrite.exception() == null) {
+          skippedCount++;
         }
       }
-      return new UndoPatch(writer.finish(), restoredCount, entryCount - restoredCount);
+      return new UndoPatch(writer.finish(), restoredCount, skippedCount);
     }
   }
 
-  private boolean isInEffect(CellRewrite rewrite, long markerPosition) {
+  boolean isInEffect(CellRewrite rewrite, long markerPosition) {
     MergedRow row = layers.findRow(PrimaryKey.of(rewrite.key()));
     return row != null
+        && rewrite.exception() == null
         && !row.isWrittenAfter(rewrite.column(), markerPosition)
         && Objects.equals(row.getValue(rewrite.column()), rewrite.newValue());
   }
@@ -101,6 +105,10 @@ public final class TableSnapshot {
         rewrite.classId(),
         rewrite.ruleIndex(),
         RewriteReason.UNDO,
-        new Explanation(UNDO_DECISION, rewrite.explanation().ruleIndexes(), 1, List.of()));
+        new Explanation(UNDO_DECISION, rewrite.explanation().ruleIndexes(), 1, List.of()),
+        rewrite.decisionId(),
+        Float.NaN,
+        0,
+        null);
   }
 }

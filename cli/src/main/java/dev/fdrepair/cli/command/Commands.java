@@ -26,9 +26,12 @@ public final class Commands {
         AbortCommand.class,
         VerifyCommand.class,
         ExportCommand.class,
-        LogCommand.class, DecisionsCommand.class,
+        LogCommand.class,
+        DecisionsCommand.class,
         ExplainCommand.class,
         ReportCommand.class,
-        UndoCommand.class);
+        UndoCommand.class,
+        RejectCommand.class,
+        ExceptionsCommand.class);
   }
 }

@@ -1,34 +1,45 @@
 package dev.fdrepair.cli.command;
 
-import picocli.CommandLine.Mixin;
-import java.nio.file.Path;
-import dev.fdrepair.cli.file.FileFormats;
-import org.jspecify.annotations.Nullable;
-import dev.fdrepair.core.Value;
-import dev.fdrepair.core.ErrorCode;
-import java.util.Objects;
-import picocli.CommandLine.Command;
-import picocli.CommandLine.Option;
-import dev.fdrepair.client.FdRepairClient;
-import dev.fdrepair.cli.result.ReviewText;
-import dev.fdrepair.client.DecisionLine;
 import com.google.common.collect.Iterables;
 import dev.fdrepair.cli.ExitCodes;
-import dev.fdrepair.cli.file.StagedOutput;
-import dev.fdrepair.cli.terminal.TerminalText;
-import dev.fdrepair.core.FdRepairException;
-import java.util.Map;
+import dev.fdrepair.cli.file.FileFormats;
 import dev.fdrepair.cli.file.RowWriter;
+import dev.fdrepair.cli.file.StagedOutput;
+import dev.fdrepair.cli.result.ReviewText;
+import dev.fdrepair.cli.terminal.TerminalText;
+import dev.fdrepair.client.DecisionLine;
+import dev.fdrepair.client.FdRepairClient;
+import dev.fdrepair.core.ErrorCode;
+import dev.fdrepair.core.FdRepairException;
+import dev.fdrepair.core.Value;
+import java.nio.file.Path;
+import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
 
 /** Lists the decisions of a pass. */
-@Command(name = "decisions", description = {"List the decisions of a pass or dry run, the riskiest first.", "`reject` takes their ids."})
+@Command(
+    name = "decisions",
+    description = {
+      "List the decisions of a pass or dry run, the riskiest first.",
+      "`reject` takes their ids."
+    })
 final class DecisionsCommand extends PassCommand {
   private static final int DEFAULT_TEXT_LIMIT = 100;
 
-  @Option(names = "--max-confidence", paramLabel = "F", description = "List only the decisions with at most this confidence, from 0 to 1.")
+  @Option(
+      names = "--max-confidence",
+      paramLabel = "F",
+      description = "List only the decisions with at most this confidence, from 0 to 1.")
   double maxConfidence = 1;
 
-  @Option(names = "--limit", paramLabel = "N", description = "List only the first N. Default: 100 as text, and all in JSON or in a file.")
+  @Option(
+      names = "--limit",
+      paramLabel = "N",
+      description = "List only the first N. Default: 100 as text, and all in JSON or in a file.")
   @Nullable Integer limit;
 
   @Option(names = "--output", paramLabel = "FILE", description = "Write a CSV or Parquet file.")
@@ -43,30 +54,42 @@ final class DecisionsCommand extends PassCommand {
     Iterable<DecisionLine> selected = limit == null ? decisions : Iterables.limit(decisions, limit);
     if (output != null) {
       long count = writeFile(selected, output);
-      terminal.printResult(new FileJson(passNumber, output.toString(), count), "Wrote " + TerminalText.formatCount(count, "decision") + " to " + output + ".");
+      terminal.printResult(
+          new FileJson(passNumber, output.toString(), count),
+          "Wrote " + TerminalText.formatCount(count, "decision") + " to " + output + ".");
     } else if (terminal.isJson()) {
       terminal.printJsonWithArray(Map.of("pass", passNumber), "decisions", selected);
     } else {
-      terminal.printResult(Map.of(), ReviewText.formatDecisions(decisions.iterator(), Objects.requireNonNullElse(limit, DEFAULT_TEXT_LIMIT)));
+      terminal.printResult(
+          Map.of(),
+          ReviewText.formatDecisions(
+              decisions.iterator(), Objects.requireNonNullElse(limit, DEFAULT_TEXT_LIMIT)));
     }
     return ExitCodes.SUCCESS;
   }
 
   private void checkOptions() {
     if (Double.isNaN(maxConfidence) || maxConfidence < 0 || maxConfidence > 1) {
-      throw new FdRepairException(ErrorCode.INVALID_INPUT, "--max-confidence must be from 0 to 1, but is " + maxConfidence);
+      throw new FdRepairException(
+          ErrorCode.INVALID_INPUT, "--max-confidence must be from 0 to 1, but is " + maxConfidence);
     }
     if (limit != null && limit < 1) {
-      throw new FdRepairException(ErrorCode.INVALID_INPUT, "--limit must be at least 1, but is " + limit);
+      throw new FdRepairException(
+          ErrorCode.INVALID_INPUT, "--limit must be at least 1, but is " + limit);
     }
   }
 
   private long writeFile(Iterable<DecisionLine> decisions, Path file) {
     long count = 0;
     try (StagedOutput staged = StagedOutput.createFile(file)) {
-      try (RowWriter writer = FileFormats.chooseFormat(file, csv.toCsvOptions()).createWriter(staged.getPath(), DecisionLine.COLUMN_NAMES)) {
+      try (RowWriter writer =
+          FileFormats.chooseFormat(file, csv.toCsvOptions())
+              .createWriter(staged.getPath(), DecisionLine.COLUMN_NAMES)) {
         for (DecisionLine decision : decisions) {
-          writer.writeRow(decision.toCells().stream().<@Nullable Value>map(cell -> Value.of(cell.toString())).toList());
+          writer.writeRow(
+              decision.toCells().stream()
+                  .<@Nullable Value>map(cell -> Value.of(cell.toString()))
+                  .toList());
           count++;
         }
       }

@@ -1,11 +1,11 @@
 package dev.fdrepair.cli.command;
 
-import dev.fdrepair.core.rules.RuleSet;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.fdrepair.cli.file.TextFiles;
 import dev.fdrepair.core.ErrorCode;
 import dev.fdrepair.core.FdRepairException;
 import dev.fdrepair.core.Schema;
+import dev.fdrepair.core.rules.RuleSet;
 import dev.fdrepair.core.rules.RulesParser;
 import java.nio.charset.Charset;
 import java.nio.file.Path;
@@ -20,11 +20,12 @@ record RulesFile(Path path, String text) {
 
   /** Validates the text on the client, where an error can name the file. */
   @CanIgnoreReturnValue
-RuleSet checkRules(Schema schema) {
-RuleSet ruleSet = RulesParser.parseRules(path.toString(), text, schema);
-if (ruleSet.rules().isEmpty()) {
+  RuleSet checkRules(Schema schema) {
+    RuleSet ruleSet = RulesParser.parseRules(path.toString(), text, schema);
+    if (ruleSet.rules().isEmpty()) {
       throw new FdRepairException(
-          ErrorCode.INVALID_RULES, path + ": expected at least one rule, such as `zip -> city`"); }
-return ruleSet;
+          ErrorCode.INVALID_RULES, path + ": expected at least one rule, such as `zip -> city`");
+    }
+    return ruleSet;
   }
 }

@@ -1,13 +1,8 @@
 package dev.fdrepair.cli.command;
 
-import java.util.ArrayList;
-import dev.fdrepair.core.ErrorCode;
-import dev.fdrepair.core.FdRepairException;
-import com.google.common.collect.Iterables;
-import java.util.LinkedHashMap;
-import java.util.Map;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.common.collect.Iterables;
 import dev.fdrepair.cli.cluster.Clients;
 import dev.fdrepair.cli.cluster.LocalCluster;
 import dev.fdrepair.cli.cluster.NodeOptions;
@@ -16,9 +11,14 @@ import dev.fdrepair.cli.file.TemporaryDirectory;
 import dev.fdrepair.cli.run.KeyedInput;
 import dev.fdrepair.cli.terminal.Terminal;
 import dev.fdrepair.client.FdRepairClient;
+import dev.fdrepair.core.ErrorCode;
+import dev.fdrepair.core.FdRepairException;
 import java.nio.charset.Charset;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Mixin;
@@ -51,7 +51,11 @@ final class TemporaryTableOptions {
       description = "The encoding of the rules file. Default: UTF-8.")
   Charset rulesEncoding = UTF_8;
 
-  @Option(names = "--reference", paramLabel = "TABLE=PATH", order = 12, description = "The file of a table that a rule names after `from`. May be repeated.")
+  @Option(
+      names = "--reference",
+      paramLabel = "TABLE=PATH",
+      order = 12,
+      description = "The file of a table that a rule names after `from`. May be repeated.")
   Map<String, Path> referencePaths = new LinkedHashMap<>();
 
   @Mixin CsvInputOptions csv;
@@ -68,7 +72,8 @@ final class TemporaryTableOptions {
   <T> T runOnTable(
       KeyedInput input, Path rulesPath, Terminal terminal, Function<FdRepairClient, T> action) {
     RulesFile rules = RulesFile.readFile(rulesPath, rulesEncoding, "--rules-encoding");
-    List<KeyedInput> references = openReferences(rules.checkRules(input.getSchema()).listReferenceTables(), terminal);
+    List<KeyedInput> references =
+        openReferences(rules.checkRules(input.getSchema()).listReferenceTables(), terminal);
     try (var directory = new TemporaryDirectory()) {
       LocalCluster cluster = LocalCluster.createTemporary(directory, nodeCount);
       boolean isSmall = input.files().getByteCount() <= MAX_SMALL_INPUT_BYTES;
@@ -76,25 +81,33 @@ final class TemporaryTableOptions {
           isSmall ? NodeOptions.SHORT_LIVED : NodeOptions.TEMPORARY, terminal::printProgress);
       try (FdRepairClient client = Clients.connect(cluster.getDirectory())) {
         for (KeyedInput table : Iterables.concat(references, List.of(input))) {
-client.getLoader().loadRows(table.loadRequest(), table.rows(), LoadCommand.createProgressListener(terminal));
-}
+          client
+              .getLoader()
+              .loadRows(
+                  table.loadRequest(), table.rows(), LoadCommand.createProgressListener(terminal));
+        }
         client.getAdminClient().setRules(input.getTableName(), rules.text());
         return action.apply(client);
       }
     }
   }
 
-private List<KeyedInput> openReferences(List<String> tables, Terminal terminal) {
+  private List<KeyedInput> openReferences(List<String> tables, Terminal terminal) {
     for (String table : referencePaths.keySet()) {
       if (!tables.contains(table)) {
-        throw new FdRepairException(ErrorCode.INVALID_INPUT, "--reference names table \"%s\", but no rule has `from %s`".formatted(table, table));
+        throw new FdRepairException(
+            ErrorCode.INVALID_INPUT,
+            "--reference names table \"%s\", but no rule has `from %s`".formatted(table, table));
       }
     }
     List<KeyedInput> references = new ArrayList<>();
     for (String table : tables) {
       Path path = referencePaths.get(table);
       if (path == null) {
-        throw new FdRepairException(ErrorCode.INVALID_INPUT, "the rules need reference table \"%s\"; pass --reference %s=PATH".formatted(table, table));
+        throw new FdRepairException(
+            ErrorCode.INVALID_INPUT,
+            "the rules need reference table \"%s\"; pass --reference %s=PATH"
+                .formatted(table, table));
       }
       references.add(KeyedInput.ofReference(table, csv.openFiles(List.of(path), terminal)));
     }

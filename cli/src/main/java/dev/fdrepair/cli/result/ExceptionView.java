@@ -1,13 +1,14 @@
 package dev.fdrepair.cli.result;
 
-import java.util.List;
 import dev.fdrepair.client.PassLog;
-import dev.fdrepair.client.table.proto.ExemptCell;
-import org.jspecify.annotations.Nullable;
-import java.util.ArrayList;
-import dev.fdrepair.core.Schema;
 import dev.fdrepair.client.table.proto.ColumnText;
 import dev.fdrepair.client.table.proto.ExceptionRecord;
+import dev.fdrepair.client.table.proto.ExemptCell;
+import dev.fdrepair.core.Schema;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
 /**
  * One exception with names in place of indexes.
  *
@@ -21,7 +22,11 @@ public record ExceptionView(String id, long cellCount, List<CellView> cells) {
     List<CellView> cells = new ArrayList<>();
     for (ExemptCell exempt : exception.getCellsList()) {
       ColumnText cell = exempt.getCell();
-      cells.add(new CellView(List.copyOf(exempt.getKeyList()), schema.getColumnName(cell.getColumn()), cell.hasValue() ? cell.getValue() : null));
+      cells.add(
+          new CellView(
+              List.copyOf(exempt.getKeyList()),
+              schema.getColumnName(cell.getColumn()),
+              cell.hasValue() ? cell.getValue() : null));
     }
     return new ExceptionView(PassLog.formatId(exception.getId()), exception.getCellCount(), cells);
   }

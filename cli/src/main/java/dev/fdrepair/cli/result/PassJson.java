@@ -1,10 +1,10 @@
 package dev.fdrepair.cli.result;
 
-import dev.fdrepair.client.PassLog;
-import dev.fdrepair.client.admin.PassKind;
 import com.google.common.base.Strings;
 import dev.fdrepair.cli.terminal.TerminalText;
+import dev.fdrepair.client.PassLog;
 import dev.fdrepair.client.admin.CommitCounts;
+import dev.fdrepair.client.admin.PassKind;
 import dev.fdrepair.client.admin.proto.NamedCount;
 import dev.fdrepair.client.admin.proto.Pass;
 import dev.fdrepair.client.admin.proto.PassList;
@@ -38,7 +38,9 @@ public final class PassJson {
     CommitCounts counts = CommitCounts.of(pass);
     if (pass.getKind() == OperationKind.UNDO) {
       json.put("undone_pass", pass.getUndonePass() == 0 ? null : pass.getUndonePass());
-json.put("decision_ids", pass.getReviewedDecisionIdsList().stream().map(PassLog::formatId).toList());
+      json.put(
+          "decision_ids",
+          pass.getReviewedDecisionIdsList().stream().map(PassLog::formatId).toList());
       json.put("cells_restored", counts.rewrites());
       json.put("cells_skipped", counts.cellsSkipped());
       json.put("schedule_disabled", pass.getScheduleDisabled());
@@ -68,17 +70,17 @@ json.put("decision_ids", pass.getReviewedDecisionIdsList().stream().map(PassLog:
     json.put("rewrites_by_column", toMap(statistics.getRewritesByColumnList()));
     json.put("rewrites_by_reason", toMap(statistics.getRewritesByReasonList()));
     json.put("source_column", Strings.emptyToNull(statistics.getSourceColumn()));
-json.put("rewrites_by_source", toMap(statistics.getRewritesBySourceList()));
-json.put("rewrites_superseded", counts.rewritesSuperseded());
+    json.put("rewrites_by_source", toMap(statistics.getRewritesBySourceList()));
+    json.put("rewrites_superseded", counts.rewritesSuperseded());
     json.put("cells_nulled", statistics.getCellsNulled());
     json.put("client_edits_rewritten", statistics.getClientEditsRewritten());
     json.put("edits_spread", statistics.getEditsSpread());
-json.put("decisions", statistics.getDecisions());
-json.put("uncertain_decisions", statistics.getUncertainDecisions());
-json.put("ties", statistics.getTies());
-json.put("withheld_decisions", statistics.getWithheldDecisions());
-json.put("suspected_false_rules", List.copyOf(statistics.getSuspectedFalseRulesList()));
-json.put("limit_violations", List.copyOf(statistics.getLimitViolationsList()));
+    json.put("decisions", statistics.getDecisions());
+    json.put("uncertain_decisions", statistics.getUncertainDecisions());
+    json.put("ties", statistics.getTies());
+    json.put("withheld_decisions", statistics.getWithheldDecisions());
+    json.put("suspected_false_rules", List.copyOf(statistics.getSuspectedFalseRulesList()));
+    json.put("limit_violations", List.copyOf(statistics.getLimitViolationsList()));
     json.put("suggestions", List.copyOf(statistics.getSuggestionsList()));
   }
 

@@ -1,7 +1,5 @@
 package dev.fdrepair.cli.result;
 
-import dev.fdrepair.core.rules.Rule;
-import dev.fdrepair.client.admin.PassKind;
 import static dev.fdrepair.cli.terminal.TerminalText.formatCount;
 import static dev.fdrepair.cli.terminal.TerminalText.formatSeconds;
 
@@ -9,11 +7,12 @@ import dev.fdrepair.cli.terminal.Quantities;
 import dev.fdrepair.cli.terminal.TerminalText;
 import dev.fdrepair.cli.terminal.TextTable;
 import dev.fdrepair.client.admin.CommitCounts;
+import dev.fdrepair.client.admin.PassKind;
 import dev.fdrepair.client.admin.proto.NamedCount;
 import dev.fdrepair.client.admin.proto.Pass;
 import dev.fdrepair.client.admin.proto.PassList;
 import dev.fdrepair.client.admin.proto.PassStatistics;
-import dev.fdrepair.client.controller.proto.OperationKind;
+import dev.fdrepair.core.rules.Rule;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -45,14 +44,25 @@ public final class PassText {
           "Pass %d aborted and changed nothing: %s"
               .formatted(pass.getNumber(), pass.getAbortReason()));
     } else {
-      lines.addAll(switch (PassKind.of(pass)) {
-        case REPAIR -> describeRepair(pass);
-        case UNDO -> List.of(describeRestoration(pass, "undid"));
-        case REJECT -> List.of(
-            describeRestoration(pass, "rejected " + formatCount(pass.getReviewedDecisionIdsCount(), "decision") + " of"),
-            "Passes now leave each of these values until its cell or its determinant is written.");
-        case DELETE_EXCEPTIONS -> List.of("Pass %d deleted %s. The next repair decides these cells again.".formatted(pass.getNumber(), formatCount(pass.getReviewedDecisionIdsCount(), "exception")));
-      });
+      lines.addAll(
+          switch (PassKind.of(pass)) {
+            case REPAIR -> describeRepair(pass);
+            case UNDO -> List.of(describeRestoration(pass, "undid"));
+            case REJECT ->
+                List.of(
+                    describeRestoration(
+                        pass,
+                        "rejected "
+                            + formatCount(pass.getReviewedDecisionIdsCount(), "decision")
+                            + " of"),
+                    "Passes now leave each of these values until its cell or its determinant is written.");
+            case DELETE_EXCEPTIONS ->
+                List.of(
+                    "Pass %d deleted %s. The next repair decides these cells again."
+                        .formatted(
+                            pass.getNumber(),
+                            formatCount(pass.getReviewedDecisionIdsCount(), "exception")));
+          });
     }
     if (pass.getScheduleDisabled()) {
       lines.add(SCHEDULE_DISABLED);
@@ -63,13 +73,18 @@ public final class PassText {
   /** Returns the commands that review a pass that needs it, and that commit a dry run. */
   public static String formatNextSteps(String table, Pass pass) {
     boolean isDryRun = pass.getState() == Pass.State.DRY_RUN;
-    boolean needsReview = pass.getState() == Pass.State.COMMITTED && !describeRisks(pass.getStatistics()).isEmpty();
+    boolean needsReview =
+        pass.getState() == Pass.State.COMMITTED && !describeRisks(pass.getStatistics()).isEmpty();
     if (!isDryRun && !needsReview) {
       return "";
     }
-    List<String> lines = new ArrayList<>(List.of("",
-        "Review: fdrepair report %s --pass %d --output report.html".formatted(table, pass.getNumber()),
-        "        fdrepair decisions %s --pass %d".formatted(table, pass.getNumber())));
+    List<String> lines =
+        new ArrayList<>(
+            List.of(
+                "",
+                "Review: fdrepair report %s --pass %d --output report.html"
+                    .formatted(table, pass.getNumber()),
+                "        fdrepair decisions %s --pass %d".formatted(table, pass.getNumber())));
     if (isDryRun && pass.getStatistics().getLimitViolationsCount() == 0) {
       lines.add("Commit: fdrepair repair %s --apply %d".formatted(table, pass.getNumber()));
     }
@@ -132,7 +147,13 @@ public final class PassText {
                 .formatted(
                     formatCount(pass.getStatistics().getRewrites(), "cell"),
                     formatCount(pass.getStatistics().getCellsSkipped()));
-    return "Pass %d %s pass %d in %s: %s.".formatted(pass.getNumber(), action, pass.getUndonePass(), formatSeconds(pass.getSeconds()), counts);
+    return "Pass %d %s pass %d in %s: %s."
+        .formatted(
+            pass.getNumber(),
+            action,
+            pass.getUndonePass(),
+            formatSeconds(pass.getSeconds()),
+            counts);
   }
 
   private static List<String> describeRepair(Pass pass) {
@@ -147,13 +168,15 @@ public final class PassText {
                 formatCount(statistics.getRewrites(), "rewrite"),
                 formatCount(statistics.getRows(), "row"),
                 formatCount(statistics.getCellsNulled(), "cell")));
-lines.addAll(describeRisks(statistics));
+    lines.addAll(describeRisks(statistics));
     lines.addAll(formatTopRules(statistics.getRewritesByRuleList()));
     statistics
         .getLimitViolationsList()
         .forEach(
             violation -> Collections.addAll(lines, "", "Over the rewrite limit: " + violation));
-    statistics.getSuspectedFalseRulesList().forEach(message -> Collections.addAll(lines, "", "Warning: " + message));
+    statistics
+        .getSuspectedFalseRulesList()
+        .forEach(message -> Collections.addAll(lines, "", "Warning: " + message));
     lines.addAll(formatSuggestions(statistics.getSuggestionsList()));
     return lines;
   }
@@ -162,16 +185,29 @@ lines.addAll(describeRisks(statistics));
   private static List<String> describeRisks(PassStatistics statistics) {
     List<String> lines = new ArrayList<>();
     if (statistics.getUncertainDecisions() > 0) {
-      lines.add("Confidence is below %s for %s of %s.".formatted(Rule.MIN_APPROXIMATE_CONFIDENCE, formatCount(statistics.getUncertainDecisions()), formatCount(statistics.getDecisions(), "decision")));
+      lines.add(
+          "Confidence is below %s for %s of %s."
+              .formatted(
+                  Rule.MIN_APPROXIMATE_CONFIDENCE,
+                  formatCount(statistics.getUncertainDecisions()),
+                  formatCount(statistics.getDecisions(), "decision")));
     }
     if (statistics.getTies() > 0) {
-      lines.add("It breaks %s, where another repair is just as probable.".formatted(formatCount(statistics.getTies(), "tie")));
+      lines.add(
+          "It breaks %s, where another repair is just as probable."
+              .formatted(formatCount(statistics.getTies(), "tie")));
     }
     if (statistics.getClientEditsRewritten() > 0 || statistics.getEditsSpread() > 0) {
-      lines.add("It overrules %s and spreads edits to %s.".formatted(formatCount(statistics.getClientEditsRewritten(), "client edit"), formatCount(statistics.getEditsSpread(), "cell")));
+      lines.add(
+          "It overrules %s and spreads edits to %s."
+              .formatted(
+                  formatCount(statistics.getClientEditsRewritten(), "client edit"),
+                  formatCount(statistics.getEditsSpread(), "cell")));
     }
     if (statistics.getWithheldDecisions() > 0) {
-      lines.add("It leaves %s under approximate rules for review.".formatted(formatCount(statistics.getWithheldDecisions(), "conflict")));
+      lines.add(
+          "It leaves %s under approximate rules for review."
+              .formatted(formatCount(statistics.getWithheldDecisions(), "conflict")));
     }
     return lines;
   }

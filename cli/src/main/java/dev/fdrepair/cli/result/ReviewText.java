@@ -1,13 +1,14 @@
 package dev.fdrepair.cli.result;
 
-import java.util.List;
+import static dev.fdrepair.cli.terminal.TerminalText.formatCount;
+
 import com.google.common.collect.Iterators;
-import java.util.Iterator;
-import java.util.ArrayList;
 import dev.fdrepair.cli.terminal.TerminalText;
 import dev.fdrepair.cli.terminal.TextTable;
 import dev.fdrepair.client.DecisionLine;
-import static dev.fdrepair.cli.terminal.TerminalText.formatCount;
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.List;
 
 /** Describes decisions and exceptions in a terminal. */
 public final class ReviewText {
@@ -18,14 +19,24 @@ public final class ReviewText {
     if (!decisions.hasNext()) {
       return "No decisions.";
     }
-    var table = new TextTable("ID", "CONFIDENCE", "CELLS", "RULE", "KEY", "CHOSEN", "SECOND BEST", "NOTES");
-    Iterators.limit(decisions, limit).forEachRemaining(decision -> table.addRow(
-        decision.id(), TerminalText.formatConfidence(decision.confidence()), decision.rewrites(), decision.rule(),
-        TerminalText.escapeInvisible(decision.formatKey()),
-        TerminalText.escapeInvisible(DecisionLine.formatValues(decision.chosen())),
-        TerminalText.escapeInvisible(DecisionLine.formatValues(decision.secondBest())),
-        String.join(", ", listNotes(decision))));
-    return table + (decisions.hasNext() ? "\nThese are the %s with the greatest expected damage. Pass --limit or --output for more.".formatted(formatCount(limit, "decision")) : "");
+    var table =
+        new TextTable("ID", "CONFIDENCE", "CELLS", "RULE", "KEY", "CHOSEN", "SECOND BEST", "NOTES");
+    Iterators.limit(decisions, limit)
+        .forEachRemaining(decision ->
+            table.addRow(
+                decision.id(),
+                TerminalText.formatConfidence(decision.confidence()),
+                decision.rewrites(),
+                decision.rule(),
+                TerminalText.escapeInvisible(decision.formatKey()),
+                TerminalText.escapeInvisible(DecisionLine.formatValues(decision.chosen())),
+                TerminalText.escapeInvisible(DecisionLine.formatValues(decision.secondBest())),
+                String.join(", ", listNotes(decision))));
+    return table
+        + (decisions.hasNext()
+            ? "\nThese are the %s with the greatest expected damage. Pass --limit or --output for more."
+                .formatted(formatCount(limit, "decision"))
+            : "");
   }
 
   /** Returns what makes {@code decision} worth a person's attention, apart from its confidence. */
@@ -52,9 +63,20 @@ public final class ReviewText {
   public static String formatExceptions(List<ExceptionView> exceptions) {
     var table = new TextTable("ID", "KEY", "COLUMN", "VALUE");
     for (ExceptionView exception : exceptions) {
-      exception.cells().forEach(cell -> table.addRow(exception.id(), String.join(",", cell.key()), cell.column(), TerminalText.quoteCell(cell.value())));
+      exception
+          .cells()
+          .forEach(cell ->
+              table.addRow(
+                  exception.id(),
+                  String.join(",", cell.key()),
+                  cell.column(),
+                  TerminalText.quoteCell(cell.value())));
       if (exception.cellCount() > exception.cells().size()) {
-        table.addRow(exception.id(), "", "", "and " + formatCount(exception.cellCount() - exception.cells().size(), "more cell"));
+        table.addRow(
+            exception.id(),
+            "",
+            "",
+            "and " + formatCount(exception.cellCount() - exception.cells().size(), "more cell"));
       }
     }
     return exceptions.isEmpty() ? "No exceptions." : table.toString();

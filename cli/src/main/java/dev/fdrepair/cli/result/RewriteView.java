@@ -33,7 +33,10 @@ public record RewriteView(
     long classCells,
     String decision,
     List<String> rules,
-    List<CountedValue> values, String decisionId, @Nullable Double confidence, boolean spreadsEdit) {
+    List<CountedValue> values,
+    String decisionId,
+    @Nullable Double confidence,
+    boolean spreadsEdit) {
   public static RewriteView of(PassLog log, RewriteEntry entry) {
     Explanation explanation = entry.explanation();
     return new RewriteView(
@@ -46,12 +49,16 @@ public record RewriteView(
         entry.reason().getLabel(),
         log.getRuleText(entry.ruleIndex()),
         entry.superseded(),
-        PassLog.formatClassId(entry.classId()),
+        PassLog.formatId(entry.classId()),
         explanation.cellCount(),
         explanation.decision(),
         explanation.ruleIndexes().stream().map(log::getRuleText).toList(),
         explanation.topValues().stream()
-            .map(value -> new CountedValue(decodeCell(value.value()), value.count())).toList(), PassLog.formatId(entry.decisionId()), PassLog.toDecimal(entry.confidence()), entry.spreadsEdit());
+            .map(value -> new CountedValue(decodeCell(value.value()), value.count()))
+            .toList(),
+        PassLog.formatId(entry.decisionId()),
+        PassLog.toDecimal(entry.confidence()),
+        entry.spreadsEdit());
   }
 
   public String toText() {
@@ -68,7 +75,9 @@ public record RewriteView(
       lines.add("  values  " + CountedValue.formatValues(values));
     }
     if (confidence != null) {
-      lines.add("  Part of decision %s, with confidence %s.".formatted(decisionId, TerminalText.formatConfidence(confidence)));
+      lines.add(
+          "  Part of decision %s, with confidence %s."
+              .formatted(decisionId, TerminalText.formatConfidence(confidence)));
     }
     if (spreadsEdit) {
       lines.add("  The new value is a client's edit of another row.");

@@ -1,12 +1,12 @@
 package dev.fdrepair.cli.result;
 
-import org.jspecify.annotations.Nullable;
 import dev.fdrepair.client.admin.proto.GroupSample;
 import dev.fdrepair.client.admin.proto.RuleViolations;
 import dev.fdrepair.client.admin.proto.ViolationReport;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** The JSON form of the results of {@code verify} and {@code check}. */
 public final class ViolationJson {
@@ -14,12 +14,21 @@ public final class ViolationJson {
 
   public static Object toVerifyJson(ViolationReport report) {
     Map<String, Long> violationsByRule = new LinkedHashMap<>();
-Map<String, Long> approximateViolationsByRule = new LinkedHashMap<>();
-for (RuleViolations rule : report.getRulesList()) {
-  (rule.getApproximate() ? approximateViolationsByRule : violationsByRule).put(rule.getRule(), rule.getViolatingGroups());
-}
+    Map<String, Long> approximateViolationsByRule = new LinkedHashMap<>();
+    for (RuleViolations rule : report.getRulesList()) {
+      (rule.getApproximate() ? approximateViolationsByRule : violationsByRule)
+          .put(rule.getRule(), rule.getViolatingGroups());
+    }
     return new VerifyJson(
-        report.getViolations(), report.getRows(), report.getSeconds(), violationsByRule, report.getApproximateViolations(), approximateViolationsByRule, report.getExceptions(), report.getExemptCells(), report.getReferencesChanged());
+        report.getViolations(),
+        report.getRows(),
+        report.getSeconds(),
+        violationsByRule,
+        report.getApproximateViolations(),
+        approximateViolationsByRule,
+        report.getExceptions(),
+        report.getExemptCells(),
+        report.getReferencesChanged());
   }
 
   public static Object toCheckJson(ViolationReport report) {
@@ -28,7 +37,9 @@ for (RuleViolations rule : report.getRulesList()) {
         report.getRows(),
         report.getSeconds(),
         report.getRulesList().stream().map(ViolationJson::toRuleJson).toList(),
-        List.copyOf(report.getSuggestionsList()), report.getApproximateViolations(), report.getExceptions());
+        List.copyOf(report.getSuggestionsList()),
+        report.getApproximateViolations(),
+        report.getExceptions());
   }
 
   private static RuleJson toRuleJson(RuleViolations rule) {
@@ -38,20 +49,41 @@ for (RuleViolations rule : report.getRulesList()) {
         rule.getApplicableRows(),
         rule.getRowsInViolatingGroups(),
         rule.getMinorityCells(),
-        rule.getSuspectedFalse(), List.copyOf(rule.getAbortReasonsList()), rule.getApproximate(), rule.getReferenceMismatches(), rule.getWhereMatchesNoRow(),
+        rule.getSuspectedFalse(),
+        List.copyOf(rule.getAbortReasonsList()),
+        rule.getApproximate(),
+        rule.getReferenceMismatches(),
+        rule.getWhereMatchesNoRow(),
         rule.getSamplesList().stream().map(ViolationJson::toGroupJson).toList());
   }
 
   private static GroupJson toGroupJson(GroupSample group) {
     return new GroupJson(
-        List.copyOf(group.getKeyList()), group.getRowCount(), CountedValue.listValues(group), group.hasReferenceValue() ? group.getReferenceValue() : null);
+        List.copyOf(group.getKeyList()),
+        group.getRowCount(),
+        CountedValue.listValues(group),
+        group.hasReferenceValue() ? group.getReferenceValue() : null);
   }
 
   record VerifyJson(
-      long violations, long rows, double seconds, Map<String, Long> violationsByRule, long approximateViolations, Map<String, Long> approximateViolationsByRule, long exceptions, long exemptCells, boolean referencesChanged) {}
+      long violations,
+      long rows,
+      double seconds,
+      Map<String, Long> violationsByRule,
+      long approximateViolations,
+      Map<String, Long> approximateViolationsByRule,
+      long exceptions,
+      long exemptCells,
+      boolean referencesChanged) {}
 
   record CheckJson(
-      long violations, long rows, double seconds, List<RuleJson> rules, List<String> suggestions, long approximateViolations, long exceptions) {}
+      long violations,
+      long rows,
+      double seconds,
+      List<RuleJson> rules,
+      List<String> suggestions,
+      long approximateViolations,
+      long exceptions) {}
 
   record RuleJson(
       String rule,
@@ -59,8 +91,13 @@ for (RuleViolations rule : report.getRulesList()) {
       long applicableRows,
       long rowsInViolatingGroups,
       long minorityCells,
-      boolean suspectedFalse, List<String> abortReasons, boolean approximate, long referenceMismatches, boolean whereMatchesNoRow,
+      boolean suspectedFalse,
+      List<String> abortReasons,
+      boolean approximate,
+      long referenceMismatches,
+      boolean whereMatchesNoRow,
       List<GroupJson> samples) {}
 
-  record GroupJson(List<String> key, long rows, List<CountedValue> values, @Nullable String referenceValue) {}
+  record GroupJson(
+      List<String> key, long rows, List<CountedValue> values, @Nullable String referenceValue) {}
 }

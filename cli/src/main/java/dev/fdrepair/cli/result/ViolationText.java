@@ -1,6 +1,5 @@
 package dev.fdrepair.cli.result;
 
-import java.util.Collections;
 import static dev.fdrepair.cli.terminal.TerminalText.formatCount;
 import static java.util.stream.Collectors.joining;
 
@@ -10,6 +9,7 @@ import dev.fdrepair.client.admin.proto.GroupSample;
 import dev.fdrepair.client.admin.proto.RuleViolations;
 import dev.fdrepair.client.admin.proto.ViolationReport;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 
 /** Describes the results of {@code verify} and {@code check} in a terminal. */
@@ -22,18 +22,27 @@ public final class ViolationText {
     var table = new TextTable("GROUPS", "RULE");
     listViolatedRules(report)
         .forEach(rule -> table.addRow(rule.getViolatingGroups(), rule.getRule()));
-    return (listViolatedRules(report).isEmpty() ? "" : table + "\n") + TerminalText.joinLines(summarizeReport(report));
+    return (listViolatedRules(report).isEmpty() ? "" : table + "\n")
+        + TerminalText.joinLines(summarizeReport(report));
   }
 
   public static String formatCheck(ViolationReport report) {
     List<RuleViolations> rules = listViolatedRules(report);
     List<String> lines = new ArrayList<>();
     rules.forEach(rule -> lines.addAll(describeRule(rule)));
-lines.addAll(summarizeReport(report));
+    lines.addAll(summarizeReport(report));
     for (RuleViolations rule : report.getRulesList()) {
-      rule.getAbortReasonsList().forEach(reason -> Collections.addAll(lines, "", "A pass would abort: " + reason + "."));
+      if (rule.getSuspectedFalse()) {
+        Collections.addAll(
+            lines, "", "The rule `%s` looks false. A pass would abort:".formatted(rule.getRule()));
+        rule.getAbortReasonsList().forEach(reason -> lines.add("  " + reason));
+      }
       if (rule.getWhereMatchesNoRow()) {
-        Collections.addAll(lines, "", "The `where` of rule `%s` matches no row. Values are compared as exact text.".formatted(rule.getRule()));
+        Collections.addAll(
+            lines,
+            "",
+            "The `where` of rule `%s` matches no row. Values are compared as exact text."
+                .formatted(rule.getRule()));
       }
     }
     lines.addAll(PassText.formatSuggestions(report.getSuggestionsList()));
@@ -59,8 +68,15 @@ lines.addAll(summarizeReport(report));
 
   private static String describeGroup(GroupSample group) {
     String key = group.getKeyList().stream().map(TerminalText::quoteCell).collect(joining(", "));
-    String reference = group.hasReferenceValue() ? "; the reference has " + TerminalText.quoteCell(group.getReferenceValue()) : "";
-return "  " + key + " -> " + CountedValue.formatValues(CountedValue.listValues(group)) + reference;
+    String reference =
+        group.hasReferenceValue()
+            ? "; the reference has " + TerminalText.quoteCell(group.getReferenceValue())
+            : "";
+    return "  "
+        + key
+        + " -> "
+        + CountedValue.formatValues(CountedValue.listValues(group))
+        + reference;
   }
 
   private static List<RuleViolations> listViolatedRules(ViolationReport report) {
@@ -68,19 +84,38 @@ return "  " + key + " -> " + CountedValue.formatValues(CountedValue.listValues(g
   }
 
   private static List<String> summarizeReport(ViolationReport report) {
-    String scope = "%s (%s, %s).".formatted(formatCount(report.getRulesCount(), "rule"), formatCount(report.getRows(), "row"), TerminalText.formatSeconds(report.getSeconds()));
-    long violatedRuleCount = listViolatedRules(report).stream().filter(rule -> !rule.getApproximate()).count();
+    String scope =
+        "%s (%s, %s)."
+            .formatted(
+                formatCount(report.getRulesCount(), "rule"),
+                formatCount(report.getRows(), "row"),
+                TerminalText.formatSeconds(report.getSeconds()));
+    long violatedRuleCount =
+        listViolatedRules(report).stream().filter(rule -> !rule.getApproximate()).count();
     List<String> lines = new ArrayList<>();
-    lines.add(report.getViolations() == 0 ? "No violations of " + scope
-        : "%s under %d of %s".formatted(formatCount(report.getViolations(), "violating group"), violatedRuleCount, scope));
+    lines.add(
+        report.getViolations() == 0
+            ? "No violations of " + scope
+            : "%s under %d of %s"
+                .formatted(
+                    formatCount(report.getViolations(), "violating group"),
+                    violatedRuleCount,
+                    scope));
     if (report.getApproximateViolations() > 0) {
-      lines.add("Not counted: %s under approximate rules.".formatted(formatCount(report.getApproximateViolations(), "violating group")));
+      lines.add(
+          "Not counted: %s under approximate rules."
+              .formatted(formatCount(report.getApproximateViolations(), "violating group")));
     }
     if (report.getExceptions() > 0) {
-      lines.add("Not counted: %s under %s.".formatted(formatCount(report.getExemptCells(), "cell"), formatCount(report.getExceptions(), "exception")));
+      lines.add(
+          "Not counted: %s under %s."
+              .formatted(
+                  formatCount(report.getExemptCells(), "cell"),
+                  formatCount(report.getExceptions(), "exception")));
     }
     if (report.getReferencesChanged()) {
-      lines.add("The reference tables have changed since the pass, so the rows were not compared with them.");
+      lines.add(
+          "The reference tables have changed since the pass, so the rows were not compared with them.");
     }
     return lines;
   }

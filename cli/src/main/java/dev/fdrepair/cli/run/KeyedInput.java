@@ -1,10 +1,10 @@
 package dev.fdrepair.cli.run;
 
-import dev.fdrepair.core.FdRepairException;
-import dev.fdrepair.core.ErrorCode;
 import dev.fdrepair.cli.file.InputFiles;
 import dev.fdrepair.client.load.LoadRequest;
 import dev.fdrepair.client.load.RowSource;
+import dev.fdrepair.core.ErrorCode;
+import dev.fdrepair.core.FdRepairException;
 import dev.fdrepair.core.Schema;
 import java.util.List;
 
@@ -26,10 +26,15 @@ public record KeyedInput(InputFiles files, RowSource rows, LoadRequest loadReque
   /** Returns the reference table {@code name}, whose rows are numbered. */
   public static KeyedInput ofReference(String name, InputFiles files) {
     if (name.equals(TABLE_NAME)) {
-      throw new FdRepairException(ErrorCode.INVALID_INPUT, "the table name \"" + TABLE_NAME + "\" is reserved for --input; rename the reference table");
+      throw new FdRepairException(
+          ErrorCode.INVALID_INPUT,
+          "the table name \""
+              + TABLE_NAME
+              + "\" is reserved for --input; rename the reference table");
     }
     var rows = new NumberedRows(files);
-    return new KeyedInput(files, rows, LoadRequest.of(name, List.of(rows.getColumnNames().getLast()), List.of()));
+    return new KeyedInput(
+        files, rows, LoadRequest.of(name, List.of(rows.getColumnNames().getLast()), List.of()));
   }
 
   public String getTableName() {

@@ -1,11 +1,12 @@
 package dev.fdrepair.cli.terminal;
 
-import java.util.List;
-import com.google.common.collect.Iterators;
-import java.util.Iterator;
-import java.io.PrintWriter;
 import static java.util.stream.Collectors.joining;
+
+import com.google.common.collect.Iterators;
+import java.io.PrintWriter;
 import java.time.Duration;
+import java.util.Iterator;
+import java.util.List;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
@@ -19,7 +20,7 @@ import picocli.CommandLine.Spec;
 @Command(sortOptions = false, sortSynopsis = false, abbreviateSynopsis = true)
 public final class Terminal {
   private static final Duration PROGRESS_INTERVAL = Duration.ofSeconds(1);
-private static final int JSON_CHUNK_SIZE = 1024;
+  private static final int JSON_CHUNK_SIZE = 1024;
 
   @Spec(Spec.Target.MIXEE)
   CommandSpec command;
@@ -36,7 +37,9 @@ private static final int JSON_CHUNK_SIZE = 1024;
     command.commandLine().getOut().println(isJson ? Json.formatObject(json) : text.stripTrailing());
   }
 
-  public boolean isJson() { return isJson; }
+  public boolean isJson() {
+    return isJson;
+  }
 
   /** Prints the fields of {@code json}, and an array that need not fit in memory, as one object. */
   public void printJsonWithArray(Object json, String arrayName, Iterable<?> elements) {

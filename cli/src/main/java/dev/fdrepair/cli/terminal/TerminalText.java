@@ -1,10 +1,10 @@
 package dev.fdrepair.cli.terminal;
 
-import java.math.RoundingMode;
-import java.math.BigDecimal;
 import static java.util.stream.Collectors.joining;
 
 import com.google.common.base.Splitter;
+import java.math.BigDecimal;
+import java.math.RoundingMode;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.HexFormat;
@@ -20,8 +20,11 @@ public final class TerminalText {
   private static final Pattern CONTROL_CHARACTER =
       Pattern.compile("[\\p{Cc}\\p{Zl}\\p{Zp}\\x{202A}-\\x{202E}\\x{2066}-\\x{2069}]");
 
-  /** Characters that print as nothing or as an ordinary space, and accents that are not composed. */
-  private static final Pattern INVISIBLE_CHARACTER = Pattern.compile("[\\p{Cc}\\p{Cf}\\p{Z}\\x{0300}-\\x{036F}\\x{FE00}-\\x{FE0F}&&[^ ]]");
+  /**
+   * Characters that print as nothing or as an ordinary space, and accents that are not composed.
+   */
+  private static final Pattern INVISIBLE_CHARACTER =
+      Pattern.compile("[\\p{Cc}\\p{Cf}\\p{Z}\\x{0300}-\\x{036F}\\x{FE00}-\\x{FE0F}&&[^ ]]");
 
   private TerminalText() {}
 
@@ -30,7 +33,9 @@ public final class TerminalText {
     return escapeMatches(CONTROL_CHARACTER, text);
   }
 
-  /** Like {@link #escapeControls}, but also shows the differences between values that look alike. */
+  /**
+   * Like {@link #escapeControls}, but also shows the differences between values that look alike.
+   */
   public static String escapeInvisible(String text) {
     return escapeMatches(INVISIBLE_CHARACTER, text);
   }
@@ -90,7 +95,15 @@ public final class TerminalText {
   }
 
   private static String escapeMatches(Pattern pattern, String text) {
-    return pattern.matcher(text).replaceAll(match -> Matcher.quoteReplacement(match.group().chars().mapToObj(unit -> escapeCharacter((char) unit)).collect(joining())));
+    return pattern
+        .matcher(text)
+        .replaceAll(match ->
+            Matcher.quoteReplacement(
+                match
+                    .group()
+                    .chars()
+                    .mapToObj(unit -> escapeCharacter((char) unit))
+                    .collect(joining())));
   }
 
   private static String escapeCharacter(char character) {

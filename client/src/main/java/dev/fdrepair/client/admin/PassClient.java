@@ -6,11 +6,15 @@ import dev.fdrepair.client.admin.proto.Pass;
 import dev.fdrepair.client.admin.proto.PassList;
 import dev.fdrepair.client.admin.proto.PassOptions;
 import dev.fdrepair.client.admin.proto.PassRequest;
+import dev.fdrepair.client.admin.proto.Review;
 import dev.fdrepair.client.admin.proto.ScheduleRequest;
 import dev.fdrepair.client.admin.proto.StartPassRequest;
 import dev.fdrepair.client.admin.proto.ViolationReport;
 import dev.fdrepair.client.controller.proto.TableName;
+import dev.fdrepair.core.ErrorCode;
+import dev.fdrepair.core.FdRepairException;
 import java.time.Duration;
+import java.util.Collection;
 import java.util.Optional;
 import java.util.function.Consumer;
 
@@ -38,6 +42,29 @@ public final class PassClient {
   /** Starts to undo pass number {@code pass}, and returns the undo's own pass number. */
   public int startUndo(String table, int pass) {
     return startPass(table, StartPassRequest.newBuilder().setUndoPass(pass));
+  }
+
+  /**
+   * Starts to reject decisions of pass number {@code pass}: restores their cells, or removes them
+   * from a dry run, and records their exceptions. Returns the reject's own pass number.
+   */
+  public int startReject(String table, int pass, Collection<Long> decisionIds) {
+    if (pass < 1) {
+      throw new FdRepairException(
+          ErrorCode.INVALID_INPUT, "expected a pass number from 1, but got " + pass);
+    }
+    return startPass(
+        table,
+        StartPassRequest.newBuilder()
+            .setReview(Review.newBuilder().setPass(pass).addAllDecisionIds(decisionIds)));
+  }
+
+  /** Starts to delete exceptions, and returns the pass number of that change. */
+  public int startExceptionDeletion(String table, Collection<Long> exceptionIds) {
+    return startPass(
+        table,
+        StartPassRequest.newBuilder()
+            .setReview(Review.newBuilder().addAllDecisionIds(exceptionIds)));
   }
 
   /** Returns the pass once it has ended. Until then, reports it to {@code progressListener}. */

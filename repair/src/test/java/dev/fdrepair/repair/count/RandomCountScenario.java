@@ -196,7 +196,7 @@ final class RandomCountScenario {
 
   private ColumnPredicate drawPredicate() {
     int column = drawColumn();
-    Operator operator = Operator.values()[random.nextInt(Operator.values().length)];
+    Operator operator = drawElement(List.of(Operator.values()));
     int valueCount =
         switch (operator) {
           case IN -> random.nextInt(1, 4);

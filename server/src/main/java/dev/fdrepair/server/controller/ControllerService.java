@@ -18,6 +18,7 @@ import dev.fdrepair.client.controller.proto.VersionPin;
 import dev.fdrepair.core.ErrorCode;
 import dev.fdrepair.core.FdRepairException;
 import dev.fdrepair.core.env.Scheduler;
+import dev.fdrepair.core.rules.RuleSet;
 import dev.fdrepair.core.rules.RulesParser;
 import dev.fdrepair.rpc.Dispatcher;
 import dev.fdrepair.server.controller.proto.CatalogCommand;
@@ -93,18 +94,25 @@ public final class ControllerService {
 
   private CompletableFuture<SetRulesResponse> setRules(SetRulesRequest request) {
     String name = request.getTable();
-    return queryCatalog(catalog -> catalog.getTable(name).getTable())
+    return controller
+        .readCatalog()
         .thenCompose(
-            table -> scheduler.startTask("parse-rules", () -> validateRules(table, request)))
+            catalog -> scheduler.startTask("parse-rules", () -> validateRules(catalog, request)))
         .thenCompose(command -> controller.executeWhenUnlocked(name, command))
         .thenApply(catalog -> describeRulesChange(catalog.getTable(name), request.getRequestId()));
   }
 
-  private static CatalogCommand.Builder validateRules(
-      TableDescriptor table, SetRulesRequest request) {
-    var _ = RulesParser.parseRules(RULES_SOURCE_NAME, request.getText(), Schemas.fromTable(table));
+  private static CatalogCommand.Builder validateRules(Catalog catalog, SetRulesRequest request) {
+    TableDescriptor table = catalog.getTable(request.getTable()).getTable();
+    RuleSet rules =
+        RulesParser.parseRules(RULES_SOURCE_NAME, request.getText(), Schemas.fromTable(table));
+    ReferenceChecks.checkRules(catalog, table, rules);
     return CatalogCommand.newBuilder()
-        .setSetRules(RulesChange.newBuilder().setRequest(request).setTableId(table.getTableId()));
+        .setSetRules(
+            RulesChange.newBuilder()
+                .setRequest(request)
+                .setTableId(table.getTableId())
+                .addAllReferenceTables(rules.listReferenceTables()));
   }
 
   private static SetRulesResponse describeRulesChange(TableRecord table, long requestId) {

@@ -107,7 +107,8 @@ final class OperationTransitions {
     return catalog.withTable(
         operation.getPassNumber() == 0
             ? table.build()
-            : new PassHistory(table.build()).recordDecision(operation, command));
+            : new PassHistory(ReviewTransitions.updateDryRun(table.build(), operation))
+                .recordDecision(operation, command));
   }
 
   private static Catalog evictClosedOperations(Catalog catalog) {

@@ -105,6 +105,8 @@ public record PassHistory(TableRecord table) {
           .getStatisticsBuilder()
           .clearRewritesByRule()
           .clearRewritesByColumn()
+          .clearRewritesBySource()
+          .clearSuspectedFalseRules()
           .clearPhases()
           .clearSuggestions();
     }

@@ -33,6 +33,7 @@ final class PassTransitions {
       case REPAIR -> startRepair(catalog, request, Pass.newBuilder());
       case APPLY_PASS -> startApply(catalog, table, request);
       case UNDO_PASS -> startUndo(catalog, table, request);
+      case REVIEW -> ReviewTransitions.startReview(catalog, table, request);
       case ACTION_NOT_SET ->
           throw new FdRepairException(ErrorCode.INVALID_INPUT, "the pass request has no action");
     };
@@ -118,7 +119,7 @@ final class PassTransitions {
             .setSourceOperationId(history.getRetainedPass(number).getOperationId()));
   }
 
-  private static Catalog openNewPass(
+  static Catalog openNewPass(
       Catalog catalog, TableRecord table, Pass.Builder pass, OperationRecord.Builder operation) {
     pass.setOperationId(catalog.state().getPosition())
         .setKind(operation.getKind())
@@ -130,13 +131,12 @@ final class PassTransitions {
         catalog, changed, operation.setPassNumber(changed.getLastPassNumber()));
   }
 
-  private static OperationRecord.Builder createOperation(
-      OperationKind kind, StartPassRequest request) {
+  static OperationRecord.Builder createOperation(OperationKind kind, StartPassRequest request) {
     return OperationRecord.newBuilder().setKind(kind).setRequestId(request.getRequestId());
   }
 
   /** Fills in the defaults and validates the result. */
-  private static PassOptions resolveOptions(PassOptions requested) {
+  static PassOptions resolveOptions(PassOptions requested) {
     PassOptions options =
         PassOptions.newBuilder()
             .setMaxRewriteShare(RepairOptions.DEFAULT_MAX_REWRITE_SHARE)
@@ -162,7 +162,7 @@ final class PassTransitions {
     }
   }
 
-  private static void checkPrecondition(boolean condition, String message) {
+  static void checkPrecondition(boolean condition, String message) {
     if (!condition) {
       throw new FdRepairException(ErrorCode.FAILED_PRECONDITION, message);
     }

@@ -58,6 +58,7 @@ final class TableTransitions {
     if (catalog.findOperationByRequest(request.getRequestId()).isPresent()) {
       return catalog;
     }
+    ReferenceChecks.checkUnreferenced(catalog, request.getTable());
     Catalog opened =
         OperationTransitions.openOperation(
             catalog,
@@ -84,11 +85,14 @@ final class TableTransitions {
           "table \"" + request.getTable() + "\" was replaced while its rules were being validated");
     }
     catalog.checkUnlocked(table);
+    // Throws if a reference table was dropped while the rules were being validated.
+    change.getReferenceTablesList().forEach(catalog::getTable);
     int version = table.getRulesCount() + 1;
     TableRecord.Builder changed = table.toBuilder().clearScheduleIntervalMillis();
     changed.getTableBuilder().setRulesVersion(version);
     changed
         .addRulesBuilder()
+        .addAllReferenceTables(change.getReferenceTablesList())
         .setRequestId(request.getRequestId())
         .setScheduleDisabled(table.getScheduleIntervalMillis() > 0)
         .getRulesBuilder()

@@ -37,7 +37,11 @@ public final class Participants {
 
   /** Returns the message that identifies the operation's latest attempt to a shard. */
   public static OperationAttempt describeAttempt(OperationRecord operation) {
-    return OperationAttempt.newBuilder()
+    OperationAttempt.Builder attempt = OperationAttempt.newBuilder();
+    if (operation.hasReview()) {
+      attempt.setReview(operation.getReview().toBuilder().clearRemovedStatistics());
+    }
+    return attempt
         .setTableId(operation.getTable().getTableId())
         .setOperationId(operation.getId())
         .setKind(operation.getKind())

@@ -28,7 +28,8 @@ final class DecisionRecords {
 
   static void writeBlocks(List<DecisionRecord> decisions, PatchWriter writer) {
     for (List<DecisionRecord> block : Lists.partition(decisions, DECISIONS_PER_BLOCK)) {
-      writer.addDecisionBlock(DecisionPage.newBuilder().addAllDecisions(block).build());
+      writer.addDecisionBlock(
+          DecisionPage.newBuilder().addAllDecisions(block).build().toByteArray());
     }
   }
 

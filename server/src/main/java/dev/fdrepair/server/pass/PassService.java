@@ -1,6 +1,7 @@
 package dev.fdrepair.server.pass;
 
 import com.google.protobuf.Empty;
+import dev.fdrepair.client.FdRepairClient;
 import dev.fdrepair.client.admin.AdminMethods;
 import dev.fdrepair.client.admin.proto.Pass;
 import dev.fdrepair.client.admin.proto.PassList;
@@ -30,11 +31,17 @@ public final class PassService {
   private final Scheduler scheduler;
   private final Controller controller;
   private final OperationCoordinator coordinator;
+  private final ReviewPlanner reviews;
 
-  public PassService(Scheduler scheduler, Controller controller, OperationCoordinator coordinator) {
+  public PassService(
+      Scheduler scheduler,
+      Controller controller,
+      OperationCoordinator coordinator,
+      FdRepairClient client) {
     this.scheduler = scheduler;
     this.controller = controller;
     this.coordinator = coordinator;
+    this.reviews = new ReviewPlanner(client);
   }
 
   public void registerHandlers(Dispatcher dispatcher) {
@@ -60,6 +67,28 @@ public final class PassService {
 
   private CompletableFuture<PassRequest> startPass(StartPassRequest request) {
     EngineOptions.validateOptions(request.getRepair());
+    return request.hasReview()
+        ? controller
+            .readCatalog()
+            .thenCompose(catalog -> planReview(catalog, request))
+            .thenCompose(this::executeStart)
+        : executeStart(request);
+  }
+
+  /** The retry of a request that has started is not validated again, as its ids may be gone. */
+  private CompletableFuture<StartPassRequest> planReview(
+      Catalog catalog, StartPassRequest request) {
+    return catalog.findOperationByRequest(request.getRequestId()).isPresent()
+        ? CompletableFuture.completedFuture(request)
+        : scheduler.startTask(
+            "plan-review",
+            () ->
+                request.toBuilder()
+                    .setReview(reviews.planReview(request.getTable(), request.getReview()))
+                    .build());
+  }
+
+  private CompletableFuture<PassRequest> executeStart(StartPassRequest request) {
     return controller
         .executeWhenUnlocked(request.getTable(), CatalogCommand.newBuilder().setStartPass(request))
         .thenApply(catalog -> catalog.findOperationByRequest(request.getRequestId()).orElseThrow())

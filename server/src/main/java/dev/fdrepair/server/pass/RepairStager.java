@@ -99,7 +99,9 @@ public final class RepairStager implements Stager {
         .setBaselineOperationId(baseline.map(Pass::getOperationId).orElse(0L))
         .setBaselineReferenceFingerprint(
             baseline.map(pass -> pass.getStatistics().getReferenceFingerprint()).orElse(0L))
-        .setTouchesWholeRows(baseline.filter(history::hasUndoAfter).isPresent())
+        .setTouchesWholeRows(
+            history.table().getHasHadExceptions()
+                || baseline.filter(history::hasUndoAfter).isPresent())
         .build();
   }
 }

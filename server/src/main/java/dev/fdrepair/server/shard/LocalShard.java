@@ -11,10 +11,8 @@ import dev.fdrepair.storage.RewriteLog;
 import dev.fdrepair.storage.StagedLoad;
 import dev.fdrepair.storage.TableFiles;
 import dev.fdrepair.storage.TableSnapshot;
-import dev.fdrepair.storage.UndoPatch;
 import java.util.List;
 import java.util.Optional;
-import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 
 /**
@@ -74,21 +72,15 @@ public final class LocalShard {
   CompletableFuture<Void> stageUndo(OperationAttempt undo) {
     return replica
         .readInTask(
-            ShardReplica.selectLiveTable(undo.getTableId()), table -> createUndoTask(table, undo))
-        .thenCompose(written ->
+            ShardReplica.selectLiveTable(undo.getTableId()),
+            table -> UndoTasks.createTask(table, undo))
+        .thenCompose(staged ->
             stageFile(
                 undo,
-                StagedFile.newBuilder()
-                    .setName(written.fileName())
-                    .setRestoredCells(written.restoredCellCount())
-                    .setSkippedCells(written.skippedCellCount()),
-                List.of(written.fileName())));
-  }
-
-  private static Callable<UndoPatch> createUndoTask(ShardTable table, OperationAttempt undo) {
-    TableSnapshot snapshot = table.store().openBeforePatch(undo.getOperationId());
-    RewriteLog log = table.getRewriteLog(undo.getSourceOperationId());
-    return () -> snapshot.writeUndoPatch(log);
+                staged,
+                staged.hasDryRunReplacement()
+                    ? List.of(staged.getName(), staged.getDryRunReplacement())
+                    : List.of(staged.getName())));
   }
 
   /** The files are released whatever the outcome, so a retry must write new ones. */

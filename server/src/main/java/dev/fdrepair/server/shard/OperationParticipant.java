@@ -64,6 +64,13 @@ final class OperationParticipant {
     return latest.getPhase() != Phase.FINISHED;
   }
 
+  /** Returns the file that an open reject has staged for its dry run, and that the store lacks. */
+  Optional<String> findDryRunReplacement() {
+    return Optional.of(latest.getStagedFile())
+        .filter(staged -> isOperationOpen() && staged.hasDryRunReplacement())
+        .map(StagedFile::getDryRunReplacement);
+  }
+
   /** Returns the prepared operation, unless the caller knows that it was still undecided. */
   Optional<OperationAttempt> findInDoubtOperation(long undecidedOperationId) {
     return latest.getPhase() == Phase.PREPARED && getLatestId() != undecidedOperationId
@@ -186,6 +193,8 @@ final class OperationParticipant {
   private void applyDecision(
       OperationAttempt operation, OperationDecision decision, long position) {
     if (decision.getOutcome() == Outcome.COMMITTED) {
+      findDryRunReplacement()
+          .ifPresent(fileName -> store.stagePatch(operation.getSourceOperationId(), fileName));
       store.commitOperation(getStagingOperationId(operation), decision.getTableVersion(), position);
     }
     OperationProgress.Builder finished =

@@ -1,5 +1,6 @@
 package dev.fdrepair.server.shard;
 
+import com.google.protobuf.InvalidProtocolBufferException;
 import dev.fdrepair.client.table.proto.DecisionPage;
 import dev.fdrepair.client.table.proto.DecisionRecord;
 import dev.fdrepair.client.table.proto.DecisionsRequest;
@@ -66,7 +67,8 @@ final class ReviewService {
             });
   }
 
-  private static DecisionPage readDecisionPage(DecisionBlocks blocks, DecisionsRequest request) {
+  private static DecisionPage readDecisionPage(DecisionBlocks blocks, DecisionsRequest request)
+      throws InvalidProtocolBufferException {
     DecisionPage.Builder page = DecisionPage.newBuilder();
     Set<Long> ids = Set.copyOf(request.getIdsList());
     int byteCount = 0;
@@ -76,7 +78,7 @@ final class ReviewService {
         return page.setNextBlock(block).build();
       }
       for (DecisionRecord decision :
-          blocks.parseBlock(block, DecisionPage.parser()).getDecisionsList()) {
+          DecisionPage.parseFrom(blocks.readBlock(block)).getDecisionsList()) {
         if (decision.getConfidence() <= request.getMaxConfidence()
             && (ids.isEmpty() || ids.contains(decision.getId()))) {
           page.addDecisions(decision);

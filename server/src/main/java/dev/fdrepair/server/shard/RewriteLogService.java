@@ -110,7 +110,9 @@ final class RewriteLogService {
   private static RewritePage findEntries(Map<Long, RewriteLog> logs, List<Value> key) {
     RewritePage.Builder page = RewritePage.newBuilder();
     logs.forEach((operationId, log) ->
-        log.findEntries(key).forEach(entry -> page.addRewrites(encodeEntry(operationId, entry))));
+        log.findEntries(key).stream()
+            .filter(entry -> entry.rewrite().isLogged())
+            .forEach(entry -> page.addRewrites(encodeEntry(operationId, entry))));
     return page.build();
   }
 

@@ -26,6 +26,7 @@ import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.function.Function;
+import java.util.stream.Stream;
 
 /**
  * The replicated state of one shard: a deterministic function of its commands. It knows nothing of
@@ -85,7 +86,10 @@ final class ShardState implements AutoCloseable {
 
   List<String> getLiveFiles() {
     return tables.values().stream()
-        .flatMap(table -> table.store().getLiveFiles().stream())
+        .flatMap(table ->
+            Stream.concat(
+                table.store().getLiveFiles().stream(),
+                table.participant().findDryRunReplacement().stream()))
         .toList();
   }
 
@@ -101,6 +105,7 @@ final class ShardState implements AutoCloseable {
       TableCheckpoint checkpoint = table.store().startCheckpoint();
       manifest.addTables(table.toMessage(tableId, checkpoint.manifest()));
       files.addAll(checkpoint.files());
+      table.participant().findDryRunReplacement().ifPresent(files::add);
       flushes.add(checkpoint.durable());
     });
     return new StartedCheckpoint(

@@ -87,13 +87,9 @@ public final class FramedFile {
   }
 
   public <T> T parseMetadata(Parser<T> parser) {
-    return parseSection(getDataSectionCount(), parser);
-  }
-
-  public <T> T parseSection(int index, Parser<T> parser) {
-    verifySection(index);
+    verifySection(getDataSectionCount());
     try {
-      return parser.parseFrom(sliceSection(index).toArray(ValueLayout.JAVA_BYTE));
+      return parser.parseFrom(sliceSection(getDataSectionCount()).toArray(ValueLayout.JAVA_BYTE));
     } catch (InvalidProtocolBufferException failure) {
       throw new CorruptFileException(path, "malformed message: " + failure.getMessage());
     }

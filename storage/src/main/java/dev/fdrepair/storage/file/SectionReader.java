@@ -1,6 +1,7 @@
 package dev.fdrepair.storage.file;
 
 import java.lang.foreign.MemorySegment;
+import java.lang.foreign.ValueLayout;
 import java.nio.file.Path;
 
 /** Reads the fields of one verified section in order, with bounds checks. Not thread-safe. */
@@ -32,6 +33,10 @@ public final class SectionReader {
     MemorySegment slice = section.asSlice(offset, byteCount);
     offset += byteCount;
     return slice;
+  }
+
+  public byte[] readRemainingBytes() {
+    return readSlice(section.byteSize() - offset).toArray(ValueLayout.JAVA_BYTE);
   }
 
   /** Throws a {@link CorruptFileException} with {@code problem} unless {@code isValid}. */

@@ -82,7 +82,7 @@ final class RewritesView extends PerTableView {
         log.table().getSchema().getColumnName(entry.column()),
         entry.oldValue(),
         entry.newValue(),
-        PassLog.formatClassId(entry.classId()),
+        PassLog.formatId(entry.classId()),
         log.getRuleText(entry.ruleIndex()),
         entry.reason().getLabel(),
         entry.superseded(),

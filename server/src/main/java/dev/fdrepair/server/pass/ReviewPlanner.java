@@ -1,0 +1,132 @@
+package dev.fdrepair.server.pass;
+
+import com.google.common.collect.Iterables;
+import com.google.common.collect.Lists;
+import com.google.common.collect.Maps;
+import com.google.common.collect.Sets;
+import dev.fdrepair.client.FdRepairClient;
+import dev.fdrepair.client.PassLog;
+import dev.fdrepair.client.admin.proto.ColumnList;
+import dev.fdrepair.client.admin.proto.Pass;
+import dev.fdrepair.client.admin.proto.Review;
+import dev.fdrepair.client.table.Key;
+import dev.fdrepair.client.table.RewriteEntry;
+import dev.fdrepair.client.table.Table;
+import dev.fdrepair.client.table.TableView;
+import dev.fdrepair.client.table.proto.DecisionRecord;
+import dev.fdrepair.client.table.proto.ExceptionRecord;
+import dev.fdrepair.client.table.wire.RowLimits;
+import dev.fdrepair.core.ErrorCode;
+import dev.fdrepair.core.FdRepairException;
+import dev.fdrepair.core.rules.Rule;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+
+/**
+ * Validates a reject or a deletion of exceptions against the shards, and completes its {@link
+ * Review} for the controller. Thread-safe.
+ */
+final class ReviewPlanner {
+  /** The ids are part of every step of the operation, on every shard. */
+  private static final int MAX_DECISION_COUNT = 1_000;
+
+  /** The controller's leader reads the rejected rewrites within one request. */
+  private static final int MAX_CELL_COUNT = 100_000;
+
+  private final FdRepairClient client;
+
+  ReviewPlanner(FdRepairClient client) {
+    this.client = client;
+  }
+
+  /** Blocks. Throws NOT_FOUND if an id is unknown. */
+  Review planReview(String tableName, Review requested) {
+    Set<Long> ids = new LinkedHashSet<>(requested.getDecisionIdsList());
+    if (ids.isEmpty()) {
+      throw new FdRepairException(ErrorCode.INVALID_INPUT, "expected at least one decision id");
+    }
+    RowLimits.checkLimit("the number of ids", ids.size(), MAX_DECISION_COUNT);
+    Table table = client.openTable(tableName);
+    Review.Builder review = Review.newBuilder().setPass(requested.getPass()).addAllDecisionIds(ids);
+    if (requested.getPass() == 0) {
+      checkIdsExist(
+          ids,
+          Lists.transform(table.getReviewReader().listExceptions(), ExceptionRecord::getId),
+          "table \"" + tableName + "\" has no exception");
+      return review.build();
+    }
+    PassLog log = PassLog.openLog(client, table, requested.getPass());
+    List<DecisionRecord> decisions = findRejectableDecisions(log, ids);
+    if (log.pass().getState() == Pass.State.DRY_RUN) {
+      review.setRemovedStatistics(countRewrites(log, ids).toStatistics(decisions));
+    }
+    return review.putAllDeterminants(listDeterminants(log.rules())).build();
+  }
+
+  private static List<DecisionRecord> findRejectableDecisions(PassLog log, Set<Long> ids) {
+    List<DecisionRecord> decisions = log.table().getReviewReader().findDecisions(log.pass(), ids);
+    checkIdsExist(
+        ids,
+        Lists.transform(decisions, DecisionRecord::getId),
+        "pass " + log.pass().getNumber() + " has no decision");
+    for (DecisionRecord decision : decisions) {
+      if (decision.getRewrites() == 0) {
+        throw new FdRepairException(
+            ErrorCode.FAILED_PRECONDITION,
+            "decision "
+                + PassLog.formatId(decision.getId())
+                + " was withheld, so it has no rewrites to reject");
+      }
+    }
+    RowLimits.checkLimit(
+        "the number of rejected cells",
+        decisions.stream().mapToLong(DecisionRecord::getRewrites).sum(),
+        MAX_CELL_COUNT);
+    return decisions;
+  }
+
+  private static void checkIdsExist(Set<Long> ids, List<Long> existingIds, String problem) {
+    Set<Long> unknownIds = Sets.difference(ids, Set.copyOf(existingIds));
+    if (!unknownIds.isEmpty()) {
+      throw new FdRepairException(
+          ErrorCode.NOT_FOUND, problem + " " + PassLog.formatId(unknownIds.iterator().next()));
+    }
+  }
+
+  private static RewriteStatistics countRewrites(PassLog log, Set<Long> ids) {
+    var counts = new RewriteStatistics(log.table().getSchema(), log.rules());
+    Map<Key, Long> countsByKey = new LinkedHashMap<>();
+    for (RewriteEntry entry : log.table().getRewriteLog().readRewrites(log.pass(), ids)) {
+      counts.countRewrite(entry.ruleIndex(), entry.column(), entry.reason());
+      countsByKey.merge(entry.key(), 1L, Long::sum);
+    }
+    String sourceColumn = log.pass().getStatistics().getSourceColumn();
+    if (!sourceColumn.isEmpty() && log.pass().getSnapshotRetained()) {
+      try (TableView snapshot = log.table().openBeforePass(log.pass().getNumber())) {
+        for (List<Key> keys :
+            Iterables.partition(countsByKey.keySet(), RowLimits.MAX_KEYS_PER_REQUEST)) {
+          snapshot
+              .getAll(keys, sourceColumn)
+              .forEach((key, row) ->
+                  counts.countSource(row.values().getFirst(), countsByKey.getOrDefault(key, 0L)));
+        }
+      }
+    }
+    return counts;
+  }
+
+  private static Map<Integer, ColumnList> listDeterminants(List<Rule> rules) {
+    Map<Integer, Set<Integer>> columnsByDependent = new TreeMap<>();
+    rules.forEach(rule ->
+        columnsByDependent
+            .computeIfAbsent(rule.dependent(), _ -> new TreeSet<>())
+            .addAll(rule.determinant()));
+    return Maps.transformValues(
+        columnsByDependent, columns -> ColumnList.newBuilder().addAllColumns(columns).build());
+  }
+}

@@ -1,0 +1,53 @@
+package dev.fdrepair.server.shard;
+
+import dev.fdrepair.client.admin.proto.ColumnList;
+import dev.fdrepair.client.admin.proto.Review;
+import dev.fdrepair.server.shard.proto.OperationAttempt;
+import dev.fdrepair.server.shard.proto.StagedFile;
+import dev.fdrepair.storage.ReviewPatches;
+import dev.fdrepair.storage.RewriteLog;
+import dev.fdrepair.storage.TableSnapshot;
+import dev.fdrepair.storage.UndoPatch;
+import java.util.concurrent.Callable;
+
+/**
+ * Creates the task that writes one shard's files of an undo, a reject or a deletion of exceptions.
+ */
+final class UndoTasks {
+  private UndoTasks() {}
+
+  /** Runs on the shard's Raft executor. The task may run on any thread. */
+  static Callable<StagedFile.Builder> createTask(ShardTable table, OperationAttempt undo) {
+    TableSnapshot snapshot = table.store().openBeforePatch(undo.getOperationId());
+    Review review = undo.getReview();
+    var patches =
+        new ReviewPatches(
+            table.files(),
+            review.getDecisionIdsList(),
+            column ->
+                review
+                    .getDeterminantsOrDefault(column, ColumnList.getDefaultInstance())
+                    .getColumnsList());
+    if (undo.hasReview() && review.getPass() == 0) {
+      return () -> describePatch(patches.writeExceptionDeletion(snapshot));
+    }
+    RewriteLog log = table.getRewriteLog(undo.getSourceOperationId());
+    if (!undo.hasReview()) {
+      return () -> describePatch(snapshot.writeUndoPatch(log));
+    }
+    return () -> {
+      StagedFile.Builder staged = describePatch(patches.writeRejection(snapshot, log));
+      if (review.getOfDryRun()) {
+        patches.writeDryRunReplacement(log).ifPresent(staged::setDryRunReplacement);
+      }
+      return staged;
+    };
+  }
+
+  private static StagedFile.Builder describePatch(UndoPatch patch) {
+    return StagedFile.newBuilder()
+        .setName(patch.fileName())
+        .setRestoredCells(patch.restoredCellCount())
+        .setSkippedCells(patch.skippedCellCount());
+  }
+}

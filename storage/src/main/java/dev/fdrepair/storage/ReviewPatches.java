@@ -1,0 +1,140 @@
+package dev.fdrepair.storage;
+
+import dev.fdrepair.core.Value;
+import dev.fdrepair.core.table.ExceptionMark;
+import dev.fdrepair.core.table.Explanation;
+import dev.fdrepair.core.table.MarkedCell;
+import dev.fdrepair.core.table.RewriteReason;
+import java.util.Collection;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.IntFunction;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** Writes the patches that reject decisions and delete exceptions. Each method blocks on files. */
+public final class ReviewPatches {
+  private static final String REJECT_PHRASE = "restored by reject";
+  private static final Explanation NO_EXPLANATION = new Explanation("", List.of(), 0, List.of());
+
+  private final TableFiles files;
+  private final Set<Long> decisionIds;
+  private final IntFunction<List<Integer>> determinants;
+
+  /** {@code determinants} maps a column to the columns whose write ends an exception in it. */
+  public ReviewPatches(
+      TableFiles files, Collection<Long> decisionIds, IntFunction<List<Integer>> determinants) {
+    this.files = files;
+    this.decisionIds = Set.copyOf(decisionIds);
+    this.determinants = determinants;
+  }
+
+  /**
+   * Writes the patch that restores the decisions' cells in {@code snapshot}, as an undo would, and
+   * marks them. A cell that has its old value, as after a dry run or an undo, is only marked.
+   */
+  public UndoPatch writeRejection(TableSnapshot snapshot, RewriteLog log) {
+    long restoredCount = 0;
+    long skippedCount = 0;
+    try (var writer = new PatchWriter(files)) {
+      for (int index : findEntries(log)) {
+        CellRewrite rewrite = log.getEntry(index).rewrite();
+        if (snapshot.isInEffect(rewrite, log.getMarkerPosition())) {
+          writer.addRewrite(createRestoration(rewrite));
+          restoredCount++;
+        } else if (hasOldValue(snapshot, rewrite)) {
+          writer.addRewrite(createMarking(rewrite));
+        } else {
+          skippedCount++;
+        }
+      }
+      return new UndoPatch(writer.finish(), restoredCount, skippedCount);
+    }
+  }
+
+  /**
+   * Writes a copy of a dry run's patch that marks the decisions' cells instead of rewriting them.
+   * Returns its file name, or nothing if this shard has none of these cells.
+   */
+  public Optional<String> writeDryRunReplacement(RewriteLog log) {
+    if (findEntries(log).length == 0) {
+      return Optional.empty();
+    }
+    try (var writer = new PatchWriter(files)) {
+      IntStream.range(0, log.getEntryCount())
+          .mapToObj(index -> log.getEntry(index).rewrite())
+          .forEach(rewrite ->
+              writer.addRewrite(
+                  decisionIds.contains(rewrite.decisionId()) ? createMarking(rewrite) : rewrite));
+      DecisionBlocks blocks = log.getDecisionBlocks();
+      IntStream.range(0, blocks.getBlockCount())
+          .mapToObj(blocks::readBlock)
+          .forEach(writer::addDecisionBlock);
+      return Optional.of(writer.finish());
+    }
+  }
+
+  /** Writes the patch that removes the decisions' marks from {@code snapshot}. */
+  public UndoPatch writeExceptionDeletion(TableSnapshot snapshot) {
+    try (var writer = new PatchWriter(files)) {
+      MarkedCell.findCells(snapshot.getBatches())
+          .filter(cell -> decisionIds.contains(cell.exceptionId()))
+          .forEach(cell ->
+              writer.addRewrite(
+                  new CellRewrite(
+                      cell.getKey(files.getSchema()),
+                      cell.column(),
+                      cell.getValue(),
+                      cell.getValue(),
+                      cell.exceptionId(),
+                      0,
+                      RewriteReason.VOTE,
+                      NO_EXPLANATION)));
+      return new UndoPatch(writer.finish(), 0, 0);
+    }
+  }
+
+  private int[] findEntries(RewriteLog log) {
+    return IntStream.range(0, log.getEntryCount())
+        .filter(index -> decisionIds.contains(log.getDecisionId(index)))
+        .toArray();
+  }
+
+  private static boolean hasOldValue(TableSnapshot snapshot, CellRewrite rewrite) {
+    List<@Nullable Value> cells = snapshot.getRow(rewrite.key(), List.of(rewrite.column()));
+    return cells != null && Objects.equals(cells.getFirst(), rewrite.oldValue());
+  }
+
+  private CellRewrite createRestoration(CellRewrite rewrite) {
+    var explanation =
+        new Explanation(REJECT_PHRASE, rewrite.explanation().ruleIndexes(), 1, List.of());
+    return createEntry(rewrite, rewrite.newValue(), RewriteReason.UNDO, explanation);
+  }
+
+  private CellRewrite createMarking(CellRewrite rewrite) {
+    return createEntry(rewrite, rewrite.oldValue(), rewrite.reason(), NO_EXPLANATION);
+  }
+
+  private CellRewrite createEntry(
+      CellRewrite rejected,
+      @Nullable Value currentValue,
+      RewriteReason reason,
+      Explanation explanation) {
+    Value keptValue = rejected.oldValue();
+    return new CellRewrite(
+        rejected.key(),
+        rejected.column(),
+        currentValue,
+        keptValue,
+        rejected.classId(),
+        rejected.ruleIndex(),
+        reason,
+        explanation,
+        rejected.decisionId(),
+        Float.NaN,
+        0,
+        new ExceptionMark(rejected.decisionId(), determinants.apply(rejected.column())));
+  }
+}
