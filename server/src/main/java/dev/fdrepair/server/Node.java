@@ -37,6 +37,7 @@ import dev.fdrepair.server.raft.GroupStatus;
 import dev.fdrepair.server.raft.RaftService;
 import dev.fdrepair.server.raft.ReplicaState;
 import dev.fdrepair.server.shard.ShardHost;
+import dev.fdrepair.server.time.ClockService;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -52,6 +53,7 @@ public final class Node implements AutoCloseable {
 
   private final NodeOptions options;
   private final ControllerClient controllerClient;
+  private final ClockService clocks;
   private final Controller controller;
   private final RaftService raft;
   private final ShardHost shards;
@@ -66,9 +68,19 @@ public final class Node implements AutoCloseable {
             options.config().getNodeCount());
     this.options = options;
     this.controllerClient = new ControllerClient(environment, transport, options.config());
-    this.controller = new Controller(environment.scheduler(), controllerClient.getShardMap());
+    this.clocks =
+        new ClockService(
+            environment,
+            directTransport,
+            options.getNodeId(),
+            controllerClient::getShardMap,
+            options.dataDirectory());
+    this.controller =
+        new Controller(environment.scheduler(), clocks.getClock(), controllerClient.getShardMap());
     this.raft = new RaftService(environment, directTransport, options.raft());
-    this.shards = new ShardHost(environment, this.transport, options.getNodeId(), controllerClient);
+    this.shards =
+        new ShardHost(
+            environment, clocks.getClock(), this.transport, options.getNodeId(), controllerClient);
   }
 
   /**
@@ -80,6 +92,7 @@ public final class Node implements AutoCloseable {
     DataDirectory.claimDirectory(environment.disk(), options);
     var node = new Node(environment, transport, options);
     node.transport.registerHandlers(dispatcher);
+    node.clocks.start(dispatcher);
     node.registerControllerServices(dispatcher);
     node.registerShardServices(dispatcher);
     node.startReplicas(dispatcher);

@@ -1,7 +1,10 @@
 package dev.fdrepair.storage;
 
+import com.google.common.base.Suppliers;
 import com.google.protobuf.Empty;
+import dev.fdrepair.core.Timestamps;
 import dev.fdrepair.core.Value;
+import dev.fdrepair.storage.column.CodedColumn;
 import dev.fdrepair.storage.file.FileKind;
 import dev.fdrepair.storage.file.FramedFile;
 import dev.fdrepair.storage.file.LittleEndian;
@@ -15,6 +18,8 @@ import java.lang.foreign.MemorySegment;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import java.util.OptionalInt;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -35,14 +40,16 @@ final class DuplicateResolver {
 
   private final TableFiles files;
   private final DuplicatePolicy policy;
+  private final OptionalInt ifNewerColumn;
   private final List<TaggedSegment> segments = new ArrayList<>();
 
   /** Spares most rows the search. The first segment determines its size. */
   private @Nullable KeyHashFilter addedKeys;
 
-  DuplicateResolver(TableFiles files, DuplicatePolicy policy) {
+  DuplicateResolver(TableFiles files, LoadOptions options) {
     this.files = files;
-    this.policy = policy;
+    this.policy = options.duplicatePolicy();
+    this.ifNewerColumn = options.ifNewerColumn();
   }
 
   List<TableSegment> getSegments() {
@@ -55,13 +62,23 @@ final class DuplicateResolver {
         new Int2IntOpenCustomHashMap(keyHashes.length, new KeyEquality(builder, keyHashes));
     winners.defaultReturnValue(Segment.NO_ROW);
     var losingRows = new BitSet();
+    Supplier<CodedColumn> timestamps =
+        Suppliers.memoize(() -> builder.codeColumn(ifNewerColumn.orElseThrow()));
     for (int row = 0; row < keyHashes.length; row++) {
       int otherRow = winners.putIfAbsent(row, row);
       if (otherRow == Segment.NO_ROW) {
         continue;
       }
+      int timeOrder =
+          ifNewerColumn.isEmpty()
+              ? 0
+              : compareTimestamps(
+                  timestamps.get().getValue(row), timestamps.get().getValue(otherRow));
       if (isWinner(
-          builder.getKeyValues(row), sourceTags.getLong(row), sourceTags.getLong(otherRow))) {
+          builder.getKeyValues(row),
+          timeOrder,
+          sourceTags.getLong(row),
+          sourceTags.getLong(otherRow))) {
         losingRows.set(winners.put(row, row));
       } else {
         losingRows.set(row);
@@ -93,8 +110,15 @@ final class DuplicateResolver {
     if (earlierRow == Segment.NO_ROW || earlier.rows().deletedRows().get(earlierRow)) {
       return;
     }
+    int timeOrder =
+        ifNewerColumn.isEmpty()
+            ? 0
+            : compareTimestamps(
+                addedSegment.getColumn(ifNewerColumn.getAsInt()).getValue(row),
+                earlierSegment.getColumn(ifNewerColumn.getAsInt()).getValue(earlierRow));
     if (isWinner(
         addedSegment.getKey(row).values(),
+        timeOrder,
         added.getSourceTag(row),
         earlier.getSourceTag(earlierRow))) {
       earlier.rows().deletedRows().set(earlierRow);
@@ -103,11 +127,15 @@ final class DuplicateResolver {
     }
   }
 
-  private boolean isWinner(List<Value> key, long sourceTag, long otherSourceTag) {
+  private static int compareTimestamps(@Nullable Value first, @Nullable Value second) {
+    return Long.compare(Timestamps.parseTimestamp(first), Timestamps.parseTimestamp(second));
+  }
+
+  private boolean isWinner(List<Value> key, int timeOrder, long sourceTag, long otherSourceTag) {
     return switch (policy) {
       case ERROR -> throw new DuplicateKeyException(key, sourceTag, otherSourceTag);
-      case FIRST -> sourceTag < otherSourceTag;
-      case LAST -> sourceTag >= otherSourceTag;
+      case FIRST -> timeOrder != 0 ? timeOrder > 0 : sourceTag < otherSourceTag;
+      case LAST, NEWEST -> timeOrder != 0 ? timeOrder > 0 : sourceTag >= otherSourceTag;
     };
   }
 

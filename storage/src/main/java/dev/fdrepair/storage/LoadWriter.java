@@ -42,7 +42,7 @@ public final class LoadWriter {
     this.options = options;
     this.onSegmentWritten = onSegmentWritten;
     builder = new SegmentBuilder(layout, files.getLimits().loadSegments());
-    duplicates = new DuplicateResolver(files, options.duplicatePolicy());
+    duplicates = new DuplicateResolver(files, options);
     loadedColumns = columns.stream().map(builder::getColumn).toArray(ColumnBuilder[]::new);
     absentColumns =
         IntStream.range(0, layout.columnCount())

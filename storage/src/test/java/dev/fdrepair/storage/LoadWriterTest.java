@@ -45,6 +45,20 @@ class LoadWriterTest {
     assertThat(fixture.scanLiveRows()).containsExactly(createRow("key", expectedTag, ""));
   }
 
+  @ParameterizedTest
+  @CsvSource({"FIRST, 9", "LAST, 89", "NEWEST, 89"})
+  void ifNewerKeepsTheNewestDuplicateUnderEveryPolicy(DuplicatePolicy policy, String expectedTag) {
+    List<List<String>> rows =
+        IntStream.range(0, 95)
+            .mapToObj(tag -> createRow("key", Integer.toString(tag), "2027-01-1" + tag % 10))
+            .toList();
+
+    fixture.commitLoad(
+        fixture.writeLoad(new LoadOptions(fixture.allColumns, policy, OptionalInt.of(2)), rows));
+
+    assertThat(fixture.scanLiveRows()).containsExactly(createRow("key", expectedTag, "2027-01-19"));
+  }
+
   @Test
   void stagedLoadSurvivesARestartAndIsInvisibleUntilTheCommit() {
     StagedLoad load =

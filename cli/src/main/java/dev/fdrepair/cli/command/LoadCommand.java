@@ -15,6 +15,7 @@ import dev.fdrepair.core.ErrorCode;
 import dev.fdrepair.core.FdRepairException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
@@ -61,9 +62,10 @@ final class LoadCommand extends TableCommand {
 
   @Option(
       names = "--on-duplicate",
-      paramLabel = "error|first|last",
-      description = "Which of several input rows with one key to keep. Default: error.")
-  OnDuplicate onDuplicate = OnDuplicate.ERROR;
+      paramLabel = "error|first|last|newest",
+      description =
+          "Which of several input rows with one key to keep. Default: newest with --if-newer, otherwise error.")
+  @Nullable OnDuplicate onDuplicate;
 
   @Mixin CsvInputOptions csv;
 
@@ -106,7 +108,8 @@ final class LoadCommand extends TableCommand {
             table,
             CsvRecords.parseColumnNames(keyColumns),
             CsvRecords.parseColumnNames(partitionColumns),
-            onDuplicate,
+            Objects.requireNonNullElse(
+                onDuplicate, ifNewerColumn == null ? OnDuplicate.ERROR : OnDuplicate.NEWEST),
             Optional.ofNullable(ifNewerColumn));
     BulkLoader loader = client.getLoader();
     if (isOnNodes) {

@@ -24,11 +24,27 @@ public record LoadRequest(
     List<String> partitionColumns,
     OnDuplicate onDuplicate,
     Optional<String> ifNewerColumn) {
+  public LoadRequest {
+    if (onDuplicate == OnDuplicate.NEWEST && ifNewerColumn.isEmpty()) {
+      throw new FdRepairException(
+          ErrorCode.INVALID_INPUT,
+          "--on-duplicate newest needs --if-newer COLUMN to compare the rows");
+    }
+  }
+
   /** Returns a plain upsert that refuses duplicate keys. */
   public static LoadRequest of(
       String table, List<String> keyColumns, List<String> partitionColumns) {
     return new LoadRequest(
         table, keyColumns, partitionColumns, OnDuplicate.ERROR, Optional.empty());
+  }
+
+  /**
+   * Returns this request with {@code ifNewerColumn}, which also selects among rows with one key.
+   */
+  public LoadRequest withIfNewerColumn(String column) {
+    return new LoadRequest(
+        table, keyColumns, partitionColumns, OnDuplicate.NEWEST, Optional.of(column));
   }
 
   /** Returns the schema of the table that this request creates from {@code columnNames}. */

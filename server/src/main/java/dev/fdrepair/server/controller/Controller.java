@@ -8,6 +8,7 @@ import dev.fdrepair.core.env.Scheduler;
 import dev.fdrepair.server.controller.proto.CatalogCommand;
 import dev.fdrepair.server.raft.RaftGroup;
 import dev.fdrepair.server.raft.StateMachine;
+import dev.fdrepair.server.time.LogicalClock;
 import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -27,14 +28,16 @@ public final class Controller {
   public static final Duration LONG_POLL_TIMEOUT = Duration.ofMillis(400);
 
   private final Scheduler scheduler;
+  private final LogicalClock clock;
   private final CatalogWatch watch;
   private final Map<String, Consumer<Leadership>> leaderTasks = new LinkedHashMap<>();
   private volatile ShardMap shardMap;
   private volatile @Nullable RaftGroup<ControllerStateMachine.Result> group;
   private volatile @Nullable Leadership leadership;
 
-  public Controller(Scheduler scheduler, ShardMap initialShardMap) {
+  public Controller(Scheduler scheduler, LogicalClock clock, ShardMap initialShardMap) {
     this.scheduler = scheduler;
+    this.clock = clock;
     this.watch = new CatalogWatch(scheduler);
     this.shardMap = initialShardMap;
   }
@@ -103,6 +106,9 @@ public final class Controller {
     command
         .setFormatVersion(Catalog.FORMAT_VERSION)
         .setTimeMillis(scheduler.getCurrentTimeMillis());
+    if (command.hasDecide()) {
+      command.getDecideBuilder().setLogicalTime(clock.getTime());
+    }
     return getGroup()
         .propose(command.build().toByteString())
         .exceptionally(cause -> {

@@ -66,6 +66,7 @@ final class OperationTransitions {
         .setOutcome(command.getOutcome())
         .setTableVersion(version)
         .setAttempt(operation.getAttempt())
+        .setLogicalTime(command.getLogicalTime())
         .setTimeMillis(catalog.state().getTimeMillis());
     return applyDecisionToTable(catalog, decided.build(), command).withOperation(decided.build());
   }

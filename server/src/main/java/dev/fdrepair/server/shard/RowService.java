@@ -11,9 +11,9 @@ import dev.fdrepair.client.table.wire.RowLimits;
 import dev.fdrepair.client.table.wire.RowMethods;
 import dev.fdrepair.core.Schema;
 import dev.fdrepair.core.Value;
-import dev.fdrepair.core.env.Scheduler;
 import dev.fdrepair.rpc.Dispatcher;
 import dev.fdrepair.rpc.Transport;
+import dev.fdrepair.server.time.LogicalClock;
 import dev.fdrepair.storage.TableSnapshot;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -24,11 +24,11 @@ import org.jspecify.annotations.Nullable;
 final class RowService {
   private static final int MAX_PENDING_REQUESTS = 32_768;
 
-  private final Scheduler scheduler;
+  private final LogicalClock clock;
   private final IntFunction<ShardReplica> replicas;
 
-  RowService(Scheduler scheduler, IntFunction<ShardReplica> replicas) {
-    this.scheduler = scheduler;
+  RowService(LogicalClock clock, IntFunction<ShardReplica> replicas) {
+    this.clock = clock;
     this.replicas = replicas;
   }
 
@@ -58,7 +58,7 @@ final class RowService {
         RowLimits.MAX_MUTATIONS_PER_WRITE);
     RowLimits.checkLimit(
         "the size of the write in bytes", request.getSerializedSize(), RowLimits.MAX_WRITE_BYTES);
-    return replicas.apply(request.getShard()).writeRows(request, scheduler.getCurrentTimeMillis());
+    return replicas.apply(request.getShard()).writeRows(request, clock.getTime());
   }
 
   private static GetResponse readRows(ShardTable table, GetRequest request) {

@@ -15,6 +15,7 @@ import dev.fdrepair.server.raft.GroupStatus;
 import dev.fdrepair.server.raft.RaftGroup;
 import dev.fdrepair.server.raft.RaftService;
 import dev.fdrepair.server.raft.StateMachine;
+import dev.fdrepair.server.time.LogicalClock;
 import dev.fdrepair.storage.file.CorruptFileException;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -26,13 +27,19 @@ import java.util.concurrent.ConcurrentHashMap;
  */
 public final class ShardHost {
   private final Environment environment;
+  private final LogicalClock clock;
   private final int nodeId;
   private final DecisionRelay decisions;
   private final Map<Integer, ShardReplica> replicasByShard = new ConcurrentHashMap<>();
 
   public ShardHost(
-      Environment environment, Transport transport, int nodeId, ControllerClient controller) {
+      Environment environment,
+      LogicalClock clock,
+      Transport transport,
+      int nodeId,
+      ControllerClient controller) {
     this.environment = environment;
+    this.clock = clock;
     this.nodeId = nodeId;
     this.decisions = new DecisionRelay(environment.scheduler(), transport, controller, nodeId);
   }
@@ -47,7 +54,7 @@ public final class ShardHost {
 
   /** Registers the row, scan, rewrite log and operation handlers, and the leader probe. */
   public void registerHandlers(Dispatcher dispatcher, RaftService raft) {
-    new RowService(environment.scheduler(), this::getReplica).registerHandlers(dispatcher);
+    new RowService(clock, this::getReplica).registerHandlers(dispatcher);
     new ScanService(environment, nodeId, this::getReplica).registerHandlers(dispatcher);
     new RewriteLogService(this::getReplica).registerHandlers(dispatcher);
     new ReviewService(this::getReplica).registerHandlers(dispatcher);
@@ -86,6 +93,7 @@ public final class ShardHost {
     var stateMachine =
         new ShardStateMachine(
             environment,
+            clock,
             group,
             () -> replicasByShard.values().removeIf(replica -> replica.getGroup().equals(group)));
     replicasByShard.put(

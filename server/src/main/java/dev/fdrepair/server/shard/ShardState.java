@@ -1,6 +1,7 @@
 package dev.fdrepair.server.shard;
 
 import com.google.common.collect.Iterables;
+import com.google.common.primitives.Longs;
 import dev.fdrepair.client.controller.proto.OperationKind;
 import dev.fdrepair.client.controller.proto.Outcome;
 import dev.fdrepair.client.table.proto.WriteRequest;
@@ -43,6 +44,7 @@ final class ShardState implements AutoCloseable {
   private final NavigableMap<Long, ShardTable> tables = new ConcurrentSkipListMap<>();
   private final NavigableSet<Long> droppedTableIds;
   private final WriteDeduplicator deduplicator;
+  private long latestTime;
 
   /** A checkpoint that may be used once {@code durable} has completed. */
   record StartedCheckpoint(Checkpoint checkpoint, CompletableFuture<Void> durable) {}
@@ -55,10 +57,21 @@ final class ShardState implements AutoCloseable {
     for (StoredTable table : manifest.getTablesList()) {
       tables.put(table.getTableId(), tableOpener.apply(table));
     }
+    latestTime = manifest.getLatestTime();
+  }
+
+  /** Returns the latest logical time of any command. */
+  long getLatestTime() {
+    return latestTime;
   }
 
   CommandResult applyCommand(long position, ShardCommand command) {
     checkFormatVersion(command.getFormatVersion());
+    latestTime =
+        Longs.max(
+            latestTime,
+            command.getWrite().getTimeMillis(),
+            command.getOperation().getFinish().getDecision().getLogicalTime());
     return switch (command.getCommandCase()) {
       case WRITE -> applyWrite(position, command.getWrite());
       case OPERATION -> applyOperationStep(position, command.getOperation());
@@ -98,6 +111,7 @@ final class ShardState implements AutoCloseable {
     ShardManifest.Builder manifest =
         EMPTY_MANIFEST.toBuilder()
             .addAllDroppedTableIds(droppedTableIds)
+            .setLatestTime(latestTime)
             .setSessions(deduplicator.toMessage());
     List<String> files = new ArrayList<>();
     List<CompletableFuture<Void>> flushes = new ArrayList<>();

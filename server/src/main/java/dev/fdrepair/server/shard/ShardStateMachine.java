@@ -13,6 +13,7 @@ import dev.fdrepair.server.shard.ShardState.StartedCheckpoint;
 import dev.fdrepair.server.shard.proto.ShardCommand;
 import dev.fdrepair.server.shard.proto.ShardManifest;
 import dev.fdrepair.server.shard.proto.StoredTable;
+import dev.fdrepair.server.time.LogicalClock;
 import dev.fdrepair.storage.FileListener;
 import dev.fdrepair.storage.TableFiles;
 import dev.fdrepair.storage.file.CorruptFileException;
@@ -29,6 +30,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class ShardStateMachine implements StateMachine<CommandResult> {
   private final Environment environment;
+  private final LogicalClock clock;
   private final RaftGroup<CommandResult> group;
   private final Runnable closeListener;
   private volatile ShardState state;
@@ -36,8 +38,12 @@ final class ShardStateMachine implements StateMachine<CommandResult> {
   private @Nullable StartedCheckpoint startedCheckpoint;
 
   ShardStateMachine(
-      Environment environment, RaftGroup<CommandResult> group, Runnable closeListener) {
+      Environment environment,
+      LogicalClock clock,
+      RaftGroup<CommandResult> group,
+      Runnable closeListener) {
     this.environment = environment;
+    this.clock = clock;
     this.group = group;
     this.closeListener = closeListener;
     this.state = new ShardState(this::openTable, ShardState.EMPTY_MANIFEST);
@@ -59,7 +65,9 @@ final class ShardStateMachine implements StateMachine<CommandResult> {
     }
 
     try {
-      return state.applyCommand(position, command);
+      CommandResult result = state.applyCommand(position, command);
+      clock.observeTime(state.getLatestTime());
+      return result;
     } catch (CorruptFileException failure) {
       group.reportCorruptFile(failure.getFileName());
       throw failure;
@@ -92,6 +100,7 @@ final class ShardStateMachine implements StateMachine<CommandResult> {
             : Messages.parseMessage(ShardManifest.parser(), checkpoint.manifest());
     try {
       state = new ShardState(this::openTable, manifest);
+      clock.observeTime(state.getLatestTime());
     } catch (CorruptFileException failure) {
       group.reportCorruptFile(failure.getFileName());
       throw failure;

@@ -8,6 +8,7 @@ import dev.fdrepair.storage.file.SectionBuffer;
 import it.unimi.dsi.fastutil.ints.IntArrays;
 import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The dictionary and the row codes of one column after another, in reused heap arrays. Confined to
@@ -31,12 +32,14 @@ public final class CodedColumn {
     return codes[row];
   }
 
-  /** Returns a copy of a cell that is not NULL. */
-  public Value getValue(int row) {
+  /** Returns a copy of a cell. */
+  public @Nullable Value getValue(int row) {
     int code = codes[row];
-    return Value.wrap(
-        Arrays.copyOfRange(
-            entries.getBytes(), entries.getOffset(code), entries.getOffset(code + 1)));
+    return code == ColumnVector.NULL_CODE
+        ? null
+        : Value.wrap(
+            Arrays.copyOfRange(
+                entries.getBytes(), entries.getOffset(code), entries.getOffset(code + 1)));
   }
 
   public long hashCell(int row, Hasher64 hasher) {

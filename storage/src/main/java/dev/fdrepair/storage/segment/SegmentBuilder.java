@@ -1,5 +1,7 @@
 package dev.fdrepair.storage.segment;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.fdrepair.core.Hashes;
 import dev.fdrepair.core.Value;
 import dev.fdrepair.storage.column.CodedColumn;
@@ -94,7 +96,7 @@ public final class SegmentBuilder {
   }
 
   public List<Value> getKeyValues(int row) {
-    return getCodedKeys().stream().map(column -> column.getValue(row)).toList();
+    return getCodedKeys().stream().map(column -> requireNonNull(column.getValue(row))).toList();
   }
 
   public boolean haveSameKey(int firstRow, int secondRow) {
@@ -143,7 +145,7 @@ public final class SegmentBuilder {
   }
 
   /** Returns an object that is valid until the next call. */
-  private CodedColumn codeColumn(int column) {
+  public CodedColumn codeColumn(int column) {
     int keyIndex = layout.keyColumns().indexOf(column);
     if (keyIndex >= 0) {
       return getCodedKeys().get(keyIndex);
