@@ -6,6 +6,7 @@ import dev.fdrepair.client.admin.proto.ReplicaStatus;
 import dev.fdrepair.client.controller.ControllerClient;
 import dev.fdrepair.client.controller.ShardMap;
 import dev.fdrepair.core.env.Environment;
+import dev.fdrepair.core.env.Futures;
 import dev.fdrepair.core.env.Scheduler;
 import dev.fdrepair.core.env.ScratchDirectory;
 import dev.fdrepair.rpc.Dispatcher;
@@ -19,6 +20,7 @@ import dev.fdrepair.server.job.JobCoordinator;
 import dev.fdrepair.server.job.WorkerService;
 import dev.fdrepair.server.load.LoadService;
 import dev.fdrepair.server.membership.MembershipService;
+import dev.fdrepair.server.membership.WitnessPlanner;
 import dev.fdrepair.server.operation.DelegateService;
 import dev.fdrepair.server.operation.OperationCoordinator;
 import dev.fdrepair.server.operation.OperationService;
@@ -38,14 +40,18 @@ import dev.fdrepair.server.raft.RaftService;
 import dev.fdrepair.server.raft.ReplicaState;
 import dev.fdrepair.server.shard.ShardHost;
 import dev.fdrepair.server.time.ClockService;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 
 /**
  * One node, assembled from its services. It takes its clock, threads, disk and network as
  * arguments, so a process and the simulator run the same code.
  */
 public final class Node implements AutoCloseable {
+  private static final Duration SHUTDOWN_TIMEOUT = Duration.ofSeconds(3);
+
   private final Environment environment;
 
   /** Used by all services but Raft, which answers a broken link with an election. */
@@ -77,7 +83,12 @@ public final class Node implements AutoCloseable {
             options.dataDirectory());
     this.controller =
         new Controller(environment.scheduler(), clocks.getClock(), controllerClient.getShardMap());
-    this.raft = new RaftService(environment, directTransport, options.raft());
+    this.raft =
+        new RaftService(
+            environment,
+            directTransport,
+            options.raft(),
+            new WitnessPlanner(controllerClient::getShardMap, options.getNodeId()));
     this.shards =
         new ShardHost(
             environment, clocks.getClock(), this.transport, options.getNodeId(), controllerClient);
@@ -121,9 +132,15 @@ public final class Node implements AutoCloseable {
         .build();
   }
 
+  /** Blocks briefly, while the replicas leave their fences with other nodes. */
   @Override
   public void close() {
-    raft.close();
+    CompletableFuture<Void> shutdown =
+        environment
+            .scheduler()
+            .withTimeout(raft.shutDown(), SHUTDOWN_TIMEOUT, "stopping the replicas");
+    Futures.logFailure("The shutdown", shutdown);
+    environment.scheduler().await(shutdown.handle((_, _) -> true));
   }
 
   /** These services act only while this node leads the controller. */

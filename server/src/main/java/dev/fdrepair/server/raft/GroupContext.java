@@ -17,6 +17,7 @@ record GroupContext(
     Environment environment,
     Transport transport,
     RaftOptions options,
+    FenceOwner.Services fencing,
     GroupId group,
     Placement initialPlacement,
     Executor executor) {

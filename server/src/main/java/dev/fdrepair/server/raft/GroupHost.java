@@ -87,12 +87,13 @@ final class GroupHost<R> {
     return CompletableFuture.supplyAsync(() -> answerProbe(probe), context.executor());
   }
 
-  void close() {
+  CompletableFuture<?> shutDown() {
     isClosed = true;
     Replica<R> target = replica;
-    if (target != null) {
-      context.executor().execute(target.getLifecycle()::close);
-    }
+    return target == null
+        ? CompletableFuture.completedFuture(null)
+        : CompletableFuture.completedFuture(target.getLifecycle())
+            .thenComposeAsync(ReplicaLifecycle::shutDown, context.executor());
   }
 
   /** The response leaves as soon as the entries are durable, before earlier ones are applied. */
@@ -120,6 +121,13 @@ final class GroupHost<R> {
     }
     peers.adoptPlacement(Placement.fromMessages(probe.getPlacementList()));
     Report.Builder report = createLocalReport(probe.getSenderNode());
+    if (probe.getRequestsFence()) {
+      context
+          .fencing()
+          .store()
+          .findFenceOrDropTicket(context.group(), probe.getSenderNode())
+          .ifPresent(report::setFence);
+    }
     if (replica == null) {
       openPlacedReplica();
     }

@@ -23,6 +23,7 @@ import java.util.NavigableMap;
 import java.util.NavigableSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -115,23 +116,24 @@ final class LogStore implements RaftStore, AutoCloseable {
    * omitted: no commit depends on it, and no candidate might be able to reach it.
    */
   Report.Builder createReport(ReplicaId owner) {
-    List<Member> voters = getPossibleVoters();
+    List<Member> voters = collectMembers(MemberList::getVotersList);
     Report.Builder report =
         Report.newBuilder()
             .setTerm(metadata.getTerm())
             .setMemberListPosition(getSnapshot().getMemberList().getPosition())
+            .addAllPossibleMembers(collectMembers(MemberList::getMembersList))
             .addAllVoterNodes(voters.stream().map(Member::getNode).toList());
     return voters.contains(owner.toMessage()) ? report.setLogEnd(getLogEnd()) : report;
   }
 
-  /** Returns the voters of the snapshot's member list and of all later ones. */
-  private List<Member> getPossibleVoters() {
+  /** Returns the {@code selection} of the snapshot's member list and of all later ones. */
+  private List<Member> collectMembers(Function<MemberList, List<Member>> selection) {
     Stream<MemberList> laterLists =
         getEntries().stream()
             .filter(Entry::hasMemberChange)
             .map(entry -> entry.getMemberChange().getNewList());
     return Stream.concat(Stream.of(getSnapshot().getMemberList()), laterLists)
-        .flatMap(list -> list.getVotersList().stream())
+        .flatMap(list -> selection.apply(list).stream())
         .distinct()
         .toList();
   }

@@ -33,6 +33,9 @@ final class MessageSender implements io.microraft.transport.Transport {
     /** Returns false for a message that is unsafe or redundant. */
     boolean admitMessage(RaftEndpoint target, RaftMessage message);
 
+    /** Whether no message may go to {@code node}. */
+    boolean isFenced(int node);
+
     void receiveMessage(Envelope message);
   }
 
@@ -61,6 +64,9 @@ final class MessageSender implements io.microraft.transport.Transport {
   /** Addresses {@code envelope}, which has its term and body, and sends it. */
   void sendEnvelope(RaftEndpoint target, Envelope.Builder envelope) {
     ReplicaId targetReplica = Endpoint.getReplica(target);
+    if (owner.isFenced(targetReplica.node())) {
+      return;
+    }
     envelope
         .setGroup(context.group().value())
         .setSender(localMember)

@@ -64,15 +64,25 @@ final class Peers {
 
   /** Probes {@code node}, and passes its report to {@code listener} if one arrives. */
   void probeNode(int node, Consumer<Report> listener) {
+    handleReport(sendProbe(node, placement), listener);
+  }
+
+  /**
+   * Like {@link #probeNode}, and the report has the local node's fence if {@code node} holds one.
+   */
+  void probeNodeForFence(int node, Consumer<Report> listener) {
+    handleReport(sendProbe(node, createProbe(placement).setRequestsFence(true)), listener);
+  }
+
+  private void handleReport(CompletableFuture<Report> response, Consumer<Report> listener) {
     // A failure needs no handling, because every caller probes again periodically.
     var _ =
-        sendProbe(node, placement)
-            .thenAcceptAsync(
-                report -> {
-                  adoptPlacement(Placement.fromMessages(report.getPlacementList()));
-                  context.executor().execute(() -> listener.accept(report));
-                },
-                context.executor());
+        response.thenAcceptAsync(
+            report -> {
+              adoptPlacement(Placement.fromMessages(report.getPlacementList()));
+              context.executor().execute(() -> listener.accept(report));
+            },
+            context.executor());
   }
 
   /**
@@ -99,12 +109,17 @@ final class Peers {
 
   /** Offers {@code offeredPlacement} to {@code node}. Thread-safe. */
   CompletableFuture<Report> sendProbe(int node, Placement offeredPlacement) {
-    Probe probe =
-        Probe.newBuilder()
-            .setGroup(context.group().value())
-            .setSenderNode(context.localNode())
-            .addAllPlacement(offeredPlacement.toMessages())
-            .build();
-    return context.transport().call(node, RaftMethods.PROBE, probe, PROBE_TIMEOUT);
+    return sendProbe(node, createProbe(offeredPlacement));
+  }
+
+  private CompletableFuture<Report> sendProbe(int node, Probe.Builder probe) {
+    return context.transport().call(node, RaftMethods.PROBE, probe.build(), PROBE_TIMEOUT);
+  }
+
+  private Probe.Builder createProbe(Placement offeredPlacement) {
+    return Probe.newBuilder()
+        .setGroup(context.group().value())
+        .setSenderNode(context.localNode())
+        .addAllPlacement(offeredPlacement.toMessages());
   }
 }

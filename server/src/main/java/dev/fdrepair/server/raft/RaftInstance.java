@@ -52,7 +52,8 @@ final class RaftInstance<R> implements MessageSender.Owner {
   private final Proposer<R> proposer;
   private final WriteDrain writeDrain;
   private final MembershipReconciler reconciler;
-  private boolean isCaughtUp;
+  private final FenceOwner fences;
+  private volatile boolean isCaughtUp;
 
   /** The term in which this replica leads, or 0. */
   private int leaderTerm;
@@ -70,6 +71,7 @@ final class RaftInstance<R> implements MessageSender.Owner {
     this.guard = guard;
     this.listener = listener;
     this.startNanos = parts.context().getNanoTime();
+    this.fences = new FenceOwner(parts, log, guard);
     this.electionTimer = new ElectionTimer(parts.context());
     this.executor =
         new InstanceExecutor(
@@ -94,13 +96,30 @@ final class RaftInstance<R> implements MessageSender.Owner {
       parts.stateMachine().restore(Checkpoint.EMPTY);
     }
     checkCatchUp();
+    fences.runMaintenance(isCaughtUp);
     var _ = node.start();
   }
 
   /** Fails the incomplete proposals. The instance does nothing afterwards. */
   void stop() {
     executor.stop();
+    fences.stop();
     var _ = node.terminate();
+  }
+
+  /** Lets the next start do without a peer that is down. Called after the last {@link #stop}. */
+  CompletableFuture<?> fenceAtShutdown() {
+    return isCaughtUp ? fences.fenceAtShutdown() : CompletableFuture.completedFuture(null);
+  }
+
+  /** Whether the log has every entry that this replica has ever helped to commit. Thread-safe. */
+  boolean isCaughtUp() {
+    return isCaughtUp;
+  }
+
+  @Override
+  public boolean isFenced(int peerNode) {
+    return fences.isFenced(peerNode);
   }
 
   @Override
@@ -119,7 +138,7 @@ final class RaftInstance<R> implements MessageSender.Owner {
 
   @Override
   public void receiveMessage(Envelope message) {
-    if (!executor.isStopped()) {
+    if (!executor.isStopped() && !isFenced(message.getSender().getNode())) {
       if (message.hasAppendSuccess()) {
         throttle.recordAcknowledgement(
             Endpoint.fromMessage(message.getSender()), message.getAppendSuccess());
@@ -200,6 +219,7 @@ final class RaftInstance<R> implements MessageSender.Owner {
         || node.getCommittedMembers().getLogIndex() > log.getSnapshot().getPosition()) {
       takeSnapshot();
     }
+    fences.runMaintenance(isCaughtUp);
     notifyStatusChange();
   }
 

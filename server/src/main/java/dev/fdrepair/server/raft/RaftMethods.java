@@ -4,6 +4,9 @@ import com.google.protobuf.Empty;
 import dev.fdrepair.rpc.Method;
 import dev.fdrepair.rpc.Role;
 import dev.fdrepair.server.raft.proto.Envelope;
+import dev.fdrepair.server.raft.proto.Fence;
+import dev.fdrepair.server.raft.proto.FenceTicket;
+import dev.fdrepair.server.raft.proto.FenceTicketRequest;
 import dev.fdrepair.server.raft.proto.LivenessCheck;
 import dev.fdrepair.server.raft.proto.Probe;
 import dev.fdrepair.server.raft.proto.Report;
@@ -21,6 +24,18 @@ final class RaftMethods {
       Method.of("raft.checkLiveness", Role.NODE, LivenessCheck.parser(), Empty.parser());
   static final Method<Probe, Report> PROBE =
       Method.of("raft.probe", Role.NODE, Probe.parser(), Report.parser());
+
+  static final Method<Empty, Empty> PING =
+      Method.of("raft.ping", Role.NODE, Empty.parser(), Empty.parser());
+  static final Method<FenceTicketRequest, FenceTicket> ISSUE_FENCE_TICKET =
+      Method.of(
+          "raft.issueFenceTicket", Role.NODE, FenceTicketRequest.parser(), FenceTicket.parser());
+  static final Method<Fence, Empty> STORE_FENCE =
+      Method.of("raft.storeFence", Role.NODE, Fence.parser(), Empty.parser());
+  static final Method<Fence, Empty> CHECK_FENCE =
+      Method.of("raft.checkFence", Role.NODE, Fence.parser(), Empty.parser());
+  static final Method<Fence, Empty> DROP_FENCE =
+      Method.of("raft.dropFence", Role.NODE, Fence.parser(), Empty.parser());
 
   private RaftMethods() {}
 }

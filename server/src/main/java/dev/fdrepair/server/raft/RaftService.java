@@ -8,6 +8,7 @@ import dev.fdrepair.rpc.Dispatcher;
 import dev.fdrepair.rpc.Transport;
 import dev.fdrepair.server.files.FileService;
 import dev.fdrepair.server.raft.proto.Envelope;
+import dev.fdrepair.server.raft.proto.Fence;
 import dev.fdrepair.server.raft.proto.Report;
 import java.util.Comparator;
 import java.util.List;
@@ -16,10 +17,12 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
+import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.Predicate;
 
 /** A node's Raft groups, and the handlers of their messages. Thread-safe. */
-public final class RaftService implements AutoCloseable {
+public final class RaftService {
   private static final CompletableFuture<Empty> EMPTY_RESPONSE =
       CompletableFuture.completedFuture(Empty.getDefaultInstance());
 
@@ -27,19 +30,28 @@ public final class RaftService implements AutoCloseable {
   private final Transport transport;
   private final RaftOptions options;
   private final FileService fileService;
+  private final FenceOwner.Services fencing;
   private final Map<Integer, GroupHost<?>> hostsByGroup = new ConcurrentHashMap<>();
 
-  public RaftService(Environment environment, Transport transport, RaftOptions options) {
+  public RaftService(
+      Environment environment,
+      Transport transport,
+      RaftOptions options,
+      WitnessSelector witnessSelector) {
     this.environment = environment;
     this.transport = transport;
     this.options = options;
     this.fileService = new FileService(environment, transport, options.nodeId());
+    this.fencing =
+        new FenceOwner.Services(
+            new FenceStore(options.nodeId(), environment.random()),
+            new FailureDetector(environment.scheduler(), transport),
+            witnessSelector);
   }
 
   public void registerHandlers(Dispatcher dispatcher) {
     dispatcher.register(RaftMethods.DELIVER, this::handleMessage);
-    dispatcher.register(
-        RaftMethods.APPEND, append -> getHost(append.getGroup()).receiveAppend(append));
+    dispatcher.register(RaftMethods.APPEND, this::handleAppend);
     dispatcher.register(
         RaftMethods.CHECK_TERM,
         check ->
@@ -48,6 +60,7 @@ public final class RaftService implements AutoCloseable {
         RaftMethods.CHECK_LIVENESS,
         check -> checkInstance(check.getGroup(), instance -> instance.confirmsLiveness(check)));
     dispatcher.register(RaftMethods.PROBE, probe -> getHost(probe.getGroup()).receiveProbe(probe));
+    registerFenceHandlers(dispatcher);
     fileService.registerHandlers(dispatcher);
   }
 
@@ -65,6 +78,7 @@ public final class RaftService implements AutoCloseable {
             environment,
             transport,
             options,
+            fencing,
             group,
             Placement.ofInitialNodes(initialNodes),
             executor);
@@ -100,9 +114,56 @@ public final class RaftService implements AutoCloseable {
                 && isReached(responses.stream().map(CompletableFuture::resultNow).toList()));
   }
 
-  @Override
-  public void close() {
-    hostsByGroup.values().forEach(GroupHost::close);
+  /** Closes the replicas. The transport should stay open until the result completes. */
+  public CompletableFuture<Void> shutDown() {
+    return CompletableFuture.allOf(
+        hostsByGroup.values().stream()
+            .map(GroupHost::shutDown)
+            .toArray(CompletableFuture<?>[]::new));
+  }
+
+  private void registerFenceHandlers(Dispatcher dispatcher) {
+    FenceStore store = fencing.store();
+    dispatcher.register(RaftMethods.PING, _ -> EMPTY_RESPONSE);
+    dispatcher.register(
+        RaftMethods.ISSUE_FENCE_TICKET,
+        request -> CompletableFuture.completedFuture(store.issueTicket(request)));
+    dispatcher.register(RaftMethods.STORE_FENCE, createHandler(this::storeFence));
+    dispatcher.register(RaftMethods.CHECK_FENCE, createHandler(store::checkFence));
+    dispatcher.register(RaftMethods.DROP_FENCE, createHandler(store::dropFence));
+  }
+
+  private static Function<Fence, CompletableFuture<Empty>> createHandler(Consumer<Fence> action) {
+    return fence -> {
+      action.accept(fence);
+      return EMPTY_RESPONSE;
+    };
+  }
+
+  /**
+   * A member holds a fence only with a log that has all member changes that it helped to commit.
+   */
+  private void storeFence(Fence fence) {
+    boolean isMember =
+        fence.getOwnerReport().getPossibleMembersList().stream()
+            .anyMatch(member -> member.getNode() == options.nodeId());
+    if (isMember && !hasInstance(fence.getGroup(), RaftInstance::isCaughtUp)) {
+      throw new FdRepairException(
+          ErrorCode.UNAVAILABLE,
+          "node %d has no complete log of %s"
+              .formatted(options.nodeId(), new GroupId(fence.getGroup())));
+    }
+    fencing.store().storeFence(fence);
+  }
+
+  private boolean hasInstance(int group, Predicate<RaftInstance<?>> condition) {
+    Replica<?> replica = getHost(group).getReplica();
+    return replica != null && replica.getLifecycle().findInstance().filter(condition).isPresent();
+  }
+
+  private CompletableFuture<Envelope> handleAppend(Envelope append) {
+    fencing.detector().recordMessage(append.getSender().getNode());
+    return getHost(append.getGroup()).receiveAppend(append);
   }
 
   private static boolean isReached(List<Report> reports) {
@@ -116,8 +177,7 @@ public final class RaftService implements AutoCloseable {
   }
 
   private CompletableFuture<Empty> checkInstance(int group, Predicate<RaftInstance<?>> condition) {
-    Replica<?> replica = getHost(group).getReplica();
-    if (replica == null || replica.getLifecycle().findInstance().filter(condition).isEmpty()) {
+    if (!hasInstance(group, condition)) {
       throw new FdRepairException(
           ErrorCode.NOT_LEADER,
           "node %d does not confirm the leader of %s"

@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -83,6 +84,15 @@ final class ReplicaLifecycle<R> implements RaftInstance.Listener {
       publishStoppedStatus(ReplicaState.CLOSED, "closed");
       parts.stateMachine().close();
     }
+  }
+
+  /** Closes the replica for the rest of the process, and prepares its next start. */
+  CompletableFuture<?> shutDown() {
+    Optional<RaftInstance<R>> instance = findInstance();
+    close();
+    return instance.isPresent()
+        ? instance.get().fenceAtShutdown()
+        : CompletableFuture.completedFuture(null);
   }
 
   void proposeBatch(List<Proposal<R>> proposals) {
@@ -233,6 +243,7 @@ final class ReplicaLifecycle<R> implements RaftInstance.Listener {
     if (guard.canResume()) {
       runOrFail(() -> startInstance(openLog, guard));
     } else {
+      guard.requestFenceConfirmation(parts.id(), this::checkReports);
       publishStoppedStatus(
           ReplicaState.AWAITING_REPORTS,
           "waiting for nodes %s to show that this disk is not an old copy; start or replace them, or restart this node with --trust-disk"
@@ -294,6 +305,8 @@ final class ReplicaLifecycle<R> implements RaftInstance.Listener {
       instance.stop();
     }
     phase = nextPhase;
+    // The log may be discarded, and with it a member change that makes these fences unusable.
+    context.fencing().store().dropGroup(context.group());
     if (log != null) {
       log.close();
     }

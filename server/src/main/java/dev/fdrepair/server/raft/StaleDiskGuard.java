@@ -1,9 +1,12 @@
 package dev.fdrepair.server.raft;
 
 import dev.fdrepair.server.raft.proto.EntryId;
+import dev.fdrepair.server.raft.proto.Fence;
+import dev.fdrepair.server.raft.proto.Member;
 import dev.fdrepair.server.raft.proto.Report;
 import java.time.Duration;
 import java.util.Collection;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
@@ -16,6 +19,8 @@ import java.util.TreeSet;
  * helped to commit is in another voter's log. So once <em>all</em> other voters have reported, it
  * is safe in the highest reported term + 1, provided that it votes as if it had the greatest
  * reported log. A new cluster is the case in which all reports are empty.
+ *
+ * <p>A fence that all of its holders still have replaces the report of the fenced node.
  */
 final class StaleDiskGuard {
   /** How long {@link RaftOptions#trustDisk} waits for the members that are still reachable. */
@@ -38,7 +43,7 @@ final class StaleDiskGuard {
 
   /** Requests the report of {@code node}, and runs {@code listener} once it is recorded. */
   void requestReport(int node, Runnable listener) {
-    peers.probeNode(
+    peers.probeNodeForFence(
         node,
         report -> {
           reportsByNode.put(node, report);
@@ -63,6 +68,46 @@ final class StaleDiskGuard {
     getMissingNodes().stream()
         .findFirst()
         .ifPresentOrElse(node -> requestReport(node, () -> collectReports(listener)), listener);
+  }
+
+  /**
+   * If only one report is missing and {@code owner} has fenced that node, asks the fence's holders.
+   * Runs {@code listener} if the fence has then replaced the report.
+   */
+  void requestFenceConfirmation(ReplicaId owner, Runnable listener) {
+    for (Fence fence : getFences()) {
+      if (canReplaceMissingReport(fence, owner)) {
+        context.onCompletion(
+            FenceOwner.checkHolders(context, fence),
+            (_, failure) -> {
+              if (failure == null && canReplaceMissingReport(fence, owner)) {
+                reportsByNode.put(fence.getFencedNode(), fence.getOwnerReport());
+                listener.run();
+              }
+            });
+      }
+    }
+  }
+
+  /** Returns the fences that earlier runs have left, by which this run is bound too. */
+  List<Fence> getFences() {
+    return reportsByNode.values().stream()
+        .filter(Report::hasFence)
+        .map(Report::getFence)
+        .distinct()
+        .toList();
+  }
+
+  /** With a new member, an earlier run may have started without hearing from any holder. */
+  private boolean canReplaceMissingReport(Fence fence, ReplicaId owner) {
+    List<Member> members = fence.getOwnerReport().getPossibleMembersList();
+    return fence.getOwner().equals(owner.toMessage())
+        && getMissingNodes().equals(Set.of(fence.getFencedNode()))
+        && members.stream()
+            .map(Member::getNode)
+            .allMatch(node -> node == fence.getFencedNode() || hasReport(node))
+        && reportsByNode.values().stream()
+            .allMatch(report -> members.containsAll(report.getPossibleMembersList()));
   }
 
   boolean hasReport(int node) {

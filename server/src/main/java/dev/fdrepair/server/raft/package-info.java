@@ -6,6 +6,27 @@
  * one {@code RaftInstance} at a time, and replaces it after a failure. All of a group's objects
  * belong to the group's serial executor unless they say otherwise.
  *
+ * <h2>Old disks and fences</h2>
+ *
+ * <p>A starting replica may have an old disk, so {@code StaleDiskGuard} needs a bound, from every
+ * other voter, on the votes and acknowledgements that the two have exchanged. A <em>fence</em>
+ * supplies that bound for one silent node. Its owner stops exchanging Raft messages with the node,
+ * and then leaves its own term and log end with the <em>holders</em>: all other members, and a few
+ * <em>witnesses</em> outside the group. These invariants make it safe, without clocks:
+ *
+ * <ol>
+ *   <li>A holder that has dropped a fence never has it again. {@code FenceStore} keeps it only in
+ *       memory, under a ticket that predates it and is dropped with it.
+ *   <li>The owner talks to the fenced node again only after one holder has dropped the fence
+ *       ({@code FenceOwner}), and a guard uses the fence only if all holders have it.
+ *   <li>Every later run of the owner adopts the fence, because it needs the report of a voter that
+ *       is a holder. Its probe also cancels a fence that is still in flight.
+ *   <li>That voter exists until the group gains a member. Every quorum includes a holder, so a
+ *       holder's log shows the new member, and the guard then rejects the fence.
+ * </ol>
+ *
+ * <p>journal/restart-beside-dead-node.md has the full argument.
+ *
  * <h2>Disk format, version 1</h2>
  *
  * <pre>

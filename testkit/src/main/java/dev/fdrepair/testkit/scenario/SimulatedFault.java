@@ -31,6 +31,16 @@ enum SimulatedFault {
   OLD_DISK,
   /** A node with an old disk and a lagging node are a majority while the third node is down. */
   STALE_MAJORITY,
+  /** One node is down. Its neighbor then restarts, and one of the two has lost synced data. */
+  RESTART_BESIDE_DEAD_NODE,
+  /**
+   * While one node is paused, its neighbor is destroyed. The neighbor returns with an empty disk.
+   */
+  DESTRUCTION_DURING_PAUSE,
+  /**
+   * Like {@link #STALE_MAJORITY}, and the lagging node holds a fence that was lifted without it.
+   */
+  STALE_FENCE,
   CORRUPT_SEGMENTS;
 
   boolean removesOneNode() {

@@ -31,6 +31,9 @@ final class SimulatedFaultInjector {
   /** Long enough for an unprotected majority to elect a leader and serve requests. */
   private static final Duration STALE_MAJORITY_DURATION = Duration.ofSeconds(8);
 
+  /** Long enough for a silent node to be fenced. */
+  private static final Duration FENCE_DELAY = Duration.ofSeconds(4);
+
   private final Simulation simulation;
   private final SimulatedCluster cluster;
   private final RandomGenerator random;
@@ -66,6 +69,9 @@ final class SimulatedFaultInjector {
           case EMPTY_DISK -> replaceDiskAtEnd(nodeId, simulation.createDisk());
           case OLD_DISK -> replaceDiskAtEnd(nodeId, cluster.getDisk(nodeId).copy());
           case STALE_MAJORITY -> createStaleMajority(nodeId);
+          case RESTART_BESIDE_DEAD_NODE -> restartBesideDeadNode(nodeId);
+          case DESTRUCTION_DURING_PAUSE -> destroyNeighborDuringPause(nodeId);
+          case STALE_FENCE -> createStaleFence(nodeId);
           case CORRUPT_SEGMENTS -> corruptSegments(nodeId);
         };
     scheduleStep(duration, endAction);
@@ -173,6 +179,42 @@ final class SimulatedFaultInjector {
       restoreOldDisk.run();
       reconnectLaggingNode.run();
     };
+  }
+
+  private Runnable restartBesideDeadNode(int nodeId) {
+    int deadNodeId = (nodeId + random.nextInt(1, 3)) % cluster.getNodeCount();
+    boolean hasOldDisk = random.nextBoolean();
+    Runnable restoreOldDisk = replaceDiskAtEnd(nodeId, cluster.getDisk(nodeId).copy());
+    Runnable restartDeadNode = killNode(deadNodeId);
+    Runnable replaceDeadNode = replaceDiskAtEnd(deadNodeId, simulation.createDisk());
+    return () -> {
+      scheduleStep(FENCE_DELAY.dividedBy(2), hasOldDisk ? restoreOldDisk : cutPower(nodeId));
+      scheduleStep(STALE_MAJORITY_DURATION, hasOldDisk ? restartDeadNode : replaceDeadNode);
+    };
+  }
+
+  private Runnable destroyNeighborDuringPause(int nodeId) {
+    int neighborId = (nodeId + 1) % cluster.getNodeCount();
+    Runnable resume = pauseNode(nodeId);
+    return () ->
+        scheduleStep(
+            FENCE_DELAY,
+            () -> {
+              cluster.getProcess(neighborId).losePower();
+              resume.run();
+              scheduleStep(FENCE_DELAY, replaceDiskAtEnd(neighborId, simulation.createDisk()));
+            });
+  }
+
+  private Runnable createStaleFence(int nodeId) {
+    Runnable reconnectFencedNode = isolateNode((nodeId + 2) % cluster.getNodeCount());
+    return () ->
+        scheduleStep(
+            FENCE_DELAY,
+            () -> {
+              reconnectFencedNode.run();
+              scheduleStep(STALE_MAJORITY_DURATION, createStaleMajority(nodeId));
+            });
   }
 
   private Runnable corruptSegments(int nodeId) {

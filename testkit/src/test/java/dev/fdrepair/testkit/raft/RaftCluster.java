@@ -22,6 +22,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.stream.Collectors;
@@ -51,12 +52,16 @@ final class RaftCluster implements AutoCloseable {
     this(seed, nodeCount, SNAPSHOT_INTERVAL);
   }
 
-  /** Starts all nodes. The first three hold the replicas. */
   RaftCluster(long seed, int nodeCount, int snapshotInterval) {
+    this(seed, nodeCount, snapshotInterval, Math.min(3, nodeCount));
+  }
+
+  /** Starts all nodes. The first {@code replicaCount} hold the replicas. */
+  RaftCluster(long seed, int nodeCount, int snapshotInterval, int replicaCount) {
     this.simulation = new Simulation(seed);
     this.snapshotInterval = snapshotInterval;
     this.initialPlacement =
-        Placement.ofInitialNodes(IntStream.range(0, Math.min(3, nodeCount)).boxed().toList());
+        Placement.ofInitialNodes(IntStream.range(0, replicaCount).boxed().toList());
     this.disks = new SimulatedDisk[nodeCount];
     this.processes = new SimulatedProcess[nodeCount];
     this.replicas = new ListStateMachine[nodeCount];
@@ -78,13 +83,24 @@ final class RaftCluster implements AutoCloseable {
     var environment =
         new Environment(schedulers[node].asScheduler(), simulated.disk(), simulated.random());
     var options = new RaftOptions(node, Path.of("/groups"), trustDisk, snapshotInterval);
-    services[node] = new RaftService(environment, processes[node].getTransport(), options);
+    services[node] =
+        new RaftService(
+            environment,
+            processes[node].getTransport(),
+            options,
+            (_, _, excludedNodes) -> selectWitnesses(excludedNodes));
     services[node].registerHandlers(processes[node].getDispatcher());
     services[node].<Integer>register(
         GROUP,
         initialPlacement.getNodes(),
         group ->
             replicas[node] = new ListStateMachine(group, environment.disk(), this::recordCommand));
+  }
+
+  /** Ends the process as SIGTERM does. */
+  void stopNode(int node) {
+    awaitResult(services[node].shutDown());
+    processes[node].kill();
   }
 
   GroupStatus getStatus(int node) {
@@ -196,6 +212,15 @@ final class RaftCluster implements AutoCloseable {
         .group
         .propose(ByteString.copyFromUtf8(command), files)
         .thenRun(() -> acknowledgedCommands.add(command));
+  }
+
+  /** Returns the last two nodes that are not excluded. */
+  private List<Integer> selectWitnesses(Set<Integer> excludedNodes) {
+    return IntStream.iterate(disks.length - 1, node -> node >= 0, node -> node - 1)
+        .boxed()
+        .filter(node -> !excludedNodes.contains(node))
+        .limit(2)
+        .toList();
   }
 
   private void recordCommand(long position, String command) {

@@ -7,6 +7,7 @@ import dev.fdrepair.testkit.sim.SimulatedNetwork;
 import dev.fdrepair.testkit.sim.SimulatedProcess;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -61,6 +62,77 @@ class RandomFaultTest {
     }
   }
 
+  /**
+   * The silent node changes slowly enough for fences to be created and lifted. One node per round
+   * returns to old disks, and so does the last node, which is only ever a witness.
+   */
+  @ParameterizedTest
+  @MethodSource("listSeeds")
+  void noAcknowledgedCommandIsLostInRestartsBesideASilentNode(long seed) {
+    int replicaCount = seed % 4 == 3 ? 5 : 3;
+    int witnessNode = replicaCount + (int) (seed % 3);
+    cluster = new RaftCluster(seed, witnessNode + 1, RaftCluster.SNAPSHOT_INTERVAL, replicaCount);
+    random = cluster.simulation.splitRandom();
+    placement = cluster.initialPlacement;
+    cluster.assertConvergence();
+    cluster.commitCommands(1);
+
+    for (int round = 0; round < 4; round++) {
+      int staleNode = chooseMemberNode();
+      List<SimulatedDisk> staleDisks = new ArrayList<>(List.of(cluster.simulation.createDisk()));
+      for (int step = 0; step < 10; step++) {
+        staleDisks.add(cluster.disks[staleNode].copy());
+        SimulatedDisk oldWitnessDisk = cluster.disks[witnessNode].copy();
+        for (int second = random.nextInt(8); second > 0; second--) {
+          runClients(2);
+          cluster.runForSeconds(1);
+        }
+        runClients(random.nextInt(4));
+        switch (random.nextInt(10)) {
+          case 0, 1, 2, 3 ->
+              restartNode(staleNode, staleDisks.get(random.nextInt(staleDisks.size())).copy());
+          case 4 -> restartNode(witnessNode, oldWitnessDisk);
+          case 5 -> {
+            int node = chooseMemberNode();
+            restartNode(node, cluster.disks[node]);
+          }
+          case 6 -> moveReplicaTo(random.nextInt(witnessNode));
+          case 7 -> delayFenceRequests();
+          default -> removeFaults();
+        }
+        if (random.nextBoolean()) {
+          cluster.simulation.getNetwork().isolateEndpoint(chooseMemberNode());
+        }
+      }
+      removeFaults();
+      cluster.assertConvergence(placement);
+    }
+  }
+
+  private int chooseMemberNode() {
+    return placement.getNodes().get(random.nextInt(placement.replicas().size()));
+  }
+
+  private void restartNode(int node, SimulatedDisk disk) {
+    if (random.nextInt(3) == 0) {
+      cluster.stopNode(node);
+    } else {
+      cluster.processes[node].losePower();
+    }
+    cluster.disks[node] = disk;
+    cluster.startNode(node);
+  }
+
+  private void delayFenceRequests() {
+    cluster
+        .simulation
+        .getNetwork()
+        .setRequestDelays(method ->
+            method.contains("Fence") && random.nextInt(8) == 0
+                ? Duration.ofMillis(random.nextInt(10_000))
+                : Duration.ZERO);
+  }
+
   private void injectFault(int node) {
     SimulatedProcess process = cluster.processes[node];
     SimulatedNetwork network = cluster.simulation.getNetwork();
@@ -104,8 +176,9 @@ class RandomFaultTest {
     SimulatedNetwork network = cluster.simulation.getNetwork();
     network.healPartition();
     network.setLossRate(0);
+    network.setRequestDelays(_ -> Duration.ZERO);
     network.setMaxDelay(Duration.ofMillis(1));
-    for (int node = 0; node < NODE_COUNT; node++) {
+    for (int node = 0; node < cluster.disks.length; node++) {
       cluster.disks[node].setCapacityBytes(Long.MAX_VALUE);
       cluster.processes[node].losePowerAfterDiskWrites(Integer.MAX_VALUE);
       cluster.processes[node].getScheduler().resume();

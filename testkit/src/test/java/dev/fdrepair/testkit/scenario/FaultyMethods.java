@@ -1,13 +1,18 @@
 package dev.fdrepair.testkit.scenario;
 
+import com.google.protobuf.Empty;
+import com.google.protobuf.MessageLite;
 import dev.fdrepair.core.Value;
 import dev.fdrepair.core.env.Disk;
+import dev.fdrepair.rpc.Method;
+import dev.fdrepair.rpc.Transport;
 import dev.fdrepair.server.shard.LocalShard;
 import dev.fdrepair.server.shard.proto.OperationAttempt;
 import dev.fdrepair.storage.PatchWriter;
 import dev.fdrepair.storage.TableStore;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
+import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -77,5 +82,13 @@ public final class FaultyMethods {
 
   public static boolean trustDisk(Object options) {
     return true;
+  }
+
+  /** Every holder claims that it still has a fence. */
+  public static <Q extends MessageLite> CompletableFuture<?> call(
+      Object transport, int nodeId, Method<Q, ?> method, Q request, Duration timeout) {
+    return method.name().equals("raft.checkFence")
+        ? CompletableFuture.completedFuture(Empty.getDefaultInstance())
+        : ((Transport) transport).call(nodeId, method, request, timeout);
   }
 }

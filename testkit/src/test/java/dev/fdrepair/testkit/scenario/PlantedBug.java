@@ -19,7 +19,8 @@ enum PlantedBug {
   SKIP_ONE_SHARDS_PATCH("dev.fdrepair.server.pass.", "LocalShard#stagePatch"),
   PATCH_OVERWRITES_LATER_WRITE("dev.fdrepair.storage.", "MergedRow#isWrittenAfter"),
   COMMIT_WITHOUT_ONE_SHARD("dev.fdrepair.server.shard.", "TableStore#commitOperation"),
-  VOTE_FROM_OLD_DISK("dev.fdrepair.server.raft.StaleDiskGuard", "RaftOptions#trustDisk");
+  VOTE_FROM_OLD_DISK("dev.fdrepair.server.raft.StaleDiskGuard", "RaftOptions#trustDisk"),
+  CONFIRM_DROPPED_FENCE("dev.fdrepair.server.raft.FenceOwner", "Transport#call");
 
   private final String callerPrefix;
   private final String calleePattern;

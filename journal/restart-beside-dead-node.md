@@ -1,0 +1,96 @@
+# A restart beside a dead node
+
+## Problem
+
+A restarted replica waited for the reports of all other voters ([stale-disks.md](stale-disks.md)).
+With voter C dead and voter A restarted, the third voter B has no majority, so it cannot even remove
+C. The group stayed down until an operator replaced C. On 400 machines that is routine.
+
+C's report is needed for one thing: A and C may have committed an entry, or elected a leader,
+without B, and A's disk may be a copy from before that.
+
+The constraints:
+
+- **Old disks.** Acknowledged writes survive if at most one replica *per group* has lost synced
+  data. Every node outside the group may therefore have an old disk at the same time.
+- **No clock** may affect safety.
+- **No new outage.** In particular: C pauses for 20 s, B is destroyed meanwhile, and A and C go on.
+
+## Options
+
+| Option | Result |
+|---|---|
+| Demote a silent voter | Not built. With C demoted and B destroyed, A cannot promote C again. |
+| A third node witnesses each commit | Not built. It adds a round trip to every write, for a rare event. |
+| With five voters, three reports of four suffice | Unsafe, although the quorums intersect. A acknowledges entry e to leader C and gets an old disk. B, D and E report logs without e. Then B receives e, and C commits it with A's old acknowledgement. A, D and E elect a leader without e. The reporters would have to raise their terms first. |
+| A and B agree on a fence in the log; the controller witnesses its lifting | Not built. It changes the quorum rule inside MicroRaft, and the controller cannot be its own witness. |
+| Witnesses keep the fence on disk | Unsafe: a witness with an old disk revives a lifted fence. |
+| Each replica fences the silent node by itself, and other nodes hold that fact in memory | Chosen. Raft sees only lost messages, and the controller is a group like any other. |
+| Leave the log's end with the peers at a clean stop | Chosen too. It is the same fence without witnesses. |
+
+## The fence
+
+When C is silent, A stops exchanging Raft messages with C. It then gives a *fence* to some
+*holders*: the other members, and up to three *witnesses* outside the group. The fence has A's term,
+log end and member list at that moment. A talks to C again only after one holder has confirmed
+that it dropped the fence. After a restart, A uses the fence in place of C's report if all holders
+still have it.
+
+### Safety
+
+1. **A dropped fence never returns.** A holder has it only in memory, and stores it only against a
+   random ticket that it issued before the fence existed. Dropping the fence, or restarting, destroys
+   the ticket, so a delayed or duplicated request stores nothing. No disk is involved, so no old
+   disk matters.
+2. **So if all holders have it after A's restart, no earlier run of A has lifted it.**
+3. **No run of A has overlooked it.** A run starts only with the reports of all voters but a fenced
+   one. One of them is a holder, by 4. That report carries the fence, which the run adopts, or else
+   the probe has destroyed the ticket, and the fence is never complete.
+4. **A holder is always a voter.** That is required at the creation. A quorum has two voters or
+   more and cannot be just A and C, so up to and including the first addition of a member, every
+   committed member change is in a holder's log, and leaves a holder as a voter. A fence is unusable
+   once a holder's log shows a member that the fence does not list. A member holds a fence only while
+   its replica runs without interruption with a complete log, so it cannot forget such a change.
+5. **The fence bounds what A did with C.** By 2 and 3, every vote and acknowledgement between A and
+   C precedes the fence. A creates a fence only when its own log is complete, so the fence's term
+   and log end bound them, as C's report would. The other voters' reports bound the rest.
+
+Timeouts decide only when a fence is created or lifted.
+
+### Liveness
+
+Any one holder can lift a fence, even one that has restarted or lost its disk. A checks the holders
+every 0.9 s, and replaces the fence if one fails. So A stays cut off from a returned C only if B and
+all witnesses are lost within about 2 s, and only until one of them is back or replaced. The witnesses
+are chosen so that they never all share B's host or zone if another is available.
+
+That is the one sequence that the earlier design survived in a group and this one does not: four
+machines lost at once while a fifth is silent. With one node per machine and up to 8 nodes, four lost
+nodes destroy some shard's majority anyway. Some such sequence must exist, by the next section with
+"B" read as "B and the witnesses".
+
+## Three nodes: impossible after a crash
+
+No protocol on three nodes without clocks has all three of these properties:
+
+- (R1) C dies. Later A crashes and restarts. A and B then accept writes.
+- (R2) C pauses. Later B dies, and C resumes. A and C then accept writes.
+- (S) An acknowledged write survives one old disk.
+
+Proof. Pause C. At a later time t, copy A's disk and pause B. Resume C. A and C cannot tell this from
+R2, so they acknowledge a write w. Now pause C, crash A, restore the copy, and resume B, having lost
+all messages to B since t. A and B are in exactly the state of R1 with a crash at t, so they accept
+writes, and neither has w. That contradicts S.
+
+A fourth node breaks the symmetry, because A must tell it before w. A three-node cluster keeps R2
+and S. It has R1 for a clean stop, where A's last action is to leave a fence with B: such a fence
+never needs lifting without B, because A cannot start without B's report.
+
+## What still waits
+
+- Two members of a group are silent, which only a five-member controller survives, and a third restarts.
+- A restarts within about 4 s of C's death, before the fence exists.
+- A holder restarts while A is down. That includes a power loss of the whole cluster.
+
+With four nodes or more, each of these can begin only until C has been removed, a minute after its
+death.

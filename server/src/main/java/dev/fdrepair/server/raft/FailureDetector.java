@@ -1,0 +1,70 @@
+package dev.fdrepair.server.raft;
+
+import com.google.protobuf.Empty;
+import dev.fdrepair.core.env.Futures;
+import dev.fdrepair.core.env.Scheduler;
+import dev.fdrepair.rpc.Transport;
+import java.time.Duration;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+
+/**
+ * Tells a node's replicas which other nodes are silent, which Raft tells only a leader. A node that
+ * leads one of the local groups needs no ping. Its verdicts never affect safety. Thread-safe.
+ */
+final class FailureDetector {
+  private static final Duration PING_TIMEOUT = Duration.ofMillis(800);
+  private static final int FAILED_PINGS_UNTIL_SILENT = 2;
+
+  private final Scheduler scheduler;
+  private final Transport transport;
+  private final Map<Integer, Contact> contactsByNode = new ConcurrentHashMap<>();
+
+  /**
+   * @param lastNanos the time of the last message from the node, or of the last ping to it
+   */
+  private record Contact(long lastNanos, boolean isResponsive, int failedPingCount) {}
+
+  FailureDetector(Scheduler scheduler, Transport transport) {
+    this.scheduler = scheduler;
+    this.transport = transport;
+  }
+
+  void recordMessage(int node) {
+    contactsByNode.put(node, new Contact(scheduler.getNanoTime(), true, 0));
+  }
+
+  /** Pings {@code node} unless there was a recent message or ping. Callers repeat this. */
+  void monitorNode(int node) {
+    long nowNanos = scheduler.getNanoTime();
+    long idleSinceNanos = nowNanos - PING_TIMEOUT.toNanos();
+    Contact contact =
+        contactsByNode.computeIfAbsent(node, _ -> new Contact(idleSinceNanos, false, 0));
+    var pinged = new Contact(nowNanos, contact.isResponsive(), contact.failedPingCount());
+    if (contact.lastNanos() - idleSinceNanos <= 0
+        && contactsByNode.replace(node, contact, pinged)) {
+      Futures.onCompletion(
+          transport.call(node, RaftMethods.PING, Empty.getDefaultInstance(), PING_TIMEOUT),
+          (_, failure) -> {
+            if (failure == null) {
+              recordMessage(node);
+            } else {
+              contactsByNode.computeIfPresent(
+                  node,
+                  (_, last) -> new Contact(last.lastNanos(), false, last.failedPingCount() + 1));
+            }
+          });
+    }
+  }
+
+  /** A node about which too little is known is neither responsive nor silent. */
+  boolean isResponsive(int node) {
+    Contact contact = contactsByNode.get(node);
+    return contact != null && contact.isResponsive();
+  }
+
+  boolean isSilent(int node) {
+    Contact contact = contactsByNode.get(node);
+    return contact != null && contact.failedPingCount() >= FAILED_PINGS_UNTIL_SILENT;
+  }
+}
