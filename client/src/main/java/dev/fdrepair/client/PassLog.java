@@ -3,6 +3,7 @@ package dev.fdrepair.client;
 import com.google.common.collect.Comparators;
 import com.google.common.collect.Iterables;
 import dev.fdrepair.client.admin.proto.Pass;
+import dev.fdrepair.client.table.Key;
 import dev.fdrepair.client.table.RewriteEntry;
 import dev.fdrepair.client.table.Table;
 import dev.fdrepair.core.Value;
@@ -19,14 +20,15 @@ import org.jspecify.annotations.Nullable;
 
 /** The rewrite log of one pass, with the rules to which its entries refer. Thread-safe. */
 public record PassLog(Table table, Pass pass, List<Rule> rules) {
-  /** By key, then by column. Shorter key cells come first, which sorts numbers by value. */
+  /** Shorter key cells come first, which sorts numbers by value. */
+  public static final Comparator<Key> KEY_ORDER =
+      Comparator.<Key, Iterable<Value>>comparing(
+          Key::values,
+          Comparators.lexicographical(
+              Comparator.comparingInt(Value::getLength).thenComparing(Comparator.naturalOrder())));
+
   public static final Comparator<RewriteEntry> ENTRY_ORDER =
-      Comparator.<RewriteEntry, Iterable<Value>>comparing(
-              entry -> entry.key().values(),
-              Comparators.lexicographical(
-                  Comparator.comparingInt(Value::getLength)
-                      .thenComparing(Comparator.naturalOrder())))
-          .thenComparingInt(RewriteEntry::column);
+      Comparator.comparing(RewriteEntry::key, KEY_ORDER).thenComparingInt(RewriteEntry::column);
 
   private static final List<String> LOG_COLUMN_NAMES =
       List.of(

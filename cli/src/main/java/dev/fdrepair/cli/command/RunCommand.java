@@ -129,7 +129,7 @@ final class RunCommand implements Callable<Integer> {
       repaired.writeLog(logPath, FileFormats.chooseFormat(logPath, CsvOptions.DEFAULT));
     }
     if (reportPath != null) {
-      HtmlReport.writeReport(scheduler, log, reportPath);
+      HtmlReport.writeReport(scheduler, log, reportPath, false);
     }
     if (outputPath != null && log.pass().getState() == Pass.State.COMMITTED) {
       terminal.printProgress("writing " + outputPath);

@@ -4,7 +4,9 @@ import static dev.fdrepair.cli.terminal.TerminalText.formatCount;
 import static dev.fdrepair.cli.terminal.TerminalText.formatSeconds;
 
 import com.github.mustachejava.DefaultMustacheFactory;
+import com.google.common.collect.ListMultimap;
 import dev.fdrepair.cli.file.StagedOutput;
+import dev.fdrepair.cli.report.ReviewSelection.Topic;
 import dev.fdrepair.cli.result.PassText;
 import dev.fdrepair.cli.result.RewriteView;
 import dev.fdrepair.cli.terminal.TerminalText;
@@ -15,22 +17,27 @@ import dev.fdrepair.client.admin.proto.Pass;
 import dev.fdrepair.client.admin.proto.PassStatistics;
 import dev.fdrepair.client.admin.proto.PhaseTime;
 import dev.fdrepair.client.table.RewriteEntry;
+import dev.fdrepair.client.table.TableView;
+import dev.fdrepair.client.table.proto.DecisionRecord;
 import dev.fdrepair.core.env.Scheduler;
 import java.io.IOException;
 import java.io.StringWriter;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /** Fills the template {@code report.mustache} from a pass's statistics and rewrite log. */
 public final class HtmlReport {
   private static final String TEMPLATE = "dev/fdrepair/cli/report/report.mustache";
   private static final int VISIBLE_BAR_COUNT = 8;
+  private static final int VISIBLE_RISKIEST_COUNT = 3;
 
   private final PassLog log;
   private final Pass pass;
@@ -42,14 +49,19 @@ public final class HtmlReport {
     this.statistics = pass.getStatistics();
   }
 
-  public static void writeReport(Scheduler scheduler, PassLog log, Path file) {
-    var summary = new LogSummary();
+  /** {@code showsCommands} is false for a table that will not exist when the report is read. */
+  public static void writeReport(
+      Scheduler scheduler, PassLog log, Path file, boolean showsCommands) {
+    ListMultimap<Topic, DecisionRecord> decisions = ReviewSelection.selectDecisions(log);
+    var summary = new LogSummary(decisions.values());
     scheduler.runInParallel(
         log.table().getShardCount(), shard -> log.readShard(shard).forEach(summary::addEntry));
+    var report = new HtmlReport(log);
+    Map<String, Object> model = report.createModel(summary);
+    model.put("showsCommands", showsCommands);
+    model.put("topics", report.createTopics(scheduler, decisions, summary));
     var page = new StringWriter();
-    new DefaultMustacheFactory()
-        .compile(TEMPLATE)
-        .execute(page, new HtmlReport(log).createModel(summary));
+    new DefaultMustacheFactory().compile(TEMPLATE).execute(page, model);
     try (StagedOutput output = StagedOutput.createFile(file)) {
       Files.writeString(output.getPath(), page.toString());
       output.commit();
@@ -65,11 +77,21 @@ public final class HtmlReport {
     model.put("isDryRun", pass.getState() == Pass.State.DRY_RUN);
     model.put("kind", PassText.describeKind(pass));
     model.put("policy", TerminalText.formatConstant(pass.getOptions().getPolicy()));
+    model.put("duration", formatSeconds(pass.getSeconds()));
+    model.put("hasSnapshot", pass.getSnapshotRetained());
     model.put("rulesVersion", pass.getRulesVersion());
     model.put("startTime", TerminalText.formatTime(pass.getStartTimeMillis()));
     model.put("limitViolations", List.copyOf(statistics.getLimitViolationsList()));
+    model.put("suspectedFalseRules", List.copyOf(statistics.getSuspectedFalseRulesList()));
     model.put("suggestions", List.copyOf(statistics.getSuggestionsList()));
     model.put("totals", createTotals());
+    if (statistics.getRewritesBySourceCount() > 0) {
+      model.put(
+          "sourceChart",
+          Chart.of(
+              "Errors by " + statistics.getSourceColumn(),
+              createBars(statistics.getRewritesBySourceList())));
+    }
     model.put("charts", createCharts());
     model.put("hasRewrites", statistics.getRewrites() > 0);
     model.put("samples", summary.getSamples().stream().map(entry -> createRow(entry, 1)).toList());
@@ -81,15 +103,45 @@ public final class HtmlReport {
     return model;
   }
 
+  /** Without the pass's snapshot, the cells that it did not rewrite come from the live table. */
+  private List<TopicSection> createTopics(
+      Scheduler scheduler, ListMultimap<Topic, DecisionRecord> decisions, LogSummary summary) {
+    List<TopicSection> sections = new ArrayList<>();
+    try (TableView view =
+        pass.getSnapshotRetained()
+            ? log.table().openBeforePass(pass.getNumber())
+            : log.table().pinVersion()) {
+      for (Topic topic : new TreeSet<>(decisions.keySet())) {
+        List<DecisionCard> cards =
+            scheduler.mapInParallel(
+                decisions.get(topic),
+                decision ->
+                    DecisionCard.createCard(log, view, decision, summary.getRows(decision)));
+        int visibleCount =
+            Math.min(cards.size(), topic == Topic.RISKIEST ? VISIBLE_RISKIEST_COUNT : 1);
+        sections.add(
+            new TopicSection(
+                topic.title,
+                formatCount(topic.total.applyAsLong(statistics)),
+                cards.subList(0, visibleCount),
+                cards.subList(visibleCount, cards.size()),
+                visibleCount < cards.size()));
+      }
+    }
+    return sections;
+  }
+
   private List<Total> createTotals() {
     CommitCounts counts = CommitCounts.of(pass);
     return List.of(
         Total.of("rows", statistics.getRows()),
         Total.of("cells rewritten", counts.rewrites()),
+        Total.of("uncertain decisions", statistics.getUncertainDecisions()),
+        Total.of("ties", statistics.getTies()),
+        Total.of("edits overruled", statistics.getClientEditsRewritten()),
+        Total.of("edits spread", statistics.getEditsSpread()),
         Total.of("cells set to NULL", statistics.getCellsNulled()),
-        Total.of("client edits rewritten", statistics.getClientEditsRewritten()),
-        Total.of("superseded by writes", counts.rewritesSuperseded()),
-        new Total("duration", formatSeconds(pass.getSeconds())));
+        Total.of("superseded", counts.rewritesSuperseded()));
   }
 
   private List<Chart> createCharts() {
@@ -126,17 +178,24 @@ public final class HtmlReport {
     RewriteView view = RewriteView.of(log, entry);
     List<Vote> votes =
         view.values().stream()
-            .map(value -> new Vote(Cell.of(value.value()), formatCount(value.count())))
+            .map(value -> new Vote(ReportCell.of(value.value()), formatCount(value.count())))
             .toList();
     return new RewriteRow(
         view,
         String.join(", ", view.key()),
-        Cell.of(view.oldValue()),
-        Cell.of(view.newValue()),
+        ReportCell.of(view.oldValue()),
+        ReportCell.of(view.newValue()),
         formatCount(view.classCells()),
         formatCount(rewriteCount),
         votes);
   }
+
+  record TopicSection(
+      String title,
+      String total,
+      List<DecisionCard> cards,
+      List<DecisionCard> collapsedCards,
+      boolean hasCollapsedCards) {}
 
   record Total(String label, String amount) {
     static Total of(String label, @Nullable Long count) {
@@ -161,23 +220,13 @@ public final class HtmlReport {
     }
   }
 
-  /** A cell's text. NULL and the empty string are shown as keywords, in another style. */
-  record Cell(String text, String style) {
-    static Cell of(@Nullable String text) {
-      if (text == null || text.isEmpty()) {
-        return new Cell(text == null ? "NULL" : "empty string", "keyword");
-      }
-      return new Cell(TerminalText.escapeControls(text), "value");
-    }
-  }
-
-  record Vote(Cell cell, String amount) {}
+  record Vote(ReportCell cell, String amount) {}
 
   record RewriteRow(
       RewriteView view,
       String key,
-      Cell before,
-      Cell after,
+      ReportCell before,
+      ReportCell after,
       String cellCount,
       String rewriteCount,
       List<Vote> votes) {}

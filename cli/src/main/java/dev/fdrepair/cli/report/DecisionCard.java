@@ -1,0 +1,186 @@
+package dev.fdrepair.cli.report;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.collect.Iterables;
+import com.google.common.collect.Lists;
+import com.google.common.collect.Maps;
+import com.google.common.collect.Streams;
+import dev.fdrepair.cli.result.ReviewText;
+import dev.fdrepair.cli.terminal.TerminalText;
+import dev.fdrepair.client.DecisionLine;
+import dev.fdrepair.client.PassLog;
+import dev.fdrepair.client.table.Filter;
+import dev.fdrepair.client.table.Key;
+import dev.fdrepair.client.table.RewriteEntry;
+import dev.fdrepair.client.table.Row;
+import dev.fdrepair.client.table.Scan;
+import dev.fdrepair.client.table.TableView;
+import dev.fdrepair.client.table.proto.DecisionRecord;
+import dev.fdrepair.core.Schema;
+import dev.fdrepair.core.Value;
+import dev.fdrepair.core.rules.Rule;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One decision with some of its rewritten rows, side by side with other rows of its group.
+ *
+ * @param severity the style of the confidence
+ */
+record DecisionCard(
+    String id,
+    String confidence,
+    String severity,
+    String rule,
+    String key,
+    String chosen,
+    String secondBest,
+    List<String> notes,
+    boolean isRejectable,
+    List<String> headings,
+    List<RowView> rows) {
+  static final int MAX_REWRITTEN_ROWS = 4;
+
+  private static final int MAX_OTHER_ROWS = 4;
+  private static final int MAX_SCANNED_ROWS = 200;
+  private static final int MAX_CONTEXT_COLUMNS = 3;
+  private static final double HIGH_CONFIDENCE = 0.99;
+
+  /** A cell with its new value, if the pass rewrote it. */
+  record CellView(ReportCell before, @Nullable ReportCell after) {}
+
+  record RowView(List<CellView> cells) {}
+
+  /**
+   * Reads the rows of {@code decision} from {@code view}.
+   *
+   * @param rewritesByKey the log entries of the rewritten rows to show
+   */
+  static DecisionCard createCard(
+      PassLog log,
+      TableView view,
+      DecisionRecord decision,
+      Map<Key, List<RewriteEntry>> rewritesByKey) {
+    Schema schema = log.table().getSchema();
+    Map<Key, Row> rows = new LinkedHashMap<>(view.getAll(List.copyOf(rewritesByKey.keySet())));
+    findOtherRows(log, view, decision, rewritesByKey.keySet())
+        .forEach(row -> rows.put(getKey(schema, row), row));
+    List<Integer> columns = selectColumns(log, decision, Iterables.concat(rewritesByKey.values()));
+    DecisionLine line = DecisionLine.of(log, decision);
+    List<String> notes = new ArrayList<>(ReviewText.listNotes(line));
+    if (line.rewrites() > 0) {
+      notes.addFirst(TerminalText.formatCount(line.rewrites(), "cell"));
+    }
+    return new DecisionCard(
+        line.id(),
+        TerminalText.formatConfidence(line.confidence()),
+        getSeverity(line.confidence()),
+        line.rule(),
+        TerminalText.escapeInvisible(line.formatKey()),
+        TerminalText.escapeInvisible(DecisionLine.formatValues(line.chosen())),
+        TerminalText.escapeInvisible(DecisionLine.formatValues(line.secondBest())),
+        notes,
+        line.rewrites() > 0,
+        Lists.transform(columns, schema::getColumnName),
+        rows.entrySet().stream()
+            .map(row ->
+                createRow(
+                    row.getValue(), columns, rewritesByKey.getOrDefault(row.getKey(), List.of())))
+            .toList());
+  }
+
+  /** Returns a few rows of the group, beginning with one for each of its dependent's values. */
+  private static List<Row> findOtherRows(
+      PassLog log, TableView view, DecisionRecord decision, Set<Key> shownKeys) {
+    Schema schema = log.table().getSchema();
+    Rule rule = log.rules().get(decision.getRuleIndex());
+    if (decision.getKeyCount() != rule.determinant().size()) {
+      return List.of();
+    }
+    Filter filter =
+        Filter.allOf(
+            Streams.zip(
+                    rule.determinant().stream().map(schema::getColumnName),
+                    decision.getKeyList().stream(),
+                    Filter::equalTo)
+                .toList());
+    List<Row> rows =
+        view.scan(Scan.ALL.withFilter(filter).withLimit(MAX_SCANNED_ROWS)).toList().stream()
+            .filter(row -> !shownKeys.contains(getKey(schema, row)))
+            .filter(row ->
+                rule.conditions().stream()
+                    .allMatch(
+                        condition -> condition.matchesCell(row.values().get(condition.column()))))
+            .sorted(Comparator.comparing(row -> getKey(schema, row), PassLog.KEY_ORDER))
+            .toList();
+    Map<@Nullable Value, Row> firstRowsByValue = new LinkedHashMap<>();
+    rows.forEach(row -> firstRowsByValue.putIfAbsent(row.values().get(rule.dependent()), row));
+    return Stream.concat(firstRowsByValue.values().stream(), rows.stream())
+        .distinct()
+        .limit(MAX_OTHER_ROWS)
+        .toList();
+  }
+
+  /** Returns the key, the determinant, the decided columns, a few related ones and the source. */
+  private static List<Integer> selectColumns(
+      PassLog log, DecisionRecord decision, Iterable<RewriteEntry> rewrites) {
+    Schema schema = log.table().getSchema();
+    Rule rule = log.rules().get(decision.getRuleIndex());
+    Set<Integer> columns = new LinkedHashSet<>(schema.keyColumns());
+    columns.addAll(rule.determinant());
+    columns.add(rule.dependent());
+    rewrites.forEach(rewrite -> columns.add(rewrite.column()));
+    Stream<Rule> relatedRules =
+        Stream.concat(
+            log.rules().stream().filter(other -> other.listColumns().contains(rule.dependent())),
+            log.rules().stream().filter(other -> other.determinant().equals(rule.determinant())));
+    columns.addAll(
+        relatedRules
+            .flatMap(other -> other.listColumns().stream())
+            .distinct()
+            .filter(column -> !columns.contains(column))
+            .limit(MAX_CONTEXT_COLUMNS)
+            .toList());
+    int sourceColumn = schema.columnNames().indexOf(log.pass().getStatistics().getSourceColumn());
+    if (sourceColumn >= 0) {
+      columns.add(sourceColumn);
+    }
+    return List.copyOf(columns);
+  }
+
+  private static RowView createRow(Row row, List<Integer> columns, List<RewriteEntry> rewrites) {
+    Map<Integer, RewriteEntry> rewritesByColumn = Maps.uniqueIndex(rewrites, RewriteEntry::column);
+    List<CellView> cells = new ArrayList<>();
+    for (int column : columns) {
+      RewriteEntry rewrite = rewritesByColumn.get(column);
+      cells.add(
+          rewrite == null
+              ? new CellView(ReportCell.of(row.getText(column)), null)
+              : new CellView(
+                  ReportCell.ofValue(rewrite.oldValue()), ReportCell.ofValue(rewrite.newValue())));
+    }
+    return new RowView(cells);
+  }
+
+  private static Key getKey(Schema schema, Row row) {
+    return new Key(
+        schema.keyColumns().stream()
+            .map(column -> requireNonNull(row.values().get(column)))
+            .toList());
+  }
+
+  private static String getSeverity(double confidence) {
+    if (confidence >= HIGH_CONFIDENCE) {
+      return "low";
+    }
+    return confidence >= Rule.MIN_APPROXIMATE_CONFIDENCE ? "medium" : "high";
+  }
+}
