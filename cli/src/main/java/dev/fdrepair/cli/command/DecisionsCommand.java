@@ -9,6 +9,8 @@ import dev.fdrepair.cli.result.ReviewText;
 import dev.fdrepair.cli.terminal.TerminalText;
 import dev.fdrepair.client.DecisionLine;
 import dev.fdrepair.client.FdRepairClient;
+import dev.fdrepair.client.PassLog;
+import dev.fdrepair.client.admin.proto.PassStatistics;
 import dev.fdrepair.core.ErrorCode;
 import dev.fdrepair.core.FdRepairException;
 import dev.fdrepair.core.Value;
@@ -50,7 +52,15 @@ final class DecisionsCommand extends PassCommand {
   @Override
   int runCommand(FdRepairClient client) {
     checkOptions();
-    Iterable<DecisionLine> decisions = openLog(client).readDecisions(maxConfidence);
+    PassLog log = openLog(client);
+    PassStatistics statistics = log.pass().getStatistics();
+    if (log.pass().getScheduled() && statistics.getWithheldDecisions() > 0) {
+      terminal.printNotice(
+          "This pass has "
+              + TerminalText.formatCount(statistics.getWithheldDecisions(), "withheld decision")
+              + ". Under a schedule of less than an hour, only a dry run lists them.");
+    }
+    Iterable<DecisionLine> decisions = log.readDecisions(maxConfidence);
     Iterable<DecisionLine> selected = limit == null ? decisions : Iterables.limit(decisions, limit);
     if (output != null) {
       long count = writeFile(selected, output);

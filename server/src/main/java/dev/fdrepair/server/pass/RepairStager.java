@@ -24,6 +24,9 @@ import java.util.random.RandomGenerator;
 
 /** The coordinator's side of a repair attempt: runs the job and sums its workers' statistics. */
 public final class RepairStager implements Stager {
+  /** Every pass withholds much the same decisions, so a frequent schedule must not store them. */
+  private static final Duration MIN_WITHHELD_LISTING_INTERVAL = Duration.ofHours(1);
+
   private final RandomGenerator random;
   private final JobCoordinator jobs;
 
@@ -99,6 +102,10 @@ public final class RepairStager implements Stager {
         .setBaselineOperationId(baseline.map(Pass::getOperationId).orElse(0L))
         .setBaselineReferenceFingerprint(
             baseline.map(pass -> pass.getStatistics().getReferenceFingerprint()).orElse(0L))
+        .setOmitsWithheldDecisions(
+            history.getPass(operation.getPassNumber()).getScheduled()
+                && history.table().getScheduleIntervalMillis()
+                    < MIN_WITHHELD_LISTING_INTERVAL.toMillis())
         .setTouchesWholeRows(
             history.table().getHasHadExceptions()
                 || baseline.filter(history::hasUndoAfter).isPresent())

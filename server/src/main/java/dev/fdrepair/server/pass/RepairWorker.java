@@ -57,7 +57,12 @@ public final class RepairWorker {
     CompletableFuture<?> staging =
         willAbort
             ? CompletableFuture.allOf()
-            : stager.stagePatches(input, parameters.getOperation(), result, decisions, records);
+            : stager.stagePatches(
+                input,
+                parameters.getOperation(),
+                result,
+                decisions,
+                selectStoredDecisions(parameters, records));
     PassStatistics.Builder statistics = RewriteStatistics.describeResult(context, result, records);
     input.cancellation().await(staging);
     if (context.exchange().getWorkerIndex() == 0) {
@@ -67,5 +72,12 @@ public final class RepairWorker {
         .setIncremental(touchedCells.isPresent())
         .setReferenceFingerprint(input.referenceFingerprint())
         .build();
+  }
+
+  private static List<DecisionRecord> selectStoredDecisions(
+      RepairParameters parameters, List<DecisionRecord> records) {
+    return records.stream()
+        .filter(decision -> decision.getRewrites() > 0 || !parameters.getOmitsWithheldDecisions())
+        .toList();
   }
 }

@@ -107,7 +107,8 @@ final class RewriteStatistics {
         .setDecisions(applied.size())
         .setUncertainDecisions(
             applied.stream()
-                .filter(decision -> decision.getConfidence() < Rule.MIN_APPROXIMATE_CONFIDENCE)
+                .filter(
+                    decision -> decision.getConfidence() < (float) Rule.MIN_APPROXIMATE_CONFIDENCE)
                 .count())
         .setTies(applied.stream().filter(DecisionRecord::getTie).count())
         .setWithheldDecisions(decisions.size() - applied.size())
