@@ -1,6 +1,6 @@
 package dev.fdrepair.storage;
 
-import dev.fdrepair.storage.proto.StoredRewriteCause;
+import dev.fdrepair.storage.history.WriteStamp;
 import dev.fdrepair.storage.segment.PrimaryKey;
 import dev.fdrepair.storage.segment.Segment;
 import java.util.BitSet;
@@ -11,9 +11,13 @@ import org.jspecify.annotations.Nullable;
  * A patch as an overlay. It is ordered at its marker: it changes a cell only if the row exists and
  * the cell's last write precedes the marker, whatever the cell's value.
  *
- * @param position the position of the marker
+ * @param stamp the position of the marker and the time of the commit
  */
-record CommittedPatch(Patch patch, long position) implements Overlay {
+record CommittedPatch(Patch patch, WriteStamp stamp) implements Overlay {
+  CommittedPatch withCommitTime(long time) {
+    return new CommittedPatch(patch, new WriteStamp(stamp.position(), time));
+  }
+
   @Override
   public String fileName() {
     return patch.fileName();
@@ -22,11 +26,6 @@ record CommittedPatch(Patch patch, long position) implements Overlay {
   @Override
   public long estimateKeyCount() {
     return patch.getEntryCount();
-  }
-
-  @Override
-  public boolean containsKey(PrimaryKey key) {
-    return !patch.findEntries(key).isEmpty();
   }
 
   @Override
@@ -47,13 +46,31 @@ record CommittedPatch(Patch patch, long position) implements Overlay {
   public @Nullable MergedRow applyChanges(PrimaryKey key, @Nullable MergedRow row) {
     if (row != null) {
       for (Patch.Entry entry : patch.findEntries(key)) {
-        StoredRewriteCause cause = PatchFormat.readCause(entry.segment(), entry.row());
-        var cell =
-            new Cell(cause.getColumn(), PatchFormat.readNewValue(entry.segment(), entry.row()));
-        row.rewriteCell(cell, PatchFormat.decodeReason(cause), position);
+        row.rewriteCell(PatchFormat.readEffect(entry.segment(), entry.row()), stamp);
       }
     }
     return row;
+  }
+
+  @Override
+  public void mergeInto(LayerMerger merger) {
+    for (Segment entries : patch.segments()) {
+      var allEntries = new BitSet();
+      allEntries.set(0, entries.getRowCount());
+      var join = new KeyJoin(entries, allEntries);
+      for (TableSegment target : merger.getSegments().segments()) {
+        RowPairs matches = join.removeMatches(target);
+        int pair = 0;
+        while (pair < matches.getCount()) {
+          int targetRow = matches.getTargetRow(pair);
+          MergedRow row = MergedRow.forMerge(new RowLocation(target, targetRow));
+          for (; pair < matches.getCount() && matches.getTargetRow(pair) == targetRow; pair++) {
+            row.rewriteCell(PatchFormat.readEffect(entries, matches.getSourceRow(pair)), stamp);
+          }
+          merger.addRow(row);
+        }
+      }
+    }
   }
 
   /** Returns the numbers of the rewrites that have no effect on top of {@code layers}. */
@@ -70,6 +87,7 @@ record CommittedPatch(Patch patch, long position) implements Overlay {
   BitSet findSupersededEntries(LayerStack layers, LayerStack snapshot) {
     var superseded = new BitSet();
     snapshot.forEachPossiblyChangedKey(
+        stamp.position(),
         layers,
         key -> {
           for (Patch.Entry entry : patch.findEntries(key)) {
@@ -82,6 +100,6 @@ record CommittedPatch(Patch patch, long position) implements Overlay {
   private boolean isSuperseded(Patch.Entry entry, LayerStack layers) {
     MergedRow row = layers.findRow(entry.segment().getKey(entry.row()));
     int column = PatchFormat.readCause(entry.segment(), entry.row()).getColumn();
-    return row == null || row.isWrittenAfter(column, position);
+    return row == null || row.isWrittenAfter(column, stamp.position());
   }
 }

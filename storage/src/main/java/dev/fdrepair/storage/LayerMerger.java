@@ -2,176 +2,204 @@ package dev.fdrepair.storage;
 
 import static java.util.Objects.requireNonNull;
 
-import com.google.common.collect.Iterables;
-import dev.fdrepair.storage.segment.PrimaryKey;
+import com.google.protobuf.Empty;
+import dev.fdrepair.storage.column.Compression;
+import dev.fdrepair.storage.column.InMemorySection;
+import dev.fdrepair.storage.delta.DeltaBuilder;
+import dev.fdrepair.storage.delta.SegmentDelta;
+import dev.fdrepair.storage.file.FileKind;
+import dev.fdrepair.storage.file.FramedFile;
+import dev.fdrepair.storage.proto.DeltaReference;
 import dev.fdrepair.storage.segment.SegmentBuilder;
-import java.util.ArrayList;
+import java.lang.foreign.MemorySegment;
 import java.util.BitSet;
-import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Merges a layer stack into segments in which each key has one live row.
+ * Applies one overlay to a segment list, in time proportional to the overlay. Changed cells go into
+ * deltas and inserted rows into new segments. Neither is durable: they last as long as they are
+ * reachable, until a {@link Compactor} writes them out.
  *
- * <p>The work is proportional to the overlays, not to the base. A row that equals a stored row,
- * such as a loaded row that replaces a whole older one, stays in its segment and only the
- * deleted-row sets change. Memory is bounded by one segment builder. An instance performs one
- * merge, on one thread.
+ * <p>The heap holds one delta and one segment builder. Once a segment's deltas reach the size of a
+ * builder, its further changed rows move to a new segment. An instance performs one merge, on one
+ * thread.
  */
 final class LayerMerger {
-  private static final int MAX_SMALL_SEGMENT_COUNT = 8;
-
   private final TableFiles files;
-  private final LayerStack layers;
-  private final boolean isDurable;
-  private final SegmentBuilder builder;
-  private final MergedRowWriter writer;
-  private final List<TableSegment> newSegments = new ArrayList<>();
+  private final long maxHeapBytes;
+  private final Map<BaseSegment, TableSegment> segments = new LinkedHashMap<>();
+  private final Map<BaseSegment, BitSet> pendingDeletions = new LinkedHashMap<>();
+  private final DeltaBuilder deltaBuilder = new DeltaBuilder();
+  private @Nullable MergedRowWriter rowWriter;
 
-  /** The stack's segments by file name, each with a private deleted-row set. */
-  private final Map<String, TableSegment> oldSegments = new LinkedHashMap<>();
+  /** The segment whose cells {@link #deltaBuilder} has. */
+  private @Nullable BaseSegment deltaTarget;
 
-  private LayerMerger(TableFiles files, LayerStack layers, boolean isDurable) {
+  private long deltaCapacity;
+  private long deltaWritePosition;
+
+  /** The output stays in memory, which works on a full disk, until this is negative. */
+  private long inMemoryCapacity;
+
+  private LayerMerger(TableFiles files, SegmentList input) {
     this.files = files;
-    this.layers = layers;
-    this.isDurable = isDurable;
-    this.builder = new SegmentBuilder(files.getRowLayout(), files.getLimits().otherSegments());
-    this.writer =
-        new MergedRowWriter(builder, files.getSchema().getColumnCount(), this::writeSegment);
+    maxHeapBytes = files.getLimits().otherSegments().maxHeapBytes();
+    inMemoryCapacity = maxHeapBytes / 2;
+    for (TableSegment segment : input.segments()) {
+      addSegment(segment);
+      segment
+          .deltas()
+          .forEach(delta -> inMemoryCapacity -= delta.isDurable() ? 0 : delta.getByteCount());
+    }
   }
 
-  /** Returns the rows of {@code layers}. New segments last only as long as they are reachable. */
-  static List<TableSegment> mergeForScan(TableFiles files, LayerStack layers) {
-    if (layers.overlays().isEmpty()) {
-      return layers.base().segments();
+  static SegmentList mergeOverlay(TableFiles files, SegmentList input, Overlay overlay) {
+    var merger = new LayerMerger(files, input);
+    if (overlay instanceof Memtable) { // The write backlog limits the size of all memtables.
+      merger.inMemoryCapacity = Long.MAX_VALUE;
     }
-    var merger = new LayerMerger(files, layers, false);
-    merger.mergeOverlays();
-    return merger.finishSegments();
+    overlay.mergeInto(merger);
+    merger.joinTransientSegments();
+    return merger.getSegments();
+  }
+
+  /** Returns the segments with all changes so far. */
+  SegmentList getSegments() {
+    finishDelta();
+    applyDeletions();
+    if (rowWriter != null) {
+      rowWriter.finish();
+    }
+    return new SegmentList(List.copyOf(segments.values()));
+  }
+
+  /** Adds rows whose keys the table does not have. */
+  void addSegment(TableSegment segment) {
+    if (segment.deletedRows().nextClearBit(0) < segment.getRowCount()) {
+      segments.put(segment.base(), segment);
+    } else {
+      segments.remove(segment.base());
+    }
   }
 
   /**
-   * Returns an fsynced base with the rows of {@code layers}, in which small and mostly deleted
-   * segments are combined as well.
-   *
-   * @param newFileNames receives the name of each file written, even if the merge fails
+   * Adds an inserted row, or replaces the source of a changed one. The changed rows of one segment
+   * must arrive consecutively, in ascending order.
    */
-  static SegmentList compactLayers(TableFiles files, LayerStack layers, List<String> newFileNames) {
-    var merger = new LayerMerger(files, layers, true);
-    try {
-      merger.mergeOverlays();
-      merger.rewriteSparseSegments();
-      SegmentList base = SegmentList.writeBase(files, merger.finishSegments());
-      if (!base.isEmpty()) {
-        newFileNames.add(base.fileName());
-      }
-      return base;
-    } finally {
-      merger.newSegments.forEach(segment -> newFileNames.add(segment.fileName()));
-    }
-  }
-
-  private void mergeOverlays() {
-    for (TableSegment segment : layers.base().segments()) {
-      addOldSegment(segment, (BitSet) segment.deletedRows().clone());
-    }
-    List<Overlay> overlays = layers.overlays();
-    for (SegmentList load : Iterables.filter(overlays, SegmentList.class)) {
-      for (TableSegment segment : load.segments()) {
-        var allRows = new BitSet();
-        allRows.set(0, segment.getRowCount());
-        addOldSegment(segment, allRows);
-      }
-    }
-    for (int i = 0; i < overlays.size(); i++) {
-      List<Overlay> mergedOverlays = overlays.subList(0, i);
-      overlays.get(i).forEachKey(key -> mergeRowOnce(key, mergedOverlays));
-    }
-  }
-
-  private void addOldSegment(TableSegment segment, BitSet deletedRows) {
-    oldSegments.put(segment.fileName(), segment.withDeletedRows(deletedRows));
-  }
-
-  private void mergeRowOnce(PrimaryKey key, List<Overlay> mergedOverlays) {
-    for (Overlay overlay : mergedOverlays) {
-      if (overlay.containsKey(key)) {
+  void addRow(MergedRow row) {
+    RowLocation source = row.getSource();
+    if (source != null) {
+      selectDeltaTarget(source.segment().base());
+      if (deltaBuilder.estimateByteCount() < deltaCapacity) {
+        addChangedCells(row, source.row());
         return;
       }
+      deleteRow(source);
     }
-    RowLocation baseRow = layers.base().findRow(key);
-    if (baseRow != null) {
-      setDeleted(baseRow, true);
+    if (rowWriter == null) {
+      rowWriter = new MergedRowWriter(files, this::buildSegment, this::addSegment);
     }
-    MergedRow row = layers.applyOverlays(key, baseRow);
-    if (row == null) {
+    rowWriter.addRow(row);
+  }
+
+  void deleteRow(RowLocation location) {
+    pendingDeletions
+        .computeIfAbsent(location.segment().base(), _ -> new BitSet())
+        .set(location.row());
+  }
+
+  private void selectDeltaTarget(BaseSegment target) {
+    if (!target.equals(deltaTarget)) {
+      finishDelta();
+      deltaTarget = target;
+      deltaCapacity = maxHeapBytes - getSegment(target).getDeltaByteCount();
+    }
+  }
+
+  private void addChangedCells(MergedRow row, int segmentRow) {
+    int columnCount = files.getSchema().getColumnCount();
+    for (int column = 0; column < columnCount; column++) {
+      Cell cell = row.getChangedCell(column);
+      if (cell != null) {
+        deltaBuilder.addCell(column, segmentRow, cell.value());
+      }
+    }
+    deltaBuilder.addCell(SegmentDelta.HISTORY_COLUMN, segmentRow, row.encodeHistory());
+    deltaWritePosition = Math.max(deltaWritePosition, row.getHistory().getWritePosition());
+  }
+
+  private void finishDelta() {
+    if (deltaTarget != null && deltaBuilder.estimateByteCount() > 0) {
+      TableSegment segment = getSegment(deltaTarget);
+      segment = segment.withDelta(segment.deltas().size(), buildDelta(segment, deltaWritePosition));
+      List<SegmentDelta> deltas = segment.deltas();
+      int durableCount = (int) deltas.stream().filter(SegmentDelta::isDurable).count();
+      int keptCount =
+          Math.max(durableCount, DeltaBuilder.countKeptDeltas(deltas, deltas.size() - 1));
+      if (keptCount < deltas.size() - 1) {
+        long writePosition = deltaBuilder.addDeltas(deltas.subList(keptCount, deltas.size()));
+        segment = segment.withDelta(keptCount, buildDelta(segment, writePosition));
+      }
+      addSegment(segment);
+    }
+    deltaTarget = null;
+    deltaWritePosition = 0;
+  }
+
+  private SegmentDelta buildDelta(TableSegment segment, long writePosition) {
+    MemorySegment section = deltaBuilder.encodeDelta();
+    DeltaReference reference =
+        DeltaReference.newBuilder()
+            .setByteCount(section.byteSize())
+            .setWritePosition(writePosition)
+            .build();
+    inMemoryCapacity -= section.byteSize();
+    if (inMemoryCapacity >= 0) {
+      return new SegmentDelta(
+          reference, segment.getRowCount(), InMemorySection.copyOf(section)::openReader);
+    }
+    try (FramedFile.Writer writer = files.createFile(FileKind.DELTA)) {
+      writer.appendSection(section);
+      FramedFile file = writer.finishTemporarily(Empty.getDefaultInstance());
+      return new SegmentDelta(reference, segment.getRowCount(), () -> file.openSection(0));
+    }
+  }
+
+  private BaseSegment buildSegment(SegmentBuilder builder) {
+    inMemoryCapacity -= builder.estimateHeapBytes();
+    return inMemoryCapacity >= 0 && !builder.isFull()
+        ? new BaseSegment(files, "", builder.buildInMemory(Compression.NONE))
+        : BaseSegment.writeTemporarily(files, builder);
+  }
+
+  private void applyDeletions() {
+    pendingDeletions.forEach((base, rows) -> {
+      TableSegment segment = getSegment(base);
+      rows.or(segment.deletedRows());
+      addSegment(segment.withDeletedRows(rows));
+    });
+    pendingDeletions.clear();
+  }
+
+  /** Keeps the number of segments logarithmic if many small overlays insert rows. */
+  private void joinTransientSegments() {
+    if (rowWriter == null) {
       return;
     }
-    RowLocation unchangedSource = row.getUnchangedSource();
-    if (unchangedSource == null) {
-      writer.addRow(row);
-    } else {
-      setDeleted(unchangedSource, false);
-    }
-  }
-
-  private void setDeleted(RowLocation location, boolean isDeleted) {
-    TableSegment segment = requireNonNull(oldSegments.get(location.segment().fileName()));
-    segment.deletedRows().set(location.row(), isDeleted);
-  }
-
-  private void rewriteSparseSegments() {
-    List<TableSegment> smallestFirst =
-        oldSegments.values().stream()
-            .sorted(Comparator.comparingInt(TableSegment::getLiveRowCount))
-            .toList();
-    writer.copyPendingRows();
-    // Loads of new keys copy no row, so their segments would otherwise accumulate.
-    boolean joinsAnySize = builder.getRowCount() == 0 && hasManySmallSegments(smallestFirst);
-    boolean hasReclaimedSpace = false;
-    for (TableSegment segment : smallestFirst) {
-      int liveRowCount = segment.getLiveRowCount();
-      // Joining only similar sizes copies each row a logarithmic number of times.
-      boolean isSimilar = joinsAnySize || liveRowCount <= 2 * builder.getRowCount();
-      if (isSimilar && builder.hasCapacityFor(liveRowCount)) {
-        rewriteSegment(segment);
-      } else if (!hasReclaimedSpace && 2 * liveRowCount < segment.getRowCount()) {
-        // Segments lose rows at the same rate, so rewriting all that are due would stall writes.
-        hasReclaimedSpace = true;
-        rewriteSegment(segment);
+    finishDelta();
+    applyDeletions();
+    for (TableSegment segment : List.copyOf(segments.values()).reversed()) {
+      if (!segment.base().isDurable() && rowWriter.shouldJoin(segment)) {
+        segments.remove(segment.base());
+        rowWriter.addLiveRows(segment);
       }
     }
   }
 
-  private boolean hasManySmallSegments(List<TableSegment> segments) {
-    int maxRowCount = files.getLimits().otherSegments().maxRowCount() / 2;
-    return segments.stream().filter(segment -> segment.getRowCount() <= maxRowCount).count()
-        > MAX_SMALL_SEGMENT_COUNT;
-  }
-
-  private void rewriteSegment(TableSegment segment) {
-    segment.forEachLiveRow(row -> writer.addRow(new MergedRow(new RowLocation(segment, row))));
-    writer.copyPendingRows();
-    oldSegments.remove(segment.fileName());
-  }
-
-  private void writeSegment(long changePosition) {
-    if (isDurable) {
-      newSegments.add(TableSegment.writeDurably(files, builder, changePosition));
-    } else if (builder.isFull()) {
-      newSegments.add(TableSegment.writeTemporarily(files, builder, changePosition));
-    } else {
-      newSegments.add(TableSegment.buildInMemory(files, builder, changePosition));
-    }
-  }
-
-  private List<TableSegment> finishSegments() {
-    writer.finish();
-    return Stream.concat(oldSegments.values().stream(), newSegments.stream())
-        .filter(segment -> segment.getLiveRowCount() > 0)
-        .toList();
+  private TableSegment getSegment(BaseSegment base) {
+    return requireNonNull(segments.get(base));
   }
 }

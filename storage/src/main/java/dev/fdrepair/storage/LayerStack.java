@@ -1,9 +1,12 @@
 package dev.fdrepair.storage;
 
 import com.google.common.collect.Iterables;
+import com.google.common.collect.Lists;
+import com.google.common.collect.Maps;
 import com.google.common.collect.Sets;
+import dev.fdrepair.storage.history.HistoryColumn;
+import dev.fdrepair.storage.proto.RepairMarker;
 import dev.fdrepair.storage.segment.PrimaryKey;
-import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
@@ -16,25 +19,51 @@ import org.jspecify.annotations.Nullable;
 /**
  * The table at one log position. Immutable.
  *
- * @param overlays in log order
+ * @param merges one for each overlay, in log order
+ * @param repairs the last committed repairs that have not been undone, in log order
  */
-record LayerStack(SegmentList base, List<Overlay> overlays) {
-  static final LayerStack EMPTY = new LayerStack(SegmentList.EMPTY, List.of());
+record LayerStack(SegmentList base, List<LazyMerge> merges, List<RepairMarker> repairs) {
+  static final LayerStack EMPTY = of(SegmentList.EMPTY, List.of(), List.of());
 
-  LayerStack {
-    overlays = List.copyOf(overlays);
+  /** After undoing more consecutive repairs than this, every cell counts as new. */
+  private static final int MAX_REPAIR_COUNT = 8;
+
+  static LayerStack of(SegmentList base, List<Overlay> overlays, List<RepairMarker> repairs) {
+    return new LayerStack(base, overlays.stream().map(LazyMerge::new).toList(), repairs);
+  }
+
+  List<Overlay> overlays() {
+    return Lists.transform(merges, LazyMerge::getOverlay);
   }
 
   @Nullable MergedRow findRow(PrimaryKey key) {
-    return applyOverlays(key, base.findRow(key));
-  }
-
-  @Nullable MergedRow applyOverlays(PrimaryKey key, @Nullable RowLocation baseRow) {
-    MergedRow row = baseRow == null ? null : new MergedRow(baseRow);
-    for (Overlay overlay : overlays) {
-      row = overlay.applyChanges(key, row);
+    RowLocation baseRow = base.findRow(key);
+    MergedRow row = baseRow == null ? null : MergedRow.forRead(baseRow);
+    for (LazyMerge merge : merges) {
+      row = merge.getOverlay().applyChanges(key, row);
     }
     return row;
+  }
+
+  /** Returns the rows of all layers. It belongs in a task. */
+  SegmentList mergeLayers(TableFiles files) {
+    LayerStack remainder = skipMergedLayers();
+    SegmentList merged = remainder.base;
+    for (LazyMerge merge : remainder.merges) {
+      merged = merge.computeResult(files, merged);
+    }
+    return merged;
+  }
+
+  /** Returns an equivalent stack for readers, whose base is the highest merge that is available. */
+  LayerStack skipMergedLayers() {
+    for (int count = merges.size(); count > 0; count--) {
+      SegmentList merged = merges.get(count - 1).findResult();
+      if (merged != null) {
+        return new LayerStack(merged, List.copyOf(merges.subList(count, merges.size())), repairs);
+      }
+    }
+    return this;
   }
 
   /** Returns the stack with {@code overlay} on top. A load into an empty table becomes the base. */
@@ -42,53 +71,71 @@ record LayerStack(SegmentList base, List<Overlay> overlays) {
     if (overlay.estimateKeyCount() == 0) {
       return this;
     }
-    if (overlay instanceof SegmentList load && base.isEmpty() && overlays.isEmpty()) {
-      return new LayerStack(load, overlays);
+    if (overlay instanceof Load load && base.isEmpty() && merges.isEmpty()) {
+      return new LayerStack(load.rows(), merges, repairs);
     }
-    List<Overlay> extended = new ArrayList<>(overlays);
-    extended.add(overlay);
-    return new LayerStack(base, extended);
+    return new LayerStack(
+        base, Stream.concat(merges.stream(), Stream.of(new LazyMerge(overlay))).toList(), repairs);
   }
 
   /** Replaces the base and the lowest {@code mergedOverlayCount} overlays with their merge. */
   LayerStack withMergedBase(SegmentList mergedBase, int mergedOverlayCount) {
-    return new LayerStack(mergedBase, overlays.subList(mergedOverlayCount, overlays.size()));
+    return of(mergedBase, overlays().subList(mergedOverlayCount, merges.size()), repairs);
+  }
+
+  LayerStack withRepair(RepairMarker repair) {
+    Stream<RepairMarker> kept = repairs.stream().skip(repairs.size() < MAX_REPAIR_COUNT ? 0 : 1);
+    return new LayerStack(base, merges, Stream.concat(kept, Stream.of(repair)).toList());
+  }
+
+  LayerStack withoutRepair(long operationId) {
+    return new LayerStack(
+        base,
+        merges,
+        repairs.stream().filter(repair -> repair.getOperationId() != operationId).toList());
+  }
+
+  /** Returns the marker position of the last repair, or 0. */
+  long getRepairPosition() {
+    return repairs.isEmpty() ? 0 : repairs.getLast().getPosition();
   }
 
   /**
-   * Calls {@code action}, possibly more than once, for at least those keys of this stack whose rows
-   * differ in its successor {@code later}. Such a change is still in an overlay, or a compaction
-   * has merged it and thereby removed the row's old layer or masked its old base row.
+   * Calls {@code action}, possibly more than once, for at least those keys of this stack at {@code
+   * position} whose rows were written or deleted in its successor {@code later}. Such a change is
+   * still in an overlay, or a compaction has merged it and thereby removed the row's old layer,
+   * masked its old base row or given it a later history.
    */
-  void forEachPossiblyChangedKey(LayerStack later, Consumer<PrimaryKey> action) {
+  void forEachPossiblyChangedKey(long position, LayerStack later, Consumer<PrimaryKey> action) {
     Set<String> commonOverlays = Sets.intersection(getOverlayNames(), later.getOverlayNames());
-    for (Overlay overlay : Iterables.concat(overlays, later.overlays)) {
-      if (!commonOverlays.contains(overlay.fileName())) {
+    for (Overlay overlay : Iterables.concat(overlays(), later.overlays())) {
+      if (!commonOverlays.contains(overlay.fileName()) && !(overlay instanceof CommittedPatch)) {
         overlay.forEachKey(action);
       }
     }
-    Map<String, BitSet> laterDeletedRows =
-        later.base.segments().stream()
-            .collect(Collectors.toMap(TableSegment::fileName, TableSegment::deletedRows));
+    Map<String, TableSegment> laterSegments =
+        Maps.uniqueIndex(later.base.segments(), segment -> segment.base().getFileName());
     for (TableSegment segment : base.segments()) {
-      var removedRows = new BitSet();
-      removedRows.set(0, segment.getRowCount());
-      removedRows.and(laterDeletedRows.getOrDefault(segment.fileName(), removedRows));
-      removedRows.andNot(segment.deletedRows());
-      removedRows.stream().forEach(row -> action.accept(segment.segment().getKey(row)));
+      BitSet rows = segment.getLiveRows();
+      TableSegment laterSegment = laterSegments.get(segment.base().getFileName());
+      if (laterSegment != null) {
+        rows.and(laterSegment.deletedRows());
+        rows.or(laterSegment.findRowsAfter(HistoryColumn.Summary::writePosition, position));
+      }
+      rows.stream().forEach(row -> action.accept(segment.segment().getKey(row)));
     }
   }
 
   Stream<Memtable> streamMemtables() {
-    return overlays.stream().filter(Memtable.class::isInstance).map(Memtable.class::cast);
+    return overlays().stream().filter(Memtable.class::isInstance).map(Memtable.class::cast);
   }
 
   void collectFileNames(Set<String> names) {
     base.collectFileNames(names);
-    overlays.forEach(overlay -> overlay.collectFileNames(names));
+    overlays().forEach(overlay -> overlay.collectFileNames(names));
   }
 
   private Set<String> getOverlayNames() {
-    return overlays.stream().map(Overlay::fileName).collect(Collectors.toSet());
+    return overlays().stream().map(Overlay::fileName).collect(Collectors.toSet());
   }
 }

@@ -2,8 +2,11 @@ package dev.fdrepair.storage;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.fdrepair.storage.file.FileKind;
+import dev.fdrepair.storage.history.WriteStamp;
+import dev.fdrepair.storage.proto.RepairMarker;
 import dev.fdrepair.storage.segment.PrimaryKey;
 import java.util.List;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,6 +22,12 @@ final class LiveTable {
    */
   private static final int BACKLOG_FACTOR = 10;
 
+  /** More writes than this between two scans are merged together with the earlier ones. */
+  private static final int MAX_UNSCANNED_KEY_COUNT = 2_048;
+
+  /** The rows of the last scan, which are probably merged, and the writes since then. */
+  private record ScannedLayers(LayerStack layers, Memtable laterWrites) {}
+
   private final TableFiles files;
   private LayerStack layers;
   private Memtable memtable;
@@ -27,6 +36,10 @@ final class LiveTable {
 
   /** Shared by all scans until the next change, so that they merge the overlays only once. */
   private @Nullable TableSnapshot cachedSnapshot;
+
+  private @Nullable ScannedLayers scanned;
+  private List<Integer> indexedColumns = List.of();
+  private boolean needsIndexUpdate;
 
   LiveTable(TableFiles files, LayerStack layers) {
     this.files = files;
@@ -38,20 +51,23 @@ final class LiveTable {
     return memtable.applyChanges(key, layers.findRow(key));
   }
 
-  void putRow(PrimaryKey key, List<Cell> cells, CellStamp stamp) {
-    memtable.putRow(key, cells, stamp);
-    cachedSnapshot = null;
+  void putRow(PrimaryKey key, List<Cell> cells, WriteStamp stamp) {
+    applyWrite(target -> target.putRow(key, cells, stamp));
   }
 
   void deleteRow(PrimaryKey key) {
-    memtable.deleteRow(key);
-    cachedSnapshot = null;
+    applyWrite(target -> target.deleteRow(key));
   }
 
-  /** Copies the memtable, because sealing it for every scan would pile up overlays. */
+  /** Leaves the memtable open, because sealing it for every scan would pile up overlays. */
   TableSnapshot openSnapshot() {
     if (cachedSnapshot == null) {
-      cachedSnapshot = new TableSnapshot(files, layers.withOverlay(memtable.createCopy()));
+      LayerStack current =
+          scanned == null || scanned.layers().merges().size() > 2 * COMPACTION_OVERLAY_COUNT
+              ? layers.withOverlay(memtable.createCopy())
+              : scanned.layers().skipMergedLayers().withOverlay(scanned.laterWrites());
+      scanned = new ScannedLayers(current, new Memtable(files.getSchema(), memtable.fileName()));
+      cachedSnapshot = new TableSnapshot(files, current);
     }
     return cachedSnapshot;
   }
@@ -79,7 +95,29 @@ final class LiveTable {
    * Replaces {@code compacted}, which is a prefix of the stack, with the equivalent {@code base}.
    */
   void installBase(LayerStack compacted, SegmentList base) {
+    layers.merges().forEach(LazyMerge::releaseResult);
     setLayers(layers.withMergedBase(base, compacted.overlays().size()));
+  }
+
+  void addRepair(RepairMarker repair) {
+    setLayers(layers.withRepair(repair));
+  }
+
+  void removeRepair(long operationId) {
+    setLayers(layers.withoutRepair(operationId));
+  }
+
+  List<Integer> getIndexedColumns() {
+    return indexedColumns;
+  }
+
+  void setIndexedColumns(List<Integer> columns) {
+    indexedColumns = List.copyOf(columns);
+    needsIndexUpdate = IndexUpdater.needsUpdate(layers.base(), indexedColumns);
+  }
+
+  boolean needsIndexUpdate() {
+    return needsIndexUpdate;
   }
 
   boolean needsCompaction() {
@@ -97,8 +135,20 @@ final class LiveTable {
     return sealedHeapBytes + memtable.estimateHeapBytes();
   }
 
+  private void applyWrite(Consumer<Memtable> write) {
+    write.accept(memtable);
+    if (scanned != null && scanned.laterWrites().estimateKeyCount() < MAX_UNSCANNED_KEY_COUNT) {
+      write.accept(scanned.laterWrites());
+    } else {
+      scanned = null;
+    }
+    cachedSnapshot = null;
+  }
+
   private void setLayers(LayerStack newLayers) {
     layers = newLayers;
+    needsIndexUpdate = IndexUpdater.needsUpdate(layers.base(), indexedColumns);
+    scanned = null;
     overlayKeyCount = layers.overlays().stream().mapToLong(Overlay::estimateKeyCount).sum();
     sealedHeapBytes = layers.streamMemtables().mapToLong(Memtable::estimateHeapBytes).sum();
     cachedSnapshot = null;

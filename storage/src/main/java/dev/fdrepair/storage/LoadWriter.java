@@ -4,6 +4,7 @@ import dev.fdrepair.core.ErrorCode;
 import dev.fdrepair.core.FdRepairException;
 import dev.fdrepair.core.Schema;
 import dev.fdrepair.storage.column.ColumnBuilder;
+import dev.fdrepair.storage.history.WriteStamp;
 import dev.fdrepair.storage.segment.SegmentBuilder;
 import dev.fdrepair.storage.segment.SegmentLayout;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
@@ -94,7 +95,9 @@ public final class LoadWriter {
     String fileName = SegmentList.writeLoad(files, segments, options);
     return new StagedLoad(
         fileName,
-        Stream.concat(segments.stream().map(TableSegment::fileName), Stream.of(fileName)).toList(),
+        Stream.concat(
+                segments.stream().map(segment -> segment.base().getFileName()), Stream.of(fileName))
+            .toList(),
         segments.stream().mapToLong(TableSegment::getLiveRowCount).sum());
   }
 
@@ -102,8 +105,8 @@ public final class LoadWriter {
     long[] keyHashes = builder.hashKeys();
     BitSet duplicateRows = duplicates.resolveWithinSegment(builder, keyHashes, sourceTags);
     builder.excludeFromIndex(duplicateRows);
-    TableSegment segment = TableSegment.writeDurably(files, builder, 0);
-    onSegmentWritten.accept(segment.fileName());
+    var segment = new TableSegment(BaseSegment.writeDurably(files, builder), WriteStamp.NONE);
+    onSegmentWritten.accept(segment.base().getFileName());
     duplicates.addSegment(segment.withDeletedRows(duplicateRows), keyHashes, sourceTags);
     sourceTags.clear();
   }

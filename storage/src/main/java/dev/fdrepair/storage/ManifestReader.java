@@ -5,6 +5,7 @@ import com.google.protobuf.InvalidProtocolBufferException;
 import dev.fdrepair.core.ErrorCode;
 import dev.fdrepair.core.FdRepairException;
 import dev.fdrepair.storage.file.FileKind;
+import dev.fdrepair.storage.history.WriteStamp;
 import dev.fdrepair.storage.proto.StoredLayer;
 import dev.fdrepair.storage.proto.StoredLayerStack;
 import dev.fdrepair.storage.proto.StoredManifest;
@@ -19,16 +20,18 @@ import java.util.Map;
 final class ManifestReader {
   private final TableFiles files;
   private final Map<String, Overlay> layersByName = new HashMap<>();
-  private final Map<String, TableSegment> segmentsByName = new HashMap<>();
+  private final SegmentListReader lists;
 
   private ManifestReader(TableFiles files) {
     this.files = files;
+    this.lists = new SegmentListReader(files);
   }
 
   static TableState readState(TableFiles files, ByteString bytes) {
     StoredManifest manifest = parseManifest(bytes);
     var reader = new ManifestReader(files);
     var live = new LiveTable(files, reader.readLayers(manifest.getLive()));
+    live.setIndexedColumns(manifest.getIndexedColumnsList());
     var state = new TableState(live, manifest.getTableVersion());
     for (StoredVersion version : manifest.getRetainedVersionsList()) {
       state.retainedVersions.put(version.getTableVersion(), reader.readLayers(version.getLayers()));
@@ -63,7 +66,7 @@ final class ManifestReader {
       operation.snapshot = readLayers(stored.getSnapshot());
     }
     if (stored.hasLoadFileName()) {
-      operation.stagedLoad = SegmentList.readFile(files, stored.getLoadFileName(), segmentsByName);
+      operation.stagedLoad = lists.readList(stored.getLoadFileName(), WriteStamp.NONE);
     }
     if (stored.hasPatchFileName()) {
       operation.patchFileName = stored.getPatchFileName();
@@ -82,8 +85,10 @@ final class ManifestReader {
     for (StoredLayer layer : stored.getOverlaysList()) {
       overlays.add(layersByName.computeIfAbsent(layer.getFileName(), _ -> readOverlay(layer)));
     }
-    return new LayerStack(
-        stored.hasBase() ? readSegmentList(stored.getBase()) : SegmentList.EMPTY, overlays);
+    return LayerStack.of(
+        stored.hasBase() ? readList(stored.getBase()).rows() : SegmentList.EMPTY,
+        overlays,
+        stored.getRepairsList());
   }
 
   private Overlay readOverlay(StoredLayer layer) {
@@ -92,13 +97,16 @@ final class ManifestReader {
       return Memtable.readFile(files, fileName);
     }
     if (FileKind.PATCH.matchesName(fileName)) {
-      return new CommittedPatch(Patch.open(files, fileName), layer.getPosition());
+      return new CommittedPatch(Patch.open(files, fileName), decodeStamp(layer));
     }
-    return readSegmentList(layer);
+    return readList(layer);
   }
 
-  private SegmentList readSegmentList(StoredLayer layer) {
-    SegmentList list = SegmentList.readFile(files, layer.getFileName(), segmentsByName);
-    return layer.getPosition() == 0 ? list : list.withCommitPosition(layer.getPosition());
+  private Load readList(StoredLayer layer) {
+    return lists.readList(layer.getFileName(), decodeStamp(layer));
+  }
+
+  private static WriteStamp decodeStamp(StoredLayer layer) {
+    return new WriteStamp(layer.getPosition(), layer.getTime());
   }
 }

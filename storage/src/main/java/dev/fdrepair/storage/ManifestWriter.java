@@ -1,6 +1,7 @@
 package dev.fdrepair.storage;
 
 import com.google.protobuf.ByteString;
+import dev.fdrepair.storage.history.WriteStamp;
 import dev.fdrepair.storage.proto.StoredLayer;
 import dev.fdrepair.storage.proto.StoredLayerStack;
 import dev.fdrepair.storage.proto.StoredManifest;
@@ -19,6 +20,7 @@ final class ManifestWriter {
         StoredManifest.newBuilder()
             .setFormatVersion(FORMAT_VERSION)
             .setTableVersion(state.version)
+            .addAllIndexedColumns(state.live.getIndexedColumns())
             .setLive(encodeLayers(state.live.getSealedLayers()));
     state.retainedVersions.forEach((version, layers) ->
         manifest.addRetainedVersions(
@@ -52,18 +54,21 @@ final class ManifestWriter {
   }
 
   private static StoredLayerStack encodeLayers(LayerStack layers) {
-    StoredLayerStack.Builder stored = StoredLayerStack.newBuilder();
+    StoredLayerStack.Builder stored = StoredLayerStack.newBuilder().addAllRepairs(layers.repairs());
     if (!layers.base().isEmpty()) {
-      stored.setBase(encodeLayer(layers.base()));
+      stored.setBase(encodeLayer(layers.base().fileName(), layers.base().stamp()));
     }
-    layers.overlays().forEach(overlay -> stored.addOverlays(encodeLayer(overlay)));
+    layers
+        .overlays()
+        .forEach(overlay -> stored.addOverlays(encodeLayer(overlay.fileName(), overlay.stamp())));
     return stored.build();
   }
 
-  private static StoredLayer encodeLayer(Overlay layer) {
+  private static StoredLayer encodeLayer(String fileName, WriteStamp stamp) {
     return StoredLayer.newBuilder()
-        .setFileName(layer.fileName())
-        .setPosition(layer.position())
+        .setFileName(fileName)
+        .setPosition(stamp.position())
+        .setTime(stamp.time())
         .build();
   }
 }

@@ -3,10 +3,13 @@ package dev.fdrepair.storage;
 import dev.fdrepair.core.Schema;
 import dev.fdrepair.storage.file.FileKind;
 import dev.fdrepair.storage.file.FramedFile;
+import dev.fdrepair.storage.history.WriteStamp;
 import dev.fdrepair.storage.proto.MemtableMetadata;
 import dev.fdrepair.storage.proto.StoredCellWrite;
 import dev.fdrepair.storage.proto.StoredRowDelta;
 import dev.fdrepair.storage.segment.PrimaryKey;
+import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -25,7 +28,7 @@ final class Memtable implements Overlay {
 
   private final Schema schema;
   private final String fileName;
-  private final Map<PrimaryKey, RowDelta> deltas = new LinkedHashMap<>();
+  private final Map<PrimaryKey, RowWrites> writesByKey = new LinkedHashMap<>();
   private long heapBytes;
 
   /** Written by the store's flush executor. */
@@ -47,7 +50,7 @@ final class Memtable implements Overlay {
         file.checkFormat(column >= 0 && column < schema.getColumnCount(), "invalid column index");
       }
       PrimaryKey key = PrimaryKey.of(row.getKeyList().stream().map(Messages::decodeValue).toList());
-      memtable.setDelta(key, RowDelta.decodeDelta(row));
+      memtable.setWrites(key, RowWrites.decodeWrites(row));
     }
     memtable.isFlushed = true;
     return memtable;
@@ -59,7 +62,7 @@ final class Memtable implements Overlay {
       return;
     }
     MemtableMetadata.Builder metadata = MemtableMetadata.newBuilder();
-    deltas.forEach((key, delta) -> metadata.addRows(delta.encodeDelta(key)));
+    writesByKey.forEach((key, writes) -> metadata.addRows(writes.encodeWrites(key)));
     try (FramedFile.Writer writer = files.createFile(fileName, FileKind.MEMTABLE)) {
       writer.finishDurably(metadata.build());
     }
@@ -70,23 +73,23 @@ final class Memtable implements Overlay {
     return isFlushed;
   }
 
-  void putRow(PrimaryKey key, List<Cell> cells, CellStamp stamp) {
-    setDelta(key, deltas.getOrDefault(key, RowDelta.UNCHANGED).withPut(cells, stamp));
+  void putRow(PrimaryKey key, List<Cell> cells, WriteStamp stamp) {
+    setWrites(key, writesByKey.getOrDefault(key, RowWrites.UNCHANGED).withPut(cells, stamp));
   }
 
   void deleteRow(PrimaryKey key) {
-    setDelta(key, RowDelta.DELETED);
+    setWrites(key, RowWrites.DELETED);
   }
 
   /** Returns a copy for readers, which later writes do not affect and which is never flushed. */
   Memtable createCopy() {
     var copy = new Memtable(schema, fileName);
-    copy.deltas.putAll(deltas);
+    copy.writesByKey.putAll(writesByKey);
     return copy;
   }
 
   boolean isEmpty() {
-    return deltas.isEmpty();
+    return writesByKey.isEmpty();
   }
 
   long estimateHeapBytes() {
@@ -99,45 +102,69 @@ final class Memtable implements Overlay {
   }
 
   @Override
-  public long position() {
-    return 0;
+  public WriteStamp stamp() {
+    return WriteStamp.NONE;
   }
 
   @Override
   public long estimateKeyCount() {
-    return deltas.size();
-  }
-
-  @Override
-  public boolean containsKey(PrimaryKey key) {
-    return deltas.containsKey(key);
+    return writesByKey.size();
   }
 
   @Override
   public void forEachKey(Consumer<PrimaryKey> action) {
-    deltas.keySet().forEach(action);
+    writesByKey.keySet().forEach(action);
   }
 
   @Override
   public @Nullable MergedRow applyChanges(PrimaryKey key, @Nullable MergedRow row) {
-    RowDelta delta = deltas.get(key);
-    if (delta == null) {
-      return row;
-    }
-    if (delta.firstPutPosition() == 0) {
-      return null;
-    }
-    MergedRow result =
-        row == null || delta.deletesOlderRow()
-            ? new MergedRow(schema, key, delta.firstPutPosition())
-            : row;
-    delta.writes().forEach(write -> result.writeCell(write.cell(), write.stamp()));
-    return result;
+    RowWrites writes = writesByKey.get(key);
+    return writes == null ? row : writes.applyWrites(schema, key, row);
   }
 
-  private void setDelta(PrimaryKey key, RowDelta delta) {
-    RowDelta previous = deltas.put(key, delta);
-    heapBytes += delta.estimateHeapBytes();
+  @Override
+  public void mergeInto(LayerMerger merger) {
+    SegmentList below = merger.getSegments();
+    record StoredKey(PrimaryKey key, RowLocation location) {}
+    Map<BaseSegment, List<StoredKey>> keysBySegment = new LinkedHashMap<>();
+    for (PrimaryKey key : writesByKey.keySet()) {
+      RowLocation location = below.findRow(key);
+      if (location == null) {
+        mergeRow(merger, key, null);
+      } else {
+        keysBySegment
+            .computeIfAbsent(location.segment().base(), _ -> new ArrayList<>())
+            .add(new StoredKey(key, location));
+      }
+    }
+    for (List<StoredKey> keys : keysBySegment.values()) {
+      keys.sort(Comparator.comparingInt(stored -> stored.location().row()));
+      keys.forEach(stored -> mergeRow(merger, stored.key(), stored.location()));
+    }
+  }
+
+  /** Returns the greatest time of a cell's first write. */
+  long findLatestFirstWriteTime() {
+    return writesByKey.values().stream()
+        .flatMap(row -> row.cells().stream())
+        .mapToLong(cell -> cell.firstStamp().time())
+        .max()
+        .orElse(0);
+  }
+
+  private void mergeRow(LayerMerger merger, PrimaryKey key, @Nullable RowLocation location) {
+    MergedRow row = applyChanges(key, location == null ? null : MergedRow.forMerge(location));
+    if (location != null && (row == null || row.getSource() == null)) {
+      merger.deleteRow(location);
+    }
+    if (row != null) {
+      merger.addRow(row);
+    }
+  }
+
+  private void setWrites(PrimaryKey key, RowWrites writes) {
+    RowWrites previous = writesByKey.put(key, writes);
+    heapBytes += writes.estimateHeapBytes();
     if (previous == null) {
       heapBytes += ROW_OVERHEAD_BYTES;
       key.values().forEach(value -> heapBytes += value.getLength());

@@ -1,10 +1,14 @@
 package dev.fdrepair.storage;
 
+import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 
 import dev.fdrepair.core.Schema;
 import dev.fdrepair.core.Value;
-import dev.fdrepair.core.table.RewriteReason;
+import dev.fdrepair.core.table.CellChange;
+import dev.fdrepair.core.table.CellOrigin;
+import dev.fdrepair.storage.history.HistoryRecord;
+import dev.fdrepair.storage.history.WriteStamp;
 import dev.fdrepair.storage.segment.PrimaryKey;
 import java.util.ArrayList;
 import java.util.List;
@@ -18,28 +22,37 @@ import org.jspecify.annotations.Nullable;
 final class MergedRow {
   private final @Nullable RowLocation source;
   private final int columnCount;
+
+  /** False in a point read, which needs only the write positions and so reads no replaced value. */
+  private final boolean recordsChanges;
+
   private @Nullable Cell @Nullable [] changedCells;
-  private @Nullable RowHistory history;
+  private @Nullable HistoryRecord history;
   private long changedByteCount;
 
-  MergedRow(RowLocation source) {
+  private MergedRow(RowLocation source, boolean recordsChanges) {
     this.source = source;
-    this.columnCount = source.segment().columnCount();
+    this.columnCount = source.segment().base().getColumnCount();
+    this.recordsChanges = recordsChanges;
   }
 
-  /** Creates a row whose cells are all NULL, apart from the key. */
-  MergedRow(Schema schema, PrimaryKey key, long insertPosition) {
+  /** Creates a row that a client inserts. Its cells are all NULL, apart from the key. */
+  MergedRow(Schema schema, PrimaryKey key, WriteStamp stamp) {
     source = null;
     columnCount = schema.getColumnCount();
-    history = new RowHistory(columnCount, insertPosition);
+    recordsChanges = true;
+    history = new HistoryRecord(CellOrigin.INSERT, stamp);
     for (int i = 0; i < key.values().size(); i++) {
       setCell(new Cell(schema.keyColumns().get(i), key.values().get(i)));
     }
   }
 
-  /** Returns the stored row if this row still equals it. */
-  @Nullable RowLocation getUnchangedSource() {
-    return changedCells == null ? source : null;
+  static MergedRow forRead(RowLocation source) {
+    return new MergedRow(source, false);
+  }
+
+  static MergedRow forMerge(RowLocation source) {
+    return new MergedRow(source, true);
   }
 
   /** Returns the stored row that holds the unchanged cells, or null for an inserted row. */
@@ -51,8 +64,9 @@ final class MergedRow {
     return changedCells == null ? null : changedCells[column];
   }
 
+  /** Counts the new values twice, because the history holds those that they replace. */
   long estimateHeapBytes() {
-    return (long) columnCount * Long.BYTES + changedByteCount;
+    return (long) columnCount * Long.BYTES + 2 * changedByteCount;
   }
 
   @Nullable Value getValue(int column) {
@@ -71,7 +85,7 @@ final class MergedRow {
     return values;
   }
 
-  RowHistory getHistory() {
+  HistoryRecord getHistory() {
     if (history == null) {
       RowLocation location = requireNonNull(source);
       history = location.segment().readHistory(location.row());
@@ -79,30 +93,84 @@ final class MergedRow {
     return history;
   }
 
+  /** Whether the history may differ from that of the source. */
+  boolean hasOwnHistory() {
+    return history != null;
+  }
+
+  Value encodeHistory() {
+    checkState(recordsChanges, "the row of a point read has an incomplete history");
+    return Messages.encodeCell(getHistory().encodeHistory());
+  }
+
   /** Whether a client or a load wrote the cell, or inserted the row, after {@code position}. */
   boolean isWrittenAfter(int column, long position) {
-    return getHistory().getStamp(column).writePosition() > position;
+    return getHistory().isWrittenAfter(column, position);
   }
 
-  /** Applies a client's write or a load. */
-  void writeCell(Cell cell, CellStamp stamp) {
-    setCell(cell);
-    getHistory().setStamp(cell.column(), stamp);
-  }
-
-  /** Applies a rewrite that is ordered at {@code markerPosition}, unless a later write exists. */
-  void rewriteCell(Cell cell, RewriteReason reason, long markerPosition) {
-    if (!isWrittenAfter(cell.column(), markerPosition)) {
-      writeCell(cell, getHistory().getStamp(cell.column()).withRewrite(reason));
-      getHistory().recordChange(markerPosition);
+  /** Sets a cell, and records a change if its value differs. */
+  void writeCell(Cell cell, CellOrigin origin, WriteStamp stamp) {
+    if (!recordsChanges) {
+      setCell(cell);
+      return;
+    }
+    Value oldValue = getValue(cell.column());
+    if (!Objects.equals(oldValue, cell.value())) {
+      applyChange(
+          cell.column(),
+          oldValue,
+          new CellChange(origin, stamp.time(), oldValue, cell.value()),
+          stamp.position());
     }
   }
 
-  private void setCell(Cell cell) {
+  /** Applies {@code change} to a cell that has {@code value}. */
+  void applyChange(int column, @Nullable Value value, CellChange change, long position) {
+    if (recordsChanges) {
+      getHistory().recordChange(column, value, change, position);
+    }
+    setCell(new Cell(column, change.newValue()));
+  }
+
+  /**
+   * Applies a patch's entry, unless the cell has a later write.
+   *
+   * @param stamp the position of the patch's marker and the time of its commit
+   */
+  void rewriteCell(CellEffect effect, WriteStamp stamp) {
+    int column = effect.column();
+    if (isWrittenAfter(column, stamp.position())) {
+      getHistory().recordSupersededRewrite(column, stamp.position());
+      return;
+    }
+    var cell = new Cell(column, effect.newValue());
+    if (effect.isUndo()) {
+      restoreCell(cell, stamp);
+    } else if (effect.spreadEditTime() != 0) {
+      writeCell(
+          cell, CellOrigin.SPREAD_EDIT, new WriteStamp(stamp.position(), effect.spreadEditTime()));
+    } else {
+      writeCell(cell, CellOrigin.REWRITE, stamp);
+    }
+    if (effect.exception() != null || effect.clearsException()) {
+      getHistory().setException(column, effect.exception(), stamp.position());
+    }
+  }
+
+  /** Sets a cell without recording a change. */
+  void setCell(Cell cell) {
     if (changedCells == null) {
       changedCells = new Cell[columnCount];
     }
     changedCells[cell.column()] = cell;
     changedByteCount += cell.getByteCount();
+  }
+
+  private void restoreCell(Cell cell, WriteStamp stamp) {
+    Value oldValue = getValue(cell.column());
+    if (!Objects.equals(oldValue, cell.value())) {
+      getHistory().recordUndo(cell.column(), oldValue, cell.value(), stamp);
+      setCell(cell);
+    }
   }
 }

@@ -1,131 +1,183 @@
 package dev.fdrepair.storage;
 
-import static java.util.Objects.requireNonNull;
-
+import dev.fdrepair.core.Value;
+import dev.fdrepair.core.table.CellOrigin;
 import dev.fdrepair.core.table.ColumnVector;
+import dev.fdrepair.core.table.ValueDecoder;
 import dev.fdrepair.storage.column.ColumnBuilder;
-import dev.fdrepair.storage.segment.Segment;
+import dev.fdrepair.storage.delta.SegmentDelta;
+import dev.fdrepair.storage.history.HistoryRecord;
+import dev.fdrepair.storage.history.WriteStamp;
 import dev.fdrepair.storage.segment.SegmentBuilder;
 import java.util.ArrayList;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
-import java.util.function.LongConsumer;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Copies merged rows into a segment builder, in an order of its own.
+ * Copies merged rows into new segments, in an order of its own.
  *
- * <p>Copying a scattered row cell by cell costs several dependent cache misses per cell. Rows are
- * therefore grouped by source segment and copied column by column, so that the misses of a group
- * overlap. Confined to one thread.
+ * <p>Copying a scattered row cell by cell costs several dependent cache misses per cell.
+ * Consecutive rows of one source segment are therefore copied column by column, so that the misses
+ * of a group overlap. Confined to one thread.
  */
 final class MergedRowWriter {
   private static final int GROUP_ROW_COUNT = 64;
-  private static final int MAX_PENDING_BYTES = 4 << 20;
+  private static final int MAX_GROUP_BYTES = 4 << 20;
 
   private final SegmentBuilder builder;
   private final int columnCount;
-  private final LongConsumer segmentWriter;
-  private final Map<Segment, List<MergedRow>> pendingGroups = new LinkedHashMap<>();
+  private final Function<SegmentBuilder, BaseSegment> encoder;
+  private final Consumer<TableSegment> output;
+  private final List<MergedRow> group = new ArrayList<>();
   private final int[] sourceRows = new int[GROUP_ROW_COUNT];
   private final int[] codes = new int[GROUP_ROW_COUNT];
-  private long pendingBytes;
-  private long changePosition;
+  private @Nullable Source source;
+  private long groupBytes;
+  private long writePosition;
 
   /**
-   * Creates a writer that fills {@code builder}.
+   * A segment that rows are copied from. Its last column is the history.
    *
-   * @param segmentWriter empties the builder; receives the greatest change position of its rows
+   * @param loadHistory the history of the rows that have none stored
    */
-  MergedRowWriter(SegmentBuilder builder, int columnCount, LongConsumer segmentWriter) {
-    this.builder = builder;
-    this.columnCount = columnCount;
-    this.segmentWriter = segmentWriter;
+  private record Source(
+      TableSegment segment,
+      List<ColumnVector> columns,
+      List<ValueDecoder> decoders,
+      Value loadHistory) {}
+
+  /** Creates a writer whose {@code encoder} empties the builder each time that it is full. */
+  MergedRowWriter(
+      TableFiles files,
+      Function<SegmentBuilder, BaseSegment> encoder,
+      Consumer<TableSegment> output) {
+    this.builder = new SegmentBuilder(files.getRowLayout(), files.getLimits().otherSegments());
+    this.columnCount = files.getSchema().getColumnCount();
+    this.encoder = encoder;
+    this.output = output;
   }
 
   void addRow(MergedRow row) {
-    RowLocation source = row.getSource();
-    if (source == null) {
+    RowLocation location = row.getSource();
+    if (location == null) {
       copyInsertedRow(row);
       return;
     }
-    Segment segment = source.segment().segment();
-    List<MergedRow> group = pendingGroups.computeIfAbsent(segment, _ -> new ArrayList<>());
+    selectSource(location.segment());
+    sourceRows[group.size()] = location.row();
     group.add(row);
-    pendingBytes += row.estimateHeapBytes();
-    if (group.size() == GROUP_ROW_COUNT) {
-      copyGroup(segment, group);
-    }
-    if (pendingBytes > MAX_PENDING_BYTES) {
-      copyPendingRows();
+    groupBytes += row.estimateHeapBytes();
+    if (group.size() == GROUP_ROW_COUNT || groupBytes > MAX_GROUP_BYTES) {
+      copyGroup();
     }
   }
 
-  void copyPendingRows() {
-    pendingGroups.forEach(this::copyGroup);
-    pendingGroups.clear();
+  void addLiveRows(TableSegment segment) {
+    segment.getLiveRows().stream()
+        .forEach(row -> addRow(MergedRow.forMerge(new RowLocation(segment, row))));
   }
 
-  /** Writes the last segment. */
+  boolean isEmpty() {
+    return builder.getRowCount() + group.size() == 0;
+  }
+
+  boolean hasCapacityFor(TableSegment segment) {
+    copyGroup();
+    return builder.hasCapacityFor(segment.getLiveRowCount());
+  }
+
+  /** Joining only segments of similar sizes copies each row a logarithmic number of times. */
+  boolean shouldJoin(TableSegment segment) {
+    return hasCapacityFor(segment) && segment.getLiveRowCount() <= 2 * builder.getRowCount();
+  }
+
+  /** Writes the rows added so far. */
   void finish() {
-    copyPendingRows();
+    copyGroup();
     if (builder.getRowCount() > 0) {
       writeSegment();
     }
+  }
+
+  @SuppressWarnings("ReferenceEquality") // Comparing the deleted rows would take too long.
+  private void selectSource(TableSegment segment) {
+    if (source != null && source.segment() == segment) {
+      return;
+    }
+    copyGroup();
+    List<ColumnVector> columns =
+        IntStream.concat(IntStream.range(0, columnCount), IntStream.of(SegmentDelta.HISTORY_COLUMN))
+            .mapToObj(segment::getColumn)
+            .toList();
+    Value loadHistory =
+        Messages.encodeCell(new HistoryRecord(CellOrigin.LOAD, segment.stamp()).encodeHistory());
+    source =
+        new Source(
+            segment,
+            columns,
+            columns.stream().map(ColumnVector::createDecoder).toList(),
+            loadHistory);
   }
 
   private void copyInsertedRow(MergedRow row) {
     for (int column = 0; column < columnCount; column++) {
       builder.getColumn(column).addValue(row.getValue(column));
     }
-    finishRows(List.of(row));
-  }
-
-  private void copyGroup(Segment source, List<MergedRow> group) {
-    for (int i = 0; i < group.size(); i++) {
-      sourceRows[i] = requireNonNull(group.get(i).getSource()).row();
-      pendingBytes -= group.get(i).estimateHeapBytes();
-    }
-    for (int column = 0; column < columnCount; column++) {
-      copyColumn(source.getColumn(column), column, group);
-    }
-    finishRows(group);
-    group.clear();
-  }
-
-  private void copyColumn(ColumnVector source, int column, List<MergedRow> group) {
-    for (int i = 0; i < group.size(); i++) {
-      codes[i] = source.getCode(sourceRows[i]);
-    }
-    ColumnBuilder target = builder.getColumn(column);
-    source.visitValues(
-        codes,
-        group.size(),
-        (index, bytes, offset, length) -> {
-          Cell changedCell = group.get(index).getChangedCell(column);
-          if (changedCell != null) {
-            target.addValue(changedCell.value());
-          } else if (codes[index] == ColumnVector.NULL_CODE) {
-            target.addNull();
-          } else {
-            target.addBytes(bytes, offset, length);
-          }
-        });
-  }
-
-  private void finishRows(List<MergedRow> rows) {
-    for (MergedRow row : rows) {
-      RowHistory history = row.getHistory();
-      builder.getColumn(columnCount).addValue(Messages.encodeCell(history.encodeHistory()));
-      changePosition = Math.max(changePosition, history.getChangePosition());
-    }
+    builder.getColumn(columnCount).addValue(encodeHistory(row));
     if (builder.isFull()) {
       writeSegment();
     }
   }
 
+  private void copyGroup() {
+    if (source == null || group.isEmpty()) {
+      return;
+    }
+    for (int column = 0; column <= columnCount; column++) {
+      copyColumn(source, column);
+    }
+    writePosition = Math.max(writePosition, source.segment().getWritePosition());
+    group.clear();
+    groupBytes = 0;
+    if (builder.isFull()) {
+      writeSegment();
+    }
+  }
+
+  private void copyColumn(Source from, int column) {
+    from.columns().get(column).gatherCodes(sourceRows, group.size(), codes);
+    ColumnBuilder target = builder.getColumn(column);
+    boolean isHistory = column == columnCount;
+    from.decoders()
+        .get(column)
+        .visitValues(
+            codes,
+            group.size(),
+            (index, bytes, offset, length) -> {
+              MergedRow row = group.get(index);
+              Cell changedCell = isHistory ? null : row.getChangedCell(column);
+              if (changedCell != null) {
+                target.addValue(changedCell.value());
+              } else if (isHistory && row.hasOwnHistory()) {
+                target.addValue(encodeHistory(row));
+              } else if (codes[index] == ColumnVector.NULL_CODE) {
+                target.addValue(isHistory ? from.loadHistory() : null);
+              } else {
+                target.addBytes(bytes, offset, length);
+              }
+            });
+  }
+
+  private Value encodeHistory(MergedRow row) {
+    writePosition = Math.max(writePosition, row.getHistory().getWritePosition());
+    return row.encodeHistory();
+  }
+
   private void writeSegment() {
-    segmentWriter.accept(changePosition);
-    changePosition = 0;
+    output.accept(new TableSegment(encoder.apply(builder), new WriteStamp(writePosition, 0)));
+    writePosition = 0;
   }
 }

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.fdrepair.storage.file.FileKind;
 import dev.fdrepair.storage.file.FramedFile;
+import dev.fdrepair.storage.history.WriteStamp;
 import dev.fdrepair.storage.proto.SupersededMetadata;
 import java.util.BitSet;
 import java.util.Set;
@@ -22,7 +23,7 @@ final class OperationState {
   /** The table at the marker, until it is released. */
   @Nullable LayerStack snapshot;
 
-  @Nullable SegmentList stagedLoad;
+  @Nullable Load stagedLoad;
 
   /**
    * The staged or committed patch. It is mapped only while it is used, as logs are kept for ever.
@@ -41,7 +42,8 @@ final class OperationState {
   }
 
   CommittedPatch openPatch(TableFiles files) {
-    return new CommittedPatch(Patch.open(files, requireNonNull(patchFileName)), markerPosition);
+    return new CommittedPatch(
+        Patch.open(files, requireNonNull(patchFileName)), new WriteStamp(markerPosition, 0));
   }
 
   RewriteLog openRewriteLog(TableFiles files) {

@@ -1,71 +1,38 @@
 package dev.fdrepair.storage;
 
-import dev.fdrepair.core.Timestamps;
+import com.google.common.collect.Lists;
+import dev.fdrepair.storage.delta.SegmentDelta;
 import dev.fdrepair.storage.file.FileKind;
-import dev.fdrepair.storage.file.FramedFile;
+import dev.fdrepair.storage.history.WriteStamp;
 import dev.fdrepair.storage.proto.SegmentListEntry;
 import dev.fdrepair.storage.proto.SegmentListMetadata;
 import dev.fdrepair.storage.segment.PrimaryKey;
 import dev.fdrepair.storage.segment.Segment;
-import java.util.ArrayList;
-import java.util.BitSet;
 import java.util.List;
-import java.util.Map;
-import java.util.OptionalInt;
 import java.util.Set;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Segments in which each key has at most one live row: the base of a layer stack, or a bulk load as
- * an overlay. Immutable.
+ * Segments in which each key has at most one live row: the base of a layer stack, or the rows of a
+ * bulk load. Immutable.
  *
- * @param position the commit position of a load, or 0 for the output of a compaction
- * @param loadColumns the columns that a load writes; its other columns are NULL
- * @param ifNewerColumn see {@link LoadOptions}
+ * @param fileName empty if the list has no file
+ * @param stamp the commit of a load, which its file does not contain; otherwise {@link
+ *     WriteStamp#NONE}
  */
-record SegmentList(
-    String fileName,
-    long position,
-    List<TableSegment> segments,
-    List<Integer> loadColumns,
-    OptionalInt ifNewerColumn)
-    implements Overlay {
-  /** The base of a new table, which has no file. */
-  static final SegmentList EMPTY =
-      new SegmentList("", 0, List.of(), List.of(), OptionalInt.empty());
+record SegmentList(String fileName, WriteStamp stamp, List<TableSegment> segments) {
+  static final SegmentList EMPTY = new SegmentList(List.of());
 
-  /** Opens a list and its segments without reading their rows. */
-  static SegmentList readFile(TableFiles files, String fileName, Map<String, TableSegment> cache) {
-    FramedFile file = files.openFile(fileName, FileKind.SEGMENT_LIST);
-    SegmentListMetadata metadata = file.parseMetadata(SegmentListMetadata.parser());
-    List<TableSegment> segments = new ArrayList<>();
-    for (SegmentListEntry entry : metadata.getSegmentsList()) {
-      TableSegment segment =
-          cache.computeIfAbsent(
-              entry.getFileName(),
-              name -> TableSegment.open(files, files.openFile(name, FileKind.SEGMENT), 0));
-      BitSet deletedRows = Messages.decodeBitmap(entry.getDeletedRows());
-      file.checkFormat(deletedRows.length() <= segment.getRowCount(), "invalid deleted row");
-      segments.add(
-          segment.withChangePosition(entry.getChangePosition()).withDeletedRows(deletedRows));
-    }
-    OptionalInt ifNewerColumn =
-        metadata.hasIfNewerColumn()
-            ? OptionalInt.of(metadata.getIfNewerColumn())
-            : OptionalInt.empty();
-    return new SegmentList(
-        fileName, 0, segments, List.copyOf(metadata.getLoadColumnsList()), ifNewerColumn);
+  /** Creates a list without a file. */
+  SegmentList(List<TableSegment> segments) {
+    this("", WriteStamp.NONE, segments);
   }
 
-  /** Writes and fsyncs the list of a compaction's output. */
+  /** Writes and fsyncs the list of a base whose segments and deltas are durable. */
   static SegmentList writeBase(TableFiles files, List<TableSegment> segments) {
-    if (segments.isEmpty()) {
-      return EMPTY;
-    }
     String fileName =
         files.writeMetadataFile(FileKind.SEGMENT_LIST, encodeSegments(segments).build());
-    return new SegmentList(fileName, 0, segments, List.of(), OptionalInt.empty());
+    return new SegmentList(fileName, WriteStamp.NONE, segments);
   }
 
   /** Writes and fsyncs the list of a load, and returns its name. */
@@ -81,18 +48,20 @@ record SegmentList(
     for (TableSegment segment : segments) {
       metadata.addSegments(
           SegmentListEntry.newBuilder()
-              .setFileName(segment.fileName())
-              .setChangePosition(segment.changePosition())
-              .setDeletedRows(Messages.encodeBitmap(segment.deletedRows())));
+              .setFileName(segment.base().getFileName())
+              .setWritePosition(segment.stamp().position())
+              .setLoadTime(segment.stamp().time())
+              .setDeletedRows(Messages.encodeBitmap(segment.deletedRows()))
+              .addAllDeltas(Lists.transform(segment.deltas(), SegmentDelta::getReference))
+              .addAllIndexes(Lists.transform(segment.indexFiles(), IndexFile::getReference)));
     }
     return metadata;
   }
 
-  /** Returns this load with all of its rows written at {@code commitPosition}. */
-  SegmentList withCommitPosition(long commitPosition) {
-    List<TableSegment> committed =
-        segments.stream().map(segment -> segment.withChangePosition(commitPosition)).toList();
-    return new SegmentList(fileName, commitPosition, committed, loadColumns, ifNewerColumn);
+  /** Returns this load with all of its rows written at {@code commit}. */
+  SegmentList withCommit(WriteStamp commit) {
+    return new SegmentList(
+        fileName, commit, segments.stream().map(segment -> segment.withStamp(commit)).toList());
   }
 
   boolean isEmpty() {
@@ -100,8 +69,7 @@ record SegmentList(
   }
 
   @Nullable RowLocation findRow(PrimaryKey key) {
-    // Newest first, because frequently written rows are in the last segments.
-    for (int i = segments.size() - 1; i >= 0; i--) {
+    for (int i = 0; i < segments.size(); i++) {
       TableSegment segment = segments.get(i);
       int row = segment.segment().findRow(key);
       if (row != Segment.NO_ROW && !segment.deletedRows().get(row)) {
@@ -111,53 +79,10 @@ record SegmentList(
     return null;
   }
 
-  @Override
-  public long estimateKeyCount() {
-    return segments.stream().mapToLong(TableSegment::getRowCount).sum();
-  }
-
-  @Override
-  public boolean containsKey(PrimaryKey key) {
-    return findRow(key) != null;
-  }
-
-  @Override
-  public void forEachKey(Consumer<PrimaryKey> action) {
-    for (TableSegment segment : segments) {
-      segment.forEachLiveRow(row -> action.accept(segment.segment().getKey(row)));
-    }
-  }
-
-  @Override
-  public @Nullable MergedRow applyChanges(PrimaryKey key, @Nullable MergedRow row) {
-    RowLocation loaded = findRow(key);
-    if (loaded == null || (row != null && !replacesRow(loaded, row))) {
-      return row;
-    }
-    if (row == null || loadColumns.size() == loaded.segment().columnCount()) {
-      return new MergedRow(loaded);
-    }
-    var stamp = new CellStamp(position, 0);
-    for (int column : loadColumns) {
-      row.writeCell(new Cell(column, loaded.getValue(column)), stamp);
-    }
-    return row;
-  }
-
-  @Override
-  public void collectFileNames(Set<String> names) {
+  void collectFileNames(Set<String> names) {
     if (!fileName.isEmpty()) {
       names.add(fileName);
     }
-    segments.forEach(segment -> names.add(segment.fileName()));
-  }
-
-  private boolean replacesRow(RowLocation loaded, MergedRow existing) {
-    if (ifNewerColumn.isEmpty()) {
-      return true;
-    }
-    int column = ifNewerColumn.getAsInt();
-    return Timestamps.parseTimestamp(loaded.getValue(column))
-        > Timestamps.parseTimestamp(existing.getValue(column));
+    segments.forEach(segment -> segment.collectFileNames(names));
   }
 }

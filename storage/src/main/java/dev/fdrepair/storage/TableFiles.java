@@ -110,14 +110,26 @@ public final class TableFiles {
   }
 
   FramedFile openFile(String name, FileKind kind) {
+    return FramedFile.open(environment.disk(), resolveFile(name), kind);
+  }
+
+  void verifyFile(String name) {
+    verifyFile(environment.disk(), resolveFile(name));
+  }
+
+  long getFileSize(String name) {
+    return environment.disk().getFileSize(resolveFile(name));
+  }
+
+  private Path resolveFile(String name) {
     if (!FILE_NAME.matcher(name).matches()) {
       throw new FdRepairException(
-          ErrorCode.CORRUPT_DATA, "a reference to a " + kind + " file has an invalid name");
+          ErrorCode.CORRUPT_DATA, "a reference to a file has an invalid name");
     }
     Path path = directory.resolve(name);
     if (!environment.disk().exists(path)) {
       throw new CorruptFileException(path, "it does not exist");
     }
-    return FramedFile.open(environment.disk(), path, kind);
+    return path;
   }
 }

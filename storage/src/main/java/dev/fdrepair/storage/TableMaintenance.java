@@ -18,11 +18,12 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * A store's background work: compaction, and saving the superseded flags of committed patches.
+ * A store's background work: compaction, indexing, and saving the superseded flags of committed
+ * patches.
  *
- * <p>Neither changes the result of any read, so replicas run them at different times. One step runs
- * at a time. It takes its immutable input and installs its output under the store's lock, and does
- * the work in between without it.
+ * <p>None changes the result of any read, so replicas run them at different times. One step runs at
+ * a time. It takes its immutable input and installs its output under the store's lock, and does the
+ * work in between without it.
  */
 final class TableMaintenance {
   private static final Logger LOGGER = LoggerFactory.getLogger(TableMaintenance.class);
@@ -55,12 +56,21 @@ final class TableMaintenance {
 
   /** Starts a step if one is due. The caller holds the lock. */
   void startIfDue() {
-    if (!isBusy && !isClosed && (!unflaggedOperations.isEmpty() || state.live.needsCompaction())) {
+    if (!isBusy
+        && !isClosed
+        && (!unflaggedOperations.isEmpty()
+            || state.live.needsCompaction()
+            || state.live.needsIndexUpdate())) {
       isBusy = true;
       Futures.onCompletion(
           files.getScheduler().startBackgroundTask(TASK_NAME, Executors.callable(this::runStep)),
           (_, failure) -> finishStep(failure));
     }
+  }
+
+  /** The caller holds the lock. */
+  boolean isBusy() {
+    return isBusy;
   }
 
   /** Prevents further steps. The caller holds the lock. */
@@ -73,6 +83,7 @@ final class TableMaintenance {
     try {
       compactLiveTable(newFileNames);
       saveSupersededFlags(newFileNames);
+      updateIndexes(newFileNames);
     } finally {
       listener.releaseFiles(newFileNames);
     }
@@ -86,9 +97,25 @@ final class TableMaintenance {
       }
       layers = state.live.sealMemtable();
     }
-    SegmentList base = LayerMerger.compactLayers(files, layers, newFileNames);
+    SegmentList base = Compactor.compactLayers(files, layers, newFileNames);
     synchronized (state) {
       state.live.installBase(layers, base);
+    }
+  }
+
+  private void updateIndexes(List<String> newFileNames) {
+    SegmentList base;
+    List<Integer> columns;
+    synchronized (state) {
+      if (isClosed || !state.live.needsIndexUpdate()) {
+        return;
+      }
+      base = state.live.getSealedLayers().base();
+      columns = state.live.getIndexedColumns();
+    }
+    SegmentList indexedBase = IndexUpdater.updateIndexes(files, base, columns, newFileNames);
+    synchronized (state) {
+      state.live.installBase(LayerStack.EMPTY, indexedBase);
     }
   }
 

@@ -1,71 +1,55 @@
 package dev.fdrepair.storage;
 
+import dev.fdrepair.core.Value;
+import dev.fdrepair.core.table.CellOrigin;
+import dev.fdrepair.core.table.ColumnIndex;
 import dev.fdrepair.core.table.ColumnVector;
 import dev.fdrepair.core.table.RowBatch;
 import dev.fdrepair.core.table.RowHashes;
-import dev.fdrepair.storage.column.Compression;
-import dev.fdrepair.storage.file.FileKind;
-import dev.fdrepair.storage.file.FramedFile;
-import dev.fdrepair.storage.proto.StoredRowHistory;
+import dev.fdrepair.core.table.RowHistory;
+import dev.fdrepair.storage.delta.ChangedCells;
+import dev.fdrepair.storage.delta.SegmentDelta;
+import dev.fdrepair.storage.history.HistoryColumn;
+import dev.fdrepair.storage.history.HistoryRecord;
+import dev.fdrepair.storage.history.WriteStamp;
 import dev.fdrepair.storage.segment.Segment;
-import dev.fdrepair.storage.segment.SegmentBuilder;
 import java.util.BitSet;
 import java.util.List;
-import java.util.function.IntConsumer;
+import java.util.Set;
+import java.util.function.Predicate;
+import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A segment of table rows as one layer stack sees it. Immutable.
+ * A segment of table rows as one layer stack sees it: through its deltas, and without its deleted
+ * rows. Immutable.
  *
- * @param fileName empty for a segment in memory
- * @param columnCount the table's column count, which is also the index of the history column
- * @param changePosition no row changed after this position, and rows without a history were loaded
+ * @param stamp no row of {@code base} was written after it, and those without a history were loaded
  *     at it
+ * @param deltas the oldest first
+ * @param repairPosition cells that changed after this position are {@linkplain CellHistory#isNew
+ *     new}
  */
 record TableSegment(
-    String fileName, Segment segment, int columnCount, long changePosition, BitSet deletedRows)
+    BaseSegment base,
+    WriteStamp stamp,
+    BitSet deletedRows,
+    List<SegmentDelta> deltas,
+    List<IndexFile> indexFiles,
+    long repairPosition)
     implements RowBatch {
-
-  static TableSegment open(TableFiles files, FramedFile file, long changePosition) {
-    List<Segment> segments = Segment.readSegments(file, files.getRowLayout());
-    file.checkFormat(segments.size() == 1, "it does not have exactly one segment");
-    int columnCount = files.getSchema().getColumnCount();
-    return new TableSegment(
-        file.getName(), segments.getFirst(), columnCount, changePosition, new BitSet());
+  TableSegment(BaseSegment base, WriteStamp stamp) {
+    this(base, stamp, new BitSet(), List.of(), List.of(), 0);
   }
 
-  /** Moves the rows of {@code builder} into a new, fsynced file. */
-  static TableSegment writeDurably(TableFiles files, SegmentBuilder builder, long changePosition) {
-    try (FramedFile.Writer writer = files.createFile(FileKind.SEGMENT)) {
-      return open(
-          files,
-          writer.finishDurably(builder.writeSegment(writer, Compression.SYMBOL_TABLE)),
-          changePosition);
-    }
-  }
-
-  /** Moves the rows of {@code builder} into the mapping of a deleted file. */
-  static TableSegment writeTemporarily(
-      TableFiles files, SegmentBuilder builder, long changePosition) {
-    try (FramedFile.Writer writer = files.createFile(FileKind.SEGMENT)) {
-      return open(
-          files,
-          writer.finishTemporarily(builder.writeSegment(writer, Compression.SYMBOL_TABLE)),
-          changePosition);
-    }
-  }
-
-  /** Moves the rows of {@code builder} into memory, which works on a full disk. */
-  static TableSegment buildInMemory(TableFiles files, SegmentBuilder builder, long changePosition) {
-    int columnCount = files.getSchema().getColumnCount();
-    return new TableSegment(
-        "", builder.buildInMemory(Compression.NONE), columnCount, changePosition, new BitSet());
+  Segment segment() {
+    return base.getSegment();
   }
 
   @Override
   public int getRowCount() {
-    return segment.getRowCount();
+    return base.getRowCount();
   }
 
   @Override
@@ -74,81 +58,170 @@ record TableSegment(
   }
 
   @Override
+  public RowBatch getBase() {
+    return base;
+  }
+
+  @Override
   public ColumnVector getColumn(int column) {
-    return segment.getColumn(column);
+    ColumnVector vector = base.getColumn(column);
+    for (int i = 0; i < deltas.size(); i++) {
+      ChangedCells cells = deltas.get(i).findCells(column);
+      vector = cells == null ? vector : cells.applyTo(vector);
+    }
+    return vector;
+  }
+
+  @Override
+  public BitSet getOverlaidRows(int column) {
+    var rows = new BitSet();
+    listChangedCells(column).forEach(cells -> cells.assignRows(rows, _ -> true));
+    return rows;
   }
 
   @Override
   public @Nullable RowHashes getRowHashes() {
-    return segment.getRowHashes();
+    return deltas.isEmpty() ? base.getRowHashes() : null;
   }
 
   @Override
   public int[] findRowsByKeyHash(long maxKeyHash) {
-    return segment.findRowsByKeyHash(maxKeyHash);
+    return segment().findRowsByKeyHash(maxKeyHash);
   }
 
   @Override
-  public long getEditTimeMillis(int row, int column) {
-    return hasHistory(row) ? readHistory(row).getStamp(column).getVisibleEditTimeMillis() : 0;
+  public @Nullable ColumnIndex findIndex(int column) {
+    ColumnIndex index = base.findIndex(column);
+    for (int i = 0; index == null && i < indexFiles.size(); i++) {
+      index = indexFiles.get(i).findIndex(column);
+    }
+    if (index != null) {
+      for (ChangedCells cells : listChangedCells(column)) {
+        index = cells.applyTo(index);
+      }
+    }
+    return index;
+  }
+
+  @Override
+  public RowHistory getHistory(int row) {
+    return readHistory(row).toRowHistory(column -> getColumn(column).getValue(row), repairPosition);
+  }
+
+  @Override
+  public BitSet findRowsWithHistory(RowHistory.Feature feature) {
+    BitSet baseRows = base.getHistories().findRows(feature);
+    BitSet rows = deltas.isEmpty() ? baseRows : (BitSet) baseRows.clone();
+    for (SegmentDelta delta : deltas) {
+      BitSet matchingCells = delta.getHistories().findRows(feature);
+      if (!rows.isEmpty() || !matchingCells.isEmpty()) {
+        delta.getHistoryCells().assignRows(rows, matchingCells::get);
+      }
+    }
+    return rows;
   }
 
   int getLiveRowCount() {
     return getRowCount() - deletedRows.cardinality();
   }
 
-  void forEachLiveRow(IntConsumer action) {
-    for (int row = deletedRows.nextClearBit(0);
-        row < getRowCount();
-        row = deletedRows.nextClearBit(row + 1)) {
-      action.accept(row);
+  /** Returns a new set. */
+  BitSet getLiveRows() {
+    var rows = (BitSet) deletedRows.clone();
+    rows.flip(0, getRowCount());
+    return rows;
+  }
+
+  long getDeltaByteCount() {
+    return deltas.stream().mapToLong(SegmentDelta::getByteCount).sum();
+  }
+
+  /** Returns a position after which no row was written. */
+  long getWritePosition() {
+    return deltas.stream()
+        .mapToLong(delta -> delta.getReference().getWritePosition())
+        .reduce(stamp.position(), Math::max);
+  }
+
+  HistoryRecord readHistory(int row) {
+    Value cell = getColumn(SegmentDelta.HISTORY_COLUMN).getValue(row);
+    return cell == null
+        ? new HistoryRecord(CellOrigin.LOAD, stamp)
+        : new HistoryRecord(HistoryColumn.parseHistory(cell));
+  }
+
+  /** Returns the live rows in whose summary {@code field} is greater than {@code position}. */
+  BitSet findRowsAfter(ToLongFunction<HistoryColumn.Summary> field, long position) {
+    Predicate<HistoryColumn.Summary> isLater = summary -> field.applyAsLong(summary) > position;
+    BitSet rows =
+        stamp.position() > position
+            ? base.getHistories().findRows(isLater, stamp.position())
+            : new BitSet();
+    for (SegmentDelta delta : deltas) {
+      if (delta.getReference().getWritePosition() > position) {
+        delta.getHistoryCells().assignRows(rows, delta.getHistories().findRows(isLater, 0)::get);
+      }
     }
+    rows.andNot(deletedRows);
+    return rows;
   }
 
-  RowHistory readHistory(int row) {
-    return hasHistory(row)
-        ? RowHistory.decodeHistory(parseHistory(row), columnCount)
-        : new RowHistory(columnCount, changePosition);
-  }
-
-  BitSet findRowsChangedAfter(long position) {
-    var changedRows = new BitSet();
-    if (changePosition > position) {
-      forEachLiveRow(row ->
-          changedRows.set(
-              row, !hasHistory(row) || parseHistory(row).getChangePosition() > position));
-    }
-    return changedRows;
-  }
-
-  /** Returns for each column the live rows whose cell was written after {@code position}. */
-  List<BitSet> findCellsWrittenAfter(long position) {
+  /** See {@link TableSnapshot#getCellsWrittenAfter}. */
+  List<BitSet> findCellsChangedAfter(long position) {
+    int columnCount = base.getColumnCount();
     List<BitSet> rowsByColumn = Stream.generate(BitSet::new).limit(columnCount).toList();
-    findRowsChangedAfter(position).stream()
-        .forEach(row -> {
-          RowHistory history = readHistory(row);
-          for (int column = 0; column < columnCount; column++) {
-            if (history.getStamp(column).writePosition() > position) {
-              rowsByColumn.get(column).set(row);
-            }
-          }
-        });
+    BitSet rows = findRowsAfter(HistoryColumn.Summary::changePosition, position);
+    // In descending order, so that no set grows twice.
+    for (int row = rows.length() - 1; row >= 0; row = rows.previousSetBit(row - 1)) {
+      BitSet columns = readHistory(row).findColumnsChangedAfter(position, columnCount);
+      for (int column = columns.nextSetBit(0);
+          column >= 0;
+          column = columns.nextSetBit(column + 1)) {
+        rowsByColumn.get(column).set(row);
+      }
+    }
     return rowsByColumn;
   }
 
+  /** Returns those of {@code columns} that still need a section in an index file. */
+  List<Integer> findUnindexedColumns(List<Integer> columns) {
+    return columns.stream()
+        .filter(column ->
+            !base.isSmall()
+                && indexFiles.stream().noneMatch(file -> file.columns().contains(column)))
+        .toList();
+  }
+
+  void collectFileNames(Set<String> names) {
+    names.add(base.getFileName());
+    deltas.forEach(delta -> names.add(delta.getReference().getFileName()));
+    indexFiles.forEach(index -> names.add(index.file().getName()));
+  }
+
+  TableSegment withStamp(WriteStamp newStamp) {
+    return new TableSegment(base, newStamp, deletedRows, deltas, indexFiles, repairPosition);
+  }
+
   TableSegment withDeletedRows(BitSet rows) {
-    return new TableSegment(fileName, segment, columnCount, changePosition, rows);
+    return new TableSegment(base, stamp, rows, deltas, indexFiles, repairPosition);
   }
 
-  TableSegment withChangePosition(long position) {
-    return new TableSegment(fileName, segment, columnCount, position, deletedRows);
+  /** Returns the segment with its {@code keptCount} oldest deltas, followed by {@code delta}. */
+  TableSegment withDelta(int keptCount, SegmentDelta delta) {
+    List<SegmentDelta> newDeltas =
+        Stream.concat(deltas.stream().limit(keptCount), Stream.of(delta)).toList();
+    return new TableSegment(base, stamp, deletedRows, newDeltas, indexFiles, repairPosition);
   }
 
-  private boolean hasHistory(int row) {
-    return segment.getColumn(columnCount).getCode(row) != ColumnVector.NULL_CODE;
+  TableSegment withIndexFiles(List<IndexFile> files) {
+    return new TableSegment(base, stamp, deletedRows, deltas, files, repairPosition);
   }
 
-  private StoredRowHistory parseHistory(int row) {
-    return segment.parseCell(row, columnCount, StoredRowHistory.parser());
+  TableSegment withRepairPosition(long position) {
+    return new TableSegment(base, stamp, deletedRows, deltas, indexFiles, position);
+  }
+
+  private List<ChangedCells> listChangedCells(int column) {
+    return deltas.stream().flatMap(delta -> Stream.ofNullable(delta.findCells(column))).toList();
   }
 }

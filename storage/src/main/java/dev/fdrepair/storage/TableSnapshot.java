@@ -5,6 +5,7 @@ import dev.fdrepair.core.Value;
 import dev.fdrepair.core.table.Explanation;
 import dev.fdrepair.core.table.RewriteReason;
 import dev.fdrepair.core.table.RowBatch;
+import dev.fdrepair.storage.history.HistoryColumn;
 import dev.fdrepair.storage.segment.PrimaryKey;
 import java.util.BitSet;
 import java.util.List;
@@ -26,7 +27,11 @@ public final class TableSnapshot {
   TableSnapshot(TableFiles files, LayerStack layers) {
     this.files = files;
     this.layers = layers;
-    this.segments = Suppliers.memoize(() -> LayerMerger.mergeForScan(files, layers));
+    this.segments =
+        Suppliers.memoize(() ->
+            layers.mergeLayers(files).segments().stream()
+                .map(segment -> segment.withRepairPosition(layers.getRepairPosition()))
+                .toList());
   }
 
   /** Returns the row's cells in {@code columns}, or null if no row has {@code key}. */
@@ -36,7 +41,7 @@ public final class TableSnapshot {
   }
 
   /**
-   * Returns all rows. The first call encodes the rows that changed since the last compaction, so it
+   * Returns all rows. The first call merges the overlays that no other snapshot has merged, so it
    * belongs in a task. The order of the rows differs between replicas and between snapshots.
    */
   public List<RowBatch> getBatches() {
@@ -50,18 +55,23 @@ public final class TableSnapshot {
 
   /**
    * Returns, for each of {@link #getBatches}, the live rows that a write, a load or a patch changed
-   * after {@code position}. A patch changes rows at the position of its marker.
+   * after {@code position}. A patch changes rows at the position of its marker. It includes the
+   * rows of {@link #getCellsWrittenAfter}.
    */
   public List<BitSet> getRowsChangedAfter(long position) {
-    return segments.get().stream().map(segment -> segment.findRowsChangedAfter(position)).toList();
+    return segments.get().stream()
+        .map(segment -> segment.findRowsAfter(HistoryColumn.Summary::changePosition, position))
+        .toList();
   }
 
   /**
    * Returns, for each of {@link #getBatches} and each column, the live rows whose cell a client or
-   * a load wrote after {@code position}. An insert writes every cell, and a patch writes none.
+   * a load changed after {@code position}. An insert changes every cell, and a patch none. Writing
+   * the same value counts only if it supersedes a rewrite, and a cell also counts when its
+   * exception lapses.
    */
   public List<List<BitSet>> getCellsWrittenAfter(long position) {
-    return segments.get().stream().map(segment -> segment.findCellsWrittenAfter(position)).toList();
+    return segments.get().stream().map(segment -> segment.findCellsChangedAfter(position)).toList();
   }
 
   /**

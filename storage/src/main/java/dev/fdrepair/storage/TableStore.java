@@ -8,13 +8,15 @@ import dev.fdrepair.core.ErrorCode;
 import dev.fdrepair.core.FdRepairException;
 import dev.fdrepair.core.Schema;
 import dev.fdrepair.core.Value;
+import dev.fdrepair.storage.history.WriteStamp;
+import dev.fdrepair.storage.proto.RepairMarker;
 import dev.fdrepair.storage.segment.PrimaryKey;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -76,13 +78,15 @@ public final class TableStore implements AutoCloseable {
   /**
    * Writes {@code cells}, and inserts the row with NULL in its other cells if it does not exist. A
    * cell of a key column must equal the key's value.
+   *
+   * @param time the cluster's logical time
    */
-  public void putRow(List<Value> key, List<Cell> cells, long position, long editTimeMillis) {
+  public void putRow(List<Value> key, List<Cell> cells, long position, long time) {
     PrimaryKey primaryKey = createKey(key);
     checkArgument(position > 0, "position %s is not positive", position);
     cells.forEach(cell -> checkCell(key, cell));
     synchronized (state) {
-      state.live.putRow(primaryKey, cells, new CellStamp(position, editTimeMillis));
+      state.live.putRow(primaryKey, cells, new WriteStamp(position, time));
       maintenance.startIfDue();
     }
   }
@@ -93,6 +97,13 @@ public final class TableStore implements AutoCloseable {
     synchronized (state) {
       state.live.deleteRow(primaryKey);
       maintenance.startIfDue();
+    }
+  }
+
+  /** Whether compaction or other background work is running or due. */
+  public boolean isCompacting() {
+    synchronized (state) {
+      return maintenance.isBusy();
     }
   }
 
@@ -128,7 +139,7 @@ public final class TableStore implements AutoCloseable {
 
   /** Sets or replaces the operation's load. */
   public void stageLoad(long operationId, String fileName) {
-    SegmentList load = SegmentList.readFile(files, fileName, new HashMap<>());
+    Load load = new SegmentListReader(files).readList(fileName, WriteStamp.NONE);
     synchronized (state) {
       getUncommittedOperation(operationId).stagedLoad = load;
     }
@@ -138,18 +149,20 @@ public final class TableStore implements AutoCloseable {
    * Atomically applies what the operation has staged, if anything, and starts {@code newVersion}. A
    * load is ordered at {@code position}. A patch is ordered at its marker, however old, so every
    * cell written since then keeps its value.
+   *
+   * @param time the logical time of the decision, which is the same on every shard
    */
-  public void commitOperation(long operationId, long newVersion, long position) {
+  public void commitOperation(long operationId, long newVersion, long position, long time) {
     synchronized (state) {
       OperationState operation = getUncommittedOperation(operationId);
       LayerStack layersBefore = state.live.sealMemtable();
       if (operation.patchFileName != null) {
-        state.live.addOverlay(operation.openPatch(files));
+        state.live.addOverlay(operation.openPatch(files).withCommitTime(time));
         operation.layersAtCommit = layersBefore;
         maintenance.enqueueOperation(operation);
       } else {
         if (operation.stagedLoad != null) {
-          state.live.addOverlay(operation.stagedLoad.withCommitPosition(position));
+          state.live.addOverlay(operation.stagedLoad.withCommit(new WriteStamp(position, time)));
         }
         state.operations.remove(operationId);
       }
@@ -157,6 +170,49 @@ public final class TableStore implements AutoCloseable {
       state.version = newVersion;
       maintenance.startIfDue();
     }
+  }
+
+  /**
+   * Notes that a repair is about to commit, so that the cells of its snapshot are no longer new.
+   */
+  public void recordRepair(long operationId) {
+    synchronized (state) {
+      long position = getUncommittedOperation(operationId).markerPosition;
+      state.live.addRepair(
+          RepairMarker.newBuilder().setOperationId(operationId).setPosition(position).build());
+    }
+  }
+
+  /** Reverts {@link #recordRepair} for a repair that has been undone. */
+  public void recordUndo(long repairOperationId) {
+    synchronized (state) {
+      state.live.removeRepair(repairOperationId);
+    }
+  }
+
+  /** Has exactly {@code columns} indexed, in the background. */
+  public void setIndexedColumns(List<Integer> columns) {
+    columns.forEach(column -> Objects.checkIndex(column, files.getSchema().getColumnCount()));
+    synchronized (state) {
+      state.live.setIndexedColumns(columns);
+      maintenance.startIfDue();
+    }
+  }
+
+  /**
+   * Returns the latest edit time in files of format version 1, or 0. It reads all row histories.
+   */
+  public long findLatestWallClockEditTime() {
+    LayerStack layers;
+    synchronized (state) {
+      layers = state.live.getSealedLayers();
+    }
+    return LongStream.concat(
+            layers.streamMemtables().mapToLong(Memtable::findLatestFirstWriteTime),
+            layers.base().segments().stream()
+                .mapToLong(segment -> segment.base().getHistories().findLatestWallClockEditTime()))
+        .max()
+        .orElse(0);
   }
 
   /** Removes the operation's snapshot, staged data and rewrite log. Committed changes stay. */

@@ -6,13 +6,18 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
+import com.google.common.primitives.Bytes;
 import com.google.protobuf.ByteString;
 import dev.fdrepair.core.FdRepairException;
+import dev.fdrepair.core.Value;
+import dev.fdrepair.core.table.ColumnIndex;
+import dev.fdrepair.core.table.RowBatch;
 import dev.fdrepair.storage.file.CorruptFileException;
 import dev.fdrepair.storage.file.FileKind;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -49,13 +54,15 @@ class CorruptionTest {
     fixture.stagePatch(passId, 1, "repaired");
     fixture.putCell("3", 1, "after the marker");
     fixture.commitOperation(passId);
+    fixture.store.setIndexedColumns(List.of(2));
     fixture.scheduler.runTasks();
     manifest = fixture.takeCheckpoint();
     originalFiles = new TreeMap<>(fixture.disk.contents);
     expectedResults = readTable(manifest);
     assertThat(originalFiles.keySet())
         .map(name -> name.substring(name.indexOf('.')))
-        .containsOnly(".segment", ".list", ".memtable", ".patch", ".superseded");
+        .containsOnly(
+            ".segment", ".list", ".memtable", ".patch", ".superseded", ".delta", ".index");
   }
 
   @Test
@@ -131,6 +138,22 @@ class CorruptionTest {
     assertThat(fixture.corruptFiles).hasSize(1).isSubsetOf(segments);
   }
 
+  @Test
+  void compactionReportsDamageThatOccursAfterTheFirstRead() {
+    String delta =
+        originalFiles.keySet().stream()
+            .filter(FileKind.DELTA::matchesName)
+            .findFirst()
+            .orElseThrow();
+    byte[] content = fixture.disk.contents.get(delta);
+    content[Bytes.indexOf(content, Value.of("repaired").getBytes())] ^= 1;
+    IntStream.range(0, 18).forEach(id -> fixture.putCell(Integer.toString(id), 2, "written"));
+
+    fixture.scheduler.runTasks();
+
+    assertThat(fixture.corruptFiles).containsExactly(delta);
+  }
+
   /** Reads may succeed only where they do not use the damaged section. */
   private void checkDetection(String name, byte[] damaged) {
     fixture.disk.contents.put(name, damaged);
@@ -151,8 +174,19 @@ class CorruptionTest {
         fixture.scanRows(store.openAfterPatch(passId)),
         fixture.scanLiveRows(),
         store.openLive().getRowsChangedAfter(passId),
+        store.openLive().getBatches().stream().map(CorruptionTest::readIndexAndHistory).toList(),
         store.getRow(createKey("3"), fixture.allColumns),
         fixture.readLog(passId));
+  }
+
+  private static List<Object> readIndexAndHistory(RowBatch batch) {
+    List<Object> results = new ArrayList<>(List.of(batch.getHistory(0)));
+    ColumnIndex index = batch.findIndex(2);
+    if (index != null) {
+      int[] hashes = {ColumnIndex.hashValue(Value.of("compressible ".repeat(6) + 1))};
+      index.visitCandidateRows(hashes, 1, (_, row) -> results.add(row));
+    }
+    return results;
   }
 
   private static void assertNamesFile(Throwable failure, String name) {

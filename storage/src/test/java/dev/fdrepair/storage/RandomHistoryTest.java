@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.common.collect.Lists;
 import dev.fdrepair.core.Schema;
 import dev.fdrepair.core.Value;
+import dev.fdrepair.core.table.CellOrigin;
 import dev.fdrepair.core.table.Explanation;
 import dev.fdrepair.core.table.Rewrite;
 import dev.fdrepair.core.table.RewriteReason;
@@ -13,7 +14,6 @@ import dev.fdrepair.core.table.ValueCount;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.BitSet;
 import java.util.Collections;
 import java.util.Deque;
 import java.util.HashSet;
@@ -23,7 +23,6 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.OptionalInt;
-import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
@@ -48,12 +47,12 @@ class RandomHistoryTest {
   /** The expected state of an operation whose id is its marker position. */
   private record Operation(long id, TableModel snapshot, List<CellRewrite> rewrites) {}
 
-  private final StoreFixture fixture = new StoreFixture(SCHEMA);
   private final TableModel live = new TableModel(SCHEMA);
   private final NavigableMap<Long, TableModel> versions = new TreeMap<>();
   private final Deque<Operation> retainedOperations = new ArrayDeque<>();
   private final Map<Long, List<LogEntry>> committedLogs = new TreeMap<>();
   private final Map<TableSnapshot, TableModel> openSnapshots = new LinkedHashMap<>();
+  private StoreFixture fixture;
   private Operation stagedOperation;
   private SplittableRandom random;
 
@@ -65,12 +64,16 @@ class RandomHistoryTest {
   @MethodSource("getSeeds")
   void everyReadMatchesTheModel(int seed) {
     random = new SplittableRandom(seed);
+    // With the lower limit, deltas overflow into new segments and temporary files.
+    fixture = new StoreFixture(SCHEMA, seed % 2 == 0 ? 1 << 20 : 1 << 10);
     for (int step = 0; step < STEP_COUNT; step++) {
       switch (random.nextInt(30)) {
         case 0 -> checkAllReads();
         case 1 -> fixture.restoreStore(fixture.takeCheckpoint());
         case 2 -> openSnapshots.put(fixture.store.openLive(), live.createCopy());
         case 3, 4, 5 -> runMaintenance();
+        case 6 -> fixture.store.setIndexedColumns(selectColumns());
+        case 7 -> checkSnapshot(fixture.store.openLive(), live);
         default -> mutateTable();
       }
     }
@@ -109,12 +112,12 @@ class RandomHistoryTest {
   }
 
   private void putRow() {
-    List<Value> key = selectElement(KEYS);
+    List<Value> key = selectElement(random.nextBoolean() ? KEYS : KEYS.subList(0, 2));
     List<Cell> cells =
         selectColumns().stream().map(column -> new Cell(column, drawValue())).toList();
     long editTime = random.nextLong(1, 1000);
     fixture.store.putRow(key, cells, ++fixture.position, editTime);
-    live.putRow(key, cells, fixture.position, editTime);
+    live.putRow(key, cells, CellOrigin.EDIT, fixture.position, editTime);
   }
 
   private void loadRows() {
@@ -131,7 +134,19 @@ class RandomHistoryTest {
               .limit(columns.size())
               .toList();
       rows.add(StoreFixture.toStrings(row));
-      winners.merge(key, row, (first, last) -> policy == DuplicatePolicy.FIRST ? first : last);
+      winners.merge(
+          key,
+          row,
+          (first, last) -> {
+            int timeOrder =
+                ifNewer
+                    ? parseTime(first.get(columns.indexOf(0)))
+                        - parseTime(last.get(columns.indexOf(0)))
+                    : 0;
+            return timeOrder > 0 || (timeOrder == 0 && policy == DuplicatePolicy.FIRST)
+                ? first
+                : last;
+          });
     }
     retainVersion();
     var options =
@@ -152,7 +167,7 @@ class RandomHistoryTest {
           IntStream.range(0, row.size())
               .mapToObj(i -> new Cell(columns.get(i), row.get(i)))
               .toList();
-      live.putRow(key, cells, fixture.position, 0);
+      live.putRow(key, cells, CellOrigin.LOAD, fixture.position, fixture.position);
     }
   }
 
@@ -178,10 +193,11 @@ class RandomHistoryTest {
   }
 
   private Rewrite drawRewrite(RowBatch batch, int row, int column) {
-    List<Value> key = readKey(batch, row);
+    List<Value> key = fixture.readKey(batch, row);
     Value oldValue = Value.ofNullable(stagedOperation.snapshot().getRow(key).get(column));
     Value newValue = drawValue();
     long classId = random.nextLong();
+    long spreadEditTime = random.nextInt(3);
     int ruleIndex = random.nextInt(-1, 70);
     List<ValueCount> votes = List.of(new ValueCount(drawValue(), 5), new ValueCount(newValue, 2));
     var explanation = new Explanation("most votes", List.of(ruleIndex, 3), 7, votes);
@@ -196,9 +212,20 @@ class RandomHistoryTest {
                 classId,
                 ruleIndex,
                 RewriteReason.DETACH,
-                explanation));
+                explanation,
+                classId,
+                Float.NaN,
+                spreadEditTime,
+                null));
     return new Rewrite(
-        row, column, newValue, classId, ruleIndex, RewriteReason.DETACH, explanation);
+        row,
+        column,
+        newValue,
+        classId,
+        ruleIndex,
+        RewriteReason.DETACH,
+        explanation,
+        spreadEditTime);
   }
 
   private void stageUndo() {
@@ -239,9 +266,12 @@ class RandomHistoryTest {
       fixture.store.discardOperation(operation.id());
       return;
     }
+    fixture.store.recordRepair(operation.id());
+    live.repairPosition = operation.id();
     retainVersion();
     fixture.commitOperation(operation.id());
-    committedLogs.put(operation.id(), live.applyPatch(operation.rewrites(), operation.id()));
+    committedLogs.put(
+        operation.id(), live.applyPatch(operation.rewrites(), operation.id(), fixture.position));
     retainedOperations.add(operation);
     if (retainedOperations.size() > RETAINED_COUNT) {
       fixture.store.releaseSnapshot(retainedOperations.remove().id());
@@ -273,7 +303,7 @@ class RandomHistoryTest {
   private void checkOperation(Operation operation) {
     checkSnapshot(fixture.store.openBeforePatch(operation.id()), operation.snapshot());
     TableModel repaired = operation.snapshot().createCopy();
-    repaired.applyPatch(operation.rewrites(), operation.id());
+    repaired.applyPatch(operation.rewrites(), operation.id(), 0);
     checkSnapshot(fixture.store.openAfterPatch(operation.id()), repaired);
   }
 
@@ -287,42 +317,17 @@ class RandomHistoryTest {
   }
 
   private void checkSnapshot(TableSnapshot snapshot, TableModel expected) {
-    long baseline = random.nextLong(fixture.position + 1);
-    List<BitSet> changedRows = snapshot.getRowsChangedAfter(baseline);
-    Set<List<Value>> scannedKeys = new HashSet<>();
-    for (int i = 0; i < changedRows.size(); i++) {
-      RowBatch batch = snapshot.getBatches().get(i);
-      var expectedChangedRows = new BitSet();
-      for (int row : StoreFixture.streamLiveRows(batch).toArray()) {
-        List<Value> key = readKey(batch, row);
-        assertThat(scannedKeys.add(key)).isTrue();
-        assertThat(fixture.readRow(batch, row)).isEqualTo(expected.getRow(key));
-        List<TableModel.ModelCell> cells = expected.rows.get(key);
-        assertThat(
-                Lists.transform(fixture.allColumns, column -> batch.getEditTimeMillis(row, column)))
-            .isEqualTo(
-                Lists.transform(cells, cell -> cell.rewriteCount() == 0 ? cell.editTime() : 0));
-        expectedChangedRows.set(
-            row, cells.stream().anyMatch(cell -> cell.changePosition() > baseline));
-      }
-      assertThat(changedRows.get(i)).isEqualTo(expectedChangedRows);
-    }
-    assertThat(snapshot.getRowCount())
-        .isEqualTo(expected.rows.size())
-        .isEqualTo(scannedKeys.size());
+    new SnapshotChecker(fixture, expected, random).checkSnapshot(snapshot);
     List<Value> key = selectElement(KEYS);
     assertThat(StoreFixture.toStrings(snapshot.getRow(key, fixture.allColumns)))
         .isEqualTo(expected.getRow(key));
   }
 
-  private static List<Value> readKey(RowBatch batch, int row) {
-    return SCHEMA.keyColumns().stream()
-        .map(column -> batch.getColumn(column).getValue(row))
-        .toList();
-  }
-
   private Value drawValue() {
     int number = random.nextInt(-2, 8);
+    if (random.nextInt(40) == 0) {
+      return Value.of("0".repeat(600));
+    }
     return number == -2 ? null : Value.of(number == -1 ? "" : Integer.toString(number));
   }
 

@@ -82,7 +82,7 @@ final class StorageBenchmark implements FileListener {
             IntStream.range(0, rowCount).forEach(i -> workload.generateDirtyRow(getRowId(i), row)));
     measureTime(
         "generate and load, per row", rowCount, () -> store.stageLoad(0, writeLoad().fileName()));
-    store.commitOperation(0, 1, ++position);
+    store.commitOperation(0, 1, ++position, position);
     printSize("table, per row", store.getLiveFiles(), rowCount);
   }
 
@@ -202,7 +202,7 @@ final class StorageBenchmark implements FileListener {
         store.stagePatch(pass, writer.finish());
       }
       long startNanos = System.nanoTime();
-      store.commitOperation(pass, store.getVersion() + 1, ++position);
+      store.commitOperation(pass, store.getVersion() + 1, ++position, position);
       long commitMicros = (System.nanoTime() - startNanos) / 1000;
       store.releaseSnapshot(pass - RETAINED_PASS_COUNT);
       store.releaseVersionsBefore(store.getVersion());

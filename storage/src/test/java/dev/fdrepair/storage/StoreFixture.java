@@ -28,9 +28,6 @@ import java.util.stream.Stream;
  */
 final class StoreFixture implements FileListener {
   static final Explanation EXPLANATION = new Explanation("most votes", List.of(0), 3, List.of());
-  private static final StorageLimits LIMITS =
-      new StorageLimits(
-          new SegmentLimits(16, 1 << 20), new SegmentLimits(24, 1 << 20), 12, 1 << 14);
 
   final FakeDisk disk = new FakeDisk();
   final FakeScheduler scheduler = new FakeScheduler();
@@ -43,13 +40,16 @@ final class StoreFixture implements FileListener {
 
   /** Creates the table (id, zip, city). */
   StoreFixture() {
-    this(Schema.of(List.of("id", "zip", "city"), List.of("id"), List.of()));
+    this(Schema.of(List.of("id", "zip", "city"), List.of("id"), List.of()), 1 << 20);
   }
 
-  StoreFixture(Schema schema) {
+  StoreFixture(Schema schema, int maxBuilderBytes) {
+    var limits =
+        new StorageLimits(
+            new SegmentLimits(16, 1 << 20), new SegmentLimits(24, maxBuilderBytes), 12, 1 << 14);
     this.schema = schema;
     var environment = new Environment(scheduler, disk, new SplittableRandom(1));
-    files = new TableFiles(environment, Path.of("/shard"), schema, LIMITS);
+    files = new TableFiles(environment, Path.of("/shard"), schema, limits);
     allColumns = IntStream.range(0, schema.getColumnCount()).boxed().toList();
     store = TableStore.create(files, this, 0);
   }
@@ -104,7 +104,7 @@ final class StoreFixture implements FileListener {
   }
 
   void commitOperation(long operationId) {
-    store.commitOperation(operationId, store.getVersion() + 1, ++position);
+    store.commitOperation(operationId, store.getVersion() + 1, ++position, position);
   }
 
   /** Writes one cell, with its position as the edit time. */
@@ -162,6 +162,12 @@ final class StoreFixture implements FileListener {
 
   static IntStream streamLiveRows(RowBatch batch) {
     return IntStream.range(0, batch.getRowCount()).filter(row -> !batch.getDeletedRows().get(row));
+  }
+
+  List<Value> readKey(RowBatch batch, int row) {
+    return schema.keyColumns().stream()
+        .map(column -> batch.getColumn(column).getValue(row))
+        .toList();
   }
 
   List<String> readRow(RowBatch batch, int row) {

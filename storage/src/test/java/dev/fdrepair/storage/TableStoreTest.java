@@ -121,12 +121,14 @@ class TableStoreTest {
 
     assertThat(checkpoint.durable()).isCompletedExceptionally();
     assertThat(fixture.store.isWriteBacklogFull()).isTrue();
+    assertThat(fixture.store.isCompacting()).isTrue();
     assertThat(fixture.scanLiveRows()).hasSize(20);
 
     fixture.disk.beforeCreate = () -> {};
     fixture.scheduler.expireTimers();
 
     assertThat(fixture.store.isWriteBacklogFull()).isFalse();
+    assertThat(fixture.store.isCompacting()).isFalse();
     fixture.restoreStore(fixture.takeCheckpoint());
     assertThat(fixture.scanLiveRows()).hasSize(20);
   }

@@ -1,5 +1,6 @@
 package dev.fdrepair.client.admin;
 
+import com.google.protobuf.BoolValue;
 import com.google.protobuf.Empty;
 import dev.fdrepair.client.admin.proto.AbortLoadRequest;
 import dev.fdrepair.client.admin.proto.BeginLoadRequest;
@@ -32,7 +33,11 @@ public final class AdminMethods {
   public static final Method<Empty, ClusterStatus> GET_CLUSTER_STATUS =
       Method.of("admin.getClusterStatus", Role.READER, Empty.parser(), ClusterStatus.parser());
 
-  /** Every node answers this about itself. The other methods need the controller's leader. */
+  /** Whether the called node is compacting a table on one of its replicas. */
+  public static final Method<Empty, BoolValue> IS_COMPACTING =
+      Method.of("admin.isCompacting", Role.READER, Empty.parser(), BoolValue.parser());
+
+  /** Every node answers this about itself. The methods below need the controller's leader. */
   public static final Method<Empty, NodeStatus> GET_NODE_STATUS =
       Method.of("admin.getNodeStatus", Role.READER, Empty.parser(), NodeStatus.parser());
 

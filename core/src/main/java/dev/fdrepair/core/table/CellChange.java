@@ -9,7 +9,8 @@ import org.jspecify.annotations.Nullable;
  *
  * @param time the cluster's logical time in milliseconds, which is unrelated to wall clocks. All
  *     changes of one load or pass have the same time, but a spread edit has the time of its edit.
- * @param oldValue the replaced value; NULL also in an edit from format version 1, which lacks it
+ * @param oldValue the replaced value; also NULL if that exceeds 512 bytes, and in an edit of format
+ *     version 1
  */
 public record CellChange(
     CellOrigin origin, long time, @Nullable Value oldValue, @Nullable Value newValue) {}

@@ -24,8 +24,11 @@ public record CellHistory(
     List<CellChange> changes,
     boolean isNew,
     @Nullable ExceptionMark exception) {
-  private static final int RETAINED_CHANGE_COUNT = 3;
-  private static final int RETAINED_EDIT_COUNT = 3;
+  /** How many of the last changes, and of the last edits or spread edits, a history retains. */
+  public static final int RETAINED_CHANGE_COUNT = 3;
+
+  /** A longer value is forgotten once it is replaced, which bounds the size of a history. */
+  private static final int MAX_RETAINED_VALUE_BYTES = 512;
 
   public CellHistory {
     changes = List.copyOf(changes);
@@ -68,13 +71,18 @@ public record CellHistory(
 
   /** Returns the history after {@code change}. */
   public CellHistory withChange(CellChange change) {
-    List<CellChange> retained = new ArrayList<>(List.of(change));
+    List<CellChange> retained = new ArrayList<>();
+    boolean replacesLongValue = isTooLong(change.oldValue());
+    retained.add(
+        replacesLongValue
+            ? new CellChange(change.origin(), change.time(), null, change.newValue())
+            : change);
     EnumSet<CellOrigin> origins = EnumSet.of(change.origin());
     int editCount = change.origin().isEditOrSpreadEdit() ? 1 : 0;
-    for (CellChange older : changes) {
+    for (CellChange older : replacesLongValue ? List.<CellChange>of() : changes) {
       boolean isLastOfOrigin = origins.add(older.origin());
       boolean isRecentEdit =
-          older.origin().isEditOrSpreadEdit() && ++editCount <= RETAINED_EDIT_COUNT;
+          older.origin().isEditOrSpreadEdit() && ++editCount <= RETAINED_CHANGE_COUNT;
       if (isLastOfOrigin || isRecentEdit || retained.size() < RETAINED_CHANGE_COUNT) {
         retained.add(older);
       }
@@ -113,5 +121,10 @@ public record CellHistory(
 
   public CellHistory withNew(boolean isNewValue) {
     return new CellHistory(insertOrigin, insertTime, changes, isNewValue, exception);
+  }
+
+  /** Whether replacing {@code value} makes a history forget it and all earlier changes. */
+  public static boolean isTooLong(@Nullable Value value) {
+    return value != null && value.getLength() > MAX_RETAINED_VALUE_BYTES;
   }
 }

@@ -1,6 +1,8 @@
 package dev.fdrepair.core.table;
 
 import dev.fdrepair.core.Value;
+import java.util.Arrays;
+import java.util.BitSet;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -11,6 +13,9 @@ import org.jspecify.annotations.Nullable;
 public interface ColumnVector {
   /** The code of NULL in every dictionary. */
   int NULL_CODE = 0;
+
+  /** The number of codes that the default methods process at a time. */
+  int CHUNK_SIZE = 1_024;
 
   /** Returns the number of codes, including {@link #NULL_CODE}. A code may be unused. */
   int getDictionarySize();
@@ -39,17 +44,41 @@ public interface ColumnVector {
 
   /** Passes the entries of the first {@code codeCount} codes to {@code visitor}, in order. */
   default void visitValues(int[] codes, int codeCount, ValueVisitor visitor) {
+    createDecoder().visitValues(codes, codeCount, visitor);
+  }
+
+  /** Passes every entry but that of NULL to {@code visitor}, with its code as the index. */
+  default void visitDictionary(ValueVisitor visitor) {
     ValueDecoder decoder = createDecoder();
-    int start = 0;
-    while (start < codeCount) {
-      int entryCount = decoder.decodeChunk(codes, start, codeCount);
-      byte[] bytes = decoder.getBytes();
-      int[] offsets = decoder.getOffsets();
-      for (int i = 0; i < entryCount; i++) {
-        visitor.visitValue(start + i, bytes, offsets[i], offsets[i + 1] - offsets[i]);
-      }
-      start += entryCount;
+    int[] codes = new int[Math.min(CHUNK_SIZE, getDictionarySize())];
+    for (int start = 0; start < getDictionarySize(); start += CHUNK_SIZE) {
+      int firstCode = start;
+      Arrays.setAll(codes, index -> firstCode + index);
+      decoder.visitValues(
+          codes,
+          Math.min(CHUNK_SIZE, getDictionarySize() - start),
+          (index, bytes, offset, length) -> {
+            if (firstCode + index != NULL_CODE) {
+              visitor.visitValue(firstCode + index, bytes, offset, length);
+            }
+          });
     }
+  }
+
+  /** Returns the rows below {@code rowCount} that have one of {@code matchingCodes}. */
+  default BitSet findRows(BitSet matchingCodes, int rowCount) {
+    var rows = new BitSet();
+    int[] codes = new int[CHUNK_SIZE];
+    for (int start = 0; start < rowCount && !matchingCodes.isEmpty(); start += CHUNK_SIZE) {
+      int count = Math.min(CHUNK_SIZE, rowCount - start);
+      readCodes(start, count, codes);
+      for (int i = 0; i < count; i++) {
+        if (matchingCodes.get(codes[i])) {
+          rows.set(start + i);
+        }
+      }
+    }
+    return rows;
   }
 
   /** Receives dictionary entries without an allocation for each. */

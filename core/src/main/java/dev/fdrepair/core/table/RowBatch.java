@@ -28,7 +28,8 @@ public interface RowBatch {
 
   /**
    * Returns the rows as they were encoded, without deletions and later changes. It is the same
-   * object in every snapshot that has it, and its codes have the same values in this batch.
+   * object in every snapshot that has it, and its codes, whose values are distinct, have the same
+   * values in this batch.
    */
   default RowBatch getBase() {
     return this;

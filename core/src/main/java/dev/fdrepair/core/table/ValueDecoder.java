@@ -18,4 +18,18 @@ public interface ValueDecoder {
 
   /** Returns the offset of each of the chunk's entries, and then the end of the last one. */
   int[] getOffsets();
+
+  /** Passes the entries of the first {@code codeCount} codes to {@code visitor}, in order. */
+  default void visitValues(int[] codes, int codeCount, ColumnVector.ValueVisitor visitor) {
+    int start = 0;
+    while (start < codeCount) {
+      int entryCount = decodeChunk(codes, start, codeCount);
+      byte[] bytes = getBytes();
+      int[] offsets = getOffsets();
+      for (int i = 0; i < entryCount; i++) {
+        visitor.visitValue(start + i, bytes, offsets[i], offsets[i + 1] - offsets[i]);
+      }
+      start += entryCount;
+    }
+  }
 }

@@ -8,6 +8,7 @@ import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
 
 /**
  * Groups the rows of one batch after another on their dictionary codes, in reused arrays. An
@@ -60,7 +61,7 @@ final class BatchGroups {
     int keyCount = scope.getKeyColumns().size();
     for (int i = 0; keyCount + i < layout.columns().size(); i++) {
       int dependentBit = i < scope.rules().size() ? 1 << i : 0;
-      markDifferences(batch.getColumn(layout.columns().get(keyCount + i)), dependentBit);
+      markDifferences(batch, layout.columns().get(keyCount + i), dependentBit);
     }
     differingIndexes.stream().forEach(index -> differingRowCounts[firstIndexes[index]]++);
   }
@@ -180,10 +181,16 @@ final class BatchGroups {
     groupCount = acceptedCount;
   }
 
-  private void markDifferences(ColumnVector column, int dependentBit) {
+  private void markDifferences(RowBatch batch, int columnIndex, int dependentBit) {
+    ColumnVector column = batch.getColumn(columnIndex);
+    // Only the codes of the base dictionary are known to have distinct values.
+    int distinctCodeCount = batch.getBase().getColumn(columnIndex).getDictionarySize();
     readCodes(column);
     for (int i = 0; i < indexCount; i++) {
-      if (codes[i] != codes[firstIndexes[i]]) {
+      int firstCode = codes[firstIndexes[i]];
+      if (codes[i] != firstCode
+          && (Math.max(codes[i], firstCode) < distinctCodeCount
+              || !Objects.equals(column.decodeValue(codes[i]), column.decodeValue(firstCode)))) {
         differingDependents[firstIndexes[i]] |= dependentBit;
         differingIndexes.set(i);
       }

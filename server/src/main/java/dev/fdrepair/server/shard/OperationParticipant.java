@@ -193,9 +193,19 @@ final class OperationParticipant {
   private void applyDecision(
       OperationAttempt operation, OperationDecision decision, long position) {
     if (decision.getOutcome() == Outcome.COMMITTED) {
+
       findDryRunReplacement()
           .ifPresent(fileName -> store.stagePatch(operation.getSourceOperationId(), fileName));
-      store.commitOperation(getStagingOperationId(operation), decision.getTableVersion(), position);
+
+      long stagingId = getStagingOperationId(operation);
+      if (operation.getKind() == OperationKind.REPAIR
+          || operation.getKind() == OperationKind.APPLY) {
+        store.recordRepair(stagingId);
+      } else if (operation.getKind() == OperationKind.UNDO && !operation.hasReview()) {
+        store.recordUndo(operation.getSourceOperationId());
+      }
+      store.commitOperation(
+          stagingId, decision.getTableVersion(), position, decision.getLogicalTime());
     }
     OperationProgress.Builder finished =
         latest.toBuilder().setOperation(operation).setPhase(Phase.FINISHED);

@@ -1,5 +1,7 @@
 package dev.fdrepair.server.shard;
 
+import com.google.protobuf.BoolValue;
+import dev.fdrepair.client.admin.AdminMethods;
 import dev.fdrepair.client.controller.ControllerClient;
 import dev.fdrepair.client.controller.ShardMap;
 import dev.fdrepair.client.routing.LeaderRouter;
@@ -61,6 +63,9 @@ public final class ShardHost {
     new ParticipantService(this::getReplica).registerHandlers(dispatcher);
     decisions.registerHandlers(dispatcher);
     dispatcher.register(
+        AdminMethods.IS_COMPACTING,
+        _ -> CompletableFuture.completedFuture(BoolValue.of(isCompacting())));
+    dispatcher.register(
         LeaderRouter.PROBE_LEADER,
         probe ->
             CompletableFuture.completedFuture(getLeaderClaim(raft, new GroupId(probe.getGroup()))));
@@ -86,6 +91,10 @@ public final class ShardHost {
         }
       }
     }
+  }
+
+  private boolean isCompacting() {
+    return replicasByShard.values().stream().anyMatch(ShardReplica::isCompacting);
   }
 
   private StateMachine<CommandResult> openReplica(RaftGroup<CommandResult> group) {

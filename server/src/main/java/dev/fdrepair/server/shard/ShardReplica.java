@@ -56,6 +56,10 @@ final class ShardReplica {
     return ViewSelector.newBuilder().setTableId(tableId).build();
   }
 
+  boolean isCompacting() {
+    return stateMachine.getState().isCompacting();
+  }
+
   RaftGroup<CommandResult> getGroup() {
     return group;
   }

@@ -57,7 +57,13 @@ final class ShardState implements AutoCloseable {
     for (StoredTable table : manifest.getTablesList()) {
       tables.put(table.getTableId(), tableOpener.apply(table));
     }
-    latestTime = manifest.getLatestTime();
+    latestTime =
+        manifest.hasLatestTime()
+            ? manifest.getLatestTime()
+            : tables.values().stream()
+                .mapToLong(table -> table.store().findLatestWallClockEditTime())
+                .max()
+                .orElse(0);
   }
 
   /** Returns the latest logical time of any command. */
@@ -91,6 +97,10 @@ final class ShardState implements AutoCloseable {
 
   Optional<ShardTable> findTable(long tableId) {
     return Optional.ofNullable(tables.get(tableId));
+  }
+
+  boolean isCompacting() {
+    return tables.values().stream().anyMatch(table -> table.store().isCompacting());
   }
 
   boolean isAnyOperationOpen() {

@@ -6,7 +6,7 @@ import dev.fdrepair.storage.file.SectionReader;
 import java.lang.foreign.MemorySegment;
 
 /** An immutable array of non-negative integers, each stored in the same number of bits. */
-final class PackedInts implements RowCodes {
+public final class PackedInts implements RowCodes {
   /** An 8-byte load at a byte boundary yields at least this many bits from any bit offset. */
   private static final int BITS_PER_LOAD = Long.SIZE - (Byte.SIZE - 1);
 
@@ -17,7 +17,7 @@ final class PackedInts implements RowCodes {
   private final int mask;
   private final MemorySegment words;
 
-  PackedInts(SectionReader input) {
+  public PackedInts(SectionReader input) {
     int count = input.readCount(Integer.MAX_VALUE);
     bitWidth = input.readCount(Integer.SIZE - 1);
     mask = (int) ((1L << bitWidth) - 1);
@@ -25,7 +25,7 @@ final class PackedInts implements RowCodes {
   }
 
   /** Appends the first {@code count} of {@code values}, in the width that the largest needs. */
-  static void writeValues(int[] values, int count, SectionBuffer output) {
+  public static void writeValues(int[] values, int count, SectionBuffer output) {
     int usedBits = 0;
     for (int i = 0; i < count; i++) {
       usedBits |= values[i];
@@ -54,7 +54,7 @@ final class PackedInts implements RowCodes {
   }
 
   /** Returns the element {@code index} in the low half and its successor in the high half. */
-  long getPair(int index) {
+  public long getPair(int index) {
     long bits = loadBits(index);
     return (bits & mask) | (((bits >>> bitWidth) & mask) << Integer.SIZE);
   }

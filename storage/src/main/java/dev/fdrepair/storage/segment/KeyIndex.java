@@ -3,6 +3,7 @@ package dev.fdrepair.storage.segment;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import dev.fdrepair.core.Hashes;
+import dev.fdrepair.core.table.ColumnIndex;
 import dev.fdrepair.storage.file.LittleEndian;
 import dev.fdrepair.storage.file.SectionBuffer;
 import dev.fdrepair.storage.file.SectionReader;
@@ -13,6 +14,7 @@ import java.util.stream.IntStream;
 
 /** A segment's hash table from key hashes to candidate rows. Immutable. */
 final class KeyIndex {
+  private static final int PROBE_BATCH_SIZE = 64;
   private static final int ROW_BITS = 20;
   private static final int ROW_MASK = (1 << ROW_BITS) - 1;
   static final int MAX_ROW_COUNT = ROW_MASK;
@@ -59,6 +61,31 @@ final class KeyIndex {
       index = index + 1 == slotCount ? 0 : index + 1;
     }
     return Segment.NO_ROW;
+  }
+
+  /** Visits every row that may have one of the first {@code count} hashes. */
+  void visitCandidateRows(long[] keyHashes, int count, ColumnIndex.CandidateVisitor visitor) {
+    int[] firstSlots = new int[PROBE_BATCH_SIZE];
+    for (int start = 0; start < count; start += PROBE_BATCH_SIZE) {
+      int end = Math.min(count, start + PROBE_BATCH_SIZE);
+      // A loop without branches lets the cache misses overlap.
+      for (int i = start; i < end; i++) {
+        firstSlots[i - start] =
+            slots.getAtIndex(LittleEndian.INT, Hashes.getBucket(keyHashes[i], slotCount));
+      }
+      for (int i = start; i < end; i++) {
+        int tagBits = getTagBits(keyHashes[i]);
+        int index = Hashes.getBucket(keyHashes[i], slotCount);
+        int slot = firstSlots[i - start];
+        for (int probeCount = 0; slot != 0 && probeCount < slotCount; probeCount++) {
+          if ((slot & ~ROW_MASK) == tagBits) {
+            visitor.visitRow(i, (slot & ROW_MASK) - 1);
+          }
+          index = index + 1 == slotCount ? 0 : index + 1;
+          slot = slots.getAtIndex(LittleEndian.INT, index);
+        }
+      }
+    }
   }
 
   /**

@@ -2,7 +2,9 @@ package dev.fdrepair.storage.segment;
 
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.Parser;
+import dev.fdrepair.core.Hashes;
 import dev.fdrepair.core.Value;
+import dev.fdrepair.core.table.ColumnIndex;
 import dev.fdrepair.core.table.ColumnVector;
 import dev.fdrepair.core.table.RowHashes;
 import dev.fdrepair.storage.column.EncodedColumn;
@@ -22,6 +24,9 @@ import org.jspecify.annotations.Nullable;
 public final class Segment {
   /** The result of a search that finds no row. */
   public static final int NO_ROW = -1;
+
+  /** One less than a power of two. */
+  public static final int MAX_ROW_COUNT = KeyIndex.MAX_ROW_COUNT;
 
   private final SegmentLayout layout;
   private final int rowCount;
@@ -95,6 +100,34 @@ public final class Segment {
   public PrimaryKey getKey(int row) {
     return PrimaryKey.of(
         layout.keyColumns().stream().map(column -> getRequiredValue(row, column)).toList());
+  }
+
+  public List<ColumnVector> getKeyColumns() {
+    return layout.keyColumns().stream().map(this::getColumn).toList();
+  }
+
+  /** Returns the {@link PrimaryKey#hash} of each of {@code rows}. */
+  public long[] hashKeys(int[] rows) {
+    long[] hashes = new long[rows.length];
+    int[] codes = new int[rows.length];
+    for (ColumnVector column : getKeyColumns()) {
+      column.gatherCodes(rows, rows.length, codes);
+      column.visitValues(
+          codes,
+          rows.length,
+          (index, bytes, offset, length) ->
+              hashes[index] =
+                  Hashes.combineHashes(
+                      hashes[index],
+                      Hashes.PRIMARY_KEY_HASHER.hashBytesToLong(bytes, offset, length)));
+    }
+    return hashes;
+  }
+
+  /** Visits every indexed row that may have one of the first {@code count} key hashes. */
+  public void visitCandidateRows(
+      long[] keyHashes, int count, ColumnIndex.CandidateVisitor visitor) {
+    getKeyIndex().visitCandidateRows(keyHashes, count, visitor);
   }
 
   public boolean hasKey(int row, PrimaryKey key) {

@@ -7,13 +7,11 @@ import dev.fdrepair.core.Value;
 import dev.fdrepair.storage.column.CodedColumn;
 import dev.fdrepair.storage.column.ColumnBuilder;
 import dev.fdrepair.storage.column.Compression;
+import dev.fdrepair.storage.column.InMemorySection;
 import dev.fdrepair.storage.file.FramedFile;
 import dev.fdrepair.storage.file.SectionBuffer;
-import dev.fdrepair.storage.file.SectionReader;
 import dev.fdrepair.storage.proto.SegmentFileMetadata;
-import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
-import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -25,7 +23,6 @@ import java.util.function.Consumer;
  * of cells to every column, in any interleaving. Confined to one thread.
  */
 public final class SegmentBuilder {
-  private static final Path IN_MEMORY_PATH = Path.of("in-memory-segment");
 
   /** Adding up the columns' sizes for every row would be a measurable share of a load. */
   private static final int SIZE_CHECK_INTERVAL_ROWS = 16;
@@ -125,13 +122,9 @@ public final class SegmentBuilder {
   /** Returns the segment in memory that the garbage collector frees, and empties the builder. */
   public Segment buildInMemory(Compression compression) {
     int rowCount = getRowCount();
-    // Native memory, because one heap segment would slow every access to the mapped ones.
-    Arena arena = Arena.ofAuto();
-    List<MemorySegment> sections = new ArrayList<>();
-    encodeSections(
-        compression, section -> sections.add(arena.allocate(section.byteSize()).copyFrom(section)));
-    return new Segment(
-        layout, rowCount, index -> new SectionReader(IN_MEMORY_PATH, sections.get(index)));
+    List<InMemorySection> sections = new ArrayList<>();
+    encodeSections(compression, section -> sections.add(InMemorySection.copyOf(section)));
+    return new Segment(layout, rowCount, index -> sections.get(index).openReader());
   }
 
   private List<CodedColumn> getCodedKeys() {
@@ -155,7 +148,7 @@ public final class SegmentBuilder {
   }
 
   /** Includes the dictionary of the largest column, which is a copy of its distinct cells. */
-  private long estimateHeapBytes() {
+  public long estimateHeapBytes() {
     long byteCount = (long) getRowCount() * CODING_BYTES_PER_ROW * (codedKeys.size() + 1);
     int maxColumnBytes = 0;
     for (ColumnBuilder column : columns) {

@@ -70,10 +70,10 @@ public final class FaultyMethods {
    * Leaves the live rows of one shard without the patch, although its log and snapshots have it.
    */
   public static void commitOperation(
-      Object receiver, long operationId, long version, long position) {
+      Object receiver, long operationId, long version, long position, long time) {
     var store = (TableStore) receiver;
     boolean isSkipped = store.findRewriteLog(operationId).isPresent() && hasFirstWitnessRow(store);
-    store.commitOperation(isSkipped ? -operationId : operationId, version, position);
+    store.commitOperation(isSkipped ? -operationId : operationId, version, position, time);
   }
 
   private static boolean hasFirstWitnessRow(TableStore store) {

@@ -1,0 +1,130 @@
+package dev.fdrepair.storage;
+
+import com.google.common.base.Suppliers;
+import dev.fdrepair.core.table.ColumnIndex;
+import dev.fdrepair.core.table.ColumnVector;
+import dev.fdrepair.core.table.RowBatch;
+import dev.fdrepair.core.table.RowHashes;
+import dev.fdrepair.storage.column.Compression;
+import dev.fdrepair.storage.delta.SegmentDelta;
+import dev.fdrepair.storage.file.FileKind;
+import dev.fdrepair.storage.file.FramedFile;
+import dev.fdrepair.storage.history.HistoryColumn;
+import dev.fdrepair.storage.index.HashIndex;
+import dev.fdrepair.storage.segment.Segment;
+import dev.fdrepair.storage.segment.SegmentBuilder;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A segment of table rows as it was encoded. All layer stacks that have the segment share one
+ * instance, and thereby what has been verified and derived from it. Immutable and thread-safe.
+ */
+final class BaseSegment implements RowBatch {
+  private static final BitSet NO_ROWS = new BitSet();
+
+  private final String fileName;
+  private final Segment segment;
+  private final int columnCount;
+  private final boolean isSmall;
+  private final Supplier<HistoryColumn> histories;
+  private final Map<Integer, ColumnIndex> inMemoryIndexes = new ConcurrentHashMap<>();
+
+  /** Wraps {@code segment}, whose {@code fileName} is empty unless it is durable. */
+  BaseSegment(TableFiles files, String fileName, Segment segment) {
+    this.fileName = fileName;
+    this.segment = segment;
+    columnCount = files.getSchema().getColumnCount();
+    isSmall = segment.getRowCount() < files.getLimits().compactionRowCount();
+    histories =
+        Suppliers.memoize(
+            () -> new HistoryColumn(getColumn(SegmentDelta.HISTORY_COLUMN), getRowCount()));
+  }
+
+  static BaseSegment open(TableFiles files, String fileName) {
+    return new BaseSegment(
+        files, fileName, readSegment(files, files.openFile(fileName, FileKind.SEGMENT)));
+  }
+
+  /** Moves the rows of {@code builder} into a new, fsynced file. */
+  static BaseSegment writeDurably(TableFiles files, SegmentBuilder builder) {
+    try (FramedFile.Writer writer = files.createFile(FileKind.SEGMENT)) {
+      FramedFile file =
+          writer.finishDurably(builder.writeSegment(writer, Compression.SYMBOL_TABLE));
+      return new BaseSegment(files, file.getName(), readSegment(files, file));
+    }
+  }
+
+  /** Moves the rows of {@code builder} into the mapping of a deleted file. */
+  static BaseSegment writeTemporarily(TableFiles files, SegmentBuilder builder) {
+    try (FramedFile.Writer writer = files.createFile(FileKind.SEGMENT)) {
+      FramedFile file =
+          writer.finishTemporarily(builder.writeSegment(writer, Compression.SYMBOL_TABLE));
+      return new BaseSegment(files, "", readSegment(files, file));
+    }
+  }
+
+  private static Segment readSegment(TableFiles files, FramedFile file) {
+    List<Segment> segments = Segment.readSegments(file, files.getRowLayout());
+    file.checkFormat(segments.size() == 1, "it does not have exactly one segment");
+    return segments.getFirst();
+  }
+
+  @Override
+  public int getRowCount() {
+    return segment.getRowCount();
+  }
+
+  @Override
+  public BitSet getDeletedRows() {
+    return NO_ROWS;
+  }
+
+  /** Also accepts {@link SegmentDelta#HISTORY_COLUMN}. */
+  @Override
+  public ColumnVector getColumn(int column) {
+    return segment.getColumn(column == SegmentDelta.HISTORY_COLUMN ? columnCount : column);
+  }
+
+  @Override
+  public @Nullable RowHashes getRowHashes() {
+    return segment.getRowHashes();
+  }
+
+  /** A small segment is soon replaced, so it is indexed on demand and has no index file. */
+  @Override
+  public @Nullable ColumnIndex findIndex(int column) {
+    return isSmall
+        ? inMemoryIndexes.computeIfAbsent(
+            column, _ -> HashIndex.buildInMemory(getColumn(column), getRowCount()))
+        : null;
+  }
+
+  String getFileName() {
+    return fileName;
+  }
+
+  boolean isDurable() {
+    return !fileName.isEmpty();
+  }
+
+  boolean isSmall() {
+    return isSmall;
+  }
+
+  Segment getSegment() {
+    return segment;
+  }
+
+  int getColumnCount() {
+    return columnCount;
+  }
+
+  HistoryColumn getHistories() {
+    return histories.get();
+  }
+}

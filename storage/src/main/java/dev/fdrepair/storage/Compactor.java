@@ -1,0 +1,199 @@
+package dev.fdrepair.storage;
+
+import com.google.common.collect.Iterables;
+import com.google.protobuf.Empty;
+import dev.fdrepair.storage.delta.DeltaBuilder;
+import dev.fdrepair.storage.delta.SegmentDelta;
+import dev.fdrepair.storage.file.FileKind;
+import dev.fdrepair.storage.file.FramedFile;
+import dev.fdrepair.storage.proto.DeltaReference;
+import dev.fdrepair.storage.segment.SegmentBuilder;
+import java.lang.foreign.MemorySegment;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+
+/**
+ * Turns a merged layer stack into a durable base. Its result is a list file that names old and new
+ * files, so any replica with the same stack could adopt it. An instance performs one compaction, on
+ * one thread.
+ */
+final class Compactor {
+  private static final int MAX_SMALL_SEGMENT_COUNT = 8;
+
+  private final TableFiles files;
+  private final List<String> newFileNames;
+  private final Map<BaseSegment, TableSegment> segments = new LinkedHashMap<>();
+
+  /** The files from which cells were copied. */
+  private final Set<String> inputFileNames = new TreeSet<>();
+
+  private Compactor(TableFiles files, SegmentList merged, List<String> newFileNames) {
+    this.files = files;
+    this.newFileNames = newFileNames;
+    merged.segments().forEach(this::putSegment);
+  }
+
+  /**
+   * Returns an fsynced base with the rows of {@code layers}. The inputs are verified after they
+   * have been copied, so that damage since their first use does not get a valid checksum.
+   *
+   * @param newFileNames receives the name of each file written, even if the compaction fails
+   */
+  static SegmentList compactLayers(TableFiles files, LayerStack layers, List<String> newFileNames) {
+    var compactor = new Compactor(files, layers.mergeLayers(files), newFileNames);
+    compactor.rewriteSegments();
+    compactor.writeDeltas();
+    for (Overlay overlay : layers.overlays()) {
+      if (!(overlay instanceof Memtable)) {
+        overlay.collectFileNames(compactor.inputFileNames);
+      }
+    }
+    compactor.inputFileNames.forEach(files::verifyFile);
+    if (compactor.segments.isEmpty()) {
+      return SegmentList.EMPTY;
+    }
+    SegmentList base = SegmentList.writeBase(files, List.copyOf(compactor.segments.values()));
+    newFileNames.add(base.fileName());
+    return base;
+  }
+
+  /** Rewrites the transient segments, with those that are small, mostly deleted or much changed. */
+  private void rewriteSegments() {
+    List<TableSegment> smallestFirst =
+        segments.values().stream()
+            .sorted(Comparator.comparingInt(TableSegment::getLiveRowCount))
+            .toList();
+    var writer = new MergedRowWriter(files, this::writeSegment, this::putSegment);
+    smallestFirst.stream()
+        .filter(segment -> !segment.base().isDurable())
+        .forEach(segment -> rewriteSegment(segment, writer));
+    int maxRowCount = files.getLimits().otherSegments().maxRowCount();
+    // Loads of new keys copy no row, so their segments would otherwise accumulate.
+    boolean joinsAnySize =
+        writer.isEmpty()
+            && smallestFirst.stream()
+                    .filter(segment -> segment.getRowCount() <= maxRowCount / 2)
+                    .count()
+                > MAX_SMALL_SEGMENT_COUNT;
+    // Segments age at the same rate, so rewriting all that are due would stall writes.
+    int remainingRowCount = maxRowCount;
+    for (TableSegment segment :
+        Iterables.filter(smallestFirst, segment -> segment.base().isDurable())) {
+      if (joinsAnySize ? writer.hasCapacityFor(segment) : writer.shouldJoin(segment)) {
+        rewriteSegment(segment, writer);
+      } else if (remainingRowCount > 0 && isMostlyObsolete(segment)) {
+        remainingRowCount -= segment.getLiveRowCount();
+        rewriteSegment(segment, writer);
+      }
+    }
+    writer.finish();
+  }
+
+  private boolean isMostlyObsolete(TableSegment segment) {
+    long maxHeapBytes = files.getLimits().otherSegments().maxHeapBytes();
+    return 2 * segment.getLiveRowCount() < segment.getRowCount()
+        || 2 * segment.getDeltaByteCount()
+            > Math.min(maxHeapBytes, files.getFileSize(segment.base().getFileName()));
+  }
+
+  private void rewriteSegment(TableSegment segment, MergedRowWriter writer) {
+    segments.remove(segment.base());
+    writer.addLiveRows(segment);
+    if (segment.base().isDurable()) {
+      inputFileNames.add(segment.base().getFileName());
+    }
+    addInputs(segment.deltas());
+  }
+
+  private BaseSegment writeSegment(SegmentBuilder builder) {
+    BaseSegment segment = BaseSegment.writeDurably(files, builder);
+    newFileNames.add(segment.getFileName());
+    return segment;
+  }
+
+  /** Writes one file, with one combined delta for each segment that has a delta to replace. */
+  private void writeDeltas() {
+    Set<String> keptFileNames = findMostlyLiveDeltaFiles();
+    Predicate<SegmentDelta> canStay =
+        delta -> keptFileNames.contains(delta.getReference().getFileName());
+    List<TableSegment> targets =
+        segments.values().stream()
+            .filter(segment -> !segment.deltas().stream().allMatch(canStay))
+            .toList();
+    if (targets.isEmpty()) {
+      return;
+    }
+    record Replacement(TableSegment segment, int keptCount, DeltaReference reference) {}
+    List<Replacement> replacements = new ArrayList<>();
+    String fileName = files.createName(FileKind.DELTA);
+    var builder = new DeltaBuilder();
+    try (FramedFile.Writer writer = files.createFile(fileName, FileKind.DELTA)) {
+      for (TableSegment segment : targets) {
+        List<SegmentDelta> deltas = segment.deltas();
+        int keptCount =
+            DeltaBuilder.countKeptDeltas(deltas, (int) deltas.stream().takeWhile(canStay).count());
+        List<SegmentDelta> inputs = deltas.subList(keptCount, deltas.size());
+        addInputs(inputs);
+        long writePosition = builder.addDeltas(inputs);
+        MemorySegment section = builder.encodeDelta();
+        writer.appendSection(section);
+        replacements.add(
+            new Replacement(
+                segment,
+                keptCount,
+                DeltaReference.newBuilder()
+                    .setFileName(fileName)
+                    .setSection(replacements.size())
+                    .setByteCount(section.byteSize())
+                    .setWritePosition(writePosition)
+                    .build()));
+      }
+      FramedFile file = writer.finishDurably(Empty.getDefaultInstance());
+      newFileNames.add(fileName);
+      for (Replacement replacement : replacements) {
+        TableSegment segment = replacement.segment();
+        int section = replacement.reference().getSection();
+        var delta =
+            new SegmentDelta(
+                replacement.reference(), segment.getRowCount(), () -> file.openSection(section));
+        putSegment(segment.withDelta(replacement.keptCount(), delta));
+      }
+    }
+  }
+
+  /** The deltas of the other files are copied, so that those files can be deleted. */
+  private Set<String> findMostlyLiveDeltaFiles() {
+    Map<String, Long> liveBytesByFile =
+        segments.values().stream()
+            .flatMap(segment -> segment.deltas().stream())
+            .filter(SegmentDelta::isDurable)
+            .collect(
+                Collectors.toMap(
+                    delta -> delta.getReference().getFileName(),
+                    SegmentDelta::getByteCount,
+                    Long::sum,
+                    TreeMap::new));
+    liveBytesByFile
+        .entrySet()
+        .removeIf(entry -> 2 * entry.getValue() < files.getFileSize(entry.getKey()));
+    return liveBytesByFile.keySet();
+  }
+
+  private void addInputs(List<SegmentDelta> deltas) {
+    deltas.stream()
+        .filter(SegmentDelta::isDurable)
+        .forEach(delta -> inputFileNames.add(delta.getReference().getFileName()));
+  }
+
+  private void putSegment(TableSegment segment) {
+    segments.put(segment.base(), segment);
+  }
+}

@@ -1,0 +1,62 @@
+package dev.fdrepair.storage;
+
+import com.google.protobuf.Empty;
+import dev.fdrepair.core.table.ColumnIndex;
+import dev.fdrepair.core.table.ColumnVector;
+import dev.fdrepair.storage.file.FileKind;
+import dev.fdrepair.storage.file.FramedFile;
+import dev.fdrepair.storage.file.SectionBuffer;
+import dev.fdrepair.storage.file.SectionReader;
+import dev.fdrepair.storage.index.HashIndex;
+import dev.fdrepair.storage.proto.IndexReference;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The indexes of some columns of one segment. Immutable.
+ *
+ * @param columns the column of each section
+ */
+record IndexFile(FramedFile file, List<Integer> columns) {
+  /** A column whose values have more rows than this on average is scanned instead. */
+  private static final int MAX_ROWS_PER_VALUE = 512;
+
+  static IndexFile open(TableFiles files, IndexReference reference) {
+    return new IndexFile(
+        files.openFile(reference.getFileName(), FileKind.INDEX),
+        List.copyOf(reference.getColumnsList()));
+  }
+
+  /** Writes and fsyncs the indexes of {@code columns}. */
+  static IndexFile writeIndexes(TableFiles files, BaseSegment segment, List<Integer> columns) {
+    // A new mapping has its checksums verified again.
+    BaseSegment rows = BaseSegment.open(files, segment.getFileName());
+    var buffer = new SectionBuffer();
+    try (FramedFile.Writer writer = files.createFile(FileKind.INDEX)) {
+      for (int column : columns) {
+        ColumnVector cells = rows.getColumn(column);
+        boolean isSelective = cells.getDictionarySize() > rows.getRowCount() / MAX_ROWS_PER_VALUE;
+        buffer.clear();
+        buffer.appendInt(isSelective ? 1 : 0);
+        if (isSelective) {
+          HashIndex.writeIndex(cells, rows.getRowCount(), buffer);
+        }
+        writer.appendSection(buffer.getContent());
+      }
+      return new IndexFile(writer.finishDurably(Empty.getDefaultInstance()), columns);
+    }
+  }
+
+  @Nullable ColumnIndex findIndex(int column) {
+    int section = columns.indexOf(column);
+    if (section < 0) {
+      return null;
+    }
+    SectionReader input = file.openSection(section);
+    return input.readCount(1) == 0 ? null : new HashIndex(input);
+  }
+
+  IndexReference getReference() {
+    return IndexReference.newBuilder().setFileName(file.getName()).addAllColumns(columns).build();
+  }
+}

@@ -1,0 +1,48 @@
+package dev.fdrepair.storage;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+
+/** Makes the index files of a base match the table's indexed columns. */
+final class IndexUpdater {
+  private IndexUpdater() {}
+
+  static boolean needsUpdate(SegmentList base, List<Integer> columns) {
+    return base.segments().stream()
+        .anyMatch(segment ->
+            !segment.findUnindexedColumns(columns).isEmpty()
+                || listUsedFiles(segment, columns).size() < segment.indexFiles().size());
+  }
+
+  /**
+   * Returns an fsynced base with the same rows. It indexes about one full segment, so that a
+   * compaction does not wait long.
+   *
+   * @param newFileNames receives the name of each file written, even if the update fails
+   */
+  static SegmentList updateIndexes(
+      TableFiles files, SegmentList base, List<Integer> columns, List<String> newFileNames) {
+    int remainingRowCount = files.getLimits().loadSegments().maxRowCount();
+    List<TableSegment> segments = new ArrayList<>();
+    for (TableSegment segment : base.segments()) {
+      List<IndexFile> indexFiles = new ArrayList<>(listUsedFiles(segment, columns));
+      List<Integer> unindexedColumns = segment.findUnindexedColumns(columns);
+      if (remainingRowCount > 0 && !unindexedColumns.isEmpty()) {
+        remainingRowCount -= segment.getRowCount();
+        indexFiles.add(IndexFile.writeIndexes(files, segment.base(), unindexedColumns));
+        newFileNames.add(indexFiles.getLast().file().getName());
+      }
+      segments.add(segment.withIndexFiles(List.copyOf(indexFiles)));
+    }
+    SegmentList updated = SegmentList.writeBase(files, List.copyOf(segments));
+    newFileNames.add(updated.fileName());
+    return updated;
+  }
+
+  private static List<IndexFile> listUsedFiles(TableSegment segment, List<Integer> columns) {
+    return segment.indexFiles().stream()
+        .filter(file -> !Collections.disjoint(file.columns(), columns))
+        .toList();
+  }
+}

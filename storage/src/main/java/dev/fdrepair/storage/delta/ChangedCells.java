@@ -1,0 +1,90 @@
+package dev.fdrepair.storage.delta;
+
+import com.google.common.base.Suppliers;
+import dev.fdrepair.core.table.ColumnIndex;
+import dev.fdrepair.core.table.ColumnVector;
+import dev.fdrepair.storage.column.EncodedColumn;
+import dev.fdrepair.storage.file.LittleEndian;
+import dev.fdrepair.storage.file.SectionReader;
+import dev.fdrepair.storage.index.HashIndex;
+import dev.fdrepair.storage.segment.Segment;
+import java.lang.foreign.MemorySegment;
+import java.util.BitSet;
+import java.util.function.IntPredicate;
+import java.util.function.Supplier;
+
+/** The cells of one column in one delta, indexed in ascending order of their rows. Immutable. */
+public final class ChangedCells {
+  private final int count;
+  private final MemorySegment rows;
+  private final EncodedColumn values;
+  private final Supplier<ColumnIndex> index;
+
+  ChangedCells(SectionReader input, int segmentRowCount) {
+    count = input.readCount(segmentRowCount);
+    rows = input.readSlice((long) count * Integer.BYTES);
+    values = new EncodedColumn(input, count);
+    index = Suppliers.memoize(() -> HashIndex.buildInMemory(values, count));
+  }
+
+  /** Returns {@code column} with these cells in place of its own. */
+  public ColumnVector applyTo(ColumnVector column) {
+    return new OverlaidColumn(column, this);
+  }
+
+  /** Given the index of a column, returns that of {@link #applyTo(ColumnVector)}. */
+  public ColumnIndex applyTo(ColumnIndex columnIndex) {
+    return (hashes, hashCount, visitor) -> {
+      columnIndex.visitCandidateRows(
+          hashes,
+          hashCount,
+          (hashIndex, row) -> {
+            if (getRow(findCeiling(row, 0)) != row) {
+              visitor.visitRow(hashIndex, row);
+            }
+          });
+      index
+          .get()
+          .visitCandidateRows(
+              hashes, hashCount, (hashIndex, cell) -> visitor.visitRow(hashIndex, getRow(cell)));
+    };
+  }
+
+  /** Sets the bit of each cell's row to what {@code isSet} returns for the cell's index. */
+  public void assignRows(BitSet segmentRows, IntPredicate isSet) {
+    for (int cell = 0; cell < count; cell++) {
+      segmentRows.set(getRow(cell), isSet.test(cell));
+    }
+  }
+
+  int getCount() {
+    return count;
+  }
+
+  EncodedColumn getValues() {
+    return values;
+  }
+
+  /** Returns a cell's row, or for the index after the last cell a number above every row. */
+  int getRow(int cell) {
+    return cell == count
+        ? Integer.MAX_VALUE
+        : rows.getAtIndex(LittleEndian.INT, cell) & Segment.MAX_ROW_COUNT;
+  }
+
+  /** Returns the first index from {@code start} on whose row is at least {@code row}. */
+  int findCeiling(int row, int start) {
+    int low = start;
+    // Rows are distinct, which bounds the search for a nearby row.
+    int high = Math.clamp((long) start + row - getRow(start), start, count);
+    while (low < high) {
+      int middle = (low + high) >>> 1;
+      if (getRow(middle) < row) {
+        low = middle + 1;
+      } else {
+        high = middle;
+      }
+    }
+    return low;
+  }
+}

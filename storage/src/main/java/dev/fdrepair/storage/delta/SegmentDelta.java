@@ -1,0 +1,78 @@
+package dev.fdrepair.storage.delta;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.base.Suppliers;
+import dev.fdrepair.storage.file.SectionReader;
+import dev.fdrepair.storage.history.HistoryColumn;
+import dev.fdrepair.storage.proto.DeltaReference;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Cells that replace those of one segment, with the new history of each of their rows. The section
+ * is verified and opened on first use. Immutable and thread-safe.
+ */
+public final class SegmentDelta {
+  /** The column number of the histories, which does not depend on the table's column count. */
+  public static final int HISTORY_COLUMN = -1;
+
+  private final DeltaReference reference;
+  private final Supplier<Int2ObjectMap<ChangedCells>> cellsByColumn;
+  private final Supplier<HistoryColumn> histories;
+
+  /**
+   * Creates the delta that {@code reference} describes, of a segment with {@code segmentRowCount}
+   * rows.
+   */
+  public SegmentDelta(
+      DeltaReference reference, int segmentRowCount, Supplier<SectionReader> section) {
+    this.reference = reference;
+    cellsByColumn = Suppliers.memoize(() -> readColumns(section.get(), segmentRowCount));
+    histories =
+        Suppliers.memoize(
+            () -> new HistoryColumn(getHistoryCells().getValues(), getHistoryCells().getCount()));
+  }
+
+  public DeltaReference getReference() {
+    return reference;
+  }
+
+  /** Whether the delta is in a file that a checkpoint can name. */
+  public boolean isDurable() {
+    return !reference.getFileName().isEmpty();
+  }
+
+  public long getByteCount() {
+    return reference.getByteCount();
+  }
+
+  public @Nullable ChangedCells findCells(int column) {
+    return cellsByColumn.get().get(column);
+  }
+
+  public ChangedCells getHistoryCells() {
+    return requireNonNull(findCells(HISTORY_COLUMN));
+  }
+
+  /** Returns the histories, whose rows are the indexes of {@link #getHistoryCells}. */
+  public HistoryColumn getHistories() {
+    return histories.get();
+  }
+
+  IntStream streamColumns() {
+    return cellsByColumn.get().keySet().intStream();
+  }
+
+  private static Int2ObjectMap<ChangedCells> readColumns(SectionReader input, int segmentRowCount) {
+    Int2ObjectMap<ChangedCells> columns = new Int2ObjectOpenHashMap<>();
+    for (int count = input.readCount(Integer.MAX_VALUE); count > 0; count--) {
+      columns.put(input.readInt(), new ChangedCells(input, segmentRowCount));
+    }
+    input.checkFormat(columns.containsKey(HISTORY_COLUMN), "a delta has no histories");
+    return columns;
+  }
+}

@@ -1,0 +1,161 @@
+package dev.fdrepair.storage.history;
+
+import com.google.protobuf.UnsafeByteOperations;
+import dev.fdrepair.core.Value;
+import dev.fdrepair.core.table.CellChange;
+import dev.fdrepair.core.table.CellHistory;
+import dev.fdrepair.core.table.CellOrigin;
+import dev.fdrepair.core.table.ExceptionMark;
+import dev.fdrepair.core.table.RowHistory;
+import dev.fdrepair.storage.proto.StoredCellChange;
+import dev.fdrepair.storage.proto.StoredCellHistory;
+import dev.fdrepair.storage.proto.StoredCellStamp;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The history of one cell, decoded from a {@link StoredCellHistory}. Mutable, and confined to one
+ * thread.
+ */
+final class CellRecord {
+  static final List<RowHistory.Feature> FEATURES = List.of(RowHistory.Feature.values());
+  private static final List<CellOrigin> ORIGINS = List.of(CellOrigin.values());
+
+  CellHistory history;
+
+  /** See the fields of {@code StoredCellHistory}. */
+  long changePosition;
+
+  private long overruledEditTime;
+  private int overrulingRewriteCount;
+
+  /**
+   * Decodes {@code stored}.
+   *
+   * @param insertion the history of the row's unchanged cells
+   * @param value the cell's current value, which {@link #encodeCell} does not depend on
+   */
+  CellRecord(StoredCellHistory stored, CellHistory insertion, @Nullable Value value) {
+    List<CellChange> changes = new ArrayList<>(stored.getChangesCount());
+    Value impliedValue = value;
+    for (StoredCellChange change : stored.getChangesList()) {
+      Value oldValue = change.hasOldValue() ? Value.wrap(change.getOldValue().toByteArray()) : null;
+      Value newValue =
+          switch (change.getNewValueCase()) {
+            case NEW_LITERAL -> Value.wrap(change.getNewLiteral().toByteArray());
+            case NEW_NULL -> null;
+            case NEWVALUE_NOT_SET -> impliedValue;
+          };
+      changes.add(
+          new CellChange(ORIGINS.get(change.getOrigin()), change.getTime(), oldValue, newValue));
+      impliedValue = oldValue;
+    }
+    ExceptionMark exception =
+        stored.hasExceptionId()
+            ? new ExceptionMark(stored.getExceptionId(), stored.getExceptionDeterminantsList())
+            : null;
+    history =
+        new CellHistory(
+            insertion.insertOrigin(),
+            insertion.insertTime(),
+            changes,
+            insertion.isNew(),
+            exception);
+    changePosition = stored.getChangePosition();
+    overruledEditTime = stored.getOverruledEditTime();
+    overrulingRewriteCount = stored.getOverrulingRewriteCount();
+  }
+
+  /** Converts a stamp of format version 1, which has an edit's time but none of its values. */
+  static StoredCellHistory migrateStamp(StoredCellStamp stamp, int column, long insertPosition) {
+    StoredCellHistory.Builder cell =
+        StoredCellHistory.newBuilder()
+            .setColumn(column)
+            .setChangePosition(stamp.getWritePosition());
+    long editTime = stamp.getWritePosition() == insertPosition ? 0 : stamp.getEditTimeMillis();
+    if (stamp.getRewriteCount() > 0) {
+      cell.setOverruledEditTime(editTime).setOverrulingRewriteCount(stamp.getRewriteCount());
+      cell.addChanges(encodeOrigin(CellOrigin.REWRITE, stamp.getEditTimeMillis()));
+    } else if (editTime != 0) {
+      cell.addChanges(encodeOrigin(CellOrigin.EDIT, editTime));
+    }
+    return cell.build();
+  }
+
+  void addChange(CellChange change) {
+    history = history.withChange(change);
+    boolean isStillOverruled = overrulingRewriteCount > 0 && change.origin().isMadeByPass();
+    overrulingRewriteCount = isStillOverruled ? overrulingRewriteCount + 1 : 0;
+  }
+
+  void undoRewrite(@Nullable Value value, @Nullable Value restoredValue, long time) {
+    history = history.withUndo(value, restoredValue, time);
+    if (overrulingRewriteCount > 0 && --overrulingRewriteCount == 0) {
+      List<CellChange> changes =
+          overruledEditTime == 0
+              ? List.of()
+              : List.of(new CellChange(CellOrigin.EDIT, overruledEditTime, null, restoredValue));
+      history =
+          new CellHistory(
+              history.insertOrigin(),
+              history.insertTime(),
+              changes,
+              history.isNew(),
+              history.exception());
+    }
+  }
+
+  StoredCellHistory encodeCell(int column) {
+    StoredCellHistory.Builder cell =
+        StoredCellHistory.newBuilder().setColumn(column).setChangePosition(changePosition);
+    CellChange successor = null;
+    for (CellChange change : history.changes()) {
+      cell.addChanges(encodeChange(change, successor));
+      successor = change;
+    }
+    ExceptionMark exception = history.exception();
+    if (exception != null) {
+      cell.setExceptionId(exception.id())
+          .addAllExceptionDeterminants(exception.determinantColumns());
+    }
+    if (overrulingRewriteCount > 0) {
+      cell.setOverruledEditTime(overruledEditTime)
+          .setOverrulingRewriteCount(overrulingRewriteCount);
+    }
+    return cell.build();
+  }
+
+  /** Returns one bit, at its ordinal, for each {@link RowHistory.Feature} of {@code cell}. */
+  static int getFeatureBits(StoredCellHistory cell) {
+    int bits = cell.hasExceptionId() ? 1 << FEATURES.indexOf(RowHistory.Feature.EXCEPTION) : 0;
+    for (int i = 0; i < cell.getChangesCount(); i++) {
+      bits |= 1 << FEATURES.indexOf(RowHistory.Feature.CHANGE);
+      if (ORIGINS.get(cell.getChanges(i).getOrigin()).isEditOrSpreadEdit()) {
+        bits |= 1 << FEATURES.indexOf(RowHistory.Feature.EDIT);
+      }
+    }
+    return bits;
+  }
+
+  private static StoredCellChange.Builder encodeChange(
+      CellChange change, @Nullable CellChange successor) {
+    StoredCellChange.Builder stored = encodeOrigin(change.origin(), change.time());
+    Value oldValue = change.oldValue();
+    if (oldValue != null) {
+      stored.setOldValue(UnsafeByteOperations.unsafeWrap(oldValue.getBytes()));
+    }
+    Value newValue = change.newValue();
+    if (successor == null || Objects.equals(newValue, successor.oldValue())) {
+      return stored;
+    }
+    return newValue == null
+        ? stored.setNewNull(true)
+        : stored.setNewLiteral(UnsafeByteOperations.unsafeWrap(newValue.getBytes()));
+  }
+
+  private static StoredCellChange.Builder encodeOrigin(CellOrigin origin, long time) {
+    return StoredCellChange.newBuilder().setOrigin(ORIGINS.indexOf(origin)).setTime(time);
+  }
+}

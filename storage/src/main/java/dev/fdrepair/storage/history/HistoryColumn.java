@@ -1,0 +1,122 @@
+package dev.fdrepair.storage.history;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.base.Suppliers;
+import com.google.protobuf.CodedInputStream;
+import com.google.protobuf.InvalidProtocolBufferException;
+import com.google.protobuf.WireFormat;
+import dev.fdrepair.core.ErrorCode;
+import dev.fdrepair.core.FdRepairException;
+import dev.fdrepair.core.Value;
+import dev.fdrepair.core.table.ColumnVector;
+import dev.fdrepair.core.table.RowHistory;
+import dev.fdrepair.storage.proto.StoredCellStamp;
+import dev.fdrepair.storage.proto.StoredRowHistory;
+import java.io.IOException;
+import java.util.BitSet;
+import java.util.List;
+import java.util.function.ObjIntConsumer;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/**
+ * Searches one encoded column of {@code StoredRowHistory} cells. It reads each distinct cell once,
+ * and only its leading fields. Immutable and thread-safe.
+ */
+public final class HistoryColumn {
+  private final ColumnVector cells;
+  private final int rowCount;
+  private final Supplier<List<BitSet>> rowsByFeature = Suppliers.memoize(this::readFeatures);
+
+  /** The fields of the same names in {@code StoredRowHistory}. */
+  public record Summary(long writePosition, long changePosition, int featureBits) {}
+
+  public HistoryColumn(ColumnVector cells, int rowCount) {
+    this.cells = cells;
+    this.rowCount = rowCount;
+  }
+
+  public static StoredRowHistory parseHistory(Value cell) {
+    try {
+      return StoredRowHistory.parseFrom(cell.getBytes());
+    } catch (InvalidProtocolBufferException failure) {
+      throw createMalformedException(failure);
+    }
+  }
+
+  private static FdRepairException createMalformedException(IOException cause) {
+    return new FdRepairException(ErrorCode.CORRUPT_DATA, "a row history is malformed", cause);
+  }
+
+  /** Returns a shared set, which the caller must not modify. */
+  public BitSet findRows(RowHistory.Feature feature) {
+    return rowsByFeature.get().get(CellRecord.FEATURES.indexOf(feature));
+  }
+
+  /**
+   * Returns the rows whose summary matches. A NULL cell is a row that was loaded at {@code
+   * loadPosition}.
+   */
+  public BitSet findRows(Predicate<Summary> isMatch, long loadPosition) {
+    var matchingCodes = new BitSet();
+    matchingCodes.set(
+        ColumnVector.NULL_CODE, isMatch.test(new Summary(loadPosition, loadPosition, 0)));
+    visitSummaries((summary, code) -> matchingCodes.set(code, isMatch.test(summary)));
+    return cells.findRows(matchingCodes, rowCount);
+  }
+
+  /** Returns the latest edit time in the histories of format version 1, or 0. */
+  public long findLatestWallClockEditTime() {
+    return IntStream.range(1, cells.getDictionarySize())
+        .mapToObj(code -> parseHistory(requireNonNull(cells.decodeValue(code))))
+        .flatMap(history -> history.getStampsList().stream())
+        .mapToLong(StoredCellStamp::getEditTimeMillis)
+        .max()
+        .orElse(0);
+  }
+
+  private List<BitSet> readFeatures() {
+    List<BitSet> codesByFeature =
+        Stream.of(RowHistory.Feature.values()).map(_ -> new BitSet()).toList();
+    visitSummaries((summary, code) -> {
+      for (int bit = 0; bit < codesByFeature.size(); bit++) {
+        codesByFeature.get(bit).set(code, (summary.featureBits() & (1 << bit)) != 0);
+      }
+    });
+    return codesByFeature.stream().map(codes -> cells.findRows(codes, rowCount)).toList();
+  }
+
+  private void visitSummaries(ObjIntConsumer<Summary> visitor) {
+    cells.visitDictionary((code, bytes, offset, length) -> {
+      try {
+        visitor.accept(readSummary(bytes, offset, length), code);
+      } catch (IOException failure) {
+        throw createMalformedException(failure);
+      }
+    });
+  }
+
+  private static Summary readSummary(byte[] bytes, int offset, int length) throws IOException {
+    CodedInputStream input = CodedInputStream.newInstance(bytes, offset, length);
+    long writePosition = 0;
+    long changePosition = 0;
+    for (int tag = input.readTag(); tag != 0; tag = input.readTag()) {
+      switch (WireFormat.getTagFieldNumber(tag)) {
+        case StoredRowHistory.WRITE_POSITION_FIELD_NUMBER -> writePosition = input.readUInt64();
+        case StoredRowHistory.CHANGE_POSITION_FIELD_NUMBER -> changePosition = input.readUInt64();
+        case StoredRowHistory.FEATURE_BITS_FIELD_NUMBER -> {
+          return new Summary(writePosition, changePosition, input.readUInt32());
+        }
+        default -> input.skipField(tag);
+      }
+    }
+    StoredRowHistory migrated =
+        new HistoryRecord(StoredRowHistory.parser().parseFrom(bytes, offset, length))
+            .encodeHistory();
+    return new Summary(
+        migrated.getWritePosition(), migrated.getChangePosition(), migrated.getFeatureBits());
+  }
+}

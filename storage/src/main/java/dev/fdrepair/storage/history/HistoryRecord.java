@@ -1,0 +1,264 @@
+package dev.fdrepair.storage.history;
+
+import com.google.protobuf.UnsafeByteOperations;
+import dev.fdrepair.core.Value;
+import dev.fdrepair.core.table.CellChange;
+import dev.fdrepair.core.table.CellHistory;
+import dev.fdrepair.core.table.CellOrigin;
+import dev.fdrepair.core.table.ExceptionMark;
+import dev.fdrepair.core.table.RowHistory;
+import dev.fdrepair.storage.proto.StoredCellHistory;
+import dev.fdrepair.storage.proto.StoredCellStamp;
+import dev.fdrepair.storage.proto.StoredRowHistory;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.function.IntFunction;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The history of one row while writes, loads and patches are applied to it. Only the cells that
+ * they change are decoded. Mutable, and confined to one thread.
+ */
+public final class HistoryRecord {
+  /** The columns that were last written at {@code position}. */
+  private record Write(long position, BitSet columns) {}
+
+  private final long insertPosition;
+  private final List<Write> writes = new ArrayList<>();
+  private final List<StoredCellHistory> cells = new ArrayList<>();
+  private CellHistory insertion;
+  private long writePosition;
+  private long changePosition;
+
+  /** Creates the history of a row that has just been inserted. */
+  public HistoryRecord(CellOrigin origin, WriteStamp stamp) {
+    insertion = CellHistory.ofInsert(origin, stamp.time());
+    insertPosition = stamp.position();
+    writePosition = insertPosition;
+    changePosition = insertPosition;
+  }
+
+  public HistoryRecord(StoredRowHistory stored) {
+    this(
+        stored.getInsertedByClient() ? CellOrigin.INSERT : CellOrigin.LOAD,
+        new WriteStamp(stored.getInsertPosition(), stored.getInsertTime()));
+    writePosition = stored.getWritePosition();
+    changePosition = stored.getChangePosition();
+    cells.addAll(stored.getCellsList());
+    for (StoredCellStamp stamp : stored.getStampsList()) {
+      var write =
+          new Write(
+              stamp.getWritePosition(), BitSet.valueOf(stamp.getColumns().asReadOnlyByteBuffer()));
+      writes.add(write);
+      if (!stored.hasFeatureBits()) {
+        migrateStamp(stamp, write.columns());
+      }
+    }
+    if (!stored.hasFeatureBits()) {
+      changePosition = writePosition;
+    }
+  }
+
+  public StoredRowHistory encodeHistory() {
+    StoredRowHistory.Builder stored =
+        StoredRowHistory.newBuilder()
+            .setWritePosition(writePosition)
+            .setChangePosition(changePosition)
+            .setInsertPosition(insertPosition)
+            .setInsertTime(insertion.insertTime())
+            .setInsertedByClient(insertion.insertOrigin() == CellOrigin.INSERT);
+    for (Write write : writes) {
+      stored.addStamps(
+          StoredCellStamp.newBuilder()
+              .setWritePosition(write.position())
+              .setColumns(UnsafeByteOperations.unsafeWrap(write.columns().toByteArray())));
+    }
+    int featureBits = 0;
+    for (StoredCellHistory cell : cells) {
+      stored.addCells(cell);
+      featureBits |= CellRecord.getFeatureBits(cell);
+    }
+    return stored.setFeatureBits(featureBits).build();
+  }
+
+  /**
+   * Returns the history as a pass sees it.
+   *
+   * @param values returns the row's current cell in a column
+   * @param repairPosition what changed after this position is new
+   */
+  public RowHistory toRowHistory(IntFunction<@Nullable Value> values, long repairPosition) {
+    CellHistory unchangedCell = insertion.withNew(insertPosition > repairPosition);
+    Map<Integer, CellHistory> cellsByColumn = new TreeMap<>();
+    for (StoredCellHistory stored : cells) {
+      boolean isNew = unchangedCell.isNew() || stored.getChangePosition() > repairPosition;
+      int column = stored.getColumn();
+      cellsByColumn.put(
+          column, new CellRecord(stored, insertion.withNew(isNew), values.apply(column)).history);
+    }
+    return new RowHistory(unchangedCell, cellsByColumn);
+  }
+
+  /** Returns the position of the last write or load, or of the last patch's marker if later. */
+  public long getWritePosition() {
+    return writePosition;
+  }
+
+  /**
+   * Whether a client or a load wrote any value to the cell, or inserted the row, after {@code
+   * position}.
+   */
+  public boolean isWrittenAfter(int column, long position) {
+    for (Write write : writes) {
+      if (write.columns().get(column)) {
+        return write.position() > position;
+      }
+    }
+    return insertPosition > position;
+  }
+
+  /**
+   * Returns the columns that can be in a violation which a repair at {@code position} has not seen.
+   */
+  public BitSet findColumnsChangedAfter(long position, int columnCount) {
+    var columns = new BitSet();
+    columns.set(0, columnCount, insertPosition > position);
+    for (StoredCellHistory cell : cells) {
+      if (cell.getChangePosition() > position) {
+        columns.set(Objects.checkIndex(cell.getColumn(), columnCount));
+      }
+    }
+    return columns;
+  }
+
+  /** Records that a client or a load wrote {@code columns}, whether or not their values changed. */
+  public void recordWrite(BitSet columns, long position) {
+    if (position == insertPosition) {
+      return;
+    }
+    var writtenColumns = (BitSet) columns.clone();
+    for (Write write : writes) {
+      if (write.position() == position) {
+        writtenColumns.or(write.columns());
+      }
+      write.columns().andNot(writtenColumns);
+    }
+    writes.removeIf(write -> write.columns().isEmpty());
+    writes.add(new Write(position, writtenColumns));
+    writePosition = Math.max(writePosition, position);
+  }
+
+  /**
+   * Records a change that is ordered at {@code position}, which for a pass is its marker.
+   *
+   * @param value the cell after its last recorded change, which is not what {@code change} replaced
+   *     if a memtable has dropped edits
+   */
+  public void recordChange(int column, @Nullable Value value, CellChange change, long position) {
+    CellRecord cell = decodeCell(column, value);
+    cell.addChange(change);
+    if (change.origin().isMadeByPass()) {
+      storeCell(column, cell, position);
+    } else {
+      storeNewCell(column, cell, position);
+      endExceptions(column, position);
+    }
+  }
+
+  /**
+   * Records that an undo with the marker position and commit time of {@code stamp} restored a cell.
+   */
+  public void recordUndo(
+      int column, @Nullable Value value, @Nullable Value restoredValue, WriteStamp stamp) {
+    CellRecord cell = decodeCell(column, value);
+    cell.undoRewrite(value, restoredValue, stamp.time());
+    storeCell(column, cell, stamp.position());
+  }
+
+  /**
+   * Makes the next pass examine a cell whose rewrite at {@code markerPosition} a write superseded.
+   */
+  public void recordSupersededRewrite(int column, long markerPosition) {
+    if (insertPosition <= markerPosition) {
+      storeNewCell(column, decodeCell(column, null), markerPosition + 1);
+    }
+  }
+
+  /**
+   * Sets or clears a mark. It lapses at once if a determinant was written after {@code
+   * markerPosition}.
+   */
+  public void setException(int column, @Nullable ExceptionMark mark, long markerPosition) {
+    CellRecord cell = decodeCell(column, null);
+    boolean hasLapsed =
+        mark != null
+            && mark.determinantColumns().stream()
+                .anyMatch(determinant -> isWrittenAfter(determinant, markerPosition));
+    if (hasLapsed) {
+      recordSupersededRewrite(column, markerPosition);
+    } else if (!Objects.equals(mark, cell.history.exception())) {
+      cell.history = cell.history.withException(mark);
+      storeCell(column, cell, markerPosition);
+    }
+  }
+
+  /** Removes the marks that lapse when {@code column} is written at {@code position}. */
+  public void endExceptions(int column, long position) {
+    for (int i = 0; i < cells.size(); i++) {
+      StoredCellHistory stored = cells.get(i);
+      if (stored.hasExceptionId()
+          && (stored.getColumn() == column
+              || stored.getExceptionDeterminantsList().contains(column))) {
+        CellRecord cell = decodeCell(stored.getColumn(), null);
+        cell.history = cell.history.withException(null);
+        storeNewCell(stored.getColumn(), cell, position);
+      }
+    }
+  }
+
+  private void migrateStamp(StoredCellStamp stamp, BitSet columns) {
+    boolean isInsert = stamp.getWritePosition() == insertPosition;
+    if (isInsert && stamp.getEditTimeMillis() != 0) {
+      insertion = CellHistory.ofInsert(CellOrigin.INSERT, stamp.getEditTimeMillis());
+    }
+    if (!isInsert || stamp.getRewriteCount() > 0) {
+      columns.stream()
+          .forEach(column -> cells.add(CellRecord.migrateStamp(stamp, column, insertPosition)));
+    }
+  }
+
+  private CellRecord decodeCell(int column, @Nullable Value value) {
+    int index = findCell(column);
+    return new CellRecord(
+        index < 0 ? StoredCellHistory.getDefaultInstance() : cells.get(index), insertion, value);
+  }
+
+  private void storeNewCell(int column, CellRecord cell, long position) {
+    cell.changePosition = Math.max(cell.changePosition, position);
+    storeCell(column, cell, position);
+  }
+
+  private void storeCell(int column, CellRecord cell, long position) {
+    int index = findCell(column);
+    if (index < 0) {
+      cells.add(cell.encodeCell(column));
+    } else {
+      cells.set(index, cell.encodeCell(column));
+    }
+    changePosition = Math.max(changePosition, position);
+    writePosition = Math.max(writePosition, position);
+  }
+
+  private int findCell(int column) {
+    for (int i = 0; i < cells.size(); i++) {
+      if (cells.get(i).getColumn() == column) {
+        return i;
+      }
+    }
+    return -1;
+  }
+}

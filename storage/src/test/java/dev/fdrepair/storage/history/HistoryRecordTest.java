@@ -1,0 +1,110 @@
+package dev.fdrepair.storage.history;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import dev.fdrepair.core.Value;
+import dev.fdrepair.core.table.CellChange;
+import dev.fdrepair.core.table.CellHistory;
+import dev.fdrepair.core.table.CellOrigin;
+import dev.fdrepair.core.table.ExceptionMark;
+import dev.fdrepair.storage.proto.StoredCellStamp;
+import dev.fdrepair.storage.proto.StoredRowHistory;
+import java.util.BitSet;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class HistoryRecordTest {
+  private static final int ZIP = 1;
+  private static final int CITY = 2;
+  private static final long INSERT_POSITION = 3;
+  private static final long EDIT_TIME = 1_800_000_000_000L;
+  private static final Value BOSTON = Value.of("Boston");
+  private static final Value AUSTIN = Value.of("Austin");
+  private static final ExceptionMark MARK = new ExceptionMark(7, List.of(ZIP));
+
+  @Test
+  void editOfFormatVersion1KeepsItsTime() {
+    assertThat(readCity(decodeVersion1(5, 0)).changes())
+        .containsExactly(new CellChange(CellOrigin.EDIT, EDIT_TIME, null, BOSTON));
+  }
+
+  @Test
+  void insertOfFormatVersion1IsNoEdit() {
+    CellHistory city = readCity(decodeVersion1(INSERT_POSITION, 0));
+
+    assertThat(city.getOrigin()).isEqualTo(CellOrigin.INSERT);
+    assertThat(city.getWriteTime()).isEqualTo(EDIT_TIME);
+  }
+
+  @Test
+  void overruledEditOfFormatVersion1ReappearsWhenAllRewritesAreUndone() {
+    HistoryRecord history = decodeVersion1(5, 2);
+    history.recordUndo(CITY, Value.of("Dallas"), AUSTIN, new WriteStamp(20, 1));
+    assertThat(readCity(history).findLastEdit()).isNull();
+
+    history.recordUndo(CITY, AUSTIN, BOSTON, new WriteStamp(30, 2));
+
+    assertThat(readCity(history).changes())
+        .containsExactly(new CellChange(CellOrigin.EDIT, EDIT_TIME, null, BOSTON));
+  }
+
+  @Test
+  void editSurvivesAnyNumberOfLoadsAndRewrites() {
+    var history = new HistoryRecord(CellOrigin.LOAD, new WriteStamp(1, 1));
+    var edit = new CellChange(CellOrigin.EDIT, 2, AUSTIN, BOSTON);
+    history.recordChange(CITY, AUSTIN, edit, 2);
+    for (int position = 3; position < 40; position += 2) {
+      history.recordChange(
+          CITY, BOSTON, new CellChange(CellOrigin.LOAD, position, BOSTON, AUSTIN), position);
+      history.recordChange(
+          CITY, AUSTIN, new CellChange(CellOrigin.REWRITE, position, AUSTIN, BOSTON), position + 1);
+    }
+
+    assertThat(readCity(history).findLastEdit()).isEqualTo(edit);
+    assertThat(readCity(history).changes()).hasSize(CellHistory.RETAINED_CHANGE_COUNT + 1);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"LOAD, 1, true", "EDIT, 2, true", "EDIT, 3, false", "REWRITE, 1, false"})
+  void exceptionLapsesWhenAUserChangesTheCellOrItsDeterminant(
+      CellOrigin origin, int column, boolean lapses) {
+    var history = new HistoryRecord(CellOrigin.LOAD, new WriteStamp(1, 1));
+    history.setException(CITY, MARK, 2);
+
+    history.recordChange(column, AUSTIN, new CellChange(origin, 4, AUSTIN, BOSTON), 4);
+
+    assertThat(readCity(history).exception()).isEqualTo(lapses ? null : MARK);
+    assertThat(history.findColumnsChangedAfter(3, 4).get(CITY)).isEqualTo(lapses);
+  }
+
+  @Test
+  void exceptionLapsesIfItsDeterminantWasWrittenBeforeTheCommit() {
+    var history = new HistoryRecord(CellOrigin.LOAD, new WriteStamp(1, 1));
+    history.recordWrite(BitSet.valueOf(new byte[] {1 << ZIP}), 3);
+
+    history.setException(CITY, MARK, 2);
+
+    assertThat(readCity(history).exception()).isNull();
+  }
+
+  private static HistoryRecord decodeVersion1(long writePosition, int rewriteCount) {
+    return new HistoryRecord(
+        StoredRowHistory.newBuilder()
+            .setWritePosition(10)
+            .setInsertPosition(INSERT_POSITION)
+            .addStamps(
+                StoredCellStamp.newBuilder()
+                    .setWritePosition(writePosition)
+                    .setEditTimeMillis(EDIT_TIME)
+                    .setRewriteCount(rewriteCount)
+                    .setColumns(ByteString.copyFrom(new byte[] {1 << CITY})))
+            .build());
+  }
+
+  private static CellHistory readCity(HistoryRecord history) {
+    return new HistoryRecord(history.encodeHistory()).toRowHistory(_ -> BOSTON, 0).getCell(CITY);
+  }
+}
