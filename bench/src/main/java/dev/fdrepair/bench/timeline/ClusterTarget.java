@@ -25,7 +25,6 @@ import dev.fdrepair.core.FdRepairException;
 import dev.fdrepair.core.Hashes;
 import dev.fdrepair.core.Schema;
 import dev.fdrepair.core.Value;
-import dev.fdrepair.core.table.Decision;
 import dev.fdrepair.workload.timeline.Event.RowUpdate;
 import dev.fdrepair.workload.timeline.Timeline;
 import java.time.Duration;
@@ -125,16 +124,14 @@ final class ClusterTarget implements ReplayTarget {
   }
 
   private static ObservedRewrite convertEntry(RewriteEntry entry) {
-    Decision decision =
-        Decision.fromClass(entry.classId(), entry.ruleIndex(), entry.column(), entry.newValue());
     return new ObservedRewrite(
         Integer.parseInt(entry.key().values().getFirst().toString()),
         entry.column(),
         Objects.toString(entry.newValue(), ""),
         entry.ruleIndex(),
         entry.reason().getLabel(),
-        Hashes.combineHashes(entry.pass(), decision.id()),
-        decision.confidence());
+        Hashes.combineHashes(entry.pass(), entry.decisionId()),
+        entry.confidence());
   }
 
   private record UpdateSource(Schema schema, List<RowUpdate> updates) implements RowSource {
