@@ -1,5 +1,6 @@
 package dev.fdrepair.core.env;
 
+import dev.fdrepair.core.memory.MemoryBudget;
 import java.security.SecureRandom;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.random.RandomGenerator;
@@ -10,8 +11,12 @@ import java.util.random.RandomGenerator;
  *
  * @param random safe for use by any thread
  */
-public record Environment(Scheduler scheduler, Disk disk, RandomGenerator random)
-    implements AutoCloseable {
+public record Environment(Scheduler scheduler, Disk disk, RandomGenerator random, MemoryBudget memory) implements AutoCloseable {
+  /** Creates an environment with a budget for the heap of this JVM. */
+  public Environment(Scheduler scheduler, Disk disk, RandomGenerator random) {
+    this(scheduler, disk, random, MemoryBudget.createForProcess());
+  }
+
   /** Returns the operating system's clock, threads and file system. */
   public static Environment createReal() {
     RandomGenerator random = () -> ThreadLocalRandom.current().nextLong() ^ RandomSalt.VALUE;

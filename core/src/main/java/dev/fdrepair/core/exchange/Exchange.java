@@ -1,5 +1,6 @@
 package dev.fdrepair.core.exchange;
 
+import dev.fdrepair.core.memory.MemoryAccount;
 import java.nio.ByteBuffer;
 import java.util.function.BinaryOperator;
 import java.util.function.LongBinaryOperator;
@@ -31,6 +32,11 @@ public interface Exchange {
 
   /** Returns the number of {@link #exchangeAll} and {@link #reduceAll} calls so far. */
   int getRoundCount();
+
+  /** Returns the account from which this worker reserves whatever grows with the table. */
+  default MemoryAccount getMemory() {
+    return MemoryAccount.createUnlimited();
+  }
 
   /** Combines the workers' equally long arrays element by element. */
   default long[] reduceLongs(long[] values, LongBinaryOperator operator) {

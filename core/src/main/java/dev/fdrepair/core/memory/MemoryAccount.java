@@ -1,0 +1,100 @@
+package dev.fdrepair.core.memory;
+
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The bytes that one consumer has reserved from a {@link MemoryBudget}. A consumer reserves before
+ * it allocates, per array, message or batch of objects. Thread-safe.
+ */
+public final class MemoryAccount implements AutoCloseable {
+  private final MemoryBudget budget;
+  private final MemoryPool pool;
+  private final @Nullable MemoryAccount parent;
+
+  private long reservedBytes;
+  private long peakBytes;
+  private boolean isClosed;
+
+  MemoryAccount(MemoryBudget budget, MemoryPool pool, @Nullable MemoryAccount parent) {
+    this.budget = budget;
+    this.pool = pool;
+    this.parent = parent;
+  }
+
+  /** Returns an account that refuses nothing, for a job outside a node. */
+  public static MemoryAccount createUnlimited() {
+    return new MemoryBudget(Long.MAX_VALUE / 2).openAccount(MemoryPool.JOBS);
+  }
+
+  /** Returns an account for a phase or a data structure, whose bytes also count toward this one. */
+  public MemoryAccount openChild() {
+    return new MemoryAccount(budget, pool, this);
+  }
+
+  /** Reserves {@code byteCount}, or throws ABORTED for a job and OVERLOADED for other consumers. */
+  public void reserveBytes(long byteCount) {
+    if (!tryReserveBytes(byteCount)) {
+      throw budget.createRefusal(pool, byteCount);
+    }
+  }
+
+  /** Reserves {@code byteCount} if it fits, for a consumer that can spill, split or wait. */
+  public synchronized boolean tryReserveBytes(long byteCount) {
+    if (byteCount > getAvailableBytes()) {
+      return false;
+    }
+    if (addBytes(byteCount) || byteCount <= 0) {
+      return true;
+    }
+    releaseBytes(byteCount);
+    return false;
+  }
+
+  /** Reserves {@code byteCount} even beyond the budget, for memory that cannot be refused. */
+  public void forceReserveBytes(long byteCount) {
+    var _ = addBytes(byteCount);
+  }
+
+  /** Sets the reservation to {@code byteCount}. Growth is refused as by {@link #reserveBytes}. */
+  public synchronized void resizeTo(long byteCount) {
+    reserveBytes(byteCount - reservedBytes);
+  }
+
+  /** Sets the reservation to {@code byteCount}, even beyond the budget. */
+  public synchronized void forceResizeTo(long byteCount) {
+    forceReserveBytes(byteCount - reservedBytes);
+  }
+
+  public void releaseBytes(long byteCount) {
+    var _ = addBytes(-byteCount);
+  }
+
+  /** Returns what could be reserved now. It varies with the load, so no result may depend on it. */
+  public long getAvailableBytes() {
+    return Math.max(0, budget.getAvailableBytes(pool));
+  }
+
+  public synchronized long getReservedBytes() {
+    return reservedBytes;
+  }
+
+  public synchronized long getPeakBytes() {
+    return peakBytes;
+  }
+
+  /** Releases all bytes, including those of open children. Later calls change nothing. */
+  @Override
+  public synchronized void close() {
+    releaseBytes(reservedBytes);
+    isClosed = true;
+  }
+
+  private synchronized boolean addBytes(long byteCount) {
+    if (isClosed || byteCount == 0) {
+      return true;
+    }
+    reservedBytes += byteCount;
+    peakBytes = Math.max(peakBytes, reservedBytes);
+    return parent == null ? budget.addBytes(pool, byteCount) : parent.addBytes(byteCount);
+  }
+}

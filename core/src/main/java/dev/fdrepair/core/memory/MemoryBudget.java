@@ -1,0 +1,91 @@
+package dev.fdrepair.core.memory;
+
+import dev.fdrepair.core.ErrorCode;
+import dev.fdrepair.core.FdRepairException;
+import java.util.EnumMap;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.atomic.AtomicLong;
+
+/** The heap of one node, divided between the {@link MemoryPool}s. Thread-safe and lock-free. */
+public final class MemoryBudget {
+  /** The rest of the heap is for guaranteed shares, fixed structures and the garbage collector. */
+  private static final double SHARED_HEAP_SHARE = 0.65;
+
+  private final long heapBytes;
+  private final AtomicLong totalBytes = new AtomicLong();
+  private final Map<MemoryPool, AtomicLong> bytesByPool = new EnumMap<>(MemoryPool.class);
+
+  public MemoryBudget(long heapBytes) {
+    this.heapBytes = heapBytes;
+    for (MemoryPool pool : MemoryPool.values()) {
+      bytesByPool.put(pool, new AtomicLong());
+    }
+  }
+
+  /** Returns a budget for the heap of this JVM. */
+  public static MemoryBudget createForProcess() {
+    return new MemoryBudget(Runtime.getRuntime().maxMemory());
+  }
+
+  /** Returns an empty account. Its owner closes it, which releases all of its reservations. */
+  public MemoryAccount openAccount(MemoryPool pool) {
+    return new MemoryAccount(this, pool, null);
+  }
+
+  public long getHeapBytes() {
+    return heapBytes;
+  }
+
+  public long getReservedBytes(MemoryPool pool) {
+    return getCounter(pool).get();
+  }
+
+  /** Returns what {@code pool} can reserve on an otherwise idle node. */
+  public long getLimitBytes(MemoryPool pool) {
+    return (long) (pool.maxHeapShare * heapBytes);
+  }
+
+  /** Returns what {@code pool} can still reserve. It is negative after forced reservations. */
+  public long getAvailableBytes(MemoryPool pool) {
+    return computeAvailableBytes(pool, getReservedBytes(pool), totalBytes.get());
+  }
+
+  /** Returns the error for a reservation of {@code byteCount} that does not fit. */
+  public FdRepairException createRefusal(MemoryPool pool, long byteCount) {
+    String usage =
+        "%s hold %d MiB of a node's heap of %d MiB, and %d KiB more do not fit"
+            .formatted(
+                pool.description,
+                getReservedBytes(pool) >> 20,
+                heapBytes >> 20,
+                Math.ceilDiv(byteCount, 1 << 10));
+    return pool == MemoryPool.JOBS
+        ? createJobFailure(usage)
+        : new FdRepairException(ErrorCode.OVERLOADED, "the memory budget is exhausted: " + usage);
+  }
+
+  /** Returns the error of a job over its budget. It is final, because a retry needs as much. */
+  public static FdRepairException createJobFailure(String usage) {
+    return new FdRepairException(
+        ErrorCode.ABORTED,
+        "the job exceeds the memory budget: %s; start the nodes with a larger --memory"
+            .formatted(usage));
+  }
+
+  /** Adds {@code byteCount}, which may be negative, and returns whether the pool is in budget. */
+  boolean addBytes(MemoryPool pool, long byteCount) {
+    long poolBytes = getCounter(pool).addAndGet(byteCount);
+    return computeAvailableBytes(pool, poolBytes, totalBytes.addAndGet(byteCount)) >= 0;
+  }
+
+  private long computeAvailableBytes(MemoryPool pool, long poolBytes, long allBytes) {
+    long sharedBytes = (long) (SHARED_HEAP_SHARE * heapBytes) - allBytes;
+    long guaranteedBytes = (long) (pool.guaranteedHeapShare * heapBytes) - poolBytes;
+    return Math.max(guaranteedBytes, Math.min(sharedBytes, getLimitBytes(pool) - poolBytes));
+  }
+
+  private AtomicLong getCounter(MemoryPool pool) {
+    return Objects.requireNonNull(bytesByPool.get(pool));
+  }
+}

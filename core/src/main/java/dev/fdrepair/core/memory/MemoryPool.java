@@ -1,0 +1,27 @@
+package dev.fdrepair.core.memory;
+
+/**
+ * A class of consumers of a {@link MemoryBudget}. A pool can always reserve its guaranteed share of
+ * the heap, so no other pool starves it, and up to its maximum share while the budget has room.
+ */
+public enum MemoryPool {
+  /** RPC requests of clients, their responses and scan cursors. */
+  REQUESTS("requests", 0.05, 0.20),
+  /** SQL statements, results and transactions. They wait for requests, so the pools are separate. */
+  SQL("SQL sessions", 0.05, 0.25),
+  /** Memtables and Raft logs. Replicated entries are never refused; new writes are. */
+  REPLICATION("memtables and Raft logs", 0.15, 0.25),
+  LOADS("loads", 0.05, 0.40),
+  /** Passes, checks and verifications. */
+  JOBS("jobs", 0.10, 0.60);
+
+  final String description;
+  final double guaranteedHeapShare;
+  final double maxHeapShare;
+
+  MemoryPool(String description, double guaranteedHeapShare, double maxHeapShare) {
+    this.description = description;
+    this.guaranteedHeapShare = guaranteedHeapShare;
+    this.maxHeapShare = maxHeapShare;
+  }
+}
