@@ -1,5 +1,10 @@
 package dev.fdrepair.cli.cluster;
 
+import com.google.common.math.LongMath;
+import com.google.common.base.Ascii;
+import java.util.regex.Pattern;
+import java.util.regex.Matcher;
+import java.util.Optional;
 import com.google.common.base.Splitter;
 import com.google.common.base.Strings;
 import com.sun.management.OperatingSystemMXBean;
@@ -49,6 +54,9 @@ public final class NodeJvm {
   /** With more nodes per core, each node's optimizing compiler costs more than it gains. */
   private static final int MAX_OPTIMIZED_NODES_PER_CORE = 4;
 
+  private static final Pattern MAX_HEAP_OPTION =
+      Pattern.compile("(?:-Xmx|-XX:MaxHeapSize=)([0-9]{1,18})([kKmMgGtT]?)");
+
   private NodeJvm() {}
 
   /** Whether this JVM was started with the options of {@link #buildCommand}. */
@@ -64,7 +72,9 @@ public final class NodeJvm {
       NodeOptions options, int localNodeCount, List<String> arguments) {
     List<String> command = new ArrayList<>();
     command.add(getJavaExecutable());
-    long heapBytes = options.heapBytes().orElseGet(() -> getDefaultHeapBytes(localNodeCount));
+    List<String> overrides = new ArrayList<>(options.jvmOptions());
+    Splitter.on(' ').omitEmptyStrings().split(Strings.nullToEmpty(System.getenv(OPTIONS_VARIABLE))).forEach(overrides::add);
+    long heapBytes = findHeapBytes(overrides).orElseGet(() -> options.heapBytes().orElseGet(() -> getDefaultHeapBytes(localNodeCount)));
     command.addAll(getMemoryOptions(heapBytes, getProcessorCount(localNodeCount)));
     command.addAll(getProcessorOptions(localNodeCount));
     command.addAll(getStartupCacheOptions());
@@ -72,11 +82,7 @@ public final class NodeJvm {
     command.add("--sun-misc-unsafe-memory-access=allow");
     command.add("-D" + NODE_JVM_PROPERTY + "=true");
     command.add("-D" + LogConfigurator.LEVEL_PROPERTY + "=INFO");
-    command.addAll(options.jvmOptions());
-    Splitter.on(' ')
-        .omitEmptyStrings()
-        .split(Strings.nullToEmpty(System.getenv(OPTIONS_VARIABLE)))
-        .forEach(command::add);
+    command.addAll(overrides);
     command.add(MAIN_CLASS);
     command.addAll(arguments);
     return command;
@@ -89,6 +95,18 @@ public final class NodeJvm {
   /** The class path is not an argument, so that the node's id stays visible in a process list. */
   public static Map<String, String> getEnvironment() {
     return Map.of("CLASSPATH", System.getProperty("java.class.path"));
+  }
+
+  /** Returns the heap size that {@code jvmOptions} set, from which the other sizes must follow. */
+  private static Optional<Long> findHeapBytes(List<String> jvmOptions) {
+    return jvmOptions.reversed().stream()
+        .map(MAX_HEAP_OPTION::matcher)
+        .filter(Matcher::matches)
+        .findFirst()
+        .map(option -> {
+          int unitIndex = List.of("", "k", "m", "g", "t").indexOf(Ascii.toLowerCase(option.group(2)));
+          return LongMath.saturatedMultiply(Long.parseLong(option.group(1)), LongMath.pow(1_024, unitIndex));
+        });
   }
 
   private static List<String> getMemoryOptions(long heapBytes, int processorCount) {
