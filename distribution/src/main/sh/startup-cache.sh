@@ -33,8 +33,9 @@ update_startup_cache() {
   fi
   claim_startup_cache "$cache_file" || return 0
   echo "Creating the start-up cache (once)..." >&2
+  # Method profiles of this tiny run would mislead the optimizing compiler, so none are recorded.
   if "$@" -Xmx512m -XX:+UseG1GC -XX:TieredStopAtLevel=1 \
-    -XX:+UnlockDiagnosticVMOptions -XX:-AOTAdapterCaching \
+    -XX:+UnlockDiagnosticVMOptions -XX:-AOTAdapterCaching -XX:-AOTRecordTraining \
     "-XX:AOTCacheOutput=$cache_file.$$" dev.fdrepair.cli.StartupTraining \
     </dev/null >"$cache_directory/training.log" 2>&1; then
     mv "$cache_file.$$" "$cache_file"

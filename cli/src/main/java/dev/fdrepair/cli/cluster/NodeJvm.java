@@ -1,12 +1,9 @@
 package dev.fdrepair.cli.cluster;
 
-import com.google.common.math.LongMath;
 import com.google.common.base.Ascii;
-import java.util.regex.Pattern;
-import java.util.regex.Matcher;
-import java.util.Optional;
 import com.google.common.base.Splitter;
 import com.google.common.base.Strings;
+import com.google.common.math.LongMath;
 import com.sun.management.OperatingSystemMXBean;
 import dev.fdrepair.cli.LogConfigurator;
 import dev.fdrepair.core.ErrorCode;
@@ -17,6 +14,10 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
 
 /** The JVM command line of a node. Every way of starting a node takes its options from here. */
 public final class NodeJvm {
@@ -73,8 +74,14 @@ public final class NodeJvm {
     List<String> command = new ArrayList<>();
     command.add(getJavaExecutable());
     List<String> overrides = new ArrayList<>(options.jvmOptions());
-    Splitter.on(' ').omitEmptyStrings().split(Strings.nullToEmpty(System.getenv(OPTIONS_VARIABLE))).forEach(overrides::add);
-    long heapBytes = findHeapBytes(overrides).orElseGet(() -> options.heapBytes().orElseGet(() -> getDefaultHeapBytes(localNodeCount)));
+    Splitter.on(' ')
+        .omitEmptyStrings()
+        .split(Strings.nullToEmpty(System.getenv(OPTIONS_VARIABLE)))
+        .forEach(overrides::add);
+    long heapBytes =
+        findHeapBytes(overrides)
+            .orElseGet(
+                () -> options.heapBytes().orElseGet(() -> getDefaultHeapBytes(localNodeCount)));
     command.addAll(getMemoryOptions(heapBytes, getProcessorCount(localNodeCount)));
     command.addAll(getProcessorOptions(localNodeCount));
     command.addAll(getStartupCacheOptions());
@@ -104,8 +111,10 @@ public final class NodeJvm {
         .filter(Matcher::matches)
         .findFirst()
         .map(option -> {
-          int unitIndex = List.of("", "k", "m", "g", "t").indexOf(Ascii.toLowerCase(option.group(2)));
-          return LongMath.saturatedMultiply(Long.parseLong(option.group(1)), LongMath.pow(1_024, unitIndex));
+          int unitIndex =
+              List.of("", "k", "m", "g", "t").indexOf(Ascii.toLowerCase(option.group(2)));
+          return LongMath.saturatedMultiply(
+              Long.parseLong(option.group(1)), LongMath.pow(1_024, unitIndex));
         });
   }
 
@@ -166,10 +175,15 @@ public final class NodeJvm {
             "-XX:InlineSmallCode=1000");
   }
 
-  /** A node uses the start-up cache that the launcher script has given to this process. */
+  /**
+   * A node uses the classes of the start-up cache that the launcher script has given to this
+   * process, but no method profiles; see {@code journal/startup-cache-profiles.md}.
+   */
   private static List<String> getStartupCacheOptions() {
     return ManagementFactory.getRuntimeMXBean().getInputArguments().stream()
         .filter(option -> option.startsWith("-XX:AOTCache="))
+        .flatMap(
+            option -> Stream.of(option, "-XX:+UnlockDiagnosticVMOptions", "-XX:-AOTReplayTraining"))
         .toList();
   }
 

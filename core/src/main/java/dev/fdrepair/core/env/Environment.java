@@ -11,7 +11,9 @@ import java.util.random.RandomGenerator;
  *
  * @param random safe for use by any thread
  */
-public record Environment(Scheduler scheduler, Disk disk, RandomGenerator random, MemoryBudget memory) implements AutoCloseable {
+public record Environment(
+    Scheduler scheduler, Disk disk, RandomGenerator random, MemoryBudget memory)
+    implements AutoCloseable {
   /** Creates an environment with a budget for the heap of this JVM. */
   public Environment(Scheduler scheduler, Disk disk, RandomGenerator random) {
     this(scheduler, disk, random, MemoryBudget.createForProcess());

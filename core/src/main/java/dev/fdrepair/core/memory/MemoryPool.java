@@ -7,7 +7,9 @@ package dev.fdrepair.core.memory;
 public enum MemoryPool {
   /** RPC requests of clients, their responses and scan cursors. */
   REQUESTS("requests", 0.05, 0.20),
-  /** SQL statements, results and transactions. They wait for requests, so the pools are separate. */
+  /**
+   * SQL statements, results and transactions. They wait for requests, so the pools are separate.
+   */
   SQL("SQL sessions", 0.05, 0.25),
   /** Memtables and Raft logs. Replicated entries are never refused; new writes are. */
   REPLICATION("memtables and Raft logs", 0.15, 0.25),
