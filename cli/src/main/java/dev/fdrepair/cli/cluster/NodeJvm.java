@@ -150,7 +150,9 @@ public final class NodeJvm {
     options.add("-Xmn" + (youngBytes >> 20) + "m");
     // An object that survives one collection usually lives until its stage of the pass ends.
     options.add("-XX:MaxTenuringThreshold=0");
-    options.add("-XX:-G1UseAdaptiveIHOP");
+    // A node requests a collection in order to unmap deleted files.
+ options.add("-XX:+ExplicitGCInvokesConcurrent");
+options.add("-XX:-G1UseAdaptiveIHOP");
     options.add("-XX:InitiatingHeapOccupancyPercent=" + MARKING_THRESHOLD_PERCENT);
     if (System.getProperty("os.name").equals("Linux")) {
       options.add("-XX:+UseTransparentHugePages");

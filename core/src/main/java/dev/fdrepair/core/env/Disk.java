@@ -31,7 +31,10 @@ public interface Disk {
    */
   MemorySegment mapFile(Path file);
 
-  byte[] readFile(Path file);
+  /** Releases unreachable mappings, which frees the space of their files if those are deleted. */
+default void releaseUnreachableMappings() {}
+
+byte[] readFile(Path file);
 
   long getFileSize(Path file);
 

@@ -58,7 +58,10 @@ public final class FileSystemDisk implements Disk {
     });
   }
 
-  @Override
+  /** Only a heap collection closes an automatic arena, and an idle process starts none. */
+@Override public void releaseUnreachableMappings() { System.gc(); }
+
+@Override
   public byte[] readFile(Path file) {
     return callUnchecked(() -> Files.readAllBytes(file));
   }

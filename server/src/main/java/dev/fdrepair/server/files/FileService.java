@@ -23,12 +23,13 @@ public final class FileService {
   private final Environment environment;
   private final Transport transport;
   private final int localNode;
+ private final FileDeleter deleter;
   private final Map<Integer, FileStore> storesByGroup = new ConcurrentHashMap<>();
 
   public FileService(Environment environment, Transport transport, int localNode) {
     this.environment = environment;
     this.transport = transport;
-    this.localNode = localNode;
+    this.localNode = localNode; this.deleter = new FileDeleter(environment);
   }
 
   public void registerHandlers(Dispatcher dispatcher) {
@@ -41,7 +42,7 @@ public final class FileService {
   /** Creates the store of {@code group} without accessing the disk. */
   public FileStore createStore(int group, Path directory, FileOwner owner) {
     return new FileStore(
-        new FileContext(environment, transport, localNode, group, directory), owner);
+        new FileContext(environment, transport, localNode, group, directory), owner, deleter);
   }
 
   /** Lets other nodes use {@code store}. */

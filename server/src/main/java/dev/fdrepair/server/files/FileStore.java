@@ -23,14 +23,15 @@ public final class FileStore implements ReplicatedFiles {
 
   private final FileContext context;
   private final FileOwner owner;
+ private final FileDeleter deleter;
   private final GarbageCollector garbageCollector;
   private final ChunkReader chunkReader;
   private final DownloadQueue downloads;
 
-  FileStore(FileContext context, FileOwner owner) {
+  FileStore(FileContext context, FileOwner owner, FileDeleter deleter) {
     this.context = context;
     this.owner = owner;
-    this.garbageCollector = new GarbageCollector(context);
+    this.deleter = deleter; this.garbageCollector = new GarbageCollector(context, deleter);
     this.chunkReader = new ChunkReader(context, owner);
     this.downloads = new DownloadQueue(context);
   }
@@ -66,7 +67,7 @@ public final class FileStore implements ReplicatedFiles {
   }
 
   @Override
-  public void release(List<String> names) {
+  public void release(List<String> names) { if (names.isEmpty()) { return; }
     releaseLocally(names);
     for (int node : getOtherVoters()) {
       context.transport().send(node, FileMethods.RELEASE, createFileList(names));
@@ -119,7 +120,10 @@ public final class FileStore implements ReplicatedFiles {
     garbageCollector.deleteExpiredFiles(listFiles(), referencedNames);
   }
 
-  int getGroup() {
+  /** Frees the space that mappings of the node's deleted files hold, if it is worth a collection. */
+public void releaseMappingsIfDue() { deleter.releaseMappingsIfDue(); }
+
+int getGroup() {
     return context.group();
   }
 

@@ -20,9 +20,10 @@ final class GarbageCollector {
   private static final String DELETED_SUFFIX = "~deleted";
 
   private final FileContext context;
+ private final FileDeleter deleter;
   private final Map<String, Long> expiryNanosByName = new HashMap<>();
 
-  GarbageCollector(FileContext context) {
+  GarbageCollector(FileContext context, FileDeleter deleter) { this.deleter = deleter;
     this.context = context;
   }
 
@@ -51,14 +52,12 @@ final class GarbageCollector {
     }
   }
 
-  /** Renames the file at once and unlinks it in a task, because unlinking gigabytes is slow. */
+  /** Renames the file at once, so that a download can take its name before it is unlinked. */
   private void deleteFile(String name) {
     Path deletedFile = context.directory().resolve(name + DELETED_SUFFIX);
     context.disk().renameFile(context.directory().resolve(name), deletedFile);
     expiryNanosByName.remove(name);
-    context
-        .scheduler()
-        .startDetachedTask("delete-file", () -> context.disk().deleteRecursively(deletedFile));
+    deleter.deleteFile(deletedFile);
   }
 
   private long getExpiryNanos(Duration lease) {

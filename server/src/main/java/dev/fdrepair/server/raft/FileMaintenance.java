@@ -1,5 +1,6 @@
 package dev.fdrepair.server.raft;
 
+import java.util.function.Predicate;
 import dev.fdrepair.core.ErrorCode;
 import dev.fdrepair.core.FdRepairException;
 import dev.fdrepair.server.files.FileStore;
@@ -16,7 +17,7 @@ final class FileMaintenance {
   private static final Logger LOGGER = LoggerFactory.getLogger(FileMaintenance.class);
   private static final Duration COLLECTION_INTERVAL = Duration.ofSeconds(5);
 
-  /** How often an idle group takes a snapshot in order to drop its references to obsolete files. */
+  /** How often a group drops the references of its log to obsolete files. */
   private static final Duration RELEASE_INTERVAL = Duration.ofSeconds(30);
 
   private final ReplicaParts<?> parts;
@@ -24,6 +25,9 @@ final class FileMaintenance {
   private final FileScrubber scrubber;
   private long lastCollectionNanos;
   private long lastReleaseNanos;
+
+ /** The end of the log at {@link #lastReleaseNanos}. */
+ private long lastReleasePosition;
 
   FileMaintenance(ReplicaParts<?> parts) {
     this.parts = parts;
@@ -42,14 +46,10 @@ final class FileMaintenance {
     Set<String> names = new HashSet<>(parts.stateMachine().getLiveFiles());
     if (context.hasElapsed(lastReleaseNanos, RELEASE_INTERVAL)) {
       lastReleaseNanos = lastCollectionNanos;
-      if (!log.getReferencedFiles().stream()
-          .allMatch(name -> isLog(name) || names.contains(name))) {
-        instance.takeSnapshot();
-        return;
-      }
-    }
+      releaseObsoleteFiles(instance, log, name -> !isLog(name) && !names.contains(name)); }
+names.addAll(parts.stateMachine().getCheckpointFiles());
     names.addAll(log.getReferencedFiles());
-    parts.files().collectGarbage(names);
+    parts.files().collectGarbage(names); if (!parts.stateMachine().isBusy()) { parts.files().releaseMappingsIfDue(); }
     scrubber.verifyNextFile(log.getReferencedFiles());
   }
 
@@ -86,7 +86,21 @@ final class FileMaintenance {
     }
   }
 
-  private static boolean isLog(String name) {
+  /**
+ * A snapshot replaces the checkpoint and the entries that name obsolete files. MicroRaft keeps
+ * the entries for followers that lag, which is allowed for one more release interval.
+ */
+private void releaseObsoleteFiles(RaftInstance<?> instance, LogStore log, Predicate<String> isObsolete) {
+  log.findLastEntryWithFile(Math.min(lastReleasePosition, log.getSnapshot().getPosition()), isObsolete)
+      .ifPresent(instance::dropEntriesThrough);
+  lastReleasePosition = log.getLogEnd().getPosition();
+  if (log.getReferencedFiles().stream().anyMatch(isObsolete)
+      || parts.stateMachine().getCheckpointFiles().stream().anyMatch(isObsolete)) {
+    instance.refreshSnapshot();
+  }
+}
+
+private static boolean isLog(String name) {
     return name.endsWith("." + LogFile.ACTIVE_EXTENSION)
         || name.endsWith("." + LogFile.SEALED_EXTENSION);
   }

@@ -1,5 +1,8 @@
 package dev.fdrepair.server.raft;
 
+import java.util.function.Predicate;
+import java.util.Optional;
+import java.util.Map;
 import dev.fdrepair.core.env.Disk;
 import dev.fdrepair.server.files.FileStore;
 import dev.fdrepair.server.raft.proto.Entry;
@@ -146,7 +149,13 @@ final class LogStore implements RaftStore, AutoCloseable {
     return names;
   }
 
-  /** Describes the active log file as a snapshot at {@code lastPosition} will seal it. */
+  /** Returns the last position up to {@code maxPosition} whose entry names a matching file. */
+Optional<Long> findLastEntryWithFile(long maxPosition, Predicate<String> isMatch) {
+  return entryFilesByPosition.headMap(maxPosition, true).descendingMap().entrySet().stream()
+      .filter(entry -> entry.getValue().stream().anyMatch(isMatch)).map(Map.Entry::getKey).findFirst();
+}
+
+/** Describes the active log file as a snapshot at {@code lastPosition} will seal it. */
   SealedLog describeActiveFile(long checkpointPosition, long lastPosition) {
     SealedLog.Builder sealedLog =
         SealedLog.newBuilder().setName(sealedName).setLastPosition(lastPosition);
@@ -189,14 +198,12 @@ final class LogStore implements RaftStore, AutoCloseable {
     boolean isPrefix =
         coveredCount <= entries.size()
             && entries.get((int) coveredCount - 1).getTerm() == snapshot.getTerm();
-    log.flush();
-    log.close();
-    log =
-        createLogFile(
-            snapshot, isPrefix ? entries.subList((int) coveredCount, entries.size()) : List.of());
-    sealPreviousFile();
-    sealedName = createSealedName();
-  }
+    startLogFile(snapshot, isPrefix ? entries.subList((int) coveredCount, entries.size()) : List.of());
+}
+
+/** Seals the active file, and durably replaces it with {@code snapshot} and the later entries. */
+void startLogFile(Snapshot snapshot, List<Entry> laterEntries) {
+log.flush(); log.close(); log = createLogFile(snapshot, laterEntries); sealPreviousFile(); sealedName = createSealedName(); }
 
   @Override
   public void truncateLogEntriesFrom(long position) {

@@ -86,7 +86,7 @@ final class MessageReceiver {
     }
   }
 
-  /** Accepts the entries before the first one whose files are missing. */
+  /** Accepts the entries before the first one whose files are missing, and fetches all later files. */
   private void receiveAppend(Envelope message) {
     Append append = message.getAppend();
     boolean canAppend =
@@ -96,8 +96,8 @@ final class MessageReceiver {
       List<String> names = append.getEntries(i).getFilesList();
       if (!names.isEmpty() && !files.hasFiles(names)) {
         List<Entry> prefix = append.getEntriesList().subList(0, i);
-        withholdMessage(
-            message, names, append.toBuilder().clearEntries().addAllEntries(prefix).build());
+        List<String> laterNames = append.getEntriesList().stream().skip(i).flatMap(entry -> entry.getFilesList().stream()).toList();
+withholdMessage(message, laterNames, append.toBuilder().clearEntries().addAllEntries(prefix).build());
         return;
       }
     }

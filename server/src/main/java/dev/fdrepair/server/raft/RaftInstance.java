@@ -46,7 +46,8 @@ final class RaftInstance<R> implements MessageSender.Owner {
   private final ElectionTimer electionTimer;
   private final LivenessMonitor liveness;
   private final MessageSender sender;
-  private final RaftNodeImpl node;
+  private final StateMachineAdapter<R> adapter;
+private final RaftNodeImpl node;
   private final MessageReceiver receiver;
   private final AppendThrottle throttle;
   private final Proposer<R> proposer;
@@ -81,7 +82,8 @@ final class RaftInstance<R> implements MessageSender.Owner {
             failure -> listener.onFailure(this, failure));
     this.clock = new RaftClock(parts.context());
     this.sender = new MessageSender(parts, log, executor, this);
-    this.node = createNode();
+    this.adapter = new StateMachineAdapter<>(parts, log, executor, this::notifyStatusChange);
+this.node = createNode();
     this.liveness = new LivenessMonitor(parts.context(), node, clock);
     this.receiver = new MessageReceiver(parts, node, clock, guard, this::receiveMessage);
     this.throttle = new AppendThrottle(parts.context(), node);
@@ -223,8 +225,16 @@ final class RaftInstance<R> implements MessageSender.Owner {
     notifyStatusChange();
   }
 
-  /** Takes a snapshot if an entry has been applied since the previous one. */
-  void takeSnapshot() {
+  /** Replaces the snapshot with one that has the state machine's newest checkpoint. */
+void refreshSnapshot() {
+  if (node.state().lastApplied() == log.getSnapshot().getPosition()) { adapter.refreshCheckpoint(); } else { takeSnapshot(); }
+}
+
+/** Drops entries that the snapshot covers. A follower that lacks them gets the snapshot. */
+void dropEntriesThrough(long position) { log.truncateLogEntriesUntil(position); RaftLogRepair.restoreHead(node.state().log(), log.getTruncatedPosition()); }
+
+/** Takes a snapshot if an entry has been applied since the previous one. */
+void takeSnapshot() {
     if (!executor.isStopped()
         && node.state().role() != RaftRole.CANDIDATE
         && node.state().lastApplied() > log.getSnapshot().getPosition()) {
@@ -329,8 +339,7 @@ final class RaftInstance<R> implements MessageSender.Owner {
             .setClock(clock.withZone(ZoneOffset.UTC))
             .setRandom(Random.from(context.environment().random()))
             .setTransport(sender)
-            .setStateMachine(
-                new StateMachineAdapter<>(parts, log, executor, this::notifyStatusChange))
+            .setStateMachine(adapter)
             .setRaftNodeReportListener(this::onReport)
             .build();
   }

@@ -47,6 +47,9 @@ public interface StateMachine<R> {
     return List.of();
   }
 
+/** Returns the files of the checkpoints that {@link #getCheckpoint} may yet return. */
+default Collection<String> getCheckpointFiles() { return List.of(); }
+
   /**
    * Verifies the checksums of a file before it is sent to another replica, and throws CORRUPT_DATA
    * if they do not match. Runs in a background task, concurrently with the other methods.

@@ -109,8 +109,9 @@ final class ShardStateMachine implements StateMachine<CommandResult> {
 
   @Override
   public Collection<String> getLiveFiles() {
-    Set<String> files = new TreeSet<>(state.getLiveFiles());
-    files.addAll(durableCheckpoint.files());
+    return state.getLiveFiles(); }
+
+@Override public Collection<String> getCheckpointFiles() { Set<String> files = new TreeSet<>(durableCheckpoint.files());
     if (startedCheckpoint != null) {
       files.addAll(startedCheckpoint.checkpoint().files());
     }
