@@ -151,8 +151,8 @@ public final class NodeJvm {
     // An object that survives one collection usually lives until its stage of the pass ends.
     options.add("-XX:MaxTenuringThreshold=0");
     // A node requests a collection in order to unmap deleted files.
- options.add("-XX:+ExplicitGCInvokesConcurrent");
-options.add("-XX:-G1UseAdaptiveIHOP");
+    options.add("-XX:+ExplicitGCInvokesConcurrent");
+    options.add("-XX:-G1UseAdaptiveIHOP");
     options.add("-XX:InitiatingHeapOccupancyPercent=" + MARKING_THRESHOLD_PERCENT);
     if (System.getProperty("os.name").equals("Linux")) {
       options.add("-XX:+UseTransparentHugePages");

@@ -32,9 +32,9 @@ public interface Disk {
   MemorySegment mapFile(Path file);
 
   /** Releases unreachable mappings, which frees the space of their files if those are deleted. */
-default void releaseUnreachableMappings() {}
+  default void releaseUnreachableMappings() {}
 
-byte[] readFile(Path file);
+  byte[] readFile(Path file);
 
   long getFileSize(Path file);
 

@@ -59,9 +59,12 @@ public final class FileSystemDisk implements Disk {
   }
 
   /** Only a heap collection closes an automatic arena, and an idle process starts none. */
-@Override public void releaseUnreachableMappings() { System.gc(); }
+  @Override
+  public void releaseUnreachableMappings() {
+    System.gc();
+  }
 
-@Override
+  @Override
   public byte[] readFile(Path file) {
     return callUnchecked(() -> Files.readAllBytes(file));
   }

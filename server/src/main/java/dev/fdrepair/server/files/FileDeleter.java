@@ -32,7 +32,6 @@ final class FileDeleter {
     this.nextReleaseNanos = scheduler.getNanoTime();
   }
 
-  
   void deleteFile(Path file) {
     Runnable deletion =
         () -> {

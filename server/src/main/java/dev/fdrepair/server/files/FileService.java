@@ -23,13 +23,14 @@ public final class FileService {
   private final Environment environment;
   private final Transport transport;
   private final int localNode;
- private final FileDeleter deleter;
+  private final FileDeleter deleter;
   private final Map<Integer, FileStore> storesByGroup = new ConcurrentHashMap<>();
 
   public FileService(Environment environment, Transport transport, int localNode) {
     this.environment = environment;
     this.transport = transport;
-    this.localNode = localNode; this.deleter = new FileDeleter(environment);
+    this.localNode = localNode;
+    this.deleter = new FileDeleter(environment);
   }
 
   public void registerHandlers(Dispatcher dispatcher) {

@@ -23,7 +23,7 @@ public final class FileStore implements ReplicatedFiles {
 
   private final FileContext context;
   private final FileOwner owner;
- private final FileDeleter deleter;
+  private final FileDeleter deleter;
   private final GarbageCollector garbageCollector;
   private final ChunkReader chunkReader;
   private final DownloadQueue downloads;
@@ -31,7 +31,8 @@ public final class FileStore implements ReplicatedFiles {
   FileStore(FileContext context, FileOwner owner, FileDeleter deleter) {
     this.context = context;
     this.owner = owner;
-    this.deleter = deleter; this.garbageCollector = new GarbageCollector(context, deleter);
+    this.deleter = deleter;
+    this.garbageCollector = new GarbageCollector(context, deleter);
     this.chunkReader = new ChunkReader(context, owner);
     this.downloads = new DownloadQueue(context);
   }
@@ -67,7 +68,10 @@ public final class FileStore implements ReplicatedFiles {
   }
 
   @Override
-  public void release(List<String> names) { if (names.isEmpty()) { return; }
+  public void release(List<String> names) {
+    if (names.isEmpty()) {
+      return;
+    }
     releaseLocally(names);
     for (int node : getOtherVoters()) {
       context.transport().send(node, FileMethods.RELEASE, createFileList(names));
@@ -120,10 +124,14 @@ public final class FileStore implements ReplicatedFiles {
     garbageCollector.deleteExpiredFiles(listFiles(), referencedNames);
   }
 
-  /** Frees the space that mappings of the node's deleted files hold, if it is worth a collection. */
-public void releaseMappingsIfDue() { deleter.releaseMappingsIfDue(); }
+  /**
+   * Frees the space that mappings of the node's deleted files hold, if it is worth a collection.
+   */
+  public void releaseMappingsIfDue() {
+    deleter.releaseMappingsIfDue();
+  }
 
-int getGroup() {
+  int getGroup() {
     return context.group();
   }
 

@@ -20,10 +20,11 @@ final class GarbageCollector {
   private static final String DELETED_SUFFIX = "~deleted";
 
   private final FileContext context;
- private final FileDeleter deleter;
+  private final FileDeleter deleter;
   private final Map<String, Long> expiryNanosByName = new HashMap<>();
 
-  GarbageCollector(FileContext context, FileDeleter deleter) { this.deleter = deleter;
+  GarbageCollector(FileContext context, FileDeleter deleter) {
+    this.deleter = deleter;
     this.context = context;
   }
 

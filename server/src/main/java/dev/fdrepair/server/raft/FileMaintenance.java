@@ -1,6 +1,5 @@
 package dev.fdrepair.server.raft;
 
-import java.util.function.Predicate;
 import dev.fdrepair.core.ErrorCode;
 import dev.fdrepair.core.FdRepairException;
 import dev.fdrepair.server.files.FileStore;
@@ -9,6 +8,7 @@ import java.util.HashSet;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executors;
+import java.util.function.Predicate;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -26,8 +26,8 @@ final class FileMaintenance {
   private long lastCollectionNanos;
   private long lastReleaseNanos;
 
- /** The end of the log at {@link #lastReleaseNanos}. */
- private long lastReleasePosition;
+  /** The end of the log at {@link #lastReleaseNanos}. */
+  private long lastReleasePosition;
 
   FileMaintenance(ReplicaParts<?> parts) {
     this.parts = parts;
@@ -46,10 +46,14 @@ final class FileMaintenance {
     Set<String> names = new HashSet<>(parts.stateMachine().getLiveFiles());
     if (context.hasElapsed(lastReleaseNanos, RELEASE_INTERVAL)) {
       lastReleaseNanos = lastCollectionNanos;
-      releaseObsoleteFiles(instance, log, name -> !isLog(name) && !names.contains(name)); }
-names.addAll(parts.stateMachine().getCheckpointFiles());
+      releaseObsoleteFiles(instance, log, name -> !isLog(name) && !names.contains(name));
+    }
+    names.addAll(parts.stateMachine().getCheckpointFiles());
     names.addAll(log.getReferencedFiles());
-    parts.files().collectGarbage(names); if (!parts.stateMachine().isBusy()) { parts.files().releaseMappingsIfDue(); }
+    parts.files().collectGarbage(names);
+    if (!parts.stateMachine().isBusy()) {
+      parts.files().releaseMappingsIfDue();
+    }
     scrubber.verifyNextFile(log.getReferencedFiles());
   }
 
@@ -87,20 +91,22 @@ names.addAll(parts.stateMachine().getCheckpointFiles());
   }
 
   /**
- * A snapshot replaces the checkpoint and the entries that name obsolete files. MicroRaft keeps
- * the entries for followers that lag, which is allowed for one more release interval.
- */
-private void releaseObsoleteFiles(RaftInstance<?> instance, LogStore log, Predicate<String> isObsolete) {
-  log.findLastEntryWithFile(Math.min(lastReleasePosition, log.getSnapshot().getPosition()), isObsolete)
-      .ifPresent(instance::dropEntriesThrough);
-  lastReleasePosition = log.getLogEnd().getPosition();
-  if (log.getReferencedFiles().stream().anyMatch(isObsolete)
-      || parts.stateMachine().getCheckpointFiles().stream().anyMatch(isObsolete)) {
-    instance.refreshSnapshot();
+   * A snapshot replaces the checkpoint and the entries that name obsolete files. MicroRaft keeps
+   * the entries for followers that lag, which is allowed for one more release interval.
+   */
+  private void releaseObsoleteFiles(
+      RaftInstance<?> instance, LogStore log, Predicate<String> isObsolete) {
+    log.findLastEntryWithFile(
+            Math.min(lastReleasePosition, log.getSnapshot().getPosition()), isObsolete)
+        .ifPresent(instance::dropEntriesThrough);
+    lastReleasePosition = log.getLogEnd().getPosition();
+    if (log.getReferencedFiles().stream().anyMatch(isObsolete)
+        || parts.stateMachine().getCheckpointFiles().stream().anyMatch(isObsolete)) {
+      instance.refreshSnapshot();
+    }
   }
-}
 
-private static boolean isLog(String name) {
+  private static boolean isLog(String name) {
     return name.endsWith("." + LogFile.ACTIVE_EXTENSION)
         || name.endsWith("." + LogFile.SEALED_EXTENSION);
   }

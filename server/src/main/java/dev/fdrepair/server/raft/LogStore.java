@@ -1,8 +1,5 @@
 package dev.fdrepair.server.raft;
 
-import java.util.function.Predicate;
-import java.util.Optional;
-import java.util.Map;
 import dev.fdrepair.core.env.Disk;
 import dev.fdrepair.server.files.FileStore;
 import dev.fdrepair.server.raft.proto.Entry;
@@ -22,11 +19,14 @@ import io.microraft.model.persistence.RaftTermPersistentState;
 import io.microraft.persistence.RaftStore;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.NavigableSet;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -150,12 +150,14 @@ final class LogStore implements RaftStore, AutoCloseable {
   }
 
   /** Returns the last position up to {@code maxPosition} whose entry names a matching file. */
-Optional<Long> findLastEntryWithFile(long maxPosition, Predicate<String> isMatch) {
-  return entryFilesByPosition.headMap(maxPosition, true).descendingMap().entrySet().stream()
-      .filter(entry -> entry.getValue().stream().anyMatch(isMatch)).map(Map.Entry::getKey).findFirst();
-}
+  Optional<Long> findLastEntryWithFile(long maxPosition, Predicate<String> isMatch) {
+    return entryFilesByPosition.headMap(maxPosition, true).descendingMap().entrySet().stream()
+        .filter(entry -> entry.getValue().stream().anyMatch(isMatch))
+        .map(Map.Entry::getKey)
+        .findFirst();
+  }
 
-/** Describes the active log file as a snapshot at {@code lastPosition} will seal it. */
+  /** Describes the active log file as a snapshot at {@code lastPosition} will seal it. */
   SealedLog describeActiveFile(long checkpointPosition, long lastPosition) {
     SealedLog.Builder sealedLog =
         SealedLog.newBuilder().setName(sealedName).setLastPosition(lastPosition);
@@ -198,12 +200,18 @@ Optional<Long> findLastEntryWithFile(long maxPosition, Predicate<String> isMatch
     boolean isPrefix =
         coveredCount <= entries.size()
             && entries.get((int) coveredCount - 1).getTerm() == snapshot.getTerm();
-    startLogFile(snapshot, isPrefix ? entries.subList((int) coveredCount, entries.size()) : List.of());
-}
+    startLogFile(
+        snapshot, isPrefix ? entries.subList((int) coveredCount, entries.size()) : List.of());
+  }
 
-/** Seals the active file, and durably replaces it with {@code snapshot} and the later entries. */
-void startLogFile(Snapshot snapshot, List<Entry> laterEntries) {
-log.flush(); log.close(); log = createLogFile(snapshot, laterEntries); sealPreviousFile(); sealedName = createSealedName(); }
+  /** Seals the active file, and durably replaces it with {@code snapshot} and the later entries. */
+  void startLogFile(Snapshot snapshot, List<Entry> laterEntries) {
+    log.flush();
+    log.close();
+    log = createLogFile(snapshot, laterEntries);
+    sealPreviousFile();
+    sealedName = createSealedName();
+  }
 
   @Override
   public void truncateLogEntriesFrom(long position) {

@@ -86,7 +86,9 @@ final class MessageReceiver {
     }
   }
 
-  /** Accepts the entries before the first one whose files are missing, and fetches all later files. */
+  /**
+   * Accepts the entries before the first one whose files are missing, and fetches all later files.
+   */
   private void receiveAppend(Envelope message) {
     Append append = message.getAppend();
     boolean canAppend =
@@ -96,8 +98,13 @@ final class MessageReceiver {
       List<String> names = append.getEntries(i).getFilesList();
       if (!names.isEmpty() && !files.hasFiles(names)) {
         List<Entry> prefix = append.getEntriesList().subList(0, i);
-        List<String> laterNames = append.getEntriesList().stream().skip(i).flatMap(entry -> entry.getFilesList().stream()).toList();
-withholdMessage(message, laterNames, append.toBuilder().clearEntries().addAllEntries(prefix).build());
+        List<String> laterNames =
+            append.getEntriesList().stream()
+                .skip(i)
+                .flatMap(entry -> entry.getFilesList().stream())
+                .toList();
+        withholdMessage(
+            message, laterNames, append.toBuilder().clearEntries().addAllEntries(prefix).build());
         return;
       }
     }

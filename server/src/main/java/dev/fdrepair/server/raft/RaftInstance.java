@@ -47,7 +47,7 @@ final class RaftInstance<R> implements MessageSender.Owner {
   private final LivenessMonitor liveness;
   private final MessageSender sender;
   private final StateMachineAdapter<R> adapter;
-private final RaftNodeImpl node;
+  private final RaftNodeImpl node;
   private final MessageReceiver receiver;
   private final AppendThrottle throttle;
   private final Proposer<R> proposer;
@@ -83,7 +83,7 @@ private final RaftNodeImpl node;
     this.clock = new RaftClock(parts.context());
     this.sender = new MessageSender(parts, log, executor, this);
     this.adapter = new StateMachineAdapter<>(parts, log, executor, this::notifyStatusChange);
-this.node = createNode();
+    this.node = createNode();
     this.liveness = new LivenessMonitor(parts.context(), node, clock);
     this.receiver = new MessageReceiver(parts, node, clock, guard, this::receiveMessage);
     this.throttle = new AppendThrottle(parts.context(), node);
@@ -226,15 +226,22 @@ this.node = createNode();
   }
 
   /** Replaces the snapshot with one that has the state machine's newest checkpoint. */
-void refreshSnapshot() {
-  if (node.state().lastApplied() == log.getSnapshot().getPosition()) { adapter.refreshCheckpoint(); } else { takeSnapshot(); }
-}
+  void refreshSnapshot() {
+    if (node.state().lastApplied() == log.getSnapshot().getPosition()) {
+      adapter.refreshCheckpoint();
+    } else {
+      takeSnapshot();
+    }
+  }
 
-/** Drops entries that the snapshot covers. A follower that lacks them gets the snapshot. */
-void dropEntriesThrough(long position) { log.truncateLogEntriesUntil(position); RaftLogRepair.restoreHead(node.state().log(), log.getTruncatedPosition()); }
+  /** Drops entries that the snapshot covers. A follower that lacks them gets the snapshot. */
+  void dropEntriesThrough(long position) {
+    log.truncateLogEntriesUntil(position);
+    RaftLogRepair.restoreHead(node.state().log(), log.getTruncatedPosition());
+  }
 
-/** Takes a snapshot if an entry has been applied since the previous one. */
-void takeSnapshot() {
+  /** Takes a snapshot if an entry has been applied since the previous one. */
+  void takeSnapshot() {
     if (!executor.isStopped()
         && node.state().role() != RaftRole.CANDIDATE
         && node.state().lastApplied() > log.getSnapshot().getPosition()) {

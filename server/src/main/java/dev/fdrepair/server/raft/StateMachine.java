@@ -47,8 +47,10 @@ public interface StateMachine<R> {
     return List.of();
   }
 
-/** Returns the files of the checkpoints that {@link #getCheckpoint} may yet return. */
-default Collection<String> getCheckpointFiles() { return List.of(); }
+  /** Returns the files of the checkpoints that {@link #getCheckpoint} may yet return. */
+  default Collection<String> getCheckpointFiles() {
+    return List.of();
+  }
 
   /**
    * Verifies the checksums of a file before it is sent to another replica, and throws CORRUPT_DATA

@@ -63,20 +63,24 @@ final class StateMachineAdapter<R> implements io.microraft.statemachine.StateMac
   }
 
   /**
- * Gives the log's snapshot a checkpoint at its own position, if one has become available. The
- * state machine must be at that position. An idle group has no later entry for a new snapshot.
- */
-void refreshCheckpoint() {
-  Snapshot current = log.getSnapshot();
-  Snapshot refreshed = createSnapshot(current.getPosition());
-  if (current.getSealedLogsCount() > 0 && refreshed.getSealedLogsCount() == 0) {
-    log.startLogFile(
-        refreshed.toBuilder().setPosition(current.getPosition()).setTerm(current.getTerm()).setMemberList(current.getMemberList()).build(),
-        log.getEntries());
+   * Gives the log's snapshot a checkpoint at its own position, if one has become available. The
+   * state machine must be at that position. An idle group has no later entry for a new snapshot.
+   */
+  void refreshCheckpoint() {
+    Snapshot current = log.getSnapshot();
+    Snapshot refreshed = createSnapshot(current.getPosition());
+    if (current.getSealedLogsCount() > 0 && refreshed.getSealedLogsCount() == 0) {
+      log.startLogFile(
+          refreshed.toBuilder()
+              .setPosition(current.getPosition())
+              .setTerm(current.getTerm())
+              .setMemberList(current.getMemberList())
+              .build(),
+          log.getEntries());
+    }
   }
-}
 
-private R applyCommand(long position, Command command) {
+  private R applyCommand(long position, Command command) {
     R result = parts.stateMachine().apply(position, command.payload());
     publishBusyFlag();
     return result;

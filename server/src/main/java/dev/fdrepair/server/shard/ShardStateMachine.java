@@ -109,9 +109,12 @@ final class ShardStateMachine implements StateMachine<CommandResult> {
 
   @Override
   public Collection<String> getLiveFiles() {
-    return state.getLiveFiles(); }
+    return state.getLiveFiles();
+  }
 
-@Override public Collection<String> getCheckpointFiles() { Set<String> files = new TreeSet<>(durableCheckpoint.files());
+  @Override
+  public Collection<String> getCheckpointFiles() {
+    Set<String> files = new TreeSet<>(durableCheckpoint.files());
     if (startedCheckpoint != null) {
       files.addAll(startedCheckpoint.checkpoint().files());
     }

@@ -14,6 +14,8 @@ public enum FileKind {
   SUPERSEDED(5, "superseded"),
   /** The source tags of one segment's rows, which exist only while a load is written. */
   SOURCE_TAGS(6, "tags"),
+  /** Compressed, indexed records: old rewrite logs, or old passes. */
+  ARCHIVE(10, "archive"),
   /** Cells that replace those of segments. */
   DELTA(20, "delta"),
   /** The indexes of some columns of one segment. */

@@ -64,16 +64,28 @@ public final class FramedFile {
     return file;
   }
 
+  /** Opens the result of {@link #copyContent}. Errors name {@code path}. */
+  public static FramedFile wrap(Path path, byte[] content) {
+    return new FramedFile(path, MemorySegment.ofArray(content));
+  }
+
   /** Verifies every byte of {@code path}, whatever its kind. */
   public static void verifyChecksums(Disk disk, Path path) {
-    var file = new FramedFile(path, disk.mapFile(path));
-    for (int i = 0; i < file.sectionChecksums.length; i++) {
-      file.verifySection(i);
-    }
+    new FramedFile(path, disk.mapFile(path)).verifyAllSections();
   }
 
   public String getName() {
     return path.getFileName().toString();
+  }
+
+  public long getByteCount() {
+    return content.byteSize();
+  }
+
+  /** Returns a verified copy of the whole file. */
+  public byte[] copyContent() {
+    verifyAllSections();
+    return content.toArray(ValueLayout.JAVA_BYTE);
   }
 
   /** Returns the number of sections before the metadata. */
@@ -127,6 +139,12 @@ public final class FramedFile {
 
   private long getEntriesOffset(int sectionCount) {
     return content.byteSize() - TRAILER_BYTES - (long) sectionCount * ENTRY_BYTES;
+  }
+
+  private void verifyAllSections() {
+    for (int i = 0; i < sectionChecksums.length; i++) {
+      verifySection(i);
+    }
   }
 
   private void verifySection(int index) {
