@@ -1,5 +1,8 @@
 package dev.fdrepair.rpc;
 
+import dev.fdrepair.rpc.netty.NettyTransport;
+import java.util.ArrayList;
+import java.util.concurrent.TimeUnit;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -61,6 +64,35 @@ class NettyTransportTest {
         .isGreaterThan(bytes.length)
         .isEqualTo(client.getTrafficCount(TrafficClass.BULK).sentBytes());
     assertThat(node.getTrafficCount(TrafficClass.INTERACTIVE).receivedBytes()).isZero();
+  }
+
+  @Test
+  void blockedLookupOfOneNodeDoesNotDelayCallsToAnother() throws Exception {
+    startCluster(TLS_HOST);
+    Transport client = cluster.connectClient(Role.WRITER);
+    // More connections than event loops, so that every loop has one.
+    List<CompletableFuture<BytesValue>> blockedCalls = new ArrayList<>();
+    try {
+      for (int nodeId = 10; nodeId < 20; nodeId++) {
+        client.setAddress(nodeId, new NodeAddress(BlockingResolverProvider.BLOCKED_HOST, 1));
+        blockedCalls.add(client.call(nodeId, ECHO, REQUEST, TIMEOUT));
+      }
+      BlockingResolverProvider.LOOKUP_STARTED.get(TIMEOUT.toSeconds(), TimeUnit.SECONDS);
+
+      assertThat(client.call(0, ECHO, REQUEST, TIMEOUT)).succeedsWithin(TIMEOUT).isEqualTo(REQUEST);
+    } finally {
+      BlockingResolverProvider.LOOKUP_RELEASED.complete(true);
+    }
+    assertThatThrownBy(blockedCalls.getFirst()::join).cause().hasFieldOrPropertyWithValue("code", ErrorCode.UNAVAILABLE);
+  }
+
+  @Test
+  void occupiedPortIsATemporaryFailure() throws IOException {
+    startCluster("127.0.0.1");
+
+    assertThatThrownBy(() -> NettyTransport.startNode(cluster.directory, 0, new Dispatcher()))
+        .hasMessageContaining("cannot listen on port")
+        .hasFieldOrPropertyWithValue("code", ErrorCode.UNAVAILABLE);
   }
 
   @Test

@@ -42,7 +42,8 @@ final class ChannelResources implements AutoCloseable {
   private final EventLoopGroup bulkGroup = createGroup("rpc-bulk");
   private final Map<TrafficClass, TrafficCounter> counters = new ConcurrentHashMap<>();
   private final AtomicInteger connectionCount = new AtomicInteger();
-  private final Supplier<SslContext> clientTlsContext;
+  private final HostResolver resolver = new HostResolver();
+ private final Supplier<SslContext> clientTlsContext;
   private final Supplier<SslContext> serverTlsContext;
 
   ChannelResources(ClusterDirectory directory) {
@@ -72,7 +73,9 @@ final class ChannelResources implements AutoCloseable {
     return counters.computeIfAbsent(trafficClass, _ -> new TrafficCounter());
   }
 
-  int getConnectionCount() {
+  HostResolver getResolver() { return resolver; }
+
+ int getConnectionCount() {
     return connectionCount.get();
   }
 
@@ -143,9 +146,8 @@ final class ChannelResources implements AutoCloseable {
             .bind(bindAddress)
             .awaitUninterruptibly();
     if (!binding.isSuccess()) {
-      throw new FdRepairException(
-          ErrorCode.INVALID_INPUT,
-          "cannot listen on port %d: %s"
+      // Not a configuration error: any outgoing connection can occupy the port for a while.
+throw new FdRepairException(ErrorCode.UNAVAILABLE, "cannot listen on port %d: %s"
               .formatted(bindAddress.getPort(), binding.cause().getMessage()),
           binding.cause());
     }

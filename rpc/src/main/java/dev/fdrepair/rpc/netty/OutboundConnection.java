@@ -1,5 +1,6 @@
 package dev.fdrepair.rpc.netty;
 
+import java.net.InetAddress;
 import dev.fdrepair.core.ErrorCode;
 import dev.fdrepair.core.FdRepairException;
 import dev.fdrepair.core.env.Futures;
@@ -69,6 +70,18 @@ final class OutboundConnection extends SimpleChannelInboundHandler<Frame> {
   }
 
   void connect(ChannelResources resources, Authenticator authenticator, Role role) {
+    resources.getResolver().resolveHost(address.host()).whenCompleteAsync(
+        (host, failure) -> {
+          if (failure != null) {
+            close(FdRepairException.from(failure).getMessage());
+          } else if (!isClosed()) {
+            connectSocket(host, resources, new CallerHandshake(authenticator, route, role, this::open));
+          }
+        },
+        eventLoop);
+  }
+
+  private void connectSocket(InetAddress host, ChannelResources resources, CallerHandshake handshake) {
     var initializer =
         new ChannelInitializer<Channel>() {
           @Override
@@ -80,7 +93,7 @@ final class OutboundConnection extends SimpleChannelInboundHandler<Frame> {
             newChannel
                 .pipeline()
                 .addLast(
-                    new CallerHandshake(authenticator, route, role, () -> open()),
+                    handshake,
                     OutboundConnection.this);
           }
         };
@@ -89,7 +102,7 @@ final class OutboundConnection extends SimpleChannelInboundHandler<Frame> {
             .group(eventLoop)
             .channel(NioSocketChannel.class)
             .handler(initializer)
-            .connect(address.host(), address.port());
+            .connect(host, address.port());
     channel = connected.channel();
     connected.addListener(result -> {
       if (!result.isSuccess()) {

@@ -1,0 +1,49 @@
+package dev.fdrepair.rpc.netty;
+
+import java.util.concurrent.Executors;
+import java.io.UncheckedIOException;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.Map;
+import java.util.concurrent.Executor;
+import java.net.InetAddress;
+import com.google.common.net.InetAddresses;
+import java.util.concurrent.CompletableFuture;
+import java.net.UnknownHostException;
+/**
+ * Resolves host names on threads of its own, because a lookup can block for many seconds. Once a
+ * name is known, no connection waits for a name server or fails with it. Thread-safe.
+ */
+final class HostResolver {
+  private static final Executor LOOKUP_EXECUTOR =
+      Executors.newCachedThreadPool(Thread.ofPlatform().daemon().name("dns-lookup").factory());
+
+  private final Map<String, CompletableFuture<InetAddress>> lookupsByHost = new ConcurrentHashMap<>();
+  private final Map<String, InetAddress> addressesByHost = new ConcurrentHashMap<>();
+
+  /** Yields the last known address of {@code host}, and refreshes it for the next call. */
+  CompletableFuture<InetAddress> resolveHost(String host) {
+    if (InetAddresses.isInetAddress(host)) {
+      return CompletableFuture.completedFuture(InetAddresses.forString(host));
+    }
+    CompletableFuture<InetAddress> lookup =
+        lookupsByHost.compute(
+            host,
+            (_, previous) ->
+                previous == null || previous.isDone()
+                    ? CompletableFuture.supplyAsync(() -> lookUpHost(host), LOOKUP_EXECUTOR)
+                    : previous);
+    InetAddress knownAddress = addressesByHost.get(host);
+    return knownAddress == null ? lookup : CompletableFuture.completedFuture(knownAddress);
+  }
+
+  @SuppressWarnings("AddressSelection") // A node has one address.
+  private InetAddress lookUpHost(String host) {
+    try {
+      InetAddress address = InetAddress.getByName(host);
+      addressesByHost.put(host, address);
+      return address;
+    } catch (UnknownHostException failure) {
+      throw new UncheckedIOException(failure);
+    }
+  }
+}
