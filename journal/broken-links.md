@@ -35,7 +35,14 @@ The load, the dry run (27.7 s, with compilation and the searches), the pass (10.
 completed, and no request failed. There was no run without the broken links for comparison. In the simulator,
 a link that breaks during a pass costs 4 to 6 s.
 
+## Clients
+
+A client wraps its transport in the same class, and searches among the target's neighbors. The target sees
+the relay's role, so each role has a forwarding method of its own, and the relay checks the inner method
+against its own dispatcher. Forwarding inside `client.routing` was not built: it would have missed loads and
+scans, which call nodes directly.
+
 ## Limits
 
-A route has at most one relay, and clients use none. If no candidate connects two workers for 45 s, the
+A route has at most one relay. If no candidate connects two workers for 45 s, the
 attempt fails and the pass starts another.

@@ -13,6 +13,7 @@ import dev.fdrepair.rpc.ClusterDirectory;
 import dev.fdrepair.rpc.Role;
 import dev.fdrepair.rpc.Transport;
 import dev.fdrepair.rpc.netty.NettyTransport;
+import dev.fdrepair.rpc.relay.RelayingTransport;
 import java.nio.file.Path;
 
 /**
@@ -54,8 +55,11 @@ public final class FdRepairClient implements AutoCloseable {
   public static FdRepairClient connect(Path clusterDirectory, Role role) {
     var directory = new ClusterDirectory(clusterDirectory);
     ClusterConfig config = directory.readConfig();
-    Transport transport = NettyTransport.connect(directory, role);
+    Transport directTransport = NettyTransport.connect(directory, role);
     Environment environment = Environment.createReal();
+    Transport transport =
+        RelayingTransport.createForClient(
+            environment.scheduler(), directTransport, role, config.getNodeCount());
     return new FdRepairClient(
         environment, transport, new ControllerClient(environment, transport, config), true);
   }

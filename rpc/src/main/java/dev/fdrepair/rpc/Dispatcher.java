@@ -6,6 +6,7 @@ import dev.fdrepair.core.ErrorCode;
 import dev.fdrepair.core.FdRepairException;
 import dev.fdrepair.core.env.Futures;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
@@ -40,15 +41,19 @@ public final class Dispatcher {
         method.id(), (_, registration) -> registration.withObserver(observer));
   }
 
+  /** Throws what {@link #dispatch} would report if {@code role} may not call the method. */
+  public void checkPermission(int methodId, Role role) {
+    Optional.ofNullable(registrations.get(methodId))
+        .orElseThrow(() -> createNoHandlerError(methodId))
+        .checkRole(role);
+  }
+
   /** Parses and handles one request. Every failure is reported through the future. */
   public CompletableFuture<? extends MessageLite> dispatch(
       int methodId, Role role, ByteString payload) {
     Registration<?, ?> registration = registrations.get(methodId);
     if (registration == null) {
-      // A starting node accepts connections before all of its services are registered.
-      return CompletableFuture.failedFuture(
-          new FdRepairException(
-              ErrorCode.UNAVAILABLE, "the node has no handler for method id " + methodId));
+      return CompletableFuture.failedFuture(createNoHandlerError(methodId));
     }
     try {
       return registration.handleRequest(role, payload);
@@ -58,6 +63,12 @@ public final class Dispatcher {
       LOGGER.error("The handler of {} failed", registration.method().name(), failure);
       return CompletableFuture.failedFuture(failure);
     }
+  }
+
+  /** A starting node accepts connections before all of its services are registered. */
+  private static FdRepairException createNoHandlerError(int methodId) {
+    return new FdRepairException(
+        ErrorCode.UNAVAILABLE, "the node has no handler for method id " + methodId);
   }
 
   private record Registration<Q extends MessageLite, R extends MessageLite>(
@@ -78,13 +89,17 @@ public final class Dispatcher {
           });
     }
 
-    CompletableFuture<R> handleRequest(Role role, ByteString payload) {
+    void checkRole(Role role) {
       if (!role.includes(method.requiredRole())) {
         throw new FdRepairException(
             ErrorCode.PERMISSION_DENIED,
             "%s requires the role %s, but the connection has the role %s"
                 .formatted(method.name(), method.requiredRole().getUserName(), role.getUserName()));
       }
+    }
+
+    CompletableFuture<R> handleRequest(Role role, ByteString payload) {
+      checkRole(role);
       return handler.apply(Messages.parseMessage(method.requestParser(), payload));
     }
   }

@@ -1,11 +1,12 @@
 package dev.fdrepair.rpc;
 
-import java.util.stream.Stream;
 import java.net.InetAddress;
-import java.util.concurrent.CompletableFuture;
-import java.net.spi.InetAddressResolverProvider;
-import java.net.spi.InetAddressResolver;
 import java.net.UnknownHostException;
+import java.net.spi.InetAddressResolver;
+import java.net.spi.InetAddressResolverProvider;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+
 /** Blocks the lookup of {@link #BLOCKED_HOST} until it is released, and then fails it. */
 public final class BlockingResolverProvider extends InetAddressResolverProvider {
   static final String BLOCKED_HOST = "blocked.invalid";
@@ -16,7 +17,8 @@ public final class BlockingResolverProvider extends InetAddressResolverProvider 
   public InetAddressResolver get(Configuration configuration) {
     return new InetAddressResolver() {
       @Override
-      public Stream<InetAddress> lookupByName(String host, LookupPolicy policy) throws UnknownHostException {
+      public Stream<InetAddress> lookupByName(String host, LookupPolicy policy)
+          throws UnknownHostException {
         if (!host.equals(BLOCKED_HOST)) {
           return configuration.builtinResolver().lookupByName(host, policy);
         }

@@ -1,8 +1,5 @@
 package dev.fdrepair.rpc;
 
-import dev.fdrepair.rpc.netty.NettyTransport;
-import java.util.ArrayList;
-import java.util.concurrent.TimeUnit;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -10,6 +7,7 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.BytesValue;
 import dev.fdrepair.core.ErrorCode;
 import dev.fdrepair.core.FdRepairException;
+import dev.fdrepair.rpc.netty.NettyTransport;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.Socket;
@@ -19,9 +17,11 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -83,7 +83,9 @@ class NettyTransportTest {
     } finally {
       BlockingResolverProvider.LOOKUP_RELEASED.complete(true);
     }
-    assertThatThrownBy(blockedCalls.getFirst()::join).cause().hasFieldOrPropertyWithValue("code", ErrorCode.UNAVAILABLE);
+    assertThatThrownBy(blockedCalls.getFirst()::join)
+        .cause()
+        .hasFieldOrPropertyWithValue("code", ErrorCode.UNAVAILABLE);
   }
 
   @Test

@@ -43,7 +43,7 @@ final class ChannelResources implements AutoCloseable {
   private final Map<TrafficClass, TrafficCounter> counters = new ConcurrentHashMap<>();
   private final AtomicInteger connectionCount = new AtomicInteger();
   private final HostResolver resolver = new HostResolver();
- private final Supplier<SslContext> clientTlsContext;
+  private final Supplier<SslContext> clientTlsContext;
   private final Supplier<SslContext> serverTlsContext;
 
   ChannelResources(ClusterDirectory directory) {
@@ -73,9 +73,11 @@ final class ChannelResources implements AutoCloseable {
     return counters.computeIfAbsent(trafficClass, _ -> new TrafficCounter());
   }
 
-  HostResolver getResolver() { return resolver; }
+  HostResolver getResolver() {
+    return resolver;
+  }
 
- int getConnectionCount() {
+  int getConnectionCount() {
     return connectionCount.get();
   }
 
@@ -147,7 +149,9 @@ final class ChannelResources implements AutoCloseable {
             .awaitUninterruptibly();
     if (!binding.isSuccess()) {
       // Not a configuration error: any outgoing connection can occupy the port for a while.
-throw new FdRepairException(ErrorCode.UNAVAILABLE, "cannot listen on port %d: %s"
+      throw new FdRepairException(
+          ErrorCode.UNAVAILABLE,
+          "cannot listen on port %d: %s"
               .formatted(bindAddress.getPort(), binding.cause().getMessage()),
           binding.cause());
     }

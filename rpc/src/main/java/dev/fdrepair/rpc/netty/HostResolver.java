@@ -1,14 +1,15 @@
 package dev.fdrepair.rpc.netty;
 
-import java.util.concurrent.Executors;
-import java.io.UncheckedIOException;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.Map;
-import java.util.concurrent.Executor;
-import java.net.InetAddress;
 import com.google.common.net.InetAddresses;
-import java.util.concurrent.CompletableFuture;
+import java.io.UncheckedIOException;
+import java.net.InetAddress;
 import java.net.UnknownHostException;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Executors;
+
 /**
  * Resolves host names on threads of its own, because a lookup can block for many seconds. Once a
  * name is known, no connection waits for a name server or fails with it. Thread-safe.
@@ -17,7 +18,8 @@ final class HostResolver {
   private static final Executor LOOKUP_EXECUTOR =
       Executors.newCachedThreadPool(Thread.ofPlatform().daemon().name("dns-lookup").factory());
 
-  private final Map<String, CompletableFuture<InetAddress>> lookupsByHost = new ConcurrentHashMap<>();
+  private final Map<String, CompletableFuture<InetAddress>> lookupsByHost =
+      new ConcurrentHashMap<>();
   private final Map<String, InetAddress> addressesByHost = new ConcurrentHashMap<>();
 
   /** Yields the last known address of {@code host}, and refreshes it for the next call. */

@@ -1,6 +1,5 @@
 package dev.fdrepair.rpc.netty;
 
-import java.net.InetAddress;
 import dev.fdrepair.core.ErrorCode;
 import dev.fdrepair.core.FdRepairException;
 import dev.fdrepair.core.env.Futures;
@@ -16,6 +15,7 @@ import io.netty.channel.ChannelInitializer;
 import io.netty.channel.EventLoop;
 import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.channel.socket.nio.NioSocketChannel;
+import java.net.InetAddress;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -70,18 +70,23 @@ final class OutboundConnection extends SimpleChannelInboundHandler<Frame> {
   }
 
   void connect(ChannelResources resources, Authenticator authenticator, Role role) {
-    resources.getResolver().resolveHost(address.host()).whenCompleteAsync(
-        (host, failure) -> {
-          if (failure != null) {
-            close(FdRepairException.from(failure).getMessage());
-          } else if (!isClosed()) {
-            connectSocket(host, resources, new CallerHandshake(authenticator, route, role, this::open));
-          }
-        },
-        eventLoop);
+    resources
+        .getResolver()
+        .resolveHost(address.host())
+        .whenCompleteAsync(
+            (host, failure) -> {
+              if (failure != null) {
+                close(FdRepairException.from(failure).getMessage());
+              } else if (!isClosed()) {
+                connectSocket(
+                    host, resources, new CallerHandshake(authenticator, route, role, this::open));
+              }
+            },
+            eventLoop);
   }
 
-  private void connectSocket(InetAddress host, ChannelResources resources, CallerHandshake handshake) {
+  private void connectSocket(
+      InetAddress host, ChannelResources resources, CallerHandshake handshake) {
     var initializer =
         new ChannelInitializer<Channel>() {
           @Override
@@ -90,11 +95,7 @@ final class OutboundConnection extends SimpleChannelInboundHandler<Frame> {
                 newChannel,
                 resources.getCounter(route.trafficClass()),
                 resources.getClientTlsContext(address));
-            newChannel
-                .pipeline()
-                .addLast(
-                    handshake,
-                    OutboundConnection.this);
+            newChannel.pipeline().addLast(handshake, OutboundConnection.this);
           }
         };
     ChannelFuture connected =

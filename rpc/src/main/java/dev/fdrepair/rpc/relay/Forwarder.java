@@ -1,7 +1,10 @@
 package dev.fdrepair.rpc.relay;
 
+import com.google.common.base.Enums;
 import com.google.protobuf.Empty;
 import com.google.protobuf.MessageLite;
+import dev.fdrepair.core.ErrorCode;
+import dev.fdrepair.core.FdRepairException;
 import dev.fdrepair.rpc.Dispatcher;
 import dev.fdrepair.rpc.Messages;
 import dev.fdrepair.rpc.Method;
@@ -12,20 +15,27 @@ import dev.fdrepair.rpc.proto.ForwardedRequest;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 
-/** Sends requests through a relay, and is the relay of other nodes. Thread-safe. */
+/** Sends requests through a relay, and is the relay of other nodes and of clients. Thread-safe. */
 final class Forwarder {
-  /** A relay parses requests and responses as Empty, which preserves them as unknown fields. */
-  private static final Method<ForwardedRequest, Empty> FORWARD =
-      Method.of("relay.forward", Role.NODE, ForwardedRequest.parser(), Empty.parser());
+  private static final String METHOD_PREFIX = "relay.forward.";
 
   private final Transport transport;
 
-  Forwarder(Transport transport) {
+  private final Method<ForwardedRequest, Empty> forwardMethod;
+
+  /**
+   * @param role the role with which {@code transport} authenticates
+   */
+  Forwarder(Transport transport, Role role) {
+    this.forwardMethod = createForwardMethod(role);
     this.transport = transport;
   }
 
   void registerHandlers(Dispatcher dispatcher) {
-    dispatcher.register(FORWARD, this::forwardRequest);
+    for (Role role : Role.values()) {
+      dispatcher.register(
+          createForwardMethod(role), request -> forwardRequest(request, role, dispatcher));
+    }
   }
 
   <Q extends MessageLite, R extends MessageLite> CompletableFuture<R> call(
@@ -48,14 +58,19 @@ final class Forwarder {
     }
   }
 
-  private static <R extends MessageLite> Method<ForwardedRequest, R> wrapMethod(
-      Method<?, R> method) {
+  /** A relay parses requests and responses as Empty, which preserves them as unknown fields. */
+  private static Method<ForwardedRequest, Empty> createForwardMethod(Role role) {
+    return Method.of(
+        METHOD_PREFIX + role.getUserName(), role, ForwardedRequest.parser(), Empty.parser());
+  }
+
+  private <R extends MessageLite> Method<ForwardedRequest, R> wrapMethod(Method<?, R> method) {
     return new Method<>(
-        FORWARD.id(),
+        forwardMethod.id(),
         method.name(),
-        Role.NODE,
+        forwardMethod.requiredRole(),
         method.trafficClass(),
-        FORWARD.requestParser(),
+        forwardMethod.requestParser(),
         method.responseParser());
   }
 
@@ -68,10 +83,21 @@ final class Forwarder {
         .setPayload(request.toByteString());
   }
 
-  private CompletableFuture<Empty> forwardRequest(ForwardedRequest request) {
+  /** The target sees the role of a node, so the relay must check the caller's {@code role}. */
+  private CompletableFuture<Empty> forwardRequest(
+      ForwardedRequest request, Role role, Dispatcher dispatcher) {
+    TrafficClass trafficClass =
+        Enums.getIfPresent(TrafficClass.class, request.getTrafficClass()).orNull();
+    if (trafficClass == null || request.getMethod().startsWith(METHOD_PREFIX)) {
+      throw new FdRepairException(
+          ErrorCode.INVALID_INPUT,
+          "cannot forward the method \"%s\" with traffic class \"%s\""
+              .formatted(request.getMethod(), request.getTrafficClass()));
+    }
     Method<Empty, Empty> method =
         Method.of(request.getMethod(), Role.NODE, Empty.parser(), Empty.parser())
-            .withTrafficClass(TrafficClass.valueOf(request.getTrafficClass()));
+            .withTrafficClass(trafficClass);
+    dispatcher.checkPermission(method.id(), role);
     Empty payload = Messages.parseMessage(Empty.parser(), request.getPayload());
     if (request.hasTimeoutMillis()) {
       return transport.call(

@@ -7,13 +7,14 @@ import dev.fdrepair.core.env.Scheduler;
 import dev.fdrepair.rpc.Dispatcher;
 import dev.fdrepair.rpc.Method;
 import dev.fdrepair.rpc.NodeAddress;
+import dev.fdrepair.rpc.Role;
 import dev.fdrepair.rpc.TrafficClass;
 import dev.fdrepair.rpc.Transport;
 import java.time.Duration;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 
-/** A node's transport that reaches a peer through a third node while the direct link is broken. */
+/** A transport that reaches a node through another one while the direct link is broken. */
 public final class RelayingTransport implements Transport {
   private static final Set<ErrorCode> LINK_FAILURES =
       Set.of(ErrorCode.TIMEOUT, ErrorCode.CONNECTION_LOST, ErrorCode.UNAVAILABLE);
@@ -24,12 +25,24 @@ public final class RelayingTransport implements Transport {
 
   public RelayingTransport(
       Scheduler scheduler, Transport directTransport, int localNodeId, int nodeCount) {
+    this(scheduler, directTransport, Role.NODE, localNodeId, nodeCount);
+  }
+
+  private RelayingTransport(
+      Scheduler scheduler, Transport directTransport, Role role, int localNodeId, int nodeCount) {
     this.directTransport = directTransport;
-    this.forwarder = new Forwarder(directTransport);
+    this.forwarder = new Forwarder(directTransport, role);
     this.routes = new RouteTable(scheduler, forwarder, localNodeId, nodeCount);
   }
 
-  /** Makes this node answer the probes of other nodes, and relay their requests. */
+  /** Wraps the transport of a client, which authenticates as {@code role}. */
+  public static RelayingTransport createForClient(
+      Scheduler scheduler, Transport directTransport, Role role, int nodeCount) {
+    return new RelayingTransport(
+        scheduler, directTransport, role, RouteTable.NO_LOCAL_NODE, nodeCount);
+  }
+
+  /** Makes this node answer the probes of nodes and clients, and relay their requests. */
   public void registerHandlers(Dispatcher dispatcher) {
     forwarder.registerHandlers(dispatcher);
     routes.registerHandlers(dispatcher);

@@ -14,12 +14,15 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.IntStream;
 
 /**
- * One node's route to each other node. A route is direct unless a call on it has failed and a relay
+ * One process's route to each node. A route is direct unless a call on it has failed and a relay
  * has since answered a probe first. Thread-safe.
  */
 final class RouteTable {
+  /** The local node id of a client. */
+  static final int NO_LOCAL_NODE = -1;
+
   private static final Method<Empty, Empty> PROBE =
-      Method.of("relay.probe", Role.NODE, Empty.parser(), Empty.parser());
+      Method.of("relay.probe", Role.READER, Empty.parser(), Empty.parser());
 
   private static final Duration PROBE_TIMEOUT = Duration.ofSeconds(5);
 
@@ -78,14 +81,16 @@ final class RouteTable {
 
   /**
    * The first search tries two of this node's neighbors, which differ by target to spread the load.
-   * If it finds nothing, later ones try all neighbors of both ends.
+   * If it finds nothing, later ones try all neighbors of both ends. A client uses the target's
+   * neighbors.
    */
   private int[] chooseRelays(int targetId, int failedSearchCount) {
+    int originId = localNodeId == NO_LOCAL_NODE ? targetId : localNodeId;
     int side = targetId % 2 == 0 ? 1 : -1;
     IntStream candidates =
         failedSearchCount == 0
-            ? IntStream.of(localNodeId + side, localNodeId - side * NEIGHBOR_DISTANCE)
-            : IntStream.of(localNodeId, targetId)
+            ? IntStream.of(originId + side, originId - side * NEIGHBOR_DISTANCE)
+            : IntStream.of(originId, targetId)
                 .flatMap(
                     end -> IntStream.rangeClosed(end - NEIGHBOR_DISTANCE, end + NEIGHBOR_DISTANCE));
     return candidates

@@ -7,6 +7,9 @@ import dev.fdrepair.client.admin.proto.NodeStatus;
 import dev.fdrepair.client.controller.ShardMap;
 import dev.fdrepair.rpc.ClusterConfig;
 import dev.fdrepair.rpc.NodeAddress;
+import dev.fdrepair.rpc.Role;
+import dev.fdrepair.rpc.Transport;
+import dev.fdrepair.rpc.relay.RelayingTransport;
 import dev.fdrepair.server.Node;
 import dev.fdrepair.server.NodeOptions;
 import dev.fdrepair.server.raft.RaftOptions;
@@ -93,7 +96,10 @@ public final class SimulatedCluster {
   }
 
   public FdRepairClient connectClient(SimulatedProcess process) {
-    return FdRepairClient.create(process.getEnvironment(), process.getTransport(), config);
+    Transport transport =
+        RelayingTransport.createForClient(
+            process.getScheduler(), process.getTransport(), Role.ADMIN, getNodeCount());
+    return FdRepairClient.create(process.getEnvironment(), transport, config);
   }
 
   /** Reads the status from the nodes' memory, so it is current and needs no network. */

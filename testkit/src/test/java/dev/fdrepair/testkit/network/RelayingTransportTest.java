@@ -2,6 +2,8 @@ package dev.fdrepair.testkit.network;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.fdrepair.core.ErrorCode;
+import dev.fdrepair.core.FdRepairException;
 import dev.fdrepair.rpc.Method;
 import dev.fdrepair.rpc.Role;
 import dev.fdrepair.rpc.Transport;
@@ -70,6 +72,23 @@ class RelayingTransportTest {
 
     assertThat(callTarget()).isCompletedExceptionally();
     assertThat(countHops()).isEqualTo(2);
+  }
+
+  @Test
+  void relayDoesNotRaiseTheRoleOfAClient() {
+    SimulatedProcess process = simulation.startProcess(NODE_COUNT, simulation.createDisk());
+    Transport client =
+        RelayingTransport.createForClient(
+            process.getScheduler(), process.getTransport(), Role.ADMIN, NODE_COUNT);
+    network.setPartition((source, target) -> source == NODE_COUNT && target == TARGET);
+    var _ = client.call(TARGET, ECHO, MESSAGE, TIMEOUT);
+    simulation.runFor(TIMEOUT.multipliedBy(2));
+
+    CompletableFuture<JobId> response = client.call(TARGET, ECHO, MESSAGE, TIMEOUT);
+    simulation.runFor(TIMEOUT);
+
+    assertThat(FdRepairException.from(response.exceptionNow()).getCode())
+        .isEqualTo(ErrorCode.PERMISSION_DENIED);
   }
 
   private Transport startNode(int nodeId) {

@@ -4,7 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.fdrepair.client.admin.proto.Pass;
 import dev.fdrepair.client.admin.proto.PassOptions;
+import dev.fdrepair.client.table.Key;
+import dev.fdrepair.client.table.Table;
 import dev.fdrepair.testkit.sim.SimulatedNetwork;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -44,6 +47,28 @@ class BrokenLinkTest {
           (source, target) -> source == sourceId && target == sourceId + 3;
       fixture.runOnNextRequest(
           "exchange.deliver", () -> fixture.simulation.getNetwork().setPartition(link));
+
+      assertThatOneAttemptRepairsTheTable(fixture);
+    }
+  }
+
+  /** Node 0 leads the controller and two shards. */
+  @Test
+  void noRequestOfAClientFailsWhenItsLinkToALeaderBreaks() {
+    try (var fixture = new ClusterFixture(1, 3)) {
+      fixture.loadDirtyTable(GROUP_COUNT);
+      Table table = fixture.client.openTable(ClusterFixture.TABLE);
+      fixture
+          .simulation
+          .getNetwork()
+          .setPartition(
+              (source, target) -> Math.min(source, target) == 0 && Math.max(source, target) >= 3);
+
+      for (int row = 0; row < 20; row++) {
+        table.put(Key.of("new" + row), Map.of("zip", "new" + row, "city", "Boston"));
+        assertThat(table.get(Key.of("new" + row))).isPresent();
+      }
+      fixture.loadDirtyTable(GROUP_COUNT);
 
       assertThatOneAttemptRepairsTheTable(fixture);
     }
