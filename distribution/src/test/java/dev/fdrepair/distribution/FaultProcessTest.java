@@ -2,6 +2,7 @@ package dev.fdrepair.distribution;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.sql.SQLException;
 import dev.fdrepair.testkit.fault.Fault;
 import dev.fdrepair.testkit.fault.FaultSuite;
 import dev.fdrepair.testkit.history.History;
@@ -21,11 +22,14 @@ class FaultProcessTest {
   @Test
   @EnabledOnOs(OS.LINUX)
   @Timeout(value = 10, unit = TimeUnit.MINUTES)
-  void everyPromiseHoldsThroughEveryKindOfFault(@TempDir Path directory) throws IOException {
+  void everyPromiseHoldsThroughEveryKindOfFault(@TempDir Path directory) throws IOException, SQLException {
     var options = new FaultSuite.Options(directory, 3, 100, 1);
 
-    History history = FaultSuite.runFaults(options, List.of(Fault.values()), _ -> {}).history();
+    FaultSuite.Result result = FaultSuite.runFaults(options, List.of(Fault.values()), _ -> {});
 
+    assertThat(result.lifecycle().findViolations()).isEmpty();
+    assertThat(result.lifecycle().getCommittedTransactionCount()).isPositive();
+    History history = result.history();
     assertThat(HistoryChecker.findViolations(history)).isEmpty();
     assertThat(history.getAcknowledgedWriteCount()).isPositive();
     assertThat(history.getCommittedPasses()).anyMatch(pass -> !pass.log().isEmpty());

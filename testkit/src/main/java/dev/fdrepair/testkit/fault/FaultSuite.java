@@ -2,6 +2,11 @@ package dev.fdrepair.testkit.fault;
 
 import static com.google.common.base.Preconditions.checkState;
 
+import dev.fdrepair.testkit.lifecycle.LifecycleWorkload;
+import dev.fdrepair.testkit.lifecycle.LifecycleHistory;
+import java.sql.SQLException;
+import dev.fdrepair.rpc.ClusterDirectory;
+import dev.fdrepair.testkit.history.JdbcConnectionPool;
 import com.google.common.util.concurrent.Uninterruptibles;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.fdrepair.cli.cluster.LocalNode;
@@ -51,7 +56,7 @@ public final class FaultSuite {
       Fault fault, int nodeId, boolean isCoordinator, String phase, Interval interval) {}
 
   /** What the clients saw, and the faults. */
-  public record Result(History history, List<InjectedFault> faults) {}
+  public record Result(History history, LifecycleHistory lifecycle, List<InjectedFault> faults) {}
 
   private FaultSuite(Options options, ProxiedCluster cluster, FdRepairClient client) {
     this.options = options;
@@ -63,17 +68,21 @@ public final class FaultSuite {
 
   /** Injects {@code faults} in order, and passes each to {@code listener} when it ends. */
   public static Result runFaults(
-      Options options, List<Fault> faults, Consumer<InjectedFault> listener) throws IOException {
+      Options options, List<Fault> faults, Consumer<InjectedFault> listener) throws IOException, SQLException {
     try (var cluster = new ProxiedCluster(options.root(), options.nodeCount());
         var client = FdRepairClient.connect(cluster.getClientDirectory(), Role.ADMIN)) {
       cluster.startNodes();
-      return new FaultSuite(options, cluster, client).recordHistory(faults, listener);
+      var suite = new FaultSuite(options, cluster, client);
+      suite.awaitReady();
+      var directory = new ClusterDirectory(cluster.getClientDirectory());
+      try (var pool = new JdbcConnectionPool(directory, /* connectionsPerNode= */ 2)) {
+        return suite.recordHistory(faults, pool, listener);
+      }
     }
   }
 
-  private Result recordHistory(List<Fault> faults, Consumer<InjectedFault> listener)
+  private Result recordHistory(List<Fault> faults, JdbcConnectionPool pool, Consumer<InjectedFault> listener)
       throws IOException {
-    awaitReady();
     var historyOptions =
         new HistoryOptions(
             TABLE,
@@ -83,6 +92,7 @@ public final class FaultSuite {
             OPERATION_DELAY);
     HistoryWorkload workload =
         HistoryWorkload.start(client, historyOptions, JavaHistoryClient::new);
+    LifecycleWorkload lifecycle = LifecycleWorkload.start(client, "lifecycle", options.seed(), pool::commitTransaction);
     for (LocalNode node : cluster.getNodes()) {
       injector.backUpDisk(node);
     }
@@ -95,7 +105,7 @@ public final class FaultSuite {
       awaitReady();
       injector.backUpDisk(cluster.getNodes().get(injected.nodeId()));
     }
-    return new Result(workload.finish(), injectedFaults);
+    return new Result(workload.finish(), lifecycle.finish(), injectedFaults);
   }
 
   private InjectedFault injectFault(Fault fault, HistoryWorkload workload, PhaseSelector phases)

@@ -1,5 +1,6 @@
 package dev.fdrepair.testkit.fault;
 
+import java.sql.SQLException;
 import com.google.common.math.Quantiles;
 import dev.fdrepair.testkit.fault.FaultSuite.InjectedFault;
 import dev.fdrepair.testkit.history.HistoryReport;
@@ -51,14 +52,15 @@ public final class FaultSuiteMain implements Callable<Integer> {
   }
 
   @Override
-  public Integer call() throws IOException {
+  public Integer call() throws IOException, SQLException {
     System.out.println("seed " + seed);
     FaultSuite.Result result =
         FaultSuite.runFaults(
             new FaultSuite.Options(directory, nodeCount, writesPerSecond, seed),
             drawFaults(),
             System.out::println);
-    boolean isCorrect = HistoryReport.checkAndPrint(result.history(), System.out).isEmpty();
+    System.out.println(result.lifecycle());
+    boolean isCorrect = HistoryReport.checkAndPrint(result.history(), result.lifecycle().findViolations(), System.out).isEmpty();
     printFailoverTimes(result);
     return isCorrect ? 0 : 1;
   }

@@ -15,8 +15,8 @@ public final class HistoryReport {
 
   private HistoryReport() {}
 
-  /** Prints the history's statistics and violations, and returns the violations. */
-  public static List<PromiseViolation> checkAndPrint(History history, PrintStream output) {
+  /** Prints the history's statistics, and prints and returns its violations and the others. */
+  public static List<PromiseViolation> checkAndPrint(History history, List<PromiseViolation> otherViolations, PrintStream output) {
     output.println(history);
     printWriteLatency(history, output);
     for (Interval window : findStalls(history)) {
@@ -28,7 +28,8 @@ public final class HistoryReport {
         .selectOperations(OperationRecord.Aborted.class)
         .forEach(aborted ->
             output.println("aborted at " + aborted.interval() + ": " + aborted.description()));
-    List<PromiseViolation> violations = HistoryChecker.findViolations(history);
+    List<PromiseViolation> violations = new ArrayList<>(HistoryChecker.findViolations(history));
+    violations.addAll(otherViolations);
     violations.forEach(output::println);
     for (Promise promise : Promise.values()) {
       boolean isViolated =

@@ -1,5 +1,6 @@
 package dev.fdrepair.testkit.history;
 
+import java.sql.Statement;
 import com.google.common.base.Strings;
 import dev.fdrepair.core.ErrorCode;
 import dev.fdrepair.core.FdRepairException;
@@ -50,8 +51,7 @@ public final class JdbcConnectionPool implements AutoCloseable {
     try {
       return request.execute(slot.openConnection());
     } catch (SQLException failure) {
-      throw new FdRepairException(
-          translateState(Strings.nullToEmpty(failure.getSQLState())), failure.toString(), failure);
+      throw translateFailure(Strings.nullToEmpty(failure.getSQLState()), failure);
     } finally {
       if (slot.isConnected()) {
         idleSlots.add(slot);
@@ -59,6 +59,32 @@ public final class JdbcConnectionPool implements AutoCloseable {
         RECONNECT_DELAY.execute(() -> idleSlots.add(slot));
       }
     }
+  }
+
+  /** Commits {@code statements} as one transaction, with the errors of {@link #executeRequest}. */
+  public void commitTransaction(List<String> statements) {
+    var _ =
+        executeRequest(connection -> {
+          try (Statement statement = connection.createStatement()) {
+            statement.execute("BEGIN");
+            try {
+              for (String sql : statements) {
+                statement.execute(sql);
+              }
+            } catch (SQLException failure) {
+              if (!connection.isClosed()) {
+                statement.execute("ROLLBACK");
+              }
+              throw failure;
+            }
+            return statement.execute("COMMIT");
+          }
+        });
+  }
+
+  /** Returns the Java client's equivalent of a {@code failure} with {@code sqlState}. */
+  public static FdRepairException translateFailure(String sqlState, Exception failure) {
+    return new FdRepairException(translateState(sqlState), failure.toString(), failure);
   }
 
   @Override
@@ -87,6 +113,7 @@ public final class JdbcConnectionPool implements AutoCloseable {
     return switch (sqlState) {
       case "40003", "08006" -> ErrorCode.OUTCOME_UNKNOWN;
       case "40001" -> ErrorCode.UNAVAILABLE;
+      case "42P01" -> ErrorCode.TABLE_NOT_FOUND;
       case "53000" -> ErrorCode.OVERLOADED;
       case "58030" -> ErrorCode.IO_ERROR;
       case "XX001" -> ErrorCode.CORRUPT_DATA;

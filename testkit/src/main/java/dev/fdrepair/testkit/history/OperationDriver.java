@@ -33,8 +33,6 @@ import java.util.stream.IntStream;
  * uses it.
  */
 final class OperationDriver {
-  private static final Duration RETRY_DELAY = Duration.ofMillis(200);
-  private static final Duration RETRY_TIMEOUT = Duration.ofMinutes(5);
   private static final long PASS_TIMEOUT_MILLIS = 120_000;
 
   /** Short enough that a pass that meets a fault aborts. */
@@ -222,19 +220,7 @@ final class OperationDriver {
   }
 
   private <T> T retryRequest(Supplier<T> request) {
-    long startNanos = scheduler.getNanoTime();
-    while (true) {
-      try {
-        return request.get();
-      } catch (FdRepairException failure) {
-        boolean isTransient =
-            failure.getCode().isRetryable() || failure.getCode() == ErrorCode.ABORTED;
-        if (!isTransient || scheduler.getNanoTime() - startNanos > RETRY_TIMEOUT.toNanos()) {
-          throw failure;
-        }
-        scheduler.sleep(RETRY_DELAY);
-      }
-    }
+    return Retries.retryRequest(scheduler, request);
   }
 
   private static void loadRows(

@@ -1,5 +1,8 @@
 package dev.fdrepair.testkit.scenario;
 
+import dev.fdrepair.testkit.lifecycle.LifecycleWorkload;
+import dev.fdrepair.testkit.lifecycle.LifecycleHistory;
+import dev.fdrepair.testkit.lifecycle.EmbeddedSessionPool;
 import com.google.common.base.Throwables;
 import dev.fdrepair.client.FdRepairClient;
 import dev.fdrepair.client.admin.PassClient;
@@ -115,12 +118,17 @@ public final class FaultScenario {
         new HistoryOptions(
             TABLE, random.nextLong(), WRITES_PER_SECOND, READS_PER_SECOND, OPERATION_DELAY);
     HistoryWorkload workload = HistoryWorkload.start(client, options, JavaHistoryClient::new);
+    LifecycleWorkload lifecycle = LifecycleWorkload.start(client, "lifecycle", options.seed(), new EmbeddedSessionPool(client)::commitTransaction);
     for (int remaining = random.nextInt(2, MAX_FAULT_COUNT + 1); remaining > 0; remaining--) {
       injectFault(chooseElement(random, possibleFaults));
     }
     awaitRecovery();
     History history = workload.finish();
     HistoryChecker.findViolations(history).forEach(violationListener);
+    LifecycleHistory lifecycleHistory = lifecycle.finish();
+    lifecycleHistory.findViolations().forEach(violationListener);
+    counts.put("committed SQL transactions", lifecycleHistory.getCommittedTransactionCount());
+    counts.put("tables created and dropped", lifecycleHistory.getGenerationCount());
     runFinalPass(client.getPassClient());
     counts.put("acknowledged writes", history.getAcknowledgedWriteCount());
     counts.put("committed passes and undos", (long) history.getCommittedPasses().size());

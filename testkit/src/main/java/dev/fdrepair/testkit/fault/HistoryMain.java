@@ -1,5 +1,14 @@
-package dev.fdrepair.testkit.history;
+package dev.fdrepair.testkit.fault;
 
+import dev.fdrepair.testkit.lifecycle.LifecycleWorkload;
+import dev.fdrepair.testkit.lifecycle.LifecycleHistory;
+import dev.fdrepair.testkit.history.ClientKind;
+import dev.fdrepair.testkit.history.History;
+import dev.fdrepair.testkit.history.HistoryOptions;
+import dev.fdrepair.testkit.history.HistoryReport;
+import dev.fdrepair.testkit.history.HistoryTable;
+import dev.fdrepair.testkit.history.HistoryWorkload;
+import dev.fdrepair.testkit.history.JdbcConnectionPool;
 import dev.fdrepair.client.FdRepairClient;
 import dev.fdrepair.rpc.ClusterDirectory;
 import dev.fdrepair.rpc.Role;
@@ -64,11 +73,16 @@ public final class HistoryMain implements Callable<Integer> {
                 new ClusterDirectory(clusterDirectory), SQL_CONNECTIONS_PER_NODE)) {
       HistoryWorkload workload =
           HistoryWorkload.start(client, options, handle -> clientKind.createClient(handle, pool));
+      LifecycleWorkload lifecycle =
+          LifecycleWorkload.start(client, table.name() + "_lifecycle", seed, pool::commitTransaction);
       System.out.printf(
           "recording table %s for %d s from Unix time %d ms%n",
           table.name(), seconds, System.currentTimeMillis());
       client.getEnvironment().scheduler().sleep(Duration.ofSeconds(seconds));
-      if (!HistoryReport.checkAndPrint(workload.finish(), System.out).isEmpty()) {
+      History history = workload.finish();
+      LifecycleHistory lifecycleHistory = lifecycle.finish();
+      System.out.println(lifecycleHistory);
+      if (!HistoryReport.checkAndPrint(history, lifecycleHistory.findViolations(), System.out).isEmpty()) {
         return 1;
       }
       client.getAdminClient().dropTable(table.name());

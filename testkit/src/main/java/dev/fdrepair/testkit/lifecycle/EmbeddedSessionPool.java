@@ -1,0 +1,55 @@
+package dev.fdrepair.testkit.lifecycle;
+
+import dev.fdrepair.client.FdRepairClient;
+import dev.fdrepair.core.FdRepairException;
+import dev.fdrepair.rpc.Role;
+import dev.fdrepair.server.sql.parse.SqlParser;
+import dev.fdrepair.server.sql.session.FormatCodes;
+import dev.fdrepair.server.sql.session.Portal;
+import dev.fdrepair.server.sql.session.Session;
+import dev.fdrepair.server.sql.session.Settings;
+import dev.fdrepair.server.sql.type.SqlException;
+import dev.fdrepair.testkit.history.JdbcConnectionPool;
+import java.nio.file.Path;
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+
+/** The server's SQL sessions without the wire protocol, for the simulator's tasks. */
+public final class EmbeddedSessionPool {
+  private static final int SESSION_COUNT = 4;
+
+  private final SqlParser parser = new SqlParser();
+  private final Queue<Session> idleSessions = new ArrayDeque<>();
+
+  public EmbeddedSessionPool(FdRepairClient client) {
+    for (int index = 0; index < SESSION_COUNT; index++) {
+      idleSessions.add(new Session(client, Path.of(""), Role.WRITER, Settings.DEFAULTS));
+    }
+  }
+
+  /** Commits {@code statements} in the session that has been idle longest. */
+  public void commitTransaction(List<String> statements) {
+    Session session = idleSessions.remove();
+    try {
+      executeStatement(session, "BEGIN");
+      statements.forEach(sql -> executeStatement(session, sql));
+      executeStatement(session, "COMMIT");
+    } catch (SqlException | FdRepairException failure) {
+      session.failTransaction();
+      session.rollBack();
+      throw JdbcConnectionPool.translateFailure(
+          SqlException.from(failure).getState().getCode(), failure);
+    } finally {
+      idleSessions.add(session);
+    }
+  }
+
+  private void executeStatement(Session session, String sql) {
+    try (var portal = new Portal(parser.parseStatements(sql).getFirst(), List.of(), FormatCodes.TEXT)) {
+      session.getTransaction().beginStatement(/* isLastOfBatch= */ true);
+      portal.execute(session);
+    }
+  }
+}
