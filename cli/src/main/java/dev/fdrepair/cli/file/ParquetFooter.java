@@ -1,5 +1,8 @@
 package dev.fdrepair.cli.file;
 
+import java.util.List;
+import java.util.Objects;
+import org.apache.parquet.format.SchemaElement;
 import java.io.BufferedInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -31,6 +34,11 @@ record ParquetFooter(FileMetaData metadata, long offset) {
               new BufferedInputStream(Channels.newInputStream(channel.position(offset)))),
           offset);
     }
+  }
+
+  /** Returns the mutable list of the root element and the columns. */
+  List<SchemaElement> getSchemaElements() {
+    return Objects.requireNonNull(metadata.getSchema());
   }
 
   /** Replaces the footer of {@code file}, from which this one was read. */

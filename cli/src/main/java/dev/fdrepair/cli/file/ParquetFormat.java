@@ -50,7 +50,7 @@ record ParquetFormat(
           metadata.getSchema().getFields().stream()
               .collect(
                   Collectors.toMap(Type::getName, field -> toNullable(field.asPrimitiveType()))),
-          ParquetFooter.readFooter(file).metadata().getSchema().stream()
+          ParquetFooter.readFooter(file).getSchemaElements().stream()
               .skip(1)
               .collect(
                   Collectors.toMap(
@@ -101,7 +101,7 @@ record ParquetFormat(
       writer.end(keyValueMetadata);
     }
     ParquetFooter footer = ParquetFooter.readFooter(target);
-    List<SchemaElement> elements = footer.metadata().getSchema();
+    List<SchemaElement> elements = footer.getSchemaElements();
     elements
         .subList(1, elements.size())
         .replaceAll(element -> storedTypes.getOrDefault(element.getName(), element));
