@@ -2,13 +2,13 @@ package dev.fdrepair.distribution;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.sql.SQLException;
 import dev.fdrepair.testkit.fault.Fault;
 import dev.fdrepair.testkit.fault.FaultSuite;
 import dev.fdrepair.testkit.history.History;
 import dev.fdrepair.testkit.history.HistoryChecker;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.sql.SQLException;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
@@ -22,7 +22,8 @@ class FaultProcessTest {
   @Test
   @EnabledOnOs(OS.LINUX)
   @Timeout(value = 10, unit = TimeUnit.MINUTES)
-  void everyPromiseHoldsThroughEveryKindOfFault(@TempDir Path directory) throws IOException, SQLException {
+  void everyPromiseHoldsThroughEveryKindOfFault(@TempDir Path directory)
+      throws IOException, SQLException {
     var options = new FaultSuite.Options(directory, 3, 100, 1);
 
     FaultSuite.Result result = FaultSuite.runFaults(options, List.of(Fault.values()), _ -> {});

@@ -2,16 +2,12 @@ package dev.fdrepair.testkit.fault;
 
 import static com.google.common.base.Preconditions.checkState;
 
-import dev.fdrepair.testkit.lifecycle.LifecycleWorkload;
-import dev.fdrepair.testkit.lifecycle.LifecycleHistory;
-import java.sql.SQLException;
-import dev.fdrepair.rpc.ClusterDirectory;
-import dev.fdrepair.testkit.history.JdbcConnectionPool;
 import com.google.common.util.concurrent.Uninterruptibles;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.fdrepair.cli.cluster.LocalNode;
 import dev.fdrepair.client.FdRepairClient;
 import dev.fdrepair.client.admin.proto.ClusterStatus;
+import dev.fdrepair.rpc.ClusterDirectory;
 import dev.fdrepair.rpc.Role;
 import dev.fdrepair.testkit.history.History;
 import dev.fdrepair.testkit.history.HistoryOptions;
@@ -19,8 +15,12 @@ import dev.fdrepair.testkit.history.HistoryTable;
 import dev.fdrepair.testkit.history.HistoryWorkload;
 import dev.fdrepair.testkit.history.Interval;
 import dev.fdrepair.testkit.history.JavaHistoryClient;
+import dev.fdrepair.testkit.history.JdbcConnectionPool;
+import dev.fdrepair.testkit.lifecycle.LifecycleHistory;
+import dev.fdrepair.testkit.lifecycle.LifecycleWorkload;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.sql.SQLException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -68,7 +68,8 @@ public final class FaultSuite {
 
   /** Injects {@code faults} in order, and passes each to {@code listener} when it ends. */
   public static Result runFaults(
-      Options options, List<Fault> faults, Consumer<InjectedFault> listener) throws IOException, SQLException {
+      Options options, List<Fault> faults, Consumer<InjectedFault> listener)
+      throws IOException, SQLException {
     try (var cluster = new ProxiedCluster(options.root(), options.nodeCount());
         var client = FdRepairClient.connect(cluster.getClientDirectory(), Role.ADMIN)) {
       cluster.startNodes();
@@ -81,7 +82,8 @@ public final class FaultSuite {
     }
   }
 
-  private Result recordHistory(List<Fault> faults, JdbcConnectionPool pool, Consumer<InjectedFault> listener)
+  private Result recordHistory(
+      List<Fault> faults, JdbcConnectionPool pool, Consumer<InjectedFault> listener)
       throws IOException {
     var historyOptions =
         new HistoryOptions(
@@ -92,7 +94,8 @@ public final class FaultSuite {
             OPERATION_DELAY);
     HistoryWorkload workload =
         HistoryWorkload.start(client, historyOptions, JavaHistoryClient::new);
-    LifecycleWorkload lifecycle = LifecycleWorkload.start(client, "lifecycle", options.seed(), pool::commitTransaction);
+    LifecycleWorkload lifecycle =
+        LifecycleWorkload.start(client, "lifecycle", options.seed(), pool::commitTransaction);
     for (LocalNode node : cluster.getNodes()) {
       injector.backUpDisk(node);
     }

@@ -1,11 +1,11 @@
 package dev.fdrepair.testkit.fault;
 
-import java.sql.SQLException;
 import com.google.common.math.Quantiles;
 import dev.fdrepair.testkit.fault.FaultSuite.InjectedFault;
 import dev.fdrepair.testkit.history.HistoryReport;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.EnumMap;
@@ -60,7 +60,10 @@ public final class FaultSuiteMain implements Callable<Integer> {
             drawFaults(),
             System.out::println);
     System.out.println(result.lifecycle());
-    boolean isCorrect = HistoryReport.checkAndPrint(result.history(), result.lifecycle().findViolations(), System.out).isEmpty();
+    boolean isCorrect =
+        HistoryReport.checkAndPrint(
+                result.history(), result.lifecycle().findViolations(), System.out)
+            .isEmpty();
     printFailoverTimes(result);
     return isCorrect ? 0 : 1;
   }

@@ -1,7 +1,8 @@
 package dev.fdrepair.testkit.fault;
 
-import dev.fdrepair.testkit.lifecycle.LifecycleWorkload;
-import dev.fdrepair.testkit.lifecycle.LifecycleHistory;
+import dev.fdrepair.client.FdRepairClient;
+import dev.fdrepair.rpc.ClusterDirectory;
+import dev.fdrepair.rpc.Role;
 import dev.fdrepair.testkit.history.ClientKind;
 import dev.fdrepair.testkit.history.History;
 import dev.fdrepair.testkit.history.HistoryOptions;
@@ -9,9 +10,8 @@ import dev.fdrepair.testkit.history.HistoryReport;
 import dev.fdrepair.testkit.history.HistoryTable;
 import dev.fdrepair.testkit.history.HistoryWorkload;
 import dev.fdrepair.testkit.history.JdbcConnectionPool;
-import dev.fdrepair.client.FdRepairClient;
-import dev.fdrepair.rpc.ClusterDirectory;
-import dev.fdrepair.rpc.Role;
+import dev.fdrepair.testkit.lifecycle.LifecycleHistory;
+import dev.fdrepair.testkit.lifecycle.LifecycleWorkload;
 import java.nio.file.Path;
 import java.sql.SQLException;
 import java.time.Duration;
@@ -74,7 +74,8 @@ public final class HistoryMain implements Callable<Integer> {
       HistoryWorkload workload =
           HistoryWorkload.start(client, options, handle -> clientKind.createClient(handle, pool));
       LifecycleWorkload lifecycle =
-          LifecycleWorkload.start(client, table.name() + "_lifecycle", seed, pool::commitTransaction);
+          LifecycleWorkload.start(
+              client, table.name() + "_lifecycle", seed, pool::commitTransaction);
       System.out.printf(
           "recording table %s for %d s from Unix time %d ms%n",
           table.name(), seconds, System.currentTimeMillis());
@@ -82,7 +83,8 @@ public final class HistoryMain implements Callable<Integer> {
       History history = workload.finish();
       LifecycleHistory lifecycleHistory = lifecycle.finish();
       System.out.println(lifecycleHistory);
-      if (!HistoryReport.checkAndPrint(history, lifecycleHistory.findViolations(), System.out).isEmpty()) {
+      if (!HistoryReport.checkAndPrint(history, lifecycleHistory.findViolations(), System.out)
+          .isEmpty()) {
         return 1;
       }
       client.getAdminClient().dropTable(table.name());

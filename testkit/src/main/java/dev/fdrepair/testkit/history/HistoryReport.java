@@ -16,7 +16,8 @@ public final class HistoryReport {
   private HistoryReport() {}
 
   /** Prints the history's statistics, and prints and returns its violations and the others. */
-  public static List<PromiseViolation> checkAndPrint(History history, List<PromiseViolation> otherViolations, PrintStream output) {
+  public static List<PromiseViolation> checkAndPrint(
+      History history, List<PromiseViolation> otherViolations, PrintStream output) {
     output.println(history);
     printWriteLatency(history, output);
     for (Interval window : findStalls(history)) {

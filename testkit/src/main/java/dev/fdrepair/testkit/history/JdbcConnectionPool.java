@@ -1,6 +1,5 @@
 package dev.fdrepair.testkit.history;
 
-import java.sql.Statement;
 import com.google.common.base.Strings;
 import dev.fdrepair.core.ErrorCode;
 import dev.fdrepair.core.FdRepairException;
@@ -8,6 +7,7 @@ import dev.fdrepair.rpc.ClusterDirectory;
 import dev.fdrepair.rpc.Role;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.sql.Statement;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.BlockingQueue;

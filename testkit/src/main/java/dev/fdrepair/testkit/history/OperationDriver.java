@@ -10,7 +10,6 @@ import dev.fdrepair.client.load.LoadRequest;
 import dev.fdrepair.client.table.Scan;
 import dev.fdrepair.client.table.Table;
 import dev.fdrepair.client.table.TableView;
-import dev.fdrepair.core.ErrorCode;
 import dev.fdrepair.core.FdRepairException;
 import dev.fdrepair.core.Schema;
 import dev.fdrepair.core.env.Scheduler;

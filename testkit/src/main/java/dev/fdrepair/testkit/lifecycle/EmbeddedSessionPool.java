@@ -13,7 +13,6 @@ import dev.fdrepair.testkit.history.JdbcConnectionPool;
 import java.nio.file.Path;
 import java.util.ArrayDeque;
 import java.util.List;
-import java.util.Map;
 import java.util.Queue;
 
 /** The server's SQL sessions without the wire protocol, for the simulator's tasks. */
@@ -47,7 +46,8 @@ public final class EmbeddedSessionPool {
   }
 
   private void executeStatement(Session session, String sql) {
-    try (var portal = new Portal(parser.parseStatements(sql).getFirst(), List.of(), FormatCodes.TEXT)) {
+    try (var portal =
+        new Portal(parser.parseStatements(sql).getFirst(), List.of(), FormatCodes.TEXT)) {
       session.getTransaction().beginStatement(/* isLastOfBatch= */ true);
       portal.execute(session);
     }

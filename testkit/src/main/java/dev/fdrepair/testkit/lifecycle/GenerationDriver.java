@@ -4,12 +4,12 @@ import static com.google.common.base.Preconditions.checkState;
 import static com.google.common.collect.ImmutableMultiset.toImmutableMultiset;
 import static java.util.Objects.requireNonNull;
 
-import dev.fdrepair.client.admin.proto.Pass;
-import dev.fdrepair.client.load.proto.OnDuplicate;
 import dev.fdrepair.client.FdRepairClient;
 import dev.fdrepair.client.admin.AdminClient;
 import dev.fdrepair.client.admin.PassClient;
+import dev.fdrepair.client.admin.proto.Pass;
 import dev.fdrepair.client.load.LoadRequest;
+import dev.fdrepair.client.load.proto.OnDuplicate;
 import dev.fdrepair.client.table.Row;
 import dev.fdrepair.client.table.Scan;
 import dev.fdrepair.core.env.Scheduler;
@@ -84,7 +84,8 @@ final class GenerationDriver {
     while (true) {
       Outcome outcome = Outcome.runChange(change);
       mayHaveApplied |= outcome != Outcome.REFUSED;
-      boolean hasApplied = retryRequest(() -> admin.findTable(tableName)).isPresent() == shouldExist;
+      boolean hasApplied =
+          retryRequest(() -> admin.findTable(tableName)).isPresent() == shouldExist;
       if (hasApplied ? !mayHaveApplied : outcome == Outcome.APPLIED) {
         history.addViolation(
             Promise.P1_WRITES_ARE_SAVED,
@@ -107,10 +108,14 @@ final class GenerationDriver {
   private void loadFeed(int timestamp) {
     var request =
         new LoadRequest(
-            tableName, List.of(), List.of(), OnDuplicate.ERROR, Optional.of(LifecycleTable.UPDATED_AT));
+            tableName,
+            List.of(),
+            List.of(),
+            OnDuplicate.ERROR,
+            Optional.of(LifecycleTable.UPDATED_AT));
     Outcome outcome =
-        Outcome.runChange(
-            () -> client.getLoader().loadRows(request, LifecycleTable.createFeed(timestamp), _ -> {}));
+        Outcome.runChange(() ->
+            client.getLoader().loadRows(request, LifecycleTable.createFeed(timestamp), _ -> {}));
     if (outcome != Outcome.REFUSED) {
       possibleTimestamps.add(timestamp);
     }
@@ -125,7 +130,8 @@ final class GenerationDriver {
     long startNanos = scheduler.getNanoTime();
     int lastNumber = listPasses().stream().mapToInt(Pass::getNumber).max().orElse(0);
     while (listPasses().stream()
-        .noneMatch(pass -> pass.getNumber() > lastNumber && pass.getState() == Pass.State.COMMITTED)) {
+        .noneMatch(
+            pass -> pass.getNumber() > lastNumber && pass.getState() == Pass.State.COMMITTED)) {
       checkState(
           scheduler.getNanoTime() - startNanos < Retries.TIMEOUT.toNanos(),
           "no scheduled pass has committed within %s",

@@ -79,7 +79,8 @@ public final class LifecycleHistory {
         result.add(
             new PromiseViolation(
                 Promise.P1_WRITES_ARE_SAVED,
-                "the tables that hold rows of %s have %s of them".formatted(transaction, rowCounts)));
+                "the tables that hold rows of %s have %s of them"
+                    .formatted(transaction, rowCounts)));
       }
     }
     return result;

@@ -64,7 +64,9 @@ final class LifecycleTable {
                   token,
                   item,
                   token,
-                  isUpsert ? " ON CONFLICT (owner, item) DO UPDATE SET phone = excluded.phone" : ""));
+                  isUpsert
+                      ? " ON CONFLICT (owner, item) DO UPDATE SET phone = excluded.phone"
+                      : ""));
     }
     return statements;
   }
@@ -73,11 +75,13 @@ final class LifecycleTable {
     for (int index = 1; index < RULE_CHAIN.size(); index++) {
       String determinant = RULE_CHAIN.get(index - 1);
       String dependent = RULE_CHAIN.get(index);
-      List<Row> groupedRows = rows.stream().filter(row -> row.getText(determinant) != null).toList();
+      List<Row> groupedRows =
+          rows.stream().filter(row -> row.getText(determinant) != null).toList();
       long keyCount = groupedRows.stream().map(row -> row.getText(determinant)).distinct().count();
       long pairCount =
           groupedRows.stream()
-              .map(row -> row.getText(determinant) + "," + Objects.toString(row.getText(dependent), ""))
+              .map(row ->
+                  row.getText(determinant) + "," + Objects.toString(row.getText(dependent), ""))
               .distinct()
               .count();
       if (pairCount != keyCount) {

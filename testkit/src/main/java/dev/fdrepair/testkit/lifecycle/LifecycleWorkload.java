@@ -41,7 +41,10 @@ public final class LifecycleWorkload {
    *     throws FdRepairException
    */
   public static LifecycleWorkload start(
-      FdRepairClient client, String tableName, long seed, Consumer<List<String>> transactionRunner) {
+      FdRepairClient client,
+      String tableName,
+      long seed,
+      Consumer<List<String>> transactionRunner) {
     var workload =
         new LifecycleWorkload(client.getEnvironment().scheduler(), tableName, transactionRunner);
     var random = new SplittableRandom(seed);

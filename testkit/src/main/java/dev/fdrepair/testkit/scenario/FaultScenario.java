@@ -1,8 +1,5 @@
 package dev.fdrepair.testkit.scenario;
 
-import dev.fdrepair.testkit.lifecycle.LifecycleWorkload;
-import dev.fdrepair.testkit.lifecycle.LifecycleHistory;
-import dev.fdrepair.testkit.lifecycle.EmbeddedSessionPool;
 import com.google.common.base.Throwables;
 import dev.fdrepair.client.FdRepairClient;
 import dev.fdrepair.client.admin.PassClient;
@@ -16,6 +13,9 @@ import dev.fdrepair.testkit.history.HistoryWorkload;
 import dev.fdrepair.testkit.history.JavaHistoryClient;
 import dev.fdrepair.testkit.history.Promise;
 import dev.fdrepair.testkit.history.PromiseViolation;
+import dev.fdrepair.testkit.lifecycle.EmbeddedSessionPool;
+import dev.fdrepair.testkit.lifecycle.LifecycleHistory;
+import dev.fdrepair.testkit.lifecycle.LifecycleWorkload;
 import dev.fdrepair.testkit.sim.Simulation;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -23,6 +23,7 @@ import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 
@@ -59,11 +60,13 @@ public final class FaultScenario {
   private final RandomGenerator random;
   private final SimulatedCluster cluster;
   private final SimulatedFaultInjector injector;
+  private final List<SimulatedFault> possibleFaults;
   private final List<String> faults = new ArrayList<>();
   private final SortedMap<String, Long> counts = new TreeMap<>();
   private long operationRequestCount;
 
-  private FaultScenario(Simulation simulation) {
+  private FaultScenario(Simulation simulation, List<SimulatedFault> possibleFaults) {
+    this.possibleFaults = possibleFaults;
     this.simulation = simulation;
     this.random = simulation.splitRandom();
     this.cluster =
@@ -78,20 +81,38 @@ public final class FaultScenario {
     return runSeed(seed, List.of(SimulatedFault.values()));
   }
 
-  /** Runs the scenario on a virtual thread, where task switches are cheapest. */
   static ScenarioResult runSeed(long seed, List<SimulatedFault> possibleFaults) {
+    return runWorkload(seed, possibleFaults, FaultScenario::checkHistory);
+  }
+
+  /**
+   * Runs the lifecycle workload. It has a run of its own, because beside the history workload its
+   * requests would trigger the faults that must interrupt that workload's operations.
+   */
+  public static ScenarioResult runLifecycleSeed(long seed) {
+    return runWorkload(seed, List.of(SimulatedFault.values()), FaultScenario::checkLifecycle);
+  }
+
+  /** Runs the scenario on a virtual thread, where task switches are cheapest. */
+  private static ScenarioResult runWorkload(
+      long seed,
+      List<SimulatedFault> possibleFaults,
+      BiConsumer<FaultScenario, Consumer<PromiseViolation>> workload) {
     return CompletableFuture.supplyAsync(
-            () -> simulateSeed(seed, possibleFaults), Thread::startVirtualThread)
+            () -> simulateSeed(seed, possibleFaults, workload), Thread::startVirtualThread)
         .join();
   }
 
-  private static ScenarioResult simulateSeed(long seed, List<SimulatedFault> possibleFaults) {
+  private static ScenarioResult simulateSeed(
+      long seed,
+      List<SimulatedFault> possibleFaults,
+      BiConsumer<FaultScenario, Consumer<PromiseViolation>> workload) {
     List<String> failures = new ArrayList<>();
     try (var simulation = new Simulation(seed);
         var _ = new ErrorLogCollector(failures)) {
-      var scenario = new FaultScenario(simulation);
+      var scenario = new FaultScenario(simulation, possibleFaults);
       try {
-        scenario.checkPromises(possibleFaults, violation -> failures.add(violation.toString()));
+        workload.accept(scenario, violation -> failures.add(violation.toString()));
       } catch (RuntimeException | AssertionError failure) {
         failures.add(Throwables.getStackTraceAsString(failure));
       }
@@ -100,8 +121,7 @@ public final class FaultScenario {
     }
   }
 
-  private void checkPromises(
-      List<SimulatedFault> possibleFaults, Consumer<PromiseViolation> violationListener) {
+  private FdRepairClient startClient() {
     simulation.getNetwork().setRequestListener(this::countRequest);
     simulation.schedule(
         SCENARIO_TIMEOUT,
@@ -113,26 +133,44 @@ public final class FaultScenario {
                   + cluster.describeProblems());
         });
     cluster.awaitReady();
-    FdRepairClient client = cluster.connectClient(cluster.startClientProcess());
+    return cluster.connectClient(cluster.startClientProcess());
+  }
+
+  private void checkHistory(Consumer<PromiseViolation> violationListener) {
+    FdRepairClient client = startClient();
     var options =
         new HistoryOptions(
             TABLE, random.nextLong(), WRITES_PER_SECOND, READS_PER_SECOND, OPERATION_DELAY);
     HistoryWorkload workload = HistoryWorkload.start(client, options, JavaHistoryClient::new);
-    LifecycleWorkload lifecycle = LifecycleWorkload.start(client, "lifecycle", options.seed(), new EmbeddedSessionPool(client)::commitTransaction);
-    for (int remaining = random.nextInt(2, MAX_FAULT_COUNT + 1); remaining > 0; remaining--) {
-      injectFault(chooseElement(random, possibleFaults));
-    }
-    awaitRecovery();
+    injectFaults();
     History history = workload.finish();
     HistoryChecker.findViolations(history).forEach(violationListener);
-    LifecycleHistory lifecycleHistory = lifecycle.finish();
-    lifecycleHistory.findViolations().forEach(violationListener);
-    counts.put("committed SQL transactions", lifecycleHistory.getCommittedTransactionCount());
-    counts.put("tables created and dropped", lifecycleHistory.getGenerationCount());
     runFinalPass(client.getPassClient());
     counts.put("acknowledged writes", history.getAcknowledgedWriteCount());
     counts.put("committed passes and undos", (long) history.getCommittedPasses().size());
     counts.put("simulated seconds", Duration.ofNanos(simulation.getNanoTime()).toSeconds());
+  }
+
+  private void checkLifecycle(Consumer<PromiseViolation> violationListener) {
+    FdRepairClient client = startClient();
+    LifecycleWorkload workload =
+        LifecycleWorkload.start(
+            client,
+            "lifecycle",
+            random.nextLong(),
+            new EmbeddedSessionPool(client)::commitTransaction);
+    injectFaults();
+    LifecycleHistory history = workload.finish();
+    history.findViolations().forEach(violationListener);
+    counts.put("committed SQL transactions", history.getCommittedTransactionCount());
+    counts.put("tables created and dropped", history.getGenerationCount());
+  }
+
+  private void injectFaults() {
+    for (int remaining = random.nextInt(2, MAX_FAULT_COUNT + 1); remaining > 0; remaining--) {
+      injectFault(chooseElement(random, possibleFaults));
+    }
+    awaitRecovery();
   }
 
   private void injectFault(SimulatedFault fault) {

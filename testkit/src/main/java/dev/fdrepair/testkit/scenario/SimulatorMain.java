@@ -1,9 +1,10 @@
 package dev.fdrepair.testkit.scenario;
 
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 
 /**
  * Runs a range of seeds: {@code SimulatorMain FIRST_SEED [SEED_COUNT]}. Exits with 1 if any fails.
@@ -18,16 +19,18 @@ public final class SimulatorMain {
     }
     long firstSeed = Long.parseLong(arguments[0]);
     int seedCount = arguments.length == 2 ? Integer.parseInt(arguments[1]) : 1;
-    List<Long> failedSeeds = new ArrayList<>();
+    Set<Long> failedSeeds = new TreeSet<>();
     Map<String, Long> totals = new TreeMap<>();
     for (long seed = firstSeed; seed < firstSeed + seedCount; seed++) {
-      ScenarioResult result = FaultScenario.runSeed(seed);
-      result.counts().forEach((name, count) -> totals.merge(name, count, Long::sum));
-      if (!result.failures().isEmpty()) {
-        failedSeeds.add(seed);
-      }
-      if (!result.failures().isEmpty() || seedCount == 1) {
-        System.out.println(result);
+      for (ScenarioResult result :
+          List.of(FaultScenario.runSeed(seed), FaultScenario.runLifecycleSeed(seed))) {
+        result.counts().forEach((name, count) -> totals.merge(name, count, Long::sum));
+        if (!result.failures().isEmpty()) {
+          failedSeeds.add(seed);
+        }
+        if (!result.failures().isEmpty() || seedCount == 1) {
+          System.out.println(result);
+        }
       }
     }
     totals.forEach((name, count) -> System.out.println("total " + name + ": " + count));

@@ -30,9 +30,14 @@ class LifecycleHistoryTest {
     "UNKNOWN, 20, 0, 1, 1"
   })
   void comparesATransactionWithTheScans(
-      Outcome outcome, long startNanos, int firstRowCount, int secondRowCount, int expectedViolationCount) {
+      Outcome outcome,
+      long startNanos,
+      int firstRowCount,
+      int secondRowCount,
+      int expectedViolationCount) {
     var history = new LifecycleHistory();
-    history.addTransaction(new Transaction(TOKEN, new Interval(startNanos, startNanos + 1), outcome));
+    history.addTransaction(
+        new Transaction(TOKEN, new Interval(startNanos, startNanos + 1), outcome));
     history.addGeneration(createGeneration(firstRowCount, 10));
     history.addGeneration(createGeneration(secondRowCount, 30));
 

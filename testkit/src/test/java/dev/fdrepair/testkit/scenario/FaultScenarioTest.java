@@ -7,6 +7,7 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class FaultScenarioTest {
   static LongStream listSeeds() {
@@ -20,6 +21,15 @@ class FaultScenarioTest {
 
     assertThat(result.failures()).as("%s", result).isEmpty();
     assertThat(result.counts().get("acknowledged writes")).isPositive();
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3, 4})
+  void promisesHoldWhileATableIsRecreated(long seed) {
+    ScenarioResult result = FaultScenario.runLifecycleSeed(seed);
+
+    assertThat(result.failures()).as("%s", result).isEmpty();
+    assertThat(result.counts().get("committed SQL transactions")).isPositive();
   }
 
   /** The second run has other identity hash codes, even for enum constants and classes. */
