@@ -29,6 +29,13 @@ final class AuditCommand implements Callable<Integer> {
       description = "Node K of N prefers to lead the shards K and N + K.")
   int[] shards = {};
 
+  @Option(
+      names = "--baseline",
+      paramLabel = "generator|snapshot",
+      description =
+          "The source of the rows before the pass; snapshot for a nightly pass. Default: generator.")
+  ShardAudit.Baseline baseline = ShardAudit.Baseline.GENERATOR;
+
   @Override
   public Integer call() {
     try (var client = cluster.connect()) {
@@ -38,6 +45,7 @@ final class AuditCommand implements Callable<Integer> {
               client.openTable(table),
               WorkloadOptions.createWorkload(workload.toArguments()),
               client.getPassClient().getPass(table, passNumber),
+              baseline,
               IntStream.of(shards));
       terminal.printResult(counts, counts.formatSummary());
       return counts.logMismatches() == 0 ? ExitCodes.SUCCESS : ExitCodes.VIOLATIONS_FOUND;

@@ -33,6 +33,7 @@ import picocli.CommandLine.Option;
 public final class BenchCommand implements PluginCommand {
   @Mixin WorkloadOptions workload = new WorkloadOptions();
   @Mixin JobOptions job = new JobOptions();
+  @Mixin NightlyOptions nightly = new NightlyOptions();
   @Mixin Terminal terminal = new Terminal();
 
   @Option(
@@ -81,6 +82,11 @@ public final class BenchCommand implements PluginCommand {
 
   private int runJob(Path directory) {
     try (var client = FdRepairClient.connect(directory, Role.ADMIN)) {
+      if (nightly.isEnabled) {
+        return new NightlyJob(client, terminal, workload, job, nightly)
+            .runJob(coreCount)
+            .printReport(terminal);
+      }
       return new MainJob(client, terminal, workload, job).runJob(coreCount).printReport(terminal);
     }
   }

@@ -16,16 +16,23 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** The figures of one run of the main job. */
-record JobReport(Setup setup, Measurement measurement, @Nullable Checks checks) {
+record JobReport(
+    Setup setup,
+    Measurement measurement,
+    Map<String, LatencyWindow> windows,
+    @Nullable Checks checks) {
   record Setup(
       Map<String, String> workload, String table, int nodes, int cores, double loadSeconds) {}
 
   /** {@code seconds} is the time at the client, from the request until the commit was reported. */
-  record Measurement(
-      Pass pass, double seconds, List<Double> warmupSeconds, Map<String, LatencyWindow> windows) {}
+  record Measurement(Pass pass, double seconds, List<Double> warmupSeconds) {}
 
   record Checks(
       long violations, double verifySeconds, long missingRows, long lostWrites, AuditCounts audit) {
+    Checks withLostWrites(long count) {
+      return new Checks(violations, verifySeconds, missingRows, count, audit);
+    }
+
     String formatSummary() {
       return String.format(
           Locale.ROOT,
@@ -54,21 +61,43 @@ record JobReport(Setup setup, Measurement measurement, @Nullable Checks checks) 
     }
   }
 
+  /** Adds the latencies and the lost writes of {@code clients}, which have stopped. */
+  JobReport withTraffic(ClientGroup clients) {
+    return new JobReport(setup, measurement, clients.mergeWindows(), checks)
+        .withLostWrites(clients);
+  }
+
+  JobReport withLostWrites(ClientGroup clients) {
+    return checks == null
+        ? this
+        : new JobReport(
+            setup, measurement, windows, checks.withLostWrites(clients.countLostWrites()));
+  }
+
+  boolean isPassed() {
+    return checks == null || checks.isPassed();
+  }
+
   /** Prints the report, and returns the command's exit code. */
   int printReport(Terminal terminal) {
     terminal.printResult(toJson(), formatText());
-    return checks == null || checks.isPassed() ? ExitCodes.SUCCESS : ExitCodes.VIOLATIONS_FOUND;
+    return isPassed() ? ExitCodes.SUCCESS : ExitCodes.VIOLATIONS_FOUND;
   }
 
   String formatText() {
-    return String.join("\n", formatSummary(), formatPhases(), formatLatencies(), formatChecks());
+    return String.join(
+        "\n",
+        formatSummary(),
+        formatPhases(),
+        windows.isEmpty() ? "" : formatLatencies(),
+        formatChecks());
   }
 
-  private Map<String, Object> toJson() {
+  Map<String, Object> toJson() {
     Map<String, Object> json = new LinkedHashMap<>();
     json.put("setup", setup);
     json.put("pass", PassJson.toJson(measurement.pass()));
-    json.put("latency", Maps.transformValues(measurement.windows(), LatencyWindow::getSummary));
+    json.put("latency", Maps.transformValues(windows, LatencyWindow::getSummary));
     json.put("checks", checks);
     json.put("warmup_seconds", measurement.warmupSeconds());
     json.put("rows_per_second_per_core", getRowsPerCoreSecond());
@@ -114,19 +143,17 @@ record JobReport(Setup setup, Measurement measurement, @Nullable Checks checks) 
 
   private String formatLatencies() {
     var table = new TextTable("LATENCY (ms)", "REQUESTS", "FAILED", "P50", "P99", "P99.9", "MAX");
-    measurement
-        .windows()
-        .forEach((name, window) -> {
-          LatencyWindow.Summary summary = window.getSummary();
-          table.addRow(
-              name,
-              summary.requests(),
-              summary.failures(),
-              formatDecimal(summary.p50Ms()),
-              formatDecimal(summary.p99Ms()),
-              formatDecimal(summary.p999Ms()),
-              formatDecimal(summary.maxMs()));
-        });
+    windows.forEach((name, window) -> {
+      LatencyWindow.Summary summary = window.getSummary();
+      table.addRow(
+          name,
+          summary.requests(),
+          summary.failures(),
+          formatDecimal(summary.p50Ms()),
+          formatDecimal(summary.p99Ms()),
+          formatDecimal(summary.p999Ms()),
+          formatDecimal(summary.maxMs()));
+    });
     return table.toString();
   }
 

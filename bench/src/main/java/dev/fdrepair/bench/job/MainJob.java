@@ -18,6 +18,7 @@ import dev.fdrepair.core.env.Scheduler;
 import dev.fdrepair.workload.Workload;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 
@@ -45,6 +46,19 @@ final class MainJob {
 
   /** Runs the job on a cluster with {@code coreCount} cores, or throws ABORTED if a pass aborts. */
   JobReport runJob(int coreCount) {
+    JobReport.Setup setup = prepareTable(coreCount);
+    try (ClientGroup clients = startClients()) {
+      JobReport.Measurement measurement;
+      try {
+        measurement = measureFirstPass(clients);
+      } finally {
+        clients.stopRequests();
+      }
+      return checkPass(setup, measurement, ShardAudit.Baseline.GENERATOR).withTraffic(clients);
+    }
+  }
+
+  JobReport.Setup prepareTable(int coreCount) {
     if (options.clientCount < 1) {
       throw new FdRepairException(
           ErrorCode.INVALID_INPUT,
@@ -54,36 +68,41 @@ final class MainJob {
     if (!options.skipsLoad) {
       loadTable();
     }
-    var setup =
-        new JobReport.Setup(
-            workloadOptions.toArguments(),
-            tableName,
-            client.getControllerClient().getShardMap().getNodeCount(),
-            coreCount,
-            loadTime.elapsed().toMillis() / 1e3);
+    return new JobReport.Setup(
+        workloadOptions.toArguments(),
+        tableName,
+        client.getControllerClient().getShardMap().getNodeCount(),
+        coreCount,
+        getSeconds(loadTime));
+  }
+
+  ClientGroup startClients() {
     terminal.printNotice(
         "Sending %d reads/s and %d writes/s from %s"
             .formatted(
                 options.readRate,
                 options.writeRate,
                 TerminalText.formatCount(options.clientCount, "client")));
-    var plan =
+    return new ClientGroup(
+        client,
         new RequestPlan(
-            tableName, setup.workload(), options.readRate, options.writeRate, options.clientCount);
-    try (var clients = new ClientGroup(client, plan)) {
-      return measureAndCheckPass(setup, clients);
-    }
+            tableName,
+            workloadOptions.toArguments(),
+            options.readRate,
+            options.writeRate,
+            options.clientCount));
   }
 
-  private JobReport measureAndCheckPass(JobReport.Setup setup, ClientGroup clients) {
-    JobReport.Measurement measurement = measurePass(clients);
+  /** Verifies and audits a pass, unless checks are skipped. */
+  JobReport checkPass(
+      JobReport.Setup setup, JobReport.Measurement measurement, ShardAudit.Baseline baseline) {
     terminal.printNotice(PassText.formatPass(measurement.pass()).lines().findFirst().orElseThrow());
-    var uncheckedReport = new JobReport(setup, measurement, null);
+    var uncheckedReport = new JobReport(setup, measurement, Map.of(), null);
     if (options.skipsChecks) {
       return uncheckedReport;
     }
     try {
-      return new JobReport(setup, measurement, checkResult(clients, measurement.pass()));
+      return new JobReport(setup, measurement, Map.of(), checkResult(measurement.pass(), baseline));
     } catch (FdRepairException failure) {
       uncheckedReport.formatText().lines().forEach(terminal::printNotice);
       throw failure;
@@ -108,28 +127,28 @@ final class MainJob {
     client.getAdminClient().setRules(tableName, workload.getRulesText());
   }
 
-  private JobReport.Measurement measurePass(ClientGroup clients) {
+  JobReport.Measurement measureFirstPass(ClientGroup clients) {
     Scheduler scheduler = client.getEnvironment().scheduler();
+    scheduler.sleep(options.warmupTime);
+    clients.startPeriod("idle");
+    scheduler.sleep(options.idleTime);
     List<Double> warmupSeconds = new ArrayList<>();
-    var passTime = Stopwatch.createUnstarted();
-    Pass pass;
-    try {
-      scheduler.sleep(options.warmupTime);
-      clients.startPeriod("idle");
-      scheduler.sleep(options.idleTime);
-      while (warmupSeconds.size() < options.warmupPassCount) {
-        clients.startPeriod("warmup");
-        warmupSeconds.add(runPass(options.createPassOptions().setDryRun(true)).getSeconds());
-      }
-      clients.startPeriod("pass");
-      passTime.start();
-      pass = runPass(options.createPassOptions());
-      passTime.stop();
-    } finally {
-      clients.stopRequests();
+    while (warmupSeconds.size() < options.warmupPassCount) {
+      clients.startPeriod("warmup");
+      warmupSeconds.add(runPass(options.createPassOptions().setDryRun(true)).getSeconds());
     }
-    return new JobReport.Measurement(
-        pass, passTime.elapsed().toMillis() / 1e3, warmupSeconds, clients.mergeWindows());
+    clients.startPeriod("pass");
+    return measurePass(options.createPassOptions(), warmupSeconds);
+  }
+
+  JobReport.Measurement measurePass(PassOptions.Builder passOptions, List<Double> warmupSeconds) {
+    var passTime = Stopwatch.createStarted();
+    Pass pass = runPass(passOptions);
+    return new JobReport.Measurement(pass, getSeconds(passTime), warmupSeconds);
+  }
+
+  static double getSeconds(Stopwatch stopwatch) {
+    return stopwatch.elapsed().toMillis() / 1e3;
   }
 
   private Pass runPass(PassOptions.Builder passOptions) {
@@ -145,29 +164,28 @@ final class MainJob {
     return pass;
   }
 
-  private JobReport.Checks checkResult(ClientGroup clients, Pass pass) {
+  private JobReport.Checks checkResult(Pass pass, ShardAudit.Baseline baseline) {
     Table table = client.openTable(tableName);
     terminal.printNotice("Verifying the rules, the writes and the rewrite log");
     Scheduler scheduler = client.getEnvironment().scheduler();
     CompletableFuture<AuditCounts> audit =
-        scheduler.startTask("audit", () -> auditPass(table, pass));
-    long lostWriteCount = clients.countLostWrites();
+        scheduler.startTask("audit", () -> auditPass(table, pass, baseline));
     ViolationReport verification =
         client.getPassClient().verifyTable(tableName, pass.getNumber(), terminal::printProgress);
     return new JobReport.Checks(
         verification.getViolations(),
         verification.getSeconds(),
         workload.getRowCount() - verification.getRows(),
-        lostWriteCount,
+        /* lostWrites= */ 0,
         scheduler.await(audit));
   }
 
-  private AuditCounts auditPass(Table table, Pass pass) {
+  private AuditCounts auditPass(Table table, Pass pass, ShardAudit.Baseline baseline) {
     int shardCount =
         Math.clamp(
             Math.ceilDiv(table.getShardCount() * options.auditRowCount, workload.getRowCount()),
             1,
             table.getShardCount());
-    return ShardAudit.auditShards(table, workload, pass, IntStream.range(0, shardCount));
+    return ShardAudit.auditShards(table, workload, pass, baseline, IntStream.range(0, shardCount));
   }
 }

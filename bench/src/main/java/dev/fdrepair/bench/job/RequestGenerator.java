@@ -1,9 +1,11 @@
 package dev.fdrepair.bench.job;
 
+import com.google.common.base.Suppliers;
 import dev.fdrepair.client.FdRepairClient;
 import dev.fdrepair.core.env.Scheduler;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.function.Supplier;
 
 /**
  * Sends one client's share of a {@link RequestPlan} from its construction on. No two clients write
@@ -11,6 +13,7 @@ import java.util.Map;
  */
 final class RequestGenerator {
   private final LiveTraffic traffic;
+  private final Supplier<Long> lostWriteCount;
   private final OpenLoopDriver reads;
   private final OpenLoopDriver writes;
   private final Map<String, LatencyWindow> windows = new LinkedHashMap<>();
@@ -21,6 +24,7 @@ final class RequestGenerator {
     this.traffic =
         new LiveTraffic(
             client.openTable(plan.table()), WorkloadOptions.createWorkload(plan.workload()));
+    this.lostWriteCount = Suppliers.memoize(traffic::countLostWrites);
     this.reads =
         new OpenLoopDriver(
             scheduler, (plan.readRate() + clientIndex) / clientCount, traffic::sendRead);
@@ -48,7 +52,8 @@ final class RequestGenerator {
     return windows;
   }
 
+  /** The first call, after {@link #stopAndDrain}, reads the written rows. */
   long countLostWrites() {
-    return traffic.countLostWrites();
+    return lostWriteCount.get();
   }
 }

@@ -1,5 +1,7 @@
 package dev.fdrepair.bench.job;
 
+import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.ListMultimap;
 import dev.fdrepair.client.admin.proto.Pass;
 import dev.fdrepair.client.table.RewriteEntry;
 import dev.fdrepair.client.table.RowCursor;
@@ -12,6 +14,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -19,6 +22,8 @@ import org.jspecify.annotations.Nullable;
 final class ShardAudit {
   private final Workload workload;
   private final Map<CellId, RewriteEntry> unmatchedEntries = new HashMap<>();
+  private final Baseline baseline;
+  private final ListMultimap<Long, WrongCell> snapshotErrorsByRowId = ArrayListMultimap.create();
   private long rows;
   private long wrongCellsBefore;
   private long wrongCellsAfter;
@@ -28,15 +33,27 @@ final class ShardAudit {
 
   private record CellId(Value rowId, int column) {}
 
-  private ShardAudit(Workload workload) {
+  private record WrongCell(int column, @Nullable Value value) {}
+
+  /** The source of the rows before the pass. */
+  enum Baseline {
+    /** The workload's dirty rows. */
+    GENERATOR,
+    /** The pass's snapshot, which costs a second scan. */
+    SNAPSHOT
+  }
+
+  private ShardAudit(Workload workload, Baseline baseline) {
+    this.baseline = baseline;
     this.workload = workload;
   }
 
   /** Audits {@code shards} of the repaired snapshot of {@code pass}, in parallel. */
-  static AuditCounts auditShards(Table table, Workload workload, Pass pass, IntStream shards) {
+  static AuditCounts auditShards(
+      Table table, Workload workload, Pass pass, Baseline baseline, IntStream shards) {
     return shards
         .parallel()
-        .mapToObj(shard -> new ShardAudit(workload).auditShard(table, pass, shard))
+        .mapToObj(shard -> new ShardAudit(workload, baseline).auditShard(table, pass, shard))
         .reduce(AuditCounts.ZERO, AuditCounts::plus);
   }
 
@@ -47,10 +64,10 @@ final class ShardAudit {
         logMismatches++;
       }
     }
-    try (TableView view = table.openAfterPass(pass.getNumber());
-        RowCursor cursor = view.scanShard(shard, Scan.ALL)) {
-      cursor.forEach(row -> auditRow(row.values()));
+    if (baseline == Baseline.SNAPSHOT) {
+      scanAndClose(table.openBeforePass(pass.getNumber()), shard, this::recordSnapshotErrors);
     }
+    scanAndClose(table.openAfterPass(pass.getNumber()), shard, this::auditRow);
     return new AuditCounts(
         rows,
         wrongCellsBefore,
@@ -60,11 +77,38 @@ final class ShardAudit {
         logMismatches + unmatchedEntries.size());
   }
 
+  private static void scanAndClose(
+      TableView view, int shard, Consumer<List<@Nullable Value>> rowConsumer) {
+    try (view;
+        RowCursor cursor = view.scanShard(shard, Scan.ALL)) {
+      cursor.forEach(row -> rowConsumer.accept(row.values()));
+    }
+  }
+
+  private void recordSnapshotErrors(List<@Nullable Value> row) {
+    long rowId = Long.parseLong(String.valueOf(row.getFirst()));
+    @Nullable Value[] cleanRow = workload.getCleanRow(rowId);
+    for (int column = 0; column < cleanRow.length; column++) {
+      if (!Objects.equals(row.get(column), cleanRow[column])) {
+        snapshotErrorsByRowId.put(rowId, new WrongCell(column, row.get(column)));
+      }
+    }
+  }
+
+  private @Nullable Value[] getRowBeforePass(long rowId, @Nullable Value[] cleanRow) {
+    if (baseline == Baseline.GENERATOR) {
+      return workload.getDirtyRow(rowId);
+    }
+    @Nullable Value[] row = cleanRow.clone();
+    snapshotErrorsByRowId.get(rowId).forEach(cell -> row[cell.column()] = cell.value());
+    return row;
+  }
+
   private void auditRow(List<@Nullable Value> repairedRow) {
     Value key = Objects.requireNonNull(repairedRow.getFirst());
     long rowId = Long.parseLong(key.toString());
-    @Nullable Value[] dirtyRow = workload.getDirtyRow(rowId);
     @Nullable Value[] cleanRow = workload.getCleanRow(rowId);
+    @Nullable Value[] dirtyRow = getRowBeforePass(rowId, cleanRow);
     rows++;
     for (int column = 0; column < dirtyRow.length; column++) {
       Value repaired = repairedRow.get(column);

@@ -1,0 +1,25 @@
+package dev.fdrepair.bench.job;
+
+import java.time.Duration;
+import picocli.CommandLine.Option;
+
+/** The options of {@link NightlyJob}. */
+final class NightlyOptions {
+  @Option(
+      names = "--nightly",
+      description =
+          "After the first pass, also time a merge of feeds, its pass and the compaction.")
+  boolean isEnabled;
+
+  @Option(
+      names = "--feeds",
+      paramLabel = "N",
+      description = "The loads among which --nightly divides its rows. Default: ${DEFAULT-VALUE}.")
+  int feedCount = 30;
+
+  @Option(
+      names = "--write-time",
+      paramLabel = "D",
+      description = "How long the repaired table takes writes before the merge. Default: 30s.")
+  Duration writeTime = Duration.ofSeconds(30);
+}

@@ -1,0 +1,61 @@
+package dev.fdrepair.bench.job;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.fdrepair.client.load.NodeSource;
+import dev.fdrepair.client.load.RowBuilder;
+import dev.fdrepair.client.load.RowSource;
+import dev.fdrepair.core.Schema;
+import dev.fdrepair.core.Value;
+import dev.fdrepair.workload.Workload;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class FeedRowProviderTest {
+  private static final int PART_COUNT = 3;
+
+  private final Set<Long> ids = new HashSet<>();
+  private int dirtyRowCount;
+  private int partialRowCount;
+
+  @ParameterizedTest
+  @ValueSource(strings = {"insurer", "claims"})
+  void feedsUpsertFivePercentOfTheRowsAndCorruptOnePercent(String name) {
+    var arguments = Map.of("workload", name, "rows", "120000", "seed", "1");
+    Workload workload = WorkloadOptions.createWorkload(arguments);
+    for (NodeSource feed : FeedRowProvider.createFeeds(arguments, 30)) {
+      for (int part = 0; part < PART_COUNT; part++) {
+        RowSource source = new FeedRowProvider().openPart(feed.arguments(), part, PART_COUNT);
+        List<String> columns = source.getColumnNames();
+        source.readSplit(
+            0,
+            (buffer, offsets, lengths, _) ->
+                countRow(workload, columns, RowBuilder.copyCells(buffer, offsets, lengths)));
+      }
+    }
+    assertThat(ids).hasSize(6_000);
+    assertThat(partialRowCount).isEqualTo(3_000);
+    assertThat(dirtyRowCount).isBetween(1_100, 1_300);
+  }
+
+  private void countRow(Workload workload, List<String> columns, List<@Nullable Value> cells) {
+    Schema schema = workload.getSchema();
+    long id = Long.parseLong(String.valueOf(cells.getFirst()));
+    @Nullable Value[] cleanRow = workload.getCleanRow(id);
+    boolean isClean =
+        IntStream.range(0, cells.size())
+            .allMatch(index ->
+                Objects.equals(
+                    cells.get(index), cleanRow[schema.getColumnIndex(columns.get(index))]));
+    assertThat(ids.add(id)).as("row %d is in one feed", id).isTrue();
+    dirtyRowCount += isClean ? 0 : 1;
+    partialRowCount += cells.size() < cleanRow.length ? 1 : 0;
+  }
+}
