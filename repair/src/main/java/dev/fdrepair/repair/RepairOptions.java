@@ -1,6 +1,7 @@
 package dev.fdrepair.repair;
 
 import dev.fdrepair.repair.count.CountOptions;
+import dev.fdrepair.repair.decision.model.InferenceParameters;
 
 /**
  * The settings of a pass, which are equal on all workers.
@@ -10,8 +11,18 @@ import dev.fdrepair.repair.count.CountOptions;
  * @param countOptions settings that change the cost of the pass but never its result
  */
 public record RepairOptions(
-    RepairPolicy policy, double maxRewriteShare, boolean dryRun, CountOptions countOptions) {
+    RepairPolicy policy,
+    double maxRewriteShare,
+    boolean dryRun,
+    CountOptions countOptions,
+    InferenceParameters parameters) {
   public static final double DEFAULT_MAX_REWRITE_SHARE = 0.1;
+
+  /** Uses the default inference parameters. */
+  public RepairOptions(
+      RepairPolicy policy, double maxRewriteShare, boolean dryRun, CountOptions countOptions) {
+    this(policy, maxRewriteShare, dryRun, countOptions, InferenceParameters.DEFAULT);
+  }
 
   /** Creates the options of a pass that is not a dry run. */
   public RepairOptions(RepairPolicy policy, double maxRewriteShare, CountOptions countOptions) {
@@ -21,5 +32,9 @@ public record RepairOptions(
   /** Uses the default count options with the fingerprint {@code seed}. */
   public RepairOptions(RepairPolicy policy, double maxRewriteShare, long seed) {
     this(policy, maxRewriteShare, CountOptions.createDefault(seed));
+  }
+
+  public RepairOptions withParameters(InferenceParameters newParameters) {
+    return new RepairOptions(policy, maxRewriteShare, dryRun, countOptions, newParameters);
   }
 }

@@ -6,15 +6,12 @@ import dev.fdrepair.core.table.Rewrite;
 import dev.fdrepair.repair.check.ConflictLimit;
 import dev.fdrepair.repair.check.RewriteLimit;
 import dev.fdrepair.repair.check.TimestampCheck;
-import dev.fdrepair.repair.classes.GuardedRepair;
 import dev.fdrepair.repair.classes.MergeRepair;
 import dev.fdrepair.repair.classes.ProtectedConflicts;
 import dev.fdrepair.repair.count.GroupCounter;
 import dev.fdrepair.repair.count.RowSelection;
 import dev.fdrepair.repair.count.Violations;
-import dev.fdrepair.repair.inference.InferenceContext;
-import dev.fdrepair.repair.inference.InferenceResult;
-import dev.fdrepair.repair.inference.InferenceStage;
+import dev.fdrepair.repair.decision.DecisionEngine;
 import dev.fdrepair.repair.table.TouchedCells;
 import dev.fdrepair.repair.table.WorkingTable;
 import java.util.List;
@@ -63,19 +60,7 @@ public final class RepairPass {
             ? ConflictLimit.checkConflicts(context, options, table, violations)
             : List.of();
     new ProtectedConflicts(table, counter, exchange).checkRepairExists();
-    InferenceResult inference = InferenceResult.SKIPPED;
-    if (options.policy() == RepairPolicy.GUARDED) {
-      context.phaseListener().accept("inference");
-      inference =
-          InferenceStage.repairRows(
-              new InferenceContext(
-                  table, counter, exchange, context.scheduler(), context.memoryBudgetBytes()),
-              violations);
-    }
-    context.phaseListener().accept("classes");
-    if (!violations.isTableConsistent()) {
-      repairClasses(violations.countGroups(), inference);
-    }
+    DecisionEngine.Result result = repairViolations(violations);
     context.phaseListener().accept("recheck");
     Recheck.checkTable(context, table, options.countOptions());
     List<List<Rewrite>> rewritesByBatch = table.getRewrites();
@@ -85,16 +70,31 @@ public final class RepairPass {
             : new RewriteLimit(options.maxRewriteShare())
                 .findBreaches(table, rewritesByBatch, exchange);
     return new RepairResult(
-        rewritesByBatch, table.getSnapshot().getLiveRowCount(), breaches, inference.placeholders());
+        rewritesByBatch,
+        table.getSnapshot().getLiveRowCount(),
+        breaches,
+        result.placeholders(),
+        result.withheldDecisions(),
+        result.sourceColumn());
   }
 
-  private void repairClasses(long initialGroupCount, InferenceResult inference) {
-    switch (options.policy()) {
-      case GUARDED ->
-          new GuardedRepair(table, counter, exchange, context.memoryBudgetBytes())
-              .repairTable(initialGroupCount, inference.isComplete());
-      case MERGE -> new MergeRepair(table, counter, exchange).repairTable();
+  private DecisionEngine.Result repairViolations(Violations violations) {
+    if (options.policy() == RepairPolicy.GUARDED) {
+      context.phaseListener().accept("inference");
+      return DecisionEngine.repairTable(
+          table,
+          counter,
+          exchange,
+          context.scheduler(),
+          context.memoryBudgetBytes(),
+          options.parameters(),
+          violations);
     }
+    context.phaseListener().accept("classes");
+    if (!violations.isTableConsistent()) {
+      new MergeRepair(table, counter, exchange).repairTable();
+    }
+    return DecisionEngine.Result.EMPTY;
   }
 
   private Violations findViolations(RowSelection selection) {

@@ -53,12 +53,12 @@ class RepairPassTest {
   void tiedCellsComeFromOneRow(RepairPolicy policy) {
     var table =
         new TextTable("phone street zip", "phone -> street, zip")
-            .addRows(6, i -> "555 street" + i + " zip" + (5 - i));
+            .addRows(20, i -> i / 2 + " street" + i + " zip" + (19 - i));
 
     Set<String> rewrites = table.repairRows(policy).keySet();
 
-    assertThat(rewrites).hasSize(10);
-    assertThat(rewrites.stream().map(text -> text.charAt(0)).distinct()).hasSize(5);
+    assertThat(rewrites).hasSize(20);
+    assertThat(rewrites.stream().map(text -> text.substring(0, 2)).distinct()).hasSize(10);
   }
 
   @Test

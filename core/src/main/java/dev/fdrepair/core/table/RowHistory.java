@@ -3,6 +3,7 @@ package dev.fdrepair.core.table;
 import com.google.common.collect.ImmutableSortedMap;
 import com.google.common.collect.Maps;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 
 /**
@@ -21,6 +22,8 @@ public record RowHistory(CellHistory unchangedCell, Map<Integer, CellHistory> ce
     CHANGE,
     /** A cell has an edit or a spread edit, whether or not it still has that value. */
     EDIT,
+    /** A pass or a load has replaced the value of a client's last edit of a cell. */
+    OVERRULED_EDIT,
     /** A cell has an exception mark. */
     EXCEPTION;
 
@@ -28,6 +31,12 @@ public record RowHistory(CellHistory unchangedCell, Map<Integer, CellHistory> ce
       return switch (this) {
         case CHANGE -> !cell.changes().isEmpty();
         case EDIT -> cell.findLastEdit() != null;
+        case OVERRULED_EDIT -> {
+          CellChange edit = cell.findLastEdit();
+          yield edit != null
+              && edit.origin() == CellOrigin.EDIT
+              && !Objects.equals(edit.newValue(), cell.changes().getFirst().newValue());
+        }
         case EXCEPTION -> cell.exception() != null;
       };
     }

@@ -3,6 +3,8 @@ package dev.fdrepair.repair.classes;
 import com.google.common.collect.Comparators;
 import dev.fdrepair.core.Value;
 import dev.fdrepair.core.rules.Rule;
+import dev.fdrepair.core.table.Decision;
+import dev.fdrepair.core.table.Explanation;
 import dev.fdrepair.core.table.RewriteReason;
 import dev.fdrepair.core.table.ValueCount;
 import dev.fdrepair.repair.collective.RecordCodec;
@@ -14,6 +16,7 @@ import dev.fdrepair.repair.table.Recency;
 import dev.fdrepair.repair.table.RewriteCause;
 import dev.fdrepair.repair.wire.MessageReader;
 import dev.fdrepair.repair.wire.MessageWriter;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -34,6 +37,13 @@ record ClassTally(
     PreferredValue preferred) {
   /** Makes the NULL of a detached cell win over every other value. */
   static final long DETACHED_RECENCY = Long.MAX_VALUE;
+
+  /**
+   * The odds of the winner are the ratio of the weights, each with a prior weight, to this power.
+   */
+  private static final double ODDS_EXPONENT = 3.5;
+
+  private static final double PRIOR_WEIGHT = 0.25;
 
   private static final PreferredValue NO_PREFERENCE = new PreferredValue(null, Recency.NONE);
 
@@ -85,34 +95,99 @@ record ClassTally(
     if (preferred.recency() != Recency.NONE) {
       return preferred.value();
     }
-    return GroupVote.isNullMajority(nullWeight, weight) ? null : candidates.getFirst().value();
+    return nullWeight >= ColumnSummary.NULL_MAJORITY_FACTOR * (weight - nullWeight)
+        ? null
+        : candidates.getFirst().value();
   }
 
-  /** Describes the rewrite to the winner in a class that {@code rules} formed. */
-  RewriteCause createCause(List<Rule> rules) {
-    Rule rule = rules.getFirst();
-    Decision decision = getDecision();
-    List<ValueCount> values =
-        candidates.stream()
-            .map(candidate -> new ValueCount(candidate.value(), candidate.weight()))
-            .toList();
+  /**
+   * Describes the rewrite to the winner, in a class that {@code rules} formed, of a row in the
+   * group {@code key} of {@code rule}.
+   */
+  RewriteCause createCause(List<Rule> rules, Rule rule, List<Value> key) {
+    List<ValueCount> values = new ArrayList<>();
+    candidates.forEach(
+        candidate -> values.add(new ValueCount(candidate.value(), candidate.weight())));
+    if (nullWeight > 0) {
+      values.add(new ValueCount(null, nullWeight));
+    }
+    values.sort(Comparator.comparingLong(ValueCount::count).reversed());
+    long classId = ClassIds.forRow(firstRowHash, rule.dependent(), getWinner());
     return new RewriteCause(
-        ClassIds.forRow(firstRowHash, rule.dependent(), getWinner()),
+        classId,
         rule.index(),
-        decision == Decision.DETACHED_CLASS ? RewriteReason.DETACH : RewriteReason.VOTE,
-        decision.createExplanation(rules, cellCount, values, nullWeight));
+        preferred.recency() == DETACHED_RECENCY ? RewriteReason.DETACH : RewriteReason.VOTE,
+        new Explanation(
+            choosePhrase(),
+            rules.stream().map(Rule::index).toList(),
+            cellCount,
+            List.copyOf(values)),
+        createDecision(classId, rule, key),
+        preferred.recency() == DETACHED_RECENCY ? 0 : Recency.toEditTime(preferred.recency()));
   }
 
-  private Decision getDecision() {
+  /**
+   * The confidence depends on the ratio of the votes, because a giant class has a large lead even
+   * if it is wrong.
+   */
+  private Decision createDecision(long classId, Rule rule, List<Value> key) {
+    Value winner = getWinner();
+    long winnerWeight =
+        winner == null
+            ? nullWeight
+            : candidates.stream()
+                .filter(candidate -> candidate.value().equals(winner))
+                .mapToLong(Candidate::weight)
+                .findFirst()
+                .orElse(1);
+    long rivalWeight = weight - winnerWeight - (winner == null ? 0 : nullWeight);
+    boolean isDirected =
+        preferred.recency() != Recency.NONE && preferred.recency() != DETACHED_RECENCY;
+    float doubt =
+        isDirected
+            ? 0
+            : (float)
+                (1
+                    / (1
+                        + StrictMath.pow(
+                            (winnerWeight + PRIOR_WEIGHT) / (rivalWeight + PRIOR_WEIGHT),
+                            ODDS_EXPONENT)));
+    List<Decision.ColumnValue> secondBest =
+        candidates.stream()
+            .filter(candidate -> !candidate.value().equals(winner))
+            .limit(1)
+            .map(candidate -> new Decision.ColumnValue(rule.dependent(), candidate.value()))
+            .toList();
+    return new Decision(
+        classId,
+        rule.index(),
+        key,
+        List.of(new Decision.ColumnValue(rule.dependent(), winner)),
+        secondBest,
+        1 - doubt,
+        doubt,
+        doubt,
+        isTie(),
+        winnerWeight > 1);
+  }
+
+  private boolean isTie() {
+    return preferred.recency() == Recency.NONE
+        && getWinner() != null
+        && candidates.size() > 1
+        && candidates.get(0).weight() == candidates.get(1).weight();
+  }
+
+  private String choosePhrase() {
     if (preferred.recency() != Recency.NONE) {
-      return preferred.recency() == DETACHED_RECENCY ? Decision.DETACHED_CLASS : Decision.PREFERRED;
+      return preferred.recency() == DETACHED_RECENCY
+          ? "a protected determinant ties the cell to a detached cell"
+          : "newest value under a prefer directive";
     }
     if (getWinner() == null) {
-      return Decision.NULL_MAJORITY;
+      return "NULL outnumbers all values " + ColumnSummary.NULL_MAJORITY_FACTOR + " to 1";
     }
-    boolean tied =
-        candidates.size() > 1 && candidates.get(0).weight() == candidates.get(1).weight();
-    return tied ? Decision.TIE_BY_ROW_ORDER : Decision.MOST_VOTES;
+    return isTie() ? "tie, broken by row order" : "most votes";
   }
 
   private ClassTally addTotals(ClassTally other, List<Candidate> combinedCandidates) {

@@ -29,7 +29,7 @@ import java.util.stream.IntStream;
  * of its vote. A class's counts are split over the workers by value, so that a class with very many
  * distinct values overloads none of them.
  */
-final class ColumnMerger {
+public final class ColumnMerger {
   /** Bounds the rows per worker whose keys or tallies are on the heap at once. */
   private static final int MAX_ROWS_PER_RANGE = 1 << 20;
 
@@ -43,7 +43,8 @@ final class ColumnMerger {
   /** The class of each of {@link #rows}. Labels depend on placement, so they never reach a log. */
   private long[] labels = {};
 
-  ColumnMerger(WorkingTable table, GroupCounter counter, Exchange exchange, List<Rule> rules) {
+  public ColumnMerger(
+      WorkingTable table, GroupCounter counter, Exchange exchange, List<Rule> rules) {
     this.table = table;
     this.counter = counter;
     this.exchange = exchange;
@@ -52,7 +53,7 @@ final class ColumnMerger {
   }
 
   /** Repairs the column once. A class becomes NULL if one of its rows {@code isDetached}. */
-  void mergeClasses(IntPredicate isDetached) {
+  public void mergeClasses(IntPredicate isDetached) {
     rows = rules.size() == 1 ? findViolatingRows() : listLiveRows();
     repairClasses(createKeyFunctions(), isDetached);
   }
@@ -140,29 +141,31 @@ final class ColumnMerger {
   }
 
   private void applyWinners(int[] members, Map<Value, ClassTally> talliesByClass) {
-    Map<Value, RewriteCause> causesByClass = new HashMap<>();
+    Map<List<Value>, RewriteCause> causesByClassAndGroup = new HashMap<>();
     for (int member : members) {
       Value label = encodeLabel(labels[member]);
       ClassTally tally = Objects.requireNonNull(talliesByClass.get(label));
       if (!Objects.equals(table.getValue(rows[member], column), tally.getWinner())) {
-        RewriteCause cause = causesByClass.computeIfAbsent(label, _ -> tally.createCause(rules));
-        table.setValue(
-            rows[member], column, tally.getWinner(), attributeToRule(cause, rows[member]));
+        int row = rows[member];
+        Rule rule = findRule(row);
+        List<Value> key =
+            Objects.requireNonNullElse(
+                table.getKey(row, rule.determinant(), rule.conditions()), List.of());
+        RewriteCause cause =
+            causesByClassAndGroup.computeIfAbsent(
+                List.of(label, GroupIds.encodeGroup(rule.index(), key)),
+                _ -> tally.createCause(rules, rule, key));
+        table.setValue(row, column, tally.getWinner(), cause);
       }
     }
   }
 
-  /** Names the first rule that applies to {@code row}, unless the row has left all groups. */
-  private RewriteCause attributeToRule(RewriteCause cause, int row) {
-    Rule rule =
-        rules.stream()
-            .filter(candidate ->
-                table.getKey(row, candidate.determinant(), candidate.conditions()) != null)
-            .findFirst()
-            .orElse(rules.getFirst());
-    return rule.index() == cause.ruleIndex()
-        ? cause
-        : new RewriteCause(cause.classId(), rule.index(), cause.reason(), cause.explanation());
+  /** Returns the first rule that applies to {@code row}, unless the row has left all groups. */
+  private Rule findRule(int row) {
+    return rules.stream()
+        .filter(rule -> table.getKey(row, rule.determinant(), rule.conditions()) != null)
+        .findFirst()
+        .orElse(rules.getFirst());
   }
 
   private static Value encodeLabel(long label) {

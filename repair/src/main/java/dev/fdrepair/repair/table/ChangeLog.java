@@ -1,7 +1,10 @@
 package dev.fdrepair.repair.table;
 
 import dev.fdrepair.core.Value;
+import dev.fdrepair.core.table.CellOrigin;
 import dev.fdrepair.core.table.Rewrite;
+import dev.fdrepair.core.table.RowBatch;
+import dev.fdrepair.core.table.RowHistory;
 import dev.fdrepair.repair.wire.ByteStringList;
 import dev.fdrepair.repair.wire.MessageWriter;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
@@ -126,20 +129,23 @@ public final class ChangeLog {
   }
 
   /**
-   * Returns the cells of the rows {@code [firstRow, endRow)} that differ from the snapshot, ordered
-   * by row and column. Their rows are relative to {@code firstRow}.
+   * Returns the cells of {@code batch}, which starts at {@code firstRow}, that differ from the
+   * snapshot, ordered by row and column. Their rows are relative to {@code firstRow}.
    */
-  List<Rewrite> listRewrites(int firstRow, int endRow) {
+  List<Rewrite> listRewrites(RowBatch batch, int firstRow) {
+    int endRow = firstRow + batch.getRowCount();
     List<Rewrite> rewrites = new ArrayList<>();
     for (int row = changedRows.nextSetBit(firstRow);
         row >= 0 && row < endRow;
         row = changedRows.nextSetBit(row + 1)) {
-      addRewrites(latestChangesByRow.get(row), row - firstRow, rewrites);
+      addRewrites(
+          latestChangesByRow.get(row), row - firstRow, batch.getHistory(row - firstRow), rewrites);
     }
     return rewrites;
   }
 
-  private void addRewrites(int rowChange, int relativeRow, List<Rewrite> rewrites) {
+  private void addRewrites(
+      int rowChange, int relativeRow, RowHistory history, List<Rewrite> rewrites) {
     var changedColumns = new BitSet();
     for (int change = rowChange; change != NO_CHANGE; change = previousChanges.getInt(change)) {
       changedColumns.set(columns.getInt(change));
@@ -158,7 +164,10 @@ public final class ChangeLog {
                 cause.classId(),
                 cause.ruleIndex(),
                 cause.reason(),
-                cause.explanation()));
+                cause.explanation(),
+                cause.spreadEditTime(),
+                cause.decision(),
+                history.getCell(column).getOrigin() == CellOrigin.EDIT));
       }
     }
   }

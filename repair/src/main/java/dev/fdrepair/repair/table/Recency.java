@@ -18,4 +18,11 @@ public final class Recency {
   public static long fromEditTime(long editTimeMillis) {
     return EDIT_BASE + editTimeMillis;
   }
+
+  /**
+   * Returns the time of the client edit that {@code recency} stands for, or 0 if it is no edit's.
+   */
+  public static long toEditTime(long recency) {
+    return recency > EDIT_BASE ? recency - EDIT_BASE : 0;
+  }
 }

@@ -2,6 +2,7 @@ package dev.fdrepair.repair.table;
 
 import dev.fdrepair.core.Value;
 import dev.fdrepair.core.table.RowBatch;
+import dev.fdrepair.core.table.RowHistory;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -60,6 +61,11 @@ public final class Snapshot {
   public @Nullable Value getValue(int row, int column) {
     int batchIndex = findBatchIndex(row);
     return batches[batchIndex].getColumn(column).getValue(row - firstRows[batchIndex]);
+  }
+
+  public RowHistory getHistory(int row) {
+    int batchIndex = findBatchIndex(row);
+    return batches[batchIndex].getHistory(row - firstRows[batchIndex]);
   }
 
   /** See {@link RowBatch#getEditTimeMillis}. */

@@ -133,11 +133,7 @@ public final class WorkingTable {
   public List<List<Rewrite>> getRewrites() {
     List<List<Rewrite>> rewritesByBatch = new ArrayList<>();
     for (int i = 0; i < snapshot.getBatchCount(); i++) {
-      int firstRow = snapshot.getFirstRow(i);
-      rewritesByBatch.add(
-          changeLog.listRewrites(firstRow, snapshot.getFirstRow(i + 1)).stream()
-              .map(rewrite -> VoteDecisions.addDecision(this, firstRow + rewrite.row(), rewrite))
-              .toList());
+      rewritesByBatch.add(changeLog.listRewrites(snapshot.getBatch(i), snapshot.getFirstRow(i)));
     }
     return rewritesByBatch;
   }

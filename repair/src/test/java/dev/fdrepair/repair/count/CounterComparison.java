@@ -7,6 +7,7 @@ import dev.fdrepair.core.Value;
 import dev.fdrepair.core.env.Scheduler;
 import dev.fdrepair.core.env.ScratchSpace;
 import dev.fdrepair.core.rules.RuleSet;
+import dev.fdrepair.core.table.Decision;
 import dev.fdrepair.core.table.Explanation;
 import dev.fdrepair.core.table.RewriteReason;
 import dev.fdrepair.core.table.RowBatch;
@@ -32,7 +33,13 @@ final class CounterComparison {
   static final int BATCHES_PER_WORKER = 2;
 
   private static final RewriteCause CAUSE =
-      new RewriteCause(0, 0, RewriteReason.VOTE, new Explanation("", List.of(), 0, List.of()));
+      new RewriteCause(
+          0,
+          0,
+          RewriteReason.VOTE,
+          new Explanation("", List.of(), 0, List.of()),
+          Decision.fromClass(0, 0, 0, null),
+          0);
 
   private final List<RowBatch> batches;
   private final WorkingTable wholeTable;

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.tuple;
 import dev.fdrepair.core.Schema;
 import dev.fdrepair.core.Value;
 import dev.fdrepair.core.rules.RulesParser;
+import dev.fdrepair.core.table.Decision;
 import dev.fdrepair.core.table.Explanation;
 import dev.fdrepair.core.table.Rewrite;
 import dev.fdrepair.core.table.RewriteReason;
@@ -27,7 +28,13 @@ final class WorkingTableTest {
       prefer latest updated for city
       """;
   private static final RewriteCause CAUSE =
-      new RewriteCause(7, 0, RewriteReason.VOTE, new Explanation("", List.of(), 0, List.of()));
+      new RewriteCause(
+          7,
+          0,
+          RewriteReason.VOTE,
+          new Explanation("", List.of(), 0, List.of()),
+          Decision.fromClass(0, 0, 0, null),
+          0);
 
   private final WorkingTable table =
       new WorkingTable(

@@ -18,7 +18,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.function.BiPredicate;
 import org.jspecify.annotations.Nullable;
 
 /** Policy {@code merge}: a class is a connected component of rows that have shared a group. */
@@ -42,13 +41,13 @@ final class MergeReference {
               ErrorCode.ABORTED, "is still violated after " + sweep + " sweeps");
         }
         table.abortIfProtectedDependentIsViolated(rules);
-        sweepColumns(rules, (_, _) -> false);
+        sweepColumns(rules);
       }
     }
   }
 
   /** Merges and votes the classes of {@code rules} in each column that one of them violates. */
-  void sweepColumns(List<Rule> rules, BiPredicate<Integer, Integer> isDetached) {
+  private void sweepColumns(List<Rule> rules) {
     for (int column :
         rules.stream()
             .filter(table::isViolated)
@@ -71,24 +70,21 @@ final class MergeReference {
         if (!visitedRows.contains(row)) {
           List<Integer> members = List.copyOf(Graphs.reachableNodes(links, row));
           visitedRows.addAll(members);
-          voteClass(
-              members,
-              columnRules,
-              members.stream().anyMatch(member -> isDetached.test(member, column)));
+          voteClass(members, columnRules);
         }
       }
     }
   }
 
-  private void voteClass(List<Integer> members, List<Rule> rules, boolean detached) {
+  private void voteClass(List<Integer> members, List<Rule> rules) {
     int column = rules.getFirst().dependent();
-    Value winner = detached ? null : findWinner(members, column);
+    Value winner = findWinner(members, column);
     long classId =
         ClassIds.forRow(
             members.stream().mapToLong(table.cells()::hashPrimaryKey).min().orElseThrow(),
             column,
             winner);
-    RewriteReason reason = detached ? RewriteReason.DETACH : RewriteReason.VOTE;
+
     for (int row : members) {
       Rule rule =
           rules.stream()
@@ -97,7 +93,8 @@ final class MergeReference {
               .orElse(rules.getFirst());
       table
           .cells()
-          .setValue(row, column, winner, ReferenceTable.createCause(classId, rule, reason));
+          .setValue(
+              row, column, winner, ReferenceTable.createCause(classId, rule, RewriteReason.VOTE));
     }
   }
 

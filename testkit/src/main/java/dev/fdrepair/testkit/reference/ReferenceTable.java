@@ -5,6 +5,7 @@ import dev.fdrepair.core.FdRepairException;
 import dev.fdrepair.core.Value;
 import dev.fdrepair.core.rules.Rule;
 import dev.fdrepair.core.rules.RuleGraph;
+import dev.fdrepair.core.table.Decision;
 import dev.fdrepair.core.table.Explanation;
 import dev.fdrepair.core.table.RewriteReason;
 import dev.fdrepair.repair.table.RewriteCause;
@@ -42,19 +43,17 @@ record ReferenceTable(WorkingTable cells, RuleGraph graph, List<Rule> rules, Lis
   }
 
   static RewriteCause createCause(long classId, Rule rule, RewriteReason reason) {
-    return new RewriteCause(classId, rule.index(), reason, NO_EXPLANATION);
+    return new RewriteCause(
+        classId,
+        rule.index(),
+        reason,
+        NO_EXPLANATION,
+        Decision.fromClass(classId, rule.index(), rule.dependent(), null),
+        0);
   }
 
   Map<List<Value>, List<Integer>> groupRows(Rule rule) {
     return groupRowsBy(row -> getKey(row, rule));
-  }
-
-  Map<List<Value>, List<Integer>> groupSnapshotRows(Rule rule) {
-    return groupRowsBy(row ->
-        cells.getKey(
-            column -> cells.getSnapshot().getValue(row, column),
-            rule.determinant(),
-            rule.conditions()));
   }
 
   boolean isViolated(Rule rule) {

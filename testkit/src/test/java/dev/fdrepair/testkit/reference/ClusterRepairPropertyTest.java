@@ -2,7 +2,6 @@ package dev.fdrepair.testkit.reference;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.google.common.collect.Lists;
 import com.google.common.collect.Streams;
 import dev.fdrepair.client.FdRepairClient;
 import dev.fdrepair.client.admin.proto.Pass;
@@ -11,11 +10,14 @@ import dev.fdrepair.client.load.LoadRequest;
 import dev.fdrepair.client.load.RowBuilder;
 import dev.fdrepair.client.load.RowSink;
 import dev.fdrepair.client.load.RowSource;
-import dev.fdrepair.core.table.RowBatch;
+import dev.fdrepair.core.env.Environment;
+import dev.fdrepair.core.env.Scheduler;
 import dev.fdrepair.repair.RepairPolicy;
+import dev.fdrepair.repair.local.HeapRowBatch;
 import dev.fdrepair.testkit.scenario.SimulatedCluster;
 import dev.fdrepair.testkit.sim.Simulation;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -59,11 +61,12 @@ class ClusterRepairPropertyTest {
   void committedLogEqualsReference(int seed) {
     RandomTable table = RandomTable.generateTable(seed).removeRules("protect|-> c0|prefer edits");
     RepairPolicy policy = seed % 3 == 0 ? RepairPolicy.MERGE : RepairPolicy.GUARDED;
-    RowBatch batch = table.createBatch(table.rows());
-    List<LogLine> expected =
-        Lists.transform(
-            ReferenceRepair.repairTable(table.schema(), table.parseRules(), batch, policy),
-            rewrite -> new LogLine(batch, rewrite));
+    Set<LogLine> expected;
+    try (Scheduler scheduler = Environment.createReal().scheduler()) {
+      expected =
+          table.computeExpectedLog(
+              HeapRowBatch.of(table.schema().getColumnCount(), table.rows()), policy, scheduler);
+    }
 
     try (var simulation = new Simulation(seed)) {
       var cluster = new SimulatedCluster(simulation, 1 + seed % MAX_NODE_COUNT, SNAPSHOT_INTERVAL);

@@ -3,8 +3,14 @@ package dev.fdrepair.testkit.reference;
 import dev.fdrepair.core.Hashes;
 import dev.fdrepair.core.Schema;
 import dev.fdrepair.core.Value;
+import dev.fdrepair.core.env.Scheduler;
 import dev.fdrepair.core.rules.RuleSet;
 import dev.fdrepair.core.rules.RulesParser;
+import dev.fdrepair.core.table.Rewrite;
+import dev.fdrepair.core.table.RowBatch;
+import dev.fdrepair.repair.RepairOptions;
+import dev.fdrepair.repair.RepairPass;
+import dev.fdrepair.repair.RepairPolicy;
 import dev.fdrepair.repair.local.HeapRowBatch;
 import dev.fdrepair.workload.Workload;
 import java.util.ArrayList;
@@ -14,6 +20,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.TreeSet;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 
@@ -113,5 +120,24 @@ record RandomTable(Schema schema, String rulesText, List<Value[]> rows) {
       rows.add(row);
     }
     return rows;
+  }
+
+  /**
+   * Returns the log of the reference under {@code merge}, and else that of a pass on one worker.
+   */
+  Set<LogLine> computeExpectedLog(RowBatch batch, RepairPolicy policy, Scheduler scheduler) {
+    List<Rewrite> rewrites =
+        policy == RepairPolicy.MERGE
+            ? ReferenceRepair.mergeClasses(schema, parseRules(), batch)
+            : new PlacedTable(this, List.of(List.of(batch)), 1L << 30)
+                .runJob(
+                    scheduler,
+                    context -> RepairPass.runFullPass(context, new RepairOptions(policy, 1, 0)))
+                .getFirst()
+                .rewritesByBatch()
+                .getFirst();
+    return rewrites.stream()
+        .map(rewrite -> new LogLine(batch, rewrite))
+        .collect(Collectors.toSet());
   }
 }

@@ -9,7 +9,6 @@ import dev.fdrepair.core.FdRepairException;
 import dev.fdrepair.core.Value;
 import dev.fdrepair.core.env.Environment;
 import dev.fdrepair.core.env.Scheduler;
-import dev.fdrepair.core.table.Rewrite;
 import dev.fdrepair.core.table.RowBatch;
 import dev.fdrepair.repair.RepairOptions;
 import dev.fdrepair.repair.RepairPass;
@@ -132,10 +131,9 @@ class RepairPropertyTest {
     var random = new SplittableRandom(seed);
     Function<WorkerContext, RepairResult> pass =
         context -> RepairPass.runFullPass(context, new RepairOptions(policy, 1, seed));
-    RowBatch batch = table.createBatch(table.rows());
-    List<Rewrite> expected;
+    Set<LogLine> expected;
     try {
-      expected = ReferenceRepair.repairTable(table.schema(), table.parseRules(), batch, policy);
+      expected = table.computeExpectedLog(table.createBatch(table.rows()), policy, scheduler);
     } catch (FdRepairException abort) {
       assertThat(abort.getCode()).as(abort.getMessage()).isEqualTo(ErrorCode.ABORTED);
       assertThatThrownBy(() -> runPass(table, random, pass))
@@ -143,11 +141,7 @@ class RepairPropertyTest {
       return;
     }
     Set<LogLine> log = runPass(table, random, pass);
-    assertThat(log)
-        .isEqualTo(
-            expected.stream()
-                .map(rewrite -> new LogLine(batch, rewrite))
-                .collect(Collectors.toSet()));
+    assertThat(log).isEqualTo(expected);
     assertThat(countViolatingGroups(applyLog(table, log))).containsOnly(0L);
     List<Integer> protectedColumns = table.parseRules().protectedColumns();
     assertThat(log)

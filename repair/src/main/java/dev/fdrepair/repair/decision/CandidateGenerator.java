@@ -1,0 +1,255 @@
+package dev.fdrepair.repair.decision;
+
+import com.google.common.primitives.Ints;
+import dev.fdrepair.core.Value;
+import dev.fdrepair.core.table.CellHistory;
+import dev.fdrepair.core.table.RewriteReason;
+import dev.fdrepair.repair.count.Grouping;
+import dev.fdrepair.repair.count.ValueTally;
+import dev.fdrepair.repair.decision.model.Candidate;
+import dev.fdrepair.repair.decision.model.CellRepair;
+import dev.fdrepair.repair.decision.model.Conflict;
+import dev.fdrepair.repair.decision.model.DisputedRow;
+import dev.fdrepair.repair.decision.model.Group;
+import dev.fdrepair.repair.decision.model.InferenceParameters;
+import dev.fdrepair.repair.decision.model.NullMarkers;
+import dev.fdrepair.repair.decision.model.Parameter;
+import dev.fdrepair.repair.decision.model.RuleIndex;
+import dev.fdrepair.repair.decision.model.Support;
+import dev.fdrepair.repair.decision.statistics.ErrorModel;
+import dev.fdrepair.repair.table.Recency;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Proposes the ways in which a row can resolve its conflicts with one group. Thread-safe. */
+record CandidateGenerator(RuleIndex rules, InferenceParameters parameters, ErrorModel errors) {
+  private static final int MAX_MATCHED_DEPENDENTS = 3;
+
+  /** The columns of a reverse lookup may have this much less entropy than the key. */
+  private static final double MAX_MISSING_ENTROPY = 2;
+
+  private static final double MIN_UNKNOWN_KEY_SHARE = 0.005;
+
+  /**
+   * Passes each extension of {@code base} that resolves one of its conflicts to {@code consumer}.
+   */
+  void generateCandidates(Candidate base, Consumer<Candidate> consumer) {
+    List<Group> groups = new ArrayList<>();
+    for (Conflict conflict : base.getConflicts()) {
+      if (!groups.contains(conflict.group())) {
+        groups.add(conflict.group());
+      }
+    }
+    // Of several groups that propose the same repair, the first one explains it.
+    groups.sort(Comparator.comparingLong(group -> -group.getRowCount()));
+    for (Group group : groups) {
+      List<CellRepair> votes = listVotes(base, group);
+      adoptValues(base, votes, consumer);
+      for (CellRepair vote : votes) {
+        // Where the rivals vote too, either side may be right in only some of the columns.
+        if (votes.size() > 1 && vote.conflict().rival().support().readRowCount() > 0) {
+          adoptValues(base, List.of(vote), consumer);
+        }
+      }
+    }
+    for (Group group : groups) {
+      leaveGroup(base, group, consumer);
+    }
+  }
+
+  /** Returns the reverse lookup that may find the right value of a detached key cell, or null. */
+  @Nullable Group findReverseLookup(DisputedRow row, int determinant, int keyColumn) {
+    if (!Ints.contains(rules.getKeyColumns(determinant), keyColumn)) {
+      return null;
+    }
+    List<Integer> columns = new ArrayList<>();
+    for (int column : rules.getDependents(determinant)) {
+      if (row.getValue(column) != null) {
+        columns.add(column);
+      }
+    }
+    columns.sort(Comparator.comparingDouble(column -> -errors.getValueModel(column).getEntropy()));
+    columns.subList(Math.min(MAX_MATCHED_DEPENDENTS, columns.size()), columns.size()).clear();
+    double missingEntropy = errors.getValueModel(keyColumn).getEntropy();
+    for (int column : columns) {
+      missingEntropy -= errors.getValueModel(column).getEntropy();
+    }
+    if (columns.isEmpty() || missingEntropy > MAX_MISSING_ENTROPY) {
+      return null;
+    }
+    Arrays.stream(rules.getKeyColumns(determinant))
+        .filter(column -> column != keyColumn)
+        .forEach(columns::add);
+    List<Value> key = rules.getTable().getKey(row, columns, List.of());
+    var grouping =
+        new Grouping(
+            columns,
+            rules.getDeterminant(determinant).grouping().getConditions(),
+            List.of(keyColumn),
+            List.of());
+    return key == null ? null : row.getGroup(RuleIndex.NONE, grouping, key);
+  }
+
+  /** Proposes the repairs by themselves, and with every repair that follows from them. */
+  private void adoptValues(Candidate base, List<CellRepair> repairs, Consumer<Candidate> consumer) {
+    if (repairs.isEmpty()) {
+      return;
+    }
+    Candidate direct = base.withRepairs(repairs);
+    Candidate closure = direct;
+    for (List<CellRepair> next = listConsequences(closure);
+        !next.isEmpty();
+        next = listConsequences(closure)) {
+      closure = closure.withRepairs(next);
+    }
+    consumer.accept(closure);
+    if (closure != direct) {
+      consumer.accept(direct);
+    }
+  }
+
+  /**
+   * Returns the values that the row takes from the most upstream of the groups that it has entered.
+   */
+  private List<CellRepair> listConsequences(Candidate candidate) {
+    Group first = null;
+    for (Conflict conflict : candidate.getConflicts()) {
+      if (conflict.dispute() == null
+          && canAdopt(candidate, conflict)
+          && (first == null
+              || rules.getDescendantCount(conflict.group().getDeterminant())
+                  > rules.getDescendantCount(first.getDeterminant()))) {
+        first = conflict.group();
+      }
+    }
+    return first == null ? List.of() : listVotes(candidate, first);
+  }
+
+  private List<CellRepair> listVotes(Candidate base, Group group) {
+    List<CellRepair> repairs = new ArrayList<>();
+    for (Conflict conflict : base.getConflicts()) {
+      if (conflict.group() == group && canAdopt(base, conflict)) {
+        boolean hasMoved =
+            conflict.dispute() == null
+                ? base.getKeyRepair(group.getDeterminant()).isStale()
+                : base.getRow().getTimeline().hasMoved(group.getDeterminant(), conflict.column());
+        repairs.add(CellRepair.ofVote(conflict, conflict.own(), conflict.rival(), hasMoved));
+      }
+    }
+    return repairs;
+  }
+
+  private boolean canAdopt(Candidate base, Conflict conflict) {
+    return !conflict.isPropagation() && canChange(base, conflict.column());
+  }
+
+  /** A candidate changes a cell once, and does not leave a group whose values it has taken. */
+  private boolean canChange(Candidate base, int column) {
+    for (CellRepair repair : base.getRepairs()) {
+      if (repair.column() == column
+          || (repair.reason() == RewriteReason.VOTE
+              && Ints.contains(
+                  rules.getInputs(repair.conflict().group().getDeterminant()), column))) {
+        return false;
+      }
+    }
+    return base.getRow().isRewritable(column);
+  }
+
+  private void leaveGroup(Candidate base, Group group, Consumer<Candidate> consumer) {
+    int determinant = group.getDeterminant();
+    Conflict cause = null;
+    boolean followsMove = true;
+    for (Conflict conflict : base.getConflicts()) {
+      if (conflict.group() == group
+          && !rules.getRule(determinant, conflict.column()).isApproximate()) {
+        // Only the rows that share all conflicting values leave together.
+        cause =
+            cause == null || conflict.own().support().rowCount() < cause.own().support().rowCount()
+                ? conflict
+                : cause;
+        CellRepair repair = base.findRepair(conflict.column());
+        followsMove &=
+            repair != null
+                ? repair.isStale()
+                : base.getRow().getTimeline().followsOtherKey(determinant, conflict.column());
+      }
+    }
+    DisputedRow row = base.getRow();
+    for (int column : rules.getInputs(determinant)) {
+      Value key = row.getValue(column);
+      if (cause != null && key != null && canChange(base, column)) {
+        Support support = cause.own().support().withHistoryOf(row.createKeySupport(column));
+        var detach =
+            new CellRepair(
+                column,
+                key,
+                null,
+                RewriteReason.DETACH,
+                cause,
+                support,
+                followsMove && support.editCount() == 0,
+                Recency.NONE,
+                1);
+        double unknownShare = recoverKey(base, detach, consumer);
+        consumer.accept(base.withRepairs(List.of(detach.withShare(unknownShare))));
+      }
+    }
+  }
+
+  /**
+   * Proposes the key that the row had before its last change, and that of the rows with its
+   * dependents. Returns the probability that the right key is none of the latter.
+   */
+  private double recoverKey(Candidate base, CellRepair detach, Consumer<Candidate> consumer) {
+    int column = detach.column();
+    CellHistory history = base.getRow().getTimeline().getHistory(column);
+    Value previousKey =
+        history.isNew() && !history.changes().isEmpty()
+            ? history.changes().getFirst().oldValue()
+            : null;
+    if (previousKey != null && !previousKey.equals(detach.oldValue())) {
+      adoptValues(base, List.of(detach.toRecovery(previousKey, 1)), consumer);
+    }
+    Group lookup =
+        base.getRow().hasReverseLookup()
+            ? findReverseLookup(base.getRow(), detach.conflict().group().getDeterminant(), column)
+            : null;
+    if (lookup == null || lookup.getRowCount() == 0 || detach.isStale()) {
+      return 1;
+    }
+    double information = -MAX_MISSING_ENTROPY;
+    for (int matched : lookup.getKey().grouping().getKeyColumns()) {
+      information +=
+          errors.getValueModel(matched).getFrequencyCost(base.getRow().getValue(matched));
+    }
+    double unknownShare = 1;
+    long otherRowCount =
+        lookup.getRowCount()
+            - lookup.countRows(column, null)
+            - Math.max(1, lookup.countRows(column, detach.oldValue()));
+    for (ValueTally tally : lookup.getSummary().getColumn(column).topValues()) {
+      double share = (double) tally.rowCount() / Math.max(tally.rowCount(), otherRowCount);
+      if (!tally.value().equals(detach.oldValue())
+          && !NullMarkers.isMarker(rules.getTable(), column, tally.value())
+          && (share >= parameters.get(Parameter.MIN_RECOVERY_SHARE)
+              || errors
+                      .getValueModel(column)
+                      .getSimilarityCost(Objects.requireNonNull(detach.oldValue()), tally.value())
+                  > 0)) {
+        adoptValues(base, List.of(detach.toRecovery(tally.value(), share)), consumer);
+        unknownShare -=
+            share
+                * (1
+                    - Math.clamp(
+                        StrictMath.exp(-information) / tally.rowCount(), MIN_UNKNOWN_KEY_SHARE, 1));
+      }
+    }
+    return Math.max(unknownShare, MIN_UNKNOWN_KEY_SHARE);
+  }
+}

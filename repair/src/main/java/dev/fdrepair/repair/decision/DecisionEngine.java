@@ -1,0 +1,332 @@
+package dev.fdrepair.repair.decision;
+
+import com.google.common.collect.Iterables;
+import dev.fdrepair.core.ErrorCode;
+import dev.fdrepair.core.FdRepairException;
+import dev.fdrepair.core.env.Scheduler;
+import dev.fdrepair.core.exchange.Exchange;
+import dev.fdrepair.core.rules.Condition;
+import dev.fdrepair.core.rules.Rule;
+import dev.fdrepair.core.table.Decision;
+import dev.fdrepair.repair.count.GroupCounter;
+import dev.fdrepair.repair.count.GroupKey;
+import dev.fdrepair.repair.count.GroupRows;
+import dev.fdrepair.repair.count.RowSelection;
+import dev.fdrepair.repair.count.Violations;
+import dev.fdrepair.repair.decision.cost.CostFunction;
+import dev.fdrepair.repair.decision.cost.HarmModel;
+import dev.fdrepair.repair.decision.model.Dispute;
+import dev.fdrepair.repair.decision.model.DisputedRow;
+import dev.fdrepair.repair.decision.model.Group;
+import dev.fdrepair.repair.decision.model.InferenceParameters;
+import dev.fdrepair.repair.decision.model.Parameter;
+import dev.fdrepair.repair.decision.model.RewriteStates;
+import dev.fdrepair.repair.decision.model.RuleIndex;
+import dev.fdrepair.repair.decision.statistics.ErrorCounts;
+import dev.fdrepair.repair.decision.statistics.ErrorModel;
+import dev.fdrepair.repair.decision.statistics.Sources;
+import dev.fdrepair.repair.decision.statistics.TableSample;
+import dev.fdrepair.repair.table.WorkingTable;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.OptionalInt;
+import java.util.Set;
+
+/** Policy {@code guarded} on one worker. The pass task owns it, and every method is collective. */
+public final class DecisionEngine {
+  /**
+   * What the engine reports besides its rewrites.
+   *
+   * @see dev.fdrepair.repair.RepairResult
+   */
+  public record Result(
+      List<Condition> placeholders, List<Decision> withheldDecisions, OptionalInt sourceColumn) {
+    public static final Result EMPTY = new Result(List.of(), List.of(), OptionalInt.empty());
+  }
+
+  /** A repair names a group that it violates if the group has at most so many rows. */
+  private static final int MAX_PREFETCHED_ROW_COUNT = 64;
+
+  // The flags that follow the filter of OverruledEdits in the first round of an iteration.
+  private static final int HAS_PROGRESS = OverruledEdits.FILTER_LENGTH;
+  private static final int HAS_DISPUTE = HAS_PROGRESS + 1;
+  private static final int HAS_EXACT_DISPUTE = HAS_DISPUTE + 1;
+
+  private final WorkingTable table;
+  private final GroupCounter counter;
+  private final Exchange exchange;
+  private final InferenceParameters parameters;
+  private final RuleIndex rules;
+  private final SearchRunner searches;
+  private final ReferenceViolations references;
+  private final RewriteStates rewrites = new RewriteStates();
+  private final TableSample sample;
+  private final HarmModel harms;
+  private final List<Condition> placeholders;
+  private final Sources sources;
+  private final ErrorCounts minorityCounts;
+
+  /** The groups whose rows the next count selects completely. */
+  private final Set<GroupKey> contestedGroups = new LinkedHashSet<>();
+
+  private final List<Decision> withheldDecisions = new ArrayList<>();
+  private Violations violations;
+  private DisputeSet disputes;
+  private CostFunction costs;
+
+  /** Learns the table's statistics, and clears the placeholders. */
+  private DecisionEngine(
+      WorkingTable table,
+      SearchRunner searches,
+      InferenceParameters parameters,
+      Violations initialViolations) {
+    this.table = table;
+    this.searches = searches;
+    this.parameters = parameters;
+    counter = searches.counter();
+    exchange = searches.exchange();
+    rules = new RuleIndex(table, counter.getDeterminants());
+    references = new ReferenceViolations(table, counter);
+    violations = initialViolations;
+    List<GroupRows> groups = references.addViolations(violations.localGroups());
+    var dispersed = new Placeholders(table, groups);
+    var others = new DisputeSet(rules, rewrites, dispersed.getOtherGroups());
+    sample =
+        TableSample.drawSample(
+            table,
+            exchange,
+            counter.getTableRowCount(),
+            violations.countGroups(),
+            row -> {
+              BitSet columns = others.findMinorityColumns(row);
+              dispersed.markKeyColumns(row, columns);
+              return columns;
+            });
+    harms = new HarmModel(rules, parameters, sample);
+    placeholders = dispersed.clearKeys(sample, harms, exchange);
+    if (!placeholders.isEmpty()) {
+      violations = countViolations(table, counter, List.of());
+      groups = references.addViolations(violations.localGroups());
+    }
+    disputes =
+        placeholders.isEmpty() && groups.size() == dispersed.getOtherGroups().size()
+            ? others
+            : new DisputeSet(rules, rewrites, groups);
+    List<DisputedRow> loadedRows =
+        disputes.getRows().stream().filter(row -> !row.getTimeline().hasNewEdit()).toList();
+    sources = Sources.findSources(rules, sample, loadedRows, exchange);
+    var counts = new ErrorCounts();
+    for (DisputedRow row : loadedRows) {
+      row.setSourceMask(sources.findMask(row));
+      counts.addErrors(row, row.findMinorityColumns());
+    }
+    minorityCounts = counts.sumOverWorkers(exchange);
+    costs =
+        new CostFunction(
+            rules,
+            parameters,
+            new ErrorModel(rules, parameters, sample, sources, minorityCounts, null),
+            harms);
+  }
+
+  /**
+   * Removes every violation of an exact rule. {@code ProtectedConflicts.checkRepairExists} must
+   * have passed.
+   *
+   * @param violations the rows that {@link RowSelection#DISSENTING_OR_DISPERSED} selects under all
+   *     rules
+   */
+  public static Result repairTable(
+      WorkingTable table,
+      GroupCounter counter,
+      Exchange exchange,
+      Scheduler scheduler,
+      long memoryBudgetBytes,
+      InferenceParameters parameters,
+      Violations violations) {
+    if (violations.isTableConsistent() && table.getRuleSet().referenceValues().isEmpty()) {
+      return Result.EMPTY;
+    }
+    var engine =
+        new DecisionEngine(
+            table,
+            new SearchRunner(counter, exchange, scheduler, memoryBudgetBytes),
+            parameters,
+            violations);
+    engine.runIterations();
+    return new Result(
+        engine.placeholders,
+        engine.withheldDecisions,
+        engine.sources.column() == RuleIndex.NONE
+            ? OptionalInt.empty()
+            : OptionalInt.of(engine.sources.column()));
+  }
+
+  private void runIterations() {
+    var fallback =
+        new DetachFallback(rules, rewrites, new DetachCut(rules, harms), counter, exchange);
+    boolean hasProgress = true;
+    boolean isFallback = false;
+    for (int iteration = 0;
+        !violations.isTableConsistent() || !table.getRuleSet().referenceValues().isEmpty();
+        iteration++) {
+      long[] status = shareStatus(hasProgress);
+      boolean isStalled = status[HAS_PROGRESS] == 0;
+      if (isFallback && isStalled && status[HAS_EXACT_DISPUTE] != 0) {
+        throw new FdRepairException(
+            ErrorCode.ABORTED,
+            "no repair exists: protected columns and reference tables demand different values for one cell");
+      }
+      isFallback |= isStalled || iteration >= parameters.get(Parameter.MAX_ITERATIONS);
+      if (status[isFallback ? HAS_EXACT_DISPUTE : HAS_DISPUTE] == 0) {
+        return;
+      }
+
+      int previousVersion = table.getChangeLog().getVersion();
+      shareSupport(status, fallback.cut());
+      hasProgress = false;
+      if (!isFallback) {
+        hasProgress = decideDisputes(iteration);
+      } else if (!fallback.mergeRigidClasses(violations.groupCountsByRule())) {
+        fallback.detachMinorities(disputes, iteration);
+      }
+      hasProgress |=
+          table.getChangeLog().getVersion() > previousVersion || !contestedGroups.isEmpty();
+      violations = countViolations(table, counter, contestedGroups);
+      contestedGroups.clear();
+      disputes =
+          new DisputeSet(rules, rewrites, references.addViolations(violations.localGroups()));
+    }
+  }
+
+  private static Violations countViolations(
+      WorkingTable table, GroupCounter counter, Collection<GroupKey> completeGroups) {
+    List<Integer> dependents =
+        table.getRuleSet().rules().stream().map(Rule::dependent).distinct().toList();
+    return counter.findViolations(dependents, RowSelection.DISSENTING, completeGroups);
+  }
+
+  /**
+   * Returns the filter of the disputed edits and the flags, each as the maximum over all workers.
+   */
+  private long[] shareStatus(boolean hasProgress) {
+    long[] status = new long[HAS_EXACT_DISPUTE + 1];
+    OverruledEdits.addDisputedEdits(disputes, status);
+    status[HAS_PROGRESS] = hasProgress ? 1 : 0;
+    for (Dispute dispute : disputes.getDisputes()) {
+      status[HAS_DISPUTE] = 1;
+      status[HAS_EXACT_DISPUTE] |= dispute.getRule().isApproximate() ? 0 : 1;
+    }
+    return exchange.reduceLongs(status, Math::max);
+  }
+
+  /** Gives each dispute its sides, and decides those in which one side is a detached NULL. */
+  private void shareSupport(long[] editFilter, DetachCut cut) {
+    searches.runInParallel(disputes.getRows(), row -> row.setSourceMask(sources.findMask(row)));
+    var aggregator = new SupportAggregator(rules);
+    OverruledEdits.emitEdits(
+        rules,
+        rewrites,
+        editFilter,
+        (long) parameters.get(Parameter.OVERRULED_EDIT_RETENTION_MILLIS),
+        aggregator::addSide);
+    aggregator.shareSupport(disputes, exchange);
+    for (Dispute dispute : disputes.getDisputes()) {
+      Group group = dispute.getGroup();
+      Dispute.Side nulls = dispute.findSide(null);
+      if (nulls == null || !nulls.support().isDetached() || dispute.isPrescribed()) {
+        continue;
+      }
+      if (dispute.getRule().isApproximate()
+          || !cut.spreadsNull(group, dispute.getColumn(), nulls.support().rowCount())) {
+        dispute.prescribeValue(
+            group.getSummary().getColumn(dispute.getColumn()).topValues().getFirst().value());
+      } else {
+        dispute.prescribeValue(null);
+        if (dispute.hasUnreadMajority()) {
+          contestedGroups.add(group.getKey());
+        }
+      }
+    }
+  }
+
+  /** Prices, votes and rewrites. Returns whether a row waits for the next iteration. */
+  private boolean decideDisputes(int iteration) {
+    // The first iteration takes the clear cases, from which the others then learn.
+    double minMargin =
+        switch (iteration) {
+          case 0 -> parameters.get(Parameter.FIRST_ITERATION_MARGIN);
+          case 1 -> parameters.get(Parameter.SECOND_ITERATION_MARGIN);
+          default -> 0;
+        };
+    List<RowAssessment> assessments =
+        disputes.getRows().stream()
+            .map(row -> new RowAssessment(rules, parameters, costs, row))
+            .toList();
+    searches.completeSearches(assessments, iteration > 0);
+    new VoteAggregator(rules, parameters, exchange)
+        .decideDisputes(
+            disputes,
+            assessments,
+            minMargin,
+            2 * iteration < parameters.get(Parameter.MAX_ITERATIONS));
+    searches.runInParallel(
+        assessments, assessment -> assessment.chooseRepair(minMargin, iteration == 0));
+    for (Dispute dispute : disputes.getDisputes()) {
+      if (dispute.getVerdict() == null) {
+        contestedGroups.add(dispute.getGroup().getKey());
+      }
+    }
+    ErrorCounts counts = applyChoices(assessments, iteration);
+    if (iteration == 0) {
+      costs =
+          new CostFunction(
+              rules,
+              parameters,
+              new ErrorModel(
+                  rules,
+                  parameters,
+                  sample,
+                  sources,
+                  minorityCounts,
+                  counts.sumOverWorkers(exchange)),
+              harms);
+    }
+    return Iterables.any(assessments, RowAssessment::isWaiting);
+  }
+
+  /** Returns the errors that the rewrites correct. */
+  private ErrorCounts applyChoices(List<RowAssessment> assessments, int iteration) {
+    var writer = new DecisionWriter(rules, rewrites, harms, sample);
+    var counts = new ErrorCounts();
+    withheldDecisions.clear();
+    for (RowAssessment assessment : assessments) {
+      RowAssessment.Choice withheld = assessment.getWithheldChoice();
+      if (withheld != null) {
+        withheldDecisions.addAll(
+            Collections.nCopies(
+                withheld.proposal().repairs().size(), writer.createDecision(withheld)));
+      }
+      RowAssessment.Choice choice = assessment.getChoice();
+      if (choice != null) {
+        var columns = new BitSet();
+        choice
+            .proposal()
+            .repairs()
+            .forEach(repair -> columns.set(repair.column(), !repair.isStale()));
+        counts.addErrors(choice.row(), columns);
+        writer.applyChoice(choice, iteration);
+        for (Group group : choice.proposal().affectedGroups()) {
+          if (group.getRowCount() <= MAX_PREFETCHED_ROW_COUNT) {
+            contestedGroups.add(group.getKey());
+          }
+        }
+      }
+    }
+    return counts;
+  }
+}

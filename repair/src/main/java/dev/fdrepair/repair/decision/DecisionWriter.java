@@ -1,0 +1,173 @@
+package dev.fdrepair.repair.decision;
+
+import com.google.common.collect.Iterables;
+import com.google.common.collect.Lists;
+import dev.fdrepair.core.Value;
+import dev.fdrepair.core.rules.Rule;
+import dev.fdrepair.core.table.Decision;
+import dev.fdrepair.core.table.Explanation;
+import dev.fdrepair.core.table.RewriteReason;
+import dev.fdrepair.core.table.ValueCount;
+import dev.fdrepair.repair.count.ColumnSummary;
+import dev.fdrepair.repair.count.GroupSummary;
+import dev.fdrepair.repair.decision.cost.HarmModel;
+import dev.fdrepair.repair.decision.model.CellRepair;
+import dev.fdrepair.repair.decision.model.Conflict;
+import dev.fdrepair.repair.decision.model.Group;
+import dev.fdrepair.repair.decision.model.RewriteStates;
+import dev.fdrepair.repair.decision.model.RuleIndex;
+import dev.fdrepair.repair.decision.statistics.TableSample;
+import dev.fdrepair.repair.table.ClassIds;
+import dev.fdrepair.repair.table.Recency;
+import dev.fdrepair.repair.table.RewriteCause;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+
+/**
+ * Turns the repairs that rows have chosen into rewrites with their decisions. The pass task owns
+ * it.
+ */
+record DecisionWriter(
+    RuleIndex rules, RewriteStates rewrites, HarmModel harms, TableSample sample) {
+  /**
+   * The true value of a detached cell is seldom NULL, so a detach is at best the least harmful
+   * choice.
+   */
+  static final double MAX_DETACH_CONFIDENCE = 0.25;
+
+  /** A smaller margin is reported as a tie. */
+  private static final double TIE_MARGIN = 0.05;
+
+  /** Describes the counts of the dependent of {@code rule} in one of its groups. */
+  static Explanation createExplanation(String phrase, Rule rule, GroupSummary summary) {
+    ColumnSummary counts = summary.getColumn(rule.dependent());
+    List<ValueCount> values = new ArrayList<>(counts.topValues().size() + 1);
+    counts.topValues().forEach(tally -> values.add(new ValueCount(tally.value(), tally.weight())));
+    if (counts.nullWeight() > 0) {
+      values.add(new ValueCount(null, counts.nullWeight()));
+      values.sort(Comparator.comparingLong(value -> -value.count()));
+    }
+    return new Explanation(phrase, List.of(rule.index()), summary.rowCount(), List.copyOf(values));
+  }
+
+  void applyChoice(RowAssessment.Choice choice, int iteration) {
+    int row = choice.row().getIndex();
+    Decision decision = createDecision(choice);
+    for (CellRepair repair : choice.proposal().repairs()) {
+      Conflict conflict = repair.conflict();
+      Rule rule = rules.getRule(conflict);
+      RewriteReason reason = writesDetachedNull(repair) ? RewriteReason.DETACH : repair.reason();
+      long classId =
+          repair.reason() == RewriteReason.VOTE
+              ? ClassIds.forGroup(rule, conflict.group().getKey().values(), repair.newValue())
+              : ClassIds.forRow(
+                  rules.getTable().hashPrimaryKey(row), repair.column(), repair.newValue());
+      Explanation explanation =
+          createExplanation(choosePhrase(repair, decision), rule, conflict.group().getSummary());
+      rules
+          .getTable()
+          .replaceValue(
+              row,
+              repair.column(),
+              repair.oldValue(),
+              repair.newValue(),
+              new RewriteCause(
+                  classId,
+                  rule.index(),
+                  reason,
+                  explanation,
+                  decision,
+                  Recency.toEditTime(repair.time())));
+      rewrites.setState(
+          row,
+          repair.column(),
+          new RewriteStates.State(
+              iteration,
+              repair.time(),
+              repair.isStale(),
+              writesDetachedNull(repair),
+              isSubstitution(repair)));
+    }
+  }
+
+  /** The rows that give up the same value of the same group in the same way share a decision id. */
+  Decision createDecision(RowAssessment.Choice choice) {
+    Proposal proposal = choice.proposal();
+    List<CellRepair> repairs = proposal.repairs();
+    Conflict cause = proposal.getCause();
+    Rule rule = rules.getRule(cause);
+    List<Value> key = cause.group().getKey().values();
+    long id =
+        ClassIds.forRow(
+            ClassIds.forGroup(rule, key, cause.own().value()),
+            repairs.getFirst().column(),
+            repairs.getFirst().newValue());
+    double confidence =
+        choice.getConfidence()
+            * (Iterables.any(repairs, DecisionWriter::writesDetachedNull)
+                ? MAX_DETACH_CONFIDENCE
+                : 1);
+    boolean isKeepingSecondBest =
+        proposal.gap() >= Math.min(choice.margin(), -proposal.exceptionGap());
+    return new Decision(
+        id,
+        rule.index(),
+        key,
+        listValues(repairs, true),
+        isKeepingSecondBest ? listValues(repairs, false) : listValues(proposal.secondBest(), true),
+        (float) confidence,
+        (float) ((1 - confidence) * harms.computeHarm(repairs) / repairs.size()),
+        (float) choice.oldValueProbability(),
+        choice.margin() < TIE_MARGIN,
+        cause.rival().support().rowCount() > 1
+            || rules.findReferenceValue(cause.group(), cause.column()) != null);
+  }
+
+  private static List<Decision.ColumnValue> listValues(
+      List<CellRepair> repairs, boolean takesNewValues) {
+    return List.copyOf(
+        Lists.transform(
+            repairs,
+            repair ->
+                new Decision.ColumnValue(
+                    repair.column(), takesNewValues ? repair.newValue() : repair.oldValue())));
+  }
+
+  private static boolean writesDetachedNull(CellRepair repair) {
+    return repair.isDetach()
+        || (repair.newValue() == null && repair.conflict().rival().support().isDetached());
+  }
+
+  private boolean isSubstitution(CellRepair repair) {
+    return repair.oldValue() != null
+        && repair.newValue() != null
+        && repair.conflict().rival().support().readRowCount() > 0
+        && sample.getModel(repair.column()).getSimilarityCost(repair.oldValue(), repair.newValue())
+            == 0;
+  }
+
+  private String choosePhrase(CellRepair repair, Decision decision) {
+    Group group = repair.conflict().group();
+    if (writesDetachedNull(repair)) {
+      return "detached from a group whose value the row could not take";
+    }
+    if (repair.reason() == RewriteReason.KEY_RECOVERY) {
+      return "the row's dependents contradict the old key and match this one";
+    }
+    if (rules.findReferenceValue(group, repair.column()) != null) {
+      return "the reference table's value";
+    }
+    if (repair.time() != Recency.NONE) {
+      return rules.prefersNewest(repair.column())
+          ? "newest value under a prefer directive"
+          : "a client's edit is newer";
+    }
+    if (decision.isTie()) {
+      return "tie, broken by row order";
+    }
+    return group.getSummary().isDissenting(repair.column(), repair.newValue())
+        ? "most probable value, given the row's other cells and the table's errors"
+        : "most votes";
+  }
+}

@@ -1,0 +1,159 @@
+package dev.fdrepair.repair.decision;
+
+import dev.fdrepair.core.Value;
+import dev.fdrepair.core.exchange.Exchange;
+import dev.fdrepair.core.rules.Condition;
+import dev.fdrepair.core.rules.Rule;
+import dev.fdrepair.core.table.Decision;
+import dev.fdrepair.core.table.RewriteReason;
+import dev.fdrepair.repair.collective.RecordCodec;
+import dev.fdrepair.repair.collective.Reduction;
+import dev.fdrepair.repair.count.GroupRows;
+import dev.fdrepair.repair.count.GroupSummary;
+import dev.fdrepair.repair.decision.cost.HarmModel;
+import dev.fdrepair.repair.decision.statistics.TableSample;
+import dev.fdrepair.repair.decision.statistics.ValueModel;
+import dev.fdrepair.repair.table.ClassIds;
+import dev.fdrepair.repair.table.RewriteCause;
+import dev.fdrepair.repair.table.WorkingTable;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The keys that identify nothing, such as a default phone number. Their groups can have millions of
+ * rows and no majority, so their key cells become NULL before any row is priced.
+ */
+final class Placeholders {
+  /** Bounds the list that the pass reports, but not the rewrites. */
+  private static final int MAX_LISTED_COUNT = 1000;
+
+  /** A column with more minority cells is too noisy for a dispersed group to stand out. */
+  private static final double MAX_MINORITY_SHARE = 0.3;
+
+  /** A key with so many distinct dependent values is as probably shared as it is a placeholder. */
+  private static final double SHARED_KEY_VALUE_COUNT = 8;
+
+  private static final Comparator<Condition> ORDER =
+      Comparator.comparingInt(Condition::column).thenComparing(Condition::value);
+  private static final RecordCodec<Condition> CODEC =
+      new RecordCodec<>(
+          (condition, writer) -> {
+            writer.writeVarint(condition.column());
+            writer.writeValue(condition.value());
+          },
+          reader -> new Condition(reader.readInt(), reader.readNonNullValue()));
+
+  private final WorkingTable table;
+  private final List<GroupRows> dispersedGroups = new ArrayList<>();
+  private final List<GroupRows> otherGroups = new ArrayList<>();
+  private final Map<Integer, BitSet> rowsByKeyColumn = new TreeMap<>();
+
+  /** Takes the groups that {@link RowSelection#DISSENTING_OR_DISPERSED} has selected. */
+  Placeholders(WorkingTable table, List<GroupRows> groups) {
+    this.table = table;
+    for (GroupRows group : groups) {
+      List<Integer> keyColumns = group.determinant().grouping().getKeyColumns();
+      // A composite key does not show which of its columns holds the placeholder.
+      if (keyColumns.size() == 1
+          && table.isRewritable(keyColumns.getFirst())
+          && findDispersedRule(group) != null) {
+        dispersedGroups.add(group);
+        Arrays.stream(group.rows())
+            .forEach(
+                rowsByKeyColumn.computeIfAbsent(keyColumns.getFirst(), _ -> new BitSet())::set);
+      } else {
+        otherGroups.add(group);
+      }
+    }
+  }
+
+  /** Returns the groups whose key cannot be a placeholder. */
+  List<GroupRows> getOtherGroups() {
+    return otherGroups;
+  }
+
+  /** Adds to {@code columns} those in which {@code row} may hold a placeholder. */
+  void markKeyColumns(int row, BitSet columns) {
+    rowsByKeyColumn.forEach(
+        (column, rows) -> columns.set(column, columns.get(column) || rows.get(row)));
+  }
+
+  /** Sets the placeholders to NULL, and returns the first ones of all workers. Collective. */
+  List<Condition> clearKeys(TableSample sample, HarmModel harms, Exchange exchange) {
+    List<Condition> keys = new ArrayList<>();
+    for (GroupRows group : dispersedGroups) {
+      Rule rule = Objects.requireNonNull(findDispersedRule(group));
+      var key = new Condition(rule.determinant().getFirst(), group.key().values().getFirst());
+      ValueModel keyValues = sample.getModel(key.column());
+      if (Math.min(keyValues.getMinorityCellShare(), keyValues.getMinorityValueShare())
+              < MAX_MINORITY_SHARE
+          && sample.getModel(rule.dependent()).getMinorityCellShare() < MAX_MINORITY_SHARE) {
+        keys.add(key);
+        RewriteCause cause = createCause(group, rule, harms.getWeight(key.column()));
+        Arrays.stream(group.rows())
+            .forEach(row -> table.replaceValue(row, key.column(), key.value(), null, cause));
+      }
+    }
+    return new Reduction<>(CODEC.toListCodec(), Placeholders::mergeLists)
+        .reduceAll(exchange, mergeLists(keys, List.of()));
+  }
+
+  private static @Nullable Rule findDispersedRule(GroupRows group) {
+    GroupSummary summary = group.summary();
+    for (Rule rule : group.determinant().rules()) {
+      if (!rule.isApproximate()
+          && rule.referenceTable() == null
+          && summary.isDispersed(rule.dependent())) {
+        return rule;
+      }
+    }
+    return null;
+  }
+
+  private static RewriteCause createCause(GroupRows group, Rule rule, double harm) {
+    List<Value> key = group.key().values();
+    int column = rule.determinant().getFirst();
+    long id = ClassIds.forGroup(rule, key, null);
+    double odds =
+        StrictMath.pow(
+            group.summary().getColumn(rule.dependent()).distinctCount() / SHARED_KEY_VALUE_COUNT,
+            2);
+    float doubt = (float) (1 / (1 + odds));
+    var decision =
+        new Decision(
+            id,
+            rule.index(),
+            key,
+            List.of(new Decision.ColumnValue(column, null)),
+            List.of(new Decision.ColumnValue(column, key.getFirst())),
+            1 - doubt,
+            (float) (doubt * harm),
+            doubt,
+            false,
+            false);
+    return new RewriteCause(
+        id,
+        rule.index(),
+        RewriteReason.PLACEHOLDER,
+        DecisionWriter.createExplanation(
+            "the rows with this key have no dominant dependent value", rule, group.summary()),
+        decision,
+        0);
+  }
+
+  private static List<Condition> mergeLists(List<Condition> left, List<Condition> right) {
+    return Stream.concat(left.stream(), right.stream())
+        .distinct()
+        .sorted(ORDER)
+        .limit(MAX_LISTED_COUNT)
+        .toList();
+  }
+}

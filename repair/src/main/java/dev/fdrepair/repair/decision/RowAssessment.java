@@ -1,0 +1,207 @@
+package dev.fdrepair.repair.decision;
+
+import com.google.common.collect.Iterables;
+import dev.fdrepair.core.Value;
+import dev.fdrepair.core.rules.Rule;
+import dev.fdrepair.repair.decision.cost.CostFunction;
+import dev.fdrepair.repair.decision.model.CellRepair;
+import dev.fdrepair.repair.decision.model.Conflict;
+import dev.fdrepair.repair.decision.model.Dispute;
+import dev.fdrepair.repair.decision.model.DisputedRow;
+import dev.fdrepair.repair.decision.model.Group;
+import dev.fdrepair.repair.decision.model.InferenceParameters;
+import dev.fdrepair.repair.decision.model.Parameter;
+import dev.fdrepair.repair.decision.model.RuleIndex;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One row's part in an iteration: its leads before the vote, and its repair after it. Not
+ * thread-safe.
+ */
+final class RowAssessment {
+
+  /**
+   * A repair that a row makes.
+   *
+   * @param margin the log odds by which the row lost the dispute that causes the repair
+   * @param oldValueProbability the probability that the row was right, instead of or beside its
+   *     rivals
+   */
+  record Choice(DisputedRow row, Proposal proposal, double margin, double oldValueProbability) {
+    double getConfidence() {
+      return (1 - oldValueProbability) * proposal.probability();
+    }
+  }
+
+  private final RuleIndex rules;
+  private final InferenceParameters parameters;
+  private final CostFunction costs;
+  private final DisputedRow row;
+  private final List<Conflict> conflicts;
+  private final double[] leads;
+  private int lookupBatchCount;
+  private boolean lacksReverseLookup;
+  private @Nullable Proposal proposal;
+  private @Nullable Choice choice;
+  private @Nullable Choice withheldChoice;
+  private boolean isWaiting;
+
+  RowAssessment(
+      RuleIndex rules, InferenceParameters parameters, CostFunction costs, DisputedRow row) {
+    this.rules = rules;
+    this.parameters = parameters;
+    this.costs = costs;
+    this.row = row;
+    conflicts = listConflicts(_ -> true);
+    leads = new double[conflicts.size()];
+  }
+
+  DisputedRow getRow() {
+    return row;
+  }
+
+  /** Returns the conflicts that the row had before the vote. */
+  List<Conflict> getConflicts() {
+    return conflicts;
+  }
+
+  /** Returns the log odds that the row is right in the conflict with {@code index}. */
+  double getLead(int index) {
+    return leads[index];
+  }
+
+  @Nullable Choice getChoice() {
+    return choice;
+  }
+
+  /** Returns the repair under an approximate rule that was too uncertain, if any. */
+  @Nullable Choice getWithheldChoice() {
+    return withheldChoice;
+  }
+
+  /** Whether the row has left its repair to the next iteration. */
+  boolean isWaiting() {
+    return isWaiting;
+  }
+
+  /**
+   * Searches with the groups known so far, and returns those to look up. With none, the leads are
+   * final.
+   */
+  List<Group> advanceSearch(boolean allowsReverseLookups) {
+    if (conflicts.isEmpty()) {
+      return List.of();
+    }
+    var search = new RowSearch(rules, parameters, costs, row, conflicts);
+    if (lookupBatchCount++ < parameters.get(Parameter.MAX_LOOKUP_BATCHES)) {
+      List<Group> groups = search.listUnknownGroups();
+      if (groups.isEmpty()) {
+        groups = search.listReverseLookups();
+        lacksReverseLookup = !groups.isEmpty() && !allowsReverseLookups;
+      }
+      if (!groups.isEmpty() && !lacksReverseLookup) {
+        return groups;
+      }
+    }
+    Arrays.setAll(leads, index -> search.computeLead(conflicts.get(index)));
+    proposal = search.createProposal();
+
+    return List.of();
+  }
+
+  /**
+   * Chooses the repair of the disputes that the row has lost.
+   *
+   * @param minGap the row waits for the next iteration unless its repair is so much cheaper than
+   *     any other
+   */
+  void chooseRepair(double minGap, boolean isFirstIteration) {
+    Choice best = findChoice(listConflicts(dispute -> dispute.getVerdict() != null));
+    if (best == null) {
+      return;
+    }
+    isWaiting =
+        lacksReverseLookup
+            || (isFirstIteration && mayBeUnreadMajority(best.proposal().getCause()))
+            || (minGap > 0
+                && (best.proposal().gap() < minGap
+                    || Iterables.any(
+                        conflicts, conflict -> conflict.getDispute().getVerdict() == null)));
+    if (isWaiting) {
+      return;
+    }
+    if (Iterables.any(
+            best.proposal().repairs(), repair -> rules.getRule(repair.conflict()).isApproximate())
+        && (best.getConfidence() < Rule.MIN_APPROXIMATE_CONFIDENCE
+            || Iterables.any(best.proposal().repairs(), CellRepair::isDetach))) {
+      choice =
+          findChoice(
+              listConflicts(
+                  dispute -> dispute.getVerdict() != null && !dispute.getRule().isApproximate()));
+      withheldChoice = choice == null ? best : null;
+    } else {
+      choice = best;
+    }
+  }
+
+  /**
+   * Correlated rows may owe their conflict to a wrong key that they hold as the majority of an
+   * upstream group.
+   */
+  private boolean mayBeUnreadMajority(Conflict conflict) {
+    return conflict.own().support().rowCount() > 1
+        && Arrays.stream(rules.getInputs(conflict.group().getDeterminant()))
+            .anyMatch(input -> rules.getDeterminantsOf(input).length > 0);
+  }
+
+  private @Nullable Choice findChoice(List<Conflict> lostConflicts) {
+    if (lostConflicts.isEmpty()) {
+      return null;
+    }
+    Proposal best =
+        lostConflicts.equals(conflicts)
+            ? proposal
+            : new RowSearch(rules, parameters, costs, row, lostConflicts).createProposal();
+    if (best == null) {
+      return null;
+    }
+    Dispute dispute = best.getCause().getDispute();
+    int index = Iterables.indexOf(conflicts, conflict -> conflict.dispute() == dispute);
+    double margin = VoteAggregator.computeMargin(dispute, index < 0 ? 0 : leads[index]);
+    double temperature = parameters.get(Parameter.CONFIDENCE_TEMPERATURE);
+    double odds =
+        dispute.isPrescribed()
+            ? 0
+            : StrictMath.exp(-margin / temperature)
+                + StrictMath.exp(best.exceptionGap() / temperature);
+    return new Choice(row, best, margin, 1 - 1 / (1 + odds));
+  }
+
+  private List<Conflict> listConflicts(Predicate<Dispute> filter) {
+    List<Conflict> result = new ArrayList<>(row.getDisputes().size());
+    for (Dispute dispute : row.getDisputes()) {
+      int column = dispute.getColumn();
+      Value value = row.getValue(column);
+      Dispute.Side rival = dispute.findRival(value);
+      if (rival != null && filter.test(dispute)) {
+        Dispute.Side own = dispute.findSide(value);
+        result.add(
+            new Conflict(
+                dispute.getGroup(),
+                column,
+                own != null
+                    ? own
+                    : new Dispute.Side(
+                        value, row.createSupport(dispute.getGroup().getDeterminant(), column)),
+                rival,
+                dispute,
+                false));
+      }
+    }
+    return result;
+  }
+}

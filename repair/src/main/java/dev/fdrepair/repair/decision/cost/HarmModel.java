@@ -1,0 +1,66 @@
+package dev.fdrepair.repair.decision.cost;
+
+import dev.fdrepair.repair.decision.model.CellRepair;
+import dev.fdrepair.repair.decision.model.InferenceParameters;
+import dev.fdrepair.repair.decision.model.Parameter;
+import dev.fdrepair.repair.decision.model.RuleIndex;
+import dev.fdrepair.repair.decision.statistics.TableSample;
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.IntStream;
+
+/** How much it harms to overwrite a correct cell, where an ordinary cell counts 1. Immutable. */
+public final class HarmModel {
+  /** Confines the high weights to the columns that are nearly as distinctive as the first. */
+  private static final int INFORMATION_EXPONENT = 4;
+
+  /** A column with fewer than about 50 values is no identifier, even in a tiny table. */
+  private static final double MIN_IDENTIFIER_ENTROPY = 4;
+
+  private final double[] weights;
+  private final double falseValueFactor;
+
+  /** Weights each column by its information, because a rare value is the hardest to restore. */
+  public HarmModel(RuleIndex rules, InferenceParameters parameters, TableSample sample) {
+    double[] entropies =
+        IntStream.range(0, rules.getColumnCount())
+            .mapToDouble(column ->
+                rules.getDeterminantsOf(column).length
+                            + rules.getDeterminantsWithInput(column).length
+                        == 0
+                    ? 0
+                    : sample.getModel(column).getEntropy())
+            .toArray();
+    double maxEntropy = Math.max(MIN_IDENTIFIER_ENTROPY, Arrays.stream(entropies).max().orElse(0));
+    weights =
+        Arrays.stream(entropies)
+            .map(entropy ->
+                1
+                    + (parameters.get(Parameter.IDENTIFIER_HARM) - 1)
+                        * StrictMath.pow(entropy / maxEntropy, INFORMATION_EXPONENT))
+            .toArray();
+    IntStream.range(0, rules.getDeterminantCount())
+        .mapToObj(rules::getKeyColumns)
+        .filter(key -> key.length == 1)
+        .mapToInt(key -> key[0])
+        .distinct()
+        .forEach(column -> weights[column] *= parameters.get(Parameter.KEY_HARM_FACTOR));
+    falseValueFactor = parameters.get(Parameter.FALSE_VALUE_HARM_FACTOR);
+  }
+
+  /** Returns the harm of setting a correct cell of {@code column} to NULL. */
+  public double getWeight(int column) {
+    return weights[column];
+  }
+
+  /** Returns the harm that {@code repairs} do to one row if its old values are right. */
+  public double computeHarm(List<CellRepair> repairs) {
+    double harm = 0;
+    for (CellRepair repair : repairs) {
+      harm +=
+          (repair.oldValue() == null ? 1 : weights[repair.column()])
+              * (repair.newValue() == null ? 1 : falseValueFactor);
+    }
+    return harm;
+  }
+}

@@ -1,0 +1,98 @@
+package dev.fdrepair.repair.decision.cost;
+
+import dev.fdrepair.core.Value;
+import dev.fdrepair.core.table.RewriteReason;
+import dev.fdrepair.repair.decision.model.CellRepair;
+import dev.fdrepair.repair.decision.model.InferenceParameters;
+import dev.fdrepair.repair.decision.model.NullMarkers;
+import dev.fdrepair.repair.decision.model.Parameter;
+import dev.fdrepair.repair.decision.model.RuleIndex;
+import dev.fdrepair.repair.decision.statistics.ErrorModel;
+import dev.fdrepair.repair.decision.statistics.ValueModel;
+import java.util.List;
+import java.util.Objects;
+
+/**
+ * An old value that looks like an error is cheaper to overwrite than a plausible one: a NULL, a
+ * variant of the new value, a malformed value, a format that errors have, or another column's
+ * value.
+ */
+record ValueTerm(RuleIndex rules, InferenceParameters parameters, ErrorModel errors)
+    implements CostTerm {
+  @Override
+  public double computeCost(Claim claim) {
+    double cost = 0;
+    for (CellRepair repair : claim.repairs()) {
+      if (!repair.isStale()) {
+        double evidence = computeEvidence(repair);
+        if (evidence > 0 && repair.oldValue() != null && isInBlock(repair, claim.repairs())) {
+          evidence = Math.max(0, evidence - parameters.get(Parameter.BLOCK_VALUE_DISCOUNT));
+        }
+        cost -= evidence + computeTranspositionEvidence(repair, claim.repairs());
+      }
+    }
+    return cost;
+  }
+
+  /** Returns the log ratio of the old value's probability as an error and as a correct value. */
+  private double computeEvidence(CellRepair repair) {
+    ValueModel values = errors.getValueModel(repair.column());
+    Value oldValue = repair.oldValue();
+    Value newValue = repair.newValue();
+    double malformedCost = parameters.get(Parameter.MALFORMED_VALUE_COST);
+    if (oldValue == null) {
+      return Math.max(parameters.get(Parameter.MIN_NULL_DISCOUNT), values.getFrequencyCost(null));
+    }
+    if (NullMarkers.isMarker(rules.getTable(), repair.column(), oldValue)
+        || NullMarkers.isDefaultNumber(oldValue)) {
+      return parameters.get(Parameter.MAX_SIMILARITY);
+    }
+    if (repair.support().getTrust()
+        > Math.min(
+            repair.conflict().own().support().getTrust(),
+            repair.conflict().rival().support().getTrust())) {
+      return 0;
+    }
+    // A key that the rival rows have too is well-formed.
+    double anomalyCost =
+        repair.reason() != RewriteReason.VOTE ? 0 : values.getAnomalyCost(oldValue);
+    double formatEvidence = errors.getFormatEvidence(repair.column(), oldValue);
+    double similarity = newValue == null ? 0 : values.getSimilarityCost(oldValue, newValue);
+    if (newValue == null || similarity == 0) {
+      return anomalyCost == 0
+          ? formatEvidence
+          : Math.max(formatEvidence, anomalyCost - malformedCost);
+    }
+    double rarity =
+        values.compareRarity(oldValue, newValue) + anomalyCost - values.getAnomalyCost(newValue);
+    return Math.min(similarity, parameters.get(Parameter.MAX_SIMILARITY))
+        + (rarity <= 0 ? formatEvidence : Math.max(formatEvidence, rarity));
+  }
+
+  private double computeTranspositionEvidence(CellRepair repair, List<CellRepair> repairs) {
+    Value value = repair.oldValue();
+    for (CellRepair other : repairs) {
+      if (value != null
+          && value.equals(other.newValue())
+          && Objects.equals(other.oldValue(), repair.newValue())) {
+        return parameters.get(Parameter.MAX_SIMILARITY) / 2
+            + Math.max(
+                0,
+                errors.getValueModel(repair.column()).getFrequencyCost(value)
+                    - errors.getValueModel(other.column()).getFrequencyCost(value));
+      }
+    }
+    return 0;
+  }
+
+  private boolean isInBlock(CellRepair repair, List<CellRepair> repairs) {
+    for (CellRepair other : repairs) {
+      if (other.column() != repair.column()
+          && !other.isStale()
+          && ErrorRateTerm.choosePrior(rules, other, repair) != Parameter.UNRELATED_ERROR_COST) {
+        return true;
+      }
+    }
+    return false;
+  }
+}

@@ -1,0 +1,151 @@
+package dev.fdrepair.repair.decision.model;
+
+import dev.fdrepair.core.Value;
+import dev.fdrepair.core.rules.Rule;
+import dev.fdrepair.repair.collective.GroupIds;
+import dev.fdrepair.repair.table.Recency;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One violated column of one group, during one iteration. This worker's rows share the instance,
+ * and every worker that has such rows holds an equal one. The pass task changes it between phases.
+ */
+public final class Dispute {
+  /** A value, or NULL, with the evidence for it. */
+  public record Side(@Nullable Value value, Support support) {}
+
+  /**
+   * The result of the vote.
+   *
+   * @param lead the log odds of {@code value} against its strongest rival
+   */
+  public record Verdict(@Nullable Value value, double lead) {}
+
+  private final RuleIndex rules;
+  private final Group group;
+  private final int column;
+  private final Value id;
+
+  /** In descending order of their claim to win. */
+  private List<Side> sides = List.of();
+
+  private boolean hasUnreadMajority;
+  private boolean isPrescribed;
+  private @Nullable Verdict verdict;
+
+  public Dispute(RuleIndex rules, Group group, int column) {
+    this.rules = rules;
+    this.group = group;
+    this.column = column;
+    id = GroupIds.encodeGroup(getRule().index(), group.getKey().values());
+  }
+
+  public Group getGroup() {
+    return group;
+  }
+
+  public int getColumn() {
+    return column;
+  }
+
+  public Rule getRule() {
+    return rules.getRule(group.getDeterminant(), column);
+  }
+
+  /** Returns the bytes that identify this dispute on all workers. */
+  public Value getId() {
+    return id;
+  }
+
+  /**
+   * Takes the sides of the rows that all workers have read, and adds the majority that they have
+   * not.
+   */
+  public void setSides(List<Side> readSides) {
+    sides = new ArrayList<>(readSides);
+    Value plurality = group.getPluralityValue(column);
+    Support counted = group.getCountedSupport(column, plurality);
+    Side read = findSide(plurality);
+    hasUnreadMajority =
+        !group.getSummary().isDissenting(column, plurality)
+            && (read == null || read.support().rowCount() < counted.rowCount());
+    if (hasUnreadMajority) {
+      sides.remove(read);
+    }
+    sides.removeIf(side -> side.support().rowCount() == 0);
+    if (hasUnreadMajority) {
+      sides.add(isMarker(plurality) ? sides.size() : 0, new Side(plurality, counted));
+    }
+  }
+
+  public List<Side> getSides() {
+    return sides;
+  }
+
+  public @Nullable Side findSide(@Nullable Value value) {
+    for (Side side : sides) {
+      if (Objects.equals(side.value(), value)) {
+        return side;
+      }
+    }
+    return null;
+  }
+
+  /** Whether the rows of the plurality value were only counted, so that they cannot vote. */
+  public boolean hasUnreadMajority() {
+    return hasUnreadMajority;
+  }
+
+  /** Decides the dispute without a vote. */
+  public void prescribeValue(@Nullable Value value) {
+    isPrescribed = true;
+    verdict = new Verdict(value, Double.POSITIVE_INFINITY);
+  }
+
+  public boolean isPrescribed() {
+    return isPrescribed;
+  }
+
+  /** Returns null before the vote, and after a vote that left the dispute to the next iteration. */
+  public @Nullable Verdict getVerdict() {
+    return verdict;
+  }
+
+  public void setVerdict(@Nullable Verdict verdict) {
+    this.verdict = verdict;
+  }
+
+  /** Whether the dispute is decided for another value than {@code value}. */
+  public boolean isLostBy(@Nullable Value value) {
+    return verdict != null && !Objects.equals(verdict.value(), value);
+  }
+
+  /** Returns the side that a row with {@code value} must answer, or null if there is none. */
+  public @Nullable Side findRival(@Nullable Value value) {
+    if (verdict != null) {
+      if (!isLostBy(value)) {
+        return null;
+      }
+      Side winner = findSide(verdict.value());
+      return winner != null
+          ? winner
+          : new Side(verdict.value(), Support.ofUnreadRows(1, 1, Recency.NONE));
+    }
+    if (hasUnreadMajority && Objects.equals(value, group.getPluralityValue(column))) {
+      return null;
+    }
+    for (Side side : sides) {
+      if (!Objects.equals(side.value(), value)) {
+        return side;
+      }
+    }
+    return null;
+  }
+
+  private boolean isMarker(@Nullable Value value) {
+    return NullMarkers.isMarker(rules.getTable(), column, value);
+  }
+}

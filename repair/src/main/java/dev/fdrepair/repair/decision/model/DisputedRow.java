@@ -1,0 +1,196 @@
+package dev.fdrepair.repair.decision.model;
+
+import dev.fdrepair.core.Hashes;
+import dev.fdrepair.core.Value;
+import dev.fdrepair.core.table.CellOrigin;
+import dev.fdrepair.repair.count.GroupKey;
+import dev.fdrepair.repair.count.Grouping;
+import dev.fdrepair.repair.table.Recency;
+import dev.fdrepair.repair.table.RowCells;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A row that the count has selected, with the groups that it has examined in this iteration. One
+ * thread at a time may use it.
+ *
+ * <p>A row sees only the groups that it has requested itself. Its decision therefore does not
+ * depend on which other rows share its worker.
+ */
+public final class DisputedRow implements RowCells {
+  private final RuleIndex rules;
+  private final int index;
+  private final RowTimeline timeline;
+  private final @Nullable Value[] cells;
+  private final BitSet readColumns = new BitSet();
+  private final List<Dispute> disputes = new ArrayList<>(2);
+  private final List<Group> groups = new ArrayList<>(2);
+  private long sourceMask;
+  private boolean hasReverseLookup;
+
+  public DisputedRow(RuleIndex rules, RewriteStates rewrites, int index) {
+    this.rules = rules;
+    this.index = index;
+    timeline = new RowTimeline(rules, rewrites, index);
+    cells = new Value[rules.getColumnCount()];
+  }
+
+  /** Returns the row's index in the working table. */
+  public int getIndex() {
+    return index;
+  }
+
+  public RowTimeline getTimeline() {
+    return timeline;
+  }
+
+  @Override
+  public @Nullable Value getValue(int column) {
+    if (!readColumns.get(column)) {
+      readColumns.set(column);
+      cells[column] = rules.getTable().getValue(index, column);
+    }
+    return cells[column];
+  }
+
+  public long getSourceMask() {
+    return sourceMask;
+  }
+
+  public void setSourceMask(long sourceMask) {
+    this.sourceMask = sourceMask;
+  }
+
+  /** Adds a violating group of this row. */
+  public void addGroup(Group group, List<Dispute> groupDisputes) {
+    groups.add(group);
+    int[] keyColumns = rules.getKeyColumns(group.getDeterminant());
+    for (int i = 0; i < keyColumns.length; i++) {
+      readColumns.set(keyColumns[i]);
+      cells[keyColumns[i]] = group.getKey().values().get(i);
+    }
+    for (Dispute dispute : groupDisputes) {
+      if (!hasException(dispute.getColumn())) {
+        disputes.add(dispute);
+      }
+    }
+  }
+
+  /**
+   * Returns the disputes of the groups that selected the row, ordered by determinant and column.
+   */
+  public List<Dispute> getDisputes() {
+    return disputes;
+  }
+
+  /** Returns the columns in which the row lacks the undisputed value of one of its groups. */
+  public BitSet findMinorityColumns() {
+    var columns = new BitSet();
+    for (Dispute dispute : disputes) {
+      if (dispute
+          .getGroup()
+          .getSummary()
+          .isDissenting(dispute.getColumn(), getValue(dispute.getColumn()))) {
+        columns.set(dispute.getColumn());
+      }
+    }
+    return columns;
+  }
+
+  /** Whether a user has exempted the cell from the rules. */
+  public boolean hasException(int column) {
+    return timeline.getHistory(column).exception() != null;
+  }
+
+  /** Whether a repair may change the cell. A detached cell stays NULL for the rest of the pass. */
+  public boolean isRewritable(int column) {
+    RewriteStates.State rewrite = timeline.findRewrite(column);
+    return rules.isRewritable(column)
+        && !hasException(column)
+        && (rewrite == null || !rewrite.isDetached());
+  }
+
+  /** Returns the group of {@code determinant} that {@code version} of this row is in, if any. */
+  public @Nullable Group findGroup(int determinant, RowCells version) {
+    Grouping grouping = rules.getDeterminant(determinant).grouping();
+    List<Value> key =
+        rules.getTable().getKey(version, grouping.getKeyColumns(), grouping.getConditions());
+    return key == null ? null : getGroup(determinant, grouping, key);
+  }
+
+  /** Returns the row's only instance of a group, which may be unknown. */
+  public Group getGroup(int determinant, Grouping grouping, List<Value> key) {
+    for (int i = 0; i < groups.size(); i++) {
+      Group group = groups.get(i);
+      if (group.getDeterminant() == determinant
+          && group.getKey().values().equals(key)
+          && group.getKey().grouping().equals(grouping)) {
+        return group;
+      }
+    }
+    hasReverseLookup |= determinant == RuleIndex.NONE;
+    groups.add(new Group(determinant, new GroupKey(grouping, key), null));
+    return groups.getLast();
+  }
+
+  /** Returns this row's own contribution to the support of its value in a group. */
+  public Support createSupport(int determinant, int column) {
+    long entityMask = createEntityMask(determinant);
+    boolean hasMoved = timeline.hasMoved(determinant, column);
+    long editTime = timeline.getEditTime(column);
+    boolean isOwnEdit =
+        editTime != 0
+            && timeline.getHistory(column).getOrigin() == CellOrigin.EDIT
+            && (!hasMoved || timeline.isNewEdit(column));
+    RewriteStates.State rewrite = timeline.findRewrite(column);
+    return new Support(
+        1,
+        rules.getTable().getWeight(index),
+        1,
+        hasMoved ? 1 : 0,
+        sourceMask,
+        entityMask,
+        isOwnEdit ? 1 : 0,
+        isOwnEdit ? RowTimeline.createEditMask(entityMask, editTime) : 0,
+        hasMoved ? Recency.NONE : timeline.getNewsTime(determinant, column),
+        rewrite != null,
+        rewrite != null && rewrite.isDetached());
+  }
+
+  /** Returns the support of a cell as a key, outside any vote. */
+  public Support createKeySupport(int column) {
+    return new Support(
+        1,
+        1,
+        1,
+        0,
+        sourceMask,
+        0,
+        timeline.isNewEdit(column) ? 1 : 0,
+        0,
+        rules.prefersNewest(column) ? timeline.getRecency(column) : Recency.NONE,
+        timeline.findRewrite(column) != null,
+        false);
+  }
+
+  /** Whether the row has prepared a reverse lookup. */
+  public boolean hasReverseLookup() {
+    return hasReverseLookup;
+  }
+
+  /** Returns the mask of the row's entity within a group of {@code determinant}, or 0. */
+  public long createEntityMask(int determinant) {
+    int parent = rules.getParent(determinant);
+    if (parent == RuleIndex.NONE) {
+      return 0;
+    }
+    long hash = 0;
+    for (int column : rules.getKeyColumns(parent)) {
+      hash = Hashes.combineHashes(hash, Objects.hashCode(getValue(column)));
+    }
+    return Support.createMask(hash);
+  }
+}

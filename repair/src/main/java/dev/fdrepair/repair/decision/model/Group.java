@@ -1,0 +1,109 @@
+package dev.fdrepair.repair.decision.model;
+
+import dev.fdrepair.core.Value;
+import dev.fdrepair.repair.count.ColumnSummary;
+import dev.fdrepair.repair.count.GroupKey;
+import dev.fdrepair.repair.count.GroupSummary;
+import dev.fdrepair.repair.count.PreferredValue;
+import dev.fdrepair.repair.count.ValueTally;
+import dev.fdrepair.repair.table.Recency;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A group that a row is in, or that a candidate repair would put it in. Its counts are unknown
+ * until the engine has looked it up. Instances are compared by identity.
+ */
+public final class Group {
+  private final int determinant;
+  private final GroupKey key;
+  private @Nullable GroupSummary summary;
+
+  /**
+   * Creates a group of {@code determinant}, which is {@link RuleIndex#NONE} for a reverse lookup.
+   */
+  public Group(int determinant, GroupKey key, @Nullable GroupSummary summary) {
+    this.determinant = determinant;
+    this.key = key;
+    this.summary = summary;
+  }
+
+  public int getDeterminant() {
+    return determinant;
+  }
+
+  public GroupKey getKey() {
+    return key;
+  }
+
+  public boolean isKnown() {
+    return summary != null;
+  }
+
+  public GroupSummary getSummary() {
+    return Objects.requireNonNull(summary);
+  }
+
+  public void setSummary(GroupSummary summary) {
+    this.summary = summary;
+  }
+
+  /** Returns the number of rows, or 0 if the group is unknown. */
+  public long getRowCount() {
+    return summary == null ? 0 : summary.rowCount();
+  }
+
+  /** Returns the number of rows with {@code value}, or 0 if it is not among the top values. */
+  public long countRows(int column, @Nullable Value value) {
+    if (getRowCount() == 0) {
+      return 0;
+    }
+    ColumnSummary counts = getSummary().getColumn(column);
+    if (value == null) {
+      return counts.nullRowCount();
+    }
+    ValueTally tally = findTally(counts, value);
+    return tally == null ? 0 : tally.rowCount();
+  }
+
+  /** Returns what the counts alone say about {@code value}. */
+  public Support getCountedSupport(int column, @Nullable Value value) {
+    ColumnSummary counts = getSummary().getColumn(column);
+    PreferredValue preferred = counts.preferred();
+    long time =
+        preferred != null && Objects.equals(preferred.value(), value)
+            ? preferred.recency()
+            : Recency.NONE;
+    if (value == null) {
+      return Support.ofUnreadRows(counts.nullRowCount(), counts.nullWeight(), time);
+    }
+    ValueTally tally = findTally(counts, value);
+    return tally == null
+        ? Support.ofUnreadRows(0, 0, time)
+        : Support.ofUnreadRows(tally.rowCount(), tally.weight(), time);
+  }
+
+  /**
+   * Returns the value, or NULL, that a {@code prefer} directive or else the greatest weight
+   * selects.
+   */
+  public @Nullable Value getPluralityValue(int column) {
+    ColumnSummary counts = getSummary().getColumn(column);
+    if (counts.preferred() != null) {
+      return counts.preferred().value();
+    }
+    return counts.topValues().isEmpty()
+            || counts.nullWeight() > counts.topValues().getFirst().weight()
+        ? null
+        : counts.topValues().getFirst().value();
+  }
+
+  private static @Nullable ValueTally findTally(ColumnSummary counts, Value value) {
+    for (int i = 0; i < counts.topValues().size(); i++) {
+      if (counts.topValues().get(i).value().equals(value)) {
+        return counts.topValues().get(i);
+      }
+    }
+    return null;
+  }
+}

@@ -1,0 +1,129 @@
+package dev.fdrepair.repair.decision.model;
+
+/** The names and default values of the {@link InferenceParameters}. */
+public enum Parameter {
+  /** The most that one wrong cell costs, however few errors the table has. */
+  MAX_ERROR_COST(8),
+  /** The prior cost of a further wrong cell whose determinant is wrong too. */
+  DOWNSTREAM_ERROR_COST(2),
+  /** The prior cost of a further wrong dependent of the same determinant. */
+  SIBLING_ERROR_COST(2),
+  /** The prior cost of any other further wrong cell in the row. */
+  UNRELATED_ERROR_COST(6),
+  /** The number of observed errors that a prior is worth. */
+  PRIOR_ERROR_COUNT(10),
+  /**
+   * A source's reliability counts once more for each 1 / n of a column's cells that are in the
+   * minority.
+   */
+  NOISY_SOURCE_FACTOR(10),
+  /** The cost of claiming that a key is wrong and that no other row has the right one. */
+  UNKNOWN_KEY_COST(3),
+  /** The cost of claiming that a key is wrong and that other rows have the right one. */
+  RECOVERED_KEY_COST(3.5),
+  /** A key that n minority values contradict is cheaper to clear by up to this multiple of ln n. */
+  SHARED_KEY_FACTOR(3),
+  /** The cost of changing a cell that this pass has already rewritten. */
+  REVISION_COST(4),
+
+  /** The most that it costs to claim that one row is wrong in any number of cells. */
+  MAX_ROW_ERROR_COST(18),
+
+  /**
+   * The evidence against a value that is disregarded if it is part of a block, because a block is
+   * copied and not mistyped.
+   */
+  BLOCK_VALUE_DISCOUNT(7),
+  /** The most evidence that the similarity of two values gives for a typo. */
+  MAX_SIMILARITY(9),
+  /** The cost of an error that produces a malformed value, relative to a substitution. */
+  MALFORMED_VALUE_COST(1.2),
+  /** The least amount by which a NULL is cheaper to overwrite than a value. */
+  MIN_NULL_DISCOUNT(1),
+
+  /** The cost of one error in n rows grows by this multiple of ln n. */
+  ROW_WITNESS_COST(1.5),
+  /** The same for n sources. */
+  SOURCE_WITNESS_COST(2),
+  /** The same for n entities. */
+  ENTITY_WITNESS_COST(1.5),
+  /** The cost of each further row that a repair rewrites. */
+  ROW_REWRITE_COST(0.01),
+  /** The cost of claiming that an error extends into another group. */
+  PROPAGATION_COST(2),
+  /** The share of a group's majority that may hold one wrong value by coincidence. */
+  COINCIDENCE_SHARE(0.01),
+
+  /** Scales the information of a key's agreeing dependents, which are not independent. */
+  CONFIRMATION_FACTOR(0.8),
+  /** The most evidence that one group gives for a key. */
+  MAX_CONFIRMATION(10),
+  /** The most evidence that a group gives for a key that was found by searching for agreement. */
+  MAX_RECOVERY_CONFIRMATION(2),
+  /** A key that n other rows have is more probable by this multiple of ln n. */
+  KEY_FREQUENCY_FACTOR(0.7),
+  /** The most evidence that a key's frequency gives. */
+  MAX_KEY_FREQUENCY_EVIDENCE(3),
+
+  /** The cost of claiming that a client's edit to a plausible value is a mistake. */
+  MISTAKEN_EDIT_COST(4.5),
+  /** The same for each further edited cell of the row. */
+  FURTHER_MISTAKEN_EDIT_COST(2.5),
+  /** The cost of each further independent edit to the same value being a mistake too. */
+  EDIT_WITNESS_COST(6),
+  /** The cost of claiming that cells have not yet followed an edit. */
+  STALE_VALUE_COST(0.5),
+  /** The cost of n stale rows grows by this multiple of ln n. */
+  STALE_ROW_WITNESS_COST(0.7),
+  /** How long an overruled edit supports a later edit to the same value: 7 days. */
+  OVERRULED_EDIT_RETENTION_MILLIS(7 * 86_400_000),
+  /** The cost of acting against a directive, which exceeds every sum of evidence in practice. */
+  DIRECTIVE_COST(1000),
+
+  /** The harm of destroying a cell of the column with the most information; the least is 1. */
+  IDENTIFIER_HARM(20),
+  /** Multiplies the harm in a column that is a key by itself. */
+  KEY_HARM_FACTOR(4),
+  /** The harm of a false value as a multiple of a NULL's. */
+  FALSE_VALUE_HARM_FACTOR(2),
+
+  /** The most that it costs to claim an exception to an exact rule, beyond one wrong cell. */
+  MAX_EXCEPTION_COST(8),
+  /** The same for an approximate rule. */
+  APPROXIMATE_EXCEPTION_COST(-1),
+  /** The cost of the same exception in each further group. */
+  FURTHER_EXCEPTION_COST(3),
+  /** An exception is less probable by this multiple of ln (majority rows / minority rows). */
+  EXCEPTION_SHARE_FACTOR(0.8),
+  /** Divides every cost gap before it is converted into a confidence. */
+  CONFIDENCE_TEMPERATURE(1),
+
+  /** The cost gap that decides a dispute without reading the rows of its majority. */
+  DECISIVE_MARGIN(3.5),
+  /** The cost gap that decides a dispute, and a repair, in the first iteration. */
+  FIRST_ITERATION_MARGIN(3.5),
+  /** The cost gap that decides a column although another row wins the group's clearest column. */
+  MIXED_RECORD_MARGIN(3.5),
+  /** The cost gap that decides a dispute in the second iteration. Later ones need none. */
+  SECOND_ITERATION_MARGIN(1),
+  /** The iterations after which the fallback removes the remaining violations. */
+  MAX_ITERATIONS(12),
+  /** The batches of lookups that one row may request in one iteration. */
+  MAX_LOOKUP_BATCHES(10),
+  /** The candidates whose remaining conflicts one row's search resolves in turn. */
+  MAX_EXPANSIONS(6),
+  /** A candidate that costs this much more than the best one gets no lookups and no expansion. */
+  PRUNING_MARGIN(7),
+  /** The share of the rows with the same dependents that a recovered key must have. */
+  MIN_RECOVERY_SHARE(0.6);
+
+  private final double defaultValue;
+
+  Parameter(double defaultValue) {
+    this.defaultValue = defaultValue;
+  }
+
+  double getDefaultValue() {
+    return defaultValue;
+  }
+}

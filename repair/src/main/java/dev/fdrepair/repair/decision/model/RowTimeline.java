@@ -1,0 +1,147 @@
+package dev.fdrepair.repair.decision.model;
+
+import com.google.common.collect.Iterables;
+import dev.fdrepair.core.rules.RuleSet;
+import dev.fdrepair.core.table.CellHistory;
+import dev.fdrepair.core.table.RowHistory;
+import dev.fdrepair.repair.table.Recency;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/** Interprets one row's write history, and the rewrites of this pass, as evidence. Immutable. */
+public final class RowTimeline {
+  /** Edits that are closer in time than this may be parts of one statement. */
+  private static final long STATEMENT_MILLIS = 2000;
+
+  private final RuleIndex rules;
+  private final int row;
+  private final RowHistory history;
+
+  /** Null if this pass has not rewritten the row. */
+  private final @Nullable RewriteStates rewrites;
+
+  public RowTimeline(RuleIndex rules, RewriteStates rewrites, int row) {
+    this.rules = rules;
+    this.row = row;
+    this.rewrites = rewrites.containsRow(row) ? rewrites : null;
+    history = rules.getTable().getSnapshot().getHistory(row);
+  }
+
+  /**
+   * Returns the mask of an edit: one entity's edits are one witness, and so are one statement's.
+   */
+  public static long createEditMask(long entityMask, long editTime) {
+    return entityMask != 0 ? entityMask : Support.createMask(editTime / STATEMENT_MILLIS);
+  }
+
+  public CellHistory getHistory(int column) {
+    return history.getCell(column);
+  }
+
+  public RewriteStates.@Nullable State findRewrite(int column) {
+    return rewrites == null ? null : rewrites.findState(row, column);
+  }
+
+  /** Returns the logical time of the edit whose value the cell holds, or 0 if it holds none. */
+  public long getEditTime(int column) {
+    CellHistory cell = history.getCell(column);
+    return cell.getOrigin().isEditOrSpreadEdit()
+            && findRewrite(column) == null
+            && !(rules.getPreference(column) instanceof RuleSet.PreferMajority)
+        ? cell.getWriteTime()
+        : 0;
+  }
+
+  /** Returns the {@link Recency} with which the cell supersedes the other rows of a group. */
+  public long getNewsTime(int determinant, int column) {
+    long time = getRecency(column);
+    return time == Recency.NONE || followsOtherKey(determinant, column) ? Recency.NONE : time;
+  }
+
+  /**
+   * Whether the row entered its group after the cell was written, so that the cell does not vote.
+   */
+  public boolean hasMoved(int determinant, int column) {
+    if (isUnchanged() || rules.getPreference(column) instanceof RuleSet.PreferMajority) {
+      return false;
+    }
+    RewriteStates.State cell = findRewrite(column);
+    for (int input : rules.getInputs(determinant)) {
+      RewriteStates.State key = findRewrite(input);
+      if (key != null
+          ? cell == null || cell.iteration() < key.iteration()
+          : cell == null
+              && isNewEdit(input)
+              && getEditTime(input)
+                  >= history.getCell(column).getWriteTime()
+                      + (rules.prefersNewest(column) ? 1 : 0)) {
+        return true;
+      }
+    }
+    for (int sibling : rules.getDependents(determinant)) {
+      RewriteStates.State other = findRewrite(sibling);
+      if (cell == null && other != null && other.isSubstituted()) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /**
+   * Whether the last pass left the cell in this group with this value, so that it was unanimous.
+   */
+  public boolean wasConsistent(int determinant, int column) {
+    return !history.getCell(column).isNew()
+        && Arrays.stream(rules.getInputs(determinant))
+            .noneMatch(input -> history.getCell(input).isNew());
+  }
+
+  /** Whether a client has edited the row since the last pass. */
+  public boolean hasNewEdit() {
+    return Iterables.any(history.cellsByColumn().keySet(), this::isNewEdit);
+  }
+
+  /** Whether the cell has changed because the row moved under another determinant than this one. */
+  public boolean followsOtherKey(int determinant, int column) {
+    if (isUnchanged()) {
+      return false;
+    }
+    RewriteStates.State rewrite = findRewrite(column);
+    if (rewrite != null) {
+      return rewrite.isStale() && rewrite.time() == Recency.NONE;
+    }
+    long time = getEditTime(column);
+    for (int other : rules.getDeterminantsOf(column)) {
+      for (int input : rules.getInputs(other)) {
+        if (other != determinant
+            && time != 0
+            && isNewEdit(input)
+            && !rules.hasPath(rules.getKeyColumns(determinant)[0], input)
+            && Math.abs(getEditTime(input) - time) < STATEMENT_MILLIS) {
+          return true;
+        }
+      }
+    }
+    return false;
+  }
+
+  boolean isNewEdit(int column) {
+    return getEditTime(column) != 0 && history.getCell(column).isNew();
+  }
+
+  long getRecency(int column) {
+    RewriteStates.State rewrite = findRewrite(column);
+    if (rewrite != null) {
+      return rewrite.time();
+    }
+    if (rules.prefersNewest(column)) {
+      return rules.getTable().getRecency(row, column);
+    }
+    long editTime = getEditTime(column);
+    return editTime == 0 ? Recency.NONE : Recency.fromEditTime(editTime);
+  }
+
+  private boolean isUnchanged() {
+    return rewrites == null && history.cellsByColumn().isEmpty();
+  }
+}

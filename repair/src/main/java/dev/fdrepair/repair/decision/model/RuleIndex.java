@@ -1,0 +1,206 @@
+package dev.fdrepair.repair.decision.model;
+
+import com.google.common.primitives.Ints;
+import dev.fdrepair.core.Value;
+import dev.fdrepair.core.rules.ColumnPredicate;
+import dev.fdrepair.core.rules.Rule;
+import dev.fdrepair.core.rules.RuleGraph;
+import dev.fdrepair.core.rules.RuleSet;
+import dev.fdrepair.repair.count.Determinant;
+import dev.fdrepair.repair.table.WorkingTable;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Objects;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The rules as arrays by determinant and by column. Immutable; callers must not modify an array.
+ */
+public final class RuleIndex {
+  public static final int NONE = -1;
+
+  private final WorkingTable table;
+  private final RuleGraph graph;
+  private final List<Determinant> determinants;
+  private final int[][] keyColumns;
+  private final int[][] inputs;
+  private final int[][] dependents;
+  private final @Nullable Rule[][] rules;
+  private final int[][] determinantsByInput;
+  private final int[][] determinantsByDependent;
+  private final int[] descendantCounts;
+  private final int[] parents;
+  private final RuleSet.@Nullable Preference[] preferences;
+  private final BitSet rewritableColumns = new BitSet();
+
+  public RuleIndex(WorkingTable table, List<Determinant> determinants) {
+    this.table = table;
+    this.determinants = determinants;
+    int columnCount = table.getSchema().getColumnCount();
+    int count = determinants.size();
+    graph = new RuleGraph(columnCount, table.getRuleSet().rules());
+    keyColumns = new int[count][];
+    inputs = new int[count][];
+    dependents = new int[count][];
+    rules = new Rule[count][columnCount];
+    descendantCounts = new int[count];
+    for (Determinant determinant : determinants) {
+      int index = determinant.index();
+      keyColumns[index] = Ints.toArray(determinant.grouping().getKeyColumns());
+      inputs[index] =
+          IntStream.concat(
+                  Arrays.stream(keyColumns[index]),
+                  determinant.grouping().getConditions().stream().mapToInt(ColumnPredicate::column))
+              .distinct()
+              .toArray();
+      dependents[index] = Ints.toArray(determinant.grouping().getValueColumns());
+      for (Rule rule : determinant.rules()) {
+        Rule other = rules[index][rule.dependent()];
+        if (other == null
+            || (!rule.isApproximate()
+                && (other.isApproximate() || rule.referenceTable() != null))) {
+          rules[index][rule.dependent()] = rule;
+        }
+      }
+      descendantCounts[index] =
+          (int)
+              IntStream.range(0, columnCount)
+                  .filter(column -> reachesColumn(index, column))
+                  .count();
+    }
+    determinantsByInput = invertIndex(inputs, columnCount);
+    determinantsByDependent = invertIndex(dependents, columnCount);
+    parents = IntStream.range(0, count).map(this::chooseParent).toArray();
+    preferences = new RuleSet.Preference[columnCount];
+    table
+        .getRuleSet()
+        .preferences()
+        .forEach(preference -> preferences[preference.column()] = preference);
+    IntStream.range(0, columnCount).filter(table::isRewritable).forEach(rewritableColumns::set);
+  }
+
+  public WorkingTable getTable() {
+    return table;
+  }
+
+  public int getColumnCount() {
+    return preferences.length;
+  }
+
+  public int getDeterminantCount() {
+    return determinants.size();
+  }
+
+  public Determinant getDeterminant(int determinant) {
+    return determinants.get(determinant);
+  }
+
+  public int[] getKeyColumns(int determinant) {
+    return keyColumns[determinant];
+  }
+
+  /** Returns the key columns and the columns of the {@code where} conditions. */
+  public int[] getInputs(int determinant) {
+    return inputs[determinant];
+  }
+
+  /** Returns the rewritable inputs in which a NULL takes a row out of its group. */
+  public List<Integer> listDetachableInputs(int determinant) {
+    return graph.getInputs(determinants.get(determinant).rules().getFirst()).stream()
+        .filter(this::isRewritable)
+        .toList();
+  }
+
+  public int[] getDependents(int determinant) {
+    return dependents[determinant];
+  }
+
+  public int[] getDeterminantsWithInput(int column) {
+    return determinantsByInput[column];
+  }
+
+  public int[] getDeterminantsOf(int dependent) {
+    return determinantsByDependent[dependent];
+  }
+
+  /** Returns the rule {@code determinant -> dependent}; the exact one if there are several. */
+  public Rule getRule(int determinant, int dependent) {
+    return Objects.requireNonNull(rules[determinant][dependent]);
+  }
+
+  public Rule getRule(Conflict conflict) {
+    return getRule(conflict.group().getDeterminant(), conflict.column());
+  }
+
+  /**
+   * Returns the value that a reference table prescribes for a dependent of {@code group}, or null.
+   */
+  public @Nullable Value findReferenceValue(Group group, int dependent) {
+    Rule rule = getRule(group.getDeterminant(), dependent);
+    return rule.referenceTable() == null
+        ? null
+        : table.getRuleSet().findReferenceValue(rule, group.getKey().values());
+  }
+
+  /** Returns the number of columns downstream, which is greater for a determinant further up. */
+  public int getDescendantCount(int determinant) {
+    return descendantCounts[determinant];
+  }
+
+  /**
+   * Returns the determinant whose groups are the <em>entities</em> within a group of {@code
+   * determinant}, such as the phones of a zip, or {@link #NONE}.
+   */
+  public int getParent(int determinant) {
+    return parents[determinant];
+  }
+
+  public RuleSet.@Nullable Preference getPreference(int column) {
+    return preferences[column];
+  }
+
+  /** Whether {@code prefer edits} or {@code prefer latest} names the column. */
+  public boolean prefersNewest(int column) {
+    return preferences[column] != null && !(preferences[column] instanceof RuleSet.PreferMajority);
+  }
+
+  public boolean isRewritable(int column) {
+    return rewritableColumns.get(column);
+  }
+
+  /** Whether a chain of rules leads from {@code source} to {@code target}. */
+  public boolean hasPath(int source, int target) {
+    return graph.hasPath(source, target);
+  }
+
+  private boolean reachesColumn(int determinant, int column) {
+    return Arrays.stream(dependents[determinant])
+        .anyMatch(dependent -> dependent == column || graph.hasPath(dependent, column));
+  }
+
+  /** Chooses the coarsest determinant of a key column that is not equivalent to this one. */
+  private int chooseParent(int determinant) {
+    return IntStream.range(0, determinants.size())
+        .filter(other ->
+            Arrays.stream(keyColumns[determinant]).allMatch(key -> reachesColumn(other, key)))
+        .filter(other ->
+            !Arrays.stream(keyColumns[other]).allMatch(key -> reachesColumn(determinant, key)))
+        .boxed()
+        .min(Comparator.comparingInt(other -> descendantCounts[other]))
+        .orElse(NONE);
+  }
+
+  private static int[][] invertIndex(int[][] columnsByDeterminant, int columnCount) {
+    int[][] inverted = new int[columnCount][];
+    Arrays.setAll(
+        inverted,
+        column ->
+            IntStream.range(0, columnsByDeterminant.length)
+                .filter(determinant -> Ints.contains(columnsByDeterminant[determinant], column))
+                .toArray());
+    return inverted;
+  }
+}

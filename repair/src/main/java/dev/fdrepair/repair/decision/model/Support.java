@@ -1,0 +1,137 @@
+package dev.fdrepair.repair.decision.model;
+
+import dev.fdrepair.core.Hashes;
+import dev.fdrepair.repair.table.Recency;
+import dev.fdrepair.repair.wire.MessageReader;
+import dev.fdrepair.repair.wire.MessageWriter;
+
+/**
+ * The evidence for one value in one group. Its size does not depend on the number of rows: a
+ * <em>mask</em> has one bit for each source, or for the hash of each entity or edit.
+ *
+ * @param rowCount the rows that hold the value
+ * @param weight the sum of their trust weights
+ * @param readRowCount how many of them the other fields describe
+ * @param movedRowCount how many of them have the value only because they are new to the group
+ * @param editCount the client edits to this value, recently overruled ones included
+ * @param editMask the independent ones among those edits
+ * @param time the {@link Recency} of the newest edit or timestamp that makes the value news
+ * @param isRewritten whether this pass gave the value to one of the rows
+ * @param isDetached whether the value is a NULL that this pass wrote to take a row out of a group
+ */
+public record Support(
+    long rowCount,
+    long weight,
+    long readRowCount,
+    long movedRowCount,
+    long sourceMask,
+    long entityMask,
+    long editCount,
+    long editMask,
+    long time,
+    boolean isRewritten,
+    boolean isDetached) {
+
+  /** Returns the support of rows that were counted but not read. */
+  public static Support ofUnreadRows(long rowCount, long weight, long time) {
+    return new Support(rowCount, weight, 0, 0, 0, 0, 0, 0, time, false, false);
+  }
+
+  /** Returns the support of an edit whose value no longer is in its cell. */
+  public static Support ofOverruledEdit(long editMask) {
+    return new Support(0, 0, 0, 0, 0, 0, 1, editMask, Recency.NONE, false, false);
+  }
+
+  /** Returns the mask of one element. */
+  public static long createMask(long hash) {
+    return 1L << Hashes.getBucket(Hashes.mixBits(hash), Long.SIZE);
+  }
+
+  /** Returns the support of both sets of rows. */
+  public Support plus(Support other) {
+    return new Support(
+        rowCount + other.rowCount,
+        weight + other.weight,
+        readRowCount + other.readRowCount,
+        movedRowCount + other.movedRowCount,
+        sourceMask | other.sourceMask,
+        entityMask | other.entityMask,
+        editCount + other.editCount,
+        editMask | other.editMask,
+        Math.max(time, other.time),
+        isRewritten || other.isRewritten,
+        isDetached || other.isDetached);
+  }
+
+  /**
+   * Returns these rows as the holders of another column's value, whose history {@code cell} has.
+   */
+  public Support withHistoryOf(Support cell) {
+    return new Support(
+        rowCount,
+        weight,
+        readRowCount,
+        0,
+        sourceMask,
+        entityMask,
+        cell.editCount,
+        cell.editMask,
+        cell.time,
+        cell.isRewritten,
+        cell.isDetached);
+  }
+
+  /** Returns the mean trust weight of the rows. */
+  public double getTrust() {
+    return rowCount == 0 ? 1 : (double) weight / rowCount;
+  }
+
+  /** Whether every row is new to the group, so that none votes in it. */
+  public boolean hasOnlyMovedRows() {
+    return movedRowCount > 0 && movedRowCount == rowCount;
+  }
+
+  public static Support readFrom(MessageReader reader) {
+    long rowCount = reader.readVarint();
+    return new Support(
+        rowCount,
+        reader.readVarint(),
+        rowCount,
+        reader.readVarint(),
+        readMask(reader),
+        readMask(reader),
+        reader.readVarint(),
+        readMask(reader),
+        reader.readVarint() + Recency.NONE,
+        reader.readBoolean(),
+        reader.readBoolean());
+  }
+
+  /** Writes a support all of whose rows were read. */
+  public void writeTo(MessageWriter writer) {
+    writer.writeVarint(rowCount);
+    writer.writeVarint(weight);
+    writer.writeVarint(movedRowCount);
+    writeMask(sourceMask, writer);
+    writeMask(entityMask, writer);
+    writer.writeVarint(editCount);
+    writeMask(editMask, writer);
+    writer.writeVarint(time - Recency.NONE);
+    writer.writeBoolean(isRewritten);
+    writer.writeBoolean(isDetached);
+  }
+
+  /** Most masks have one bit, which takes two bytes without its trailing zeros. */
+  private static void writeMask(long mask, MessageWriter writer) {
+    int shift = Long.numberOfTrailingZeros(mask);
+    writer.writeVarint(shift);
+    if (mask != 0) {
+      writer.writeVarint(mask >>> shift);
+    }
+  }
+
+  private static long readMask(MessageReader reader) {
+    int shift = reader.readInt();
+    return shift == Long.SIZE ? 0 : reader.readVarint() << shift;
+  }
+}

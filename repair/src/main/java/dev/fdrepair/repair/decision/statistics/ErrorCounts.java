@@ -1,0 +1,141 @@
+package dev.fdrepair.repair.decision.statistics;
+
+import dev.fdrepair.core.Hashes;
+import dev.fdrepair.core.Value;
+import dev.fdrepair.core.exchange.Exchange;
+import dev.fdrepair.repair.collective.RecordCodec;
+import dev.fdrepair.repair.collective.Reduction;
+import dev.fdrepair.repair.decision.model.DisputedRow;
+import dev.fdrepair.repair.wire.MessageReader;
+import dev.fdrepair.repair.wire.MessageWriter;
+import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
+import java.util.Arrays;
+import java.util.BitSet;
+
+/**
+ * Sparse counters of observed errors, which the workers add up. Not thread-safe while it changes.
+ */
+public final class ErrorCounts {
+  private static final Reduction<ErrorCounts> SUM =
+      new Reduction<>(
+          new RecordCodec<>(ErrorCounts::writeTo, ErrorCounts::readFrom), ErrorCounts::plus);
+
+  // The kinds of counter. A key packs the kind, a column and a detail.
+  private static final int ERRORS_WITH_OTHER_COLUMN = 0;
+  private static final int ERRORS_WITH_SHAPE = 1;
+  private static final int ERRORS_FROM_SOURCE = 2;
+  private static final int MINORITY_CELLS = 3;
+  private static final int SQUARED_CELL_COUNT = 4;
+  private static final int SAMPLED_ROWS = 5;
+  private static final int KIND_BITS = 3;
+  private static final int DETAIL_BITS = 16;
+  private static final int SHAPE_BUCKET_COUNT = 256;
+
+  private final Long2LongOpenHashMap counts = new Long2LongOpenHashMap();
+
+  /** Counts the wrong cells {@code columns} of {@code row}. */
+  public void addErrors(DisputedRow row, BitSet columns) {
+    for (int column = columns.nextSetBit(0); column >= 0; column = columns.nextSetBit(column + 1)) {
+      for (int other = column; other >= 0; other = columns.nextSetBit(other + 1)) {
+        counts.addTo(packKey(ERRORS_WITH_OTHER_COLUMN, column, other), 1);
+      }
+      Value value = row.getValue(column);
+      if (value != null) {
+        counts.addTo(packShapeKey(column, ValueFeature.hashShape(value.getBytes())), 1);
+      }
+      if (row.getSourceMask() != 0) {
+        counts.addTo(
+            packKey(ERRORS_FROM_SOURCE, column, Long.numberOfTrailingZeros(row.getSourceMask())),
+            1);
+      }
+    }
+  }
+
+  /** Returns the sums over all workers, in one round. Collective. */
+  public ErrorCounts sumOverWorkers(Exchange exchange) {
+    return SUM.reduceAll(exchange, this);
+  }
+
+  /**
+   * Counts the minority cells of a row that has the value {@code valueIndex} in a possible source
+   * column.
+   */
+  void addMinorityCells(int column, int valueIndex, long cellCount) {
+    counts.addTo(packKey(MINORITY_CELLS, column, valueIndex), cellCount);
+    counts.addTo(packKey(SQUARED_CELL_COUNT, column, 0), cellCount * cellCount);
+  }
+
+  void addSampledRow(int column, int valueIndex) {
+    counts.addTo(packKey(SAMPLED_ROWS, column, valueIndex), 1);
+  }
+
+  long countSampledRows(int column, int valueIndex) {
+    return counts.get(packKey(SAMPLED_ROWS, column, valueIndex));
+  }
+
+  long countMinorityCells(int column, int valueIndex) {
+    return counts.get(packKey(MINORITY_CELLS, column, valueIndex));
+  }
+
+  long getSquaredCellCount(int column) {
+    return counts.get(packKey(SQUARED_CELL_COUNT, column, 0));
+  }
+
+  long countErrors(int column) {
+    return countJointErrors(column, column);
+  }
+
+  long countJointErrors(int column, int other) {
+    return counts.get(
+        packKey(ERRORS_WITH_OTHER_COLUMN, Math.min(column, other), Math.max(column, other)));
+  }
+
+  long countErrorsWithShape(int column, int shape) {
+    return counts.get(packShapeKey(column, shape));
+  }
+
+  long countErrorsFromSource(int column, int source) {
+    return counts.get(packKey(ERRORS_FROM_SOURCE, column, source));
+  }
+
+  private static long packShapeKey(int column, int shape) {
+    return packKey(
+        ERRORS_WITH_SHAPE, column, Hashes.getBucket(Hashes.mixBits(shape), SHAPE_BUCKET_COUNT));
+  }
+
+  private static long packKey(int kind, int column, int detail) {
+    return ((((long) column << DETAIL_BITS) | detail) << KIND_BITS) | kind;
+  }
+
+  private ErrorCounts plus(ErrorCounts other) {
+    var sum = new ErrorCounts();
+    sum.counts.putAll(counts);
+    other
+        .counts
+        .long2LongEntrySet()
+        .fastForEach(entry -> sum.counts.addTo(entry.getLongKey(), entry.getLongValue()));
+    return sum;
+  }
+
+  private void writeTo(MessageWriter writer) {
+    long[] keys = counts.keySet().toLongArray();
+    Arrays.sort(keys);
+    writer.writeVarint(keys.length);
+    long previousKey = 0;
+    for (long key : keys) {
+      writer.writeVarint(key - previousKey);
+      writer.writeVarint(counts.get(key));
+      previousKey = key;
+    }
+  }
+
+  private static ErrorCounts readFrom(MessageReader reader) {
+    var result = new ErrorCounts();
+    long key = 0;
+    for (int remaining = reader.readElementCount(); remaining > 0; remaining--) {
+      key += reader.readVarint();
+      result.counts.put(key, reader.readVarint());
+    }
+    return result;
+  }
+}

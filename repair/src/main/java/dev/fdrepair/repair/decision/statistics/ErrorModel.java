@@ -1,0 +1,143 @@
+package dev.fdrepair.repair.decision.statistics;
+
+import dev.fdrepair.core.Value;
+import dev.fdrepair.repair.decision.model.InferenceParameters;
+import dev.fdrepair.repair.decision.model.Parameter;
+import dev.fdrepair.repair.decision.model.RuleIndex;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** How often which cells are wrong, by column, source and format. Immutable. */
+public final class ErrorModel {
+  /** Correct rows that are added to the table's own, so that errors are rare in a tiny table. */
+  private static final double PRIOR_ROW_COUNT = 1000;
+
+  /** The number of observed errors that the prior of a source's relative error rate is worth. */
+  private static final double PRIOR_SOURCE_ERROR_COUNT = 2;
+
+  /** Noisy dependents do not show that their key is noisy too. */
+  private static final double MAX_KEY_ERROR_RATE = 0.002;
+
+  private final TableSample sample;
+  private final Sources sources;
+  private final ErrorCounts counts;
+  private final boolean hasJointErrors;
+  private final double priorErrorCount;
+  private final double[] errorCosts;
+
+  /** By column and source, the cost of an error from the source less that from any source. */
+  private final double[][] sourceCosts;
+
+  /**
+   * Builds the model from the counts of all workers.
+   *
+   * @param repairCounts the cells that the first iteration has repaired, or null before it.
+   *     Minority cells do not show which errors occur together, because a wrong key puts all its
+   *     dependents into the minority.
+   */
+  public ErrorModel(
+      RuleIndex rules,
+      InferenceParameters parameters,
+      TableSample sample,
+      Sources sources,
+      ErrorCounts minorityCounts,
+      @Nullable ErrorCounts repairCounts) {
+    this.sample = sample;
+    this.sources = sources;
+    counts = repairCounts != null ? repairCounts : minorityCounts;
+    hasJointErrors = repairCounts != null;
+    priorErrorCount = parameters.get(Parameter.PRIOR_ERROR_COUNT);
+    int columnCount = rules.getColumnCount();
+    long errorCount = IntStream.range(0, columnCount).mapToLong(counts::countErrors).sum();
+    double meanCount =
+        (double) errorCount
+            / IntStream.range(0, columnCount)
+                .filter(column -> rules.getDeterminantsOf(column).length > 0)
+                .count();
+    errorCosts = new double[columnCount];
+    for (int column = 0; column < columnCount; column++) {
+      // The errors of a column that is no dependent are never minority cells.
+      double count =
+          rules.getDeterminantsOf(column).length == 0
+              ? Math.min(meanCount, MAX_KEY_ERROR_RATE * sample.getTableRowCount())
+              : (meanCount + counts.countErrors(column)) / 2;
+      errorCosts[column] =
+          Math.min(
+              parameters.get(Parameter.MAX_ERROR_COST),
+              StrictMath.log((sample.getTableRowCount() + PRIOR_ROW_COUNT) / (count + 1)));
+    }
+
+    sourceCosts = new double[columnCount][sources.values().size()];
+    for (int source = 0; source < sources.values().size(); source++) {
+      estimateSourceCosts(
+          source, errorCount, minorityCounts, parameters.get(Parameter.NOISY_SOURCE_FACTOR));
+    }
+  }
+
+  public ValueModel getValueModel(int column) {
+    return sample.getModel(column);
+  }
+
+  public Sources getSources() {
+    return sources;
+  }
+
+  /**
+   * Returns the cost of a wrong cell from the most reliable of the sources in {@code sourceMask}.
+   */
+  public double getErrorCost(int column, long sourceMask) {
+    double sourceCost = sourceMask == 0 ? 0 : Double.NEGATIVE_INFINITY;
+    for (long rest = sourceMask; rest != 0; rest &= rest - 1) {
+      sourceCost = Math.max(sourceCost, sourceCosts[column][Long.numberOfTrailingZeros(rest)]);
+    }
+    return errorCosts[column] + sourceCost;
+  }
+
+  /** Returns the cost of an error in {@code column} of a row whose {@code wrongColumn} is wrong. */
+  public double getJointErrorCost(int wrongColumn, int column, double priorCost) {
+    if (!hasJointErrors) {
+      return priorCost;
+    }
+    return StrictMath.log(
+        (counts.countErrors(wrongColumn) + priorErrorCount)
+            / (counts.countJointErrors(wrongColumn, column)
+                + priorErrorCount * StrictMath.exp(-priorCost)));
+  }
+
+  /**
+   * Returns the log ratio of the frequency of the format of {@code value} in wrong and in correct
+   * cells.
+   */
+  public double getFormatEvidence(int column, Value value) {
+    int shape = ValueFeature.hashShape(value.getBytes());
+    double correctShare = sample.getModel(column).getShapeShare(shape);
+    // One occurrence may be the cell in question.
+    double otherCount = Math.max(0, counts.countErrorsWithShape(column, shape) - 1);
+    return StrictMath.log(
+        (otherCount / correctShare + priorErrorCount)
+            / (Math.max(0, counts.countErrors(column) - 1) + priorErrorCount));
+  }
+
+  /** Shrinks each column's estimate toward the source's rate in all columns. */
+  private void estimateSourceCosts(
+      int source, long errorCount, ErrorCounts minorityCounts, double noiseFactor) {
+    double rowShare = sources.rowShares().get(source);
+    long sourceErrorCount =
+        IntStream.range(0, sourceCosts.length)
+            .mapToLong(column -> counts.countErrorsFromSource(column, source))
+            .sum();
+    double overallRate =
+        (sourceErrorCount + PRIOR_SOURCE_ERROR_COUNT)
+            / (rowShare * errorCount + PRIOR_SOURCE_ERROR_COUNT);
+
+    for (int column = 0; column < sourceCosts.length; column++) {
+      double columnRate =
+          (counts.countErrorsFromSource(column, source) + PRIOR_SOURCE_ERROR_COUNT)
+              / (rowShare * counts.countErrors(column) + PRIOR_SOURCE_ERROR_COUNT / overallRate);
+      // Agreement with a noisy plurality understates the differences between the sources.
+      double noise = (double) minorityCounts.countErrors(column) / sample.getTableRowCount();
+      sourceCosts[column][source] =
+          -StrictMath.log(columnRate) - noiseFactor * noise * StrictMath.log(overallRate);
+    }
+  }
+}

@@ -1,0 +1,156 @@
+package dev.fdrepair.repair.decision.statistics;
+
+import com.google.common.collect.Multiset;
+import dev.fdrepair.core.Value;
+import dev.fdrepair.core.exchange.Exchange;
+import dev.fdrepair.repair.decision.model.DisputedRow;
+import dev.fdrepair.repair.decision.model.RuleIndex;
+import dev.fdrepair.repair.table.CellBatch;
+import dev.fdrepair.repair.table.RowCells;
+import java.util.BitSet;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The <em>source column</em> and its values: the column with few values and no upstream rule whose
+ * value predicts errors best, such as the feed that a row came from. Immutable.
+ *
+ * @param column {@link RuleIndex#NONE} if no column predicts errors
+ * @param values the most frequent sampled values, in ascending order
+ * @param rowShares the share of the table's rows that has each of them
+ */
+public record Sources(int column, List<Value> values, List<Double> rowShares) {
+  private static final Sources NONE = new Sources(RuleIndex.NONE, List.of(), List.of());
+  private static final int MAX_DISTINCT_COUNT = 128;
+  private static final int MIN_SAMPLED_ROWS_PER_SOURCE = 4;
+
+  /**
+   * The shares of the sources come from a sample that is so many times larger than that of the
+   * values.
+   */
+  private static final int SAMPLE_SIZE_FACTOR = 4;
+
+  /** The smallest significant chi-square statistic, in standard deviations above its mean. */
+  private static final double MIN_SIGNIFICANCE = 5;
+
+  /** Finds the source column from this worker's minority cells, in one round. Collective. */
+  public static Sources findSources(
+      RuleIndex rules, TableSample sample, List<DisputedRow> rows, Exchange exchange) {
+    List<Sources> candidates =
+        IntStream.range(0, rules.getColumnCount())
+            .filter(column -> rules.getDeterminantsOf(column).length == 0)
+            .mapToObj(column -> createCandidate(column, sample.getModel(column).getSampledValues()))
+            .filter(candidate -> candidate.values.size() > 1)
+            .toList();
+    var localCounts = new ErrorCounts();
+    int[] rowIndexes = rows.stream().mapToInt(DisputedRow::getIndex).toArray();
+    List<BitSet> minorityColumns = rows.stream().map(DisputedRow::findMinorityColumns).toList();
+    int[] sampledRows =
+        TableSample.selectRows(
+            rules.getTable(), sample.getTableRowCount(), SAMPLE_SIZE_FACTOR * sample.getSize());
+    for (Sources candidate : candidates) {
+      for (Value value : CellBatch.readValues(rules.getTable(), sampledRows, candidate.column)) {
+        localCounts.addSampledRow(
+            candidate.column, Long.numberOfTrailingZeros(candidate.getMask(value)));
+      }
+      @Nullable Value[] cells =
+          CellBatch.readValues(rules.getTable(), rowIndexes, candidate.column);
+      for (int i = 0; i < cells.length; i++) {
+        localCounts.addMinorityCells(
+            candidate.column,
+            Long.numberOfTrailingZeros(candidate.getMask(cells[i])),
+            candidate.countCells(rules, minorityColumns.get(i)));
+      }
+    }
+    ErrorCounts counts = localCounts.sumOverWorkers(exchange);
+    return candidates.stream()
+        .map(candidate -> candidate.withRowShares(counts))
+        .filter(candidate -> candidate.computeSignificance(counts, sample) > MIN_SIGNIFICANCE)
+        .max(Comparator.comparingDouble(candidate -> candidate.computeSignificance(counts, sample)))
+        .orElse(NONE);
+  }
+
+  /** Returns the bit of the source of {@code row}, or 0 if it is unknown. */
+  public long findMask(RowCells row) {
+    return column == RuleIndex.NONE ? 0 : getMask(row.getValue(column));
+  }
+
+  /**
+   * A key is equal on both sides of the disputes over its dependents, so it is not their source.
+   */
+  private int countCells(RuleIndex rules, BitSet columns) {
+    int count = 0;
+    for (int other = columns.nextSetBit(0); other >= 0; other = columns.nextSetBit(other + 1)) {
+      count += rules.hasPath(column, other) ? 0 : 1;
+    }
+    return count;
+  }
+
+  private long getMask(@Nullable Value source) {
+    int index = source == null ? -1 : Collections.binarySearch(values, source);
+    return index < 0 ? 0 : 1L << index;
+  }
+
+  private static Sources createCandidate(int column, Multiset<Value> sampled) {
+    if (sampled.elementSet().size()
+        > Math.min(MAX_DISTINCT_COUNT, sampled.size() / MIN_SAMPLED_ROWS_PER_SOURCE)) {
+      return NONE;
+    }
+    List<Value> values =
+        sampled.elementSet().stream()
+            .sorted(
+                Comparator.<Value>comparingInt(value -> -sampled.count(value))
+                    .thenComparing(Comparator.naturalOrder()))
+            .limit(Long.SIZE)
+            .sorted()
+            .toList();
+    return new Sources(column, values, List.of());
+  }
+
+  private Sources withRowShares(ErrorCounts counts) {
+    double sampleSize = countSampledRows(counts);
+    return new Sources(
+        column,
+        values,
+        IntStream.range(0, values.size())
+            .mapToObj(index -> Math.max(1, counts.countSampledRows(column, index)) / sampleSize)
+            .toList());
+  }
+
+  private double countSampledRows(ErrorCounts counts) {
+    return 1.0
+        + IntStream.rangeClosed(0, Long.SIZE)
+            .mapToLong(index -> counts.countSampledRows(column, index))
+            .sum();
+  }
+
+  /** Tests whether the minority cells are distributed over the sources like all rows. */
+  private double computeSignificance(ErrorCounts counts, TableSample sample) {
+    double errorCount =
+        1.0
+            + IntStream.rangeClosed(0, Long.SIZE)
+                .mapToLong(index -> counts.countMinorityCells(column, index))
+                .sum();
+    double sampleSize = countSampledRows(counts);
+    double samplingVariance =
+        errorCount / sampleSize * Math.max(0, 1 - sampleSize / sample.getTableRowCount());
+    double chiSquare = 0;
+    for (int index = 0; index < values.size(); index++) {
+      double expected = errorCount * rowShares.get(index);
+      double observed = (double) counts.countMinorityCells(column, index);
+      chiSquare +=
+          (observed - expected)
+              * (observed - expected)
+              / (Math.max(expected, observed)
+                  * (Math.max(
+                          1,
+                          counts.getSquaredCellCount(column) / errorCount
+                              - errorCount / sample.getTableRowCount())
+                      + samplingVariance));
+    }
+    return (chiSquare - values.size()) / Math.sqrt(2.0 * values.size());
+  }
+}

@@ -1,0 +1,157 @@
+package dev.fdrepair.repair.decision.statistics;
+
+import com.google.common.base.Suppliers;
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
+import dev.fdrepair.core.Hashes;
+import dev.fdrepair.core.Value;
+import dev.fdrepair.core.exchange.Exchange;
+import dev.fdrepair.core.table.RowBatch;
+import dev.fdrepair.repair.collective.ReductionBatch;
+import dev.fdrepair.repair.table.CellBatch;
+import dev.fdrepair.repair.table.Snapshot;
+import dev.fdrepair.repair.table.WorkingTable;
+import dev.fdrepair.repair.wire.MessageReader;
+import dev.fdrepair.repair.wire.MessageWriter;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.IntFunction;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The values of each column in a uniform sample of the rows, which is selected by primary key hash.
+ * It is equal on all workers, and thread-safe.
+ *
+ * <p>A worker's message for one column is a sequence of distinct values, each with the number of
+ * its undisputed cells and of its minority cells.
+ */
+public final class TableSample {
+  /** Longer values are not sampled, which bounds the size of the sample. */
+  static final int MAX_VALUE_LENGTH = 256;
+
+  private static final int MIN_SIZE = 512;
+  private static final int MAX_SIZE = 2048;
+
+  private final long tableRowCount;
+  private final List<Supplier<ValueModel>> models = new ArrayList<>();
+
+  private final int size;
+
+  private TableSample(long tableRowCount, int size) {
+    this.size = size;
+    this.tableRowCount = tableRowCount;
+  }
+
+  /**
+   * Samples the table in one round. The sample grows with {@code violatingGroupCount}, so that its
+   * cost stays in proportion to the rest of the pass. Collective.
+   *
+   * @param minorityColumns returns the columns in which a row disagrees with one of its groups
+   */
+  public static TableSample drawSample(
+      WorkingTable table,
+      Exchange exchange,
+      long tableRowCount,
+      long violatingGroupCount,
+      IntFunction<BitSet> minorityColumns) {
+    int size = Math.clamp(2 * violatingGroupCount, MIN_SIZE, MAX_SIZE);
+    int[] rows = selectRows(table, tableRowCount, size);
+    List<BitSet> minorities = Arrays.stream(rows).mapToObj(minorityColumns).toList();
+    var batch = new ReductionBatch();
+    var sample = new TableSample(tableRowCount, size);
+    double samplingRate = Math.min(1, (double) size / tableRowCount);
+    for (int column = 0; column < table.getSchema().getColumnCount(); column++) {
+      Supplier<byte[]> messages =
+          batch.addConcatenation(
+              encodeCells(CellBatch.readValues(table, rows, column), minorities, column));
+      sample.models.add(
+          Suppliers.memoize(() -> decodeModel(messages.get(), samplingRate, tableRowCount)));
+    }
+    batch.reduceAll(exchange);
+    return sample;
+  }
+
+  public long getTableRowCount() {
+    return tableRowCount;
+  }
+
+  int getSize() {
+    return size;
+  }
+
+  /** Returns the model of {@code column}, which is built when it is first needed. */
+  public ValueModel getModel(int column) {
+    return models.get(column).get();
+  }
+
+  /** Returns this worker's rows of a sample of about {@code size} rows. */
+  static int[] selectRows(WorkingTable table, long tableRowCount, int size) {
+    Snapshot snapshot = table.getSnapshot();
+    long maxKeyHash = tableRowCount <= size ? -1 : Long.divideUnsigned(-1, tableRowCount) * size;
+    var rows = new IntArrayList();
+    for (int batchIndex = 0; batchIndex < snapshot.getBatchCount(); batchIndex++) {
+      RowBatch batch = snapshot.getBatch(batchIndex);
+      for (int batchRow : batch.findRowsByKeyHash(maxKeyHash)) {
+        int row = snapshot.getFirstRow(batchIndex) + batchRow;
+        if (!batch.getDeletedRows().get(batchRow)
+            && Long.compareUnsigned(hashKey(table, row), maxKeyHash) <= 0) {
+          rows.add(row);
+        }
+      }
+    }
+    return rows.toIntArray();
+  }
+
+  private static long hashKey(WorkingTable table, int row) {
+    long hash = 0;
+    for (int column : table.getSchema().keyColumns()) {
+      byte[] cell = Objects.requireNonNull(table.getValue(row, column)).getBytes();
+      hash = Hashes.combineHashes(hash, Hashes.PRIMARY_KEY_HASHER.hashBytesToLong(cell));
+    }
+    return hash;
+  }
+
+  private static byte[] encodeCells(@Nullable Value[] cells, List<BitSet> minorities, int column) {
+    Map<@Nullable Value, int[]> countsByValue = new LinkedHashMap<>();
+    for (int i = 0; i < cells.length; i++) {
+      Value cell = cells[i];
+      if (cell == null || cell.getLength() <= MAX_VALUE_LENGTH) {
+        countsByValue
+            .computeIfAbsent(cell, _ -> new int[2])[minorities.get(i).get(column) ? 1 : 0]++;
+      }
+    }
+    var writer = new MessageWriter();
+    countsByValue.forEach((value, counts) -> {
+      writer.writeValue(value);
+      writer.writeVarint(counts[0]);
+      writer.writeVarint(counts[1]);
+    });
+    return writer.toByteArray();
+  }
+
+  private static ValueModel decodeModel(byte[] messages, double samplingRate, long tableRowCount) {
+    Multiset<Value> undisputedValues = HashMultiset.create();
+    Multiset<Value> allValues = HashMultiset.create();
+    int nullCount = 0;
+    var reader = new MessageReader(messages);
+    while (reader.hasRemaining()) {
+      Value value = reader.readValue();
+      int undisputedCount = Objects.checkIndex(reader.readInt(), 2 * MAX_SIZE);
+      int minorityCount = Objects.checkIndex(reader.readInt(), 2 * MAX_SIZE);
+      if (value == null) {
+        nullCount += undisputedCount;
+      } else {
+        undisputedValues.add(value, undisputedCount);
+        allValues.add(value, undisputedCount + minorityCount);
+      }
+    }
+    return new ValueModel(undisputedValues, allValues, nullCount, samplingRate, tableRowCount);
+  }
+}

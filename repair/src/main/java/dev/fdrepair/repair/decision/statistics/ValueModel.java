@@ -1,0 +1,224 @@
+package dev.fdrepair.repair.decision.statistics;
+
+import com.google.common.base.Suppliers;
+import com.google.common.collect.Iterables;
+import com.google.common.collect.Multiset;
+import com.google.common.primitives.Ints;
+import dev.fdrepair.core.Value;
+import it.unimi.dsi.fastutil.ints.Int2IntMap;
+import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** The probability that a correct cell of one column holds a value. Thread-safe. */
+public final class ValueModel {
+  /** The count of an event that the sample does not contain. */
+  private static final double PSEUDOCOUNT = 0.5;
+
+  /** Undisputed cells that are added to the sample when a share of it is computed. */
+  private static final double PRIOR_CELL_COUNT = 20;
+
+  /** Makes NULL improbable in a small table, so that a value fills up to three gaps. */
+  private static final double PRIOR_NON_NULL_COUNT = 200;
+
+  /** A value in at most so many rows of the table may be one entity's, or one repeated error. */
+  private static final int MAX_ENTITY_ROW_COUNT = 8;
+
+  /** A feature whose unknown traits cost less than this is not evaluated. */
+  private static final double MIN_TRAIT_COST = 3;
+
+  /** The pairs of values from which the probability of an accidental similarity is estimated. */
+  private static final int COMPARED_PAIR_COUNT = 256;
+
+  /** The number of sampled cells with each trait of one kind, and the cost of any other trait. */
+  private record KnownTraits(ValueFeature feature, Int2IntMap cellCounts, double unknownTraitCost) {
+    int countUnknownTraits(Value value, int ownCellCount) {
+      int count = 0;
+      for (int code : feature.listTraits(value)) {
+        count += cellCounts.get(code) <= ownCellCount ? 1 : 0;
+      }
+      return count;
+    }
+  }
+
+  private final Multiset<Value> values;
+  private final Multiset<Value> allValues;
+  private final int maxRareCount;
+  private final double nullCost;
+  private final double rareValueCost;
+  private final double entropy;
+  private final Supplier<List<KnownTraits>> traits = Suppliers.memoize(this::collectAllTraits);
+  private final Supplier<Double> similarPairShare =
+      Suppliers.memoize(this::estimateSimilarPairShare);
+
+  /**
+   * Builds the model from the undisputed {@code values}; {@code allValues} adds the minority cells.
+   */
+  ValueModel(
+      Multiset<Value> values,
+      Multiset<Value> allValues,
+      int nullCount,
+      double samplingRate,
+      long tableRowCount) {
+    this.values = values;
+    this.allValues = allValues;
+    maxRareCount = (int) Math.ceil(MAX_ENTITY_ROW_COUNT * samplingRate);
+    nullCost =
+        StrictMath.log(
+            (values.size() + nullCount + PRIOR_NON_NULL_COUNT) / (nullCount + PSEUDOCOUNT));
+    rareValueCost = -StrictMath.log(Math.max(estimateRareShare(), 1.0 / tableRowCount));
+    // Sorting makes the rounding of the sum independent of the hash order.
+    entropy =
+        values.entrySet().stream()
+                .mapToDouble(entry -> entry.getCount() * getCountCost(entry.getCount()))
+                .sorted()
+                .sum()
+            / Math.max(1, values.size());
+  }
+
+  /** Returns the sampled non-NULL cells, minority cells included. */
+  public Multiset<Value> getSampledValues() {
+    return allValues;
+  }
+
+  /** Returns the share of the sampled non-NULL cells that are minority cells. */
+  public double getMinorityCellShare() {
+    return (allValues.size() - values.size()) / (allValues.size() + PRIOR_CELL_COUNT);
+  }
+
+  /** Returns the share of the sampled distinct values that only minority cells hold. */
+  public double getMinorityValueShare() {
+    return 1 - (values.elementSet().size() + 1.0) / (allValues.elementSet().size() + 1);
+  }
+
+  /** Returns the mean frequency cost of the column's non-NULL cells. */
+  public double getEntropy() {
+    return entropy;
+  }
+
+  /** Returns the cost of drawing {@code value} from the column, if the value is well-formed. */
+  public double getFrequencyCost(@Nullable Value value) {
+    return value == null ? nullCost : getCountCost(values.count(value));
+  }
+
+  /**
+   * Returns the log ratio of the frequency of {@code other} to that of {@code value}, disputed
+   * cells included.
+   */
+  public double compareRarity(Value value, Value other) {
+    return getCountCost(allValues.count(value)) - getCountCost(allValues.count(other));
+  }
+
+  /** Returns the additional cost of a rare value with a trait that no other sampled value has. */
+  public double getAnomalyCost(Value value) {
+    int count = values.count(value);
+    if (count > maxRareCount || value.getLength() > TableSample.MAX_VALUE_LENGTH) {
+      return 0;
+    }
+    for (KnownTraits known : traits.get()) {
+      if (known.unknownTraitCost() >= MIN_TRAIT_COST
+          && known.countUnknownTraits(value, count) > 0) {
+        return known.unknownTraitCost()
+            + StrictMath.log1p(getTraits(ValueFeature.BIGRAM).countUnknownTraits(value, count));
+      }
+    }
+    return 0;
+  }
+
+  /** Returns the share of the correct cells that have {@link ValueFeature#hashShape shape}. */
+  double getShapeShare(int shape) {
+    return (getTraits(ValueFeature.SHAPE).cellCounts().get(shape) + PSEUDOCOUNT)
+        / (values.size() + PSEUDOCOUNT);
+  }
+
+  /** Returns the cost of two unrelated values of this column being as similar as these, or 0. */
+  public double getSimilarityCost(Value left, Value right) {
+    double information = ValueSimilarity.measureSharedInformation(left, right);
+    return information == 0
+        ? 0
+        : Math.max(0, -StrictMath.log(similarPairShare.get() + StrictMath.exp(-information)));
+  }
+
+  private double getCountCost(int count) {
+    return count < 2 ? rareValueCost : StrictMath.log((values.size() + 1) / (count - 1.0));
+  }
+
+  private KnownTraits getTraits(ValueFeature feature) {
+    return Iterables.find(traits.get(), known -> known.feature() == feature);
+  }
+
+  /** The Good-Turing estimate of the share of a value that the sample holds at most once. */
+  private double estimateRareShare() {
+    double expectedCount = 2.0 * countValuesWithCount(2) / (countValuesWithCount(1) + 1);
+    return Math.min(1, expectedCount) / (values.size() + 1);
+  }
+
+  private long countValuesWithCount(int count) {
+    return values.entrySet().stream().filter(entry -> entry.getCount() == count).count();
+  }
+
+  /** One similar pair is disregarded, because it may be an undetected typo. */
+  private double estimateSimilarPairShare() {
+    List<Value> shuffled =
+        values.elementSet().stream()
+            .sorted(
+                Comparator.comparingInt(Value::hashCode).thenComparing(Comparator.naturalOrder()))
+            .toList();
+    int pairCount = 0;
+    int similarCount = 0;
+    for (int distance = 1;
+        distance < shuffled.size() && pairCount < COMPARED_PAIR_COUNT;
+        distance++) {
+      for (int i = distance; i < shuffled.size() && pairCount < COMPARED_PAIR_COUNT; i++) {
+        pairCount++;
+        similarCount +=
+            ValueSimilarity.measureSharedInformation(shuffled.get(i), shuffled.get(i - distance))
+                    > 0
+                ? 1
+                : 0;
+      }
+    }
+    return Math.max(0, similarCount - 1) / (pairCount + 1.0);
+  }
+
+  /** Returns the traits in descending order of cost. */
+  private List<KnownTraits> collectAllTraits() {
+    return Arrays.stream(ValueFeature.values())
+        .map(this::collectTraits)
+        .sorted(Comparator.comparingDouble(KnownTraits::unknownTraitCost).reversed())
+        .toList();
+  }
+
+  /** Estimates the probability of an unknown trait by leaving out one rare value at a time. */
+  private KnownTraits collectTraits(ValueFeature feature) {
+    var cellCounts = new Int2IntOpenHashMap();
+    // Only a value that introduces a trait can have one that no other value has.
+    List<Value> possibleExceptions = new ArrayList<>();
+    for (Multiset.Entry<Value> entry : values.entrySet()) {
+      int previousTraitCount = cellCounts.size();
+      int[] codes = feature.listTraits(entry.getElement());
+      for (int i = 0; i < codes.length; i++) {
+        if (Ints.indexOf(codes, codes[i]) == i) {
+          cellCounts.addTo(codes[i], entry.getCount());
+        }
+      }
+      if (cellCounts.size() > previousTraitCount && entry.getCount() <= maxRareCount) {
+        possibleExceptions.add(entry.getElement());
+      }
+    }
+    var counted = new KnownTraits(feature, cellCounts, 0);
+    int exceptionCount =
+        possibleExceptions.stream()
+            .filter(value -> counted.countUnknownTraits(value, values.count(value)) > 0)
+            .mapToInt(values::count)
+            .sum();
+    return new KnownTraits(
+        feature,
+        cellCounts,
+        StrictMath.log((values.size() + PSEUDOCOUNT) / (exceptionCount + PSEUDOCOUNT)));
+  }
+}

@@ -1,0 +1,79 @@
+package dev.fdrepair.repair.decision.statistics;
+
+import dev.fdrepair.core.EditDistance;
+import dev.fdrepair.core.Value;
+import java.util.Arrays;
+
+/** Recognizes two spellings of one value: a typo, another format or an abbreviation. */
+final class ValueSimilarity {
+  private static final int BYTES_PER_EXTRA_EDIT = 8;
+  private static final int MAX_EDIT_COUNT = 16;
+  private static final int MAX_COMPARED_LENGTH = 1024;
+  private static final int MIN_ABBREVIATION_LENGTH = 3;
+
+  /** The information of one character that both values have, as a cost. */
+  private static final double CHARACTER_INFORMATION = 1.7;
+
+  private ValueSimilarity() {}
+
+  /** Returns an estimate of the information that the values share, or 0 if they are dissimilar. */
+  static double measureSharedInformation(Value left, Value right) {
+    if (Math.max(left.getLength(), right.getLength()) > MAX_COMPARED_LENGTH) {
+      return 0;
+    }
+    int sharedLength = countUneditedBytes(left.getBytes(), right.getBytes());
+    if (sharedLength == 0) {
+      sharedLength =
+          compareNormalized(normalizeBytes(left.getBytes()), normalizeBytes(right.getBytes()));
+    }
+    return CHARACTER_INFORMATION * Math.max(0, sharedLength - 0.5);
+  }
+
+  private static int compareNormalized(byte[] left, byte[] right) {
+    if (left.length > right.length) {
+      return compareNormalized(right, left);
+    }
+    boolean isLongEnough =
+        left.length == right.length
+            || (left.length >= MIN_ABBREVIATION_LENGTH && 3 * left.length >= right.length);
+    if (isLongEnough && left.length > 0 && left[0] == right[0] && isSubsequence(left, right)) {
+      return left.length;
+    }
+    int uneditedCount = countUneditedBytes(left, right);
+    if (uneditedCount > 0 || left.length != right.length) {
+      return uneditedCount;
+    }
+    Arrays.sort(left);
+    Arrays.sort(right);
+    return Arrays.equals(left, right) ? (left.length + 1) / 2 : 0;
+  }
+
+  private static int countUneditedBytes(byte[] left, byte[] right) {
+    int length = Math.max(left.length, right.length);
+    int limit = Math.min(MAX_EDIT_COUNT, 1 + length / BYTES_PER_EXTRA_EDIT);
+    int distance = EditDistance.computeDistance(left, right, limit);
+    return distance > limit ? 0 : length - distance;
+  }
+
+  /** Removes ASCII punctuation and white space, and converts ASCII letters to lower case. */
+  private static byte[] normalizeBytes(byte[] bytes) {
+    byte[] normalized = new byte[bytes.length];
+    int length = 0;
+    for (byte character : bytes) {
+      if (character < 0) {
+        normalized[length++] = character;
+      } else if (Character.isLetterOrDigit(character)) {
+        normalized[length++] = (byte) Character.toLowerCase(character);
+      }
+    }
+    return Arrays.copyOf(normalized, length);
+  }
+
+  private static boolean isSubsequence(byte[] shorter, byte[] longer) {
+    int matchedCount = 0;
+    for (int i = 0; i < longer.length && matchedCount < shorter.length; i++) {
+      matchedCount += longer[i] == shorter[matchedCount] ? 1 : 0;
+    }
+    return matchedCount == shorter.length;
+  }
+}
