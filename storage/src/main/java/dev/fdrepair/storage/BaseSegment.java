@@ -5,7 +5,6 @@ import dev.fdrepair.core.table.ColumnIndex;
 import dev.fdrepair.core.table.ColumnVector;
 import dev.fdrepair.core.table.RowBatch;
 import dev.fdrepair.core.table.RowHashes;
-import dev.fdrepair.storage.column.Compression;
 import dev.fdrepair.storage.delta.SegmentDelta;
 import dev.fdrepair.storage.file.FileKind;
 import dev.fdrepair.storage.file.FramedFile;
@@ -54,7 +53,7 @@ final class BaseSegment implements RowBatch {
   static BaseSegment writeDurably(TableFiles files, SegmentBuilder builder) {
     try (FramedFile.Writer writer = files.createFile(FileKind.SEGMENT)) {
       FramedFile file =
-          writer.finishDurably(builder.writeSegment(writer, Compression.SYMBOL_TABLE));
+          writer.finishDurably(builder.writeSegment(writer, builder.selectCompression()));
       return new BaseSegment(files, file.getName(), readSegment(files, file));
     }
   }
@@ -63,7 +62,7 @@ final class BaseSegment implements RowBatch {
   static BaseSegment writeTemporarily(TableFiles files, SegmentBuilder builder) {
     try (FramedFile.Writer writer = files.createFile(FileKind.SEGMENT)) {
       FramedFile file =
-          writer.finishTemporarily(builder.writeSegment(writer, Compression.SYMBOL_TABLE));
+          writer.finishTemporarily(builder.writeSegment(writer, builder.selectCompression()));
       return new BaseSegment(files, "", readSegment(files, file));
     }
   }

@@ -8,7 +8,6 @@ import dev.fdrepair.storage.file.FileKind;
 import dev.fdrepair.storage.file.FramedFile;
 import dev.fdrepair.storage.proto.DeltaReference;
 import dev.fdrepair.storage.segment.SegmentBuilder;
-import java.lang.foreign.MemorySegment;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
@@ -99,9 +98,11 @@ final class Compactor {
 
   private boolean isMostlyObsolete(TableSegment segment) {
     long maxHeapBytes = files.getLimits().otherSegments().maxHeapBytes();
+    long storedDeltaBytes =
+        segment.deltas().stream().mapToLong(delta -> delta.getReference().getByteCount()).sum();
     return 2 * segment.getLiveRowCount() < segment.getRowCount()
-        || 2 * segment.getDeltaByteCount()
-            > Math.min(maxHeapBytes, files.getFileSize(segment.base().getFileName()));
+        || 2 * segment.getDeltaByteCount() > maxHeapBytes
+        || 2 * storedDeltaBytes > files.getFileSize(segment.base().getFileName());
   }
 
   private void rewriteSegment(TableSegment segment, MergedRowWriter writer) {
@@ -142,19 +143,15 @@ final class Compactor {
             DeltaBuilder.countKeptDeltas(deltas, (int) deltas.stream().takeWhile(canStay).count());
         List<SegmentDelta> inputs = deltas.subList(keptCount, deltas.size());
         addInputs(inputs);
-        long writePosition = builder.addDeltas(inputs);
-        MemorySegment section = builder.encodeDelta();
-        writer.appendSection(section);
-        replacements.add(
-            new Replacement(
-                segment,
-                keptCount,
-                DeltaReference.newBuilder()
-                    .setFileName(fileName)
-                    .setSection(replacements.size())
-                    .setByteCount(section.byteSize())
-                    .setWritePosition(writePosition)
-                    .build()));
+        builder.addDeltas(inputs);
+        DeltaBuilder.EncodedDelta delta = builder.encodeDelta();
+        writer.appendSection(delta.section());
+        DeltaReference reference =
+            delta.reference().toBuilder()
+                .setFileName(fileName)
+                .setSection(replacements.size())
+                .build();
+        replacements.add(new Replacement(segment, keptCount, reference));
       }
       FramedFile file = writer.finishDurably(Empty.getDefaultInstance());
       newFileNames.add(fileName);
@@ -178,7 +175,7 @@ final class Compactor {
             .collect(
                 Collectors.toMap(
                     delta -> delta.getReference().getFileName(),
-                    SegmentDelta::getByteCount,
+                    delta -> delta.getReference().getByteCount(),
                     Long::sum,
                     TreeMap::new));
     liveBytesByFile

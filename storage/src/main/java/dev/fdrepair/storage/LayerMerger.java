@@ -39,7 +39,6 @@ final class LayerMerger {
   private @Nullable BaseSegment deltaTarget;
 
   private long deltaCapacity;
-  private long deltaWritePosition;
 
   /** The output stays in memory, which works on a full disk, until this is negative. */
   private long inMemoryCapacity;
@@ -128,34 +127,30 @@ final class LayerMerger {
       }
     }
     deltaBuilder.addCell(SegmentDelta.HISTORY_COLUMN, segmentRow, row.encodeHistory());
-    deltaWritePosition = Math.max(deltaWritePosition, row.getHistory().getWritePosition());
+    deltaBuilder.recordWritePosition(row.getHistory().getWritePosition());
   }
 
   private void finishDelta() {
     if (deltaTarget != null && deltaBuilder.estimateByteCount() > 0) {
       TableSegment segment = getSegment(deltaTarget);
-      segment = segment.withDelta(segment.deltas().size(), buildDelta(segment, deltaWritePosition));
+      segment = segment.withDelta(segment.deltas().size(), buildDelta(segment));
       List<SegmentDelta> deltas = segment.deltas();
       int durableCount = (int) deltas.stream().filter(SegmentDelta::isDurable).count();
       int keptCount =
           Math.max(durableCount, DeltaBuilder.countKeptDeltas(deltas, deltas.size() - 1));
       if (keptCount < deltas.size() - 1) {
-        long writePosition = deltaBuilder.addDeltas(deltas.subList(keptCount, deltas.size()));
-        segment = segment.withDelta(keptCount, buildDelta(segment, writePosition));
+        deltaBuilder.addDeltas(deltas.subList(keptCount, deltas.size()));
+        segment = segment.withDelta(keptCount, buildDelta(segment));
       }
       addSegment(segment);
     }
     deltaTarget = null;
-    deltaWritePosition = 0;
   }
 
-  private SegmentDelta buildDelta(TableSegment segment, long writePosition) {
-    MemorySegment section = deltaBuilder.encodeDelta();
-    DeltaReference reference =
-        DeltaReference.newBuilder()
-            .setByteCount(section.byteSize())
-            .setWritePosition(writePosition)
-            .build();
+  private SegmentDelta buildDelta(TableSegment segment) {
+    DeltaBuilder.EncodedDelta delta = deltaBuilder.encodeDelta();
+    MemorySegment section = delta.section();
+    DeltaReference reference = delta.reference();
     inMemoryCapacity -= section.byteSize();
     if (inMemoryCapacity >= 0) {
       return new SegmentDelta(

@@ -131,6 +131,10 @@ final class LiveTable {
     return estimateHeapBytes() >= BACKLOG_FACTOR * files.getLimits().compactionHeapBytes();
   }
 
+  long estimateOpenMemtableBytes() {
+    return memtable.estimateHeapBytes();
+  }
+
   private long estimateHeapBytes() {
     return sealedHeapBytes + memtable.estimateHeapBytes();
   }

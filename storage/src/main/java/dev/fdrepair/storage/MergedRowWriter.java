@@ -25,7 +25,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class MergedRowWriter {
   private static final int GROUP_ROW_COUNT = 64;
-  private static final int MAX_GROUP_BYTES = 4 << 20;
+  private static final int MAX_GROUP_BYTES = 8 << 20;
 
   private final SegmentBuilder builder;
   private final int columnCount;
@@ -47,7 +47,8 @@ final class MergedRowWriter {
       TableSegment segment,
       List<ColumnVector> columns,
       List<ValueDecoder> decoders,
-      Value loadHistory) {}
+      Value loadHistory,
+      long maxRowBytes) {}
 
   /** Creates a writer whose {@code encoder} empties the builder each time that it is full. */
   MergedRowWriter(
@@ -66,10 +67,10 @@ final class MergedRowWriter {
       copyInsertedRow(row);
       return;
     }
-    selectSource(location.segment());
+    long maxSourceBytes = selectSource(location.segment()).maxRowBytes();
     sourceRows[group.size()] = location.row();
     group.add(row);
-    groupBytes += row.estimateHeapBytes();
+    groupBytes += maxSourceBytes + row.estimateHeapBytes();
     if (group.size() == GROUP_ROW_COUNT || groupBytes > MAX_GROUP_BYTES) {
       copyGroup();
     }
@@ -103,9 +104,9 @@ final class MergedRowWriter {
   }
 
   @SuppressWarnings("ReferenceEquality") // Comparing the deleted rows would take too long.
-  private void selectSource(TableSegment segment) {
+  private Source selectSource(TableSegment segment) {
     if (source != null && source.segment() == segment) {
-      return;
+      return source;
     }
     copyGroup();
     List<ColumnVector> columns =
@@ -114,12 +115,17 @@ final class MergedRowWriter {
             .toList();
     Value loadHistory =
         Messages.encodeCell(new HistoryRecord(CellOrigin.LOAD, segment.stamp()).encodeHistory());
+    long maxRowBytes =
+        segment.segment().getMaxRowBytes()
+            + segment.deltas().stream().mapToLong(SegmentDelta::getMaxRowBytes).sum();
     source =
         new Source(
             segment,
             columns,
             columns.stream().map(ColumnVector::createDecoder).toList(),
-            loadHistory);
+            loadHistory,
+            maxRowBytes);
+    return source;
   }
 
   private void copyInsertedRow(MergedRow row) {

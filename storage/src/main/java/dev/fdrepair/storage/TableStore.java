@@ -100,6 +100,18 @@ public final class TableStore implements AutoCloseable {
     }
   }
 
+  /** Returns the heap that the memtables of the live table and of all retained snapshots occupy. */
+  public long getMemtableBytes() {
+    synchronized (state) {
+      return state.live.estimateOpenMemtableBytes()
+          + state.getLayerStacks().stream()
+              .flatMap(LayerStack::streamMemtables)
+              .distinct()
+              .mapToLong(Memtable::estimateHeapBytes)
+              .sum();
+    }
+  }
+
   /** Whether compaction or other background work is running or due. */
   public boolean isCompacting() {
     synchronized (state) {

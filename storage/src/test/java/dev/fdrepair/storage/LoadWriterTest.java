@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.fdrepair.core.ErrorCode;
+import dev.fdrepair.core.table.RowBatch;
 import dev.fdrepair.storage.file.FileKind;
 import java.util.ArrayList;
 import java.util.List;
@@ -96,6 +97,16 @@ class LoadWriterTest {
 
     assertThat(fixture.store.openLive().getBatches()).hasSizeLessThan(20);
     assertThat(fixture.scanLiveRows()).containsExactlyInAnyOrderElementsOf(createRows(0, 120));
+  }
+
+  @Test
+  void segmentEndsAtTheRowThatReachesItsByteLimit() {
+    fixture.loadRows(
+        IntStream.range(0, 8)
+            .mapToObj(id -> createRow(Integer.toString(id), "x".repeat(300_000), ""))
+            .toList());
+
+    assertThat(fixture.store.openLive().getBatches()).map(RowBatch::getRowCount).containsOnly(2);
   }
 
   @Test

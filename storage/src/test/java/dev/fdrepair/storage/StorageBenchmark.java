@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import dev.fdrepair.core.Hashes;
 import dev.fdrepair.core.Value;
 import dev.fdrepair.core.env.Environment;
+import dev.fdrepair.core.env.FileSystemDisk;
 import dev.fdrepair.core.table.ColumnVector;
 import dev.fdrepair.core.table.Explanation;
 import dev.fdrepair.core.table.Rewrite;
@@ -18,6 +19,7 @@ import dev.fdrepair.workload.Workloads;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalInt;
@@ -38,9 +40,16 @@ final class StorageBenchmark implements FileListener {
   private static final int REPORT_INTERVAL_PASSES = 10;
   private static final int PUT_COUNT = 4_000;
   private static final int ROWS_PER_REWRITE = 60;
+  private static final int FEED_COUNT = 30;
+  private static final int ROWS_PER_UPSERT = 20;
+  private static final int UPSERTS_PER_CONFLICT = 5;
+  private static final int PARTIAL_COLUMN_COUNT = 28;
+  private static final int PUTS_PER_SNAPSHOT = 25;
 
   private final SplittableRandom random = new SplittableRandom(1);
-  private final Environment environment;
+  private final FakeScheduler scheduler = new FakeScheduler();
+  private final Environment environment =
+      new Environment(scheduler, new FileSystemDisk(), new SplittableRandom(2));
   private final Path directory;
   private final int rowCount;
   private final Workload workload;
@@ -49,8 +58,7 @@ final class StorageBenchmark implements FileListener {
   private final List<Integer> allColumns;
   private long position;
 
-  private StorageBenchmark(Environment environment, String[] arguments) {
-    this.environment = environment;
+  private StorageBenchmark(String[] arguments) {
     directory = Path.of(arguments[0]);
     rowCount = Integer.parseInt(arguments[1]);
     workload = Workloads.createWorkload("insurer", Long.parseLong(arguments[2]), 1, Map.of());
@@ -60,16 +68,16 @@ final class StorageBenchmark implements FileListener {
   }
 
   static void main(String[] arguments) {
-    try (Environment environment = Environment.createReal()) {
-      var benchmark = new StorageBenchmark(environment, arguments);
-      benchmark.measureLoad();
-      for (int i = 0; i < REPEAT_COUNT; i++) {
-        benchmark.measureReads();
-        benchmark.measureWrites();
-        benchmark.measurePatch();
-      }
-      benchmark.measureRetention(Integer.parseInt(arguments[3]));
+    var benchmark = new StorageBenchmark(arguments);
+    benchmark.measureLoad();
+    benchmark.measureIndexes();
+    for (int i = 0; i < REPEAT_COUNT; i++) {
+      benchmark.measureReads();
+      benchmark.measureWrites();
+      benchmark.measureFeeds();
+      benchmark.measurePatch();
     }
+    benchmark.measureRetention(Integer.parseInt(arguments[3]));
   }
 
   private void measureLoad() {
@@ -81,26 +89,85 @@ final class StorageBenchmark implements FileListener {
         () ->
             IntStream.range(0, rowCount).forEach(i -> workload.generateDirtyRow(getRowId(i), row)));
     measureTime(
-        "generate and load, per row", rowCount, () -> store.stageLoad(0, writeLoad().fileName()));
+        "generate and load, per row",
+        rowCount,
+        () ->
+            store.stageLoad(
+                0,
+                writeLoad(allColumns, IntStream.range(0, rowCount).toArray(), false).fileName()));
     store.commitOperation(0, 1, ++position, position);
     printSize("table, per row", store.getLiveFiles(), rowCount);
   }
 
-  private StagedLoad writeLoad() {
+  private void measureIndexes() {
+    List<Integer> columns =
+        workload.parseRules().rules().stream()
+            .flatMap(rule -> rule.determinant().stream())
+            .distinct()
+            .toList();
+    store.setIndexedColumns(columns);
+    measureTime("index the determinants, per row", rowCount, scheduler::runTasks);
+    printSize(
+        "indexes, per row",
+        store.getLiveFiles().stream().filter(FileKind.INDEX::matchesName).toList(),
+        rowCount);
+    int phone = workload.getSchema().getColumnIndex("phone");
+    int[] hashes = random.ints(GET_COUNT).toArray();
+    var rows = new BitSet();
+    for (int i = 0; i < REPEAT_COUNT; i++) {
+      measureTime(
+          "probe the index of all segments, per key",
+          GET_COUNT,
+          () ->
+              store
+                  .openLive()
+                  .getBatches()
+                  .forEach(batch ->
+                      requireNonNull(batch.findIndex(phone))
+                          .visitCandidateRows(hashes, GET_COUNT, (_, row) -> rows.set(row))));
+    }
+  }
+
+  /** Half of the feeds have only some columns. */
+  private void measureFeeds() {
+    int upsertCount = rowCount / ROWS_PER_UPSERT;
+    measureTime(
+        "generate and load the feeds, per upsert",
+        upsertCount,
+        () -> {
+          for (int feed = 0; feed < FEED_COUNT; feed++) {
+            int[] rows = random.ints(upsertCount / FEED_COUNT, 0, rowCount).distinct().toArray();
+            List<Integer> columns =
+                feed % 2 == 0 ? allColumns : allColumns.subList(0, PARTIAL_COLUMN_COUNT);
+            store.stageLoad(0, writeLoad(columns, rows, true).fileName());
+            store.commitOperation(0, store.getVersion() + 1, ++position, position);
+          }
+        });
+    measureTime("open a snapshot, per upsert", upsertCount, () -> store.openLive().getBatches());
+    measureTime("compact, per upsert", upsertCount, scheduler::runTasks);
+  }
+
+  /** A feed shortens the timestamp of every row, and one more cell of some rows. */
+  private StagedLoad writeLoad(List<Integer> columns, int[] rows, boolean isFeed) {
+    int timestampColumn = workload.getSchema().getColumnIndex("updated_at");
     var writer =
         new LoadWriter(
-            files,
-            new LoadOptions(allColumns, DuplicatePolicy.ERROR, OptionalInt.empty()),
-            _ -> {});
+            files, new LoadOptions(columns, DuplicatePolicy.ERROR, OptionalInt.empty()), _ -> {});
     var row = new RowBuffer();
     int[] offsets = new int[allColumns.size()];
     int[] lengths = new int[allColumns.size()];
-    for (int i = 0; i < rowCount; i++) {
+    for (int i : rows) {
       workload.generateDirtyRow(getRowId(i), row);
       for (int column = 0; column < offsets.length; column++) {
         offsets[column] = row.getOffset(column);
         lengths[column] =
             row.getLength(column) == 0 ? LoadWriter.NULL_LENGTH : row.getLength(column);
+      }
+      if (isFeed) {
+        lengths[timestampColumn] = Math.min(lengths[timestampColumn], 9);
+        if (random.nextInt(UPSERTS_PER_CONFLICT) == 0) {
+          lengths[random.nextInt(1, columns.size())] /= 2;
+        }
       }
       writer.addRow(row.getBytes(), offsets, lengths, i);
     }
@@ -159,6 +226,18 @@ final class StorageBenchmark implements FileListener {
         PUT_COUNT,
         () -> sameRows.forEach(i -> store.putRow(getKey(i), cells, ++position, 1)));
     measureTime("open a snapshot, per written row", PUT_COUNT, () -> store.openLive().getBatches());
+    int snapshotCount = PUT_COUNT / PUTS_PER_SNAPSHOT;
+    measureTime(
+        "open a snapshot after " + PUTS_PER_SNAPSHOT + " more puts",
+        snapshotCount,
+        () -> {
+          for (int snapshot = 0; snapshot < snapshotCount; snapshot++) {
+            random
+                .ints(PUTS_PER_SNAPSHOT, 0, rowCount)
+                .forEach(i -> store.putRow(getKey(i), cells, ++position, 1));
+            store.openLive().getBatches();
+          }
+        });
   }
 
   private void measurePatch() {
@@ -185,7 +264,11 @@ final class StorageBenchmark implements FileListener {
         "open the repaired snapshot, per rewrite",
         rewriteCount,
         () -> store.openAfterPatch(passId).getBatches());
+    store.commitOperation(passId, store.getVersion() + 1, ++position, position);
+    measureTime("compact, per rewrite", rewriteCount, scheduler::runTasks);
     store.discardOperation(passId);
+    store.releaseVersionsBefore(store.getVersion());
+    printSize("table, per row", store.getLiveFiles(), rowCount);
   }
 
   private void measureRetention(int passCount) {

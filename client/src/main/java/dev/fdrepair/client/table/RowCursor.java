@@ -22,6 +22,14 @@ public final class RowCursor implements Iterable<Row>, AutoCloseable {
   /** The shards that compute pages in parallel. The cursor reads their pages in turn. */
   private static final int MAX_OPEN_SHARDS = 8;
 
+  /**
+   * If the first shard to finish shows that the scan is a lookup, many more shards are asked at
+   * once.
+   */
+  private static final int MAX_OPEN_LOOKUP_SHARDS = 128;
+
+  private static final int MAX_LOOKUP_ROW_COUNT = 64;
+
   private final TableContext table;
   private final Projection projection;
   private final Iterator<ScanRequest> requests;
@@ -30,6 +38,8 @@ public final class RowCursor implements Iterable<Row>, AutoCloseable {
   private Runnable closeAction = () -> {};
   private Iterator<Row> pageRows = Collections.emptyIterator();
   private long remainingLimit;
+  private long returnedRowCount;
+  private boolean hasFinishedShard;
   private boolean closed;
 
   RowCursor(TableContext table, Projection projection, List<ScanRequest> requests, long limit) {
@@ -71,7 +81,9 @@ public final class RowCursor implements Iterable<Row>, AutoCloseable {
   /** Advances to a page that has unread rows, and returns false if there is none. */
   private boolean advanceToRow() {
     while (!pageRows.hasNext()) {
-      while (openScans.size() < MAX_OPEN_SHARDS && requests.hasNext()) {
+      boolean isLookup = hasFinishedShard && returnedRowCount <= MAX_LOOKUP_ROW_COUNT;
+      int maxOpenCount = isLookup ? MAX_OPEN_LOOKUP_SHARDS : MAX_OPEN_SHARDS;
+      while (openScans.size() < maxOpenCount && requests.hasNext()) {
         openScans.add(
             new ResumableScan(
                 table, projection, requests.next().toBuilder().setLimit(remainingLimit).build()));
@@ -82,6 +94,7 @@ public final class RowCursor implements Iterable<Row>, AutoCloseable {
       Iterable<Row> page = openScans.getFirst().readRows();
       if (page == null) {
         openScans.removeFirst().close();
+        hasFinishedShard = true;
       } else {
         openScans.addLast(openScans.removeFirst());
         pageRows = page.iterator();
@@ -100,6 +113,7 @@ public final class RowCursor implements Iterable<Row>, AutoCloseable {
       }
 
       remainingLimit--;
+      returnedRowCount++;
       return pageRows.next();
     }
   }

@@ -1,13 +1,16 @@
 package dev.fdrepair.server.shard;
 
+import com.google.protobuf.ByteString;
 import dev.fdrepair.client.table.proto.FilterExpression;
 import dev.fdrepair.client.table.proto.FilterExpression.Operator;
 import dev.fdrepair.client.table.wire.RowLimits;
 import dev.fdrepair.core.Schema;
 import dev.fdrepair.core.Value;
+import dev.fdrepair.core.table.ColumnIndex;
 import dev.fdrepair.core.table.ColumnVector;
 import dev.fdrepair.core.table.RowBatch;
 import java.util.BitSet;
+import java.util.Comparator;
 import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -19,6 +22,21 @@ public sealed interface RowFilter {
 
   /** Removes from {@code rows} those rows of {@code batch} that do not match. */
   void retainMatchingRows(RowBatch batch, BitSet rows);
+
+  /** Returns a new superset of the matching rows, or null if no index can provide one. */
+  @Nullable BitSet findCandidateRows(RowBatch batch);
+
+  /** Returns the live rows of {@code batch} that match. */
+  default BitSet findMatchingRows(RowBatch batch) {
+    BitSet rows = findCandidateRows(batch);
+    if (rows == null) {
+      rows = new BitSet();
+      rows.set(0, batch.getRowCount());
+    }
+    rows.andNot(batch.getDeletedRows());
+    retainMatchingRows(batch, rows);
+    return rows;
+  }
 
   /** Returns the columns that the filter tests, possibly with repetitions. */
   Stream<Integer> streamColumns();
@@ -43,7 +61,10 @@ public sealed interface RowFilter {
     Operator operator = expression.getOperator();
     if (operator != Operator.AND && operator != Operator.OR) {
       ColumnIndexes.checkColumns(schema, List.of(expression.getColumn()));
-      return new Term(expression.getColumn(), CellPredicate.compile(expression));
+      var term = new Term(expression.getColumn(), CellPredicate.compile(expression));
+      return operator == Operator.IN && !expression.getNumeric()
+          ? new EqualityTerm(term, expression.getValuesList())
+          : term;
     }
     List<RowFilter> operands =
         expression.getOperandsList().stream().map(operand -> compileNode(operand, schema)).toList();
@@ -64,24 +85,91 @@ public sealed interface RowFilter {
 
     @Override
     public void retainMatchingRows(RowBatch batch, BitSet rows) {
+      if (rows.isEmpty()) {
+        return;
+      }
       ColumnVector vector = batch.getColumn(column);
-      var testedCodes = new BitSet(vector.getDictionarySize());
-      var matchingCodes = new BitSet(vector.getDictionarySize());
-      for (int row = rows.nextSetBit(0); row >= 0; row = rows.nextSetBit(row + 1)) {
-        int code = vector.getCode(row);
-        if (!testedCodes.get(code)) {
-          testedCodes.set(code);
-          matchingCodes.set(code, predicate.matches(vector.decodeValue(code)));
+      var testedCodes = new BitSet();
+      var matchingCodes = new BitSet();
+      int[] chunkRows = new int[Math.min(ColumnVector.CHUNK_SIZE, rows.cardinality())];
+      int[] codes = new int[chunkRows.length];
+      int row = rows.nextSetBit(0);
+      while (row >= 0) {
+        int count = 0;
+        for (; row >= 0 && count < chunkRows.length; row = rows.nextSetBit(row + 1)) {
+          chunkRows[count++] = row;
         }
-        if (!matchingCodes.get(code)) {
-          rows.clear(row);
+        vector.gatherCodes(chunkRows, count, codes);
+        for (int i = 0; i < count; i++) {
+          int code = codes[i];
+          if (!testedCodes.get(code)) {
+            testedCodes.set(code);
+            matchingCodes.set(code, predicate.matches(vector.decodeValue(code)));
+          }
+          if (!matchingCodes.get(code)) {
+            rows.clear(chunkRows[i]);
+          }
         }
       }
+    }
+
+    @Override
+    public @Nullable BitSet findCandidateRows(RowBatch batch) {
+      return null;
+    }
+  }
+
+  /** A term that only some listed values match, so that the column's index finds its rows. */
+  final class EqualityTerm implements RowFilter {
+    private final Term term;
+    private final int[] valueHashes;
+
+    private EqualityTerm(Term term, List<ByteString> values) {
+      this.term = term;
+      valueHashes =
+          values.stream()
+              .mapToInt(value -> ColumnIndex.hashValue(Value.wrap(value.toByteArray())))
+              .distinct()
+              .toArray();
+    }
+
+    @Override
+    public Stream<Integer> streamColumns() {
+      return term.streamColumns();
+    }
+
+    @Override
+    public boolean matchesRow(List<@Nullable Value> row) {
+      return term.matchesRow(row);
+    }
+
+    @Override
+    public void retainMatchingRows(RowBatch batch, BitSet rows) {
+      term.retainMatchingRows(batch, rows);
+    }
+
+    @Override
+    public @Nullable BitSet findCandidateRows(RowBatch batch) {
+      ColumnIndex index = batch.findIndex(term.column());
+      if (index == null) {
+        return null;
+      }
+      var rows = new BitSet();
+      index.visitCandidateRows(valueHashes, valueHashes.length, (_, row) -> rows.set(row));
+      return rows;
     }
   }
 
   /** Matches the rows that every operand matches. */
   record Conjunction(List<RowFilter> operands) implements RowFilter {
+    @Override
+    public @Nullable BitSet findCandidateRows(RowBatch batch) {
+      return operands.stream()
+          .flatMap(operand -> Stream.ofNullable(operand.findCandidateRows(batch)))
+          .min(Comparator.comparingInt(BitSet::cardinality))
+          .orElse(null);
+    }
+
     @Override
     public Stream<Integer> streamColumns() {
       return operands.stream().flatMap(RowFilter::streamColumns);
@@ -100,6 +188,19 @@ public sealed interface RowFilter {
 
   /** Matches the rows that at least one operand matches. */
   record Disjunction(List<RowFilter> operands) implements RowFilter {
+    @Override
+    public @Nullable BitSet findCandidateRows(RowBatch batch) {
+      var rows = new BitSet();
+      for (RowFilter operand : operands) {
+        BitSet candidates = operand.findCandidateRows(batch);
+        if (candidates == null) {
+          return null;
+        }
+        rows.or(candidates);
+      }
+      return rows;
+    }
+
     @Override
     public Stream<Integer> streamColumns() {
       return operands.stream().flatMap(RowFilter::streamColumns);

@@ -33,7 +33,7 @@ final class SnapshotScanner {
   private final ColumnChunkEncoder encoder = new ColumnChunkEncoder(MAX_CHUNK_ROWS);
 
   /** The matching rows of the current batch. Those before {@code nextRow} have been returned. */
-  private final BitSet matchingRows = new BitSet();
+  private BitSet matchingRows = new BitSet();
 
   private int nextRow = -1;
   private int chunkRowLimit = MAX_CHUNK_ROWS;
@@ -65,10 +65,7 @@ final class SnapshotScanner {
   boolean advanceToRow() {
     while (remainingLimit > 0 && nextRow < 0 && batches.hasNext()) {
       RowBatch batch = batches.next();
-      matchingRows.clear();
-      matchingRows.set(0, batch.getRowCount());
-      matchingRows.andNot(batch.getDeletedRows());
-      filter.retainMatchingRows(batch, matchingRows);
+      matchingRows = filter.findMatchingRows(batch);
       nextRow = matchingRows.nextSetBit(0);
       if (nextRow >= 0) {
         Arrays.setAll(vectors, i -> batch.getColumn(columns.get(i)));

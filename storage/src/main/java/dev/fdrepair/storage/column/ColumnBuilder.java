@@ -2,6 +2,7 @@ package dev.fdrepair.storage.column;
 
 import dev.fdrepair.core.Value;
 import it.unimi.dsi.fastutil.bytes.ByteArrays;
+import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,11 +25,21 @@ public final class ColumnBuilder {
   private byte[] cells = ByteArrays.EMPTY_ARRAY;
   private int byteCount;
   private int rowCount;
+  private final IntConsumer longValueListener;
 
   /** The latest cells. Appending to all columns' large arrays in turn would miss the cache. */
   private final byte[] staging = new byte[STAGING_BYTES + LONG_VALUE_MARKER];
 
   private int stagedByteCount;
+
+  public ColumnBuilder() {
+    this(_ -> {});
+  }
+
+  /** Creates a builder that reports the length of each cell of more than 126 bytes. */
+  public ColumnBuilder(IntConsumer longValueListener) {
+    this.longValueListener = longValueListener;
+  }
 
   public void addNull() {
     staging[stagedByteCount] = NULL_LENGTH;
@@ -109,6 +120,7 @@ public final class ColumnBuilder {
     endCell(stagedByteCount + 1 + Integer.BYTES);
     flushStaging();
     appendBytes(bytes, offset, length);
+    longValueListener.accept(length);
   }
 
   private void flushStaging() {

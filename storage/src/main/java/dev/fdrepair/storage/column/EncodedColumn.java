@@ -52,4 +52,9 @@ public final class EncodedColumn implements ColumnVector {
   public ValueDecoder createDecoder() {
     return dictionary.createDecoder();
   }
+
+  /** Returns an upper bound on the length of a cell. */
+  public long getMaxCellBytes() {
+    return dictionary.getMaxEntryBytes();
+  }
 }

@@ -53,6 +53,11 @@ public final class PackedInts implements RowCodes {
     return (int) loadBits(index) & mask;
   }
 
+  /** Returns the greatest value that an element can have. */
+  int getMaxValue() {
+    return mask;
+  }
+
   /** Returns the element {@code index} in the low half and its successor in the high half. */
   public long getPair(int index) {
     long bits = loadBits(index);

@@ -81,6 +81,11 @@ final class ValueDictionary {
     return size;
   }
 
+  /** Returns an upper bound on the length of an entry. */
+  long getMaxEntryBytes() {
+    return (long) relativeOffsets.getMaxValue() * (symbols.isEmpty() ? 1 : Symbol.MAX_LENGTH);
+  }
+
   byte[] decodeEntry(int code) {
     long range = locateEntry(Objects.checkIndex(code, size));
     int length = getCheckedLength(range);

@@ -5,6 +5,7 @@ import dev.fdrepair.storage.column.CodedColumn;
 import dev.fdrepair.storage.column.ColumnBuilder;
 import dev.fdrepair.storage.column.Compression;
 import dev.fdrepair.storage.file.SectionBuffer;
+import dev.fdrepair.storage.proto.DeltaReference;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
@@ -21,18 +22,24 @@ public final class DeltaBuilder {
   private final CodedColumn codedColumn = new CodedColumn();
   private final SectionBuffer buffer = new SectionBuffer();
   private long byteCount;
+  private long writePosition;
 
   private record Cells(IntArrayList rows, ColumnBuilder values) {}
 
+  /** A delta's section, and its reference without a file. */
+  public record EncodedDelta(MemorySegment section, DeltaReference reference) {}
+
   /** Adds a cell whose row is above those that {@code column} has so far. */
   public void addCell(int column, int row, @Nullable Value value) {
-    Cells cells = getCells(column);
-    cells.rows().add(row);
-    cells.values().addValue(value);
-    byteCount += Long.BYTES + (value == null ? 0 : value.getLength());
+    addCell(getCells(column), row, value);
   }
 
-  /** Returns about the encoded size of what {@link #addCell} has added. */
+  /** Notes that an added row was written at {@code position}. */
+  public void recordWritePosition(long position) {
+    writePosition = Math.max(writePosition, position);
+  }
+
+  /** Returns about the heap that the cells occupy. */
   public long estimateByteCount() {
     return byteCount;
   }
@@ -50,11 +57,8 @@ public final class DeltaBuilder {
     return count;
   }
 
-  /**
-   * Adds the combined effect of {@code deltas}, the oldest first, to an empty builder. Returns
-   * their last write position.
-   */
-  public long addDeltas(List<SegmentDelta> deltas) {
+  /** Adds the combined effect of {@code deltas}, the oldest first, to an empty builder. */
+  public void addDeltas(List<SegmentDelta> deltas) {
     deltas.stream()
         .flatMapToInt(SegmentDelta::streamColumns)
         .distinct()
@@ -64,14 +68,11 @@ public final class DeltaBuilder {
                     .flatMap(delta -> Stream.ofNullable(delta.findCells(column)))
                     .toList(),
                 getCells(column)));
-    return deltas.stream()
-        .mapToLong(delta -> delta.getReference().getWritePosition())
-        .max()
-        .orElse(0);
+    deltas.forEach(delta -> recordWritePosition(delta.getReference().getWritePosition()));
   }
 
-  /** Empties the builder and returns the section, which is valid until the next call. */
-  public MemorySegment encodeDelta() {
+  /** Empties the builder and returns the delta, whose section is valid until the next call. */
+  public EncodedDelta encodeDelta() {
     buffer.clear();
     int[] columns =
         cellsByColumn
@@ -90,8 +91,22 @@ public final class DeltaBuilder {
       cells.rows().clear();
       cells.values().clear();
     }
+    MemorySegment section = buffer.getContent();
+    DeltaReference reference =
+        DeltaReference.newBuilder()
+            .setByteCount(section.byteSize())
+            .setCellByteCount(byteCount)
+            .setWritePosition(writePosition)
+            .build();
     byteCount = 0;
-    return buffer.getContent();
+    writePosition = 0;
+    return new EncodedDelta(section, reference);
+  }
+
+  private void addCell(Cells cells, int row, @Nullable Value value) {
+    cells.rows().add(row);
+    cells.values().addValue(value);
+    byteCount += (long) Long.BYTES + (value == null ? 0 : value.getLength());
   }
 
   private Cells getCells(int column) {
@@ -99,7 +114,7 @@ public final class DeltaBuilder {
         column, _ -> new Cells(new IntArrayList(), new ColumnBuilder()));
   }
 
-  private static void addLatestCells(List<ChangedCells> sources, Cells target) {
+  private void addLatestCells(List<ChangedCells> sources, Cells target) {
     int[] cursors = new int[sources.size()];
     while (true) {
       int row = Integer.MAX_VALUE;
@@ -116,8 +131,7 @@ public final class DeltaBuilder {
       }
       int cell = cursors[latest]++;
       if (target.rows().isEmpty() || target.rows().topInt() != row) {
-        target.rows().add(row);
-        target.values().addValue(sources.get(latest).getValues().getValue(cell));
+        addCell(target, row, sources.get(latest).getValues().getValue(cell));
       }
     }
   }

@@ -46,8 +46,16 @@ public final class SegmentDelta {
     return !reference.getFileName().isEmpty();
   }
 
+  /** Returns about the heap that a builder needs for the cells. */
   public long getByteCount() {
-    return reference.getByteCount();
+    return reference.getCellByteCount();
+  }
+
+  /** Returns an upper bound on the length of one row's cells. */
+  public long getMaxRowBytes() {
+    return cellsByColumn.get().values().stream()
+        .mapToLong(cells -> cells.getValues().getMaxCellBytes())
+        .sum();
   }
 
   public @Nullable ChangedCells findCells(int column) {

@@ -15,6 +15,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.IntFunction;
 import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -62,7 +63,7 @@ public final class Segment {
     return rowCount;
   }
 
-  public ColumnVector getColumn(int column) {
+  public EncodedColumn getColumn(int column) {
     EncodedColumn vector = columns[column];
     if (vector == null) {
       vector = new EncodedColumn(sections.apply(column), rowCount);
@@ -102,8 +103,15 @@ public final class Segment {
         layout.keyColumns().stream().map(column -> getRequiredValue(row, column)).toList());
   }
 
+  /** Returns an upper bound on the length of a row's cells. */
+  public long getMaxRowBytes() {
+    return IntStream.range(0, columns.length)
+        .mapToLong(column -> getColumn(column).getMaxCellBytes())
+        .sum();
+  }
+
   public List<ColumnVector> getKeyColumns() {
-    return layout.keyColumns().stream().map(this::getColumn).toList();
+    return layout.keyColumns().stream().<ColumnVector>map(this::getColumn).toList();
   }
 
   /** Returns the {@link PrimaryKey#hash} of each of {@code rows}. */

@@ -24,12 +24,16 @@ import java.util.function.Consumer;
  */
 public final class SegmentBuilder {
 
-  /** Adding up the columns' sizes for every row would be a measurable share of a load. */
+  /**
+   * Adding up the columns' sizes for every row would be a measurable share of a load. Long cells
+   * count at once.
+   */
   private static final int SIZE_CHECK_INTERVAL_ROWS = 16;
 
   /** A {@link CodedColumn}'s code, entry offset, signature and hash slots. */
   private static final int CODING_BYTES_PER_ROW = 36;
 
+  private static final int SMALL_SEGMENT_DIVISOR = 16;
   private static final int NOT_CODED = -1;
 
   private final SegmentLayout layout;
@@ -50,7 +54,7 @@ public final class SegmentBuilder {
     this.layout = layout;
     this.limits = limits;
     this.columns = new ColumnBuilder[layout.columnCount()];
-    Arrays.setAll(columns, _ -> new ColumnBuilder());
+    Arrays.setAll(columns, _ -> new ColumnBuilder(length -> measuredHeapBytes += 2L * length));
     this.codedKeys = layout.keyColumns().stream().map(_ -> new CodedColumn()).toList();
   }
 
@@ -78,6 +82,17 @@ public final class SegmentBuilder {
     long bytesPerRow = estimateHeapBytes() / Math.max(1, getRowCount());
     return totalRowCount <= limits.maxRowCount()
         && totalRowCount * bytesPerRow <= limits.maxHeapBytes();
+  }
+
+  /**
+   * A small segment is soon replaced, and training its symbol tables would take most of its build
+   * time.
+   */
+  public Compression selectCompression() {
+    boolean isSmall =
+        getRowCount() < limits.maxRowCount() / SMALL_SEGMENT_DIVISOR
+            && estimateHeapBytes() < limits.maxHeapBytes() / SMALL_SEGMENT_DIVISOR;
+    return isSmall ? Compression.NONE : Compression.SYMBOL_TABLE;
   }
 
   /** Returns the {@link PrimaryKey#hash} of every row. */
