@@ -29,6 +29,8 @@ public class FdRepairException extends RuntimeException {
       case CompletionException _, ExecutionException _, UncheckedIOException _ when cause != null ->
           from(cause);
       case IOException _ -> new FdRepairException(ErrorCode.IO_ERROR, failure.toString(), failure);
+      case InternalError error when UnreadablePageException.isFailedRead(error) ->
+          new UnreadablePageException(error);
       case CancellationException _, InterruptedException _ ->
           new FdRepairException(ErrorCode.ABORTED, "the operation was cancelled", failure);
       default -> new FdRepairException(ErrorCode.INTERNAL, failure.toString(), failure);

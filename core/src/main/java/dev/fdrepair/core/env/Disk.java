@@ -34,6 +34,7 @@ public interface Disk {
   /** Releases unreachable mappings, which frees the space of their files if those are deleted. */
   default void releaseUnreachableMappings() {}
 
+  /** Throws CORRUPT_DATA if the file opens, but the device cannot read it. */
   byte[] readFile(Path file);
 
   long getFileSize(Path file);

@@ -2,6 +2,8 @@ package dev.fdrepair.core.env;
 
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
+import dev.fdrepair.core.ErrorCode;
+import dev.fdrepair.core.FdRepairException;
 import java.io.BufferedInputStream;
 import java.io.IOException;
 import java.io.InputStream;
@@ -10,7 +12,9 @@ import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.nio.ByteBuffer;
 import java.nio.channels.Channels;
+import java.nio.channels.ClosedChannelException;
 import java.nio.channels.FileChannel;
+import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
@@ -66,7 +70,14 @@ public final class FileSystemDisk implements Disk {
 
   @Override
   public byte[] readFile(Path file) {
-    return callUnchecked(() -> Files.readAllBytes(file));
+    try {
+      return Files.readAllBytes(file);
+    } catch (FileSystemException | ClosedChannelException failure) {
+      throw new UncheckedIOException(failure);
+    } catch (IOException failure) {
+      throw new FdRepairException(
+          ErrorCode.CORRUPT_DATA, "cannot read " + file + ": " + failure.getMessage(), failure);
+    }
   }
 
   @Override

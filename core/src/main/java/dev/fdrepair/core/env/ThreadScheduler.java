@@ -2,6 +2,7 @@ package dev.fdrepair.core.env;
 
 import com.google.common.util.concurrent.MoreExecutors;
 import dev.fdrepair.core.FdRepairException;
+import dev.fdrepair.core.UnreadablePageException;
 import java.time.Duration;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CancellationException;
@@ -127,7 +128,7 @@ final class ThreadScheduler implements Scheduler {
     String poolThreadName = thread.getName();
     thread.setName(name);
     try {
-      result.complete(task.call());
+      result.complete(UnreadablePageException.checkResult(task.call()));
     } catch (Throwable failure) {
       result.completeExceptionally(failure);
     } finally {

@@ -3,6 +3,7 @@ package dev.fdrepair.server.files;
 import com.google.protobuf.UnsafeByteOperations;
 import dev.fdrepair.core.ErrorCode;
 import dev.fdrepair.core.FdRepairException;
+import dev.fdrepair.core.UnreadablePageException;
 import dev.fdrepair.server.files.proto.Chunk;
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
@@ -32,7 +33,14 @@ final class ChunkReader {
   }
 
   CompletableFuture<Chunk> readChunk(String name, long offset) {
-    return openFile(name).thenApplyAsync(content -> copyChunk(content, offset), readExecutor);
+    return openFile(name)
+        .thenApplyAsync(content -> copyChunk(content, offset), readExecutor)
+        .whenComplete((_, failure) -> {
+          if (failure != null) {
+            // The next request verifies the file again.
+            closeFile(name);
+          }
+        });
   }
 
   synchronized void closeFile(String name) {
@@ -75,6 +83,7 @@ final class ChunkReader {
     }
     long length = Math.min(FileMethods.CHUNK_BYTES, fileSize - offset);
     byte[] data = content.asSlice(offset, length).toArray(ValueLayout.JAVA_BYTE);
+    UnreadablePageException.checkPastReads();
     return Chunk.newBuilder()
         .setFileSize(fileSize)
         .setData(UnsafeByteOperations.unsafeWrap(data))

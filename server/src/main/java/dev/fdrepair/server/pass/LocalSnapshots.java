@@ -69,7 +69,7 @@ public final class LocalSnapshots {
   <R> R readShards(JobContext job, TableInput input, Function<WorkerInput, R> reader) {
     try {
       return reader.apply(openInput(job, input));
-    } catch (FdRepairException failure) {
+    } catch (FdRepairException | InternalError failure) {
       host.reportReadFailure(failure);
       throw failure;
     }

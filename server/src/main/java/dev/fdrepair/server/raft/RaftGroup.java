@@ -56,4 +56,7 @@ public interface RaftGroup<R> {
    * the leader's whole state if no other replica has that file, and restarts.
    */
   void reportCorruptFile(String name);
+
+  /** Verifies all files in the background, and reports the first corrupt one. */
+  void startFileVerification();
 }

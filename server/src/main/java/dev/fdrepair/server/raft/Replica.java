@@ -3,11 +3,13 @@ package dev.fdrepair.server.raft;
 import com.google.protobuf.ByteString;
 import dev.fdrepair.core.ErrorCode;
 import dev.fdrepair.core.FdRepairException;
+import dev.fdrepair.core.UnreadablePageException;
 import dev.fdrepair.core.env.Futures;
 import dev.fdrepair.core.env.Scheduler;
 import dev.fdrepair.server.files.FileOwner;
 import dev.fdrepair.server.files.FileService;
 import dev.fdrepair.server.files.FileStore;
+import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -117,7 +119,8 @@ final class Replica<R> implements RaftGroup<R>, FileOwner {
   public <T> CompletableFuture<T> readLinearizably(Supplier<T> reader) {
     var barrier = new CompletableFuture<Void>();
     // Chained first, so that the reader runs in the executor action that completes the barrier.
-    CompletableFuture<T> result = barrier.thenApply(_ -> reader.get());
+    CompletableFuture<T> result =
+        barrier.thenApply(_ -> UnreadablePageException.checkResult(reader.get()));
     reads.addRequest(barrier);
     return result;
   }
@@ -125,6 +128,11 @@ final class Replica<R> implements RaftGroup<R>, FileOwner {
   @Override
   public void reportCorruptFile(String name) {
     context.executor().execute(() -> lifecycle.onCorruptFile(name));
+  }
+
+  @Override
+  public void startFileVerification() {
+    context.environment().scheduler().startDetachedTask("verify-files", this::verifyAllFiles);
   }
 
   @Override
@@ -138,6 +146,17 @@ final class Replica<R> implements RaftGroup<R>, FileOwner {
       reportCorruptFile(name);
       throw new FdRepairException(
           ErrorCode.CORRUPT_DATA, "%s is corrupt on node %d".formatted(name, context.localNode()));
+    }
+  }
+
+  private void verifyAllFiles() {
+    for (String name : files.listCompleteFiles()) {
+      try {
+        verifyFile(name);
+      } catch (UncheckedIOException failure) {
+        // The usual cause is that the file has been collected since it was listed.
+        LOGGER.info("{} cannot verify {}: {}", getId(), name, failure.getMessage());
+      }
     }
   }
 

@@ -2,6 +2,7 @@ package dev.fdrepair.server.raft;
 
 import dev.fdrepair.core.ErrorCode;
 import dev.fdrepair.core.FdRepairException;
+import dev.fdrepair.core.UnreadablePageException;
 import dev.fdrepair.server.raft.proto.Entry;
 import dev.fdrepair.server.raft.proto.SealedLog;
 import dev.fdrepair.server.raft.proto.Snapshot;
@@ -151,7 +152,7 @@ final class StateMachineAdapter<R> implements io.microraft.statemachine.StateMac
       throw createStoppedError();
     }
     try {
-      return call.get();
+      return UnreadablePageException.checkResult(call.get());
     } catch (RuntimeException | Error failure) {
       executor.reportFailure(failure);
       throw failure;

@@ -8,6 +8,7 @@ import dev.fdrepair.client.routing.LeaderRouter;
 import dev.fdrepair.client.routing.proto.LeaderClaim;
 import dev.fdrepair.core.ErrorCode;
 import dev.fdrepair.core.FdRepairException;
+import dev.fdrepair.core.UnreadablePageException;
 import dev.fdrepair.core.env.Environment;
 import dev.fdrepair.rpc.ClusterConfig;
 import dev.fdrepair.rpc.Dispatcher;
@@ -81,7 +82,10 @@ public final class ShardHost {
    * caused by a corrupt file. It accesses the disk.
    */
   public void reportReadFailure(Throwable failure) {
-    if (FdRepairException.from(failure) instanceof CorruptFileException corruption) {
+    FdRepairException cause = FdRepairException.from(failure);
+    if (cause instanceof UnreadablePageException) {
+      replicasByShard.values().forEach(replica -> replica.getGroup().startFileVerification());
+    } else if (cause instanceof CorruptFileException corruption) {
       for (ShardReplica replica : replicasByShard.values()) {
         RaftGroup<?> group = replica.getGroup();
         if (environment

@@ -8,6 +8,7 @@ import dev.fdrepair.client.table.proto.WriteRequest;
 import dev.fdrepair.client.table.proto.WriteResponse;
 import dev.fdrepair.core.ErrorCode;
 import dev.fdrepair.core.FdRepairException;
+import dev.fdrepair.core.UnreadablePageException;
 import dev.fdrepair.core.env.Futures;
 import dev.fdrepair.core.env.Scheduler;
 import dev.fdrepair.server.raft.RaftGroup;
@@ -124,6 +125,8 @@ final class ShardReplica {
         (_, failure) -> {
           if (failure instanceof CorruptFileException corruption) {
             group.reportCorruptFile(corruption.getFileName());
+          } else if (failure instanceof UnreadablePageException) {
+            group.reportCorruptFile(UnreadablePageException.UNKNOWN_FILE_NAME);
           }
         });
     return read;

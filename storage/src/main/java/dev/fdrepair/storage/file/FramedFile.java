@@ -5,10 +5,13 @@ import static java.util.Objects.requireNonNull;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.MessageLite;
 import com.google.protobuf.Parser;
+import dev.fdrepair.core.FdRepairException;
+import dev.fdrepair.core.UnreadablePageException;
 import dev.fdrepair.core.env.Disk;
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
 import java.nio.file.Path;
+import java.util.function.IntSupplier;
 import java.util.zip.CRC32C;
 
 /**
@@ -26,8 +29,8 @@ public final class FramedFile {
   private static final int ENTRY_BYTES = 8;
   private static final int TRAILER_BYTES = 8;
 
-  /** The checksum intrinsic has no safepoint, so page faults inside one call delay the GC. */
-  private static final int CHECKSUM_CHUNK_BYTES = 1 << 17;
+  /** Fits into the L1 cache. */
+  private static final int CHECKSUM_CHUNK_BYTES = 1 << 14;
 
   private final Path path;
   private final MemorySegment content;
@@ -40,7 +43,7 @@ public final class FramedFile {
   private FramedFile(Path path, MemorySegment content) {
     this.path = path;
     this.content = content;
-    int sectionCount = verifyFrame();
+    int sectionCount = readOrThrow(this::verifyFrame);
     sectionOffsets = new long[sectionCount + 1];
     sectionChecksums = new int[sectionCount];
     verifiedSections = new boolean[sectionCount];
@@ -150,7 +153,7 @@ public final class FramedFile {
   private void verifySection(int index) {
     if (!verifiedSections[index]) {
       checkFormat(
-          computeChecksum(sliceSection(index)) == sectionChecksums[index],
+          readOrThrow(() -> computeChecksum(sliceSection(index))) == sectionChecksums[index],
           "checksum mismatch in section " + index + " at offset " + sectionOffsets[index]);
       verifiedSections[index] = true;
     }
@@ -161,12 +164,28 @@ public final class FramedFile {
         sectionOffsets[index], sectionOffsets[index + 1] - sectionOffsets[index]);
   }
 
+  /** Returns the result of {@code reader}, and names this file if a page of it is unreadable. */
+  private int readOrThrow(IntSupplier reader) {
+    try {
+      try {
+        return reader.getAsInt();
+      } finally {
+        UnreadablePageException.checkPastReads();
+      }
+    } catch (InternalError failure) {
+      throw new CorruptFileException(path, FdRepairException.from(failure).getMessage());
+    }
+  }
+
+  /** Copies the bytes, because an unreadable page inside the checksum intrinsic aborts the JVM. */
   private static int computeChecksum(MemorySegment... parts) {
     var checksum = new CRC32C();
     for (MemorySegment part : parts) {
+      byte[] chunk = new byte[(int) Math.min(CHECKSUM_CHUNK_BYTES, part.byteSize())];
       for (long offset = 0; offset < part.byteSize(); offset += CHECKSUM_CHUNK_BYTES) {
-        long length = Math.min(CHECKSUM_CHUNK_BYTES, part.byteSize() - offset);
-        checksum.update(part.asSlice(offset, length).asByteBuffer());
+        int length = (int) Math.min(CHECKSUM_CHUNK_BYTES, part.byteSize() - offset);
+        MemorySegment.copy(part, ValueLayout.JAVA_BYTE, offset, chunk, 0, length);
+        checksum.update(chunk, 0, length);
       }
     }
     return (int) checksum.getValue();

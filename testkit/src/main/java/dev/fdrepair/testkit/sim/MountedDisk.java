@@ -55,7 +55,7 @@ record MountedDisk(SimulatedDisk disk, Runnable writeHook) implements Disk {
 
   @Override
   public byte[] readFile(Path file) {
-    return disk.getFile(file).copyContent();
+    return disk.readFile(file);
   }
 
   @Override

@@ -1,11 +1,14 @@
 package dev.fdrepair.testkit.sim;
 
+import dev.fdrepair.core.ErrorCode;
+import dev.fdrepair.core.FdRepairException;
 import dev.fdrepair.core.env.Disk;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -26,6 +29,7 @@ public final class SimulatedDisk {
   private final Set<Path> directories = new TreeSet<>();
   private final List<DirectoryChange> unsyncedChanges = new ArrayList<>();
   private long capacityBytes = DEFAULT_CAPACITY_BYTES;
+  private final Set<SimulatedFile> unreadableFiles = new HashSet<>();
   private long syncsUntilFailure = Long.MAX_VALUE;
 
   /**
@@ -79,6 +83,11 @@ public final class SimulatedDisk {
     syncsUntilFailure = syncCount;
   }
 
+  /** Makes {@link Disk#readFile} fail for {@code path} until the file is replaced. */
+  public void markUnreadable(Path path) {
+    unreadableFiles.add(getFile(path));
+  }
+
   public long getUsedBytes() {
     return files.values().stream().mapToLong(SimulatedFile::getLength).sum();
   }
@@ -114,6 +123,15 @@ public final class SimulatedDisk {
       throw new UncheckedIOException(new NoSuchFileException(path.toString()));
     }
     return file;
+  }
+
+  byte[] readFile(Path path) {
+    SimulatedFile file = getFile(path);
+    if (unreadableFiles.contains(file)) {
+      throw new FdRepairException(
+          ErrorCode.CORRUPT_DATA, "cannot read " + path, createDeviceError());
+    }
+    return file.copyContent();
   }
 
   Stream<Path> streamPaths() {

@@ -56,4 +56,19 @@ class DeviceErrorTest {
 
     assertThat(cluster.replicas[1].readFile(name)).containsExactly(1, 2, 3);
   }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"metadata", ".activelog", ".sealedlog", ".data"})
+  void replicaWithAnUnreadableFileIsRepaired(String suffix) {
+    var _ = cluster.commitFile(new byte[] {1, 2, 3});
+    cluster.commitCommands(RaftCluster.SNAPSHOT_INTERVAL);
+    cluster.assertConvergence();
+    assertThat(cluster.listFiles(1, suffix)).isNotEmpty();
+
+    cluster.listFiles(1, suffix).forEach(cluster.disks[1]::markUnreadable);
+    cluster.processes[1].kill();
+    cluster.startNode(1);
+
+    cluster.assertConvergence();
+  }
 }

@@ -1,0 +1,54 @@
+# Failed fsyncs, unreadable pages, DNS and clocks
+
+## A failed fsync
+
+Linux marks the pages of a failed fsync as clean. The replica restarted, read its last frame from the page
+cache, and fsynced again, which succeeded without writing anything. It then acknowledged that frame.
+
+| Option | Result |
+|---|---|
+| Remember the failure, and discard the replica | Not built. The memory of it ends with the process, and an error that hits all three replicas, or the only one, would discard every copy. |
+| Truncate the last frame and append it again | Not built. A power loss in between loses an acknowledged frame. |
+| Copy the log into a new file at every start | Chosen. It needs no knowledge of the failure, and costs a write of the active log, about 16 MiB at most, per start. The copy is made after the reports, so a replica on a full disk can still report. |
+
+The other writes of the server:
+
+| Write | After a failure |
+|---|---|
+| Segments, patches, memtables | Already right: the file is deleted and written again. |
+| A download | The directory's fsync could fail after the rename, and an existing file counted as durable. It is now deleted. |
+| A new directory | The same. |
+| Log metadata | A reopened store sealed the previous log file on the word of metadata that might not be durable. It now writes the metadata again first. |
+| Placement, shard map | Already right: the value in memory changes only after a success. |
+
+## An unreadable page
+
+A SIGBUS inside the CRC intrinsic aborts the JVM. Inside a copy or a plain read it becomes an InternalError.
+Checksums are therefore computed on a 16 KiB copy. No other intrinsic may get a mapping: that includes
+`MemorySegment.mismatch` and `ByteBuffer.equals`.
+
+The wrong guess was that catching InternalError is enough. In code that C2 has compiled, the read *returns* an
+arbitrary value, and the error arrives at a later safepoint. A test program that read a truncated mapping
+and stored the value in a volatile field did so in 6 of 6 tries after warm-up (JDK 25, Parallel and G1), so
+a read could have returned a wrong cell. Three ways to force the error before the store, each without
+a miss in 21 tries, on a shared machine:
+
+| Barrier | Cost | Result |
+|---|---|---|
+| A loop with a volatile bound | about 1 ns | Rejected: it relies on the compiler keeping the loop's safepoint. |
+| Allocating a two-dimensional array | 60 to 110 ns | Chosen. It runs once per read, command and task. |
+| `Thread.yield` | 700 to 800 ns | |
+
+The error does not name a file. A shard's read stops that replica, which verifies all of its files. A job reads
+several shards, so each verifies its files in the background and only the damaged one stops.
+
+## DNS
+
+Netty's default resolver blocks the event loop. Its asynchronous resolver would be one more dependency, and
+ignores `nsswitch.conf`. Lookups run on their own threads instead. That alone would still let a failed name
+server keep two healthy nodes from reconnecting, so a connection uses the last known address.
+
+## Wall clocks
+
+Raft, the fences, liveness and leases use monotonic time. Wall time is in pass records, metrics, the start of
+scheduled passes, and the remaining timeout of a pass after a change of the controller's leader.
