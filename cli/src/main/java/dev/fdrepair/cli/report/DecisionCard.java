@@ -1,5 +1,6 @@
 package dev.fdrepair.cli.report;
 
+import java.util.Objects;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Iterables;
@@ -60,20 +61,19 @@ record DecisionCard(
   record RowView(List<CellView> cells) {}
 
   /**
-   * Reads the rows of {@code decision} from {@code view}.
+   * Reads the rows of {@code decision} from the views {@code before} and {@code after} its pass.
    *
    * @param rewritesByKey the log entries of the rewritten rows to show
    */
-  static DecisionCard createCard(
-      PassLog log,
-      TableView view,
+  static DecisionCard createCard(PassLog log, TableView before, TableView after,
       DecisionRecord decision,
       Map<Key, List<RewriteEntry>> rewritesByKey) {
     Schema schema = log.table().getSchema();
-    Map<Key, Row> rows = new LinkedHashMap<>(view.getAll(List.copyOf(rewritesByKey.keySet())));
-    findOtherRows(log, view, decision, rewritesByKey.keySet())
+    Map<Key, Row> rows = new LinkedHashMap<>(before.getAll(List.copyOf(rewritesByKey.keySet())));
+    findOtherRows(log, before, decision, rewritesByKey.keySet())
         .forEach(row -> rows.put(getKey(schema, row), row));
-    List<Integer> columns = selectColumns(log, decision, Iterables.concat(rewritesByKey.values()));
+    Map<Key, Row> repairedRows = after.getAll(List.copyOf(rows.keySet()));
+List<Integer> columns = selectColumns(log, decision, Iterables.concat(rewritesByKey.values()));
     DecisionLine line = DecisionLine.of(log, decision);
     List<String> notes = new ArrayList<>(ReviewText.listNotes(line));
     if (line.rewrites() > 0) {
@@ -92,8 +92,7 @@ record DecisionCard(
         Lists.transform(columns, schema::getColumnName),
         rows.entrySet().stream()
             .map(row ->
-                createRow(
-                    row.getValue(), columns, rewritesByKey.getOrDefault(row.getKey(), List.of())))
+                createRow(row.getValue(), repairedRows.getOrDefault(row.getKey(), row.getValue()), columns, rewritesByKey.getOrDefault(row.getKey(), List.of())))
             .toList());
   }
 
@@ -156,16 +155,14 @@ record DecisionCard(
     return List.copyOf(columns);
   }
 
-  private static RowView createRow(Row row, List<Integer> columns, List<RewriteEntry> rewrites) {
+  private static RowView createRow(Row row, Row repairedRow, List<Integer> columns, List<RewriteEntry> rewrites) {
     Map<Integer, RewriteEntry> rewritesByColumn = Maps.uniqueIndex(rewrites, RewriteEntry::column);
     List<CellView> cells = new ArrayList<>();
     for (int column : columns) {
       RewriteEntry rewrite = rewritesByColumn.get(column);
-      cells.add(
-          rewrite == null
-              ? new CellView(ReportCell.of(row.getText(column)), null)
-              : new CellView(
-                  ReportCell.ofValue(rewrite.oldValue()), ReportCell.ofValue(rewrite.newValue())));
+      Value oldValue = rewrite == null ? row.values().get(column) : rewrite.oldValue();
+Value newValue = rewrite == null ? repairedRow.values().get(column) : rewrite.newValue();
+cells.add(new CellView(ReportCell.ofValue(oldValue), Objects.equals(oldValue, newValue) ? null : ReportCell.ofValue(newValue)));
     }
     return new RowView(cells);
   }

@@ -1,5 +1,6 @@
 package dev.fdrepair.cli.report;
 
+import java.util.function.IntFunction;
 import static dev.fdrepair.cli.terminal.TerminalText.formatCount;
 import static dev.fdrepair.cli.terminal.TerminalText.formatSeconds;
 
@@ -103,20 +104,17 @@ public final class HtmlReport {
     return model;
   }
 
-  /** Without the pass's snapshot, the cells that it did not rewrite come from the live table. */
+  
   private List<TopicSection> createTopics(
       Scheduler scheduler, ListMultimap<Topic, DecisionRecord> decisions, LogSummary summary) {
     List<TopicSection> sections = new ArrayList<>();
-    try (TableView view =
-        pass.getSnapshotRetained()
-            ? log.table().openBeforePass(pass.getNumber())
-            : log.table().pinVersion()) {
+    try (TableView before = openView(log.table()::openBeforePass); TableView after = openView(log.table()::openAfterPass)) {
       for (Topic topic : new TreeSet<>(decisions.keySet())) {
         List<DecisionCard> cards =
             scheduler.mapInParallel(
                 decisions.get(topic),
                 decision ->
-                    DecisionCard.createCard(log, view, decision, summary.getRows(decision)));
+                    DecisionCard.createCard(log, before, after, decision, summary.getRows(decision)));
         int visibleCount =
             Math.min(cards.size(), topic == Topic.RISKIEST ? VISIBLE_RISKIEST_COUNT : 1);
         sections.add(
@@ -131,12 +129,15 @@ public final class HtmlReport {
     return sections;
   }
 
-  private List<Total> createTotals() {
+  /** Without the pass's snapshot, the cells that a decision did not rewrite come from the live table. */
+private TableView openView(IntFunction<TableView> snapshotOpener) { return pass.getSnapshotRetained() ? snapshotOpener.apply(pass.getNumber()) : log.table().pinVersion(); }
+
+private List<Total> createTotals() {
     CommitCounts counts = CommitCounts.of(pass);
     return List.of(
         Total.of("rows", statistics.getRows()),
         Total.of("cells rewritten", counts.rewrites()),
-        Total.of("uncertain decisions", statistics.getUncertainDecisions()),
+        Total.of("uncertain", statistics.getUncertainDecisions()),
         Total.of("ties", statistics.getTies()),
         Total.of("edits overruled", statistics.getClientEditsRewritten()),
         Total.of("edits spread", statistics.getEditsSpread()),
