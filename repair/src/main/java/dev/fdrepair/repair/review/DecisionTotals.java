@@ -24,11 +24,6 @@ public record DecisionTotals(
     long overruledCount,
     long spreadCount,
     boolean isTie) {
-  static final Reduction<DecisionTotals> SUM =
-      new Reduction<>(
-          new RecordCodec<>(DecisionTotals::writeTo, DecisionTotals::readFrom),
-          DecisionTotals::addTotals);
-
   private static final double MICROS_PER_UNIT = 1e6;
 
   /** Orders the rewrites of a decision; {@code worker} only separates those with equal content. */
@@ -93,7 +88,7 @@ public record DecisionTotals(
     return Math.round(decision.expectedDamage() * MICROS_PER_UNIT);
   }
 
-  private void writeTo(MessageWriter writer) {
+  void writeTo(MessageWriter writer) {
     writer.writeFixedLong(
         ((long) Float.floatToIntBits(getConfidence()) << Integer.SIZE)
             | Integer.toUnsignedLong(representative.contentHash()));
@@ -106,7 +101,7 @@ public record DecisionTotals(
     writer.writeBoolean(isTie);
   }
 
-  private static DecisionTotals readFrom(MessageReader reader) {
+  static DecisionTotals readFrom(MessageReader reader) {
     long confidenceAndHash = reader.readFixedLong();
     var representative =
         new Representative(

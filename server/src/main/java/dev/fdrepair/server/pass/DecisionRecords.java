@@ -1,39 +1,52 @@
 package dev.fdrepair.server.pass;
 
-import com.google.common.collect.Lists;
-import dev.fdrepair.client.table.proto.DecisionPage;
-import dev.fdrepair.client.table.proto.DecisionRecord;
-import dev.fdrepair.client.table.wire.ReviewMessages;
-import dev.fdrepair.core.table.Decision;
-import dev.fdrepair.repair.review.DecisionTotals;
-import dev.fdrepair.repair.review.PassDecisions;
-import dev.fdrepair.storage.PatchWriter;
 import java.util.List;
+import com.google.common.primitives.Ints;
+import com.google.common.collect.Lists;
+import java.util.ArrayList;
+import dev.fdrepair.client.table.proto.DecisionRecord;
+import dev.fdrepair.storage.PatchWriter;
+import dev.fdrepair.repair.review.PassDecisions;
+import dev.fdrepair.client.table.proto.DecisionPage;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import dev.fdrepair.repair.review.DecisionTotals;
+import dev.fdrepair.client.table.wire.ReviewMessages;
+import java.util.stream.IntStream;
+import com.google.common.primitives.Bytes;
+import it.unimi.dsi.fastutil.longs.LongArrays;
+import dev.fdrepair.core.table.Decision;
 
-/** Converts a worker's decisions to the messages that its patch stores. */
+/**
+ * The serialized decisions that one worker's patch stores. One task adds them all, and then any
+ * thread may write them.
+ */
 final class DecisionRecords {
   /** A reader holds up to two blocks of every shard. */
   private static final int DECISIONS_PER_BLOCK = 32;
 
-  private DecisionRecords() {}
+  /** Pages of one decision each. The concatenation of serialized pages is their merged page. */
+  private final List<byte[]> pages = new ArrayList<>();
 
-  /** Returns the decisions that this worker stores, in the order in which readers merge them. */
-  static List<DecisionRecord> encodeDecisions(PassDecisions decisions) {
-    return decisions
-        .streamOwnDecisions()
-        .map(DecisionRecords::encodeDecision)
-        .sorted(ReviewMessages.DECISION_ORDER)
-        .toList();
+  /** The two sort keys of {@link ReviewMessages#DECISION_ORDER}. */
+  private final LongArrayList negatedDamageBits = new LongArrayList();
+
+  private final LongArrayList ids = new LongArrayList();
+
+  void addDecision(DecisionRecord decision) {
+    pages.add(DecisionPage.newBuilder().addDecisions(decision).build().toByteArray());
+    negatedDamageBits.add(-Float.floatToIntBits(decision.getExpectedDamage()));
+    ids.add(decision.getId());
   }
 
-  static void writeBlocks(List<DecisionRecord> decisions, PatchWriter writer) {
-    for (List<DecisionRecord> block : Lists.partition(decisions, DECISIONS_PER_BLOCK)) {
-      writer.addDecisionBlock(
-          DecisionPage.newBuilder().addAllDecisions(block).build().toByteArray());
+  void writeBlocks(PatchWriter writer) {
+    int[] order = IntStream.range(0, pages.size()).toArray();
+    LongArrays.radixSortIndirect(order, negatedDamageBits.toLongArray(), ids.toLongArray(), false);
+    for (List<Integer> block : Lists.partition(Ints.asList(order), DECISIONS_PER_BLOCK)) {
+      writer.addDecisionBlock(Bytes.concat(Lists.transform(block, pages::get).toArray(byte[][]::new)));
     }
   }
 
-  private static DecisionRecord encodeDecision(PassDecisions.Summary summary) {
+  static DecisionRecord encodeDecision(PassDecisions.Summary summary) {
     Decision decision = summary.representative();
     DecisionTotals totals = summary.totals();
     DecisionRecord.Builder message =

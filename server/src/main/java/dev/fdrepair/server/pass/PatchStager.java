@@ -64,7 +64,7 @@ public final class PatchStager {
       OperationAttempt operation,
       RepairResult result,
       PassDecisions decisions,
-      List<DecisionRecord> records) {
+      DecisionRecords records) {
     List<CompletableFuture<?>> stagings = new ArrayList<>();
     int firstBatch = 0;
     for (LocalSnapshots.Part part : input.parts()) {
@@ -74,7 +74,7 @@ public final class PatchStager {
       var files =
           new TableFiles(
               environment, part.shard().getFiles().getDirectory(), input.context().schema());
-      List<DecisionRecord> shardRecords = stagings.isEmpty() ? records : List.of();
+      DecisionRecords shardRecords = stagings.isEmpty() ? records : new DecisionRecords();
       Supplier<CompletableFuture<?>> staging =
           () ->
               stageFile(
@@ -143,12 +143,12 @@ public final class PatchStager {
       List<RowBatch> batches,
       List<List<Rewrite>> rewrites,
       PassDecisions decisions,
-      List<DecisionRecord> records) {
+      DecisionRecords records) {
     try (var writer = new PatchWriter(files)) {
       for (int index = 0; index < batches.size(); index++) {
         writer.addRewrites(batches.get(index), rewrites.get(index), decisions::getConfidence);
       }
-      DecisionRecords.writeBlocks(records, writer);
+      records.writeBlocks(writer);
       return writer.finish();
     }
   }

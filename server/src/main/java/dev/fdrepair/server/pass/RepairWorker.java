@@ -48,7 +48,8 @@ public final class RepairWorker {
             : RepairPass.runFullPass(context, options);
     context.phaseListener().accept("stage");
     PassDecisions decisions = PassDecisions.combineDecisions(result, context.exchange());
-    List<DecisionRecord> records = DecisionRecords.encodeDecisions(decisions);
+    var counts = new RewriteStatistics(context.schema(), context.rules().rules());
+DecisionRecords records = collectDecisions(parameters, decisions, counts);
     List<String> suspectedRules =
         FalseRuleGuard.findSuspectedRules(
             context, parameters.getInput().getGuardedRulesList(), result.rewritesByBatch());
@@ -62,8 +63,8 @@ public final class RepairWorker {
                 parameters.getOperation(),
                 result,
                 decisions,
-                selectStoredDecisions(parameters, records));
-    PassStatistics.Builder statistics = RewriteStatistics.describeResult(context, result, records);
+                records);
+    PassStatistics.Builder statistics = counts.describeResult(context, result);
     input.cancellation().await(staging);
     if (context.exchange().getWorkerIndex() == 0) {
       statistics.addAllSuspectedFalseRules(suspectedRules);
@@ -74,10 +75,12 @@ public final class RepairWorker {
         .build();
   }
 
-  private static List<DecisionRecord> selectStoredDecisions(
-      RepairParameters parameters, List<DecisionRecord> records) {
-    return records.stream()
-        .filter(decision -> decision.getRewrites() > 0 || !parameters.getOmitsWithheldDecisions())
-        .toList();
-  }
+private static DecisionRecords collectDecisions(RepairParameters parameters, PassDecisions decisions, RewriteStatistics counts) {
+var records = new DecisionRecords();
+decisions.streamOwnDecisions().map(DecisionRecords::encodeDecision).forEach(decision -> {
+  counts.countDecision(decision);
+  if (decision.getRewrites() > 0 || !parameters.getOmitsWithheldDecisions()) { records.addDecision(decision); }
+});
+return records;
+}
 }

@@ -63,7 +63,9 @@ final class ReviewPlanner {
     PassLog log = PassLog.openLog(client, table, requested.getPass());
     List<DecisionRecord> decisions = findRejectableDecisions(log, ids);
     if (log.pass().getState() == Pass.State.DRY_RUN) {
-      review.setRemovedStatistics(countRewrites(log, ids).toStatistics(decisions));
+      RewriteStatistics counts = countRewrites(log, ids);
+decisions.forEach(counts::countDecision);
+review.setRemovedStatistics(counts.toStatistics());
     }
     return review.putAllDeterminants(listDeterminants(log.rules())).build();
   }

@@ -39,6 +39,13 @@ final class RewriteStatistics {
   private final long[] countsByColumn;
   private final Map<RewriteReason, Long> countsByReason = new EnumMap<>(RewriteReason.class);
   private final Map<String, Long> countsBySource = new HashMap<>();
+private long decisionCount;
+private long uncertainCount;
+private long tieCount;
+private long withheldCount;
+private long nulledCount;
+private long overruledCount;
+private long spreadCount;
 
   RewriteStatistics(Schema schema, List<Rule> rules) {
     this.schema = schema;
@@ -47,20 +54,18 @@ final class RewriteStatistics {
     this.countsByColumn = new long[schema.getColumnCount()];
   }
 
-  /** Describes one worker's result. Only the first worker reports what is equal on all of them. */
-  static PassStatistics.Builder describeResult(
-      WorkerContext context, RepairResult result, List<DecisionRecord> decisions) {
-    var counts = new RewriteStatistics(context.schema(), context.rules().rules());
+  /** Describes one worker's result, whose decisions have been counted. Only the first worker reports what is equal on all of them. */
+  PassStatistics.Builder describeResult(WorkerContext context, RepairResult result) {
     for (int index = 0; index < context.batches().size(); index++) {
       RowBatch batch = context.batches().get(index);
       List<Rewrite> rewrites = result.rewritesByBatch().get(index);
       rewrites.forEach(
-          rewrite -> counts.countRewrite(rewrite.ruleIndex(), rewrite.column(), rewrite.reason()));
+          rewrite -> countRewrite(rewrite.ruleIndex(), rewrite.column(), rewrite.reason()));
       if (!rewrites.isEmpty() && result.sourceColumn().isPresent()) {
-        counts.countSources(batch.getColumn(result.sourceColumn().getAsInt()), rewrites);
+        countSources(batch.getColumn(result.sourceColumn().getAsInt()), rewrites);
       }
     }
-    PassStatistics.Builder statistics = counts.toStatistics(decisions).setRows(result.rowCount());
+    PassStatistics.Builder statistics = toStatistics().setRows(result.rowCount());
     if (context.exchange().getWorkerIndex() == 0) {
       statistics.addAllLimitViolations(result.limitBreaches());
       result
@@ -93,25 +98,24 @@ final class RewriteStatistics {
     countsBySource.merge(Objects.toString(source, "NULL"), rewriteCount, Long::sum);
   }
 
-  PassStatistics.Builder toStatistics(List<DecisionRecord> decisions) {
-    List<DecisionRecord> applied =
-        decisions.stream().filter(decision -> decision.getRewrites() > 0).toList();
+void countDecision(DecisionRecord decision) {
+  if (decision.getRewrites() == 0) {
+    withheldCount++;
+    return;
+  }
+  decisionCount++;
+  uncertainCount += decision.getConfidence() < (float) Rule.MIN_APPROXIMATE_CONFIDENCE ? 1 : 0;
+  tieCount += decision.getTie() ? 1 : 0;
+  nulledCount += decision.getCellsNulled();
+  overruledCount += decision.getEditsOverruled();
+  spreadCount += decision.getEditsSpread();
+}
+
+PassStatistics.Builder toStatistics() {
     Map<String, Long> countsByLabel = new HashMap<>();
     countsByReason.forEach((reason, count) -> countsByLabel.put(reason.getLabel(), count));
-    return PassStatistics.newBuilder()
-        .setRewrites(Arrays.stream(countsByColumn).sum())
-        .setCellsNulled(applied.stream().mapToLong(DecisionRecord::getCellsNulled).sum())
-        .setClientEditsRewritten(
-            applied.stream().mapToLong(DecisionRecord::getEditsOverruled).sum())
-        .setEditsSpread(applied.stream().mapToLong(DecisionRecord::getEditsSpread).sum())
-        .setDecisions(applied.size())
-        .setUncertainDecisions(
-            applied.stream()
-                .filter(
-                    decision -> decision.getConfidence() < (float) Rule.MIN_APPROXIMATE_CONFIDENCE)
-                .count())
-        .setTies(applied.stream().filter(DecisionRecord::getTie).count())
-        .setWithheldDecisions(decisions.size() - applied.size())
+    return PassStatistics.newBuilder().setRewrites(Arrays.stream(countsByColumn).sum()).setCellsNulled(nulledCount).setClientEditsRewritten(overruledCount)
+    .setEditsSpread(spreadCount).setDecisions(decisionCount).setUncertainDecisions(uncertainCount).setTies(tieCount).setWithheldDecisions(withheldCount)
         .addAllRewritesByRule(nameCounts(countsByRule, rule -> rules.get(rule).text()))
         .addAllRewritesByColumn(nameCounts(countsByColumn, schema::getColumnName))
         .addAllRewritesByReason(RewriteCounts.sortCounts(countsByLabel))
