@@ -1,6 +1,5 @@
 package dev.fdrepair.cli.report;
 
-import java.util.Objects;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Iterables;
@@ -27,6 +26,7 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -65,7 +65,10 @@ record DecisionCard(
    *
    * @param rewritesByKey the log entries of the rewritten rows to show
    */
-  static DecisionCard createCard(PassLog log, TableView before, TableView after,
+  static DecisionCard createCard(
+      PassLog log,
+      TableView before,
+      TableView after,
       DecisionRecord decision,
       Map<Key, List<RewriteEntry>> rewritesByKey) {
     Schema schema = log.table().getSchema();
@@ -73,7 +76,7 @@ record DecisionCard(
     findOtherRows(log, before, decision, rewritesByKey.keySet())
         .forEach(row -> rows.put(getKey(schema, row), row));
     Map<Key, Row> repairedRows = after.getAll(List.copyOf(rows.keySet()));
-List<Integer> columns = selectColumns(log, decision, Iterables.concat(rewritesByKey.values()));
+    List<Integer> columns = selectColumns(log, decision, Iterables.concat(rewritesByKey.values()));
     DecisionLine line = DecisionLine.of(log, decision);
     List<String> notes = new ArrayList<>(ReviewText.listNotes(line));
     if (line.rewrites() > 0) {
@@ -92,7 +95,11 @@ List<Integer> columns = selectColumns(log, decision, Iterables.concat(rewritesBy
         Lists.transform(columns, schema::getColumnName),
         rows.entrySet().stream()
             .map(row ->
-                createRow(row.getValue(), repairedRows.getOrDefault(row.getKey(), row.getValue()), columns, rewritesByKey.getOrDefault(row.getKey(), List.of())))
+                createRow(
+                    row.getValue(),
+                    repairedRows.getOrDefault(row.getKey(), row.getValue()),
+                    columns,
+                    rewritesByKey.getOrDefault(row.getKey(), List.of())))
             .toList());
   }
 
@@ -155,14 +162,18 @@ List<Integer> columns = selectColumns(log, decision, Iterables.concat(rewritesBy
     return List.copyOf(columns);
   }
 
-  private static RowView createRow(Row row, Row repairedRow, List<Integer> columns, List<RewriteEntry> rewrites) {
+  private static RowView createRow(
+      Row row, Row repairedRow, List<Integer> columns, List<RewriteEntry> rewrites) {
     Map<Integer, RewriteEntry> rewritesByColumn = Maps.uniqueIndex(rewrites, RewriteEntry::column);
     List<CellView> cells = new ArrayList<>();
     for (int column : columns) {
       RewriteEntry rewrite = rewritesByColumn.get(column);
       Value oldValue = rewrite == null ? row.values().get(column) : rewrite.oldValue();
-Value newValue = rewrite == null ? repairedRow.values().get(column) : rewrite.newValue();
-cells.add(new CellView(ReportCell.ofValue(oldValue), Objects.equals(oldValue, newValue) ? null : ReportCell.ofValue(newValue)));
+      Value newValue = rewrite == null ? repairedRow.values().get(column) : rewrite.newValue();
+      cells.add(
+          new CellView(
+              ReportCell.ofValue(oldValue),
+              Objects.equals(oldValue, newValue) ? null : ReportCell.ofValue(newValue)));
     }
     return new RowView(cells);
   }

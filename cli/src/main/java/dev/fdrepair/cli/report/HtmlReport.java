@@ -1,6 +1,5 @@
 package dev.fdrepair.cli.report;
 
-import java.util.function.IntFunction;
 import static dev.fdrepair.cli.terminal.TerminalText.formatCount;
 import static dev.fdrepair.cli.terminal.TerminalText.formatSeconds;
 
@@ -32,6 +31,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeSet;
+import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
 /** Fills the template {@code report.mustache} from a pass's statistics and rewrite log. */
@@ -104,17 +104,18 @@ public final class HtmlReport {
     return model;
   }
 
-  
   private List<TopicSection> createTopics(
       Scheduler scheduler, ListMultimap<Topic, DecisionRecord> decisions, LogSummary summary) {
     List<TopicSection> sections = new ArrayList<>();
-    try (TableView before = openView(log.table()::openBeforePass); TableView after = openView(log.table()::openAfterPass)) {
+    try (TableView before = openView(log.table()::openBeforePass);
+        TableView after = openView(log.table()::openAfterPass)) {
       for (Topic topic : new TreeSet<>(decisions.keySet())) {
         List<DecisionCard> cards =
             scheduler.mapInParallel(
                 decisions.get(topic),
                 decision ->
-                    DecisionCard.createCard(log, before, after, decision, summary.getRows(decision)));
+                    DecisionCard.createCard(
+                        log, before, after, decision, summary.getRows(decision)));
         int visibleCount =
             Math.min(cards.size(), topic == Topic.RISKIEST ? VISIBLE_RISKIEST_COUNT : 1);
         sections.add(
@@ -129,10 +130,17 @@ public final class HtmlReport {
     return sections;
   }
 
-  /** Without the pass's snapshot, the cells that a decision did not rewrite come from the live table. */
-private TableView openView(IntFunction<TableView> snapshotOpener) { return pass.getSnapshotRetained() ? snapshotOpener.apply(pass.getNumber()) : log.table().pinVersion(); }
+  /**
+   * Without the pass's snapshot, the cells that a decision did not rewrite come from the live
+   * table.
+   */
+  private TableView openView(IntFunction<TableView> snapshotOpener) {
+    return pass.getSnapshotRetained()
+        ? snapshotOpener.apply(pass.getNumber())
+        : log.table().pinVersion();
+  }
 
-private List<Total> createTotals() {
+  private List<Total> createTotals() {
     CommitCounts counts = CommitCounts.of(pass);
     return List.of(
         Total.of("rows", statistics.getRows()),

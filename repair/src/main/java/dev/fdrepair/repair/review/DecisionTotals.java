@@ -3,8 +3,6 @@ package dev.fdrepair.repair.review;
 import com.google.common.collect.Comparators;
 import dev.fdrepair.core.table.Decision;
 import dev.fdrepair.core.table.Rewrite;
-import dev.fdrepair.repair.collective.RecordCodec;
-import dev.fdrepair.repair.collective.Reduction;
 import dev.fdrepair.repair.wire.MessageReader;
 import dev.fdrepair.repair.wire.MessageWriter;
 import java.util.Comparator;

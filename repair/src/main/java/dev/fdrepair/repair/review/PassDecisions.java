@@ -1,25 +1,25 @@
 package dev.fdrepair.repair.review;
 
 import com.google.common.collect.Iterables;
-import dev.fdrepair.repair.wire.MessageReader;
-import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
-import java.util.List;
-import dev.fdrepair.core.table.Rewrite;
-import java.util.ArrayList;
-import dev.fdrepair.repair.RepairResult;
-import java.util.stream.Stream;
 import dev.fdrepair.core.Hashes;
-import dev.fdrepair.repair.wire.Outbox;
-import it.unimi.dsi.fastutil.longs.LongArrayList;
-import java.util.stream.IntStream;
 import dev.fdrepair.core.exchange.Exchange;
 import dev.fdrepair.core.table.Decision;
+import dev.fdrepair.core.table.Rewrite;
+import dev.fdrepair.repair.RepairResult;
+import dev.fdrepair.repair.wire.MessageReader;
 import dev.fdrepair.repair.wire.MessageWriter;
+import dev.fdrepair.repair.wire.Outbox;
+import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * The decisions in which one worker has a part, with their totals over all workers. Each decision
- * is stored by the worker that has its representative. Immutable once {@link #combineDecisions}
- * has returned it.
+ * is stored by the worker that has its representative. Immutable once {@link #combineDecisions} has
+ * returned it.
  */
 public final class PassDecisions {
   private final int worker;
@@ -32,9 +32,13 @@ public final class PassDecisions {
   public record Summary(long id, Decision representative, DecisionTotals totals) {}
 
   /** Totals by id, indexed in order of insertion, so that an iteration reads memory in order. */
-  private record TotalsTable(Long2IntOpenHashMap indexesById, LongArrayList ids, List<DecisionTotals> totals) {
+  private record TotalsTable(
+      Long2IntOpenHashMap indexesById, LongArrayList ids, List<DecisionTotals> totals) {
     TotalsTable(int capacity) {
-      this(new Long2IntOpenHashMap(capacity), new LongArrayList(capacity), new ArrayList<>(capacity));
+      this(
+          new Long2IntOpenHashMap(capacity),
+          new LongArrayList(capacity),
+          new ArrayList<>(capacity));
     }
 
     /** Returns the index of {@code id}. */
@@ -58,9 +62,11 @@ public final class PassDecisions {
   /** Sums each decision over the workers, in two rounds. Every worker calls it. */
   public static PassDecisions combineDecisions(RepairResult result, Exchange exchange) {
     int worker = exchange.getWorkerIndex();
-    var decisions = new PassDecisions(worker, result.rewritesByBatch().stream().mapToInt(List::size).sum());
+    var decisions =
+        new PassDecisions(worker, result.rewritesByBatch().stream().mapToInt(List::size).sum());
     for (Rewrite rewrite : Iterables.concat(result.rewritesByBatch())) {
-      decisions.addCell(rewrite.decision().id(), rewrite.decision(), DecisionTotals.ofRewrite(rewrite, worker));
+      decisions.addCell(
+          rewrite.decision().id(), rewrite.decision(), DecisionTotals.ofRewrite(rewrite, worker));
     }
     for (Decision withheld : result.withheldDecisions()) {
       // Another id, so that it does not lower the confidence of the rewrites that were made.
@@ -78,7 +84,9 @@ public final class PassDecisions {
   /** Returns the decisions that this worker stores, in no particular order. */
   public Stream<Summary> streamOwnDecisions() {
     return IntStream.range(0, representatives.size())
-        .mapToObj(index -> new Summary(table.ids().getLong(index), representatives.get(index), table.totals().get(index)))
+        .mapToObj(index ->
+            new Summary(
+                table.ids().getLong(index), representatives.get(index), table.totals().get(index)))
         .filter(summary -> summary.totals().representative().worker() == worker);
   }
 
@@ -93,7 +101,12 @@ public final class PassDecisions {
 
   /** The owner of an id replies in the order of the requests, and only with totals that differ. */
   private void exchangeTotals(Exchange exchange) {
-    int[] owners = table.ids().longStream().mapToInt(id -> Hashes.getBucket(Hashes.mixBits(id), exchange.getWorkerCount())).toArray();
+    int[] owners =
+        table
+            .ids()
+            .longStream()
+            .mapToInt(id -> Hashes.getBucket(Hashes.mixBits(id), exchange.getWorkerCount()))
+            .toArray();
     var outbox = new Outbox(exchange);
     for (int index = 0; index < owners.length; index++) {
       MessageWriter request = outbox.getWriter(owners[index]);

@@ -1,20 +1,20 @@
 package dev.fdrepair.server.pass;
 
-import java.util.List;
-import com.google.common.primitives.Ints;
 import com.google.common.collect.Lists;
-import java.util.ArrayList;
-import dev.fdrepair.client.table.proto.DecisionRecord;
-import dev.fdrepair.storage.PatchWriter;
-import dev.fdrepair.repair.review.PassDecisions;
-import dev.fdrepair.client.table.proto.DecisionPage;
-import it.unimi.dsi.fastutil.longs.LongArrayList;
-import dev.fdrepair.repair.review.DecisionTotals;
-import dev.fdrepair.client.table.wire.ReviewMessages;
-import java.util.stream.IntStream;
 import com.google.common.primitives.Bytes;
-import it.unimi.dsi.fastutil.longs.LongArrays;
+import com.google.common.primitives.Ints;
+import dev.fdrepair.client.table.proto.DecisionPage;
+import dev.fdrepair.client.table.proto.DecisionRecord;
+import dev.fdrepair.client.table.wire.ReviewMessages;
 import dev.fdrepair.core.table.Decision;
+import dev.fdrepair.repair.review.DecisionTotals;
+import dev.fdrepair.repair.review.PassDecisions;
+import dev.fdrepair.storage.PatchWriter;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongArrays;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
 
 /**
  * The serialized decisions that one worker's patch stores. One task adds them all, and then any
@@ -42,7 +42,8 @@ final class DecisionRecords {
     int[] order = IntStream.range(0, pages.size()).toArray();
     LongArrays.radixSortIndirect(order, negatedDamageBits.toLongArray(), ids.toLongArray(), false);
     for (List<Integer> block : Lists.partition(Ints.asList(order), DECISIONS_PER_BLOCK)) {
-      writer.addDecisionBlock(Bytes.concat(Lists.transform(block, pages::get).toArray(byte[][]::new)));
+      writer.addDecisionBlock(
+          Bytes.concat(Lists.transform(block, pages::get).toArray(byte[][]::new)));
     }
   }
 

@@ -2,7 +2,6 @@ package dev.fdrepair.server.pass;
 
 import com.google.protobuf.Empty;
 import dev.fdrepair.client.routing.LeaderRouter;
-import dev.fdrepair.client.table.proto.DecisionRecord;
 import dev.fdrepair.core.ErrorCode;
 import dev.fdrepair.core.FdRepairException;
 import dev.fdrepair.core.env.Environment;

@@ -1,7 +1,6 @@
 package dev.fdrepair.server.pass;
 
 import dev.fdrepair.client.admin.proto.PassStatistics;
-import dev.fdrepair.client.table.proto.DecisionRecord;
 import dev.fdrepair.repair.RepairOptions;
 import dev.fdrepair.repair.RepairPass;
 import dev.fdrepair.repair.RepairResult;
@@ -49,7 +48,7 @@ public final class RepairWorker {
     context.phaseListener().accept("stage");
     PassDecisions decisions = PassDecisions.combineDecisions(result, context.exchange());
     var counts = new RewriteStatistics(context.schema(), context.rules().rules());
-DecisionRecords records = collectDecisions(parameters, decisions, counts);
+    DecisionRecords records = collectDecisions(parameters, decisions, counts);
     List<String> suspectedRules =
         FalseRuleGuard.findSuspectedRules(
             context, parameters.getInput().getGuardedRulesList(), result.rewritesByBatch());
@@ -58,12 +57,7 @@ DecisionRecords records = collectDecisions(parameters, decisions, counts);
     CompletableFuture<?> staging =
         willAbort
             ? CompletableFuture.allOf()
-            : stager.stagePatches(
-                input,
-                parameters.getOperation(),
-                result,
-                decisions,
-                records);
+            : stager.stagePatches(input, parameters.getOperation(), result, decisions, records);
     PassStatistics.Builder statistics = counts.describeResult(context, result);
     input.cancellation().await(staging);
     if (context.exchange().getWorkerIndex() == 0) {
@@ -75,12 +69,18 @@ DecisionRecords records = collectDecisions(parameters, decisions, counts);
         .build();
   }
 
-private static DecisionRecords collectDecisions(RepairParameters parameters, PassDecisions decisions, RewriteStatistics counts) {
-var records = new DecisionRecords();
-decisions.streamOwnDecisions().map(DecisionRecords::encodeDecision).forEach(decision -> {
-  counts.countDecision(decision);
-  if (decision.getRewrites() > 0 || !parameters.getOmitsWithheldDecisions()) { records.addDecision(decision); }
-});
-return records;
-}
+  private static DecisionRecords collectDecisions(
+      RepairParameters parameters, PassDecisions decisions, RewriteStatistics counts) {
+    var records = new DecisionRecords();
+    decisions
+        .streamOwnDecisions()
+        .map(DecisionRecords::encodeDecision)
+        .forEach(decision -> {
+          counts.countDecision(decision);
+          if (decision.getRewrites() > 0 || !parameters.getOmitsWithheldDecisions()) {
+            records.addDecision(decision);
+          }
+        });
+    return records;
+  }
 }

@@ -64,8 +64,8 @@ final class ReviewPlanner {
     List<DecisionRecord> decisions = findRejectableDecisions(log, ids);
     if (log.pass().getState() == Pass.State.DRY_RUN) {
       RewriteStatistics counts = countRewrites(log, ids);
-decisions.forEach(counts::countDecision);
-review.setRemovedStatistics(counts.toStatistics());
+      decisions.forEach(counts::countDecision);
+      review.setRemovedStatistics(counts.toStatistics());
     }
     return review.putAllDeterminants(listDeterminants(log.rules())).build();
   }

@@ -39,13 +39,13 @@ final class RewriteStatistics {
   private final long[] countsByColumn;
   private final Map<RewriteReason, Long> countsByReason = new EnumMap<>(RewriteReason.class);
   private final Map<String, Long> countsBySource = new HashMap<>();
-private long decisionCount;
-private long uncertainCount;
-private long tieCount;
-private long withheldCount;
-private long nulledCount;
-private long overruledCount;
-private long spreadCount;
+  private long decisionCount;
+  private long uncertainCount;
+  private long tieCount;
+  private long withheldCount;
+  private long nulledCount;
+  private long overruledCount;
+  private long spreadCount;
 
   RewriteStatistics(Schema schema, List<Rule> rules) {
     this.schema = schema;
@@ -54,7 +54,10 @@ private long spreadCount;
     this.countsByColumn = new long[schema.getColumnCount()];
   }
 
-  /** Describes one worker's result, whose decisions have been counted. Only the first worker reports what is equal on all of them. */
+  /**
+   * Describes one worker's result, whose decisions have been counted. Only the first worker reports
+   * what is equal on all of them.
+   */
   PassStatistics.Builder describeResult(WorkerContext context, RepairResult result) {
     for (int index = 0; index < context.batches().size(); index++) {
       RowBatch batch = context.batches().get(index);
@@ -98,24 +101,31 @@ private long spreadCount;
     countsBySource.merge(Objects.toString(source, "NULL"), rewriteCount, Long::sum);
   }
 
-void countDecision(DecisionRecord decision) {
-  if (decision.getRewrites() == 0) {
-    withheldCount++;
-    return;
+  void countDecision(DecisionRecord decision) {
+    if (decision.getRewrites() == 0) {
+      withheldCount++;
+      return;
+    }
+    decisionCount++;
+    uncertainCount += decision.getConfidence() < (float) Rule.MIN_APPROXIMATE_CONFIDENCE ? 1 : 0;
+    tieCount += decision.getTie() ? 1 : 0;
+    nulledCount += decision.getCellsNulled();
+    overruledCount += decision.getEditsOverruled();
+    spreadCount += decision.getEditsSpread();
   }
-  decisionCount++;
-  uncertainCount += decision.getConfidence() < (float) Rule.MIN_APPROXIMATE_CONFIDENCE ? 1 : 0;
-  tieCount += decision.getTie() ? 1 : 0;
-  nulledCount += decision.getCellsNulled();
-  overruledCount += decision.getEditsOverruled();
-  spreadCount += decision.getEditsSpread();
-}
 
-PassStatistics.Builder toStatistics() {
+  PassStatistics.Builder toStatistics() {
     Map<String, Long> countsByLabel = new HashMap<>();
     countsByReason.forEach((reason, count) -> countsByLabel.put(reason.getLabel(), count));
-    return PassStatistics.newBuilder().setRewrites(Arrays.stream(countsByColumn).sum()).setCellsNulled(nulledCount).setClientEditsRewritten(overruledCount)
-    .setEditsSpread(spreadCount).setDecisions(decisionCount).setUncertainDecisions(uncertainCount).setTies(tieCount).setWithheldDecisions(withheldCount)
+    return PassStatistics.newBuilder()
+        .setRewrites(Arrays.stream(countsByColumn).sum())
+        .setCellsNulled(nulledCount)
+        .setClientEditsRewritten(overruledCount)
+        .setEditsSpread(spreadCount)
+        .setDecisions(decisionCount)
+        .setUncertainDecisions(uncertainCount)
+        .setTies(tieCount)
+        .setWithheldDecisions(withheldCount)
         .addAllRewritesByRule(nameCounts(countsByRule, rule -> rules.get(rule).text()))
         .addAllRewritesByColumn(nameCounts(countsByColumn, schema::getColumnName))
         .addAllRewritesByReason(RewriteCounts.sortCounts(countsByLabel))
