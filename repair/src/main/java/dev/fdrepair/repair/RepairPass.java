@@ -62,7 +62,7 @@ public final class RepairPass {
     new ProtectedConflicts(table, counter, exchange).checkRepairExists();
     DecisionEngine.Result result = repairViolations(violations);
     context.phaseListener().accept("recheck");
-    Recheck.checkTable(context, table, options.countOptions());
+    counter.recheckTable();
     List<List<Rewrite>> rewritesByBatch = table.getRewrites();
     List<String> breaches =
         !earlyBreaches.isEmpty()

@@ -8,6 +8,8 @@ import dev.fdrepair.core.rules.RuleSet;
 import dev.fdrepair.core.table.RowBatch;
 import dev.fdrepair.repair.count.CountOptions;
 import dev.fdrepair.repair.count.GroupCounter;
+import dev.fdrepair.repair.count.aggregate.DistributedGroupCounter;
+import dev.fdrepair.repair.spill.SlabPool;
 import dev.fdrepair.repair.table.WorkingTable;
 import java.util.List;
 import java.util.function.Consumer;
@@ -29,18 +31,27 @@ public record WorkerContext(
     ScratchSpace scratchSpace,
     Consumer<String> phaseListener) {
 
-  /** Creates the counter of {@code table}, within this worker's memory budget. */
+  /** Returns the same job with other rules and rows. */
+  public WorkerContext withTable(RuleSet otherRules, List<RowBatch> otherBatches) {
+    return new WorkerContext(
+        schema,
+        otherRules,
+        otherBatches,
+        exchange,
+        scheduler,
+        memoryBudgetBytes,
+        scratchSpace,
+        phaseListener);
+  }
+
+  /** Creates the counter of {@code table}, within this worker's memory budget. Collective. */
   public GroupCounter createCounter(WorkingTable table, CountOptions options) {
-    long budget = exchange.reduceLongs(new long[] {memoryBudgetBytes}, Math::min)[0];
-    return GroupCounter.create(
+    long budgetBytes = Math.min(memoryBudgetBytes, options.memoryBudgetBytes());
+    return new DistributedGroupCounter(
         table,
         exchange,
         scheduler,
-        scratchSpace,
-        new CountOptions(
-            options.seed(),
-            options.resolverStrategy(),
-            options.splitsHeavyGroups(),
-            Math.min(budget, options.memoryBudgetBytes())));
+        new SlabPool(budgetBytes, scratchSpace),
+        new CountOptions(options.seed(), options.splitsHeavyGroups(), budgetBytes));
   }
 }

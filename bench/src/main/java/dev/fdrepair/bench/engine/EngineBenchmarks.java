@@ -6,10 +6,5 @@ import picocli.CommandLine.Command;
 @Command(
     name = "engine",
     description = "Compare settings of the repair algorithm, with all workers in this process.",
-    subcommands = {
-      PassBenchmark.class,
-      ScreenBenchmark.class,
-      IncrementalBenchmark.class,
-      AssignmentBenchmark.class
-    })
+    subcommands = {PassBenchmark.class, ScreenBenchmark.class, IncrementalBenchmark.class})
 public final class EngineBenchmarks {}

@@ -1,8 +1,6 @@
 package dev.fdrepair.core.env;
 
 import java.nio.ByteBuffer;
-import java.nio.ByteOrder;
-import java.nio.IntBuffer;
 import java.nio.file.Path;
 import java.util.concurrent.atomic.AtomicLong;
 
@@ -11,7 +9,6 @@ import java.util.concurrent.atomic.AtomicLong;
  * short of memory or after some time. No other process reads such a file, so it has no header.
  */
 public final class ScratchDirectory implements ScratchSpace {
-  private static final int INTS_PER_WRITE = 1 << 15;
 
   private final Disk disk;
   private final Path directory;
@@ -25,18 +22,12 @@ public final class ScratchDirectory implements ScratchSpace {
   }
 
   @Override
-  public IntBuffer storeInts(int[] values, int count) {
+  public ByteBuffer storeBytes(byte[] bytes, int length) {
     disk.createDirectories(directory);
     Path file = directory.resolve(Long.toString(fileCount.incrementAndGet()));
     try (Disk.OutputFile output = disk.createFile(file)) {
-      var bytes =
-          ByteBuffer.allocate(INTS_PER_WRITE * Integer.BYTES).order(ByteOrder.nativeOrder());
-      for (int start = 0; start < count; start += INTS_PER_WRITE) {
-        int length = Math.min(INTS_PER_WRITE, count - start);
-        bytes.clear().asIntBuffer().put(values, start, length);
-        output.append(bytes.limit(length * Integer.BYTES));
-      }
-      return disk.mapFile(file).asByteBuffer().order(ByteOrder.nativeOrder()).asIntBuffer();
+      output.append(ByteBuffer.wrap(bytes, 0, length));
+      return disk.mapFile(file).asByteBuffer();
     } finally {
       disk.deleteRecursively(file);
     }

@@ -11,9 +11,7 @@ public interface ValueDecoder {
    */
   int decodeChunk(int[] codes, int start, int end);
 
-  /**
-   * Returns the concatenated entries of the chunk, followed by {@link CellHasher#PADDING_BYTES}.
-   */
+  /** Returns the concatenated entries of the chunk. */
   byte[] getBytes();
 
   /** Returns the offset of each of the chunk's entries, and then the end of the last one. */

@@ -3,24 +3,25 @@ package dev.fdrepair.core.env;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
-import java.nio.IntBuffer;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.stream.IntStream;
+import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 final class ScratchDirectoryTest {
   @Test
-  void storesIntsOutsideTheHeapAndLeavesNoFile(@TempDir Path directory) throws IOException {
+  void storesBytesOutsideTheHeapAndLeavesNoFile(@TempDir Path directory) throws IOException {
     Files.writeString(directory.resolve("left-by-a-crash"), "x");
-    int[] values = IntStream.range(-5, 100_000).toArray();
+    byte[] bytes = new byte[100_000];
+    new SplittableRandom(1).nextBytes(bytes);
 
-    IntBuffer stored =
-        new ScratchDirectory(new FileSystemDisk(), directory).storeInts(values, 70_000);
+    ByteBuffer stored =
+        new ScratchDirectory(new FileSystemDisk(), directory).storeBytes(bytes, 70_000);
 
+    assertThat(stored).isEqualTo(ByteBuffer.wrap(bytes, 0, 70_000));
     assertThat(stored.isDirect()).isTrue();
-    assertThat(stored.mismatch(IntBuffer.wrap(values, 0, 70_000))).isEqualTo(-1);
     assertThat(directory).isEmptyDirectory();
   }
 }

@@ -1,28 +1,18 @@
 package dev.fdrepair.repair.count;
 
-import dev.fdrepair.repair.screen.ScreenOptions;
-
 /**
  * Settings of a {@link GroupCounter}. They must be equal on all workers, and they change only its
  * cost, never a result.
  *
- * @param seed keys every fingerprint; drawn anew for each pass attempt
+ * @param seed keys the hashes; drawn anew for each pass attempt
  * @param splitsHeavyGroups whether a group with very many distinct values is counted by all workers
- * @param memoryBudgetBytes bounds a worker's temporary arrays and messages during the screen
+ * @param memoryBudgetBytes the heap of a worker beyond which the counter spills
  */
-public record CountOptions(
-    long seed,
-    ResolverStrategy resolverStrategy,
-    boolean splitsHeavyGroups,
-    long memoryBudgetBytes) {
-  public static final long DEFAULT_MEMORY_BUDGET_BYTES = 512L << 20;
+public record CountOptions(long seed, boolean splitsHeavyGroups, long memoryBudgetBytes) {
+  /** Leaves the budget to the job. */
+  public static final long DEFAULT_MEMORY_BUDGET_BYTES = Long.MAX_VALUE;
 
   public static CountOptions createDefault(long seed) {
-    return new CountOptions(seed, ResolverStrategy.GREEDY, true, DEFAULT_MEMORY_BUDGET_BYTES);
-  }
-
-  ScreenOptions getScreenOptions() {
-    return new ScreenOptions(
-        ScreenOptions.DEFAULT_SHORT_FINGERPRINT_BITS, true, splitsHeavyGroups, memoryBudgetBytes);
+    return new CountOptions(seed, true, DEFAULT_MEMORY_BUDGET_BYTES);
   }
 }

@@ -1,10 +1,5 @@
 package dev.fdrepair.repair.count;
 
-import dev.fdrepair.core.env.Scheduler;
-import dev.fdrepair.core.env.ScratchSpace;
-import dev.fdrepair.core.exchange.Exchange;
-import dev.fdrepair.repair.screen.Worker;
-import dev.fdrepair.repair.table.WorkingTable;
 import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
@@ -20,25 +15,13 @@ import java.util.Optional;
  * previous call and to the size of their result.
  */
 public interface GroupCounter {
-  /** Creates the only counter of {@code table}. Does not communicate. */
-  static GroupCounter create(
-      WorkingTable table,
-      Exchange exchange,
-      Scheduler scheduler,
-      ScratchSpace scratchSpace,
-      CountOptions options) {
-    var worker = Worker.create(table, exchange, scheduler, scratchSpace, options.seed());
-    return new DistributedGroupCounter(
-        worker, options.getScreenOptions(), options.resolverStrategy());
-  }
-
   /** Returns {@link Determinant#listDeterminants} of the table's rules. */
   List<Determinant> getDeterminants();
 
   /** Does the work that the first call would otherwise do, so that it can be timed separately. */
   void screenSnapshot();
 
-  /** Returns the number of rows on all workers. It communicates only if it is the first call. */
+  /** Returns the number of rows on all workers. It does not communicate. */
   long getTableRowCount();
 
   /**
@@ -62,7 +45,7 @@ public interface GroupCounter {
    *
    * <p>A grouping is <em>indexed</em> if it is a determinant's, or that one {@link
    * Grouping#withValueColumns with fewer value columns}. Its keys cost a few messages each. Any
-   * other grouping costs a scan of its key columns on every worker, and its keys are broadcast.
+   * other grouping costs a column index probe or a scan in every batch, and its keys are broadcast.
    */
   default List<GroupSummary> lookUpGroups(List<GroupKey> keys) {
     return lookUpGroupsIfAny(keys).orElse(List.of());
@@ -70,4 +53,11 @@ public interface GroupCounter {
 
   /** Like {@link #lookUpGroups}, but empty on all workers if none of them has a key. */
   Optional<List<GroupSummary>> lookUpGroupsIfAny(List<GroupKey> keys);
+
+  /**
+   * Throws ABORTED on every worker unless the patched rows satisfy every exact rule. It does not
+   * trust the counts that the other calls return, and costs in proportion to the groups that they
+   * examined.
+   */
+  void recheckTable();
 }

@@ -15,7 +15,7 @@ public record GroupKey(Grouping grouping, List<Value> values) {
     values = List.copyOf(values);
   }
 
-  static GroupKey readFrom(MessageReader reader, Grouping grouping) {
+  public static GroupKey readFrom(MessageReader reader, Grouping grouping) {
     var values = new Value[grouping.getKeyColumns().size()];
     for (int i = 0; i < values.length; i++) {
       values[i] = reader.readNonNullValue();
@@ -24,7 +24,7 @@ public record GroupKey(Grouping grouping, List<Value> values) {
   }
 
   /** Writes the values, but not the grouping. */
-  void writeTo(MessageWriter writer) {
+  public void writeTo(MessageWriter writer) {
     for (int i = 0; i < values.size(); i++) {
       writer.writeValue(values.get(i));
     }

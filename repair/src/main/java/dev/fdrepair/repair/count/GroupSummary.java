@@ -26,7 +26,7 @@ public final class GroupSummary {
   private final SummaryFormat format;
   private final List<Integer> valueColumns;
   private final byte[] encoding;
-  private final int bitmapOffset;
+  private final int flagsOffset;
 
   /** A cache by position. Its elements are immutable, so a race only repeats the decoding. */
   private @Nullable ColumnSummary @Nullable [] decodedColumns;
@@ -44,16 +44,30 @@ public final class GroupSummary {
     rowCount = reader.readVarint();
     weight = format.readWeight(reader, rowCount);
     encoding = encoded.array();
-    bitmapOffset = reader.getPosition();
+    flagsOffset = reader.getPosition();
+  }
+
+  private GroupSummary(GroupSummary summary, List<Integer> valueColumns) {
+    this.valueColumns = valueColumns;
+    rowCount = summary.rowCount;
+    weight = summary.weight;
+    format = summary.format;
+    encoding = summary.encoding;
+    flagsOffset = summary.flagsOffset;
   }
 
   /** Takes one summary for each of the grouping's value columns, in that order. */
   public static GroupSummary of(long rowCount, long weight, List<ColumnSummary> columns) {
     List<Integer> valueColumns = columns.stream().map(ColumnSummary::column).toList();
-    var format = new SummaryFormat(valueColumns, true, valueColumns);
+    var format = new SummaryFormat(valueColumns, true);
     var writer = new SummaryWriter(format);
     columns.forEach(writer::addColumn);
     return new GroupSummary(format, valueColumns, writer.finishSummary(rowCount, weight));
+  }
+
+  /** Returns the same counts, restricted to {@code columns}. */
+  public GroupSummary withValueColumns(List<Integer> columns) {
+    return columns.equals(valueColumns) ? this : new GroupSummary(this, columns);
   }
 
   public long rowCount() {
@@ -89,16 +103,14 @@ public final class GroupSummary {
   /** Like {@link #getColumn}, but this summary does not retain the result. */
   public ColumnSummary decodeColumn(int column) {
     MessageReader reader = openColumn(column);
-    return format.isDetailed(column, isViolated(column))
+    return hasFlag(column, SummaryFormat.DETAILED_FLAG)
         ? format.readDetails(reader.readValueBytes().openReader(), column)
         : ColumnSummary.ofUniform(column, reader.readValue(), rowCount, weight);
   }
 
   /** Whether the cells of {@code column} are not all identical. */
   public boolean isViolated(int column) {
-    checkArgument(!valueColumns.isEmpty(), "column %s is not a value column of this group", column);
-    int position = format.getPosition(column);
-    return (encoding[bitmapOffset + position / Byte.SIZE] & (1 << (position % Byte.SIZE))) != 0;
+    return hasFlag(column, SummaryFormat.VIOLATED_FLAG);
   }
 
   /** Whether {@code column} is violated and {@code value} is not its undisputed value. */
@@ -144,9 +156,15 @@ public final class GroupSummary {
     return "GroupSummary[rowCount=" + rowCount + ", weight=" + weight + ", " + columns() + "]";
   }
 
+  private boolean hasFlag(int column, int flag) {
+    checkArgument(!valueColumns.isEmpty(), "column %s is not a value column of this group", column);
+    int bit = SummaryFormat.FLAG_BITS * format.getPosition(column);
+    return (encoding[flagsOffset + bit / Byte.SIZE] & (flag << (bit % Byte.SIZE))) != 0;
+  }
+
   private MessageReader openColumn(int column) {
     var reader = new MessageReader(encoding);
-    reader.skipBytes(bitmapOffset + format.getBitmapLength());
+    reader.skipBytes(flagsOffset + format.getFlagsLength());
     reader.skipValues(format.getPosition(column));
     return reader;
   }

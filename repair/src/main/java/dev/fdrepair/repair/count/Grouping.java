@@ -1,7 +1,12 @@
 package dev.fdrepair.repair.count;
 
+import dev.fdrepair.core.Value;
 import dev.fdrepair.core.rules.ColumnPredicate;
+import dev.fdrepair.core.rules.Condition;
+import dev.fdrepair.core.rules.RuleSet;
 import dev.fdrepair.core.rules.RuleSet.Trust;
+import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -47,13 +52,36 @@ public final class Grouping {
     return trusts;
   }
 
+  /** Returns a new set of the key, condition and value columns. */
+  public BitSet listColumns() {
+    var columns = new BitSet();
+    keyColumns.forEach(columns::set);
+    conditions.forEach(condition -> columns.set(condition.column()));
+    valueColumns.forEach(columns::set);
+    return columns;
+  }
+
+  /** Returns the conditions, and for each key column that it is neither NULL nor ignored. */
+  public List<ColumnPredicate> listFilters(RuleSet ruleSet) {
+    List<ColumnPredicate> filters = new ArrayList<>(conditions);
+    for (int column : keyColumns) {
+      List<Value> ignoredValues =
+          ruleSet.ignoredValues().stream()
+              .filter(ignored -> ignored.column() == column)
+              .map(Condition::value)
+              .toList();
+      filters.add(new ColumnPredicate(column, ColumnPredicate.Operator.NOT_IN, ignoredValues));
+    }
+    return filters;
+  }
+
   /** Returns the same groups with other value columns. With none, only group sizes are counted. */
   public Grouping withValueColumns(List<Integer> columns) {
     return new Grouping(keyColumns, conditions, columns, trusts);
   }
 
   /** Whether {@code other} has the same groups and weights, and no further value column. */
-  boolean subsumes(Grouping other) {
+  public boolean subsumes(Grouping other) {
     return keyColumns.equals(other.keyColumns)
         && conditions.equals(other.conditions)
         && trusts.equals(other.trusts)

@@ -7,35 +7,53 @@ import dev.fdrepair.repair.wire.ByteSlice;
 import dev.fdrepair.repair.wire.MessageReader;
 import dev.fdrepair.repair.wire.MessageWriter;
 import java.util.Arrays;
-import java.util.BitSet;
 import java.util.Collections;
 import java.util.List;
 
 /**
  * The encoding of the {@link GroupSummary summaries} of one grouping. Immutable.
  *
- * <p>A summary starts with its row count and weight. A bitmap of the violated value columns
- * follows, and then one wire value for each value column. That of a uniform column without a {@code
- * prefer} directive is the cells' value. That of any other column is <em>detailed</em>: it contains
- * all fields of the {@link ColumnSummary}. Weights are omitted if the grouping has no trusts.
+ * <p>A summary starts with its row count and weight. Two flags for each value column follow, and
+ * then one wire value for each. The flags tell whether the column is violated, and whether it is
+ * <em>detailed</em>. The wire value of a detailed column contains all fields of its {@link
+ * ColumnSummary}, and that of any other is the value of all its cells. Weights are omitted if the
+ * grouping has no trusts.
  */
-final class SummaryFormat {
+public final class SummaryFormat {
+  static final int VIOLATED_FLAG = 1;
+  static final int DETAILED_FLAG = 2;
+  static final int FLAG_BITS = 2;
+
   private static final int NO_POSITION = -1;
 
   private final List<Integer> columns;
   private final int[] positionsByColumn;
   private final boolean isWeighted;
-  private final BitSet preferredColumns = new BitSet();
 
-  SummaryFormat(List<Integer> columns, boolean isWeighted, List<Integer> preferredColumnList) {
+  public SummaryFormat(Grouping grouping) {
+    this(grouping.getValueColumns(), !grouping.getTrusts().isEmpty());
+  }
+
+  SummaryFormat(List<Integer> columns, boolean isWeighted) {
     this.columns = columns;
     this.isWeighted = isWeighted;
-    preferredColumnList.forEach(preferredColumns::set);
     positionsByColumn = new int[columns.isEmpty() ? 0 : Collections.max(columns) + 1];
     Arrays.fill(positionsByColumn, NO_POSITION);
     for (int position = 0; position < columns.size(); position++) {
       positionsByColumn[columns.get(position)] = position;
     }
+  }
+
+  /** Returns a view of an encoded summary of all columns, whose bytes must not change. */
+  public GroupSummary wrapSummary(ByteSlice encoded) {
+    return new GroupSummary(this, columns, encoded);
+  }
+
+  /** Returns the part of an encoded summary that has its row count and weight. */
+  public ByteSlice removeColumns(ByteSlice encoded) {
+    MessageReader reader = encoded.openReader();
+    var _ = readWeight(reader, reader.readVarint());
+    return encoded.getRange(0, reader.getPosition() - encoded.start());
   }
 
   List<Integer> getColumns() {
@@ -48,17 +66,8 @@ final class SummaryFormat {
     return position;
   }
 
-  int getBitmapLength() {
-    return Math.ceilDiv(columns.size(), Byte.SIZE);
-  }
-
-  boolean isDetailed(int column, boolean isViolated) {
-    return isViolated || preferredColumns.get(column);
-  }
-
-  /** Returns a view of an encoded summary of all columns, whose bytes must not change. */
-  GroupSummary wrapSummary(ByteSlice encoded) {
-    return new GroupSummary(this, columns, encoded);
+  int getFlagsLength() {
+    return Math.ceilDiv(FLAG_BITS * columns.size(), Byte.SIZE);
   }
 
   void writeDetails(MessageWriter writer, ColumnSummary counts) {
@@ -81,7 +90,7 @@ final class SummaryFormat {
     long nullRowCount = reader.readVarint();
     long nullWeight = readWeight(reader, nullRowCount);
     long distinctCount = reader.readVarint();
-    var topValues = new ValueTally[(int) Math.min(distinctCount, ColumnSummary.TOP_VALUE_COUNT)];
+    var topValues = new ValueTally[Math.clamp(distinctCount, 0, ColumnSummary.TOP_VALUE_COUNT)];
     for (int rank = 0; rank < topValues.length; rank++) {
       Value value = reader.readNonNullValue();
       long rowCount = reader.readVarint();

@@ -5,48 +5,43 @@ import dev.fdrepair.repair.wire.MessageWriter;
 import java.util.Arrays;
 
 /** Encodes one summary after another in a {@link SummaryFormat}. Not thread-safe. */
-final class SummaryWriter {
+public final class SummaryWriter {
   private final SummaryFormat format;
-  private final byte[] bitmap;
+  private final byte[] flags;
   private final MessageWriter columns = new MessageWriter();
   private final MessageWriter buffer = new MessageWriter();
 
-  SummaryWriter(SummaryFormat format) {
+  public SummaryWriter(SummaryFormat format) {
     this.format = format;
-    bitmap = new byte[format.getBitmapLength()];
+    flags = new byte[format.getFlagsLength()];
   }
 
-  /** Appends the next value column, which must not be a detailed one. */
-  void addUniformColumn(ByteSlice encodedValue) {
-    columns.writeRawBytes(encodedValue);
+  /** Appends the next value columns, in each of which all rows have one wire value. */
+  public void addUniformColumns(ByteSlice encodedValues) {
+    columns.writeRawBytes(encodedValues);
   }
 
   /** Appends the next value column. */
-  void addColumn(ColumnSummary counts) {
-    if (counts.isViolated()) {
-      int position = format.getPosition(counts.column());
-      bitmap[position / Byte.SIZE] |= (byte) (1 << (position % Byte.SIZE));
-    }
-    if (format.isDetailed(counts.column(), counts.isViolated())) {
-      buffer.clear();
-      format.writeDetails(buffer, counts);
-      columns.writeValue(buffer.asSlice().array(), 0, buffer.getSize());
-    } else {
-      columns.writeValue(
-          counts.topValues().isEmpty() ? null : counts.topValues().getFirst().value());
-    }
+  public void addColumn(ColumnSummary counts) {
+    int bit = SummaryFormat.FLAG_BITS * format.getPosition(counts.column());
+    int columnFlags =
+        SummaryFormat.DETAILED_FLAG | (counts.isViolated() ? SummaryFormat.VIOLATED_FLAG : 0);
+    flags[bit / Byte.SIZE] |= (byte) (columnFlags << (bit % Byte.SIZE));
+    buffer.clear();
+    format.writeDetails(buffer, counts);
+    columns.writeValue(buffer.asSlice().array(), 0, buffer.getSize());
   }
 
   /**
-   * Returns the summary of the appended columns in an array of its own, and starts the next one.
+   * Returns the summary of the appended columns, which is valid until the next call of any method.
    */
-  ByteSlice finishSummary(long rowCount, long weight) {
+  public ByteSlice finishSummary(long rowCount, long weight) {
     buffer.clear();
     format.writeCounts(buffer, rowCount, weight);
-    buffer.writeRawBytes(bitmap, 0, bitmap.length);
+    buffer.writeRawBytes(flags, 0, flags.length);
     buffer.writeRawBytes(columns.asSlice());
-    Arrays.fill(bitmap, (byte) 0);
+    Arrays.fill(flags, (byte) 0);
     columns.clear();
-    return ByteSlice.of(buffer.toByteArray());
+    return buffer.asSlice();
   }
 }

@@ -1,5 +1,8 @@
 package dev.fdrepair.repair.local;
 
+import com.google.common.collect.Iterables;
+import dev.fdrepair.core.ErrorCode;
+import dev.fdrepair.core.FdRepairException;
 import dev.fdrepair.core.Value;
 import dev.fdrepair.core.rules.Rule;
 import dev.fdrepair.repair.count.ColumnSummary;
@@ -104,6 +107,35 @@ public final class HashMapGroupCounter implements GroupCounter {
         : Optional.of(keys.stream().map(this::getSummary).toList());
   }
 
+  @Override
+  public void recheckTable() {
+    for (Rule rule : table.getRuleSet().rules()) {
+      if (!rule.isApproximate()
+          && findViolations(List.of(rule.dependent()), RowSelection.ALL)
+                  .groupCountsByRule()[rule.index()]
+              > 0) {
+        throw new FdRepairException(
+            ErrorCode.ABORTED, "the recheck found a violation of " + rule.text());
+      }
+    }
+  }
+
+  private boolean isExcepted(int row, int column) {
+    int batchIndex = snapshot.findBatchIndex(row);
+    return snapshot
+            .getBatch(batchIndex)
+            .getHistory(row - snapshot.getFirstRow(batchIndex))
+            .getCell(column)
+            .exception()
+        != null;
+  }
+
+  private boolean hasExceptedInput(int row, Grouping grouping) {
+    return Iterables.any(grouping.getKeyColumns(), column -> isExcepted(row, column))
+        || Iterables.any(
+            grouping.getConditions(), condition -> isExcepted(row, condition.column()));
+  }
+
   private void discardStaleCounts() {
     if (countedVersion != table.getChangeLog().getVersion()) {
       countedVersion = table.getChangeLog().getVersion();
@@ -115,7 +147,8 @@ public final class HashMapGroupCounter implements GroupCounter {
   private boolean isDissenting(int row, GroupSummary summary, List<Rule> rules) {
     return rules.stream()
         .map(Rule::dependent)
-        .anyMatch(column -> summary.isDissenting(column, table.getValue(row, column)));
+        .anyMatch(column ->
+            !isExcepted(row, column) && summary.isDissenting(column, table.getValue(row, column)));
   }
 
   private GroupRows selectRows(Determinant determinant, GroupKey key, IntPredicate isSelected) {
@@ -136,7 +169,9 @@ public final class HashMapGroupCounter implements GroupCounter {
   private ColumnSummary summarizeColumn(GroupKey key, int column) {
     Map<@Nullable Value, List<Integer>> rowsByValue = new HashMap<>();
     for (int row : getRows(key)) {
-      rowsByValue.computeIfAbsent(table.getValue(row, column), _ -> new ArrayList<>()).add(row);
+      if (!isExcepted(row, column)) {
+        rowsByValue.computeIfAbsent(table.getValue(row, column), _ -> new ArrayList<>()).add(row);
+      }
     }
     List<ValueTally> tallies = new ArrayList<>();
     for (Map.Entry<@Nullable Value, List<Integer>> holders : rowsByValue.entrySet()) {
@@ -167,6 +202,7 @@ public final class HashMapGroupCounter implements GroupCounter {
         .computeIfAbsent(key.grouping(), grouping -> groupRows(grouping, snapshotRows))
         .getOrDefault(key, List.of())
         .stream()
+        .filter(row -> !isExcepted(row, column))
         .map(row ->
             new PreferredValue(snapshot.getValue(row, column), table.getRecency(row, column)))
         .filter(cell -> cell.recency() != Recency.NONE && currentValues.contains(cell.value()))
@@ -193,7 +229,7 @@ public final class HashMapGroupCounter implements GroupCounter {
     for (int row = 0; row < snapshot.getRowLimit(); row++) {
       List<Value> key =
           table.getKey(rows.apply(row), grouping.getKeyColumns(), grouping.getConditions());
-      if (key != null && snapshot.isLive(row)) {
+      if (key != null && snapshot.isLive(row) && !hasExceptedInput(row, grouping)) {
         groups.computeIfAbsent(new GroupKey(grouping, key), _ -> new ArrayList<>()).add(row);
       }
     }

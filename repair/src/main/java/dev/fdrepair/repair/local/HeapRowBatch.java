@@ -2,7 +2,6 @@ package dev.fdrepair.repair.local;
 
 import dev.fdrepair.core.Value;
 import dev.fdrepair.core.table.CellChange;
-import dev.fdrepair.core.table.CellHasher;
 import dev.fdrepair.core.table.CellOrigin;
 import dev.fdrepair.core.table.ColumnVector;
 import dev.fdrepair.core.table.RowBatch;
@@ -150,19 +149,19 @@ public final class HeapRowBatch implements RowBatch {
   }
 
   /** Each chunk is one entry. */
-  private static final class SingleValueDecoder implements ValueDecoder {
+  public static final class SingleValueDecoder implements ValueDecoder {
     private final ColumnVector column;
     private byte[] bytes = ByteArrays.EMPTY_ARRAY;
 
-    SingleValueDecoder(ColumnVector column) {
+    public SingleValueDecoder(ColumnVector column) {
       this.column = column;
     }
 
     @Override
     public int decodeChunk(int[] codes, int start, int end) {
       Value value = column.decodeValue(codes[start]);
-      byte[] entry = value == null ? ByteArrays.EMPTY_ARRAY : value.getBytes();
-      bytes = Arrays.copyOf(entry, entry.length + CellHasher.PADDING_BYTES);
+      bytes = value == null ? ByteArrays.EMPTY_ARRAY : value.getBytes();
+
       return 1;
     }
 
@@ -173,7 +172,7 @@ public final class HeapRowBatch implements RowBatch {
 
     @Override
     public int[] getOffsets() {
-      return new int[] {0, bytes.length - CellHasher.PADDING_BYTES};
+      return new int[] {0, bytes.length};
     }
   }
 }

@@ -1,5 +1,6 @@
 package dev.fdrepair.repair.verify;
 
+import com.google.common.collect.Iterables;
 import dev.fdrepair.core.rules.Rule;
 import dev.fdrepair.core.table.RowBatch;
 import dev.fdrepair.repair.WorkerContext;
@@ -8,6 +9,7 @@ import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.IntStream;
 
 /**
  * Decides in which order and from which source the scopes are checked. Its decisions are equal on
@@ -85,11 +87,15 @@ final class ScopePlanner {
     if (columns.containsAll(context.schema().keyColumns())) {
       return Set.of();
     }
+    // The columns of ExceptionColumns follow the schema's, and are nearly constant.
+    int columnCount = context.schema().getColumnCount();
+    IntStream.range(columnCount, 2 * columnCount).forEach(columns::add);
     int previousSize;
     do {
       previousSize = columns.size();
       for (Rule rule : context.rules().rules()) {
-        if (rule.conditions().isEmpty() && columns.containsAll(rule.determinant())) {
+        if (Iterables.all(rule.conditions(), condition -> columns.contains(condition.column()))
+            && columns.containsAll(rule.determinant())) {
           columns.add(rule.dependent());
         }
       }

@@ -28,7 +28,7 @@ final class SharedDictionaries {
 
   private SharedDictionaries() {}
 
-  /** Returns each table column's codec. Only {@code columns} get a dictionary. Collective. */
+  /** Returns a list that has the codec of each of {@code columns} at its index. Collective. */
   static List<CellCodec> createCodecs(
       WorkerContext context, List<Integer> columns, long memoryBudgetBytes) {
     Exchange exchange = context.exchange();
@@ -50,7 +50,9 @@ final class SharedDictionaries {
                 message.toByteArray(), (left, right) -> left.length > 0 ? left : right));
     List<CellCodec> codecs =
         new ArrayList<>(
-            Collections.nCopies(context.schema().getColumnCount(), CellCodec.WITHOUT_DICTIONARY));
+            Collections.nCopies(
+                columns.stream().mapToInt(column -> column + 1).max().orElse(0),
+                CellCodec.WITHOUT_DICTIONARY));
     while (reader.hasRemaining()) {
       codecs.set(reader.readInt(), new CellCodec(reader.readList(reader::readNonNullValue)));
     }

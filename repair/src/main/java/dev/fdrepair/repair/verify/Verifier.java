@@ -48,7 +48,7 @@ public final class Verifier {
   /** Returns one entry per rule, in rule order, equal on all workers. */
   public static List<RuleViolations> verifyTable(WorkerContext context) {
     context.phaseListener().accept("verify");
-    return new Verifier(context).verifyRules();
+    return new Verifier(ExceptionColumns.replaceMarks(context)).verifyRules();
   }
 
   private List<RuleViolations> verifyRules() {

@@ -20,6 +20,10 @@ public record ByteSlice(byte[] array, int start, int end) {
     return Arrays.equals(array, start, end, other.array, other.start, other.end);
   }
 
+  public int compareBytes(ByteSlice other) {
+    return Arrays.compareUnsigned(array, start, end, other.array, other.start, other.end);
+  }
+
   /** Returns a view of the bytes from the index {@code from} to before {@code to} of this slice. */
   public ByteSlice getRange(int from, int to) {
     Objects.checkFromToIndex(from, to, getLength());

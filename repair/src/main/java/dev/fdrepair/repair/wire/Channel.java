@@ -6,6 +6,7 @@ import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Function;
 import java.util.function.ObjIntConsumer;
 
 /**
@@ -58,6 +59,29 @@ public final class Channel {
     }
   }
 
+  /** Moves the next round's messages into those of {@code carrier}, each after {@code label}. */
+  public void moveMessagesTo(Channel carrier, byte[] label) {
+    writers.forEach(
+        (destination, message) -> writeLabeled(label, message, carrier.getWriter(destination)));
+    writeLabeled(label, broadcastWriter, carrier.broadcastWriter);
+    carrier.needsNextRound |= needsNextRound;
+    writers.clear();
+    broadcastWriter = new MessageWriter();
+    needsNextRound = false;
+  }
+
+  /** Passes each received message of {@link #moveMessagesTo} to the channel of its label. */
+  public void dispatchMessages(Function<byte[], Channel> channelsByLabel) {
+    readMessages((reader, sender) -> {
+      while (reader.hasRemaining()) {
+        channelsByLabel
+            .apply(reader.readByteString())
+            .receivedMessages
+            .add(new ReceivedMessage(sender, reader.readSlice()));
+      }
+    });
+  }
+
   /**
    * Runs one round. All workers pass their corresponding channels in the same order.
    *
@@ -81,6 +105,11 @@ public final class Channel {
       }
     }
     return isRoundRequested;
+  }
+
+  private static void writeLabeled(byte[] label, MessageWriter message, MessageWriter target) {
+    target.writeByteString(label);
+    target.writeByteString(message);
   }
 
   /** Copies each message once, into an array of exactly its payload's size. */

@@ -78,6 +78,11 @@ public final class MessageReader {
     return readVarint() != 0;
   }
 
+  public int readFixedInt() {
+    skipBytes(Integer.BYTES);
+    return (int) MessageWriter.INT_VIEW.get(message, position - Integer.BYTES);
+  }
+
   public long readFixedLong() {
     skipBytes(Long.BYTES);
     return (long) MessageWriter.LONG_VIEW.get(message, position - Long.BYTES);
@@ -142,13 +147,6 @@ public final class MessageReader {
       elements.add(elementReader.get());
     }
     return elements;
-  }
-
-  /** Reads the rest of the message as a bit stream. */
-  public BitReader readBitStream() {
-    var stream = new BitReader(message, position, end);
-    position = end;
-    return stream;
   }
 
   private void skipValue() {

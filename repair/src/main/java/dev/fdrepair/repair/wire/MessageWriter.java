@@ -11,6 +11,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Appends numbers and values to a growing byte array. Not thread-safe. */
 public final class MessageWriter {
+  static final VarHandle INT_VIEW =
+      MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.LITTLE_ENDIAN);
   static final VarHandle LONG_VIEW =
       MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
   private static final byte[] EMPTY = {};
@@ -41,7 +43,7 @@ public final class MessageWriter {
   }
 
   /** Returns the number of bytes that {@link #writeVarint} writes. */
-  static int getVarintLength(long number) {
+  public static int getVarintLength(long number) {
     return Math.ceilDiv(Long.SIZE - Long.numberOfLeadingZeros(number | 1), 7);
   }
 
@@ -51,6 +53,12 @@ public final class MessageWriter {
 
   public void writeBoolean(boolean flag) {
     writeVarint(flag ? 1 : 0);
+  }
+
+  public void writeFixedInt(int number) {
+    reserveBytes(Integer.BYTES);
+    INT_VIEW.set(buffer, size, number);
+    size += Integer.BYTES;
   }
 
   /** Writes 8 bytes, which is shorter than a varint for a hash. */

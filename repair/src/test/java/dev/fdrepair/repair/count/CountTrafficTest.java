@@ -11,7 +11,6 @@ import dev.fdrepair.core.rules.RulesParser;
 import dev.fdrepair.core.table.RowBatch;
 import dev.fdrepair.repair.local.HeapRowBatch;
 import dev.fdrepair.repair.local.InMemoryCluster;
-import dev.fdrepair.repair.screen.ScreenOptions;
 import java.util.BitSet;
 import java.util.List;
 import java.util.function.IntFunction;
@@ -49,8 +48,8 @@ final class CountTrafficTest {
         .startsWith(
             new ValueTally(Value.of("winner"), 1_501, 1_501),
             new ValueTally(Value.of("loser"), 1_500, 1_500));
-    assertThat(getImbalance(replayCalls(comparison, true, true))).isLessThan(1.2);
-    assertThat(getImbalance(replayCalls(comparison, true, false))).isGreaterThan(8);
+    assertThat(getImbalance(replayCalls(comparison, true))).isLessThan(1.2);
+    assertThat(getImbalance(replayCalls(comparison, false))).isGreaterThan(8);
   }
 
   @Test
@@ -59,30 +58,29 @@ final class CountTrafficTest {
         createComparison("a -> b", row -> List.of("key " + row % 8_000, "x".repeat(100), "", ""));
     comparison.findViolations(DEPENDENTS, RowSelection.DISSENTING);
 
-    assertThat(replayCalls(comparison, true, true).getTotalByteCount()).isLessThan(5L * ROW_COUNT);
+    assertThat(replayCalls(comparison, true).getTotalByteCount()).isLessThan(5L * ROW_COUNT);
   }
 
   @Test
   void representativesShipDuplicatesOnceForAllDeterminants() {
-    CounterComparison comparison = createCleanChain();
+    long oneRuleByteCount = replayCalls(createCleanChain("a -> b"), true).getTotalByteCount();
 
-    assertThat(replayCalls(comparison, true, true).getTotalByteCount())
-        .isLessThan(replayCalls(comparison, false, true).getTotalByteCount() * 2 / 3);
+    assertThat(replayCalls(createCleanChain(), true).getTotalByteCount())
+        .isLessThan(2 * oneRuleByteCount);
   }
 
   @Test
   void incrementalCountShipsOnlyTheTouchedGroups() {
     CounterComparison comparison = createCleanChain();
-    long fullByteCount = replayCalls(comparison, true, true).getTotalByteCount();
+    long fullByteCount = replayCalls(comparison, true).getTotalByteCount();
 
     comparison.setTouchedCells((_, _) -> BitSet.valueOf(new long[] {1}));
 
-    assertThat(replayCalls(comparison, true, true).getTotalByteCount())
-        .isLessThan(fullByteCount / 3);
+    assertThat(replayCalls(comparison, true).getTotalByteCount()).isLessThan(fullByteCount / 3);
   }
 
   @Test
-  void lookupTakesOneRoundWithoutKeysThreeWithAnIndexAndFourWithout() {
+  void lookupTakesOneRoundWithoutKeysAndOtherwiseThree() {
     CounterComparison comparison = createCleanChain();
     var indexedKey =
         new GroupKey(
@@ -97,20 +95,23 @@ final class CountTrafficTest {
     assertThat(
             countAddedRounds(
                 comparison, () -> comparison.lookUpGroups(List.of(indexedKey, unindexedKey))))
-        .isEqualTo(4);
+        .isEqualTo(3);
   }
 
   private int countAddedRounds(CounterComparison comparison, Runnable call) {
-    int previousRoundCount = replayCalls(comparison, true, true).getRoundCount();
+    int previousRoundCount = replayCalls(comparison, true).getRoundCount();
     call.run();
-    return replayCalls(comparison, true, true).getRoundCount() - previousRoundCount;
+    return replayCalls(comparison, true).getRoundCount() - previousRoundCount;
   }
 
   private static CounterComparison createCleanChain() {
+    return createCleanChain("a -> b\nb -> c\nc -> d");
+  }
+
+  private static CounterComparison createCleanChain(String rules) {
     CounterComparison comparison =
         createComparison(
-            "a -> b\nb -> c\nc -> d",
-            row -> List.of("a" + row % 3_000, "b" + row % 3_000, "c" + row % 3_000, "d"));
+            rules, row -> List.of("a" + row % 3_000, "b" + row % 3_000, "c" + row % 3_000, "d"));
     comparison.findViolations(DEPENDENTS, RowSelection.DISSENTING);
     return comparison;
   }
@@ -127,15 +128,10 @@ final class CountTrafficTest {
     return new CounterComparison(SCHEMA, RulesParser.parseRules("rules", rules, SCHEMA), batches);
   }
 
-  private InMemoryCluster replayCalls(
-      CounterComparison comparison, boolean usesRepresentatives, boolean splitsHeavyGroups) {
-    var options =
-        new ScreenOptions(
-            ScreenOptions.DEFAULT_SHORT_FINGERPRINT_BITS,
-            usesRepresentatives,
-            splitsHeavyGroups,
-            CountOptions.DEFAULT_MEMORY_BUDGET_BYTES);
-    return comparison.replayCalls(environment.scheduler(), 1, options, ResolverStrategy.GREEDY);
+  private InMemoryCluster replayCalls(CounterComparison comparison, boolean splitsHeavyGroups) {
+    return comparison.replayCalls(
+        environment.scheduler(),
+        new CountOptions(1, splitsHeavyGroups, CountOptions.DEFAULT_MEMORY_BUDGET_BYTES));
   }
 
   private static double getImbalance(InMemoryCluster cluster) {

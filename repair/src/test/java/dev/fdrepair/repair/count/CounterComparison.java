@@ -1,6 +1,8 @@
 package dev.fdrepair.repair.count;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import dev.fdrepair.core.Schema;
 import dev.fdrepair.core.Value;
@@ -11,10 +13,10 @@ import dev.fdrepair.core.table.Decision;
 import dev.fdrepair.core.table.Explanation;
 import dev.fdrepair.core.table.RewriteReason;
 import dev.fdrepair.core.table.RowBatch;
+import dev.fdrepair.repair.count.aggregate.DistributedGroupCounter;
 import dev.fdrepair.repair.local.HashMapGroupCounter;
 import dev.fdrepair.repair.local.InMemoryCluster;
-import dev.fdrepair.repair.screen.ScreenOptions;
-import dev.fdrepair.repair.screen.Worker;
+import dev.fdrepair.repair.spill.SlabPool;
 import dev.fdrepair.repair.table.RewriteCause;
 import dev.fdrepair.repair.table.TouchedCells;
 import dev.fdrepair.repair.table.WorkingTable;
@@ -49,9 +51,9 @@ final class CounterComparison {
   private TouchedCells touchedCells;
   private ScratchSpace scratchSpace = ScratchSpace.HEAP;
 
-  private record Part(Worker worker, GroupCounter counter, int firstRow) {
+  private record Part(int workerIndex, WorkingTable table, GroupCounter counter, int firstRow) {
     boolean containsRow(int row) {
-      return row >= firstRow && row - firstRow < worker.table().getSnapshot().getRowLimit();
+      return row >= firstRow && row - firstRow < table.getSnapshot().getRowLimit();
     }
   }
 
@@ -86,7 +88,7 @@ final class CounterComparison {
     wholeTable.setValue(row, column, value, CAUSE);
     steps.add(part -> {
       if (part.containsRow(row)) {
-        part.worker().table().setValue(row - part.firstRow(), column, value, CAUSE);
+        part.table().setValue(row - part.firstRow(), column, value, CAUSE);
       }
     });
   }
@@ -115,16 +117,39 @@ final class CounterComparison {
             .isEqualTo(selectShare(part, expected)));
   }
 
+  /**
+   * Expects the recheck to confirm the counts, and to fail exactly if an exact rule is violated.
+   */
+  void recheckTable() {
+    boolean isViolated = catchThrowable(reference::recheckTable) != null;
+    steps.add(part -> {
+      if (isViolated) {
+        assertThatThrownBy(part.counter()::recheckTable).hasMessageContaining("the recheck found");
+      } else {
+        part.counter().recheckTable();
+      }
+    });
+  }
+
   /** Asserts that every worker gets its part of each recorded result. */
-  InMemoryCluster replayCalls(
-      Scheduler scheduler, long seed, ScreenOptions options, ResolverStrategy strategy) {
+  InMemoryCluster replayCalls(Scheduler scheduler, CountOptions options) {
     var cluster = new InMemoryCluster(scheduler, workerCount);
     cluster.runJob(exchange -> {
       int firstBatch = exchange.getWorkerIndex() * BATCHES_PER_WORKER;
-      Worker worker =
-          Worker.create(createTable(firstBatch), exchange, scheduler, scratchSpace, seed);
-      var counter = new DistributedGroupCounter(worker, options, strategy);
-      var part = new Part(worker, counter, wholeTable.getSnapshot().getFirstRow(firstBatch));
+      WorkingTable table = createTable(firstBatch);
+      var counter =
+          new DistributedGroupCounter(
+              table,
+              exchange,
+              scheduler,
+              new SlabPool(options.memoryBudgetBytes(), scratchSpace),
+              options);
+      var part =
+          new Part(
+              exchange.getWorkerIndex(),
+              table,
+              counter,
+              wholeTable.getSnapshot().getFirstRow(firstBatch));
       steps.forEach(step -> step.accept(part));
       return part;
     });
@@ -143,7 +168,7 @@ final class CounterComparison {
 
   private <T> List<T> selectShare(Part part, List<T> elements) {
     return IntStream.range(0, elements.size())
-        .filter(index -> index % workerCount == part.worker().getIndex())
+        .filter(index -> index % workerCount == part.workerIndex())
         .mapToObj(elements::get)
         .toList();
   }

@@ -1,7 +1,6 @@
 package dev.fdrepair.repair.count;
 
 import dev.fdrepair.core.env.Environment;
-import dev.fdrepair.repair.screen.ScreenOptions;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
@@ -28,22 +27,15 @@ final class GroupCounterPropertyTest {
     compareWithReference(seed, true);
   }
 
-  /** One-bit short fingerprints make the checksums fail, and a zero budget forces many waves. */
+  /** A zero budget makes every slab spill, and gives each partition rounds of its own. */
   private static void compareWithReference(int seed, boolean isIncremental) {
     var random = new SplittableRandom(seed);
     CounterComparison comparison = RandomCountScenario.recordCalls(random, isIncremental);
-    int[] fingerprintWidths = {1, ScreenOptions.DEFAULT_SHORT_FINGERPRINT_BITS, Integer.SIZE};
-    var options =
-        new ScreenOptions(
-            fingerprintWidths[random.nextInt(fingerprintWidths.length)],
-            random.nextInt(4) > 0,
-            random.nextInt(4) > 0,
-            random.nextInt(4) > 0 ? CountOptions.DEFAULT_MEMORY_BUDGET_BYTES : 0);
-    ResolverStrategy[] strategies = ResolverStrategy.values();
     comparison.replayCalls(
         ENVIRONMENT.scheduler(),
-        random.nextLong(),
-        options,
-        strategies[random.nextInt(strategies.length)]);
+        new CountOptions(
+            random.nextLong(),
+            random.nextInt(4) > 0,
+            random.nextInt(4) > 0 ? CountOptions.DEFAULT_MEMORY_BUDGET_BYTES : 0));
   }
 }

@@ -11,7 +11,9 @@ import dev.fdrepair.core.rules.RuleSet.PreferEdits;
 import dev.fdrepair.core.rules.RuleSet.PreferLatest;
 import dev.fdrepair.core.rules.RuleSet.Preference;
 import dev.fdrepair.core.rules.RuleSet.Trust;
+import dev.fdrepair.core.table.ExceptionMark;
 import dev.fdrepair.core.table.RowBatch;
+import dev.fdrepair.core.table.RowHistory;
 import dev.fdrepair.repair.local.HashMapGroupCounter;
 import dev.fdrepair.repair.local.HeapRowBatch;
 import dev.fdrepair.repair.table.Snapshot;
@@ -22,6 +24,7 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.SplittableRandom;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -43,7 +46,7 @@ final class RandomCountScenario {
 
   private RandomCountScenario(SplittableRandom random) {
     this.random = random;
-    entityCount = drawElement(List.of(4, 60, 1_000));
+    entityCount = drawElement(List.of(4, 60, 200, 1_000));
     errorRate = drawElement(List.of(0.0, 0.002, 0.02, 0.3));
     ruleSet = drawRuleSet();
     int batchCount = CounterComparison.BATCHES_PER_WORKER * drawElement(List.of(1, 2, 3, 7));
@@ -62,7 +65,22 @@ final class RandomCountScenario {
       scenario.recordRandomStep();
     }
     scenario.comparison.findViolations(ALL_COLUMNS, RowSelection.DISSENTING);
+    scenario.comparison.recheckTable();
+    scenario.detachMinorityRows();
+    scenario.comparison.recheckTable();
     return scenario.comparison;
+  }
+
+  /** Removes the violations, unless NULL cells keep putting rows into other groups. */
+  private void detachMinorityRows() {
+    for (int iteration = 0; iteration < 3; iteration++) {
+      for (GroupRows group :
+          comparison.findViolations(ALL_COLUMNS, RowSelection.DISSENTING).localGroups()) {
+        for (int row : group.rows()) {
+          comparison.setValue(row, group.key().grouping().getKeyColumns().getFirst(), null);
+        }
+      }
+    }
   }
 
   private void recordRandomStep() {
@@ -136,9 +154,34 @@ final class RandomCountScenario {
     List<Value[]> rows = drawList(drawElement(List.of(0, 20, 300, 300)), this::drawRow);
     var deletedRows = new BitSet();
     IntStream.range(0, rows.size()).filter(_ -> random.nextInt(20) == 0).forEach(deletedRows::set);
-    return HeapRowBatch.of(COLUMN_COUNT, rows)
-        .withDeletedRows(deletedRows)
-        .withEditTimes((row, column) -> (row + column) % 11 == 0 ? row % 7 : 0);
+    HeapRowBatch edited =
+        HeapRowBatch.of(COLUMN_COUNT, rows)
+            .withDeletedRows(deletedRows)
+            .withEditTimes((row, column) -> (row + column) % 11 == 0 ? row % 7 : 0);
+    RowBatch current = random.nextInt(3) == 0 ? addExceptions(edited) : edited;
+    return random.nextInt(3) == 0
+        ? current
+        : OverlaidRowBatch.of(drawBase(rows), current, COLUMN_COUNT);
+  }
+
+  private RowBatch drawBase(List<Value[]> currentRows) {
+    HeapRowBatch base =
+        HeapRowBatch.of(
+            COLUMN_COUNT,
+            currentRows.stream().map(row -> random.nextInt(30) == 0 ? drawRow() : row).toList());
+    return ComputedRowHashes.addRowHashes(
+        base, COLUMN_COUNT, random.nextInt(2), new AtomicInteger());
+  }
+
+  private static RowBatch addExceptions(HeapRowBatch batch) {
+    var mark = new ExceptionMark(1, List.of());
+    return batch.withHistories(row -> {
+      RowHistory history = batch.getHistory(row);
+      int column = row % COLUMN_COUNT;
+      return row % 17 > 0
+          ? history
+          : history.withCell(column, history.getCell(column).withException(mark));
+    });
   }
 
   private Value[] drawRow() {

@@ -12,12 +12,16 @@ import dev.fdrepair.core.rules.Condition;
 import dev.fdrepair.core.rules.Rule;
 import dev.fdrepair.core.rules.RuleSet;
 import dev.fdrepair.core.rules.RulesParser;
+import dev.fdrepair.core.table.ExceptionMark;
 import dev.fdrepair.core.table.RowBatch;
+import dev.fdrepair.core.table.RowHistory;
 import dev.fdrepair.repair.WorkerContext;
+import dev.fdrepair.repair.count.OverlaidRowBatch;
 import dev.fdrepair.repair.local.HeapRowBatch;
 import dev.fdrepair.repair.local.InMemoryCluster;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
@@ -48,6 +52,8 @@ class VerifierTest {
   private static final int BATCHES_PER_WORKER = 3;
 
   private final List<Value[]> liveRows = new ArrayList<>();
+  private final IdentityHashMap<Value[], Integer> markedColumnsByRow = new IdentityHashMap<>();
+  private boolean hasExceptions;
 
   @Test
   void countsEqualThoseOfANaiveScanUnderAnyMemoryBudget() {
@@ -58,6 +64,7 @@ class VerifierTest {
         long budgetBytes = 1L << (16 + seed % 8);
         double errorRate = random.nextBoolean() ? 0.002 : 0.1;
         liveRows.clear();
+        hasExceptions = seed % 4 < 2;
         List<List<RowBatch>> batches =
             Stream.generate(() -> createBatches(random, errorRate)).limit(workerCount).toList();
 
@@ -112,11 +119,30 @@ class VerifierTest {
           deletedRows.set(row);
         } else {
           liveRows.add(rows.get(row));
+          if (hasExceptions && random.nextInt(10) == 0) {
+            markedColumnsByRow.put(rows.get(row), random.nextInt(SCHEMA.getColumnCount()));
+          }
         }
       }
-      batches.add(HeapRowBatch.of(SCHEMA.getColumnCount(), rows).withDeletedRows(deletedRows));
+      HeapRowBatch batch =
+          HeapRowBatch.of(SCHEMA.getColumnCount(), rows)
+              .withDeletedRows(deletedRows)
+              .withHistories(row -> createHistory(rows.get(row)));
+      batches.add(
+          random.nextBoolean()
+              ? batch
+              : OverlaidRowBatch.of(batch, batch, SCHEMA.getColumnCount()));
     }
     return batches;
+  }
+
+  private RowHistory createHistory(Value[] row) {
+    Integer column = markedColumnsByRow.get(row);
+    return column == null
+        ? RowHistory.LOADED
+        : RowHistory.LOADED.withCell(
+            column,
+            RowHistory.LOADED.getCell(column).withException(new ExceptionMark(1, List.of())));
   }
 
   /** A wrong cell is NULL or another row's. */
@@ -150,6 +176,7 @@ class VerifierTest {
     List<List<Value[]>> groups =
         liveRows.stream()
             .filter(row -> isInGroup(row, rule))
+            .filter(row -> !rule.listColumns().contains(markedColumnsByRow.getOrDefault(row, -1)))
             .collect(groupingBy(row -> rule.determinant().stream().map(i -> row[i]).toList()))
             .values()
             .stream()

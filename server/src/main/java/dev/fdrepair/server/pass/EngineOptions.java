@@ -6,7 +6,6 @@ import dev.fdrepair.core.FdRepairException;
 import dev.fdrepair.repair.RepairOptions;
 import dev.fdrepair.repair.RepairPolicy;
 import dev.fdrepair.repair.count.CountOptions;
-import dev.fdrepair.repair.count.ResolverStrategy;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -14,8 +13,8 @@ import java.util.Optional;
 import java.util.TreeMap;
 
 /**
- * Translates a pass's options for the repair module. The tuning keys are {@code resolver} (a {@link
- * ResolverStrategy}, such as {@code hash-owner}) and {@code split-heavy-groups} (true or false).
+ * Translates a pass's options for the repair module. The only tuning key is {@code
+ * split-heavy-groups} (true or false).
  */
 final class EngineOptions {
   private EngineOptions() {}
@@ -31,8 +30,6 @@ final class EngineOptions {
     var countOptions =
         new CountOptions(
             seed,
-            removeChoice(tuning, "resolver", List.of(ResolverStrategy.values()))
-                .orElse(defaults.resolverStrategy()),
             removeChoice(tuning, "split-heavy-groups", List.of(true, false))
                 .orElse(defaults.splitsHeavyGroups()),
             memoryBudgetBytes);

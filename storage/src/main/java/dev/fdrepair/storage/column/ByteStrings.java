@@ -13,7 +13,6 @@ import java.util.Arrays;
  * string, so that a whole word can be loaded at any offset. Confined to one thread.
  */
 final class ByteStrings {
-  private static final int HASH_CHUNK_SIZE = 1_024;
   private static final VarHandle WORDS =
       MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
 
@@ -40,18 +39,9 @@ final class ByteStrings {
     return ~(-1L << halfShift << halfShift);
   }
 
-  /** Sets {@code hashes[i]} to the value hash of string i. */
+  /** Sets the first elements of {@code hashes} to the hash of each string. */
   void computeValueHashes(CellHasher hasher, long[] hashes) {
-    byte[] paddedBytes = reserveBytes(CellHasher.PADDING_BYTES);
-    long[] pairs = new long[CellHasher.PAIR_LENGTH * Math.min(count, HASH_CHUNK_SIZE)];
-    for (int start = 0; start < count; start += HASH_CHUNK_SIZE) {
-      int size = Math.min(HASH_CHUNK_SIZE, count - start);
-      hasher.hashStrings(
-          paddedBytes, Arrays.copyOfRange(offsets, start, start + size + 1), size, pairs, 0);
-      for (int i = 0; i < size; i++) {
-        hashes[start + i] = pairs[CellHasher.PAIR_LENGTH * i + CellHasher.VALUE_HASH];
-      }
-    }
+    hasher.hashCells(getBytes(), offsets, count, hashes, 0);
   }
 
   int getCount() {

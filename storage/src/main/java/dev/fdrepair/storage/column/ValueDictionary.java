@@ -2,7 +2,6 @@ package dev.fdrepair.storage.column;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
-import dev.fdrepair.core.table.CellHasher;
 import dev.fdrepair.core.table.ValueDecoder;
 import dev.fdrepair.storage.file.LittleEndian;
 import dev.fdrepair.storage.file.SectionBuffer;
@@ -182,7 +181,7 @@ final class ValueDictionary {
           block * (BLOCK_ENTRY_COUNT + 1), BLOCK_ENTRY_COUNT + 1, entryOffsets);
       int length = entryOffsets[BLOCK_ENTRY_COUNT];
       Objects.checkFromIndexSize(offset, length, entryBytes.byteSize());
-      stored = ByteArrays.grow(stored, length + CellHasher.PADDING_BYTES, 0);
+      stored = ByteArrays.grow(stored, length + COPY_STEP_BYTES, 0);
       MemorySegment.copy(entryBytes, ValueLayout.JAVA_BYTE, offset, stored, 0, length);
     }
 
@@ -202,7 +201,7 @@ final class ValueDictionary {
     }
 
     private void copyEntries(int entryCount) {
-      stored = ByteArrays.grow(stored, entryOffsets[entryCount] + CellHasher.PADDING_BYTES, 0);
+      stored = ByteArrays.grow(stored, entryOffsets[entryCount] + COPY_STEP_BYTES, 0);
       long lastWordOffset = entryBytes.byteSize() - Long.BYTES;
       for (int i = 0; i < entryCount; i++) {
         int source = getOffset(ranges[i]);
@@ -220,7 +219,7 @@ final class ValueDictionary {
 
     private void expandSymbols(int entryCount) {
       int length = entryOffsets[entryCount];
-      decoded = ByteArrays.grow(decoded, length * Symbol.MAX_LENGTH + CellHasher.PADDING_BYTES, 0);
+      decoded = ByteArrays.grow(decoded, length * Symbol.MAX_LENGTH + COPY_STEP_BYTES, 0);
       decodedOffsets = IntArrays.grow(decodedOffsets, length + 1, 0);
       symbols.decodeBytes(stored, length, decoded, decodedOffsets);
       for (int i = 0; i <= entryCount; i++) {

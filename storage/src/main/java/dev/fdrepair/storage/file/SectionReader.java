@@ -16,6 +16,10 @@ public final class SectionReader {
     this.section = section;
   }
 
+  public boolean hasRemaining() {
+    return offset < section.byteSize();
+  }
+
   public int readInt() {
     return readSlice(Integer.BYTES).get(LittleEndian.INT, 0);
   }

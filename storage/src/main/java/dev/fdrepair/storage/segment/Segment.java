@@ -77,7 +77,8 @@ public final class Segment {
     RowHashLayout hashLayout = layout.rowHashes();
     return hashLayout == null
         ? null
-        : new StoredRowHashes(sections.apply(layout.columnCount() + 1), rowCount, hashLayout);
+        : StoredRowHashes.readHashes(
+            sections.apply(layout.columnCount() + 1), rowCount, hashLayout);
   }
 
   /** Returns a cell of a column that has no NULL. */

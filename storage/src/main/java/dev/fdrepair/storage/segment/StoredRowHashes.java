@@ -8,17 +8,27 @@ import dev.fdrepair.storage.file.SectionBuffer;
 import dev.fdrepair.storage.file.SectionReader;
 import java.lang.foreign.MemorySegment;
 import java.util.BitSet;
+import org.jspecify.annotations.Nullable;
 
 /** The row hashes of a segment, read directly from their section. Immutable. */
 final class StoredRowHashes implements RowHashes {
+  /** Follows the sums. Segments of version 0.2.0 have no id, and another function. */
+  private static final int HASH_FUNCTION_ID = 2;
+
   private final BitSet columns;
   private final long seed;
   private final MemorySegment sums;
 
-  StoredRowHashes(SectionReader input, int rowCount, RowHashLayout layout) {
+  private StoredRowHashes(SectionReader input, int rowCount, RowHashLayout layout) {
     columns = layout.columns();
     seed = input.readSlice(Long.BYTES).get(LittleEndian.LONG, 0);
     sums = input.readSlice((long) rowCount * Long.BYTES);
+  }
+
+  /** Returns null if the sums are those of another hash function than today's. */
+  static @Nullable RowHashes readHashes(SectionReader input, int rowCount, RowHashLayout layout) {
+    var hashes = new StoredRowHashes(input, rowCount, layout);
+    return input.hasRemaining() && input.readInt() == HASH_FUNCTION_ID ? hashes : null;
   }
 
   @Override
@@ -59,6 +69,7 @@ final class StoredRowHashes implements RowHashes {
       for (long sum : sums) {
         output.appendLong(sum);
       }
+      output.appendInt(HASH_FUNCTION_ID);
     }
   }
 }

@@ -4,6 +4,8 @@ import com.google.protobuf.Empty;
 import com.google.protobuf.MessageLite;
 import dev.fdrepair.core.Value;
 import dev.fdrepair.core.env.Disk;
+import dev.fdrepair.repair.count.codec.TupleCursor;
+import dev.fdrepair.repair.table.ChangeLog;
 import dev.fdrepair.rpc.Method;
 import dev.fdrepair.rpc.Transport;
 import dev.fdrepair.server.shard.LocalShard;
@@ -16,6 +18,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.IntConsumer;
 
 /** The replacements that {@link PlantedBug} calls. The first argument is the original receiver. */
 public final class FaultyMethods {
@@ -48,6 +51,17 @@ public final class FaultyMethods {
   public static Optional<OperationAttempt> findInDoubtOperation(
       Object participant, long undecidedOperationId) {
     return Optional.empty();
+  }
+
+  /** A rewritten row leaves its old group, but joins no new one. */
+  public static boolean encodeTuple(Object cursor, int rowChange) {
+    return rowChange == ChangeLog.NO_CHANGE && ((TupleCursor) cursor).encodeTuple(rowChange);
+  }
+
+  public static void visitCandidates(Object index, IntConsumer visitor) {}
+
+  public static boolean isViolated(Object summary, int column) {
+    return false;
   }
 
   /** Stages an empty patch on shard 0. */

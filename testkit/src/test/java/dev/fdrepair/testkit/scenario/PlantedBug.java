@@ -16,6 +16,10 @@ enum PlantedBug {
   ACKNOWLEDGE_BEFORE_FSYNC("dev.fdrepair.server.raft.LogFile", "OutputFile#(append|sync|close)"),
   ANSWER_WHILE_PREPARED(
       "dev.fdrepair.server.shard.ShardTable", "OperationParticipant#findInDoubtOperation"),
+  LOSE_REWRITTEN_TUPLES(
+      "dev.fdrepair.repair.count.aggregate.GroupingCounter", "TupleCursor#encodeTuple"),
+  MISS_CANDIDATE_GROUPS("dev.fdrepair.repair.count.", "KeyIndex#visitCandidates"),
+  MISS_VIOLATED_COLUMNS("dev.fdrepair.repair.count.aggregate.", "GroupSummary#isViolated"),
   SKIP_ONE_SHARDS_PATCH("dev.fdrepair.server.pass.", "LocalShard#stagePatch"),
   PATCH_OVERWRITES_LATER_WRITE("dev.fdrepair.storage.", "MergedRow#isWrittenAfter"),
   COMMIT_WITHOUT_ONE_SHARD("dev.fdrepair.server.shard.", "TableStore#commitOperation"),

@@ -1,0 +1,135 @@
+package dev.fdrepair.repair.count.aggregate;
+
+import dev.fdrepair.repair.count.codec.RowAddresses;
+import dev.fdrepair.repair.wire.ByteSlice;
+import dev.fdrepair.repair.wire.MessageReader;
+import dev.fdrepair.repair.wire.MessageWriter;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+
+/**
+ * Adds up changes to the tallies of variants, and sends them to the resolvers in one message for
+ * each key. One thread at a time uses it.
+ */
+final class ChangeSender {
+  static final long NO_ADDRESS = -1;
+
+  /** Keeps the pending changes in the CPU cache, and still merges those of a frequent key. */
+  private static final int MAX_PENDING_GROUP_COUNT = 1 << 12;
+
+  private final GroupingChannel channel;
+  private final RowLocator locator;
+  private final SplitGroups splitGroups;
+  private final LongArrayList addresses = new LongArrayList();
+  private final long[] tally;
+  private GroupStore changes;
+
+  ChangeSender(GroupingChannel channel, RowLocator locator, SplitGroups splitGroups) {
+    this.channel = channel;
+    this.locator = locator;
+    this.splitGroups = splitGroups;
+    tally = new long[channel.getTallyFormat().getWidth()];
+    changes = new GroupStore(channel.getTallyFormat());
+  }
+
+  /** Queues a change. {@code address} locates the rows that it adds, or is {@link #NO_ADDRESS}. */
+  void addChange(ByteSlice key, ByteSlice values, long[] changeTally, long address) {
+    int variant = changes.addTally(changes.findOrAddGroup(key), values, changeTally);
+    if (address != NO_ADDRESS) {
+      changes.addAddress(variant, address);
+    }
+    if (changes.getGroupCount() > MAX_PENDING_GROUP_COUNT) {
+      sendChanges();
+    }
+  }
+
+  void sendChanges() {
+    for (int group = 0; group < changes.getGroupCount(); group++) {
+      ByteSlice key = changes.getKey(group);
+      long keyHash = channel.hashKey(key);
+      if (splitGroups.isSplit(keyHash)) {
+        applyLocally(key, group);
+      } else {
+        sendGroup(key, group, channel.getContext().getOwner(keyHash));
+      }
+    }
+    changes.clear();
+  }
+
+  /** Reads the changes that follow the key in a {@link MessageType#CHANGES} message. */
+  void readChanges(MessageReader reader, int sender, GroupStore store, int group) {
+    ByteSlice values = ByteSlice.EMPTY;
+    for (int remaining = reader.readElementCount(); remaining > 0; remaining--) {
+      values = readDifference(reader, values);
+      GroupingChannel.readTally(reader, tally);
+      int variant = store.addTally(group, values, tally);
+      if (reader.readBoolean()) {
+        store.addAddress(variant, RowAddresses.readAddress(reader, sender));
+      }
+    }
+  }
+
+  private void applyLocally(ByteSlice key, int group) {
+    for (int variant = changes.getFirstVariant(group);
+        variant != GroupStore.NONE;
+        variant = changes.getNextVariant(variant)) {
+      changes.readTally(variant, tally);
+      splitGroups.addChange(key, changes.getValues(variant), tally, mergeAddresses(variant));
+    }
+  }
+
+  private void sendGroup(ByteSlice key, int group, int owner) {
+    MessageWriter writer = channel.startMessage(MessageType.CHANGES, owner);
+    writer.writeByteString(key);
+    writer.writeVarint(changes.countVariants(group));
+    ByteSlice previousValues = ByteSlice.EMPTY;
+    for (int variant = changes.getFirstVariant(group);
+        variant != GroupStore.NONE;
+        variant = changes.getNextVariant(variant)) {
+      ByteSlice values = changes.getValues(variant);
+      writeDifference(values, previousValues, writer);
+      previousValues = values;
+      changes.readTally(variant, tally);
+      GroupingChannel.writeTally(tally, writer);
+      long address = mergeAddresses(variant);
+      writer.writeBoolean(address != NO_ADDRESS);
+      if (address != NO_ADDRESS) {
+        RowAddresses.writeAddress(address, writer);
+      }
+    }
+  }
+
+  private long mergeAddresses(int variant) {
+    addresses.clear();
+    changes.listAddresses(variant, addresses);
+    return switch (addresses.size()) {
+      case 0 -> NO_ADDRESS;
+      case 1 -> addresses.getLong(0);
+      default -> locator.storeList(addresses);
+    };
+  }
+
+  private static void writeDifference(ByteSlice values, ByteSlice previous, MessageWriter writer) {
+    int prefixLength = values.getCommonPrefixLength(previous);
+    int suffixLength =
+        values.getRange(prefixLength, values.getLength()).getCommonSuffixLength(previous);
+    writer.writeVarint(prefixLength);
+    writer.writeVarint(suffixLength);
+    writer.writeByteString(values.getRange(prefixLength, values.getLength() - suffixLength));
+  }
+
+  private static ByteSlice readDifference(MessageReader reader, ByteSlice previous) {
+    int prefixLength = reader.readInt();
+    int suffixLength = reader.readInt();
+    ByteSlice middle = reader.readSlice();
+    if (prefixLength == 0 && suffixLength == 0) {
+      return middle;
+    }
+    ByteSlice prefix = previous.getRange(0, prefixLength);
+    ByteSlice suffix = previous.getRange(previous.getLength() - suffixLength, previous.getLength());
+    var values = new MessageWriter(prefixLength + middle.getLength() + suffixLength);
+    values.writeRawBytes(prefix);
+    values.writeRawBytes(middle);
+    values.writeRawBytes(suffix);
+    return values.asSlice();
+  }
+}

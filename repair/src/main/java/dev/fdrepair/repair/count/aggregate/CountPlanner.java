@@ -1,0 +1,211 @@
+package dev.fdrepair.repair.count.aggregate;
+
+import com.google.common.collect.Iterables;
+import dev.fdrepair.core.env.Scheduler;
+import dev.fdrepair.core.exchange.Exchange;
+import dev.fdrepair.core.rules.Rule;
+import dev.fdrepair.core.table.RowHashes;
+import dev.fdrepair.repair.collective.RecordCodec;
+import dev.fdrepair.repair.collective.Reduction;
+import dev.fdrepair.repair.count.CountOptions;
+import dev.fdrepair.repair.count.Determinant;
+import dev.fdrepair.repair.count.ExceptedCells;
+import dev.fdrepair.repair.count.Grouping;
+import dev.fdrepair.repair.count.index.CountContext;
+import dev.fdrepair.repair.count.index.IndexBuilder;
+import dev.fdrepair.repair.count.index.KeyIndex;
+import dev.fdrepair.repair.count.index.TupleHasher;
+import dev.fdrepair.repair.spill.SlabPool;
+import dev.fdrepair.repair.table.Snapshot;
+import dev.fdrepair.repair.table.TouchedCells;
+import dev.fdrepair.repair.table.WorkingTable;
+import dev.fdrepair.repair.wire.MessageReader;
+import dev.fdrepair.repair.wire.MessageWriter;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
+
+/** Decides how each determinant's groups are loaded, and creates its counter. */
+final class CountPlanner {
+  // Approximate nanoseconds on one worker.
+  private static final long SCAN_COST_PER_ROW_AND_DETERMINANT = 12;
+  private static final long PROBE_COST_PER_KEY_AND_BATCH = 100;
+  private static final long LOAD_COST_PER_KEY = 8_000;
+  private static final long INDEX_ROUNDS_COST = 10_000_000;
+
+  private static final Reduction<TableStatistics> STATISTICS =
+      new Reduction<>(
+          new RecordCodec<>(TableStatistics::writeTo, TableStatistics::readFrom),
+          TableStatistics::mergeWith);
+
+  private final CountContext context;
+  private final List<Determinant> determinants;
+
+  /** For each determinant, the rows that may have caused a violation. Null if all may have. */
+  private final @Nullable List<int[]> touchedRows;
+
+  /**
+   * What all workers know about the snapshot.
+   *
+   * @param touchedKeyCount the sum of the touched rows of all determinants
+   * @param rowHashSeeds the seed of the stored row hashes, if any batch has them
+   */
+  private record TableStatistics(
+      long rowCount,
+      long maxRowCount,
+      long maxBatchCount,
+      long touchedKeyCount,
+      long budgetBytes,
+      List<Long> rowHashSeeds) {
+    static TableStatistics readFrom(MessageReader reader) {
+      return new TableStatistics(
+          reader.readVarint(),
+          reader.readVarint(),
+          reader.readVarint(),
+          reader.readVarint(),
+          reader.readVarint(),
+          reader.readList(reader::readFixedLong));
+    }
+
+    void writeTo(MessageWriter writer) {
+      LongStream.of(rowCount, maxRowCount, maxBatchCount, touchedKeyCount, budgetBytes)
+          .forEach(writer::writeVarint);
+      writer.writeList(rowHashSeeds, writer::writeFixedLong);
+    }
+
+    TableStatistics mergeWith(TableStatistics other) {
+      return new TableStatistics(
+          rowCount + other.rowCount,
+          Math.max(maxRowCount, other.maxRowCount),
+          Math.max(maxBatchCount, other.maxBatchCount),
+          touchedKeyCount + other.touchedKeyCount,
+          Math.min(budgetBytes, other.budgetBytes),
+          rowHashSeeds.isEmpty() ? other.rowHashSeeds : rowHashSeeds);
+    }
+  }
+
+  /** A collective call of one reduction. */
+  CountPlanner(
+      WorkingTable table,
+      Exchange exchange,
+      Scheduler scheduler,
+      SlabPool slabs,
+      CountOptions options) {
+    determinants = Determinant.listDeterminants(table.getRuleSet());
+    Snapshot snapshot = table.getSnapshot();
+    TouchedCells touchedCells = table.getTouchedCells();
+    List<int[]> localRows =
+        touchedCells == null ? List.of() : findTouchedRows(snapshot, touchedCells, determinants);
+    TableStatistics statistics =
+        STATISTICS.reduceAll(
+            exchange,
+            new TableStatistics(
+                snapshot.getLiveRowCount(),
+                snapshot.getLiveRowCount(),
+                snapshot.getBatchCount(),
+                localRows.stream().mapToLong(rows -> rows.length).sum(),
+                options.memoryBudgetBytes(),
+                findRowHashSeeds(snapshot)));
+    touchedRows =
+        touchedCells != null
+                && isIncrementalCheaper(statistics, determinants.size(), exchange.getWorkerCount())
+            ? localRows
+            : null;
+    context =
+        new CountContext(
+            table,
+            ExceptedCells.findCells(snapshot),
+            exchange,
+            scheduler,
+            slabs,
+            new CountOptions(options.seed(), options.splitsHeavyGroups(), statistics.budgetBytes),
+            new TupleHasher(
+                table.getSchema().getColumnCount(),
+                options.seed(),
+                Iterables.getFirst(statistics.rowHashSeeds, options.seed())),
+            statistics.rowCount,
+            statistics.maxRowCount);
+  }
+
+  CountContext getContext() {
+    return context;
+  }
+
+  /** Builds the indexes, and returns the counter of each determinant. Collective. */
+  List<GroupingCounter> createCounters() {
+    // The baseline of an incremental pass need not have satisfied an approximate rule.
+    List<Grouping> indexedGroupings =
+        determinants.stream()
+            .filter(determinant ->
+                touchedRows == null || Iterables.any(determinant.rules(), Rule::isApproximate))
+            .map(Determinant::grouping)
+            .toList();
+    Map<Grouping, KeyIndex> indexes = IndexBuilder.buildIndexes(context, indexedGroupings);
+    return context
+        .scheduler()
+        .mapInParallel(
+            determinants,
+            determinant -> {
+              KeyIndex index = indexes.get(determinant.grouping());
+              var counter = new GroupingCounter(context, determinant.grouping(), index, true);
+              if (index == null) {
+                counter.loadGroups(Objects.requireNonNull(touchedRows).get(determinant.index()));
+              }
+              return counter;
+            });
+  }
+
+  /** Every worker probes all touched keys, but loads only its share of their rows. */
+  private static boolean isIncrementalCheaper(
+      TableStatistics statistics, int determinantCount, int workerCount) {
+    long keyCost =
+        PROBE_COST_PER_KEY_AND_BATCH * statistics.maxBatchCount + LOAD_COST_PER_KEY / workerCount;
+    return statistics.touchedKeyCount * keyCost
+        <= INDEX_ROUNDS_COST
+            + SCAN_COST_PER_ROW_AND_DETERMINANT * determinantCount * statistics.maxRowCount;
+  }
+
+  private static List<int[]> findTouchedRows(
+      Snapshot snapshot, TouchedCells touchedCells, List<Determinant> determinants) {
+    var rowsByColumn = new Int2ObjectOpenHashMap<int[]>();
+    return determinants.stream()
+        .map(determinant ->
+            determinant.grouping().listColumns().stream()
+                .flatMap(column ->
+                    Arrays.stream(
+                        rowsByColumn.computeIfAbsent(
+                            column, _ -> findTouchedRows(snapshot, touchedCells, column))))
+                .sorted()
+                .distinct()
+                .toArray())
+        .toList();
+  }
+
+  private static int[] findTouchedRows(Snapshot snapshot, TouchedCells touchedCells, int column) {
+    var rows = new IntArrayList();
+    for (int batchIndex = 0; batchIndex < snapshot.getBatchCount(); batchIndex++) {
+      BitSet deletedRows = snapshot.getBatch(batchIndex).getDeletedRows();
+      int firstRow = snapshot.getFirstRow(batchIndex);
+      touchedCells.getTouchedRows(batchIndex, column).stream()
+          .filter(row -> !deletedRows.get(row))
+          .forEach(row -> rows.add(firstRow + row));
+    }
+    return rows.toIntArray();
+  }
+
+  private static List<Long> findRowHashSeeds(Snapshot snapshot) {
+    return IntStream.range(0, snapshot.getBatchCount())
+        .mapToObj(batchIndex -> snapshot.getBatch(batchIndex).getBase().getRowHashes())
+        .filter(Objects::nonNull)
+        .limit(1)
+        .map(RowHashes::getSeed)
+        .toList();
+  }
+}

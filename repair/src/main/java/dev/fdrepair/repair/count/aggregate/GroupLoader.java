@@ -1,0 +1,30 @@
+package dev.fdrepair.repair.count.aggregate;
+
+import dev.fdrepair.repair.wire.ByteSlice;
+import dev.fdrepair.repair.wire.MessageReader;
+
+/** Brings the snapshot rows of a group to its resolver. One thread at a time uses an instance. */
+interface GroupLoader {
+  /** Is called before this worker sends a change or a lookup to the owner of {@code key}. */
+  void announceKey(ByteSlice key);
+
+  /** Is called on the owner when it receives the first change of a group. */
+  void loadGroup(ByteSlice key);
+
+  /** Is called on the owner. Returns whether another worker will answer the lookup. */
+  boolean tryForwardLookup(ByteSlice key, int requester, int requestId);
+
+  /** Reads the rest of one of this loader's own messages. */
+  void handleMessage(MessageType type, MessageReader reader, int sender);
+
+  /** Acts on the messages of a round, and returns whether a later round brings snapshot rows. */
+  boolean finishRound();
+
+  /**
+   * Returns this worker's term of the checksum of all snapshot rows that the counts should have.
+   */
+  long getSnapshotChecksum();
+
+  /** Whether this worker, as the owner of {@code key}, has asked for all its snapshot rows. */
+  boolean isLoaded(ByteSlice key);
+}

@@ -1,0 +1,127 @@
+package dev.fdrepair.repair.count.aggregate;
+
+import dev.fdrepair.repair.count.ColumnSummary;
+import dev.fdrepair.repair.count.Grouping;
+import dev.fdrepair.repair.count.SummaryFormat;
+import dev.fdrepair.repair.count.SummaryWriter;
+import dev.fdrepair.repair.count.codec.TallyFormat;
+import dev.fdrepair.repair.count.codec.TupleCursor;
+import dev.fdrepair.repair.table.Recency;
+import dev.fdrepair.repair.wire.ByteSlice;
+import dev.fdrepair.repair.wire.MessageReader;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Computes encoded summaries, each of which is valid until the next call. Not thread-safe. */
+final class GroupSummarizer {
+  private static final ByteSlice NULL_CELL = ByteSlice.of(new byte[1]);
+
+  private final List<Integer> columns;
+  private final TallyFormat format;
+  private final SummaryWriter writer;
+
+  /** The variants of the current group that have rows or a recency. */
+  private final List<VariantCursor> cursors = new ArrayList<>();
+
+  /** A variant and its cell in the current column. */
+  private static final class VariantCursor {
+    final int variant;
+    final MessageReader remainingCells;
+    ByteSlice cell = NULL_CELL;
+
+    VariantCursor(int variant, ByteSlice values) {
+      this.variant = variant;
+      remainingCells = values.openReader();
+    }
+  }
+
+  GroupSummarizer(Grouping grouping, TallyFormat format) {
+    columns = grouping.getValueColumns();
+    this.format = format;
+    writer = new SummaryWriter(new SummaryFormat(grouping));
+  }
+
+  /** Returns the summary of {@code group}, or of an absent group for {@link GroupStore#NONE}. */
+  ByteSlice summarizeGroup(GroupStore store, int group) {
+    long rowCount = 0;
+    long weight = 0;
+    cursors.clear();
+    int variant = group == GroupStore.NONE ? GroupStore.NONE : store.getFirstVariant(group);
+    for (; variant != GroupStore.NONE; variant = store.getNextVariant(variant)) {
+      if (store.getRowCount(variant) != 0 || format.hasRecencies()) {
+        cursors.add(new VariantCursor(variant, store.getValues(variant)));
+        rowCount += store.getRowCount(variant);
+        weight += store.getMeasure(variant, format.getWeightMeasure());
+      }
+    }
+    for (int position = 0; position < columns.size(); position++) {
+      int column = columns.get(position);
+      if (advanceCursors() && format.findRecencyMeasure(column) == TallyFormat.NO_MEASURE) {
+        writer.addUniformColumns(cursors.isEmpty() ? NULL_CELL : cursors.getFirst().cell);
+      } else {
+        writer.addColumn(summarizeColumn(store, column));
+      }
+    }
+    return writer.finishSummary(rowCount, weight);
+  }
+
+  /** Returns the summary of a group that has only one variant. */
+  ByteSlice summarizeVariant(ByteSlice values, long[] tally) {
+    if (!format.hasRecencies() && !TupleCursor.hasExceptedCell(values)) {
+      writer.addUniformColumns(values);
+      return writer.finishSummary(tally[TallyFormat.ROW_COUNT], tally[format.getWeightMeasure()]);
+    }
+    var store = new GroupStore(format);
+    int group = store.findOrAddGroup(ByteSlice.EMPTY);
+    store.addTally(group, values, tally);
+    return summarizeGroup(store, group);
+  }
+
+  ByteSlice summarizeAbsentGroup() {
+    writer.addUniformColumns(ByteSlice.of(new byte[columns.size()]));
+    return writer.finishSummary(0, 0);
+  }
+
+  /** Moves to the next column, and returns whether all its cells are counted and equal. */
+  private boolean advanceCursors() {
+    boolean isUniform = true;
+    for (int i = 0; i < cursors.size(); i++) {
+      VariantCursor cursor = cursors.get(i);
+      cursor.cell = cursor.remainingCells.readEncodedValue();
+      isUniform =
+          isUniform
+              && (i == 0
+                  ? !TupleCursor.isExcepted(cursor.cell)
+                  : cursor.cell.hasSameBytes(cursors.getFirst().cell));
+    }
+    return isUniform;
+  }
+
+  private ColumnSummary summarizeColumn(GroupStore store, int column) {
+    if (columns.size() > 1) {
+      cursors.sort((left, right) -> left.cell.compareBytes(right.cell));
+    }
+    int recencyMeasure = format.findRecencyMeasure(column);
+    var builder = new ColumnSummaryBuilder(column);
+    for (int index = 0; index < cursors.size(); ) {
+      ByteSlice cell = cursors.get(index).cell;
+      long rowCount = 0;
+      long weight = 0;
+      long recency = Recency.NONE;
+      do {
+        int variant = cursors.get(index++).variant;
+        rowCount += store.getRowCount(variant);
+        weight += store.getMeasure(variant, format.getWeightMeasure());
+        if (recencyMeasure != TallyFormat.NO_MEASURE) {
+          recency =
+              Math.max(
+                  recency, TallyFormat.decodeRecency(store.getMeasure(variant, recencyMeasure)));
+        }
+      } while (index < cursors.size() && cursors.get(index).cell.hasSameBytes(cell));
+      if (rowCount != 0 && !TupleCursor.isExcepted(cell)) {
+        builder.addValue(cell.openReader().readValue(), rowCount, weight, recency);
+      }
+    }
+    return builder.buildSummary();
+  }
+}

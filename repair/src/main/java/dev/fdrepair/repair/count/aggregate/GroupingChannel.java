@@ -1,0 +1,89 @@
+package dev.fdrepair.repair.count.aggregate;
+
+import dev.fdrepair.repair.count.Grouping;
+import dev.fdrepair.repair.count.SummaryFormat;
+import dev.fdrepair.repair.count.codec.TallyFormat;
+import dev.fdrepair.repair.count.codec.TupleCursor;
+import dev.fdrepair.repair.count.index.CountContext;
+import dev.fdrepair.repair.wire.ByteSlice;
+import dev.fdrepair.repair.wire.Channel;
+import dev.fdrepair.repair.wire.MessageReader;
+import dev.fdrepair.repair.wire.MessageWriter;
+
+/** The formats of one grouping, and the messages of its counters. One thread at a time uses it. */
+final class GroupingChannel {
+  private final CountContext context;
+  private final Grouping grouping;
+  private final TallyFormat tallyFormat;
+  private final SummaryFormat summaryFormat;
+  private final Channel channel = new Channel();
+
+  GroupingChannel(CountContext context, Grouping grouping) {
+    this.context = context;
+    this.grouping = grouping;
+    tallyFormat = new TallyFormat(context.table().getRuleSet(), grouping);
+    summaryFormat = new SummaryFormat(grouping);
+  }
+
+  CountContext getContext() {
+    return context;
+  }
+
+  Grouping getGrouping() {
+    return grouping;
+  }
+
+  TallyFormat getTallyFormat() {
+    return tallyFormat;
+  }
+
+  SummaryFormat getSummaryFormat() {
+    return summaryFormat;
+  }
+
+  Channel getChannel() {
+    return channel;
+  }
+
+  long hashKey(ByteSlice key) {
+    return context.hasher().hashKey(grouping, key);
+  }
+
+  int getOwner(ByteSlice key) {
+    return context.getOwner(hashKey(key));
+  }
+
+  /** Returns a cursor before the first of {@code rows}, which ascend. */
+  TupleCursor openCursor(int[] rows) {
+    return new TupleCursor(context.table(), context.exceptions(), grouping, rows);
+  }
+
+  /** Returns the writer to which the caller appends the message's fields. */
+  MessageWriter startMessage(MessageType type, int destination) {
+    return writeType(type, channel.getWriter(destination));
+  }
+
+  MessageWriter startBroadcast(MessageType type) {
+    return writeType(type, channel.getBroadcastWriter());
+  }
+
+  static void writeTally(long[] tally, MessageWriter writer) {
+    for (long measure : tally) {
+      writer.writeSignedVarint(measure);
+    }
+  }
+
+  static void readTally(MessageReader reader, long[] tally) {
+    for (int measure = 0; measure < tally.length; measure++) {
+      tally[measure] = reader.readSignedVarint();
+    }
+  }
+
+  private MessageWriter writeType(MessageType type, MessageWriter writer) {
+    if (type.needsFollowUp()) {
+      channel.requestFollowUpRound();
+    }
+    type.writeTo(writer);
+    return writer;
+  }
+}

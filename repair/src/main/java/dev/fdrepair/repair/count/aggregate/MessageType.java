@@ -1,0 +1,73 @@
+package dev.fdrepair.repair.count.aggregate;
+
+import dev.fdrepair.repair.wire.MessageReader;
+import dev.fdrepair.repair.wire.MessageWriter;
+import java.util.List;
+
+/**
+ * The records in a grouping's channel. Each starts with its type's code. A key, values and a
+ * summary are byte strings, a tally is a signed varint for each measure, and other numbers are
+ * varints.
+ */
+enum MessageType {
+  /**
+   * To the owner: a key and a number of changes. Each has the lengths of the prefix and the suffix
+   * that its values share with the previous change, the bytes between those, a tally, and a flag
+   * that an address follows.
+   */
+  CHANGES(0),
+  /** To the owner: a key and a request id. An odd id asks only for the size of the group. */
+  LOOKUP(1),
+  /** To the requester: a request id and a summary. */
+  ANSWER(2),
+  /** To a holder: a variant and the address of its representative. */
+  TUPLE_REQUEST(3),
+  /** To the owner: a variant, its key and its values. */
+  TUPLE(4),
+  /**
+   * To the holder of a uniform group: an address, a requester, its request id, a key and a tally.
+   */
+  FORWARDED_LOOKUP(5),
+  /** To all workers: the index hashes of a key's cells, whose rows they send to the owner. */
+  ROW_REQUEST(6),
+  /** To the owner, or to all if the key is split: a key all of whose rows the search selects. */
+  COMPLETE_GROUP(7),
+  /** To the worker of some addresses: a key, its summary, and the number and list of addresses. */
+  SELECTION(8),
+  /**
+   * To the worker that counts some values of a split group: a key, a position, and a byte string
+   * with each value and its tally.
+   */
+  SPLIT_VALUES(9),
+  /**
+   * To the owner of a split key: the key, a position, and a summary of the sender's values there.
+   */
+  PARTIAL_SUMMARY(10),
+  /** To all workers: a split key and its summary. */
+  SPLIT_SUMMARY(11);
+
+  private static final List<MessageType> TYPES = List.of(values());
+
+  private final int code;
+
+  MessageType(int code) {
+    this.code = code;
+  }
+
+  static MessageType readFrom(MessageReader reader) {
+    return TYPES.get(reader.readInt());
+  }
+
+  void writeTo(MessageWriter writer) {
+    writer.writeVarint(code);
+  }
+
+  /** Whether the receiver always sends further messages. */
+  boolean needsFollowUp() {
+    return switch (this) {
+      case LOOKUP, TUPLE_REQUEST, FORWARDED_LOOKUP, ROW_REQUEST, SPLIT_VALUES, PARTIAL_SUMMARY ->
+          true;
+      case CHANGES, ANSWER, TUPLE, COMPLETE_GROUP, SELECTION, SPLIT_SUMMARY -> false;
+    };
+  }
+}

@@ -1,0 +1,74 @@
+package dev.fdrepair.repair.count.aggregate;
+
+import dev.fdrepair.repair.wire.ByteSlice;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import java.util.BitSet;
+
+/** The loaded groups that one worker owns. One thread at a time uses it. */
+final class Resolver {
+  /** Every worker may look up a group with so many rows, so its summary is cached. */
+  private static final int MIN_CACHED_ROW_COUNT = 64;
+
+  private final GroupStore store;
+  private final GroupSummarizer summarizer;
+  private final Int2ObjectMap<ByteSlice> cachedSummaries = new Int2ObjectOpenHashMap<>();
+
+  /** A superset of the violating groups. */
+  private final BitSet candidateGroups = new BitSet();
+
+  Resolver(GroupingChannel channel) {
+    store = new GroupStore(channel.getTallyFormat());
+    summarizer = new GroupSummarizer(channel.getGrouping(), channel.getTallyFormat());
+  }
+
+  GroupStore getStore() {
+    return store;
+  }
+
+  /** Returns the group of {@code key}, whose variants the caller then changes in the store. */
+  int openGroup(ByteSlice key) {
+    int group = store.findOrAddGroup(key);
+    candidateGroups.set(group);
+    cachedSummaries.remove(group);
+    return group;
+  }
+
+  /**
+   * Returns the summary of a group or of {@link GroupStore#NONE}, which is valid until the next
+   * call.
+   */
+  ByteSlice summarizeGroup(int group) {
+    ByteSlice summary = cachedSummaries.get(group);
+    if (summary == null) {
+      summary = summarizer.summarizeGroup(store, group);
+      if (summary.openReader().readVarint() >= MIN_CACHED_ROW_COUNT) {
+        cachedSummaries.put(group, ByteSlice.of(summary.toByteArray()));
+      }
+    }
+    return summary;
+  }
+
+  /** Passes each group that may violate a rule to {@code search}. */
+  void searchGroups(ViolationSearch search) {
+    for (int group = candidateGroups.nextSetBit(0);
+        group >= 0;
+        group = candidateGroups.nextSetBit(group + 1)) {
+      if (!hasSeveralTuples(group)
+          || !search.examineGroup(
+              store, group, summarizer.summarizeGroup(store, group), /* isSplit= */ false)) {
+        candidateGroups.clear(group);
+      }
+    }
+  }
+
+  private boolean hasSeveralTuples(int group) {
+    int tupleCount = 0;
+    for (int variant = store.getFirstVariant(group);
+        variant != GroupStore.NONE && tupleCount < 2;
+        variant = store.getNextVariant(variant)) {
+      tupleCount += store.getRowCount(variant) == 0 ? 0 : 1;
+    }
+    return tupleCount > 1;
+  }
+}

@@ -1,0 +1,185 @@
+package dev.fdrepair.repair.count.aggregate;
+
+import static com.google.common.base.Preconditions.checkState;
+
+import dev.fdrepair.repair.count.Determinant;
+import dev.fdrepair.repair.count.GroupRows;
+import dev.fdrepair.repair.count.codec.RowAddresses;
+import dev.fdrepair.repair.count.index.CountContext;
+import dev.fdrepair.repair.count.index.KeyIndex;
+import dev.fdrepair.repair.count.index.SegmentTuples;
+import dev.fdrepair.repair.table.Snapshot;
+import dev.fdrepair.repair.wire.ByteSlice;
+import dev.fdrepair.repair.wire.MessageReader;
+import dev.fdrepair.repair.wire.MessageWriter;
+import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntList;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Follows addresses to the rows that a search selects, across workers, and collects this worker's.
+ * A resolver keeps the address of a row that has left a variant, so the locator counts each row's
+ * moves, and ignores an address from before the last. One thread at a time uses it.
+ */
+final class RowLocator {
+  private final GroupingChannel channel;
+  private final CountContext context;
+  private final @Nullable KeyIndex index;
+  private final Int2IntOpenHashMap moveCountsByRow = new Int2IntOpenHashMap();
+
+  /** The stored lists, each of which starts with its length. */
+  private final LongArrayList lists = new LongArrayList();
+
+  /** By batch, the rows of each tuple of its base. Finding them takes a scan, but few passes do. */
+  private final Int2ObjectMap<Int2ObjectMap<IntList>> segmentRows = new Int2ObjectOpenHashMap<>();
+
+  private final IntArrayList localRows = new IntArrayList();
+  private final LongArrayList remoteAddresses = new LongArrayList();
+  private SelectedGroups selectedGroups;
+
+  RowLocator(GroupingChannel channel, @Nullable KeyIndex index) {
+    this.channel = channel;
+    this.index = index;
+    context = channel.getContext();
+    selectedGroups = new SelectedGroups(channel);
+  }
+
+  /** Records that the tuple of {@code row} has changed, and returns the row's new address. */
+  long moveRow(int row) {
+    int moveCount = moveCountsByRow.addTo(row, 1) + 1;
+    checkState(moveCount < RowAddresses.QUALIFIER_LIMIT, "a row was rewritten %s times", moveCount);
+    return RowAddresses.createAddress(
+        context.getWorkerIndex(), RowAddresses.Kind.ROW, moveCount, row);
+  }
+
+  /** Returns one address for all of {@code addresses}, which are this worker's. */
+  long storeList(LongList addresses) {
+    long address =
+        RowAddresses.createAddress(
+            context.getWorkerIndex(), RowAddresses.Kind.LIST, 0, lists.size());
+    lists.add(addresses.size());
+    lists.addAll(addresses);
+    return address;
+  }
+
+  void handleSelection(MessageReader reader, int sender) {
+    ByteSlice key = reader.readSlice();
+    ByteSlice summary = reader.readSlice();
+    var addresses = new LongArrayList();
+    for (int remaining = reader.readElementCount(); remaining > 0; remaining--) {
+      addresses.add(RowAddresses.readAddress(reader, context.getWorkerIndex()));
+    }
+    selectRows(key, summary, addresses, sender);
+  }
+
+  /**
+   * Selects the rows at {@code addresses}, which come from {@code sender}. It extends that list.
+   */
+  void selectRows(ByteSlice key, ByteSlice summary, LongList addresses, int sender) {
+    int receivedCount = addresses.size();
+    for (int i = 0; i < addresses.size(); i++) {
+      long address = addresses.getLong(i);
+      if (RowAddresses.getWorker(address) == context.getWorkerIndex()) {
+        resolveAddress(address, i < receivedCount ? sender : context.getWorkerIndex(), addresses);
+      } else {
+        remoteAddresses.add(address);
+      }
+    }
+    if (!localRows.isEmpty()) {
+      selectedGroups.addRows(key, summary, localRows);
+      localRows.clear();
+    }
+    forwardAddresses(key, summary);
+  }
+
+  /** Returns the groups that have been selected since the last call. */
+  List<GroupRows> drainGroups(Determinant determinant) {
+    List<GroupRows> groups = selectedGroups.listGroups(determinant);
+    selectedGroups = new SelectedGroups(channel);
+    return groups;
+  }
+
+  private void resolveAddress(long address, int sender, LongList addresses) {
+    int addressIndex = RowAddresses.getIndex(address);
+    switch (RowAddresses.getKind(address)) {
+      case ROW -> addRow(addressIndex, RowAddresses.getQualifier(address));
+      case LIST ->
+          addresses.addAll(
+              lists.subList(
+                  addressIndex + 1,
+                  addressIndex + 1 + Math.toIntExact(lists.getLong(addressIndex))));
+      case SEGMENT_TUPLE -> resolveSegmentTuple(addressIndex);
+      case VARIANT -> {
+        if (getIndex().resolveVariant(addressIndex, addresses)) {
+          channel.getChannel().requestFollowUpRound();
+        }
+      }
+      case ENTRY -> getIndex().resolveEntry(address, row -> addRow(row, 0), addresses);
+      case REPRESENTATIVE -> getIndex().resolveRepresentative(address, sender, addresses);
+      case DUPLICATES -> getIndex().resolveDuplicates(address, row -> addRow(row, 0));
+    }
+  }
+
+  private KeyIndex getIndex() {
+    return Objects.requireNonNull(index);
+  }
+
+  private void addRow(int row, int moveCount) {
+    if (moveCountsByRow.get(row) == moveCount) {
+      localRows.add(row);
+    }
+  }
+
+  private void resolveSegmentTuple(int row) {
+    int batchIndex = context.getSnapshot().findBatchIndex(row);
+    int firstRow = context.getSnapshot().getFirstRow(batchIndex);
+    segmentRows
+        .computeIfAbsent(batchIndex, this::groupSegmentRows)
+        .get(row - firstRow)
+        .forEach(batchRow -> addRow(firstRow + batchRow, 0));
+  }
+
+  private Int2ObjectMap<IntList> groupSegmentRows(int batchIndex) {
+    Snapshot snapshot = context.getSnapshot();
+    BitSet changedRows =
+        context
+            .exceptions()
+            .findRowsThatDifferFromBase(snapshot, batchIndex, channel.getGrouping().listColumns());
+    Int2ObjectMap<IntList> rowsByFirstRow =
+        SegmentTuples.groupRows(snapshot.getBatch(batchIndex).getBase(), channel.getGrouping());
+    rowsByFirstRow.values().forEach(rows -> rows.removeIf(changedRows::get));
+    return rowsByFirstRow;
+  }
+
+  private void forwardAddresses(ByteSlice key, ByteSlice summary) {
+    long[] addresses = remoteAddresses.elements();
+    Arrays.sort(addresses, 0, remoteAddresses.size());
+    for (int start = 0; start < remoteAddresses.size(); ) {
+      int worker = RowAddresses.getWorker(addresses[start]);
+      int end = start + 1;
+      while (end < remoteAddresses.size() && RowAddresses.getWorker(addresses[end]) == worker) {
+        end++;
+      }
+      MessageWriter writer = channel.startMessage(MessageType.SELECTION, worker);
+      writer.writeByteString(key);
+      writer.writeByteString(summary);
+      writer.writeVarint(end - start);
+      for (; start < end; start++) {
+        RowAddresses.writeAddress(addresses[start], writer);
+        if (RowAddresses.getKind(addresses[start]) == RowAddresses.Kind.REPRESENTATIVE) {
+          channel.getChannel().requestFollowUpRound();
+        }
+      }
+    }
+    remoteAddresses.clear();
+  }
+}

@@ -1,0 +1,258 @@
+package dev.fdrepair.repair.count.aggregate;
+
+import static com.google.common.base.Preconditions.checkState;
+
+import com.google.common.collect.HashBasedTable;
+import com.google.common.collect.Table;
+import com.google.common.primitives.Longs;
+import dev.fdrepair.repair.count.GroupSummary;
+import dev.fdrepair.repair.count.Grouping;
+import dev.fdrepair.repair.count.SummaryFormat;
+import dev.fdrepair.repair.count.SummaryWriter;
+import dev.fdrepair.repair.count.codec.TallyFormat;
+import dev.fdrepair.repair.count.codec.TupleCursor;
+import dev.fdrepair.repair.count.index.KeyIndex;
+import dev.fdrepair.repair.table.ChangeLog;
+import dev.fdrepair.repair.table.RowOrder;
+import dev.fdrepair.repair.wire.ByteSlice;
+import dev.fdrepair.repair.wire.MessageReader;
+import dev.fdrepair.repair.wire.MessageWriter;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.Collection;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One worker's part of the split groups of a grouping. It keeps its own variants, and counts the
+ * values that their hash assigns to it. A value's whole count is thus on one worker, so the key's
+ * owner gets the exact summary by merging partial ones. Every worker has a copy of that summary.
+ * One thread at a time uses an instance.
+ */
+final class SplitGroups {
+  private final GroupingChannel channel;
+  private final @Nullable KeyIndex index;
+  private final List<ValueCounter> valueCounters = new ArrayList<>();
+
+  /** A row count here is negative if a row has left a variant that another worker represents. */
+  private final GroupStore localVariants;
+
+  private final Int2ObjectMap<ByteSlice> summariesByGroup = new Int2ObjectOpenHashMap<>();
+
+  /** For each owned group, the latest partial summaries by position and sender. */
+  private final Int2ObjectMap<Table<Integer, Integer, GroupSummary>> partsByGroup =
+      new Int2ObjectOpenHashMap<>();
+
+  private final BitSet groupsWithNewParts = new BitSet();
+
+  /** The counts of one value column. */
+  private final class ValueCounter {
+    final int position;
+    final TallyFormat format;
+    final SummaryFormat summaryFormat;
+    final GroupSummarizer summarizer;
+    final GroupStore unsentChanges;
+    final GroupStore counts;
+    final BitSet changedGroups = new BitSet();
+    final long[] tally;
+
+    ValueCounter(int position) {
+      this.position = position;
+      Grouping grouping = channel.getGrouping();
+      Grouping columnGrouping =
+          grouping.withValueColumns(List.of(grouping.getValueColumns().get(position)));
+      format = new TallyFormat(channel.getContext().table().getRuleSet(), columnGrouping);
+      summaryFormat = new SummaryFormat(columnGrouping);
+      summarizer = new GroupSummarizer(columnGrouping, format);
+      unsentChanges = new GroupStore(format);
+      counts = new GroupStore(format);
+      tally = new long[format.getWidth()];
+    }
+
+    void addChange(ByteSlice key, ByteSlice cell, long[] variantTally) {
+      for (int measure = 0; measure < tally.length; measure++) {
+        tally[measure] = variantTally[format.mapMeasure(measure, channel.getTallyFormat())];
+      }
+      unsentChanges.addTally(unsentChanges.findOrAddGroup(key), cell, tally);
+    }
+
+    void sendChanges() {
+      for (int group = 0; group < unsentChanges.getGroupCount(); group++) {
+        ByteSlice key = unsentChanges.getKey(group);
+        long keyHash = channel.hashKey(key);
+        var valuesByWorker = new Int2ObjectOpenHashMap<MessageWriter>();
+        for (int variant = unsentChanges.getFirstVariant(group);
+            variant != GroupStore.NONE;
+            variant = unsentChanges.getNextVariant(variant)) {
+          unsentChanges.readTally(variant, tally);
+          if (Longs.min(tally) != 0 || Longs.max(tally) != 0) {
+            ByteSlice cell = unsentChanges.getValues(variant);
+            MessageWriter values =
+                valuesByWorker.computeIfAbsent(
+                    channel.getContext().getOwner(keyHash + cell.hashBytes()),
+                    _ -> new MessageWriter());
+            values.writeRawBytes(cell);
+            GroupingChannel.writeTally(tally, values);
+          }
+        }
+        valuesByWorker.forEach((worker, values) ->
+            sendMessage(MessageType.SPLIT_VALUES, worker, key, values.asSlice()));
+      }
+      unsentChanges.clear();
+    }
+
+    void countValues(ByteSlice key, MessageReader values) {
+      int group = counts.findOrAddGroup(key);
+      changedGroups.set(group);
+      while (values.hasRemaining()) {
+        ByteSlice cell = values.readEncodedValue();
+        GroupingChannel.readTally(values, tally);
+        counts.addTally(group, cell, tally);
+      }
+    }
+
+    void sendPartialSummaries() {
+      changedGroups.stream()
+          .forEach(group -> {
+            ByteSlice key = counts.getKey(group);
+            sendMessage(
+                MessageType.PARTIAL_SUMMARY,
+                channel.getOwner(key),
+                key,
+                summarizer.summarizeGroup(counts, group));
+          });
+      changedGroups.clear();
+    }
+
+    private void sendMessage(MessageType type, int destination, ByteSlice key, ByteSlice body) {
+      MessageWriter writer = channel.startMessage(type, destination);
+      writer.writeByteString(key);
+      writer.writeVarint(position);
+      writer.writeByteString(body);
+    }
+  }
+
+  /** Without an {@code index}, no key is split. */
+  SplitGroups(GroupingChannel channel, @Nullable KeyIndex index) {
+    this.channel = channel;
+    this.index = index;
+    localVariants = new GroupStore(channel.getTallyFormat());
+    if (index != null && index.hasSplitKeys()) {
+      for (int position = 0;
+          position < channel.getGrouping().getValueColumns().size();
+          position++) {
+        valueCounters.add(new ValueCounter(position));
+      }
+      loadEntries(index);
+    }
+  }
+
+  boolean isSplit(long keyHash) {
+    return index != null && index.isSplit(keyHash);
+  }
+
+  /**
+   * Returns this worker's variants. The store has every split group that has had a row anywhere.
+   */
+  GroupStore getLocalVariants() {
+    return localVariants;
+  }
+
+  /** Returns the summary of a group of {@link #getLocalVariants}, or of {@link GroupStore#NONE}. */
+  ByteSlice getSummary(int group) {
+    ByteSlice summary = summariesByGroup.get(group);
+    return summary == null
+        ? new GroupSummarizer(channel.getGrouping(), channel.getTallyFormat())
+            .summarizeAbsentGroup()
+        : summary;
+  }
+
+  boolean isOwned(int group) {
+    return channel.getOwner(localVariants.getKey(group)) == channel.getContext().getWorkerIndex();
+  }
+
+  /** Applies a change of this worker's rows, which the next {@link #sendMessages} passes on. */
+  void addChange(ByteSlice key, ByteSlice values, long[] tally, long address) {
+    int variant = localVariants.addTally(localVariants.findOrAddGroup(key), values, tally);
+    if (address != ChangeSender.NO_ADDRESS) {
+      localVariants.addAddress(variant, address);
+    }
+    MessageReader cells = values.openReader();
+    for (ValueCounter counter : valueCounters) {
+      counter.addChange(key, cells.readEncodedValue(), tally);
+    }
+  }
+
+  void handleMessage(MessageType type, MessageReader reader, int sender) {
+    ByteSlice key = reader.readSlice();
+    int group = localVariants.findOrAddGroup(key);
+    if (type == MessageType.SPLIT_SUMMARY) {
+      summariesByGroup.put(group, ByteSlice.of(reader.readByteString()));
+      return;
+    }
+    ValueCounter counter = valueCounters.get(reader.readInt());
+    if (type == MessageType.SPLIT_VALUES) {
+      counter.countValues(key, reader.readSlice().openReader());
+    } else {
+      GroupSummary part = counter.summaryFormat.wrapSummary(ByteSlice.of(reader.readByteString()));
+      partsByGroup
+          .computeIfAbsent(group, _ -> HashBasedTable.create())
+          .put(counter.position, sender, part);
+      groupsWithNewParts.set(group);
+    }
+  }
+
+  /** Takes every pending change one step further. */
+  void sendMessages() {
+    for (ValueCounter counter : valueCounters) {
+      counter.sendChanges();
+      counter.sendPartialSummaries();
+    }
+    groupsWithNewParts.stream().forEach(this::broadcastSummary);
+    groupsWithNewParts.clear();
+  }
+
+  void searchGroups(ViolationSearch search) {
+    for (int group = 0; group < localVariants.getGroupCount(); group++) {
+      var _ = search.examineGroup(localVariants, group, getSummary(group), /* isSplit= */ true);
+    }
+  }
+
+  private void loadEntries(KeyIndex entryIndex) {
+    long[] entries = entryIndex.listSplitEntries();
+    RowOrder order =
+        RowOrder.sortRows(Arrays.stream(entries).mapToInt(entryIndex::getRow).toArray());
+    TupleCursor cursor = channel.openCursor(order.rows());
+    long[] tally = new long[channel.getTallyFormat().getWidth()];
+    while (cursor.advanceRow()) {
+      checkState(cursor.encodeTuple(ChangeLog.NO_CHANGE), "an indexed row is in no group");
+      long entry = entries[order.originalIndexes()[cursor.getIndex()]];
+      entryIndex.readSplitTally(entry, tally);
+      addChange(cursor.getKey(), cursor.getValues(), tally, entry);
+    }
+  }
+
+  private void broadcastSummary(int group) {
+    Table<Integer, Integer, GroupSummary> parts = partsByGroup.get(group);
+    var summary = new SummaryWriter(channel.getSummaryFormat());
+    for (ValueCounter counter : valueCounters) {
+      int column = channel.getGrouping().getValueColumns().get(counter.position);
+      var builder = new ColumnSummaryBuilder(column);
+      parts
+          .row(counter.position)
+          .values()
+          .forEach(part -> builder.addSummary(part.decodeColumn(column)));
+      summary.addColumn(builder.buildSummary());
+    }
+    Collection<GroupSummary> firstColumnParts = parts.row(0).values();
+    MessageWriter writer = channel.startBroadcast(MessageType.SPLIT_SUMMARY);
+    writer.writeByteString(localVariants.getKey(group));
+    writer.writeByteString(
+        summary.finishSummary(
+            firstColumnParts.stream().mapToLong(GroupSummary::rowCount).sum(),
+            firstColumnParts.stream().mapToLong(GroupSummary::weight).sum()));
+  }
+}

@@ -1,0 +1,124 @@
+package dev.fdrepair.repair.count.aggregate;
+
+import dev.fdrepair.core.rules.Rule;
+import dev.fdrepair.repair.count.ColumnSummary;
+import dev.fdrepair.repair.count.GroupSummary;
+import dev.fdrepair.repair.count.RowSelection;
+import dev.fdrepair.repair.count.codec.TupleCursor;
+import dev.fdrepair.repair.wire.ByteSlice;
+import dev.fdrepair.repair.wire.MessageReader;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.BitSet;
+import java.util.Collection;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One worker's part of one {@link GroupCounter#findViolations} call for one determinant: it counts
+ * the violating groups, and selects the variants whose rows the call returns.
+ */
+final class ViolationSearch {
+  private final GroupingChannel channel;
+  private final RowLocator locator;
+  private final List<Integer> columns;
+  private final BitSet requestedPositions = new BitSet();
+  private final RowSelection selection;
+  private final ByteStringInterner completeKeys;
+  private final long[] groupCountsByPosition;
+  private final LongArrayList addresses = new LongArrayList();
+  private long selectedRowCount;
+
+  /** For each requested column that the current group violates, its counts. */
+  private final @Nullable ColumnSummary[] violatedColumns;
+
+  ViolationSearch(
+      GroupingChannel channel,
+      RowLocator locator,
+      Collection<Integer> requestedColumns,
+      RowSelection selection,
+      ByteStringInterner completeKeys) {
+    this.channel = channel;
+    this.locator = locator;
+    this.selection = selection;
+    this.completeKeys = completeKeys;
+    columns = channel.getGrouping().getValueColumns();
+    for (int position = 0; position < columns.size(); position++) {
+      requestedPositions.set(position, requestedColumns.contains(columns.get(position)));
+    }
+    groupCountsByPosition = new long[columns.size()];
+    violatedColumns = new ColumnSummary[columns.size()];
+  }
+
+  /**
+   * Selects among the variants of {@code group}, and returns false if it can violate no rule.
+   *
+   * @param isSplit whether every worker examines the group, each with its own variants
+   */
+  boolean examineGroup(GroupStore store, int group, ByteSlice encodedSummary, boolean isSplit) {
+    boolean countsGroup =
+        !isSplit || channel.getOwner(store.getKey(group)) == channel.getContext().getWorkerIndex();
+    GroupSummary summary = channel.getSummaryFormat().wrapSummary(encodedSummary);
+    boolean isViolated = false;
+    int endPosition = 0;
+    for (int position = 0; position < columns.size(); position++) {
+      int column = columns.get(position);
+      violatedColumns[position] = null;
+      if (summary.isViolated(column)) {
+        isViolated = true;
+        if (requestedPositions.get(position)) {
+          violatedColumns[position] = summary.decodeColumn(column);
+          groupCountsByPosition[position] += countsGroup ? 1 : 0;
+          endPosition = position + 1;
+        }
+      }
+    }
+    if (endPosition > 0) {
+      selectVariants(store, group, summary, endPosition, isSplit);
+      locator.selectRows(
+          store.getKey(group), encodedSummary, addresses, channel.getContext().getWorkerIndex());
+    }
+    return isViolated;
+  }
+
+  /** Returns the examined groups that violate {@code rule}, if its dependent was requested. */
+  long getGroupCount(Rule rule) {
+    return groupCountsByPosition[columns.indexOf(rule.dependent())];
+  }
+
+  long getSelectedRowCount() {
+    return selectedRowCount;
+  }
+
+  private void selectVariants(
+      GroupStore store, int group, GroupSummary summary, int endPosition, boolean isSplit) {
+    boolean selectsAll =
+        selection.selectsAllRows(summary)
+            || (completeKeys.getSize() > 0
+                && completeKeys.findId(store.getKey(group)) != ByteStringInterner.ABSENT);
+    addresses.clear();
+    for (int variant = store.getFirstVariant(group);
+        variant != GroupStore.NONE;
+        variant = store.getNextVariant(variant)) {
+      if ((isSplit || store.getRowCount(variant) != 0)
+          && (selectsAll
+              || isInMinority(store.getValues(variant), summary.weight(), endPosition))) {
+        selectedRowCount += store.getRowCount(variant);
+        store.listAddresses(variant, addresses);
+      }
+    }
+  }
+
+  private boolean isInMinority(ByteSlice values, long groupWeight, int endPosition) {
+    MessageReader cells = values.openReader();
+    for (int position = 0; position < endPosition; position++) {
+      ByteSlice cell = cells.readEncodedValue();
+      ColumnSummary counts = violatedColumns[position];
+      if (counts != null
+          && !TupleCursor.isExcepted(cell)
+          && !counts.isUndisputed(cell.openReader().readValue(), groupWeight)) {
+        return true;
+      }
+    }
+    return false;
+  }
+}

@@ -1,0 +1,135 @@
+package dev.fdrepair.repair.count.codec;
+
+import com.google.common.primitives.Ints;
+import dev.fdrepair.core.rules.ColumnPredicate;
+import dev.fdrepair.repair.count.ExceptedCells;
+import dev.fdrepair.repair.count.Grouping;
+import dev.fdrepair.repair.table.ChangeLog;
+import dev.fdrepair.repair.table.RowCursor;
+import dev.fdrepair.repair.table.WorkingTable;
+import dev.fdrepair.repair.wire.ByteSlice;
+import dev.fdrepair.repair.wire.MessageReader;
+import dev.fdrepair.repair.wire.MessageWriter;
+import java.util.List;
+
+/**
+ * Encodes scattered rows under one grouping. A key, like the values, is a sequence of wire values,
+ * so equal bytes mean equal cells. It belongs to one thread.
+ */
+public final class TupleCursor {
+  /** A cell that no count includes. It is an overlong encoding of NULL, and so equals no value. */
+  public static final ByteSlice EXCEPTED_CELL = ByteSlice.of(new byte[] {(byte) 0x80, 0});
+
+  private final WorkingTable table;
+  private final ChangeLog changeLog;
+  private final ExceptedCells exceptions;
+  private final List<ColumnPredicate> conditions;
+  private final int[] keyColumns;
+  private final int[] valueColumns;
+  private final boolean hasIgnoredValues;
+  private final RowCursor cursor;
+  private final MessageWriter cells = new MessageWriter();
+  private int keyLength;
+
+  /** Creates a cursor before the first of {@code rows}, which ascend and may repeat. */
+  public TupleCursor(WorkingTable table, ExceptedCells exceptions, Grouping grouping, int[] rows) {
+    this.table = table;
+    this.exceptions = exceptions;
+    changeLog = table.getChangeLog();
+    conditions = grouping.getConditions();
+    keyColumns = Ints.toArray(grouping.getKeyColumns());
+    valueColumns = Ints.toArray(grouping.getValueColumns());
+    hasIgnoredValues = !table.getRuleSet().ignoredValues().isEmpty();
+    cursor = new RowCursor(table.getSnapshot(), grouping.listColumns(), rows);
+  }
+
+  /** Whether one encoded cell is {@link #EXCEPTED_CELL}. */
+  public static boolean isExcepted(ByteSlice cell) {
+    return cell.getLength() == EXCEPTED_CELL.getLength() && cell.hasSameBytes(EXCEPTED_CELL);
+  }
+
+  public static boolean hasExceptedCell(ByteSlice values) {
+    for (MessageReader cells = values.openReader(); cells.hasRemaining(); ) {
+      if (isExcepted(cells.readEncodedValue())) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** Returns false if no row is left. */
+  public boolean advanceRow() {
+    return cursor.advanceRow();
+  }
+
+  /** Returns the index of the current row in the constructor's array. */
+  public int getIndex() {
+    return cursor.getIndex();
+  }
+
+  public int getRow() {
+    return cursor.getRow();
+  }
+
+  /**
+   * Encodes the current row as it was after {@code rowChange}, and returns whether it is in a
+   * group. {@link ChangeLog#NO_CHANGE} selects the snapshot.
+   */
+  public boolean encodeTuple(int rowChange) {
+    for (int i = 0; i < conditions.size(); i++) {
+      ColumnPredicate condition = conditions.get(i);
+      cells.clear();
+      if (!appendCell(condition.column(), rowChange)
+          || !condition.matchesCell(openCell(0).readValue())) {
+        return false;
+      }
+    }
+    cells.clear();
+    for (int column : keyColumns) {
+      int start = cells.getSize();
+      if (!appendCell(column, rowChange) || !isKeyCell(column, openCell(start))) {
+        return false;
+      }
+    }
+    keyLength = cells.getSize();
+    for (int column : valueColumns) {
+      if (!appendCell(column, rowChange)) {
+        cells.writeRawBytes(EXCEPTED_CELL);
+      }
+    }
+    return true;
+  }
+
+  /** Returns the key cells, which are valid until the next tuple is encoded. */
+  public ByteSlice getKey() {
+    return cells.getSlice(0, keyLength);
+  }
+
+  /** Returns the value cells, which are valid until the next tuple is encoded. */
+  public ByteSlice getValues() {
+    return cells.getSlice(keyLength, cells.getSize());
+  }
+
+  private MessageReader openCell(int start) {
+    return cells.getSlice(start, cells.getSize()).openReader();
+  }
+
+  private boolean isKeyCell(int column, MessageReader cell) {
+    return !cell.isNextValueNull()
+        && !(hasIgnoredValues && table.isIgnored(column, cell.readNonNullValue()));
+  }
+
+  /** Returns false, and appends nothing, if the cell is excepted. */
+  private boolean appendCell(int column, int rowChange) {
+    if (exceptions.isExcepted(cursor.getRow(), column)) {
+      return false;
+    }
+    int change = changeLog.findCellChange(rowChange, column);
+    if (change == ChangeLog.NO_CHANGE) {
+      cursor.writeValue(column, cells);
+    } else {
+      changeLog.writeValue(change, cells);
+    }
+    return true;
+  }
+}

@@ -1,0 +1,49 @@
+package dev.fdrepair.repair.count.index;
+
+import dev.fdrepair.core.env.Scheduler;
+import dev.fdrepair.core.exchange.Exchange;
+import dev.fdrepair.repair.count.CountOptions;
+import dev.fdrepair.repair.count.ExceptedCells;
+import dev.fdrepair.repair.spill.SlabPool;
+import dev.fdrepair.repair.table.Snapshot;
+import dev.fdrepair.repair.table.WorkingTable;
+
+/**
+ * What all parts of one worker's counter share.
+ *
+ * @param maxWorkerRowCount the most live rows that any worker has
+ */
+public record CountContext(
+    WorkingTable table,
+    ExceptedCells exceptions,
+    Exchange exchange,
+    Scheduler scheduler,
+    SlabPool slabs,
+    CountOptions options,
+    TupleHasher hasher,
+    long tableRowCount,
+    long maxWorkerRowCount) {
+  /** The leading bits of a key hash that select its owner. */
+  static final int OWNER_BITS = 16;
+
+  public Snapshot getSnapshot() {
+    return table.getSnapshot();
+  }
+
+  public int getWorkerIndex() {
+    return exchange.getWorkerIndex();
+  }
+
+  public int getWorkerCount() {
+    return exchange.getWorkerCount();
+  }
+
+  public int getOwner(long keyHash) {
+    return (int) (((keyHash >>> (Long.SIZE - OWNER_BITS)) * getWorkerCount()) >>> OWNER_BITS);
+  }
+
+  /** Returns the least value of the {@link #OWNER_BITS} that selects {@code owner}. */
+  long getOwnedRangeStart(int owner) {
+    return Math.ceilDiv((long) owner << OWNER_BITS, getWorkerCount());
+  }
+}

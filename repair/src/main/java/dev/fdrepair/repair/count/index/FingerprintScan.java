@@ -1,0 +1,183 @@
+package dev.fdrepair.repair.count.index;
+
+import dev.fdrepair.core.table.RowBatch;
+import dev.fdrepair.core.table.RowHashes;
+import dev.fdrepair.repair.spill.SpillableStore;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntList;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import org.jspecify.annotations.Nullable;
+
+/** Hashes the sources of several {@link IndexSpec}s in one parallel scan. */
+final class FingerprintScan {
+  /** A thread's hashed dictionaries, code buffers and partial aggregation tables. */
+  private static final long BYTES_PER_THREAD = 48L << 20;
+
+  private static final int MIN_RANGES_PER_THREAD = 2;
+
+  /** The cost of decoding and hashing a dictionary entry, relative to adding a known hash. */
+  private static final int ENTRY_HASH_COST = 12;
+
+  /** With more than one changed row in this many, the stored row hashes save nothing. */
+  private static final int MIN_CHANGED_ROW_DISTANCE = 5;
+
+  private final CountContext context;
+  private final List<ScanOutput> outputs;
+  private final List<PartialAggregator> aggregators;
+  private final RowHasher hasher;
+  private final int[] recordSources;
+  private final long[] recordBuffer;
+
+  private FingerprintScan(CountContext context, List<ScanOutput> outputs, int threadCount) {
+    this.context = context;
+    this.outputs = outputs;
+    List<IndexSpec> specs = outputs.stream().map(ScanOutput::getSpec).toList();
+    Sources sources = specs.getFirst().sources();
+    aggregators =
+        specs.stream()
+            .map(spec -> new PartialAggregator(spec, sources.getCount() / threadCount))
+            .toList();
+    hasher = new RowHasher(context, sources, specs.stream().map(IndexSpec::grouping).toList());
+    recordSources = new int[hasher.getBlock().getCapacity()];
+    recordBuffer = new long[RecordSorter.RECORD_LENGTH * recordSources.length];
+  }
+
+  /** Returns the records of {@code specs}, which all have the same sources, in {@code store}. */
+  static List<ScanOutput> scanSources(
+      CountContext context, List<IndexSpec> specs, SpillableStore store) {
+    int partitionBits = IndexLayout.countPartitionBits(context.maxWorkerRowCount());
+    List<ScanOutput> outputs =
+        specs.stream().map(spec -> new ScanOutput(spec, store, partitionBits)).toList();
+    Sources sources = specs.getFirst().sources();
+    int threadCount =
+        Math.clamp(
+            Math.min(
+                sources.getCount() / RowHasher.MAX_BLOCK_SIZE,
+                context.options().memoryBudgetBytes() / BYTES_PER_THREAD),
+            1,
+            context.scheduler().getParallelism());
+    int maxRangeSize =
+        threadCount == 1
+            ? Integer.MAX_VALUE
+            : sources.getCount() / (MIN_RANGES_PER_THREAD * threadCount) + 1;
+    Queue<Sources.Range> ranges = new ConcurrentLinkedQueue<>(sources.listRanges(maxRangeSize));
+    context
+        .scheduler()
+        .runInParallel(
+            threadCount,
+            _ -> new FingerprintScan(context, outputs, threadCount).scanRanges(ranges));
+    outputs.forEach(ScanOutput::finishScan);
+    return outputs;
+  }
+
+  /**
+   * Scans again, and returns all sources of {@code spec} that have each of {@code fingerprints}.
+   */
+  static Long2ObjectOpenHashMap<IntList> findSources(
+      CountContext context, IndexSpec spec, long[] fingerprints) {
+    var sourcesByFingerprint = new Long2ObjectOpenHashMap<IntList>();
+    Arrays.stream(fingerprints)
+        .forEach(fingerprint -> sourcesByFingerprint.put(fingerprint, new IntArrayList()));
+    var hasher = new RowHasher(context, spec.sources(), List.of(spec.grouping()));
+    RowBlock block = hasher.getBlock();
+    for (Sources.Range range : spec.sources().listRanges(Integer.MAX_VALUE)) {
+      block.visitBlocks(
+          range,
+          context.getSnapshot().getBatch(range.batchIndex()).getDeletedRows(),
+          () -> {
+            hashBlock(hasher, spec, null);
+            for (int i = 0; i < block.getSize(); i++) {
+              IntList sources = sourcesByFingerprint.get(hasher.getFingerprints()[i]);
+              if (sources != null && hasher.getKeyHashes()[i] != RowHasher.EXCLUDED) {
+                sources.add(block.getSources()[i]);
+              }
+            }
+          });
+    }
+    return sourcesByFingerprint;
+  }
+
+  private void scanRanges(Queue<Sources.Range> ranges) {
+    for (Sources.Range range = ranges.poll(); range != null; range = ranges.poll()) {
+      scanRange(range);
+    }
+    for (int i = 0; i < outputs.size(); i++) {
+      aggregators.get(i).finishScan(outputs.get(i));
+    }
+  }
+
+  /** The rows whose stored hashes are out of date form blocks of their own. */
+  private void scanRange(Sources.Range range) {
+    RowBatch batch = context.getSnapshot().getBatch(range.batchIndex());
+    RowHashes storedHashes = batch.getBase().getRowHashes();
+    BitSet skippedRows = batch.getDeletedRows();
+    if (storedHashes != null
+        && outputs.stream().anyMatch(output -> isCheaper(storedHashes, output.getSpec(), batch))) {
+      BitSet changedRows =
+          context
+              .exceptions()
+              .findRowsThatDifferFromBase(
+                  context.getSnapshot(), range.batchIndex(), storedHashes.getColumns());
+      if (changedRows.cardinality() <= batch.getRowCount() / MIN_CHANGED_ROW_DISTANCE) {
+        hasher.getBlock().visitBlocks(range, changedRows, () -> scanBlock(storedHashes));
+        changedRows.flip(0, batch.getRowCount());
+        changedRows.or(skippedRows);
+        skippedRows = changedRows;
+      }
+    }
+    if (skippedRows.nextClearBit(0) < batch.getRowCount()) {
+      hasher.getBlock().visitBlocks(range, skippedRows, () -> scanBlock(null));
+    }
+  }
+
+  private void scanBlock(@Nullable RowHashes storedHashes) {
+    for (int i = 0; i < outputs.size(); i++) {
+      ScanOutput output = outputs.get(i);
+      boolean usesStoredHashes =
+          storedHashes != null
+              && isCheaper(storedHashes, output.getSpec(), hasher.getBlock().getBatch());
+      hashBlock(hasher, output.getSpec(), usesStoredHashes ? storedHashes : null);
+      int recordCount = aggregators.get(i).aggregateBlock(hasher, recordSources);
+      output.addRecords(
+          hasher.getKeyHashes(),
+          hasher.getFingerprints(),
+          recordSources,
+          recordCount,
+          recordBuffer);
+    }
+  }
+
+  private static void hashBlock(
+      RowHasher hasher, IndexSpec spec, @Nullable RowHashes storedHashes) {
+    if (spec.findsDuplicates()) {
+      hasher.hashDuplicates(spec.grouping(), storedHashes);
+    } else {
+      hasher.hashGroups(spec.grouping());
+    }
+  }
+
+  /** Whether correcting the stored sums costs less than hashing the columns of {@code spec}. */
+  private boolean isCheaper(RowHashes storedHashes, IndexSpec spec, RowBatch batch) {
+    if (!spec.findsDuplicates()
+        || storedHashes.getSeed() != context.hasher().getFingerprintSeed()) {
+      return false;
+    }
+    BitSet correctedColumns = spec.grouping().listColumns();
+    correctedColumns.xor(storedHashes.getColumns());
+    return estimateCost(correctedColumns, batch)
+        < estimateCost(spec.grouping().listColumns(), batch);
+  }
+
+  private static long estimateCost(BitSet columns, RowBatch batch) {
+    return columns.stream()
+        .mapToLong(column ->
+            batch.getRowCount()
+                + (long) ENTRY_HASH_COST * batch.getColumn(column).getDictionarySize())
+        .sum();
+  }
+}

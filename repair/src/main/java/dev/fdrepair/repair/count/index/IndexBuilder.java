@@ -1,0 +1,122 @@
+package dev.fdrepair.repair.count.index;
+
+import dev.fdrepair.repair.count.Grouping;
+import dev.fdrepair.repair.count.codec.TallyFormat;
+import dev.fdrepair.repair.spill.SpillableStore;
+import it.unimi.dsi.fastutil.ints.IntSet;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** Plans, scans and exchanges the indexes of a full pass. The pass task owns it. */
+public final class IndexBuilder {
+  private static final int ROWS_PER_MEASURE_TASK = 1 << 16;
+
+  private final CountContext context;
+  private final Sources allRows;
+  private final SpillableStore recordStore;
+  private final IndexRounds rounds;
+
+  /** The weights and recencies of all rows, by their measure in a tally of all columns. */
+  private final Map<Integer, long[]> rowMeasures = new HashMap<>();
+
+  private IndexBuilder(CountContext context) {
+    this.context = context;
+    allRows = new Sources(context.getSnapshot(), null);
+    recordStore = new SpillableStore(context.slabs());
+    rounds = new IndexRounds(context, recordStore);
+  }
+
+  /** Returns the index of each of {@code groupings}, which have the same trusts. Collective. */
+  public static Map<Grouping, KeyIndex> buildIndexes(
+      CountContext context, List<Grouping> groupings) {
+    if (groupings.isEmpty()) {
+      return Map.of();
+    }
+    Map<Grouping, KeyIndex> indexes = new HashMap<>();
+    for (KeyIndex index :
+        new IndexBuilder(context)
+            .buildIndexes(new KeySample(context).estimateStatistics(groupings))) {
+      indexes.put(index.getSpec().grouping(), index);
+    }
+    context.slabs().discardFreeSlabs();
+    return indexes;
+  }
+
+  /** Deduplicates the closures beside the other groupings, and then indexes their members. */
+  private List<KeyIndex> buildIndexes(Map<Grouping, KeyStatistics> statistics) {
+    List<DependencyClosure> closures = DependencyClosure.chooseClosures(context, statistics);
+    List<IndexSpec> specs = new ArrayList<>();
+    Map<Grouping, KeyStatistics> others = new LinkedHashMap<>(statistics);
+    for (DependencyClosure closure : closures) {
+      specs.add(
+          createSpec(
+              closure.getDuplicateGrouping(),
+              new KeyStatistics(context.tableRowCount(), IntSet.of()),
+              true));
+      closure.members().forEach(others::remove);
+    }
+    others.forEach((grouping, keys) -> specs.add(createSpec(grouping, keys, false)));
+    List<KeyIndex> firstIndexes =
+        rounds.buildIndexes(FingerprintScan.scanSources(context, specs, recordStore));
+    List<Representatives> representatives =
+        rounds.drainRepresentatives(firstIndexes.subList(0, closures.size()));
+
+    List<ScanOutput> memberOutputs = new ArrayList<>();
+    for (int i = 0; i < closures.size(); i++) {
+      Representatives rows = representatives.get(i);
+      List<IndexSpec> memberSpecs =
+          closures.get(i).members().stream()
+              .map(member ->
+                  rows.createSpec(
+                      member, createFormat(member), Objects.requireNonNull(statistics.get(member))))
+              .toList();
+      memberOutputs.addAll(FingerprintScan.scanSources(context, memberSpecs, recordStore));
+    }
+    List<KeyIndex> indexes = new ArrayList<>(firstIndexes.subList(closures.size(), specs.size()));
+    if (!closures.isEmpty()) {
+      indexes.addAll(rounds.buildIndexes(memberOutputs));
+    }
+    return indexes;
+  }
+
+  private TallyFormat createFormat(Grouping grouping) {
+    return new TallyFormat(context.table().getRuleSet(), grouping);
+  }
+
+  private IndexSpec createSpec(
+      Grouping grouping, KeyStatistics statistics, boolean findsDuplicates) {
+    TallyFormat format = createFormat(grouping);
+    TallyFormat widestFormat =
+        createFormat(
+            grouping.withValueColumns(
+                IntStream.range(0, context.table().getSchema().getColumnCount()).boxed().toList()));
+    long[] @Nullable [] measures = new long[format.getWidth()][];
+    for (int measure = TallyFormat.ROW_COUNT + 1; measure < measures.length; measure++) {
+      measures[measure] =
+          rowMeasures.computeIfAbsent(
+              format.mapMeasure(measure, widestFormat), index -> measureRows(widestFormat, index));
+    }
+    return new IndexSpec(grouping, format, statistics, findsDuplicates, allRows, null, measures);
+  }
+
+  private long[] measureRows(TallyFormat format, int measure) {
+    long[] values = new long[allRows.getCount()];
+    List<Sources.Range> ranges = allRows.listRanges(ROWS_PER_MEASURE_TASK);
+    context
+        .scheduler()
+        .runInParallel(
+            ranges.size(),
+            index -> {
+              for (int row = ranges.get(index).start(); row < ranges.get(index).end(); row++) {
+                values[row] = format.measureRow(measure, context.table(), row);
+              }
+            });
+    return values;
+  }
+}

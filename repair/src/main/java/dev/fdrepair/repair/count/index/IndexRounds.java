@@ -1,0 +1,228 @@
+package dev.fdrepair.repair.count.index;
+
+import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.ListMultimap;
+import dev.fdrepair.repair.count.codec.BitReader;
+import dev.fdrepair.repair.count.codec.RowAddresses;
+import dev.fdrepair.repair.spill.SpillableStore;
+import dev.fdrepair.repair.spill.SpillableStore.StoredArray;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Runs the rounds that turn the records of all workers into indexes. The partitions of all indexes
+ * share their rounds, unless their messages would exceed the memory budget. The pass task owns it.
+ */
+final class IndexRounds {
+  /**
+   * The budget for each record in a round. Its stream, sent message and received message take less.
+   */
+  private static final int BUDGET_BYTES_PER_RECORD = 32;
+
+  private final CountContext context;
+  private final SpillableStore recordStore;
+  private final SpillableStore indexStore;
+  private final SpillableStore fingerprintStore;
+  private final SpillableStore representativeStore;
+  private final Queue<PartitionBuffers> freeBuffers = new ConcurrentLinkedQueue<>();
+  private final ListMultimap<KeyIndex, StoredArray> representativeParts =
+      ArrayListMultimap.create();
+
+  private record Partition(KeyIndex index, ScanOutput output, int number) {
+    HeldPartition getHeldPart() {
+      return index.getHeldPartition(number);
+    }
+
+    OwnedPartition getOwnedPart() {
+      return index.getOwnedPartition(number);
+    }
+  }
+
+  /** The work on one partition between two rounds. {@code position} identifies its streams. */
+  @FunctionalInterface
+  private interface Step<R> {
+    R runStep(Partition partition, int position, PartitionBuffers buffers);
+  }
+
+  IndexRounds(CountContext context, SpillableStore recordStore) {
+    this.context = context;
+    this.recordStore = recordStore;
+    indexStore = new SpillableStore(context.slabs());
+    fingerprintStore = new SpillableStore(context.slabs());
+    representativeStore = new SpillableStore(context.slabs());
+  }
+
+  /** Returns the index of each of {@code outputs}, and releases their records. Collective. */
+  List<KeyIndex> buildIndexes(List<ScanOutput> outputs) {
+    long[] recordCounts =
+        context
+            .exchange()
+            .reduceLongs(
+                outputs.stream().mapToLong(ScanOutput::getRecordCount).toArray(), Math::max);
+    List<KeyIndex> indexes = new ArrayList<>();
+    for (int i = 0; i < outputs.size(); i++) {
+      ScanOutput output = outputs.get(i);
+      indexes.add(
+          new KeyIndex(
+              context,
+              output,
+              IndexLayout.chooseLayout(output, recordCounts[i], context.getWorkerCount())));
+    }
+    context
+        .scheduler()
+        .runInParallel(
+            indexes.size(),
+            i ->
+                indexes
+                    .get(i)
+                    .buildSplitEntries(outputs.get(i), new PartitionBuffers(), indexStore));
+
+    List<Partition> batch = new ArrayList<>();
+    long batchRecordCount = 0;
+    for (int i = 0; i < indexes.size(); i++) {
+      int partitionCount = indexes.get(i).getLayout().getPartitionCount();
+      for (int number = 0; number < partitionCount; number++) {
+        if (batchRecordCount > context.options().memoryBudgetBytes() / BUDGET_BYTES_PER_RECORD) {
+          finishRounds(batch, sendEntries(batch));
+          batch.clear();
+          batchRecordCount = 0;
+        }
+        batch.add(new Partition(indexes.get(i), outputs.get(i), number));
+        batchRecordCount += recordCounts[i] / partitionCount;
+      }
+    }
+    StreamRound entries = sendEntries(batch);
+    recordStore.releaseArrays();
+    finishRounds(batch, entries);
+    indexes.forEach(KeyIndex::numberVariants);
+    return indexes;
+  }
+
+  /** Returns the representatives that each of {@code duplicateIndexes} has chosen. */
+  List<Representatives> drainRepresentatives(List<KeyIndex> duplicateIndexes) {
+    List<Representatives> representatives =
+        context
+            .scheduler()
+            .mapInParallel(
+                duplicateIndexes,
+                index -> new Representatives(context, index, representativeParts.get(index)));
+    representativeParts.clear();
+    representativeStore.releaseArrays();
+    return representatives;
+  }
+
+  private StreamRound sendEntries(List<Partition> batch) {
+    return runRound(
+        batch,
+        (partition, _, buffers) -> {
+          partition
+              .getHeldPart()
+              .buildEntries(partition.output, partition.number, buffers, indexStore);
+          return partition.getHeldPart().sendEntries(buffers, fingerprintStore);
+        });
+  }
+
+  private void finishRounds(List<Partition> batch, StreamRound entries) {
+    StreamRound replies =
+        runRound(
+            batch,
+            (partition, position, buffers) ->
+                partition
+                    .getOwnedPart()
+                    .groupEntries(entries.openStreams(position), null, buffers, indexStore));
+    StreamRound checksums =
+        runRound(
+            batch,
+            (partition, position, buffers) ->
+                partition.getHeldPart().sendChecksums(replies.openStreams(position), buffers));
+    StreamRound verdicts =
+        runRound(
+            batch,
+            (partition, position, buffers) ->
+                partition.getOwnedPart().sendVerdict(checksums.openStreams(position), buffers));
+    StreamRound corrections = verdicts.isEmpty() ? null : correctVariants(batch, entries, verdicts);
+    List<StoredArray> parts =
+        mapPartitions(
+            batch,
+            (partition, position, buffers) ->
+                finishPartition(
+                    partition,
+                    replies.openStreams(position),
+                    corrections == null ? null : corrections.openStreams(position),
+                    buffers));
+    for (int position = 0; position < batch.size(); position++) {
+      representativeParts.put(batch.get(position).index, parts.get(position));
+    }
+    fingerprintStore.releaseArrays();
+  }
+
+  private StreamRound correctVariants(
+      List<Partition> batch, StreamRound entries, StreamRound verdicts) {
+    StreamRound fingerprints =
+        runRound(
+            batch,
+            (partition, position, buffers) ->
+                partition.getHeldPart().sendFingerprints(verdicts.openStreams(position), buffers));
+    return runRound(
+        batch,
+        (partition, position, buffers) ->
+            partition
+                .getOwnedPart()
+                .groupEntries(
+                    entries.openStreams(position),
+                    fingerprints.openStreams(position),
+                    buffers,
+                    indexStore));
+  }
+
+  /** Returns the encoded representatives if the index is a deduplication. */
+  private StoredArray finishPartition(
+      Partition partition,
+      BitReader[] replies,
+      BitReader @Nullable [] corrections,
+      PartitionBuffers buffers) {
+    HeldPartition entries = partition.getHeldPart();
+    if (!partition.index.getSpec().findsDuplicates()) {
+      entries.finishRounds(replies, corrections, buffers, null);
+      return StoredArray.EMPTY;
+    }
+    LongArrayList fields = buffers.representativeFields;
+    fields.clear();
+    entries.finishRounds(
+        replies,
+        corrections,
+        buffers,
+        (owner, entry, tally) ->
+            Representatives.appendRepresentative(
+                entries.getRealSource(entry),
+                RowAddresses.createAddress(
+                    owner, RowAddresses.Kind.REPRESENTATIVE, partition.number, entry),
+                tally,
+                fields));
+    return representativeStore.storeLongs(fields.elements(), fields.size());
+  }
+
+  private StreamRound runRound(List<Partition> batch, Step<StreamRound.Streams> step) {
+    return new StreamRound(context.exchange(), mapPartitions(batch, step));
+  }
+
+  private <R> List<R> mapPartitions(List<Partition> batch, Step<R> step) {
+    return context
+        .scheduler()
+        .mapInParallel(
+            IntStream.range(0, batch.size()).boxed().toList(),
+            position -> {
+              PartitionBuffers buffers =
+                  Objects.requireNonNullElseGet(freeBuffers.poll(), PartitionBuffers::new);
+              R result = step.runStep(batch.get(position), position, buffers);
+              freeBuffers.add(buffers);
+              return result;
+            });
+  }
+}

@@ -1,0 +1,28 @@
+package dev.fdrepair.repair.count.index;
+
+import dev.fdrepair.repair.count.Grouping;
+import dev.fdrepair.repair.count.codec.TallyFormat;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The input of one {@link KeyIndex}.
+ *
+ * @param findsDuplicates whether the index is keyed by the whole tuple
+ * @param representatives the origin of the sources, or null if they are all rows
+ * @param sourceMeasures for each measure of {@code tallyFormat} its value by source, or null if
+ *     that is always 1
+ */
+record IndexSpec(
+    Grouping grouping,
+    TallyFormat tallyFormat,
+    KeyStatistics statistics,
+    boolean findsDuplicates,
+    Sources sources,
+    @Nullable Representatives representatives,
+    long[] @Nullable [] sourceMeasures) {
+
+  long getSourceMeasure(int measure, int source) {
+    long[] values = sourceMeasures[measure];
+    return values == null ? 1 : values[source];
+  }
+}

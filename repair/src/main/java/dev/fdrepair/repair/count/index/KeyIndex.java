@@ -1,0 +1,246 @@
+package dev.fdrepair.repair.count.index;
+
+import com.google.common.base.Suppliers;
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import dev.fdrepair.repair.count.codec.RowAddresses;
+import dev.fdrepair.repair.count.codec.TallyFormat;
+import dev.fdrepair.repair.spill.SpillableStore;
+import dev.fdrepair.repair.spill.SpillableStore.StoredArray;
+import dev.fdrepair.repair.table.Ranges;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntList;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.IntConsumer;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+
+/**
+ * One worker's part of the distributed index of one grouping, on the snapshot. As an owner it maps
+ * keys to variants, which it numbers from 0, and variants to their holders. As a holder it maps
+ * entries to rows. Once it is built, one thread at a time uses it.
+ */
+public final class KeyIndex {
+  public static final int NO_VARIANT = -1;
+
+  private final CountContext context;
+  private final IndexSpec spec;
+  private final IndexLayout layout;
+  private final HeldPartition[] heldPartitions;
+  private final OwnedPartition[] ownedPartitions;
+  private final int[] firstVariants;
+  private final long scanChecksum;
+  private final long[] countedFingerprints;
+
+  /** Finding the rows of counted sources takes a scan, but few passes select any. */
+  private final Supplier<Long2ObjectOpenHashMap<IntList>> sourcesByCountedFingerprint;
+
+  /** The tallies of the entries of split keys, by measure. */
+  private List<StoredArray> splitMeasures = List.of();
+
+  KeyIndex(CountContext context, ScanOutput output, IndexLayout layout) {
+    this.context = context;
+    this.layout = layout;
+    spec = output.getSpec();
+    heldPartitions = new HeldPartition[layout.getPartitionCount() + 1];
+    ownedPartitions = new OwnedPartition[layout.getPartitionCount()];
+    Arrays.setAll(heldPartitions, _ -> new HeldPartition(context, spec, layout));
+    Arrays.setAll(
+        ownedPartitions, partition -> new OwnedPartition(context, spec, layout, partition));
+    firstVariants = new int[ownedPartitions.length + 1];
+    scanChecksum = output.getChecksum();
+    countedFingerprints = output.getCountedFingerprints();
+    sourcesByCountedFingerprint =
+        Suppliers.memoize(() -> FingerprintScan.findSources(context, spec, countedFingerprints));
+  }
+
+  IndexSpec getSpec() {
+    return spec;
+  }
+
+  IndexLayout getLayout() {
+    return layout;
+  }
+
+  HeldPartition getHeldPartition(int partition) {
+    return heldPartitions[partition];
+  }
+
+  OwnedPartition getOwnedPartition(int partition) {
+    return ownedPartitions[partition];
+  }
+
+  /** Builds the entries of the split keys, which stay on this worker. */
+  void buildSplitEntries(ScanOutput output, PartitionBuffers buffers, SpillableStore store) {
+    heldPartitions[ownedPartitions.length].buildEntries(
+        output, ownedPartitions.length, buffers, store);
+    splitMeasures =
+        IntStream.range(0, spec.tallyFormat().getWidth())
+            .mapToObj(measure ->
+                store.storeLongs(buffers.getRunMeasures(measure), buffers.sorter.getRunCount()))
+            .toList();
+  }
+
+  /** Ends the construction, after the rounds of all partitions. */
+  void numberVariants() {
+    for (int partition = 0; partition < ownedPartitions.length; partition++) {
+      firstVariants[partition + 1] =
+          firstVariants[partition] + ownedPartitions[partition].getVariantCount();
+    }
+  }
+
+  /**
+   * Returns this worker's term of the {@linkplain TupleHasher#computeChecksum checksum} of all
+   * scanned rows, less that of the variants that are alone under their prefix.
+   */
+  public long getUnexplainedChecksum() {
+    return scanChecksum
+        - Arrays.stream(heldPartitions).mapToLong(HeldPartition::getUniformChecksum).sum();
+  }
+
+  public boolean hasSplitKeys() {
+    return !spec.statistics().splitKeys().isEmpty();
+  }
+
+  /** Whether the entries of this key stay with their holders. It is equal on all workers. */
+  public boolean isSplit(long keyHash) {
+    return spec.statistics().isSplit(keyHash);
+  }
+
+  /** Returns the address of each of this worker's entries of the split keys. */
+  public long[] listSplitEntries() {
+    return IntStream.range(0, splitMeasures.getFirst().getLength())
+        .mapToLong(entry ->
+            RowAddresses.createAddress(
+                context.getWorkerIndex(), RowAddresses.Kind.ENTRY, ownedPartitions.length, entry))
+        .toArray();
+  }
+
+  public void readSplitTally(long entryAddress, long[] tally) {
+    for (int measure = 0; measure < tally.length; measure++) {
+      tally[measure] = splitMeasures.get(measure).getLong(RowAddresses.getIndex(entryAddress));
+    }
+  }
+
+  /** Visits every candidate that this worker owns, some of them twice. */
+  public void visitCandidates(IntConsumer visitor) {
+    for (int partition = 0; partition < ownedPartitions.length; partition++) {
+      OwnedPartition variants = ownedPartitions[partition];
+      for (int variant = 0; variant < variants.getVariantCount(); variant++) {
+        if (variants.sharesPrefixWithNext(variant)) {
+          visitor.accept(firstVariants[partition] + variant);
+          visitor.accept(firstVariants[partition] + variant + 1);
+        }
+      }
+    }
+  }
+
+  /**
+   * Returns the first variant with the prefix of a key that this worker owns, or {@link
+   * #NO_VARIANT}. The variant may have another key.
+   */
+  public int findFirstVariant(long keyHash) {
+    int partition = IndexLayout.getPartition(keyHash, layout.partitionBits());
+    int variant = ownedPartitions[partition].findFirstVariant(keyHash);
+    return variant < 0 ? NO_VARIANT : firstVariants[partition] + variant;
+  }
+
+  public boolean isCandidate(int variant) {
+    int partition = Ranges.findRange(firstVariants, variant);
+    int index = variant - firstVariants[partition];
+    return ownedPartitions[partition].sharesPrefixWithNext(index)
+        || ownedPartitions[partition].sharesPrefixWithNext(index - 1);
+  }
+
+  public void readTally(int variant, long[] tally) {
+    int partition = Ranges.findRange(firstVariants, variant);
+    for (int measure = 0; measure < tally.length; measure++) {
+      tally[measure] =
+          ownedPartitions[partition].getMeasure(measure, variant - firstVariants[partition]);
+    }
+  }
+
+  /** Returns the address of the entry that represents {@code variant}. */
+  public long getRepresentative(int variant) {
+    int partition = Ranges.findRange(firstVariants, variant);
+    OwnedPartition variants = ownedPartitions[partition];
+    return variants.getAddress(
+        variants.getRepresentative(variant - firstVariants[partition]), RowAddresses.Kind.ENTRY);
+  }
+
+  /** Returns a row that has the tuple of one of this worker's entries. */
+  public int getRow(long entryAddress) {
+    HeldPartition entries = heldPartitions[RowAddresses.getQualifier(entryAddress)];
+    return spec.sources().getRow(entries.getRealSource(RowAddresses.getIndex(entryAddress)));
+  }
+
+  /**
+   * Adds the addresses of the entries of {@code variant}, and returns whether those may resolve to
+   * further addresses.
+   */
+  public boolean resolveVariant(int variant, LongList addresses) {
+    int partition = Ranges.findRange(firstVariants, variant);
+    int index = variant - firstVariants[partition];
+    OwnedPartition variants = ownedPartitions[partition];
+    int entry = variants.getRepresentative(index);
+    addresses.add(variants.getAddress(entry, RowAddresses.Kind.ENTRY));
+    if (variants.getMeasure(TallyFormat.ROW_COUNT, index) == 1) {
+      return false;
+    }
+    variants.listOtherEntries(entry, RowAddresses.Kind.ENTRY, addresses);
+    return spec.representatives() != null;
+  }
+
+  /**
+   * Visits this worker's rows of an entry, and adds the addresses of their duplicates on other
+   * workers.
+   */
+  public void resolveEntry(long address, IntConsumer rowVisitor, LongList addresses) {
+    Representatives representatives = spec.representatives();
+    visitSources(
+        address,
+        representatives == null
+            ? rowVisitor
+            : source -> representatives.resolveSource(source, rowVisitor, addresses));
+  }
+
+  /** Adds the addresses of the duplicates of a representative of the worker {@code holder}. */
+  public void resolveRepresentative(long address, int holder, LongList addresses) {
+    OwnedPartition variants =
+        getDuplicateIndex().ownedPartitions[RowAddresses.getQualifier(address)];
+    variants.listOtherEntries(
+        variants.findEntry(holder, RowAddresses.getIndex(address)),
+        RowAddresses.Kind.DUPLICATES,
+        addresses);
+  }
+
+  /** Visits the rows of an entry of duplicates. */
+  public void resolveDuplicates(long address, IntConsumer rowVisitor) {
+    getDuplicateIndex().visitSources(address, rowVisitor);
+  }
+
+  /** Visits the real sources of one of this worker's entries, and returns their number. */
+  @CanIgnoreReturnValue
+  int visitSources(long entryAddress, IntConsumer visitor) {
+    var sources = new IntArrayList(1);
+    heldPartitions[RowAddresses.getQualifier(entryAddress)].visitSources(
+        RowAddresses.getIndex(entryAddress), sources::add);
+    IntList realSources = sources;
+    for (int i = 0; i < sources.size(); i++) {
+      int countedIndex = sources.getInt(i) - spec.sources().getCount();
+      if (countedIndex >= 0) {
+        realSources = sourcesByCountedFingerprint.get().get(countedFingerprints[countedIndex]);
+        break;
+      }
+    }
+    realSources.forEach(visitor);
+    return realSources.size();
+  }
+
+  private KeyIndex getDuplicateIndex() {
+    return Objects.requireNonNull(spec.representatives()).getDuplicateIndex();
+  }
+}

@@ -1,0 +1,286 @@
+package dev.fdrepair.repair.count.index;
+
+import dev.fdrepair.core.Hashes;
+import dev.fdrepair.repair.count.codec.BitReader;
+import dev.fdrepair.repair.count.codec.BitWriter;
+import dev.fdrepair.repair.count.codec.RowAddresses;
+import dev.fdrepair.repair.count.codec.TallyFormat;
+import dev.fdrepair.repair.spill.SpillableStore;
+import dev.fdrepair.repair.spill.SpillableStore.StoredArray;
+import dev.fdrepair.repair.table.Ranges;
+import it.unimi.dsi.fastutil.longs.LongList;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The variants that one worker owns in one partition, ordered by prefix, and its side of the
+ * rounds. The entries of all holders are numbered in the order in which they arrived. One thread at
+ * a time uses it.
+ */
+final class OwnedPartition {
+  static final int BITMAP_SIZE = Integer.SIZE;
+
+  private static final int NO_VARIANT = -1;
+
+  private final IndexSpec spec;
+  private final IndexLayout layout;
+  private final int partition;
+  private final long firstPrefix;
+  private final long prefixCount;
+  private final int[] firstEntriesByHolder;
+
+  /** For each holder, its own index of the first entry that it sent. */
+  private final int[] holderOffsets;
+
+  /** Links the entries of each variant in a ring. */
+  private StoredArray nextEntries = StoredArray.EMPTY;
+
+  // By variant. A deduplication does not keep them.
+  private StoredArray prefixes = StoredArray.EMPTY;
+  private StoredArray representatives = StoredArray.EMPTY;
+  private final StoredArray[] measures;
+
+  private boolean needsFingerprints;
+
+  OwnedPartition(CountContext context, IndexSpec spec, IndexLayout layout, int partition) {
+
+    this.spec = spec;
+    this.layout = layout;
+    this.partition = partition;
+    firstPrefix = layout.getFirstPrefix(context, context.getWorkerIndex());
+    prefixCount = layout.countPrefixes(context, context.getWorkerIndex());
+    firstEntriesByHolder = new int[context.getWorkerCount() + 1];
+    holderOffsets = new int[context.getWorkerCount()];
+    measures = new StoredArray[spec.tallyFormat().getWidth()];
+  }
+
+  /**
+   * Finds the variants, and returns the streams of round 2 or 6.
+   *
+   * @param entries the streams of round 1
+   * @param fingerprints the streams of round 5, or null before round 2
+   */
+  StreamRound.Streams groupEntries(
+      BitReader[] entries,
+      BitReader @Nullable [] fingerprints,
+      PartitionBuffers buffers,
+      SpillableStore store) {
+    if (fingerprints != null && !needsFingerprints) {
+      return StreamRound.Streams.writeStreams(buffers.writer, entries.length, _ -> {});
+    }
+    readEntries(entries, fingerprints, buffers);
+    RecordSorter sorter = buffers.sorter;
+    sorter.groupRecords(0, IndexLayout.countBits(prefixCount));
+    int entryCount = sorter.getRecordCount();
+    long[] values = buffers.getLongs(entryCount);
+    for (int measure = 0; measure < measures.length; measure++) {
+      gatherValues(buffers.getInputMeasures(measure), sorter.getPayloads(), entryCount, values);
+      buffers.aggregateMeasure(spec.tallyFormat(), measure, values);
+    }
+    int[] indexes = buffers.getInts(entryCount);
+    linkEntries(sorter, indexes);
+    nextEntries = store.storeInts(indexes, entryCount);
+    if (!spec.findsDuplicates()) {
+      storeVariants(buffers, indexes, store);
+    }
+    markRepresentatives(sorter, indexes);
+    return StreamRound.Streams.writeStreams(
+        buffers.writer, entries.length, holder -> writeReply(holder, indexes, buffers));
+  }
+
+  /** Reads round 3, and returns the streams of round 4. */
+  StreamRound.Streams sendVerdict(BitReader[] checksums, PartitionBuffers buffers) {
+    long sum = 0;
+    for (BitReader checksum : checksums) {
+      sum += checksum.hasRemaining() ? checksum.readLong() : 0;
+    }
+    needsFingerprints = sum != 0;
+    return StreamRound.Streams.writeStreams(
+        buffers.writer,
+        checksums.length,
+        _ -> buffers.writer.writeBits(0, needsFingerprints ? 1 : 0));
+  }
+
+  int getVariantCount() {
+    return prefixes.getLength();
+  }
+
+  /** Returns the first variant with the prefix of {@code keyHash}, or a negative number. */
+  int findFirstVariant(long keyHash) {
+    long prefix = layout.getPrefix(keyHash) - firstPrefix;
+    int low = 0;
+    int high = getVariantCount();
+    // Prefixes are uniform, so the search starts at the expected index and doubles its steps.
+    int probe = (int) (prefix * high / prefixCount);
+    for (int step = Byte.SIZE; low < high; step *= 2) {
+      if (getPrefix(probe) < prefix) {
+        low = probe + 1;
+        probe = Math.min(probe + step, (low + high) >>> 1);
+      } else {
+        high = probe;
+        probe = Math.max(probe - step, (low + high) >>> 1);
+      }
+      step = Math.min(step, high - low);
+    }
+    return low < getVariantCount() && getPrefix(low) == prefix ? low : NO_VARIANT;
+  }
+
+  /** Whether the variant after {@code variant} has the same prefix. */
+  boolean sharesPrefixWithNext(int variant) {
+    return variant >= 0
+        && variant + 1 < getVariantCount()
+        && prefixes.getInt(variant) == prefixes.getInt(variant + 1);
+  }
+
+  long getMeasure(int measure, int variant) {
+    return measures[measure].getLong(variant);
+  }
+
+  /** Returns the entry that represents {@code variant}. */
+  int getRepresentative(int variant) {
+    return representatives.getInt(variant);
+  }
+
+  /** Returns the number of the entry to which {@code holder} gave the index {@code holderEntry}. */
+  int findEntry(int holder, int holderEntry) {
+    return firstEntriesByHolder[holder] + holderEntry - holderOffsets[holder];
+  }
+
+  /** Returns the address of {@code entry} at its holder. */
+  long getAddress(int entry, RowAddresses.Kind kind) {
+    int holder = Ranges.findRange(firstEntriesByHolder, entry);
+    return RowAddresses.createAddress(
+        holder, kind, partition, entry - firstEntriesByHolder[holder] + holderOffsets[holder]);
+  }
+
+  /** Adds the addresses of the other entries of the variant of {@code entry}. */
+  void listOtherEntries(int entry, RowAddresses.Kind kind, LongList addresses) {
+    for (int other = nextEntries.getInt(entry); other != entry; other = nextEntries.getInt(other)) {
+      addresses.add(getAddress(other, kind));
+    }
+  }
+
+  private long getPrefix(int variant) {
+    return Integer.toUnsignedLong(prefixes.getInt(variant));
+  }
+
+  private void readEntries(
+      BitReader[] entries, BitReader @Nullable [] fingerprints, PartitionBuffers buffers) {
+    for (int holder = 0; holder < entries.length; holder++) {
+      int entryCount = entries[holder].hasRemaining() ? entries[holder].readElementCount() : 0;
+      firstEntriesByHolder[holder + 1] = firstEntriesByHolder[holder] + entryCount;
+    }
+    long[] records = buffers.sorter.resetRecords(firstEntriesByHolder[entries.length]);
+    for (int holder = 0; holder < entries.length; holder++) {
+      int start = firstEntriesByHolder[holder];
+      int end = firstEntriesByHolder[holder + 1];
+      if (start == end) {
+        continue;
+      }
+      holderOffsets[holder] = (int) entries[holder].readGamma() - 1;
+      readHashes(entries[holder], start, end, records);
+      for (int measure = 0; measure < measures.length; measure++) {
+        readMeasures(entries[holder], measure, start, end, buffers.getInputMeasures(measure));
+      }
+      for (int entry = start; fingerprints != null && entry < end; entry++) {
+        records[RecordSorter.RECORD_LENGTH * entry + 1] = fingerprints[holder].readLong();
+      }
+    }
+  }
+
+  private void readHashes(BitReader reader, int start, int end, long[] records) {
+    int riceBits = layout.countRiceBits(prefixCount, end - start);
+    int fingerprintBits = layout.fingerprintBits();
+    long prefix = 0;
+    for (int entry = start; entry < end; entry++) {
+      long code = reader.readRice(riceBits);
+      prefix += code >>> fingerprintBits;
+      records[RecordSorter.RECORD_LENGTH * entry] = (prefix << Integer.SIZE) | entry;
+      records[RecordSorter.RECORD_LENGTH * entry + 1] = code & ((1L << fingerprintBits) - 1);
+    }
+  }
+
+  private static void readMeasures(
+      BitReader reader, int measure, int start, int end, long[] values) {
+    for (int entry = start; entry < end; entry++) {
+      values[entry] = IndexLayout.readMeasure(reader, measure);
+    }
+  }
+
+  private static void gatherValues(long[] values, int[] indexes, int count, long[] target) {
+    for (int i = 0; i < count; i++) {
+      target[i] = values[indexes[i]];
+    }
+  }
+
+  private static void linkEntries(RecordSorter sorter, int[] next) {
+    int[] entries = sorter.getPayloads();
+    int[] starts = sorter.getRunStarts();
+    for (int i = 1; i < sorter.getRecordCount(); i++) {
+      next[entries[i - 1]] = entries[i];
+    }
+    for (int variant = 0; variant < sorter.getRunCount(); variant++) {
+      next[entries[starts[variant + 1] - 1]] = entries[starts[variant]];
+    }
+  }
+
+  /** A pseudo-random choice gives every holder the same share of the representatives. */
+  private static int chooseRepresentative(RecordSorter sorter, int variant) {
+    int[] starts = sorter.getRunStarts();
+    return sorter
+        .getPayloads()[
+        starts[variant]
+            + Hashes.getBucket(Hashes.mixBits(variant), starts[variant + 1] - starts[variant])];
+  }
+
+  private void storeVariants(PartitionBuffers buffers, int[] buffer, SpillableStore store) {
+    RecordSorter sorter = buffers.sorter;
+    int variantCount = sorter.getRunCount();
+    for (int variant = 0; variant < variantCount; variant++) {
+      buffer[variant] = (int) sorter.getRunKeys()[variant];
+    }
+    prefixes = store.storeInts(buffer, variantCount);
+    for (int variant = 0; variant < variantCount; variant++) {
+      buffer[variant] = chooseRepresentative(sorter, variant);
+    }
+    representatives = store.storeInts(buffer, variantCount);
+    Arrays.setAll(
+        measures, measure -> store.storeLongs(buffers.getRunMeasures(measure), variantCount));
+  }
+
+  private static void markRepresentatives(RecordSorter sorter, int[] variantsByEntry) {
+    Arrays.fill(variantsByEntry, 0, sorter.getRecordCount(), NO_VARIANT);
+    for (int variant = 0; variant < sorter.getRunCount(); variant++) {
+      variantsByEntry[chooseRepresentative(sorter, variant)] = variant;
+    }
+  }
+
+  private void writeReply(int holder, int[] variantsByEntry, PartitionBuffers buffers) {
+    BitWriter writer = buffers.writer;
+    long[] rowCounts = buffers.getRunMeasures(TallyFormat.ROW_COUNT);
+    int measureCount = spec.findsDuplicates() ? measures.length : 1;
+    int end = firstEntriesByHolder[holder + 1];
+    for (int start = firstEntriesByHolder[holder]; start < end; start += BITMAP_SIZE) {
+      int size = Math.min(BITMAP_SIZE, end - start);
+      long bitmap = 0;
+      for (int i = 0; i < size; i++) {
+        bitmap |= (long) (~variantsByEntry[start + i] >>> (Integer.SIZE - 1)) << i;
+      }
+      writer.writeBits(bitmap, size);
+      for (; bitmap != 0; bitmap &= bitmap - 1) {
+        int variant = variantsByEntry[start + Long.numberOfTrailingZeros(bitmap)];
+        writer.writeBits(isCandidate(buffers.sorter, variant) ? 1 : 0, 1);
+        writer.writeGamma(rowCounts[variant]);
+        for (int measure = TallyFormat.ROW_COUNT + 1; measure < measureCount; measure++) {
+          IndexLayout.writeMeasure(writer, measure, buffers.getRunMeasures(measure)[variant]);
+        }
+      }
+    }
+  }
+
+  private static boolean isCandidate(RecordSorter sorter, int variant) {
+    long[] keys = sorter.getRunKeys();
+    return (variant > 0 && keys[variant - 1] == keys[variant])
+        || (variant + 1 < sorter.getRunCount() && keys[variant + 1] == keys[variant]);
+  }
+}

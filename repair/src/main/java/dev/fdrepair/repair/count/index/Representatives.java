@@ -1,0 +1,106 @@
+package dev.fdrepair.repair.count.index;
+
+import dev.fdrepair.repair.count.Grouping;
+import dev.fdrepair.repair.count.codec.TallyFormat;
+import dev.fdrepair.repair.spill.SpillableStore.StoredArray;
+import dev.fdrepair.repair.table.Snapshot;
+import it.unimi.dsi.fastutil.longs.LongList;
+import java.util.List;
+import java.util.function.IntConsumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The rows of one worker that each stand for all rows of the table that equal them in the columns
+ * of a dependency closure. Immutable.
+ */
+final class Representatives {
+  // The fields of a representative in the arrays from which an instance is built.
+  private static final int ROW = 0;
+  private static final int ADDRESS = 1;
+  private static final int TALLY = 2;
+
+  private final KeyIndex duplicateIndex;
+  private final Sources sources;
+  private final long[] addresses;
+  private final long[][] measures;
+
+  /** Orders by row the representatives that {@link #appendRepresentative} has encoded. */
+  Representatives(CountContext context, KeyIndex duplicateIndex, List<StoredArray> parts) {
+    Snapshot snapshot = context.getSnapshot();
+    this.duplicateIndex = duplicateIndex;
+    int width = duplicateIndex.getSpec().tallyFormat().getWidth();
+    long[] rowBitmap = new long[Math.ceilDiv(snapshot.getRowLimit(), Long.SIZE)];
+    parts.forEach(part -> markRows(part, TALLY + width, rowBitmap));
+    int[] ranks = new int[rowBitmap.length + 1];
+    for (int word = 0; word < rowBitmap.length; word++) {
+      ranks[word + 1] = ranks[word] + Long.bitCount(rowBitmap[word]);
+    }
+    int[] rows = listRows(rowBitmap, ranks[rowBitmap.length]);
+    sources = new Sources(snapshot, rows);
+    addresses = new long[rows.length];
+    measures = new long[width][rows.length];
+    context
+        .scheduler()
+        .runInParallel(parts.size(), index -> copyFields(parts.get(index), rowBitmap, ranks));
+  }
+
+  static void appendRepresentative(int row, long address, long[] tally, LongList part) {
+    part.add(row);
+    part.add(address);
+    for (long measure : tally) {
+      part.add(measure);
+    }
+  }
+
+  KeyIndex getDuplicateIndex() {
+    return duplicateIndex;
+  }
+
+  /** Returns the input of an index of {@code grouping}, whose columns are in the closure. */
+  IndexSpec createSpec(Grouping grouping, TallyFormat format, KeyStatistics statistics) {
+    long[] @Nullable [] sourceMeasures = new long[format.getWidth()][];
+    for (int measure = 0; measure < sourceMeasures.length; measure++) {
+      sourceMeasures[measure] =
+          measures[format.mapMeasure(measure, duplicateIndex.getSpec().tallyFormat())];
+    }
+    return new IndexSpec(grouping, format, statistics, false, sources, this, sourceMeasures);
+  }
+
+  /** Visits this worker's duplicates of {@code source}, and adds an address if there are others. */
+  void resolveSource(int source, IntConsumer rowVisitor, LongList remoteAddresses) {
+    if (duplicateIndex.visitSources(addresses[source], rowVisitor)
+        < measures[TallyFormat.ROW_COUNT][source]) {
+      remoteAddresses.add(addresses[source]);
+    }
+  }
+
+  private static void markRows(StoredArray part, int fieldCount, long[] rowBitmap) {
+    for (int start = 0; start < part.getLength(); start += fieldCount) {
+      int row = (int) part.getLong(start + ROW);
+      rowBitmap[row / Long.SIZE] |= 1L << row;
+    }
+  }
+
+  private static int[] listRows(long[] rowBitmap, int rowCount) {
+    int[] rows = new int[rowCount];
+    int source = 0;
+    for (int word = 0; word < rowBitmap.length; word++) {
+      for (long bits = rowBitmap[word]; bits != 0; bits &= bits - 1) {
+        rows[source++] = word * Long.SIZE + Long.numberOfTrailingZeros(bits);
+      }
+    }
+    return rows;
+  }
+
+  private void copyFields(StoredArray part, long[] rowBitmap, int[] ranks) {
+    for (int start = 0; start < part.getLength(); start += TALLY + measures.length) {
+      int row = (int) part.getLong(start + ROW);
+      int source =
+          ranks[row / Long.SIZE] + Long.bitCount(rowBitmap[row / Long.SIZE] & ((1L << row) - 1));
+      addresses[source] = part.getLong(start + ADDRESS);
+      for (int measure = 0; measure < measures.length; measure++) {
+        measures[measure][source] = part.getLong(start + TALLY + measure);
+      }
+    }
+  }
+}

@@ -1,0 +1,163 @@
+package dev.fdrepair.repair.count.index;
+
+import dev.fdrepair.repair.spill.SpillableStore;
+import dev.fdrepair.repair.spill.SpillableStore.StoredArray;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+
+/**
+ * One worker's records of one {@link IndexSpec}, as runs that are each sorted by partition. The
+ * records of split keys are in an additional last partition. The sources that a {@link
+ * PartialAggregator} has counted under one tuple appear as one <em>counted source</em>, whose index
+ * follows those of the real sources. Many threads may add, and then many may read.
+ */
+final class ScanOutput {
+  private final IndexSpec spec;
+  private final SpillableStore store;
+  private final int partitionBits;
+  private final List<Run> runs = new ArrayList<>();
+  private final LongArrayList countedKeyHashes = new LongArrayList();
+  private final LongArrayList countedFingerprints = new LongArrayList();
+  private final LongArrayList countedTallies = new LongArrayList();
+  private long recordCount;
+  private long checksum;
+
+  private record Run(StoredArray records, int[] partitionStarts) {}
+
+  ScanOutput(IndexSpec spec, SpillableStore store, int partitionBits) {
+    this.spec = spec;
+    this.store = store;
+    this.partitionBits = partitionBits;
+  }
+
+  IndexSpec getSpec() {
+    return spec;
+  }
+
+  int getPartitionBits() {
+    return partitionBits;
+  }
+
+  long getRecordCount() {
+    return recordCount;
+  }
+
+  /** Returns the {@linkplain TupleHasher#computeChecksum checksum} of all scanned tuples. */
+  long getChecksum() {
+    return checksum;
+  }
+
+  /** Returns the fingerprint of each counted source. */
+  long[] getCountedFingerprints() {
+    return countedFingerprints.toLongArray();
+  }
+
+  /** Sets each of {@code values} to the measure of the real or counted source at the same index. */
+  void gatherMeasures(int measure, int[] sources, int count, long[] values) {
+    int realCount = spec.sources().getCount();
+    long[] realValues = spec.sourceMeasures()[measure];
+    for (int i = 0; i < count; i++) {
+      int source = sources[i];
+      if (source < realCount) {
+        values[i] = realValues == null ? 1 : realValues[source];
+      } else {
+        values[i] =
+            countedTallies.getLong((source - realCount) * spec.tallyFormat().getWidth() + measure);
+      }
+    }
+  }
+
+  /** Adds the first {@code count} records. It overwrites {@code keyHashes} and {@code buffer}. */
+  void addRecords(long[] keyHashes, long[] fingerprints, int[] sources, int count, long[] buffer) {
+    int[] starts = new int[(1 << partitionBits) + 2];
+    assignPartitions(keyHashes, count);
+    if (!spec.statistics().splitKeys().isEmpty()) {
+      assignSplitPartition(keyHashes, count);
+    }
+    findPartitionEnds(keyHashes, count, starts);
+    for (int i = count - 1; i >= 0; i--) {
+      int index = RecordSorter.RECORD_LENGTH * --starts[(int) keyHashes[i]];
+      buffer[index] = (keyHashes[i] & RecordSorter.KEY_MASK) | sources[i];
+      buffer[index + 1] = fingerprints[i];
+    }
+    var run = new Run(store.storeLongs(buffer, RecordSorter.RECORD_LENGTH * count), starts);
+    synchronized (this) {
+      runs.add(run);
+      recordCount += count;
+    }
+  }
+
+  synchronized void addChecksum(long partialChecksum) {
+    checksum += partialChecksum;
+  }
+
+  synchronized void addCountedTuple(
+      long keyHash, long fingerprint, long[] tallies, int tallyStart) {
+    countedKeyHashes.add(keyHash);
+    countedFingerprints.add(fingerprint);
+    for (int measure = 0; measure < spec.tallyFormat().getWidth(); measure++) {
+      countedTallies.add(tallies[tallyStart + measure]);
+    }
+  }
+
+  /** Adds the records of the counted sources, after all threads have finished. */
+  void finishScan() {
+    int count = countedKeyHashes.size();
+    int firstSource = spec.sources().getCount();
+    addRecords(
+        countedKeyHashes.elements(),
+        countedFingerprints.elements(),
+        IntStream.range(firstSource, Math.addExact(firstSource, count)).toArray(),
+        count,
+        new long[RecordSorter.RECORD_LENGTH * count]);
+  }
+
+  /**
+   * Copies the records of one partition of {@code layout}, which may be coarser, to {@code sorter}.
+   */
+  void loadPartition(IndexLayout layout, int partition, RecordSorter sorter) {
+    int shift = partitionBits - layout.partitionBits();
+    int first = partition << shift;
+    int end = Math.min((partition + 1) << shift, (1 << partitionBits) + 1);
+    int count = 0;
+    for (Run run : runs) {
+      count += run.partitionStarts[end] - run.partitionStarts[first];
+    }
+    long[] records = sorter.resetRecords(count);
+    int length = 0;
+    for (Run run : runs) {
+      int start = RecordSorter.RECORD_LENGTH * run.partitionStarts[first];
+      int runLength = RecordSorter.RECORD_LENGTH * run.partitionStarts[end] - start;
+      run.records.copyLongs(start, runLength, records, length);
+      length += runLength;
+    }
+  }
+
+  /** Replaces the low half of each key hash by its partition. */
+  private void assignPartitions(long[] keyHashes, int count) {
+    for (int i = 0; i < count; i++) {
+      keyHashes[i] =
+          (keyHashes[i] & RecordSorter.KEY_MASK)
+              | IndexLayout.getPartition(keyHashes[i], partitionBits);
+    }
+  }
+
+  private void assignSplitPartition(long[] keyHashes, int count) {
+    for (int i = 0; i < count; i++) {
+      if (spec.statistics().isSplit(keyHashes[i])) {
+        keyHashes[i] = (keyHashes[i] & RecordSorter.KEY_MASK) | (1L << partitionBits);
+      }
+    }
+  }
+
+  private static void findPartitionEnds(long[] keyHashes, int count, int[] ends) {
+    for (int i = 0; i < count; i++) {
+      ends[(int) keyHashes[i]]++;
+    }
+    for (int partition = 1; partition < ends.length; partition++) {
+      ends[partition] += ends[partition - 1];
+    }
+  }
+}

@@ -1,0 +1,149 @@
+package dev.fdrepair.repair.count.index;
+
+import com.google.common.cache.CacheBuilder;
+import com.google.common.cache.CacheLoader;
+import com.google.common.cache.LoadingCache;
+import dev.fdrepair.core.Hashes;
+import dev.fdrepair.core.table.ColumnVector;
+import dev.fdrepair.core.table.RowBatch;
+import dev.fdrepair.repair.count.Grouping;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntList;
+import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongArrays;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.ObjIntConsumer;
+
+/**
+ * The distinct tuples of one base segment under a grouping with few keys, by probe hash. They are
+ * cached for as long as the segment exists, so that an incremental pass counts a large group
+ * without reading its rows. Immutable.
+ */
+public final class SegmentTuples {
+  /** With smaller groups, reading their rows costs no more than the cache saves. */
+  private static final int MIN_ROWS_PER_TUPLE = 16;
+
+  /** The keys are compared by identity. The collector frees the values if the heap is short. */
+  private static final LoadingCache<RowBatch, Map<Grouping, Optional<SegmentTuples>>> CACHE =
+      CacheBuilder.newBuilder()
+          .weakKeys()
+          .softValues()
+          .build(CacheLoader.from(_ -> new ConcurrentHashMap<>()));
+
+  private static final int CHUNK_SIZE = 4096;
+
+  private final long[] probeHashes;
+
+  /** For each tuple, its first row above its row count. */
+  private final long[] tuples;
+
+  /** Receives a row of the segment, and the number of its rows that have the same tuple. */
+  @FunctionalInterface
+  public interface TupleVisitor {
+    void visitTuple(int row, int rowCount);
+  }
+
+  private SegmentTuples(long[] probeHashes, long[] tuples) {
+    LongArrays.radixSort(probeHashes, tuples);
+    this.probeHashes = probeHashes;
+    this.tuples = tuples;
+  }
+
+  /** Returns the tuples of {@code base}, unless they are too many. */
+  public static Optional<SegmentTuples> findTuples(RowBatch base, Grouping grouping) {
+    if (grouping.listColumns().stream()
+        .anyMatch(column ->
+            base.getColumn(column).getDictionarySize() > base.getRowCount() / MIN_ROWS_PER_TUPLE)) {
+      return Optional.empty();
+    }
+    return CACHE.getUnchecked(base).computeIfAbsent(grouping, _ -> countTuples(base, grouping));
+  }
+
+  /** Scans {@code base}, and returns the rows of each tuple by its first row. */
+  public static Int2ObjectMap<IntList> groupRows(RowBatch base, Grouping grouping) {
+    var rowsByHash = new Long2ObjectOpenHashMap<IntList>();
+    scanCodes(
+        base,
+        grouping,
+        (hashes, firstRow) -> {
+          for (int i = 0; i < hashes.length; i++) {
+            rowsByHash.computeIfAbsent(hashes[i], _ -> new IntArrayList()).add(firstRow + i);
+          }
+        });
+    var rowsByFirstRow = new Int2ObjectOpenHashMap<IntList>();
+    rowsByHash.values().forEach(rows -> rowsByFirstRow.put(rows.getInt(0), rows));
+    return rowsByFirstRow;
+  }
+
+  /** Visits the tuples that have a key of {@code filter}. */
+  public void visitTuples(KeyFilter filter, TupleVisitor visitor) {
+    filter
+        .getProbeHashes()
+        .forEach(probeHash -> {
+          int index = Arrays.binarySearch(probeHashes, probeHash);
+          while (index > 0 && probeHashes[index - 1] == probeHash) {
+            index--;
+          }
+          for (; index >= 0 && index < tuples.length && probeHashes[index] == probeHash; index++) {
+            visitor.visitTuple(getFirstRow(tuples[index]), (int) tuples[index]);
+          }
+        });
+  }
+
+  private static Optional<SegmentTuples> countTuples(RowBatch base, Grouping grouping) {
+    var tuplesByHash = new Long2LongOpenHashMap(0, Long2LongOpenHashMap.VERY_FAST_LOAD_FACTOR);
+    scanCodes(
+        base,
+        grouping,
+        (hashes, firstRow) -> {
+          for (int i = 0; i < hashes.length; i++) {
+            if (tuplesByHash.addTo(hashes[i], 1) == 0) {
+              tuplesByHash.addTo(hashes[i], (long) (firstRow + i) << Integer.SIZE);
+            }
+          }
+        });
+    if (tuplesByHash.size() > base.getRowCount() / MIN_ROWS_PER_TUPLE) {
+      return Optional.empty();
+    }
+    long[] tuples = tuplesByHash.values().longStream().sorted().toArray();
+    int[] firstRows = Arrays.stream(tuples).mapToInt(SegmentTuples::getFirstRow).toArray();
+    return Optional.of(
+        new SegmentTuples(KeyFilter.hashKeys(base, grouping.getKeyColumns(), firstRows), tuples));
+  }
+
+  /**
+   * Passes a 64-bit hash of each row's codes to {@code chunkVisitor}, with the chunk's first row.
+   */
+  private static void scanCodes(
+      RowBatch base, Grouping grouping, ObjIntConsumer<long[]> chunkVisitor) {
+    List<ColumnVector> columns = grouping.listColumns().stream().mapToObj(base::getColumn).toList();
+    int[] codes = new int[CHUNK_SIZE];
+    long[] hashes = new long[CHUNK_SIZE];
+    for (int firstRow = 0; firstRow < base.getRowCount(); firstRow += CHUNK_SIZE) {
+      hashes = LongArrays.trim(hashes, base.getRowCount() - firstRow);
+      Arrays.fill(hashes, 1);
+      for (ColumnVector column : columns) {
+        column.readCodes(firstRow, hashes.length, codes);
+        combineCodes(codes, hashes);
+      }
+      chunkVisitor.accept(hashes, firstRow);
+    }
+  }
+
+  private static void combineCodes(int[] codes, long[] hashes) {
+    for (int i = 0; i < hashes.length; i++) {
+      hashes[i] = Hashes.combineHashes(hashes[i], codes[i]);
+    }
+  }
+
+  private static int getFirstRow(long tuple) {
+    return (int) (tuple >>> Integer.SIZE);
+  }
+}

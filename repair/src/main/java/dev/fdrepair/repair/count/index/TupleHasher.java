@@ -1,0 +1,75 @@
+package dev.fdrepair.repair.count.index;
+
+import dev.fdrepair.core.Hashes;
+import dev.fdrepair.core.table.CellHasher;
+import dev.fdrepair.repair.count.Grouping;
+import dev.fdrepair.repair.count.codec.TupleCursor;
+import dev.fdrepair.repair.wire.ByteSlice;
+import dev.fdrepair.repair.wire.MessageReader;
+import java.util.Arrays;
+import java.util.List;
+
+/** Defines key hashes and fingerprints, as sums of independent hashes of the cells. Immutable. */
+public final class TupleHasher {
+  private final long fingerprintSeed;
+  private final CellHasher[] keyHashers;
+  private final CellHasher[] valueHashers;
+
+  public TupleHasher(int columnCount, long keySeed, long fingerprintSeed) {
+    this.fingerprintSeed = fingerprintSeed;
+    keyHashers = new CellHasher[columnCount];
+    valueHashers = new CellHasher[columnCount];
+    Arrays.setAll(keyHashers, column -> new CellHasher(keySeed, columnCount + column));
+    Arrays.setAll(valueHashers, column -> new CellHasher(fingerprintSeed, column));
+  }
+
+  /** Returns what {@code rowCount} rows with one fingerprint add to the checksum of a multiset. */
+  public static long computeChecksum(long fingerprint, long rowCount) {
+    return Hashes.mixBits(fingerprint) * rowCount;
+  }
+
+  /** Returns the key hash of an encoded key. */
+  public long hashKey(Grouping grouping, ByteSlice key) {
+    return sumHashes(keyHashers, grouping.getKeyColumns(), key);
+  }
+
+  /** Returns the fingerprint of an encoded tuple of a determinant. */
+  public long computeFingerprint(Grouping grouping, ByteSlice key, ByteSlice values) {
+    return sumHashes(valueHashers, grouping.getKeyColumns(), key)
+        + sumHashes(valueHashers, grouping.getValueColumns(), values);
+  }
+
+  long getFingerprintSeed() {
+    return fingerprintSeed;
+  }
+
+  CellHasher getKeyHasher(int column) {
+    return keyHashers[column];
+  }
+
+  CellHasher getValueHasher(int column) {
+    return valueHashers[column];
+  }
+
+  /** Returns what an excepted cell adds to a fingerprint, whatever its value. */
+  long hashExceptedCell(int column) {
+    return Hashes.mixBits(Hashes.combineHashes(fingerprintSeed, column + 1L));
+  }
+
+  private long sumHashes(CellHasher[] hashers, List<Integer> columns, ByteSlice cells) {
+    MessageReader reader = cells.openReader();
+    long sum = 0;
+    for (int i = 0; i < columns.size(); i++) {
+      int column = columns.get(i);
+      int start = reader.getPosition();
+      int length = reader.readInt() - 1;
+      if (length >= 0) {
+        reader.skipBytes(length);
+        sum += hashers[column].hashCell(cells.array(), reader.getPosition() - length, length);
+      } else if (reader.getPosition() - start == TupleCursor.EXCEPTED_CELL.getLength()) {
+        sum += hashExceptedCell(column);
+      }
+    }
+    return sum;
+  }
+}
