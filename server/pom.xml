@@ -56,6 +56,7 @@
         <configuration>
           <importPaths>
             <importPath>${project.basedir}/../client/src/main/protobuf</importPath>
+            <importPath>${project.basedir}/../storage/src/main/protobuf</importPath>
           </importPaths>
         </configuration>
       </plugin>

@@ -11,11 +11,14 @@ import dev.fdrepair.core.rules.Rule;
 import dev.fdrepair.core.rules.RulesParser;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** The rewrite log of one pass, with the rules to which its entries refer. Thread-safe. */
@@ -44,20 +47,39 @@ public record PassLog(Table table, Pass pass, List<Rule> rules) {
   private static final String KEY_PREFIX = "key_";
 
   public static PassLog openLog(FdRepairClient client, Table table, int passNumber) {
-    String tableName = table.getDescriptor().getName();
-    Pass pass = client.getPassClient().getPass(tableName, passNumber);
-    // An undo's entries keep the rule indexes of the repair that they reverse.
-    Pass repair = pass;
-    while (repair.getUndonePass() != 0) {
-      repair = client.getPassClient().getPass(tableName, repair.getUndonePass());
+    return createOpener(client, table)
+        .apply(client.getPassClient().getPass(table.getDescriptor().getName(), passNumber));
+  }
+
+  /** Returns a function, for one thread, that opens logs and fetches each rules version once. */
+  public static Function<Pass, PassLog> createOpener(FdRepairClient client, Table table) {
+    Map<Integer, List<Rule>> rulesByVersion = new HashMap<>();
+    return pass ->
+        new PassLog(
+            table,
+            pass,
+            rulesByVersion.computeIfAbsent(
+                getLogRulesVersion(client, table, pass),
+                version -> fetchRules(client, table, version)));
+  }
+
+  /** An undo's entries keep the rule indexes of the repair that they reverse. */
+  private static int getLogRulesVersion(FdRepairClient client, Table table, Pass pass) {
+    if (pass.getUndonePass() == 0) {
+      return pass.getRulesVersion();
     }
-    String rulesText = client.getAdminClient().getRules(tableName, repair.getNumber()).getText();
-    return new PassLog(
-        table,
-        pass,
-        RulesParser.parseRules(
-                "the rules of pass " + repair.getNumber(), rulesText, table.getSchema())
-            .rules());
+    return pass.getUndoneRulesVersion() > 0
+        ? pass.getUndoneRulesVersion()
+        : client
+            .getPassClient()
+            .getPass(table.getDescriptor().getName(), pass.getUndonePass())
+            .getRulesVersion();
+  }
+
+  private static List<Rule> fetchRules(FdRepairClient client, Table table, int version) {
+    String text =
+        client.getAdminClient().getRulesVersion(table.getDescriptor().getName(), version).getText();
+    return RulesParser.parseRules("rules version " + version, text, table.getSchema()).rules();
   }
 
   public Iterable<RewriteEntry> readShard(int shard) {

@@ -82,7 +82,7 @@ public final class Node implements AutoCloseable {
             controllerClient::getShardMap,
             options.dataDirectory());
     this.controller =
-        new Controller(environment.scheduler(), clocks.getClock(), controllerClient.getShardMap());
+        new Controller(environment, clocks.getClock(), controllerClient.getShardMap());
     this.raft =
         new RaftService(
             environment,

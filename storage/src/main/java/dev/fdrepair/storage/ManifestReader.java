@@ -39,6 +39,7 @@ final class ManifestReader {
     for (StoredOperation operation : manifest.getOperationsList()) {
       state.operations.put(operation.getOperationId(), reader.readOperation(operation));
     }
+    state.finalLogs.restore(manifest.getFinalLogs());
     return state;
   }
 
@@ -50,10 +51,11 @@ final class ManifestReader {
       throw new FdRepairException(
           ErrorCode.CORRUPT_DATA, "the table manifest is malformed", failure);
     }
-    if (manifest.getFormatVersion() != ManifestWriter.FORMAT_VERSION) {
+    if (manifest.getFormatVersion() < 1
+        || manifest.getFormatVersion() > ManifestWriter.FORMAT_VERSION) {
       throw new FdRepairException(
           ErrorCode.UNSUPPORTED,
-          "the table manifest has format version %d, but this release reads %d"
+          "the table manifest has format version %d, but this release reads 1 to %d"
               .formatted(manifest.getFormatVersion(), ManifestWriter.FORMAT_VERSION));
     }
     return manifest;
@@ -76,6 +78,9 @@ final class ManifestReader {
     }
     if (stored.hasSupersededFileName()) {
       operation.supersededFileName = stored.getSupersededFileName();
+    }
+    if (stored.hasSupersededRewrites()) {
+      operation.supersededBitmap = stored.getSupersededRewrites();
     }
     return operation;
   }

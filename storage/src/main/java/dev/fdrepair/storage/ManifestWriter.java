@@ -10,7 +10,7 @@ import dev.fdrepair.storage.proto.StoredVersion;
 
 /** Describes a {@link TableState} in terms of file names, without I/O. */
 final class ManifestWriter {
-  static final int FORMAT_VERSION = 1;
+  static final int FORMAT_VERSION = 2;
 
   private ManifestWriter() {}
 
@@ -20,6 +20,7 @@ final class ManifestWriter {
         StoredManifest.newBuilder()
             .setFormatVersion(FORMAT_VERSION)
             .setTableVersion(state.version)
+            .setFinalLogs(state.finalLogs.toMessage())
             .addAllIndexedColumns(state.live.getIndexedColumns())
             .setLive(encodeLayers(state.live.getSealedLayers()));
     state.retainedVersions.forEach((version, layers) ->
@@ -46,6 +47,9 @@ final class ManifestWriter {
     }
     if (operation.layersAtCommit != null) {
       stored.setLayersAtCommit(encodeLayers(operation.layersAtCommit));
+    }
+    if (operation.supersededBitmap != null) {
+      stored.setSupersededRewrites(operation.supersededBitmap);
     }
     if (operation.supersededFileName != null) {
       stored.setSupersededFileName(operation.supersededFileName);

@@ -1,7 +1,9 @@
 package dev.fdrepair.storage;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 
+import com.google.protobuf.ByteString;
 import dev.fdrepair.storage.file.FileKind;
 import dev.fdrepair.storage.file.FramedFile;
 import dev.fdrepair.storage.history.WriteStamp;
@@ -30,15 +32,24 @@ final class OperationState {
    */
   @Nullable String patchFileName;
 
-  /**
-   * The table just before the patch's commit, until {@link #supersededFileName} is derived from it.
-   */
+  /** The table just before the patch's commit, until the superseded flags are derived from it. */
   @Nullable LayerStack layersAtCommit;
 
+  /** The flags are in a file, or else in a short bitmap. */
   @Nullable String supersededFileName;
 
+  @Nullable ByteString supersededBitmap;
+
   boolean isPatchCommitted() {
-    return layersAtCommit != null || supersededFileName != null;
+    return layersAtCommit != null || supersededFileName != null || supersededBitmap != null;
+  }
+
+  boolean hasPatchFile() {
+    return patchFileName != null && !patchFileName.equals(PatchWriter.NO_FILE);
+  }
+
+  long getPatchBytes(TableFiles files) {
+    return files.openFile(requireNonNull(patchFileName), FileKind.PATCH).getByteCount();
   }
 
   CommittedPatch openPatch(TableFiles files) {
@@ -46,9 +57,10 @@ final class OperationState {
         Patch.open(files, requireNonNull(patchFileName)), new WriteStamp(markerPosition, 0));
   }
 
-  RewriteLog openRewriteLog(TableFiles files) {
+  RewriteLog openRewriteLog(TableFiles files, long operationId) {
     CommittedPatch patch = openPatch(files);
-    return new RewriteLog(patch.patch(), markerPosition, createFlagReader(files, patch));
+    return new RewriteLog(
+        operationId, patch.patch(), markerPosition, createFlagReader(files, patch));
   }
 
   /** Returns a reader of the superseded flags that may run without the store's lock. */
@@ -63,7 +75,8 @@ final class OperationState {
               : patch.findSupersededEntries(layers, markerLayers);
     }
     if (fileName == null) {
-      return BitSet::new;
+      ByteString bitmap = requireNonNullElse(supersededBitmap, ByteString.EMPTY);
+      return () -> Messages.decodeBitmap(bitmap);
     }
     FramedFile file = files.openFile(fileName, FileKind.SUPERSEDED);
     return () ->
@@ -81,7 +94,7 @@ final class OperationState {
       stagedLoad.collectFileNames(names);
     }
     if (patchFileName != null) {
-      names.add(patchFileName);
+      names.addAll(PatchWriter.listFiles(patchFileName));
     }
     if (supersededFileName != null) {
       names.add(supersededFileName);

@@ -1,5 +1,6 @@
 package dev.fdrepair.storage;
 
+import dev.fdrepair.core.Schema;
 import dev.fdrepair.storage.file.FileKind;
 import dev.fdrepair.storage.file.FramedFile;
 import dev.fdrepair.storage.segment.PrimaryKey;
@@ -9,16 +10,23 @@ import java.util.List;
 
 /** A patch file, whose rewrites are numbered in file order. Immutable. */
 record Patch(String fileName, List<Segment> segments, DecisionBlocks decisionBlocks) {
+  static final Patch EMPTY = new Patch(PatchWriter.NO_FILE, List.of(), DecisionBlocks.EMPTY);
+
   /** The rewrite with the number {@code index}, which is one row of a segment. */
   record Entry(int index, Segment segment, int row) {}
 
   /** Opens a patch without reading its rewrites. */
   static Patch open(TableFiles files, String fileName) {
-    FramedFile file = files.openFile(fileName, FileKind.PATCH);
+    return fileName.equals(PatchWriter.NO_FILE)
+        ? EMPTY
+        : read(files.openFile(fileName, FileKind.PATCH), files.getSchema());
+  }
+
+  static Patch read(FramedFile file, Schema schema) {
     return new Patch(
-        fileName,
-        Segment.readSegments(file, PatchFormat.createLayout(files.getSchema())),
-        new DecisionBlocks(file));
+        file.getName(),
+        Segment.readSegments(file, PatchFormat.createLayout(schema)),
+        DecisionBlocks.of(file));
   }
 
   boolean isEmpty() {

@@ -31,21 +31,31 @@ import org.jspecify.annotations.Nullable;
  * writer deletes the file. A pass waits for its patch, so the dictionaries are not compressed.
  */
 public final class PatchWriter implements AutoCloseable {
+  /** The name of an empty patch, which has no file. */
+  public static final String NO_FILE = "";
+
   private static final Comparator<Rewrite> CELL_ORDER =
       Comparator.comparingInt(Rewrite::row).thenComparingInt(Rewrite::column);
 
   private final Schema schema;
-  private final FramedFile.Writer file;
+  private final TableFiles files;
   private final SegmentBuilder builder;
   private final List<byte[]> decisionBlocks = new ArrayList<>();
   private final PatchFormat format = new PatchFormat();
   private final SegmentFileMetadata.Builder metadata = SegmentFileMetadata.newBuilder();
 
+  private FramedFile.@Nullable Writer createdFile;
+
   public PatchWriter(TableFiles files) {
+    this.files = files;
     schema = files.getSchema();
     builder =
         new SegmentBuilder(PatchFormat.createLayout(schema), files.getLimits().otherSegments());
-    file = files.createFile(FileKind.PATCH);
+  }
+
+  /** Returns the files of the patch for which {@link #finish} returned {@code name}. */
+  public static List<String> listFiles(String name) {
+    return name.equals(NO_FILE) ? List.of() : List.of(name);
   }
 
   /** Adds all rewrites of one batch of the snapshot, in any order. */
@@ -97,6 +107,10 @@ public final class PatchWriter implements AutoCloseable {
    * Fsyncs the file and its directory, and returns the argument for {@link TableStore#stagePatch}.
    */
   public String finish() {
+    if (createdFile == null && builder.getRowCount() == 0 && decisionBlocks.isEmpty()) {
+      return NO_FILE;
+    }
+    FramedFile.Writer file = getOrCreateFile();
     if (builder.getRowCount() > 0) {
       metadata.mergeFrom(builder.writeSegment(file, Compression.NONE));
     }
@@ -107,15 +121,24 @@ public final class PatchWriter implements AutoCloseable {
 
   @Override
   public void close() {
-    file.close();
+    if (createdFile != null) {
+      createdFile.close();
+    }
   }
 
   /** Adds one rewrite. The rewrites of one key must be added consecutively. */
   void addRewrite(CellRewrite rewrite) {
     format.writeRewrite(rewrite, builder);
     if (builder.isFull()) {
-      metadata.mergeFrom(builder.writeSegment(file, Compression.NONE));
+      metadata.mergeFrom(builder.writeSegment(getOrCreateFile(), Compression.NONE));
     }
+  }
+
+  private FramedFile.Writer getOrCreateFile() {
+    if (createdFile == null) {
+      createdFile = files.createFile(FileKind.PATCH);
+    }
+    return createdFile;
   }
 
   /** Reads one column at a time, so that the cache misses of its cells overlap. */

@@ -12,17 +12,31 @@ import java.util.function.Supplier;
  * the two cannot disagree. Thread-safe; its methods read files, so they belong in a task.
  */
 public final class RewriteLog {
+  private final long operationId;
   private final Patch patch;
   private final long markerPosition;
   private final Supplier<BitSet> supersededEntries;
 
-  RewriteLog(Patch patch, long markerPosition, Supplier<BitSet> supersededEntries) {
+  RewriteLog(
+      long operationId, Patch patch, long markerPosition, Supplier<BitSet> supersededEntries) {
+    this.operationId = operationId;
     this.patch = patch;
     this.markerPosition = markerPosition;
     this.supersededEntries = Suppliers.memoize(supersededEntries::get);
   }
 
-  /** Returns the log position of the snapshot that the patch was computed from. */
+  static RewriteLog createEmpty(long operationId) {
+    return new RewriteLog(operationId, Patch.EMPTY, 0, BitSet::new);
+  }
+
+  public long getOperationId() {
+    return operationId;
+  }
+
+  /**
+   * Returns the log position of the snapshot that the patch was computed from. It is 0 for an empty
+   * log that has been {@linkplain TableStore#finalizeLog finalized}.
+   */
   public long getMarkerPosition() {
     return markerPosition;
   }
@@ -54,6 +68,14 @@ public final class RewriteLog {
   /** Returns the entries of one row, in column order. */
   public List<LogEntry> findEntries(List<Value> key) {
     return patch.findEntries(PrimaryKey.of(key)).stream().map(this::readEntry).toList();
+  }
+
+  Patch getPatch() {
+    return patch;
+  }
+
+  BitSet getSupersededEntries() {
+    return supersededEntries.get();
   }
 
   private LogEntry readEntry(Patch.Entry entry) {

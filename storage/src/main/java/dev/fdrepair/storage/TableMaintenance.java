@@ -1,5 +1,6 @@
 package dev.fdrepair.storage;
 
+import com.google.protobuf.ByteString;
 import dev.fdrepair.core.FdRepairException;
 import dev.fdrepair.core.env.Futures;
 import dev.fdrepair.storage.file.CorruptFileException;
@@ -18,8 +19,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * A store's background work: compaction, indexing, and saving the superseded flags of committed
- * patches.
+ * A store's background work: compaction, indexing, saving the superseded flags of committed
+ * patches, and archiving rewrite logs.
  *
  * <p>None changes the result of any read, so replicas run them at different times. One step runs at
  * a time. It takes its immutable input and installs its output under the store's lock, and does the
@@ -29,6 +30,9 @@ final class TableMaintenance {
   private static final Logger LOGGER = LoggerFactory.getLogger(TableMaintenance.class);
   private static final Duration RETRY_DELAY = Duration.ofSeconds(5);
   private static final String TASK_NAME = "table-maintenance";
+
+  /** A longer bitmap of superseded flags is a file, to keep the manifest small. */
+  private static final int MAX_INLINE_BITMAP_BYTES = 64;
 
   private final TableFiles files;
   private final FileListener listener;
@@ -59,6 +63,7 @@ final class TableMaintenance {
     if (!isBusy
         && !isClosed
         && (!unflaggedOperations.isEmpty()
+            || state.finalLogs.isArchivingDue()
             || state.live.needsCompaction()
             || state.live.needsIndexUpdate())) {
       isBusy = true;
@@ -83,6 +88,7 @@ final class TableMaintenance {
     try {
       compactLiveTable(newFileNames);
       saveSupersededFlags(newFileNames);
+      state.finalLogs.archiveBatch(files, newFileNames);
       updateIndexes(newFileNames);
     } finally {
       listener.releaseFiles(newFileNames);
@@ -130,14 +136,18 @@ final class TableMaintenance {
       }
       flagReader = operation.createFlagReader(files, operation.openPatch(files));
     }
-    SupersededMetadata metadata =
-        SupersededMetadata.newBuilder()
-            .setSupersededRewrites(Messages.encodeBitmap(flagReader.get()))
-            .build();
-    String fileName = files.writeMetadataFile(FileKind.SUPERSEDED, metadata);
-    newFileNames.add(fileName);
+    ByteString bitmap = Messages.encodeBitmap(flagReader.get());
+    String fileName = null;
+    if (bitmap.size() > MAX_INLINE_BITMAP_BYTES) {
+      fileName =
+          files.writeMetadataFile(
+              FileKind.SUPERSEDED,
+              SupersededMetadata.newBuilder().setSupersededRewrites(bitmap).build());
+      newFileNames.add(fileName);
+    }
     synchronized (state) {
       operation.supersededFileName = fileName;
+      operation.supersededBitmap = fileName == null ? bitmap : null;
       operation.layersAtCommit = null;
       unflaggedOperations.remove();
     }

@@ -1,5 +1,6 @@
 package dev.fdrepair.storage;
 
+import dev.fdrepair.storage.archive.Archive;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.NavigableMap;
@@ -17,6 +18,7 @@ final class TableState {
   final NavigableMap<Long, LayerStack> retainedVersions = new TreeMap<>();
 
   final NavigableMap<Long, OperationState> operations = new TreeMap<>();
+  final FinalLogs finalLogs = new FinalLogs(this);
   long version;
 
   TableState(LiveTable live, long version) {
@@ -36,6 +38,7 @@ final class TableState {
     Set<String> names = new TreeSet<>();
     getLayerStacks().forEach(layers -> layers.collectFileNames(names));
     operations.values().forEach(operation -> operation.collectFileNames(names));
+    names.addAll(Archive.listFileNames(finalLogs.getArchive()));
     return List.copyOf(names);
   }
 }

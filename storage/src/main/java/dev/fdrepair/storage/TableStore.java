@@ -3,6 +3,7 @@ package dev.fdrepair.storage;
 import static com.google.common.base.Preconditions.checkArgument;
 import static com.google.common.base.Preconditions.checkState;
 
+import com.google.common.collect.Iterators;
 import com.google.protobuf.ByteString;
 import dev.fdrepair.core.ErrorCode;
 import dev.fdrepair.core.FdRepairException;
@@ -11,6 +12,8 @@ import dev.fdrepair.core.Value;
 import dev.fdrepair.storage.history.WriteStamp;
 import dev.fdrepair.storage.proto.RepairMarker;
 import dev.fdrepair.storage.segment.PrimaryKey;
+import java.util.Comparator;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -243,6 +246,27 @@ public final class TableStore implements AutoCloseable {
     }
   }
 
+  /**
+   * Releases the operation's snapshot, and lets its rewrite log be archived. The caller never
+   * stages or commits the operation afterwards.
+   */
+  public void finalizeLog(long operationId) {
+    synchronized (state) {
+      releaseSnapshot(operationId);
+      findOperation(operationId)
+          .ifPresent(operation -> state.finalLogs.addOperation(operationId, operation));
+      maintenance.startIfDue();
+    }
+  }
+
+  /** Like {@link #discardOperation}, for all operations with an id below {@code operationId}. */
+  public void discardOperationsBefore(long operationId) {
+    synchronized (state) {
+      state.finalLogs.deleteLogsBefore(operationId);
+      maintenance.startIfDue();
+    }
+  }
+
   /** Stops retaining the table versions below {@code version}. */
   public void releaseVersionsBefore(long version) {
     synchronized (state) {
@@ -297,8 +321,30 @@ public final class TableStore implements AutoCloseable {
   /** Returns the log of the operation's patch, whether staged or committed. */
   public Optional<RewriteLog> findRewriteLog(long operationId) {
     synchronized (state) {
-      return findOperationWithPatch(operationId).map(operation -> operation.openRewriteLog(files));
+      return findOperationWithPatch(operationId)
+          .map(operation -> operation.openRewriteLog(files, operationId))
+          .or(() -> state.finalLogs.findLog(files, operationId));
     }
+  }
+
+  /**
+   * Lazily returns, in order, at least the logs from {@code firstOperationId} on that have entries
+   * for {@code key}. It reads files, so it belongs in a task.
+   */
+  public Iterator<RewriteLog> findLogsOfRow(List<Value> key, long firstOperationId) {
+    LogArchive archive;
+    long firstId;
+    List<Long> unarchivedIds;
+    synchronized (state) {
+      archive = new LogArchive(files, state.finalLogs.getArchive());
+      firstId = Math.max(firstOperationId, state.finalLogs.getFirstKeptOperationId());
+      unarchivedIds = List.copyOf(state.operations.tailMap(firstId).keySet());
+    }
+    return Iterators.mergeSorted(
+        List.of(
+            archive.findCandidates(createKey(key), firstId),
+            unarchivedIds.stream().flatMap(id -> findRewriteLog(id).stream()).iterator()),
+        Comparator.comparingLong(RewriteLog::getOperationId));
   }
 
   /** Returns the names of the files that the current state references. */

@@ -20,6 +20,7 @@
  *       adjacent. The ids are big-endian: the class id (8 bytes), and from version 2 on the
  *       decision id (8), its confidence (a float) and, for a spread edit, its time (8). In version
  *       2, one section per decision block follows the segments.
+ *   <li>{@code .archive}: an {@linkplain dev.fdrepair.storage.archive archive} of old rewrite logs.
  *   <li>{@code .list}, {@code .memtable} and {@code .superseded}: metadata only.
  * </ul>
  */

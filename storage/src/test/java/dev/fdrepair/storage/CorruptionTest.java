@@ -61,8 +61,7 @@ class CorruptionTest {
     expectedResults = readTable(manifest);
     assertThat(originalFiles.keySet())
         .map(name -> name.substring(name.indexOf('.')))
-        .containsOnly(
-            ".segment", ".list", ".memtable", ".patch", ".superseded", ".delta", ".index");
+        .containsOnly(".segment", ".list", ".memtable", ".patch", ".delta", ".index");
   }
 
   @Test

@@ -1,5 +1,6 @@
 package dev.fdrepair.bench.job;
 
+import dev.fdrepair.bench.ageing.AgeingCommand;
 import dev.fdrepair.bench.engine.EngineBenchmarks;
 import dev.fdrepair.bench.quality.QualityCommand;
 import dev.fdrepair.bench.timeline.TimelineCommand;
@@ -23,6 +24,7 @@ import picocli.CommandLine.Option;
     name = "bench",
     description = "Time one full pass over a generated table under load, and check the result.",
     subcommands = {
+      AgeingCommand.class,
       AuditCommand.class,
       ClientCommand.class,
       QualityCommand.class,

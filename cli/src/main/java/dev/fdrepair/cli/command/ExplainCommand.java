@@ -6,15 +6,15 @@ import dev.fdrepair.cli.ExitCodes;
 import dev.fdrepair.cli.result.RewriteView;
 import dev.fdrepair.client.FdRepairClient;
 import dev.fdrepair.client.PassLog;
+import dev.fdrepair.client.admin.proto.Pass;
 import dev.fdrepair.client.load.ColumnNames;
 import dev.fdrepair.client.table.Key;
-import dev.fdrepair.client.table.RewriteEntry;
+import dev.fdrepair.client.table.RewriteLogReader.RowRewrites;
 import dev.fdrepair.client.table.Table;
-import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -36,17 +36,15 @@ final class ExplainCommand extends RowCommand {
                 ColumnNames.resolveColumns(
                         rows.getSchema().columnNames(), List.of(name), "--column")
                     .getFirst());
-    Map<Integer, PassLog> logsByPass = new HashMap<>();
-    List<RewriteView> rewrites = new ArrayList<>();
-    for (RewriteEntry entry : rows.getRewriteLog().findRewrites(key)) {
-      if (column.isEmpty() || column.get() == entry.column()) {
-        rewrites.add(
-            RewriteView.of(
-                logsByPass.computeIfAbsent(
-                    entry.pass(), pass -> PassLog.openLog(client, rows, pass)),
-                entry));
-      }
-    }
+    Function<Pass, PassLog> logOpener = PassLog.createOpener(client, rows);
+    List<RewriteView> rewrites =
+        rows.getRewriteLog().findRewritesByPass(key).stream()
+            .filter(RowRewrites::isCommitted)
+            .flatMap(group ->
+                group.entries().stream()
+                    .filter(entry -> column.isEmpty() || column.get() == entry.column())
+                    .map(entry -> RewriteView.of(logOpener.apply(group.pass()), entry)))
+            .toList();
     terminal.printResult(
         Map.of("rewrites", rewrites),
         rewrites.isEmpty()

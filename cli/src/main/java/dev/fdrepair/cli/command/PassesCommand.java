@@ -20,13 +20,20 @@ final class PassesCommand extends TableCommand {
       description = "First delete the passes before pass N, with their rewrite logs.")
   @Nullable Integer firstKeptPass;
 
+  @Option(
+      names = "--from",
+      paramLabel = "N",
+      converter = PassNumberConverter.class,
+      description = "Show 1,000 passes from pass N on, instead of the latest.")
+  int firstShownPass;
+
   @Override
   int runCommand(FdRepairClient client) {
     PassClient passes = client.getPassClient();
     if (firstKeptPass != null) {
       passes.deletePassesBefore(table, firstKeptPass);
     }
-    PassList list = passes.listPasses(table);
+    PassList list = passes.listPasses(table, firstShownPass);
     terminal.printResult(PassJson.toJson(list), PassText.formatHistory(list));
     return ExitCodes.SUCCESS;
   }

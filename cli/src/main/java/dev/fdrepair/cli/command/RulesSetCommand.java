@@ -59,7 +59,10 @@ final class RulesSetCommand extends TableCommand {
             subtractLines(current, previous),
             subtractLines(previous, current),
             response.getScheduleDisabled());
-    terminal.printResult(change, formatChange(change));
+    boolean isStored = response.getPrevious().getVersion() != change.version();
+    terminal.printResult(
+        change,
+        isStored ? formatChange(change) : "Rules version " + change.version() + " is unchanged.");
     return ExitCodes.SUCCESS;
   }
 

@@ -24,6 +24,11 @@ record AdminCalls(Environment environment, ControllerClient controller) {
     return environment.random().nextLong();
   }
 
+  /** A request that carries the id cannot, if it is delayed, affect a later table of that name. */
+  long fetchTableId(String table) {
+    return environment.scheduler().await(controller.getTable(table)).getTableId();
+  }
+
   @CanIgnoreReturnValue
   <Q extends MessageLite, R extends MessageLite> R callLeader(Method<Q, R> method, Q request) {
     Scheduler scheduler = environment.scheduler();

@@ -95,7 +95,10 @@ public final class AdminClient {
   /** Deletes the table with its rules, passes and rewrite logs. */
   public void dropTable(String table) {
     var request =
-        DropTableRequest.newBuilder().setRequestId(calls.createRequestId()).setTable(table);
+        DropTableRequest.newBuilder()
+            .setRequestId(calls.createRequestId())
+            .setTable(table)
+            .setTableId(calls.fetchTableId(table));
     calls.awaitCommit(calls.callLeader(AdminMethods.DROP_TABLE, request.build()));
   }
 
@@ -114,7 +117,10 @@ public final class AdminClient {
     return LoadOperation.begin(calls, AdminMethods.BEGIN_FIRST_LOAD, request);
   }
 
-  /** Validates {@code text}, stores it as a new rules version and turns the schedule off. */
+  /**
+   * Validates {@code text} and, unless it is the current text, stores it as a new rules version. A
+   * change of any statement turns the schedule off.
+   */
   @CanIgnoreReturnValue
   public SetRulesResponse setRules(String table, String text) {
     var request =
@@ -134,6 +140,12 @@ public final class AdminClient {
   public RulesVersion getRules(String table, int pass) {
     return calls.callLeader(
         AdminMethods.GET_RULES, GetRulesRequest.newBuilder().setTable(table).setPass(pass).build());
+  }
+
+  public RulesVersion getRulesVersion(String table, int version) {
+    return calls.callLeader(
+        AdminMethods.GET_RULES,
+        GetRulesRequest.newBuilder().setTable(table).setVersion(version).build());
   }
 
   private BeginLoadRequest.Builder createLoadRequest(String table) {

@@ -10,6 +10,7 @@ import dev.fdrepair.client.admin.proto.DropTableRequest;
 import dev.fdrepair.client.admin.proto.GetRulesRequest;
 import dev.fdrepair.client.admin.proto.InspectRequest;
 import dev.fdrepair.client.admin.proto.InspectResponse;
+import dev.fdrepair.client.admin.proto.ListPassesRequest;
 import dev.fdrepair.client.admin.proto.NodeStatus;
 import dev.fdrepair.client.admin.proto.OperationStatus;
 import dev.fdrepair.client.admin.proto.Pass;
@@ -21,7 +22,6 @@ import dev.fdrepair.client.admin.proto.SetRulesRequest;
 import dev.fdrepair.client.admin.proto.SetRulesResponse;
 import dev.fdrepair.client.admin.proto.StartPassRequest;
 import dev.fdrepair.client.controller.proto.OperationId;
-import dev.fdrepair.client.controller.proto.TableName;
 import dev.fdrepair.rpc.Method;
 import dev.fdrepair.rpc.Role;
 
@@ -94,8 +94,8 @@ public final class AdminMethods {
   public static final Method<PassRequest, Empty> ABORT_PASS =
       Method.of("admin.abortPass", Role.ADMIN, PassRequest.parser(), Empty.parser());
 
-  public static final Method<TableName, PassList> LIST_PASSES =
-      Method.of("admin.listPasses", Role.READER, TableName.parser(), PassList.parser());
+  public static final Method<ListPassesRequest, PassList> LIST_PASSES =
+      Method.of("admin.listPasses", Role.READER, ListPassesRequest.parser(), PassList.parser());
 
   public static final Method<PassRequest, Empty> DELETE_PASSES =
       Method.of("admin.deletePasses", Role.ADMIN, PassRequest.parser(), Empty.parser());

@@ -1,7 +1,11 @@
 package dev.fdrepair.client.admin;
 
+import com.google.common.collect.AbstractSequentialIterator;
+import com.google.common.collect.FluentIterable;
+import com.google.common.collect.Iterables;
 import dev.fdrepair.client.admin.proto.InspectRequest;
 import dev.fdrepair.client.admin.proto.InspectResponse;
+import dev.fdrepair.client.admin.proto.ListPassesRequest;
 import dev.fdrepair.client.admin.proto.Pass;
 import dev.fdrepair.client.admin.proto.PassList;
 import dev.fdrepair.client.admin.proto.PassOptions;
@@ -10,19 +14,23 @@ import dev.fdrepair.client.admin.proto.Review;
 import dev.fdrepair.client.admin.proto.ScheduleRequest;
 import dev.fdrepair.client.admin.proto.StartPassRequest;
 import dev.fdrepair.client.admin.proto.ViolationReport;
-import dev.fdrepair.client.controller.proto.TableName;
 import dev.fdrepair.core.ErrorCode;
 import dev.fdrepair.core.FdRepairException;
 import java.time.Duration;
 import java.util.Collection;
+import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Repair passes, undo, schedules, verify and check. Methods block and throw FdRepairException; an
  * aborted pass is a result, not an exception. A pass continues if its client exits. Thread-safe.
  */
 public final class PassClient {
+  /** The number of passes in one page of the history. */
+  public static final int PAGE_SIZE = 1_000;
+
   private final AdminCalls calls;
 
   PassClient(AdminCalls calls) {
@@ -102,15 +110,46 @@ public final class PassClient {
     return calls.callLeader(AdminMethods.GET_PASS, createPassRequest(table, pass));
   }
 
-  /** Returns the table's passes and its schedule. */
+  /** Returns the table's schedule and its recent passes, which include the latest 1,000. */
   public PassList listPasses(String table) {
+    return listPasses(table, 0);
+  }
+
+  /** Returns the table's schedule and one page of its passes, from number {@code firstPass} on. */
+  public PassList listPasses(String table, int firstPass) {
     return calls.callLeader(
-        AdminMethods.LIST_PASSES, TableName.newBuilder().setName(table).build());
+        AdminMethods.LIST_PASSES,
+        ListPassesRequest.newBuilder().setTable(table).setFirstPass(firstPass).build());
+  }
+
+  /** Returns all of the table's passes in order. They are fetched during the iteration. */
+  public Iterable<Pass> readAllPasses(String table) {
+    Iterable<PassList> pages =
+        () ->
+            new AbstractSequentialIterator<PassList>(listPasses(table, 1)) {
+              @Override
+              protected @Nullable PassList computeNext(PassList page) {
+                return page.getNextPass() == 0 ? null : listPasses(table, page.getNextPass());
+              }
+            };
+    return FluentIterable.from(pages).transformAndConcat(PassList::getPassesList);
+  }
+
+  /** Returns the passes that have one of the ascending {@code operationIds}, in order. */
+  public List<Pass> findPasses(String table, Collection<Long> operationIds) {
+    return FluentIterable.from(Iterables.partition(operationIds, PAGE_SIZE))
+        .transform(
+            ids -> ListPassesRequest.newBuilder().setTable(table).addAllOperationIds(ids).build())
+        .transformAndConcat(
+            request -> calls.callLeader(AdminMethods.LIST_PASSES, request).getPassesList())
+        .toList();
   }
 
   /** Deletes the records, snapshots and rewrite logs of the passes before number {@code pass}. */
   public void deletePassesBefore(String table, int pass) {
-    calls.callLeader(AdminMethods.DELETE_PASSES, createPassRequest(table, pass));
+    calls.callLeader(
+        AdminMethods.DELETE_PASSES,
+        createPassRequest(table, pass).toBuilder().setTableId(calls.fetchTableId(table)).build());
   }
 
   /** Starts a pass with default options every {@code interval}; zero turns the schedule off. */
@@ -118,6 +157,7 @@ public final class PassClient {
     calls.callLeader(
         AdminMethods.SET_SCHEDULE,
         ScheduleRequest.newBuilder()
+            .setRequestId(calls.createRequestId())
             .setTable(table)
             .setIntervalMillis(interval.toMillis())
             .build());

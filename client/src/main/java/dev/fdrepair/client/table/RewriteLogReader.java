@@ -3,6 +3,8 @@ package dev.fdrepair.client.table;
 import com.google.common.collect.AbstractIterator;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Iterators;
+import com.google.common.collect.LinkedListMultimap;
+import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Lists;
 import com.google.protobuf.MessageLite;
 import dev.fdrepair.client.admin.proto.Pass;
@@ -15,13 +17,10 @@ import dev.fdrepair.client.table.wire.RowMethods;
 import dev.fdrepair.core.ErrorCode;
 import dev.fdrepair.core.FdRepairException;
 import dev.fdrepair.rpc.Method;
-import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Locale;
-import java.util.Map;
-import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -31,6 +30,13 @@ import org.jspecify.annotations.Nullable;
  */
 public final class RewriteLogReader {
   private final TableContext table;
+
+  /** The rewrites of one row by one pass. */
+  public record RowRewrites(Pass pass, List<RewriteEntry> entries) {
+    public boolean isCommitted() {
+      return pass.getState() == Pass.State.COMMITTED;
+    }
+  }
 
   RewriteLogReader(TableContext table) {
     this.table = table;
@@ -62,32 +68,49 @@ public final class RewriteLogReader {
 
   /** Returns the rewrites of one row by all committed passes and undos, in order of pass. */
   public List<RewriteEntry> findRewrites(Key key) {
+    return findRewritesByPass(key).stream()
+        .filter(RowRewrites::isCommitted)
+        .flatMap(rewrites -> rewrites.entries().stream())
+        .toList();
+  }
+
+  /** Returns the rewrites of one row by all committed passes and dry runs, in order of pass. */
+  public List<RowRewrites> findRewritesByPass(Key key) {
     var request =
         RowRewritesRequest.newBuilder()
             .setShard(table.getShard(key))
             .setTableId(table.getTableId())
-            .setKey(CellWriter.encodeCells(key.values()))
-            .build();
-    List<Pass> passes =
-        table.client().getPasses().listPasses(table.descriptor().getName()).getPassesList();
-    RewritePage page = fetchPage(request.getShard(), RowMethods.FIND_ROW_REWRITES, request);
-    Map<Long, List<LoggedRewrite>> rewritesByOperation =
-        page.getRewritesList().stream()
-            .collect(Collectors.groupingBy(LoggedRewrite::getOperationId));
-    List<RewriteEntry> entries = new ArrayList<>();
-    for (Pass pass : passes) {
-      if (pass.getState() == Pass.State.COMMITTED) {
-        entries.addAll(
-            decodeEntries(
-                pass, rewritesByOperation.getOrDefault(pass.getOperationId(), List.of())));
+            .setKey(CellWriter.encodeCells(key.values()));
+    ListMultimap<Long, LoggedRewrite> rewritesByOperation = LinkedListMultimap.create();
+    RewritePage page;
+    do {
+      page = fetchPage(request.getShard(), RowMethods.FIND_ROW_REWRITES, request.build());
+      for (LoggedRewrite rewrite : page.getRewritesList()) {
+        rewritesByOperation.put(rewrite.getOperationId(), rewrite);
+        request.setFirstOperationId(rewrite.getOperationId() + 1);
       }
-    }
-    return entries;
+    } while (page.getHasMore());
+    return table
+        .client()
+        .getPasses()
+        .findPasses(table.descriptor().getName(), rewritesByOperation.keySet())
+        .stream()
+        .filter(RewriteLogReader::hasResult)
+        .map(pass ->
+            new RowRewrites(
+                pass,
+                List.copyOf(decodeEntries(pass, rewritesByOperation.get(pass.getOperationId())))))
+        .toList();
+  }
+
+  /** Whether {@code pass} has a rewrite log. */
+  public static boolean hasResult(Pass pass) {
+    return pass.getState() == Pass.State.COMMITTED || pass.getState() == Pass.State.DRY_RUN;
   }
 
   /** Throws FAILED_PRECONDITION unless {@code pass} has a rewrite log and a repaired snapshot. */
   static void checkHasResult(Pass pass) {
-    if (pass.getState() != Pass.State.COMMITTED && pass.getState() != Pass.State.DRY_RUN) {
+    if (!hasResult(pass)) {
       throw new FdRepairException(
           ErrorCode.FAILED_PRECONDITION,
           "pass %d has no result, because its state is %s"

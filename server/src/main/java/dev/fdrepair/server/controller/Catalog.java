@@ -6,6 +6,7 @@ import dev.fdrepair.server.controller.proto.CatalogCommand;
 import dev.fdrepair.server.controller.proto.CatalogState;
 import dev.fdrepair.server.controller.proto.OperationRecord;
 import dev.fdrepair.server.controller.proto.TableRecord;
+import dev.fdrepair.storage.archive.Archive;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
@@ -35,10 +36,21 @@ public record Catalog(CatalogState state) {
       case BEGIN_LOAD -> TableTransitions.beginLoad(base, command.getBeginLoad());
       case SET_RULES -> TableTransitions.setRules(base, command.getSetRules());
       case SET_SCHEDULE -> PassTransitions.setSchedule(base, command.getSetSchedule());
-      case START_PASS -> PassTransitions.startPass(base, command.getStartPass());
+      case START_PASS ->
+          PassTransitions.runWithReferencedPass(
+              base,
+              command.getStartPass().getTable(),
+              command.getReferencedPass(),
+              catalog -> PassTransitions.startPass(catalog, command.getStartPass()));
       case START_SCHEDULED_PASS ->
           PassTransitions.startScheduledPass(base, command.getStartScheduledPass());
-      case DELETE_PASSES -> PassTransitions.deletePasses(base, command.getDeletePasses());
+      case DELETE_PASSES ->
+          PassTransitions.runWithReferencedPass(
+              base,
+              command.getDeletePasses().getTable(),
+              command.getReferencedPass(),
+              catalog -> PassTransitions.deletePasses(catalog, command.getDeletePasses()));
+      case ARCHIVE_PASSES -> PassTransitions.archivePasses(base, command.getArchivePasses());
       case START_ATTEMPT -> OperationTransitions.startAttempt(base, command.getStartAttempt());
       case REQUEST_COMMIT -> OperationTransitions.requestCommit(base, command.getRequestCommit());
       case DECIDE -> OperationTransitions.decideOperation(base, command.getDecide());
@@ -68,6 +80,23 @@ public record Catalog(CatalogState state) {
         .orElseThrow(() ->
             new FdRepairException(
                 ErrorCode.TABLE_NOT_FOUND, "table \"" + name + "\" does not exist"));
+  }
+
+  /** Like {@link #getTable(String)}, but the table must have {@code tableId} unless that is 0. */
+  TableRecord getTable(String name, long tableId) {
+    TableRecord table = getTable(name);
+    if (tableId != 0 && tableId != table.getTable().getTableId()) {
+      throw new FdRepairException(
+          ErrorCode.TABLE_NOT_FOUND,
+          "table \"" + name + "\" was dropped and created again after the request was made");
+    }
+    return table;
+  }
+
+  List<String> listArchiveFiles() {
+    return listTables().stream()
+        .flatMap(table -> Archive.listFileNames(table.getPassArchive()).stream())
+        .toList();
   }
 
   /** Returns the operations that some shard may not have finished, in order of id. */

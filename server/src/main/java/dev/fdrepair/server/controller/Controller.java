@@ -4,17 +4,24 @@ import dev.fdrepair.client.controller.ShardMap;
 import dev.fdrepair.client.controller.proto.ShardMapChanges;
 import dev.fdrepair.core.ErrorCode;
 import dev.fdrepair.core.FdRepairException;
+import dev.fdrepair.core.env.Disk;
+import dev.fdrepair.core.env.Environment;
+import dev.fdrepair.core.env.Futures;
 import dev.fdrepair.core.env.Scheduler;
 import dev.fdrepair.server.controller.proto.CatalogCommand;
 import dev.fdrepair.server.raft.RaftGroup;
 import dev.fdrepair.server.raft.StateMachine;
 import dev.fdrepair.server.time.LogicalClock;
+import dev.fdrepair.storage.file.CorruptFileException;
+import dev.fdrepair.storage.file.FramedFile;
 import java.time.Duration;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.OptionalInt;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -29,17 +36,20 @@ public final class Controller {
 
   private final Scheduler scheduler;
   private final LogicalClock clock;
+  private final Disk disk;
   private final CatalogWatch watch;
   private final Map<String, Consumer<Leadership>> leaderTasks = new LinkedHashMap<>();
   private volatile ShardMap shardMap;
   private volatile @Nullable RaftGroup<ControllerStateMachine.Result> group;
   private volatile @Nullable Leadership leadership;
 
-  public Controller(Scheduler scheduler, LogicalClock clock, ShardMap initialShardMap) {
-    this.scheduler = scheduler;
+  public Controller(Environment environment, LogicalClock clock, ShardMap initialShardMap) {
+    this.scheduler = environment.scheduler();
+    this.disk = environment.disk();
     this.clock = clock;
     this.watch = new CatalogWatch(scheduler);
     this.shardMap = initialShardMap;
+    addLeaderTask("pass-archive", started -> PassArchiver.archivePasses(this, started));
   }
 
   /**
@@ -86,6 +96,24 @@ public final class Controller {
     return getGroup().readLinearizably(this::getLocalCatalog);
   }
 
+  /** Like {@link #readCatalog}, but calls {@code reader} in a task with all passes of a table. */
+  public <T> CompletableFuture<T> readPasses(String table, Function<PassArchive, T> reader) {
+    RaftGroup<?> current = getGroup();
+    CompletableFuture<T> result =
+        readCatalog()
+            .thenApply(
+                catalog -> new PassArchive(disk, current.getFiles(), catalog.getTable(table)))
+            .thenCompose(passes -> scheduler.startTask("read-passes", () -> reader.apply(passes)));
+    Futures.onCompletion(
+        result,
+        (_, failure) -> {
+          if (failure instanceof CorruptFileException corruption) {
+            current.reportCorruptFile(corruption.getFileName());
+          }
+        });
+    return result;
+  }
+
   /** Yields the local catalog as soon as it satisfies {@code condition}, or else at the timeout. */
   public CompletableFuture<Catalog> awaitCatalog(Predicate<Catalog> condition, Duration timeout) {
     return watch.awaitCatalog(condition, timeout);
@@ -103,6 +131,10 @@ public final class Controller {
    * so an unknown outcome is reported as the retryable TIMEOUT.
    */
   public CompletableFuture<Catalog> executeCommand(CatalogCommand.Builder command) {
+    return executeCommand(command, List.of());
+  }
+
+  CompletableFuture<Catalog> executeCommand(CatalogCommand.Builder command, List<String> files) {
     command
         .setFormatVersion(Catalog.FORMAT_VERSION)
         .setTimeMillis(scheduler.getCurrentTimeMillis());
@@ -110,7 +142,7 @@ public final class Controller {
       command.getDecideBuilder().setLogicalTime(clock.getTime());
     }
     return getGroup()
-        .propose(command.build().toByteString())
+        .propose(command.build().toByteString(), files)
         .exceptionally(cause -> {
           FdRepairException failure = FdRepairException.from(cause);
           throw failure.getCode() == ErrorCode.OUTCOME_UNKNOWN
@@ -134,7 +166,10 @@ public final class Controller {
   private StateMachine<ControllerStateMachine.Result> createStateMachine(
       RaftGroup<ControllerStateMachine.Result> newGroup) {
     group = newGroup;
-    return new ControllerStateMachine(watch, this::updateLeadership);
+    return new ControllerStateMachine(
+        watch,
+        this::updateLeadership,
+        name -> FramedFile.verifyChecksums(disk, newGroup.getFiles().getDirectory().resolve(name)));
   }
 
   private RaftGroup<ControllerStateMachine.Result> getGroup() {

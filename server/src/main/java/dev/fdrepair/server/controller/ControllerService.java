@@ -17,8 +17,10 @@ import dev.fdrepair.client.controller.proto.TableName;
 import dev.fdrepair.client.controller.proto.VersionPin;
 import dev.fdrepair.core.ErrorCode;
 import dev.fdrepair.core.FdRepairException;
+import dev.fdrepair.core.Schema;
 import dev.fdrepair.core.env.Scheduler;
 import dev.fdrepair.core.rules.RuleSet;
+import dev.fdrepair.core.rules.RulesFormatter;
 import dev.fdrepair.core.rules.RulesParser;
 import dev.fdrepair.rpc.Dispatcher;
 import dev.fdrepair.server.controller.proto.CatalogCommand;
@@ -57,8 +59,7 @@ public final class ControllerService {
     dispatcher.register(
         ControllerMethods.GET_DECISION,
         id -> queryCatalog(catalog -> catalog.getOperation(id.getId()).getDecision()));
-    dispatcher.register(
-        AdminMethods.GET_RULES, request -> queryCatalog(catalog -> getRules(catalog, request)));
+    dispatcher.register(AdminMethods.GET_RULES, this::getRules);
   }
 
   private <R> CompletableFuture<R> queryCatalog(Function<Catalog, R> query) {
@@ -93,33 +94,50 @@ public final class ControllerService {
   }
 
   private CompletableFuture<SetRulesResponse> setRules(SetRulesRequest request) {
+    return controller.readCatalog().thenCompose(catalog -> changeRules(catalog, request));
+  }
+
+  private CompletableFuture<SetRulesResponse> changeRules(
+      Catalog catalog, SetRulesRequest request) {
     String name = request.getTable();
-    return controller
-        .readCatalog()
-        .thenCompose(
-            catalog -> scheduler.startTask("parse-rules", () -> validateRules(catalog, request)))
+    TableRecord table = catalog.getTable(name);
+    RulesVersion current = new PassHistory(table).getRules(0);
+    if (current.getVersion() > 0 && current.getText().equals(request.getText())) {
+      return CompletableFuture.completedFuture(describeRulesChange(table, request.getRequestId()));
+    }
+    return scheduler
+        .startTask("parse-rules", () -> validateRules(catalog, request))
         .thenCompose(command -> controller.executeWhenUnlocked(name, command))
-        .thenApply(catalog -> describeRulesChange(catalog.getTable(name), request.getRequestId()));
+        .thenApply(changed -> describeRulesChange(changed.getTable(name), request.getRequestId()));
   }
 
   private static CatalogCommand.Builder validateRules(Catalog catalog, SetRulesRequest request) {
     TableDescriptor table = catalog.getTable(request.getTable()).getTable();
-    RuleSet rules =
-        RulesParser.parseRules(RULES_SOURCE_NAME, request.getText(), Schemas.fromTable(table));
+    Schema schema = Schemas.fromTable(table);
+    RuleSet rules = RulesParser.parseRules(RULES_SOURCE_NAME, request.getText(), schema);
     ReferenceChecks.checkRules(catalog, table, rules);
+    RulesVersion current = new PassHistory(catalog.getTable(request.getTable())).getRules(0);
+    boolean isEquivalent =
+        RulesFormatter.formatStatements(rules, schema)
+            .equals(
+                RulesFormatter.formatStatements(
+                    RulesParser.parseRules(RULES_SOURCE_NAME, current.getText(), schema), schema));
     return CatalogCommand.newBuilder()
         .setSetRules(
             RulesChange.newBuilder()
                 .setRequest(request)
                 .setTableId(table.getTableId())
+                .setEquivalentVersion(isEquivalent ? current.getVersion() : 0)
                 .addAllReferenceTables(rules.listReferenceTables()));
   }
 
+  /** A request that stored no version has the current rules as its previous ones too. */
   private static SetRulesResponse describeRulesChange(TableRecord table, long requestId) {
     SetRulesResponse.Builder response = SetRulesResponse.newBuilder();
     for (RulesRecord record : table.getRulesList()) {
+      response.setCurrent(record.getRules());
       if (record.getRequestId() == requestId) {
-        response.setCurrent(record.getRules()).setScheduleDisabled(record.getScheduleDisabled());
+        response.setScheduleDisabled(record.getScheduleDisabled());
         break;
       }
       response.setPrevious(record.getRules());
@@ -127,8 +145,17 @@ public final class ControllerService {
     return response.build();
   }
 
-  private static RulesVersion getRules(Catalog catalog, GetRulesRequest request) {
-    return new PassHistory(catalog.getTable(request.getTable())).getRules(request.getPass());
+  private CompletableFuture<RulesVersion> getRules(GetRulesRequest request) {
+    return controller.readPasses(
+        request.getTable(),
+        passes -> {
+          var history = new PassHistory(passes.getTable());
+          int version =
+              request.getPass() == 0
+                  ? request.getVersion()
+                  : passes.getPass(request.getPass()).getRulesVersion();
+          return version == 0 ? history.getRules(0) : history.getRulesVersion(version);
+        });
   }
 
   private static TableList listTables(Catalog catalog) {

@@ -17,6 +17,7 @@ import org.jspecify.annotations.Nullable;
 /** Applies the controller's Raft log to the catalog. The group's executor owns it. */
 final class ControllerStateMachine implements StateMachine<ControllerStateMachine.Result> {
   private final CatalogWatch watch;
+  private final Consumer<String> fileVerifier;
   private final Consumer<OptionalInt> leaderTermListener;
   private Catalog catalog = Catalog.EMPTY;
 
@@ -31,7 +32,9 @@ final class ControllerStateMachine implements StateMachine<ControllerStateMachin
   }
 
   /** {@code leaderTermListener} receives the term in which the local replica leads, if it does. */
-  ControllerStateMachine(CatalogWatch watch, Consumer<OptionalInt> leaderTermListener) {
+  ControllerStateMachine(
+      CatalogWatch watch, Consumer<OptionalInt> leaderTermListener, Consumer<String> fileVerifier) {
+    this.fileVerifier = fileVerifier;
     this.watch = watch;
     this.leaderTermListener = leaderTermListener;
   }
@@ -51,7 +54,18 @@ final class ControllerStateMachine implements StateMachine<ControllerStateMachin
 
   @Override
   public Checkpoint getCheckpoint(long appliedPosition) {
-    return new Checkpoint(appliedPosition, catalog.state().toByteString(), List.of());
+    return new Checkpoint(
+        appliedPosition, catalog.state().toByteString(), catalog.listArchiveFiles());
+  }
+
+  @Override
+  public List<String> getLiveFiles() {
+    return catalog.listArchiveFiles();
+  }
+
+  @Override
+  public void verifyFile(String name) {
+    fileVerifier.accept(name);
   }
 
   @Override

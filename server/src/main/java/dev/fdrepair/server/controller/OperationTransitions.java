@@ -20,6 +20,9 @@ final class OperationTransitions {
   /** Closed operations answer retried requests and shards that ask late. */
   private static final int MAX_CLOSED_OPERATIONS = 256;
 
+  /** Counted separately, so that a schedule does not evict the request ids of clients. */
+  private static final int MAX_CLOSED_SCHEDULED_OPERATIONS = 32;
+
   private OperationTransitions() {}
 
   static Catalog openOperation(
@@ -93,7 +96,7 @@ final class OperationTransitions {
       }
       closed = closed.withTable(table);
     }
-    return evictClosedOperations(closed);
+    return evictClosedOperations(closed, operation.getScheduled());
   }
 
   private static Catalog applyDecisionToTable(
@@ -112,12 +115,13 @@ final class OperationTransitions {
                 .recordDecision(operation, command));
   }
 
-  private static Catalog evictClosedOperations(Catalog catalog) {
+  private static Catalog evictClosedOperations(Catalog catalog, boolean isScheduled) {
     CatalogState.Builder state = catalog.state().toBuilder();
     catalog.state().getOperationsMap().values().stream()
-        .filter(OperationRecord::hasClosePosition)
+        .filter(
+            operation -> operation.hasClosePosition() && operation.getScheduled() == isScheduled)
         .sorted(Comparator.comparingLong(OperationRecord::getClosePosition).reversed())
-        .skip(MAX_CLOSED_OPERATIONS)
+        .skip(isScheduled ? MAX_CLOSED_SCHEDULED_OPERATIONS : MAX_CLOSED_OPERATIONS)
         .forEach(operation -> state.removeOperations(operation.getId()));
     return new Catalog(state.build());
   }

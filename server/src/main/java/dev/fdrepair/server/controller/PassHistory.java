@@ -1,5 +1,6 @@
 package dev.fdrepair.server.controller;
 
+import com.google.common.collect.Lists;
 import dev.fdrepair.client.admin.proto.Pass;
 import dev.fdrepair.client.admin.proto.PassStatistics;
 import dev.fdrepair.client.admin.proto.RulesVersion;
@@ -9,16 +10,24 @@ import dev.fdrepair.core.ErrorCode;
 import dev.fdrepair.core.FdRepairException;
 import dev.fdrepair.server.controller.proto.DecideOperation;
 import dev.fdrepair.server.controller.proto.OperationRecord;
+import dev.fdrepair.server.controller.proto.RulesRecord;
 import dev.fdrepair.server.controller.proto.TableRecord;
+import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
+import java.util.function.IntPredicate;
+import java.util.stream.Collectors;
 
-/** The passes of one table, and the rules that decide which of their snapshots stay readable. */
+/**
+ * The passes of one table that are in the catalog, and the rules that decide which of them stay
+ * there and keep their snapshots. {@link PassArchive} has the older ones too.
+ */
 public record PassHistory(TableRecord table) {
   /**
    * A committed pass's snapshot is released when this many later passes have committed. Repairs
-   * without rewrites do not count against other passes, so a schedule on a clean table ends no
-   * undo.
+   * without rewrites do not count against other passes, so a schedule on a clean table releases
+   * only its own.
    */
   public static final int RETAINED_COMMITTED_PASSES = 5;
 
@@ -27,25 +36,27 @@ public record PassHistory(TableRecord table) {
   /** Older passes keep only their totals, which bounds the size of a controller checkpoint. */
   private static final int DETAILED_PASSES = 256;
 
+  /** The number of latest passes that are never archived. */
+  private static final int RECENT_PASSES = 1_000;
+
   /** Returns pass number {@code number}, or throws NOT_FOUND. */
   public Pass getPass(int number) {
-    return findPass(number)
-        .orElseThrow(() ->
-            new FdRepairException(
-                ErrorCode.NOT_FOUND,
-                "table \"%s\" has no pass %d".formatted(table.getTable().getName(), number)));
+    return findPass(number).orElseThrow(() -> createNotFoundError(number));
   }
 
   /** Like {@link #getPass}, but throws VERSION_EXPIRED unless the pass's snapshot is readable. */
   public Pass getRetainedPass(int number) {
-    Pass pass = getPass(number);
-    if (!pass.getSnapshotRetained()) {
+    boolean isArchived =
+        !hasPass(number)
+            && number >= Math.max(1, table.getDeletedBeforePass())
+            && number < table.getLastPassNumber();
+    if (isArchived || !getPass(number).getSnapshotRetained()) {
       throw new FdRepairException(
           ErrorCode.VERSION_EXPIRED,
           "pass %d has no snapshot; a table keeps those of its last %d committed passes and %d dry runs"
               .formatted(number, RETAINED_COMMITTED_PASSES, RETAINED_DRY_RUNS));
     }
-    return pass;
+    return getPass(number);
   }
 
   /**
@@ -58,6 +69,7 @@ public record PassHistory(TableRecord table) {
         .filter(Pass::getSnapshotRetained);
   }
 
+  /** {@code earlierPass} must have its snapshot, which implies that no later undo is archived. */
   public boolean hasUndoAfter(Pass earlierPass) {
     return table.getPassesList().stream()
         .skip(getIndex(earlierPass.getNumber()))
@@ -74,10 +86,21 @@ public record PassHistory(TableRecord table) {
 
   /** Returns the rules that pass {@code number} used, or the current rules if it is 0. */
   public RulesVersion getRules(int number) {
-    int version = number == 0 ? table.getRulesCount() : getPass(number).getRulesVersion();
-    return version == 0
-        ? RulesVersion.getDefaultInstance()
-        : table.getRules(version - 1).getRules();
+    return getRulesVersion(number == 0 ? table.getRulesCount() : getPass(number).getRulesVersion());
+  }
+
+  /** Returns the rules under which any repair has committed, even one that has been deleted. */
+  public List<RulesVersion> listRepairedRules() {
+    Set<Integer> versions =
+        table.getPassesList().stream()
+            .filter(PassHistory::isCommittedRepair)
+            .map(Pass::getRulesVersion)
+            .collect(Collectors.toSet());
+    return table.getRulesList().stream()
+        .filter(rules ->
+            rules.getHasRemovedRepair() || versions.contains(rules.getRules().getVersion()))
+        .map(RulesRecord::getRules)
+        .toList();
   }
 
   /** Throws FAILED_PRECONDITION unless rules have been set. */
@@ -92,6 +115,60 @@ public record PassHistory(TableRecord table) {
   /** Returns the seconds from the start of {@code pass} to {@code timeMillis}. */
   public static double getElapsedSeconds(Pass pass, long timeMillis) {
     return Math.max(0, timeMillis - pass.getStartTimeMillis()) / 1e3;
+  }
+
+  /** Version 0 has no rules. */
+  RulesVersion getRulesVersion(int version) {
+    if (version < 0 || version > table.getRulesCount()) {
+      throw new FdRepairException(
+          ErrorCode.NOT_FOUND,
+          "table \"%s\" has no rules version %d".formatted(table.getTable().getName(), version));
+    }
+    return version == 0
+        ? RulesVersion.getDefaultInstance()
+        : table.getRules(version - 1).getRules();
+  }
+
+  FdRepairException createNotFoundError(int number) {
+    String message = "table \"%s\" has no pass %d".formatted(table.getTable().getName(), number);
+    if (number > 0 && number <= table.getLastPassNumber()) {
+      message +=
+          "; it was deleted, or was a scheduled pass that changed nothing and is not among the latest "
+              + RECENT_PASSES;
+    }
+    return new FdRepairException(ErrorCode.NOT_FOUND, message);
+  }
+
+  /** Returns the oldest passes that no command can change and no later pass depends on. */
+  List<Pass> listArchivablePasses(int maxCount) {
+    return table.getPassesList().stream()
+        .takeWhile(pass -> pass.getNumber() <= table.getLastPassNumber() - RECENT_PASSES)
+        .filter(pass ->
+            !pass.getSnapshotRetained()
+                && !pass.getCountsPending()
+                && pass.getNumber() != table.getLastCommittedRepair())
+        .limit(maxCount)
+        .toList();
+  }
+
+  boolean hasPass(int number) {
+    return getIndex(number) >= 0;
+  }
+
+  TableRecord insertPass(Pass pass) {
+    return table.toBuilder().addPasses(-getIndex(pass.getNumber()) - 1, pass).build();
+  }
+
+  TableRecord.Builder removePasses(IntPredicate isRemovedNumber) {
+    TableRecord.Builder changed = table.toBuilder().clearPasses();
+    for (Pass pass : table.getPassesList()) {
+      if (!isRemovedNumber.test(pass.getNumber())) {
+        changed.addPasses(pass);
+      } else if (isCommittedRepair(pass)) {
+        changed.getRulesBuilder(pass.getRulesVersion() - 1).setHasRemovedRepair(true);
+      }
+    }
+    return changed;
   }
 
   TableRecord appendPass(Pass.Builder pass) {
@@ -144,9 +221,8 @@ public record PassHistory(TableRecord table) {
 
   TableRecord deletePassesBefore(int number) {
     Pass oldestRemaining = getPass(number);
-    return table.toBuilder()
-        .clearPasses()
-        .addAllPasses(table.getPassesList().subList(getIndex(number), table.getPassesCount()))
+    return removePasses(removedNumber -> removedNumber < number)
+        .setDeletedBeforePass(number)
         .setOldestLoggedOperationId(oldestRemaining.getOperationId())
         .build();
   }
@@ -159,12 +235,17 @@ public record PassHistory(TableRecord table) {
   }
 
   private Optional<Pass> findPass(int number) {
-    boolean exists = number > 0 && number <= table.getLastPassNumber() && getIndex(number) >= 0;
-    return exists ? Optional.of(table.getPasses(getIndex(number))) : Optional.empty();
+    return hasPass(number) ? Optional.of(table.getPasses(getIndex(number))) : Optional.empty();
   }
 
+  /** Returns the result of a binary search. */
   private int getIndex(int number) {
-    return table.getPassesCount() - 1 - (table.getLastPassNumber() - number);
+    return Collections.binarySearch(
+        Lists.transform(table.getPassesList(), Pass::getNumber), number);
+  }
+
+  private static boolean isCommittedRepair(Pass pass) {
+    return pass.getKind() == OperationKind.REPAIR && pass.getState() == Pass.State.COMMITTED;
   }
 
   /** A dry run whose APPLY aborts is a dry run again, so that it can still be applied. */
@@ -178,7 +259,7 @@ public record PassHistory(TableRecord table) {
   }
 
   /** An undo's counts are unknown when it commits, so every undo counts as a change. */
-  private static boolean hasChangedCells(Pass pass) {
+  static boolean hasChangedCells(Pass pass) {
     return pass.getState() == Pass.State.COMMITTED
         && (pass.getKind() == OperationKind.UNDO || pass.getStatistics().getRewrites() > 0);
   }

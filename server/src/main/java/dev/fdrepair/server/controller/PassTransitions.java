@@ -1,5 +1,6 @@
 package dev.fdrepair.server.controller;
 
+import com.google.common.collect.Iterables;
 import dev.fdrepair.client.admin.proto.Pass;
 import dev.fdrepair.client.admin.proto.PassOptions;
 import dev.fdrepair.client.admin.proto.PassRequest;
@@ -9,10 +10,14 @@ import dev.fdrepair.client.controller.proto.OperationKind;
 import dev.fdrepair.core.ErrorCode;
 import dev.fdrepair.core.FdRepairException;
 import dev.fdrepair.repair.RepairOptions;
+import dev.fdrepair.server.controller.proto.ArchivePasses;
 import dev.fdrepair.server.controller.proto.OperationRecord;
 import dev.fdrepair.server.controller.proto.TableRecord;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.UnaryOperator;
 
 /** The commands that start, schedule and delete passes. */
 final class PassTransitions {
@@ -21,7 +26,32 @@ final class PassTransitions {
   /** The limit of timeouts and schedule intervals, which keeps nanosecond arithmetic in range. */
   private static final Duration MAX_DURATION = Duration.ofDays(3_650);
 
+  private static final int MAX_SCHEDULE_REQUEST_IDS = 256;
+
   private PassTransitions() {}
+
+  /** Runs {@code transition} with {@code pass} in the catalog, unless the pass has been deleted. */
+  static Catalog runWithReferencedPass(
+      Catalog catalog, String tableName, Pass pass, UnaryOperator<Catalog> transition) {
+    // Ids are log positions, so the passes of a dropped table precede the id of its successor.
+    Optional<PassHistory> history =
+        catalog
+            .findTable(tableName)
+            .filter(table ->
+                pass.getOperationId()
+                    >= Math.max(table.getTable().getTableId(), table.getOldestLoggedOperationId()))
+            .map(PassHistory::new)
+            .filter(passes -> !passes.hasPass(pass.getNumber()));
+    if (history.isEmpty()) {
+      return transition.apply(catalog);
+    }
+    Pass archivedPass = pass.toBuilder().setSnapshotRetained(false).build();
+    Catalog changed = transition.apply(catalog.withTable(history.get().insertPass(archivedPass)));
+    return changed.withTable(
+        new PassHistory(changed.getTable(tableName))
+            .removePasses(number -> number == pass.getNumber())
+            .build());
+  }
 
   static Catalog startPass(Catalog catalog, StartPassRequest request) {
     if (catalog.findOperationByRequest(request.getRequestId()).isPresent()) {
@@ -48,18 +78,41 @@ final class PassTransitions {
 
   static Catalog setSchedule(Catalog catalog, ScheduleRequest request) {
     TableRecord table = catalog.getTable(request.getTable());
+    if (request.getRequestId() != 0
+        && table.getScheduleRequestIdsList().contains(request.getRequestId())) {
+      return catalog;
+    }
     if (request.getIntervalMillis() != 0) {
       checkDuration("the schedule's interval", request.getIntervalMillis());
       new PassHistory(table).checkRulesExist();
     }
     return catalog.withTable(
-        table.toBuilder().setScheduleIntervalMillis(request.getIntervalMillis()).build());
+        table.toBuilder()
+            .setScheduleIntervalMillis(request.getIntervalMillis())
+            .clearScheduleRequestIds()
+            .addScheduleRequestIds(request.getRequestId())
+            .addAllScheduleRequestIds(
+                Iterables.limit(table.getScheduleRequestIdsList(), MAX_SCHEDULE_REQUEST_IDS - 1))
+            .build());
   }
 
   static Catalog deletePasses(Catalog catalog, PassRequest request) {
-    TableRecord table = catalog.getTable(request.getTable());
+    TableRecord table = catalog.getTable(request.getTable(), request.getTableId());
     catalog.checkUnlocked(table);
     return catalog.withTable(new PassHistory(table).deletePassesBefore(request.getPass()));
+  }
+
+  static Catalog archivePasses(Catalog catalog, ArchivePasses change) {
+    TableRecord table = catalog.getTable(change.getTable(), change.getTableId());
+    checkPrecondition(
+        table.getPassArchive().equals(change.getOldArchive()),
+        "another leader has replaced the table's pass archive");
+    Set<Integer> numbers = Set.copyOf(change.getPassNumbersList());
+    return catalog.withTable(
+        new PassHistory(table)
+            .removePasses(numbers::contains)
+            .setPassArchive(change.getNewArchive())
+            .build());
   }
 
   private static Catalog startRepair(Catalog catalog, StartPassRequest request, Pass.Builder pass) {
@@ -115,8 +168,7 @@ final class PassTransitions {
         catalog,
         table.toBuilder().clearScheduleIntervalMillis().build(),
         pass,
-        createOperation(OperationKind.UNDO, request)
-            .setSourceOperationId(history.getRetainedPass(number).getOperationId()));
+        createOperation(OperationKind.UNDO, request).setSourceOperationId(undone.getOperationId()));
   }
 
   static Catalog openNewPass(
@@ -126,9 +178,15 @@ final class PassTransitions {
         .setRulesVersion(table.getTable().getRulesVersion())
         .setBaseVersion(table.getTable().getVersion())
         .setStartTimeMillis(catalog.state().getTimeMillis());
-    TableRecord changed = new PassHistory(table).appendPass(pass);
+    var history = new PassHistory(table);
+    if (pass.getUndonePass() != 0) {
+      pass.setUndoneRulesVersion(history.getPass(pass.getUndonePass()).getRulesVersion());
+    }
+    TableRecord changed = history.appendPass(pass);
     return OperationTransitions.openOperation(
-        catalog, changed, operation.setPassNumber(changed.getLastPassNumber()));
+        catalog,
+        changed,
+        operation.setPassNumber(changed.getLastPassNumber()).setScheduled(pass.getScheduled()));
   }
 
   static OperationRecord.Builder createOperation(OperationKind kind, StartPassRequest request) {

@@ -25,7 +25,8 @@ final class ReviewTransitions {
     OperationRecord.Builder operation =
         PassTransitions.createOperation(OperationKind.UNDO, request).setReview(review);
     if (review.getPass() != 0) {
-      Pass repair = new PassHistory(table).getPass(review.getPass());
+      var history = new PassHistory(table);
+      Pass repair = history.getPass(review.getPass());
       boolean isDryRun = repair.getState() == Pass.State.DRY_RUN;
       checkPrecondition(
           repair.getKind() == OperationKind.REPAIR
@@ -34,8 +35,10 @@ final class ReviewTransitions {
       checkPrecondition(
           Collections.disjoint(repair.getRemovedDecisionIdsList(), review.getDecisionIdsList()),
           "one of the decisions has already been removed from pass " + review.getPass());
+      // The shards can replace a dry run's patch only while it can be applied.
+      Pass source = isDryRun ? history.getRetainedPass(review.getPass()) : repair;
       operation
-          .setSourceOperationId(repair.getOperationId())
+          .setSourceOperationId(source.getOperationId())
           .getReviewBuilder()
           .setOfDryRun(isDryRun);
     }

@@ -62,7 +62,7 @@ final class TableTransitions {
     Catalog opened =
         OperationTransitions.openOperation(
             catalog,
-            catalog.getTable(request.getTable()),
+            catalog.getTable(request.getTable(), request.getTableId()),
             createOperation(OperationKind.DROP, request.getRequestId()));
     return OperationTransitions.decideOperation(
         opened,
@@ -88,13 +88,19 @@ final class TableTransitions {
     // Throws if a reference table was dropped while the rules were being validated.
     change.getReferenceTablesList().forEach(catalog::getTable);
     int version = table.getRulesCount() + 1;
-    TableRecord.Builder changed = table.toBuilder().clearScheduleIntervalMillis();
+    boolean disablesSchedule =
+        table.getScheduleIntervalMillis() > 0
+            && change.getEquivalentVersion() != table.getRulesCount();
+    TableRecord.Builder changed = table.toBuilder();
+    if (disablesSchedule) {
+      changed.clearScheduleIntervalMillis();
+    }
     changed.getTableBuilder().setRulesVersion(version);
     changed
         .addRulesBuilder()
         .addAllReferenceTables(change.getReferenceTablesList())
         .setRequestId(request.getRequestId())
-        .setScheduleDisabled(table.getScheduleIntervalMillis() > 0)
+        .setScheduleDisabled(disablesSchedule)
         .getRulesBuilder()
         .setVersion(version)
         .setText(request.getText())

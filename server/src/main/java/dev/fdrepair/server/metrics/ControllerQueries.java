@@ -5,10 +5,10 @@ import com.google.protobuf.MessageLite;
 import dev.fdrepair.client.FdRepairClient;
 import dev.fdrepair.client.admin.AdminMethods;
 import dev.fdrepair.client.admin.proto.ClusterStatus;
+import dev.fdrepair.client.admin.proto.ListPassesRequest;
 import dev.fdrepair.client.admin.proto.Pass;
 import dev.fdrepair.client.controller.ControllerMethods;
 import dev.fdrepair.client.controller.proto.TableDescriptor;
-import dev.fdrepair.client.controller.proto.TableName;
 import dev.fdrepair.rpc.Method;
 import java.time.Duration;
 import java.util.List;
@@ -26,7 +26,8 @@ record ControllerQueries(FdRepairClient client) {
   }
 
   List<Pass> listPasses(String table) {
-    return callLeader(AdminMethods.LIST_PASSES, TableName.newBuilder().setName(table).build())
+    return callLeader(
+            AdminMethods.LIST_PASSES, ListPassesRequest.newBuilder().setTable(table).build())
         .getPassesList();
   }
 

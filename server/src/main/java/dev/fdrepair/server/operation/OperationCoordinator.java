@@ -109,10 +109,9 @@ public final class OperationCoordinator {
       TableRecord table = catalog.getTable(operation.getTable().getName());
       Pass pass = new PassHistory(table).getPass(operation.getPassNumber());
       long timeoutMillis = pass.getOptions().getTimeoutMillis();
-      long remainingMillis =
-          pass.getStartTimeMillis() + timeoutMillis - scheduler.getCurrentTimeMillis();
+      // A new leader starts the timeout again, because its clock may differ from the start time.
       driver.setDeadline(
-          Duration.ofMillis(Math.clamp(remainingMillis, 0, timeoutMillis)),
+          Duration.ofMillis(timeoutMillis),
           "the pass reached its timeout of " + timeoutMillis / 1e3 + " s");
     } else if (operation.getKind() == OperationKind.LOAD
         && operation.getAttempt() > 0

@@ -23,6 +23,7 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import org.slf4j.event.Level;
 
 /**
  * Takes one open operation to its close, within one leadership. One task calls {@link #runToClose};
@@ -99,13 +100,16 @@ final class OperationDriver {
         CatalogCommand.newBuilder()
             .setClose(
                 CloseOperation.newBuilder().setOperationId(operationId).setStatistics(statistics)));
-    LOGGER.info(
-        "Operation {} ({} of table {}) ended as {} after {} attempts",
-        operationId,
-        operation.getKind(),
-        operation.getTable().getName(),
-        operation.getDecision().getOutcome(),
-        operation.getAttempt());
+    // One line per scheduled pass would grow the log file without bound.
+    LOGGER
+        .atLevel(operation.getScheduled() ? Level.DEBUG : Level.INFO)
+        .log(
+            "Operation {} ({} of table {}) ended as {} after {} attempts",
+            operationId,
+            operation.getKind(),
+            operation.getTable().getName(),
+            operation.getDecision().getOutcome(),
+            operation.getAttempt());
   }
 
   private void decideOperation() {

@@ -1,9 +1,7 @@
 package dev.fdrepair.server.pass;
 
-import dev.fdrepair.client.admin.proto.Pass;
 import dev.fdrepair.client.admin.proto.RulesVersion;
 import dev.fdrepair.client.controller.Schemas;
-import dev.fdrepair.client.controller.proto.OperationKind;
 import dev.fdrepair.core.Schema;
 import dev.fdrepair.core.rules.Rule;
 import dev.fdrepair.core.rules.RulesParser;
@@ -21,13 +19,7 @@ final class GuardedRules {
   /** Returns the indexes of the current exact rules under which no repair has ever committed. */
   static List<Integer> listRuleIndexes(PassHistory history) {
     RulesVersion current = history.getRules(0);
-    List<RulesVersion> repairedVersions =
-        history.table().getPassesList().stream()
-            .filter(pass ->
-                pass.getKind() == OperationKind.REPAIR && pass.getState() == Pass.State.COMMITTED)
-            .map(pass -> history.getRules(pass.getNumber()))
-            .distinct()
-            .toList();
+    List<RulesVersion> repairedVersions = history.listRepairedRules();
     if (repairedVersions.contains(current)) {
       return List.of();
     }

@@ -1,5 +1,6 @@
 package dev.fdrepair.server.pass;
 
+import com.google.common.collect.Comparators;
 import dev.fdrepair.client.admin.proto.StartPassRequest;
 import dev.fdrepair.core.env.Environment;
 import dev.fdrepair.server.controller.Cancellation;
@@ -16,7 +17,7 @@ import java.util.concurrent.CompletableFuture;
  * pass, the table's lock is free and no client is waiting for it.
  */
 public final class PassScheduler {
-  private static final Duration CHECK_INTERVAL = Duration.ofMillis(100);
+  private static final Duration RETRY_DELAY = Duration.ofMillis(100);
   private static final Duration IDLE_TIMEOUT = Duration.ofMinutes(10);
 
   private final Environment environment;
@@ -31,16 +32,23 @@ public final class PassScheduler {
   public void startDuePasses(Leadership leadership) {
     Cancellation cancellation = leadership.getCancellation();
     while (true) {
-      Catalog catalog =
-          cancellation.await(controller.awaitCatalog(PassScheduler::hasSchedule, IDLE_TIMEOUT));
+      Catalog catalog = controller.getLocalCatalog();
+      Duration timeout = IDLE_TIMEOUT;
       for (TableRecord table : catalog.listTables()) {
+        if (table.getScheduleIntervalMillis() == 0 || table.getLockOperationId() != 0) {
+          continue;
+        }
         String name = table.getTable().getName();
-        if (isDue(table) && !leadership.getLockWaiters().hasWaiter(name)) {
+        Duration delay = getTimeUntilDue(table);
+        if (!delay.isPositive() && !leadership.getLockWaiters().hasWaiter(name)) {
           // The command is rejected if a client has taken the lock or the schedule is now off.
           cancellation.await(startPass(name).exceptionally(_ -> catalog));
         }
+        timeout = Comparators.min(timeout, delay.isPositive() ? delay : RETRY_DELAY);
       }
-      cancellation.sleep(CHECK_INTERVAL);
+      long position = catalog.state().getPosition();
+      cancellation.await(
+          controller.awaitCatalog(next -> next.state().getPosition() != position, timeout));
     }
   }
 
@@ -50,16 +58,11 @@ public final class PassScheduler {
     return controller.executeCommand(CatalogCommand.newBuilder().setStartScheduledPass(request));
   }
 
-  private boolean isDue(TableRecord table) {
+  /** A last start in the future, after a step of the clock, does not suspend the schedule. */
+  private Duration getTimeUntilDue(TableRecord table) {
     long lastStartMillis =
         table.getPassesCount() == 0 ? 0 : table.getPassesList().getLast().getStartTimeMillis();
-    return table.getScheduleIntervalMillis() > 0
-        && table.getLockOperationId() == 0
-        && environment.scheduler().getCurrentTimeMillis() - lastStartMillis
-            >= table.getScheduleIntervalMillis();
-  }
-
-  private static boolean hasSchedule(Catalog catalog) {
-    return catalog.listTables().stream().anyMatch(table -> table.getScheduleIntervalMillis() > 0);
+    long elapsedMillis = Math.abs(environment.scheduler().getCurrentTimeMillis() - lastStartMillis);
+    return Duration.ofMillis(table.getScheduleIntervalMillis() - elapsedMillis);
   }
 }

@@ -3,16 +3,20 @@ package dev.fdrepair.server.pass;
 import com.google.protobuf.Empty;
 import dev.fdrepair.client.FdRepairClient;
 import dev.fdrepair.client.admin.AdminMethods;
+import dev.fdrepair.client.admin.PassClient;
+import dev.fdrepair.client.admin.proto.ListPassesRequest;
 import dev.fdrepair.client.admin.proto.Pass;
 import dev.fdrepair.client.admin.proto.PassList;
 import dev.fdrepair.client.admin.proto.PassRequest;
 import dev.fdrepair.client.admin.proto.ScheduleRequest;
 import dev.fdrepair.client.admin.proto.StartPassRequest;
 import dev.fdrepair.client.controller.proto.OperationDecision;
+import dev.fdrepair.client.table.wire.RowLimits;
 import dev.fdrepair.core.env.Scheduler;
 import dev.fdrepair.rpc.Dispatcher;
 import dev.fdrepair.server.controller.Catalog;
 import dev.fdrepair.server.controller.Controller;
+import dev.fdrepair.server.controller.PassArchive;
 import dev.fdrepair.server.controller.PassHistory;
 import dev.fdrepair.server.controller.proto.CatalogCommand;
 import dev.fdrepair.server.controller.proto.OperationRecord;
@@ -20,7 +24,9 @@ import dev.fdrepair.server.controller.proto.TableRecord;
 import dev.fdrepair.server.operation.OperationCoordinator;
 import dev.fdrepair.server.operation.OperationService;
 import java.time.Duration;
+import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 
 /** Serves the requests that start, observe, abort, schedule and delete passes. */
@@ -53,16 +59,13 @@ public final class PassService {
     dispatcher.register(
         AdminMethods.GET_PASS,
         request ->
-            controller
-                .readCatalog()
-                .thenApply(catalog ->
-                    addProgress(getPass(catalog, request), catalog.getTable(request.getTable()))));
+            controller.readPasses(
+                request.getTable(),
+                passes -> addProgress(passes.getPass(request.getPass()), passes.getTable())));
     dispatcher.register(
         AdminMethods.LIST_PASSES,
-        name ->
-            controller
-                .readCatalog()
-                .thenApply(catalog -> listPasses(catalog.getTable(name.getName()))));
+        request ->
+            controller.readPasses(request.getTable(), passes -> listPasses(passes, request)));
   }
 
   private CompletableFuture<PassRequest> startPass(StartPassRequest request) {
@@ -89,8 +92,21 @@ public final class PassService {
   }
 
   private CompletableFuture<PassRequest> executeStart(StartPassRequest request) {
-    return controller
-        .executeWhenUnlocked(request.getTable(), CatalogCommand.newBuilder().setStartPass(request))
+    CatalogCommand.Builder command = CatalogCommand.newBuilder().setStartPass(request);
+    int number =
+        switch (request.getActionCase()) {
+          case APPLY_PASS -> request.getApplyPass();
+          case UNDO_PASS -> request.getUndoPass();
+          case REVIEW -> request.getReview().getPass();
+          case REPAIR, ACTION_NOT_SET -> 0;
+        };
+    CompletableFuture<CatalogCommand.Builder> resolved =
+        number == 0
+            ? CompletableFuture.completedFuture(command)
+            : controller.readPasses(
+                request.getTable(), passes -> command.setReferencedPass(passes.getPass(number)));
+    return resolved
+        .thenCompose(start -> controller.executeWhenUnlocked(request.getTable(), start))
         .thenApply(catalog -> catalog.findOperationByRequest(request.getRequestId()).orElseThrow())
         .thenApply(operation ->
             PassRequest.newBuilder()
@@ -102,13 +118,15 @@ public final class PassService {
   private CompletableFuture<Pass> awaitPass(PassRequest request) {
     return controller
         .pollCatalog(catalog -> hasEnded(catalog, request))
-        .thenApply(catalog -> {
-          Pass pass = getPass(catalog, request);
-          return hasEnded(catalog, request)
-              ? pass
-              : addProgress(
-                  pass.toBuilder().setState(Pass.State.RUNNING).build(),
-                  catalog.getTable(request.getTable()));
+        .thenCompose(catalog -> {
+          if (hasEnded(catalog, request)) {
+            return controller.readPasses(
+                request.getTable(), passes -> passes.getPass(request.getPass()));
+          }
+          TableRecord table = catalog.getTable(request.getTable());
+          Pass pass = new PassHistory(table).getPass(request.getPass());
+          return CompletableFuture.completedFuture(
+              addProgress(pass.toBuilder().setState(Pass.State.RUNNING).build(), table));
         });
   }
 
@@ -131,18 +149,41 @@ public final class PassService {
         .thenApply(_ -> Empty.getDefaultInstance());
   }
 
+  /** The requested pass may have expired, so the command names the first one that remains. */
   private CompletableFuture<Empty> deletePasses(PassRequest request) {
     return controller
-        .executeWhenUnlocked(
-            request.getTable(), CatalogCommand.newBuilder().setDeletePasses(request))
+        .readPasses(
+            request.getTable(),
+            passes ->
+                passes
+                    .streamPasses(request.getPass())
+                    .findFirst()
+                    .orElseGet(() -> passes.getPass(request.getPass())))
+        .thenCompose(pass ->
+            controller.executeWhenUnlocked(
+                request.getTable(),
+                CatalogCommand.newBuilder()
+                    .setDeletePasses(request.toBuilder().setPass(pass.getNumber()))
+                    .setReferencedPass(pass)))
         .thenApply(_ -> Empty.getDefaultInstance());
   }
 
-  private PassList listPasses(TableRecord table) {
-    return PassList.newBuilder()
-        .addAllPasses(table.getPassesList().stream().map(pass -> addProgress(pass, table)).toList())
-        .setScheduleIntervalMillis(table.getScheduleIntervalMillis())
-        .build();
+  private PassList listPasses(PassArchive archive, ListPassesRequest request) {
+    TableRecord table = archive.getTable();
+    var list = PassList.newBuilder().setScheduleIntervalMillis(table.getScheduleIntervalMillis());
+    List<Pass> passes = table.getPassesList();
+    if (request.getOperationIdsCount() > 0) {
+      RowLimits.checkLimit(
+          "the number of operation ids", request.getOperationIdsCount(), PassClient.PAGE_SIZE);
+      passes = archive.findPasses(Set.copyOf(request.getOperationIdsList()));
+    } else if (request.getFirstPass() > 0) {
+      passes = archive.streamPasses(request.getFirstPass()).limit(PassClient.PAGE_SIZE).toList();
+      if (!passes.isEmpty() && passes.getLast().getNumber() < table.getLastPassNumber()) {
+        list.setNextPass(passes.getLast().getNumber() + 1);
+      }
+    }
+    passes.forEach(pass -> list.addPasses(addProgress(pass, table)));
+    return list.build();
   }
 
   private Pass addProgress(Pass pass, TableRecord table) {
@@ -173,15 +214,12 @@ public final class PassService {
     };
   }
 
-  private static Pass getPass(Catalog catalog, PassRequest request) {
-    return new PassHistory(catalog.getTable(request.getTable())).getPass(request.getPass());
-  }
-
   private static Optional<OperationRecord> findOpenOperation(Catalog catalog, PassRequest request) {
-    int passNumber = getPass(catalog, request).getNumber();
+
     return Optional.of(catalog.getTable(request.getTable()).getLockOperationId())
         .filter(operationId -> operationId != 0)
         .map(catalog::getOperation)
-        .filter(operation -> operation.getPassNumber() == passNumber);
+        .filter(
+            operation -> request.getPass() > 0 && operation.getPassNumber() == request.getPass());
   }
 }

@@ -120,7 +120,7 @@ public final class PatchStager {
             .setSourceNode(nodeId);
     return router
         .callLeader(part.shardNumber(), FORWARD_PATCH, request.build(), FORWARD_TIMEOUT)
-        .whenComplete((_, _) -> part.shard().getFiles().release(List.of(fileName)));
+        .whenComplete((_, _) -> part.shard().getFiles().release(PatchWriter.listFiles(fileName)));
   }
 
   private CompletableFuture<Empty> stageForwardedPatch(ForwardedPatch patch) {
@@ -132,7 +132,7 @@ public final class PatchStager {
     }
     return shard
         .getFiles()
-        .fetchFiles(List.of(patch.getFileName()), List.of(patch.getSourceNode()))
+        .fetchFiles(PatchWriter.listFiles(patch.getFileName()), List.of(patch.getSourceNode()))
         .thenCompose(_ -> shard.stagePatch(patch.getOperation(), patch.getFileName()))
         .thenApply(_ -> Empty.getDefaultInstance());
   }

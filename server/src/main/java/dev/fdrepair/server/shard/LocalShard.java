@@ -7,6 +7,7 @@ import dev.fdrepair.server.shard.proto.OperationAttempt;
 import dev.fdrepair.server.shard.proto.OperationCommand;
 import dev.fdrepair.server.shard.proto.ShardCommand;
 import dev.fdrepair.server.shard.proto.StagedFile;
+import dev.fdrepair.storage.PatchWriter;
 import dev.fdrepair.storage.RewriteLog;
 import dev.fdrepair.storage.StagedLoad;
 import dev.fdrepair.storage.TableFiles;
@@ -14,6 +15,7 @@ import dev.fdrepair.storage.TableSnapshot;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 
 /**
  * What pass workers and loads do on the node that leads a shard. Futures fail with NOT_LEADER on a
@@ -52,9 +54,10 @@ public final class LocalShard {
     return replica.readLiveTable(tableId, table -> table.store().findRewriteLog(operationId));
   }
 
-  /** Replicates a finished patch file, which may be empty, as the result of {@code operation}. */
+  /** Replicates a finished patch as the result of {@code operation}. */
   public CompletableFuture<Void> stagePatch(OperationAttempt operation, String fileName) {
-    return stageFile(operation, StagedFile.newBuilder().setName(fileName), List.of(fileName));
+    return stageFile(
+        operation, StagedFile.newBuilder().setName(fileName), PatchWriter.listFiles(fileName));
   }
 
   /** Replicates the files of a load. They replace those that the operation has staged before. */
@@ -78,9 +81,9 @@ public final class LocalShard {
             stageFile(
                 undo,
                 staged,
-                staged.hasDryRunReplacement()
-                    ? List.of(staged.getName(), staged.getDryRunReplacement())
-                    : List.of(staged.getName())));
+                Stream.of(staged.getName(), staged.getDryRunReplacement())
+                    .flatMap(name -> PatchWriter.listFiles(name).stream())
+                    .toList()));
   }
 
   /** The files are released whatever the outcome, so a retry must write new ones. */

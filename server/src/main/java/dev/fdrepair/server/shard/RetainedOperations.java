@@ -16,28 +16,28 @@ import java.util.TreeSet;
  */
 final class RetainedOperations {
   private final TableStore store;
-  private final NavigableSet<Long> loggedOperationIds;
+
   private final NavigableSet<Long> snapshotOperationIds;
   private long sequence;
 
   RetainedOperations(TableStore store, StoredRetention stored) {
     this.store = store;
-    this.loggedOperationIds = new TreeSet<>(stored.getLoggedOperationIdsList());
+
     this.snapshotOperationIds = new TreeSet<>(stored.getSnapshotOperationIdsList());
     this.sequence = stored.getSequence();
-  }
-
-  List<Long> getLoggedOperationIds() {
-    return List.copyOf(loggedOperationIds);
+    stored.getLoggedOperationIdsList().stream()
+        .filter(operationId -> !snapshotOperationIds.contains(operationId))
+        .forEach(store::finalizeLog);
   }
 
   void addOperation(long operationId) {
-    loggedOperationIds.add(operationId);
+
     snapshotOperationIds.add(operationId);
   }
 
   /**
-   * Applies {@code retention}, except to {@code usedOperationId}, which an open operation reads.
+   * Applies {@code retention}, but keeps the snapshot of {@code usedOperationId}, which an open
+   * operation reads. Its log is safe, because a deletion needs the table's lock.
    */
   void applyRetention(Retention retention, long usedOperationId) {
     if (retention.getSequence() < sequence) {
@@ -48,23 +48,16 @@ final class RetainedOperations {
     for (long operationId : List.copyOf(snapshotOperationIds)) {
       if (operationId != usedOperationId
           && !retention.getSnapshotOperationIdsList().contains(operationId)) {
-        store.releaseSnapshot(operationId);
+        store.finalizeLog(operationId);
         snapshotOperationIds.remove(operationId);
       }
     }
-    for (long operationId :
-        List.copyOf(loggedOperationIds.headSet(retention.getOldestLoggedOperationId()))) {
-      if (operationId != usedOperationId) {
-        store.discardOperation(operationId);
-        loggedOperationIds.remove(operationId);
-      }
-    }
+    store.discardOperationsBefore(retention.getOldestLoggedOperationId());
   }
 
   StoredRetention toMessage() {
     return StoredRetention.newBuilder()
         .setSequence(sequence)
-        .addAllLoggedOperationIds(loggedOperationIds)
         .addAllSnapshotOperationIds(snapshotOperationIds)
         .build();
   }

@@ -17,11 +17,9 @@ import dev.fdrepair.rpc.Dispatcher;
 import dev.fdrepair.storage.CellRewrite;
 import dev.fdrepair.storage.LogEntry;
 import dev.fdrepair.storage.RewriteLog;
+import java.util.Iterator;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
-import java.util.TreeMap;
-import java.util.TreeSet;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
@@ -66,25 +64,14 @@ final class RewriteLogService {
         table -> {
           List<Value> key =
               CellReader.decodeKey(request.getKey(), table.getSchema().keyColumns().size());
-          Map<Long, RewriteLog> logs = openAllLogs(table);
-          return () -> findEntries(logs, key);
+          return () ->
+              findEntries(table.store().findLogsOfRow(key, request.getFirstOperationId()), key);
         });
   }
 
   private CompletableFuture<RewritePage> readInTask(
       int shard, long tableId, Function<ShardTable, Callable<RewritePage>> taskFactory) {
     return replicas.apply(shard).readInTask(ShardReplica.selectLiveTable(tableId), taskFactory);
-  }
-
-  private static Map<Long, RewriteLog> openAllLogs(ShardTable table) {
-    Set<Long> operationIds =
-        new TreeSet<>(table.participant().getRetained().getLoggedOperationIds());
-    operationIds.add(table.participant().getLatest().getOperation().getOperationId());
-    Map<Long, RewriteLog> logs = new TreeMap<>();
-    for (long operationId : operationIds) {
-      table.store().findRewriteLog(operationId).ifPresent(log -> logs.put(operationId, log));
-    }
-    return logs;
   }
 
   private static RewritePage readPage(RewriteLog log, RewriteLogRequest request) {
@@ -107,13 +94,20 @@ final class RewriteLogService {
     return page.setHasMore(index < entryCount).setNextIndex(index).build();
   }
 
-  private static RewritePage findEntries(Map<Long, RewriteLog> logs, List<Value> key) {
+  private static RewritePage findEntries(Iterator<RewriteLog> logs, List<Value> key) {
     RewritePage.Builder page = RewritePage.newBuilder();
-    logs.forEach((operationId, log) ->
-        log.findEntries(key).stream()
-            .filter(entry -> entry.rewrite().isLogged())
-            .forEach(entry -> page.addRewrites(encodeEntry(operationId, entry))));
-    return page.build();
+    int byteCount = 0;
+    while (byteCount < PAGE_BYTES && logs.hasNext()) {
+      RewriteLog log = logs.next();
+      for (LogEntry entry : log.findEntries(key)) {
+        if (entry.rewrite().isLogged()) {
+          LoggedRewrite rewrite = encodeEntry(log.getOperationId(), entry);
+          page.addRewrites(rewrite);
+          byteCount += rewrite.getSerializedSize();
+        }
+      }
+    }
+    return page.setHasMore(logs.hasNext()).build();
   }
 
   @SuppressWarnings("EnumOrdinal") // RewriteReason keeps its ordinals stable.

@@ -4,6 +4,7 @@ import static dev.fdrepair.server.controller.CatalogFixture.TABLE;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.fdrepair.client.admin.proto.DropTableRequest;
 import dev.fdrepair.client.admin.proto.Pass;
 import dev.fdrepair.client.admin.proto.PassOptions;
 import dev.fdrepair.client.admin.proto.PassRequest;
@@ -127,15 +128,18 @@ class CatalogTest {
   }
 
   @Test
-  void snapshotIsReleasedAfterFiveLaterCommits() {
+  void passCanBeUndoneAfterItsSnapshotIsReleased() {
     fixture.createTableWithRules();
     for (int count = 0; count < 6; count++) {
       fixture.endOperation(fixture.startRepair(), Outcome.COMMITTED);
     }
 
     assertThat(fixture.getHistory().listRetainedOperationIds()).hasSize(5);
-    assertThatThrownBy(() -> fixture.startPass(StartPassRequest.newBuilder().setUndoPass(1)))
+    assertThatThrownBy(() -> fixture.getHistory().getRetainedPass(1))
         .hasMessageContaining("pass 1 has no snapshot");
+    long undo = fixture.startPass(StartPassRequest.newBuilder().setUndoPass(1));
+    assertThat(fixture.getCatalog().getOperation(undo).getSourceOperationId())
+        .isEqualTo(fixture.getHistory().getPass(1).getOperationId());
   }
 
   @Test
@@ -169,5 +173,76 @@ class CatalogTest {
     assertThat(fixture.getHistory().table().getRules(1).getScheduleDisabled()).isTrue();
     assertThatThrownBy(() -> fixture.applyCommand(scheduledPass))
         .hasMessageContaining("schedule is off");
+  }
+
+  @Test
+  void undoDoesNotReviveAPassThatWasDeletedAfterItsProposerReadIt() {
+    fixture.createTableWithRules();
+    fixture.endOperation(fixture.startRepair(), Outcome.COMMITTED);
+    fixture.endOperation(fixture.startRepair(), Outcome.ABORTED);
+    var undo =
+        CatalogCommand.newBuilder()
+            .setStartPass(
+                StartPassRequest.newBuilder().setRequestId(-1).setTable(TABLE).setUndoPass(1))
+            .setReferencedPass(fixture.getHistory().getPass(1));
+
+    fixture.applyCommand(
+        CatalogCommand.newBuilder()
+            .setDeletePasses(PassRequest.newBuilder().setTable(TABLE).setPass(2)));
+
+    assertThatThrownBy(() -> fixture.applyCommand(undo)).hasMessageContaining("no pass 1");
+    assertThat(fixture.getHistory().listRepairedRules()).hasSize(1);
+  }
+
+  @Test
+  void delayedDeletionsDoNotAffectARecreatedTable() {
+    fixture.createTableWithRules();
+    long tableId = fixture.getHistory().table().getTable().getTableId();
+    var drop = DropTableRequest.newBuilder().setTable(TABLE).setTableId(tableId);
+    fixture.applyCommand(CatalogCommand.newBuilder().setDropTable(drop.setRequestId(-1)));
+    fixture.createTableWithRules();
+    var deletion = PassRequest.newBuilder().setTable(TABLE).setTableId(tableId).setPass(1);
+
+    assertThatThrownBy(() ->
+            fixture.applyCommand(CatalogCommand.newBuilder().setDropTable(drop.setRequestId(-2))))
+        .hasMessageContaining("created again");
+    assertThatThrownBy(
+            () -> fixture.applyCommand(CatalogCommand.newBuilder().setDeletePasses(deletion)))
+        .hasMessageContaining("created again");
+  }
+
+  @Test
+  void delayedDuplicateDoesNotTurnAScheduleOnAgain() {
+    fixture.createTableWithRules();
+    setSchedule(-1, 1_000);
+    setSchedule(-2, 0);
+
+    setSchedule(-1, 1_000);
+
+    assertThat(fixture.getHistory().table().getScheduleIntervalMillis()).isZero();
+  }
+
+  @Test
+  void scheduledPassesDoNotEvictTheRequestsOfClients() {
+    fixture.createTableWithRules();
+    var request = StartPassRequest.newBuilder().setRepair(PassOptions.getDefaultInstance());
+    fixture.endOperation(fixture.startPass(request), Outcome.COMMITTED);
+    setSchedule(-1, 1);
+
+    for (int count = 1; count <= 300; count++) {
+      var scheduled = StartPassRequest.newBuilder().setTable(TABLE).setRequestId(-count);
+      fixture.endOperation(
+          fixture.applyCommand(CatalogCommand.newBuilder().setStartScheduledPass(scheduled)),
+          Outcome.COMMITTED);
+    }
+
+    assertThat(fixture.getCatalog().findOperationByRequest(request.getRequestId())).isPresent();
+    assertThat(fixture.getCatalog().state().getOperationsCount()).isLessThan(50);
+  }
+
+  private void setSchedule(long requestId, long intervalMillis) {
+    var request = ScheduleRequest.newBuilder().setRequestId(requestId).setTable(TABLE);
+    fixture.applyCommand(
+        CatalogCommand.newBuilder().setSetSchedule(request.setIntervalMillis(intervalMillis)));
   }
 }

@@ -13,7 +13,8 @@ import org.junit.jupiter.api.Test;
 class ControllerStateMachineTest {
   private final Environment environment = Environment.createReal();
   private final CatalogWatch watch = new CatalogWatch(environment.scheduler());
-  private final ControllerStateMachine stateMachine = new ControllerStateMachine(watch, _ -> {});
+  private final ControllerStateMachine stateMachine =
+      new ControllerStateMachine(watch, _ -> {}, _ -> {});
 
   @AfterEach
   void closeEnvironment() {

@@ -24,8 +24,12 @@ final class ClusterFixture implements AutoCloseable {
   final PassClient passes;
 
   ClusterFixture(long seed, int nodeCount) {
+    this(seed, nodeCount, SNAPSHOT_INTERVAL);
+  }
+
+  ClusterFixture(long seed, int nodeCount, int snapshotInterval) {
     simulation = new Simulation(seed);
-    cluster = new SimulatedCluster(simulation, nodeCount, SNAPSHOT_INTERVAL);
+    cluster = new SimulatedCluster(simulation, nodeCount, snapshotInterval);
     cluster.awaitReady();
     client = cluster.connectClient(cluster.startClientProcess());
     admin = client.getAdminClient();

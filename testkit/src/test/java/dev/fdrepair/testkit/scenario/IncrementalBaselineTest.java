@@ -131,8 +131,9 @@ class IncrementalBaselineTest {
   }
 
   private void changeRules() {
-    fixture.admin.setRules(TABLE, RULE_SETS.get(random.nextInt(RULE_SETS.size())));
-    hasBaseline = false;
+    String text = RULE_SETS.get(random.nextInt(RULE_SETS.size()));
+    hasBaseline &= text.equals(fixture.admin.getRules(TABLE).getText());
+    fixture.admin.setRules(TABLE, text);
   }
 
   private void recordRepair(Pass pass) {

@@ -1,12 +1,17 @@
 package dev.fdrepair.server.sql.relation;
 
 import com.google.common.collect.FluentIterable;
+import com.google.common.primitives.Ints;
 import dev.fdrepair.client.FdRepairClient;
+import dev.fdrepair.client.admin.PassClient;
 import dev.fdrepair.client.admin.proto.Pass;
 import dev.fdrepair.client.controller.proto.TableDescriptor;
 import dev.fdrepair.client.table.Filter;
+import dev.fdrepair.core.ErrorCode;
+import dev.fdrepair.core.FdRepairException;
 import dev.fdrepair.core.Value;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** A view that concatenates rows about each table, and skips the tables that a filter excludes. */
@@ -34,8 +39,29 @@ abstract class PerTableView implements Relation {
   }
 
   final FluentIterable<Pass> listPasses(TableDescriptor table, Filter filter) {
-    return FluentIterable.from(client.getPassClient().listPasses(table.getName()).getPassesList())
-        .filter(pass -> canMatch(filter, PASS_COLUMN, Integer.toString(pass.getNumber())));
+    PassClient passes = client.getPassClient();
+    return filter
+        .findPossibleValues(PASS_COLUMN)
+        .map(numbers ->
+            FluentIterable.from(
+                    numbers.stream()
+                        .flatMap(number -> Stream.ofNullable(Ints.tryParse(number.toString())))
+                        .distinct()
+                        .sorted()
+                        .toList())
+                .transformAndConcat(number -> findPass(table, number)))
+        .orElseGet(() -> FluentIterable.from(passes.readAllPasses(table.getName())));
+  }
+
+  private List<Pass> findPass(TableDescriptor table, int number) {
+    try {
+      return List.of(client.getPassClient().getPass(table.getName(), number));
+    } catch (FdRepairException failure) {
+      if (failure.getCode() != ErrorCode.NOT_FOUND) {
+        throw failure;
+      }
+      return List.of();
+    }
   }
 
   private static boolean canMatch(Filter filter, String column, String text) {

@@ -3,6 +3,9 @@ package dev.fdrepair.server.sql.relation;
 import com.google.common.base.Ascii;
 import com.google.common.collect.FluentIterable;
 import com.google.common.collect.Lists;
+import de.siegmar.fastcsv.reader.CsvParseException;
+import de.siegmar.fastcsv.reader.CsvReader;
+import de.siegmar.fastcsv.reader.CsvRecord;
 import de.siegmar.fastcsv.writer.CsvWriter;
 import de.siegmar.fastcsv.writer.LineDelimiter;
 import dev.fdrepair.client.FdRepairClient;
@@ -12,13 +15,16 @@ import dev.fdrepair.client.controller.proto.TableDescriptor;
 import dev.fdrepair.client.table.Filter;
 import dev.fdrepair.client.table.Key;
 import dev.fdrepair.client.table.RewriteEntry;
+import dev.fdrepair.client.table.RewriteLogReader;
 import dev.fdrepair.client.table.Table;
 import dev.fdrepair.core.Value;
 import dev.fdrepair.server.sql.type.Field;
 import dev.fdrepair.server.sql.type.SqlType;
 import java.io.StringWriter;
 import java.util.List;
-import java.util.stream.IntStream;
+import java.util.Optional;
+import java.util.function.Function;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** {@code fdrepair.rewrites}: the rewrite logs of the committed passes and the dry runs. */
@@ -53,24 +59,44 @@ final class RewritesView extends PerTableView {
   @Override
   Iterable<List<@Nullable Value>> listRows(TableDescriptor descriptor, Filter filter) {
     Table table = client.openTable(descriptor);
-    List<Integer> shards = selectShards(table, filter);
+    Function<Pass, PassLog> logOpener = PassLog.createOpener(client, table);
+    Optional<List<Key>> keys =
+        filter
+            .findPossibleValues(KEY_COLUMN)
+            .map(texts ->
+                texts.stream().flatMap(text -> parseKey(table, text).stream()).distinct().toList());
+    if (keys.isPresent()) {
+      return FluentIterable.from(keys.get())
+          .transformAndConcat(table.getRewriteLog()::findRewritesByPass)
+          .transformAndConcat(rewrites ->
+              Lists.transform(
+                  rewrites.entries(),
+                  entry -> formatEntry(logOpener.apply(rewrites.pass()), entry)));
+    }
     return listPasses(descriptor, filter)
         .filter(pass ->
-            pass.getState() == Pass.State.COMMITTED || pass.getState() == Pass.State.DRY_RUN)
-        .transform(pass -> PassLog.openLog(client, table, pass.getNumber()))
+            RewriteLogReader.hasResult(pass)
+                && (pass.getCountsPending() || pass.getStatistics().getRewrites() > 0))
+        .transform(logOpener::apply)
         .transformAndConcat(log ->
-            FluentIterable.from(shards)
-                .transformAndConcat(log::readShard)
+            FluentIterable.from(table.getRewriteLog().readRewrites(log.pass(), List.of()))
                 .transform(entry -> formatEntry(log, entry)));
   }
 
-  private static List<Integer> selectShards(Table table, Filter filter) {
-    return filter
-        .findPossibleValues(KEY_COLUMN)
-        .filter(_ -> table.getSchema().keyColumns().size() == 1)
-        .map(keys ->
-            keys.stream().map(key -> table.getShard(new Key(List.of(key)))).distinct().toList())
-        .orElseGet(() -> IntStream.range(0, table.getShardCount()).boxed().toList());
+  /** Inverts {@link #formatKey}. Returns nothing for a text that is no key of {@code table}. */
+  private static Optional<Key> parseKey(Table table, Value text) {
+    int keyColumnCount = table.getSchema().keyColumns().size();
+    if (keyColumnCount == 1) {
+      return Optional.of(new Key(List.of(text)));
+    }
+    try (Stream<CsvRecord> records = CsvReader.builder().ofCsvRecord(text.toString()).stream()) {
+      return records
+          .findFirst()
+          .filter(line -> line.getFieldCount() == keyColumnCount)
+          .map(line -> new Key(line.getFields().stream().map(Value::of).toList()));
+    } catch (CsvParseException _) {
+      return Optional.empty();
+    }
   }
 
   private static List<@Nullable Value> formatEntry(PassLog log, RewriteEntry entry) {

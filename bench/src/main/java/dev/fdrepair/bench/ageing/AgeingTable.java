@@ -1,0 +1,125 @@
+package dev.fdrepair.bench.ageing;
+
+import static com.google.common.base.Preconditions.checkState;
+
+import com.google.common.collect.Streams;
+import dev.fdrepair.client.FdRepairClient;
+import dev.fdrepair.client.admin.PassClient;
+import dev.fdrepair.client.admin.proto.Pass;
+import dev.fdrepair.client.admin.proto.PassOptions;
+import dev.fdrepair.client.load.LoadRequest;
+import dev.fdrepair.client.table.Key;
+import dev.fdrepair.client.table.Table;
+import dev.fdrepair.core.env.Scheduler;
+import dev.fdrepair.testkit.history.ListRowSource;
+import java.time.Duration;
+import java.util.List;
+import java.util.LongSummaryStatistics;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.stream.IntStream;
+
+/**
+ * A small table under a schedule and writes. Its first pass repairs one row in each of the first
+ * groups. The writes go to the other groups, so that pass stays fully undoable.
+ */
+final class AgeingTable {
+  private static final String NAME = "ageing";
+  private static final int GROUP_COUNT = 100;
+  private static final int GROUP_SIZE = 20;
+  private static final int INITIALLY_DIRTY_GROUP_COUNT = 20;
+  private static final int FIRST_WRITTEN_ROW = INITIALLY_DIRTY_GROUP_COUNT * GROUP_SIZE;
+  private static final double VIOLATING_WRITE_SHARE = 0.25;
+  private static final Duration WRITE_INTERVAL = Duration.ofMillis(10);
+  private static final int WRITES_PER_PROGRESS_CHECK = 25;
+
+  private final Scheduler scheduler;
+  private final PassClient passes;
+  private final Table table;
+  private final SplittableRandom random = new SplittableRandom(1);
+  private int lastPassNumber;
+
+  AgeingTable(FdRepairClient client) {
+    scheduler = client.getEnvironment().scheduler();
+    passes = client.getPassClient();
+    var rows =
+        new ListRowSource(
+            List.of("id", "zip", "city", "note"),
+            IntStream.range(0, GROUP_COUNT * GROUP_SIZE).mapToObj(AgeingTable::createRow).toList());
+    client.getLoader().loadRows(LoadRequest.of(NAME, List.of("id"), List.of()), rows, _ -> {});
+    client.getAdminClient().setRules(NAME, "zip -> city\nprotect zip\n");
+    table = client.openTable(NAME);
+    lastPassNumber = passes.repairTable(NAME, PassOptions.getDefaultInstance()).getNumber();
+  }
+
+  int getLastPassNumber() {
+    return lastPassNumber;
+  }
+
+  /** Writes under a schedule until the table has had {@code passCount} passes. */
+  void runSchedule(Duration interval, int passCount) {
+    passes.setSchedule(NAME, interval);
+    long nextWriteNanos = scheduler.getNanoTime();
+    while (lastPassNumber < passCount) {
+      for (int i = 0; i < WRITES_PER_PROGRESS_CHECK; i++) {
+        writeRandomRow();
+        nextWriteNanos += WRITE_INTERVAL.toNanos();
+        scheduler.sleep(Duration.ofNanos(nextWriteNanos - scheduler.getNanoTime()));
+      }
+      lastPassNumber =
+          passes.listPasses(NAME, lastPassNumber).getPassesList().getLast().getNumber();
+    }
+    passes.setSchedule(NAME, Duration.ZERO);
+  }
+
+  /** Summarizes the rewrite counts of the passes that have any. */
+  LongSummaryStatistics summarizeRewrites() {
+    return Streams.stream(passes.readAllPasses(NAME))
+        .filter(pass -> pass.getState() == Pass.State.COMMITTED)
+        .mapToLong(pass -> pass.getStatistics().getRewrites())
+        .filter(count -> count > 0)
+        .summaryStatistics();
+  }
+
+  /** Returns the number of rewrites of one of the written rows. */
+  int readRowHistory() {
+    return table.getRewriteLog().findRewrites(createKey(FIRST_WRITTEN_ROW)).size();
+  }
+
+  /** Undoes the first pass, and checks that its rows are as they were loaded. */
+  void undoFirstPass() {
+    Pass undo = passes.awaitPass(NAME, passes.startUndo(NAME, 1), _ -> {});
+    checkState(
+        undo.getStatistics().getRewrites() == INITIALLY_DIRTY_GROUP_COUNT,
+        "expected %s restored cells, but the undo is %s",
+        INITIALLY_DIRTY_GROUP_COUNT,
+        undo);
+    for (int row = 0; row < FIRST_WRITTEN_ROW; row += GROUP_SIZE) {
+      String city = table.get(createKey(row)).orElseThrow().getText("city");
+      checkState(getMisspelledCity(row).equals(city), "row %s has the city %s", row, city);
+    }
+  }
+
+  private void writeRandomRow() {
+    int row = random.nextInt(FIRST_WRITTEN_ROW, GROUP_COUNT * GROUP_SIZE);
+    table.put(
+        createKey(row),
+        random.nextDouble() < VIOLATING_WRITE_SHARE
+            ? Map.of("city", getMisspelledCity(row))
+            : Map.of("note", Integer.toString(random.nextInt())));
+  }
+
+  private static List<String> createRow(int row) {
+    boolean isDirty = row < FIRST_WRITTEN_ROW && row % GROUP_SIZE == 0;
+    String city = isDirty ? getMisspelledCity(row) : "Springfield " + row / GROUP_SIZE;
+    return List.of(Integer.toString(row), Integer.toString(10_000 + row / GROUP_SIZE), city, "0");
+  }
+
+  private static String getMisspelledCity(int row) {
+    return "Sprnigfield " + row / GROUP_SIZE;
+  }
+
+  private static Key createKey(int row) {
+    return Key.of(Integer.toString(row));
+  }
+}

@@ -1,0 +1,160 @@
+package dev.fdrepair.testkit.scenario;
+
+import static dev.fdrepair.testkit.scenario.ClusterFixture.TABLE;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.fdrepair.client.PassLog;
+import dev.fdrepair.client.admin.PassClient;
+import dev.fdrepair.client.admin.proto.Pass;
+import dev.fdrepair.client.admin.proto.PassOptions;
+import dev.fdrepair.client.admin.proto.SetRulesResponse;
+import dev.fdrepair.client.table.Key;
+import dev.fdrepair.client.table.RewriteEntry;
+import dev.fdrepair.client.table.Table;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+
+/** What a cluster keeps and frees after many operations. */
+class AgeingTest {
+  private static final int NODE_COUNT = 3;
+  private static final int GROUP_COUNT = 20;
+  private static final int PRODUCTION_SNAPSHOT_INTERVAL = 20_000;
+  private static final Duration RELEASE_TIME = Duration.ofSeconds(100);
+
+  private final ClusterFixture fixture =
+      new ClusterFixture(1, NODE_COUNT, PRODUCTION_SNAPSHOT_INTERVAL);
+  private final PassClient passes = fixture.passes;
+
+  @AfterEach
+  void closeCluster() {
+    fixture.close();
+  }
+
+  @Test
+  void idleReplicasDeleteTheFilesOfADroppedTable() {
+    loadAndRepair(GROUP_COUNT);
+    loadAndRepair(GROUP_COUNT);
+    assertThat(listFiles(".segment")).isNotEmpty();
+
+    fixture.admin.dropTable(TABLE);
+    fixture.simulation.runFor(RELEASE_TIME);
+
+    assertThat(listFiles(".segment")).isEmpty();
+    assertThat(listFiles(".patch")).isEmpty();
+    rebuildNode(1);
+    restartCluster();
+    loadAndRepair(GROUP_COUNT);
+    assertThat(fixture.countViolations()).isZero();
+  }
+
+  @Test
+  void rebuildDoesNotWaitForAHeartbeatPerPatch() {
+    for (int count = 0; count < 30; count++) {
+      loadAndRepair(GROUP_COUNT);
+    }
+    long startNanos = fixture.simulation.getNanoTime();
+
+    rebuildNode(1);
+
+    assertThat(Duration.ofNanos(fixture.simulation.getNanoTime() - startNanos))
+        .isLessThan(Duration.ofSeconds(10));
+  }
+
+  @Test
+  void archivedPassesStayUsableUntilTheyAreDeleted() {
+    loadAndRepair(GROUP_COUNT);
+    int manualPassCount = 25;
+    for (int count = 1; count < manualPassCount; count++) {
+      loadAndRepair(GROUP_COUNT / 2);
+    }
+    passes.setSchedule(TABLE, Duration.ofMillis(1));
+    while (passes.listPasses(TABLE).getPasses(0).getNumber() == 1) {
+      fixture.simulation.runFor(Duration.ofSeconds(1));
+      assertThat(passes.listPasses(TABLE).getPassesCount()).isLessThan(2_000);
+    }
+    passes.setSchedule(TABLE, Duration.ZERO);
+    fixture.simulation.runFor(RELEASE_TIME);
+    IntStream.range(0, NODE_COUNT).forEach(this::rebuildNode);
+    restartCluster();
+    Table table = fixture.client.openTable(TABLE);
+
+    assertThat(listFiles("")).hasSizeLessThan(400 * NODE_COUNT);
+    assertThat(listFiles(".archive")).isNotEmpty();
+    assertThat(passes.readAllPasses(TABLE))
+        .filteredOn(pass -> !pass.getScheduled())
+        .hasSize(manualPassCount);
+    assertThatThrownBy(() -> passes.getPass(TABLE, manualPassCount + 1))
+        .hasMessageContaining("a scheduled pass that changed nothing");
+    assertThat(table.getRewriteLog().findRewrites(Key.of("0")))
+        .map(RewriteEntry::pass)
+        .isEqualTo(IntStream.rangeClosed(1, manualPassCount).boxed().toList());
+    assertThat(table.getRewriteLog().readPass(1)).hasSize(GROUP_COUNT);
+    assertThat(fixture.admin.getRules(TABLE, 1).getVersion()).isEqualTo(1);
+
+    Pass undo = fixture.awaitPass(passes.startUndo(TABLE, 1));
+
+    assertThat(undo.getStatistics().getRewrites()).isEqualTo(GROUP_COUNT / 2);
+    assertThat(undo.getStatistics().getCellsSkipped()).isEqualTo(GROUP_COUNT / 2);
+    assertThat(fixture.countViolations()).isEqualTo(GROUP_COUNT / 2);
+
+    passes.deletePassesBefore(TABLE, 3);
+    assertThatThrownBy(() -> passes.startUndo(TABLE, 2)).hasMessageContaining("has no pass 2");
+    assertThat(table.getRewriteLog().findRewrites(Key.of("0"))).hasSize(manualPassCount - 2);
+    passes.deletePassesBefore(TABLE, manualPassCount + 1);
+    fixture.simulation.runFor(RELEASE_TIME);
+
+    assertThat(listFiles(".archive")).isEmpty();
+    assertThat(PassLog.openLog(fixture.client, table, undo.getNumber()).rules()).hasSize(1);
+  }
+
+  @Test
+  void onlyAChangedStatementTurnsTheScheduleOff() {
+    fixture.loadDirtyTable(1);
+    String text = fixture.admin.getRules(TABLE).getText();
+    passes.setSchedule(TABLE, Duration.ofHours(1));
+
+    SetRulesResponse identical = fixture.admin.setRules(TABLE, text);
+    SetRulesResponse commented = fixture.admin.setRules(TABLE, "# comment\n" + text);
+
+    assertThat(identical.getCurrent().getVersion()).isEqualTo(1);
+    assertThat(commented.getCurrent().getVersion()).isEqualTo(2);
+    assertThat(passes.listPasses(TABLE).getScheduleIntervalMillis()).isPositive();
+    assertThat(fixture.admin.setRules(TABLE, "zip -> city").getScheduleDisabled()).isTrue();
+    assertThat(passes.listPasses(TABLE).getScheduleIntervalMillis()).isZero();
+  }
+
+  private void loadAndRepair(int groupCount) {
+    fixture.loadDirtyTable(groupCount);
+    Pass pass = passes.repairTable(TABLE, PassOptions.newBuilder().setMaxRewriteShare(1).build());
+    assertThat(pass.getStatistics().getRewrites()).isEqualTo(groupCount);
+  }
+
+  private void rebuildNode(int nodeId) {
+    fixture.cluster.getProcess(nodeId).kill();
+    fixture.cluster.replaceDisk(nodeId, fixture.simulation.createDisk());
+    fixture.cluster.startNode(nodeId);
+    fixture.cluster.awaitReady();
+  }
+
+  private void restartCluster() {
+    for (int nodeId = 0; nodeId < NODE_COUNT; nodeId++) {
+      fixture.cluster.getProcess(nodeId).kill();
+      fixture.cluster.getDisk(nodeId).losePower();
+    }
+    IntStream.range(0, NODE_COUNT).forEach(fixture.cluster::startNode);
+    fixture.cluster.awaitReady();
+  }
+
+  private List<Path> listFiles(String suffix) {
+    return IntStream.range(0, NODE_COUNT)
+        .mapToObj(fixture.cluster::getDisk)
+        .flatMap(disk -> disk.listFiles().stream())
+        .filter(file -> file.toString().endsWith(suffix))
+        .toList();
+  }
+}
