@@ -58,6 +58,30 @@ class CommandsProcessTest {
   }
 
   @Test
+  void listsAndRejectsADecisionAndDeletesItsException() throws IOException {
+    CLUSTER.createTable("rejected", DIRTY_CSV.replace("Bostn", "Boston\u00A0"), "zip -> city");
+    assertThat(CLUSTER.runCommand(1, "check rejected").stdout()).contains("'Boston\\u00a0' (1)");
+    CLUSTER.runJson("repair rejected");
+
+    JsonNode decision = CLUSTER.runJson("decisions rejected --pass 1").at("/decisions/0");
+    String id = decision.get("id").asText();
+    assertThat(decision.at("/chosen/city").asText()).isEqualTo("Boston");
+    assertThat(decision.get("rewrites").asInt()).isEqualTo(1);
+    assertThat(CLUSTER.readOutput("log rejected --pass 1").getFirst())
+        .endsWith(id + "," + decision.get("confidence"));
+    assertThat(CLUSTER.readOutput("decisions rejected --pass 1").getFirst()).startsWith(id);
+    CLUSTER.runJson("report rejected --pass 1 --output DIR/rejected.html");
+    String reject = "reject rejected --pass 1 --decision " + id;
+    assertThat(Files.readString(CLUSTER.resolvePath("rejected.html"))).contains(reject);
+
+    assertThat(CLUSTER.runJson(reject).get("kind").asText()).isEqualTo("reject");
+    assertThat(CLUSTER.runJson("verify rejected").get("exceptions").asInt()).isEqualTo(1);
+    assertThat(CLUSTER.runJson("exceptions rejected").findValuesAsText("id")).containsExactly(id);
+    assertThat(CLUSTER.runJson("exceptions rejected --delete " + id).get("exceptions")).isEmpty();
+    CLUSTER.runCommand(1, "verify rejected");
+  }
+
+  @Test
   void keepsTableRulesAndLogAfterAllNodesAreKilled() throws IOException {
     CLUSTER.createTable("durable", DIRTY_CSV, "zip -> city");
     CLUSTER.runJson("repair durable");

@@ -1,0 +1,231 @@
+package dev.fdrepair.testkit.scenario;
+
+import org.junit.jupiter.params.provider.ValueSource;
+import static dev.fdrepair.testkit.scenario.ClusterFixture.TABLE;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.common.collect.ImmutableList;
+import com.google.common.collect.ListMultimap;
+import com.google.common.collect.Multimaps;
+import com.google.common.collect.Streams;
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import dev.fdrepair.client.admin.proto.Pass;
+import dev.fdrepair.client.admin.proto.PassOptions;
+import dev.fdrepair.client.admin.proto.PassStatistics;
+import dev.fdrepair.client.admin.proto.ViolationReport;
+import dev.fdrepair.client.table.Key;
+import dev.fdrepair.client.table.RewriteEntry;
+import dev.fdrepair.client.table.Table;
+import dev.fdrepair.client.table.proto.DecisionRecord;
+import dev.fdrepair.client.table.wire.ReviewMessages;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Decisions, rejects and exceptions on a simulated cluster. */
+class ReviewTest {
+  private static final int GROUP_COUNT = 12;
+  private static final PassOptions REPAIR = PassOptions.newBuilder().setMaxRewriteShare(1).build();
+  private static final PassOptions DRY_RUN = REPAIR.toBuilder().setDryRun(true).build();
+
+  private final ClusterFixture fixture = new ClusterFixture(1, 3);
+  private Table table;
+
+  @BeforeEach
+  void loadTable() {
+    fixture.loadDirtyTable(GROUP_COUNT);
+    table = fixture.client.openTable(TABLE);
+  }
+
+  @AfterEach
+  void stopCluster() {
+    fixture.close();
+  }
+
+  @Test
+  void decisionsAreOrderedByDamageAndAgreeWithTheLog() {
+    fixture.loadDirtyTable(400);
+    Pass pass = runPass(REPAIR);
+
+    List<DecisionRecord> decisions = readDecisions(pass);
+    ListMultimap<Long, RewriteEntry> log =
+        Multimaps.index(table.getRewriteLog().readPass(pass.getNumber()), RewriteEntry::decisionId);
+    assertThat(log.size()).isEqualTo(400);
+    assertThat(decisions)
+        .isSortedAccordingTo(ReviewMessages.DECISION_ORDER)
+        .hasSize((int) pass.getStatistics().getDecisions());
+    assertThat(decisions)
+        .map(DecisionRecord::getId)
+        .containsExactlyInAnyOrderElementsOf(log.keySet());
+    assertThat(decisions)
+        .allSatisfy(decision ->
+            assertThat(log.get(decision.getId()))
+                .hasSize((int) decision.getRewrites())
+                .allMatch(entry -> entry.confidence() == decision.getConfidence()));
+    assertThat(table.getReviewReader().readDecisions(pass, 0.01)).isEmpty();
+  }
+
+  @Test
+  void rejectRestoresOneDecisionAndLaterPassesLeaveIt() {
+    Pass repair = runPass(REPAIR);
+    fixture.passes.setSchedule(TABLE, Duration.ofDays(1));
+
+    Pass reject = rejectRow(repair, "0");
+
+    assertThat(reject.getStatistics().getRewrites()).isEqualTo(1);
+    assertThat(List.of(getCity("0"), getCity("5"))).containsExactly("wrong", "city1");
+    assertThat(fixture.passes.listPasses(TABLE).getScheduleIntervalMillis()).isPositive();
+    assertVerifies(0, 1);
+    assertVerifies(repair.getNumber(), 0);
+    assertVerifies(reject.getNumber(), 1);
+    assertNextPassRewrites(0);
+  }
+
+  @Test
+  void rejectFromADryRunSurvivesARestartAndTheRestIsApplied() {
+    Pass dryRun = runPass(DRY_RUN);
+    rejectRow(dryRun, "0");
+    rejectRow(dryRun, "5");
+    restartNodes();
+    fixture.cluster.awaitReady();
+
+    assertThat(table.getReviewReader().listExceptions()).hasSize(2);
+    Pass applied = fixture.awaitPass(fixture.passes.startApply(TABLE, dryRun.getNumber()));
+
+    assertThat(applied.getState()).isEqualTo(Pass.State.COMMITTED);
+    assertThat(applied.getStatistics().getRewrites())
+        .isEqualTo(GROUP_COUNT - 2)
+        .isEqualTo(applied.getStatistics().getRewritesByRule(0).getCount());
+    assertThat(applied.getStatistics().getRewritesSuperseded()).isZero();
+    assertThat(table.getRewriteLog().readPass(applied.getNumber())).hasSize(GROUP_COUNT - 2);
+    assertThat(readDecisions(applied)).hasSize(GROUP_COUNT - 2);
+    assertThat(table.getRewriteLog().findRewrites(Key.of("0"))).isEmpty();
+    assertThat(List.of(getCity("0"), getCity("5"), getCity("10")))
+        .containsExactly("wrong", "wrong", "city2");
+    assertVerifies(applied.getNumber(), 2);
+    assertVerifies(0, 2);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"city,wrong", "zip,zip0", "zip,zip1"})
+  void writeOfTheCellOrItsDeterminantEndsTheException(String column, String value) {
+    rejectRow(runPass(REPAIR), "0");
+    runPass(REPAIR);
+
+    table.put(Key.of("0"), Map.of(column, value));
+
+    assertThat(table.getReviewReader().listExceptions()).isEmpty();
+    assertThat(fixture.countViolations()).isEqualTo(1);
+    assertThat(runPass(REPAIR).getStatistics().getIncremental()).isTrue();
+    assertVerifies(0, 0);
+  }
+
+  @Test
+  void applyingADryRunDoesNotRenewAnExceptionThatHasEnded() {
+    Pass dryRun = runPass(DRY_RUN);
+    rejectRow(dryRun, "0");
+    table.put(Key.of("0"), Map.of("zip", "zip1"));
+
+    fixture.awaitPass(fixture.passes.startApply(TABLE, dryRun.getNumber()));
+
+    assertThat(table.getReviewReader().listExceptions()).isEmpty();
+    assertVerifies(dryRun.getNumber(), 1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 5, 20})
+  void rejectFromADryRunCommitsWholeIfEveryNodeCrashesDuringIt(int delayMillis) {
+    Pass dryRun = runPass(DRY_RUN);
+    fixture.runOnNextRequest("shard.stageUndo", () -> fixture.simulation.schedule(Duration.ofMillis(delayMillis), this::restartNodes));
+
+    rejectRow(dryRun, "0");
+    fixture.cluster.awaitReady();
+    fixture.awaitPass(fixture.passes.startApply(TABLE, dryRun.getNumber()));
+
+    assertThat(List.of(getCity("0"), getCity("5"))).containsExactly("wrong", "city1");
+    assertVerifies(0, 1);
+  }
+
+  @Test void deletedExceptionIsRepairedAgain() {
+    List<Long> ids = rejectRow(runPass(REPAIR), "0").getReviewedDecisionIdsList();
+    runPass(REPAIR);
+
+    Pass deletion = fixture.awaitPass(fixture.passes.startExceptionDeletion(TABLE, ids));
+
+    assertThat(table.getRewriteLog().readPass(deletion.getNumber())).isEmpty();
+    assertThat(table.getReviewReader().listExceptions()).isEmpty();
+    assertNextPassRewrites(1);
+  }
+
+  @Test
+  void rejectLeavesACellThatWasWrittenSinceThePass() {
+    Pass repair = runPass(REPAIR);
+    table.put(Key.of("0"), Map.of("city", "edited"));
+
+    assertThat(rejectRow(repair, "0").getStatistics().getCellsSkipped()).isEqualTo(1);
+    assertThat(getCity("0")).isEqualTo("edited");
+    assertThat(table.getReviewReader().listExceptions()).isEmpty();
+  }
+
+  @Test
+  void unknownIdIsRefusedAndStartsNoPass() {
+    int number = runPass(REPAIR).getNumber();
+
+    assertThatThrownBy(() -> fixture.passes.startReject(TABLE, number, List.of(7L)))
+        .hasMessageContaining("pass 1 has no decision 0000000000000007");
+    assertThatThrownBy(() -> fixture.passes.startExceptionDeletion(TABLE, List.of(7L)))
+        .hasMessageContaining("has no exception 0000000000000007");
+    assertThat(fixture.passes.listPasses(TABLE).getPassesList()).hasSize(1);
+  }
+
+  @CanIgnoreReturnValue
+  private Pass runPass(PassOptions options) {
+    Pass pass = fixture.passes.repairTable(TABLE, options);
+    assertThat(pass.getAbortReason()).isEmpty();
+    return pass;
+  }
+
+  @CanIgnoreReturnValue
+  private Pass rejectRow(Pass pass, String id) {
+    List<Long> decisionIds =
+        Streams.stream(table.getRewriteLog().readPass(pass.getNumber()))
+            .filter(entry -> entry.key().equals(Key.of(id)))
+            .map(RewriteEntry::decisionId)
+            .toList();
+    Pass reject =
+        fixture.awaitPass(fixture.passes.startReject(TABLE, pass.getNumber(), decisionIds));
+    assertThat(reject.getState()).isEqualTo(Pass.State.COMMITTED);
+    return reject;
+  }
+
+  private List<DecisionRecord> readDecisions(Pass pass) {
+    return ImmutableList.copyOf(table.getReviewReader().readDecisions(pass, 1));
+  }
+
+  private String getCity(String id) {
+    return table.get(Key.of(id)).orElseThrow().getText("city");
+  }
+
+  private void assertVerifies(int passNumber, long expectedExceptionCount) {
+    assertThat(fixture.passes.verifyTable(TABLE, passNumber, _ -> {}))
+        .extracting(ViolationReport::getViolations, ViolationReport::getExceptions)
+        .containsExactly(0L, expectedExceptionCount);
+  }
+
+  private void assertNextPassRewrites(long expectedCount) {
+    for (boolean isFull : List.of(false, true)) {
+      PassStatistics statistics =
+          runPass(DRY_RUN.toBuilder().setFull(isFull).build()).getStatistics();
+      assertThat(statistics.getIncremental()).isEqualTo(!isFull);
+      assertThat(statistics.getRewrites()).isEqualTo(expectedCount);
+    }
+  }
+
+private void restartNodes() { for (int node = 0; node < fixture.cluster.getNodeCount(); node++) { fixture.cluster.getProcess(node).kill(); fixture.cluster.startNode(node); } }
+}
