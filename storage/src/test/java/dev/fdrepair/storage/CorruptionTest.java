@@ -118,10 +118,10 @@ class CorruptionTest {
   void laterFormatVersionIsRefused() {
     String name = originalFiles.keySet().iterator().next();
     byte[] bytes = originalFiles.get(name).clone();
-    bytes[6] = 2;
+    bytes[6] = 3;
     fixture.disk.contents.put(name, recomputeChecksums(bytes));
 
-    assertThatThrownBy(() -> readTable(manifest)).hasMessageContaining("format version is 2");
+    assertThatThrownBy(() -> readTable(manifest)).hasMessageContaining("format version is 3");
   }
 
   @Test

@@ -22,7 +22,10 @@ import java.util.zip.CRC32C;
  */
 public final class FramedFile {
   private static final int MAGIC = 0x53524446;
-  private static final int FORMAT_VERSION = 1;
+  /** Version 2 adds fields to patches and row histories, whose readers also accept their absence. */
+private static final int FORMAT_VERSION = 2;
+
+
   private static final int KIND_OFFSET = 4;
   private static final int VERSION_OFFSET = 6;
   private static final int HEADER_BYTES = 8;
@@ -124,8 +127,8 @@ public final class FramedFile {
     checkFormat(content.get(LittleEndian.INT, 0) == MAGIC, "wrong magic number at offset 0");
     int version = content.get(LittleEndian.SHORT, VERSION_OFFSET);
     checkFormat(
-        version == FORMAT_VERSION,
-        "its format version is " + version + ", but this release reads " + FORMAT_VERSION);
+        version >= 1 && version <= FORMAT_VERSION,
+        "its format version is " + version + ", but this release reads 1 to " + FORMAT_VERSION);
     int sectionCount = content.get(LittleEndian.INT, size - TRAILER_BYTES);
     long entriesOffset = getEntriesOffset(sectionCount);
     checkFormat(sectionCount > 0 && entriesOffset >= HEADER_BYTES, "invalid section count");
