@@ -170,6 +170,21 @@ class RepairPassTest {
   }
 
   @Test
+  void confirmedFillsAndPlaceholdersDoNotCountTowardTheRewriteLimit() {
+    var gaps =
+        new TextTable("zip city", "zip -> city")
+            .addRows(1_000, i -> "Z" + i / 10 + (i % 10 < 3 ? " -" : " C" + i / 10));
+    var placeholders =
+        new TextTable("phone street", "phone -> street")
+            .addRows(1_000, i -> i < 300 ? "000 T" + i : "P" + i / 2 + " S" + i / 2);
+
+    for (TextTable table : List.of(gaps, placeholders)) {
+      assertThat(table.repairRows(RepairPolicy.GUARDED)).hasSize(300);
+      assertThat(table.runPass(RepairPolicy.GUARDED, 0.1).getFirst().limitBreaches()).isEmpty();
+    }
+  }
+
+  @Test
   void largeFalseRuleAbortsBeforeAnyRewriteExceptInADryRunThatFitsInMemory() {
     var table = new TextTable("state city", "state -> city").addRows(18_000, i -> "S C" + i % 3);
     var dryRun = new RepairOptions(GUARDED, 0.1, true, CountOptions.createDefault(1));

@@ -22,9 +22,11 @@ import java.util.zip.CRC32C;
  */
 public final class FramedFile {
   private static final int MAGIC = 0x53524446;
-  /** Version 2 adds fields to patches and row histories, whose readers also accept their absence. */
-private static final int FORMAT_VERSION = 2;
 
+  /**
+   * Version 2 adds fields to patches and row histories, whose readers also accept their absence.
+   */
+  private static final int FORMAT_VERSION = 2;
 
   private static final int KIND_OFFSET = 4;
   private static final int VERSION_OFFSET = 6;

@@ -9,6 +9,7 @@
  * </pre>
  *
  * <p>Checksums are CRC-32C, and together they cover every byte. The last section is the file's
- * metadata, a message of {@code storage.proto}. This release writes format version 2 and also reads 1.
+ * metadata, a message of {@code storage.proto}. This release writes format version 2 and also reads
+ * 1.
  */
 package dev.fdrepair.storage.file;

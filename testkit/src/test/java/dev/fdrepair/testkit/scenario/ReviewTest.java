@@ -1,6 +1,5 @@
 package dev.fdrepair.testkit.scenario;
 
-import org.junit.jupiter.params.provider.ValueSource;
 import static dev.fdrepair.testkit.scenario.ClusterFixture.TABLE;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -27,6 +26,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Decisions, rejects and exceptions on a simulated cluster. */
 class ReviewTest {
@@ -127,6 +127,16 @@ class ReviewTest {
   }
 
   @Test
+  void loadOfTheSameValuesKeepsTheException() {
+    rejectRow(runPass(REPAIR), "0");
+
+    fixture.loadRows(List.of("id", "zip", "city"), List.of(List.of("0", "zip0", "wrong")));
+
+    assertVerifies(0, 1);
+    assertNextPassRewrites(0);
+  }
+
+  @Test
   void applyingADryRunDoesNotRenewAnExceptionThatHasEnded() {
     Pass dryRun = runPass(DRY_RUN);
     rejectRow(dryRun, "0");
@@ -142,7 +152,9 @@ class ReviewTest {
   @ValueSource(ints = {0, 5, 20})
   void rejectFromADryRunCommitsWholeIfEveryNodeCrashesDuringIt(int delayMillis) {
     Pass dryRun = runPass(DRY_RUN);
-    fixture.runOnNextRequest("shard.stageUndo", () -> fixture.simulation.schedule(Duration.ofMillis(delayMillis), this::restartNodes));
+    fixture.runOnNextRequest(
+        "shard.stageUndo",
+        () -> fixture.simulation.schedule(Duration.ofMillis(delayMillis), this::restartNodes));
 
     rejectRow(dryRun, "0");
     fixture.cluster.awaitReady();
@@ -152,7 +164,8 @@ class ReviewTest {
     assertVerifies(0, 1);
   }
 
-  @Test void deletedExceptionIsRepairedAgain() {
+  @Test
+  void deletedExceptionIsRepairedAgain() {
     List<Long> ids = rejectRow(runPass(REPAIR), "0").getReviewedDecisionIdsList();
     runPass(REPAIR);
 
@@ -227,5 +240,10 @@ class ReviewTest {
     }
   }
 
-private void restartNodes() { for (int node = 0; node < fixture.cluster.getNodeCount(); node++) { fixture.cluster.getProcess(node).kill(); fixture.cluster.startNode(node); } }
+  private void restartNodes() {
+    for (int node = 0; node < fixture.cluster.getNodeCount(); node++) {
+      fixture.cluster.getProcess(node).kill();
+      fixture.cluster.startNode(node);
+    }
+  }
 }
