@@ -16,6 +16,7 @@ import dev.fdrepair.rpc.relay.RelayingTransport;
 import dev.fdrepair.server.controller.Controller;
 import dev.fdrepair.server.controller.ControllerService;
 import dev.fdrepair.server.controller.HeartbeatSender;
+import dev.fdrepair.server.controller.PassArchiver;
 import dev.fdrepair.server.job.JobCoordinator;
 import dev.fdrepair.server.job.WorkerService;
 import dev.fdrepair.server.load.LoadService;
@@ -158,6 +159,8 @@ public final class Node implements AutoCloseable {
     new InspectionService(environment, controller, jobs).registerHandlers(dispatcher);
     new MembershipService(environment, transport, raft, controller, controllerClient)
         .start(dispatcher, options.dataDirectory());
+    controller.addLeaderTask(
+        "pass-archive", new PassArchiver(controller, options.recentPassCount())::archivePasses);
     controller.addLeaderTask("operations", operations::driveOperations);
     controller.addLeaderTask(
         "retention", new RetentionPublisher(controller, participants)::publishChanges);

@@ -11,13 +11,17 @@ import java.nio.file.Path;
  * @param raft has the node's id, and a directory inside {@code dataDirectory}
  * @param jobMemoryBytes the heap that one repair, verify or check may use for temporary data
  * @param processId shown by the cluster status
+ * @param recentPassCount the number of latest passes of a table that the controller never archives
  */
 public record NodeOptions(
     ClusterConfig config,
     Path dataDirectory,
     RaftOptions raft,
     long jobMemoryBytes,
-    long processId) {
+    long processId,
+    int recentPassCount) {
+  public static final int DEFAULT_RECENT_PASS_COUNT = 1_000;
+
   public int getNodeId() {
     return raft.nodeId();
   }

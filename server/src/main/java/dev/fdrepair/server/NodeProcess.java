@@ -54,7 +54,8 @@ public final class NodeProcess implements AutoCloseable {
             dataDirectory,
             new RaftOptions(nodeId, dataDirectory.resolve("groups"), trustDisk),
             Runtime.getRuntime().maxMemory() / JOB_MEMORY_DIVISOR,
-            ProcessHandle.current().pid());
+            ProcessHandle.current().pid(),
+            NodeOptions.DEFAULT_RECENT_PASS_COUNT);
     var process = new NodeProcess();
     try {
       process.startServices(cluster, options);

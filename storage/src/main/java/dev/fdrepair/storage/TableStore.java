@@ -4,6 +4,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 import static com.google.common.base.Preconditions.checkState;
 
 import com.google.common.collect.Iterators;
+import com.google.common.primitives.Longs;
 import com.google.protobuf.ByteString;
 import dev.fdrepair.core.ErrorCode;
 import dev.fdrepair.core.FdRepairException;
@@ -267,10 +268,10 @@ public final class TableStore implements AutoCloseable {
     }
   }
 
-  /** Stops retaining the table versions below {@code version}. */
-  public void releaseVersionsBefore(long version) {
+  /** Stops retaining the table versions below {@code version}, except {@code pinnedVersions}. */
+  public void releaseVersionsBefore(long version, long... pinnedVersions) {
     synchronized (state) {
-      state.retainedVersions.headMap(version).clear();
+      state.retainedVersions.headMap(version).keySet().retainAll(Longs.asList(pinnedVersions));
     }
   }
 

@@ -49,7 +49,6 @@ public final class Controller {
     this.clock = clock;
     this.watch = new CatalogWatch(scheduler);
     this.shardMap = initialShardMap;
-    addLeaderTask("pass-archive", started -> PassArchiver.archivePasses(this, started));
   }
 
   /**

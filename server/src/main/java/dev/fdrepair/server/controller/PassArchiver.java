@@ -14,17 +14,25 @@ import java.util.List;
  * Moves old passes from the catalog to {@link PassArchive} files, which bounds the controller's
  * heap and checkpoints. A scheduled pass that changed nothing is dropped instead.
  */
-final class PassArchiver {
+public final class PassArchiver {
   private static final Duration CHECK_INTERVAL = Duration.ofSeconds(5);
-  private static final int MIN_BATCH_SIZE = 100;
+
+  /** The smallest batch, as a share of the recent passes. */
+  private static final double MIN_BATCH_SHARE = 0.1;
 
   /** Bounds a command after an upgrade, when the catalog has the table's whole history. */
   private static final int MAX_BATCH_SIZE = 100_000;
 
-  private PassArchiver() {}
+  private final Controller controller;
+  private final int recentPassCount;
+
+  public PassArchiver(Controller controller, int recentPassCount) {
+    this.controller = controller;
+    this.recentPassCount = recentPassCount;
+  }
 
   /** The leader task. */
-  static void archivePasses(Controller controller, Leadership leadership) {
+  public void archivePasses(Leadership leadership) {
     Cancellation cancellation = leadership.getCancellation();
     while (true) {
       cancellation.sleep(CHECK_INTERVAL);
@@ -32,7 +40,7 @@ final class PassArchiver {
         if (isDue(table)) {
           ArchivePasses change =
               cancellation.await(
-                  controller.readPasses(table.getTable().getName(), PassArchiver::writeArchive));
+                  controller.readPasses(table.getTable().getName(), this::writeArchive));
           List<String> newFiles = new ArrayList<>(Archive.listFileNames(change.getNewArchive()));
           newFiles.removeAll(Archive.listFileNames(change.getOldArchive()));
           cancellation.await(
@@ -43,14 +51,26 @@ final class PassArchiver {
     }
   }
 
-  private static boolean isDue(TableRecord table) {
-    return new PassHistory(table).listArchivablePasses(MIN_BATCH_SIZE).size() == MIN_BATCH_SIZE
+  private boolean isDue(TableRecord table) {
+    return listBatch(table).size() >= MIN_BATCH_SHARE * recentPassCount
         || Archive.hasRecordsBefore(table.getPassArchive(), table.getDeletedBeforePass());
   }
 
-  private static ArchivePasses writeArchive(PassArchive archive) {
+  /** Returns the oldest passes that no command can change and no later pass depends on. */
+  private List<Pass> listBatch(TableRecord table) {
+    return table.getPassesList().stream()
+        .takeWhile(pass -> pass.getNumber() <= table.getLastPassNumber() - recentPassCount)
+        .filter(pass ->
+            !pass.getSnapshotRetained()
+                && !pass.getCountsPending()
+                && pass.getNumber() != table.getLastCommittedRepair())
+        .limit(MAX_BATCH_SIZE)
+        .toList();
+  }
+
+  private ArchivePasses writeArchive(PassArchive archive) {
     TableRecord table = archive.getTable();
-    List<Pass> passes = new PassHistory(table).listArchivablePasses(MAX_BATCH_SIZE);
+    List<Pass> passes = listBatch(table);
     return ArchivePasses.newBuilder()
         .setTable(table.getTable().getName())
         .setTableId(table.getTable().getTableId())

@@ -20,8 +20,8 @@ import java.util.function.IntPredicate;
 import java.util.stream.Collectors;
 
 /**
- * The passes of one table that are in the catalog, and the rules that decide which of them stay
- * there and keep their snapshots. {@link PassArchive} has the older ones too.
+ * The passes of one table that are in the catalog, and the rules that decide which of them keep
+ * their snapshots. {@link PassArchive} has the older ones too.
  */
 public record PassHistory(TableRecord table) {
   /**
@@ -35,9 +35,6 @@ public record PassHistory(TableRecord table) {
 
   /** Older passes keep only their totals, which bounds the size of a controller checkpoint. */
   private static final int DETAILED_PASSES = 256;
-
-  /** The number of latest passes that are never archived. */
-  private static final int RECENT_PASSES = 1_000;
 
   /** Returns pass number {@code number}, or throws NOT_FOUND. */
   public Pass getPass(int number) {
@@ -132,23 +129,9 @@ public record PassHistory(TableRecord table) {
   FdRepairException createNotFoundError(int number) {
     String message = "table \"%s\" has no pass %d".formatted(table.getTable().getName(), number);
     if (number > 0 && number <= table.getLastPassNumber()) {
-      message +=
-          "; it was deleted, or was a scheduled pass that changed nothing and is not among the latest "
-              + RECENT_PASSES;
+      message += "; it was deleted, or has expired as a scheduled pass that changed nothing";
     }
     return new FdRepairException(ErrorCode.NOT_FOUND, message);
-  }
-
-  /** Returns the oldest passes that no command can change and no later pass depends on. */
-  List<Pass> listArchivablePasses(int maxCount) {
-    return table.getPassesList().stream()
-        .takeWhile(pass -> pass.getNumber() <= table.getLastPassNumber() - RECENT_PASSES)
-        .filter(pass ->
-            !pass.getSnapshotRetained()
-                && !pass.getCountsPending()
-                && pass.getNumber() != table.getLastCommittedRepair())
-        .limit(maxCount)
-        .toList();
   }
 
   boolean hasPass(int number) {

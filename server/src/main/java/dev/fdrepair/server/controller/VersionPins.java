@@ -6,6 +6,7 @@ import dev.fdrepair.client.controller.proto.TableDescriptor;
 import dev.fdrepair.client.controller.proto.VersionPin;
 import dev.fdrepair.server.controller.proto.TableRecord;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
@@ -44,23 +45,24 @@ public final class VersionPins {
 
   /** Returns what the shards must keep of {@code table}, which belongs to {@code catalog}. */
   public Retention computeRetention(Catalog catalog, TableRecord table) {
+    boolean areAllPinsKnown = nanoClock.getAsLong() - startNanos >= LEASE_NANOS;
     return Retention.newBuilder()
         .setSequence(catalog.state().getPosition())
-        .setOldestVersion(getOldestPinnedVersion(table.getTable()))
+        .setOldestVersion(areAllPinsKnown ? table.getTable().getVersion() : 0)
+        .addAllPinnedVersions(listPinnedVersions(table.getTable()))
         .addAllSnapshotOperationIds(new PassHistory(table).listRetainedOperationIds())
         .setOldestLoggedOperationId(table.getOldestLoggedOperationId())
         .build();
   }
 
-  private synchronized long getOldestPinnedVersion(TableDescriptor table) {
+  private synchronized List<Long> listPinnedVersions(TableDescriptor table) {
     long now = nanoClock.getAsLong();
-    if (now - startNanos < LEASE_NANOS) {
-      return 0;
-    }
+
     renewalNanos.values().removeIf(nanos -> now - nanos > LEASE_NANOS);
     return renewalNanos.keySet().stream()
         .filter(pin -> pin.getTableId() == table.getTableId())
-        .mapToLong(VersionPin::getVersion)
-        .reduce(table.getVersion(), Math::min);
+        .map(VersionPin::getVersion)
+        .sorted()
+        .toList();
   }
 }

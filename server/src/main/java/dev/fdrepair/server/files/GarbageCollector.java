@@ -19,6 +19,9 @@ final class GarbageCollector {
   private static final Duration SHORT_LEASE = Duration.ofSeconds(20);
   private static final String DELETED_SUFFIX = "~deleted";
 
+  /** The renames run on the Raft executor, which must not miss a heartbeat. */
+  private static final int MAX_DELETIONS_PER_CALL = 2_000;
+
   private final FileContext context;
   private final FileDeleter deleter;
   private final Map<String, Long> expiryNanosByName = new HashMap<>();
@@ -43,11 +46,13 @@ final class GarbageCollector {
   synchronized void deleteExpiredFiles(List<String> existingNames, Set<String> referencedNames) {
     expiryNanosByName.keySet().retainAll(new HashSet<>(existingNames));
     long nowNanos = context.scheduler().getNanoTime();
+    int deletionCount = 0;
     for (String name : existingNames) {
       if (referencedNames.contains(name)) {
         expiryNanosByName.put(name, getExpiryNanos(SHORT_LEASE));
       } else if (expiryNanosByName.computeIfAbsent(name, _ -> getExpiryNanos(NEW_FILE_LEASE))
-          <= nowNanos) {
+              <= nowNanos
+          && deletionCount++ < MAX_DELETIONS_PER_CALL) {
         deleteFile(name);
       }
     }

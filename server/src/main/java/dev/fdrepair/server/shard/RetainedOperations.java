@@ -1,5 +1,6 @@
 package dev.fdrepair.server.shard;
 
+import com.google.common.primitives.Longs;
 import dev.fdrepair.client.controller.proto.Retention;
 import dev.fdrepair.server.shard.proto.StoredRetention;
 import dev.fdrepair.storage.TableStore;
@@ -44,7 +45,8 @@ final class RetainedOperations {
       return;
     }
     sequence = retention.getSequence();
-    store.releaseVersionsBefore(retention.getOldestVersion());
+    store.releaseVersionsBefore(
+        retention.getOldestVersion(), Longs.toArray(retention.getPinnedVersionsList()));
     for (long operationId : List.copyOf(snapshotOperationIds)) {
       if (operationId != usedOperationId
           && !retention.getSnapshotOperationIdsList().contains(operationId)) {

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.fdrepair.client.controller.ControllerClient;
 import dev.fdrepair.client.controller.proto.Outcome;
+import dev.fdrepair.client.controller.proto.Retention;
 import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
 
@@ -24,20 +25,25 @@ class VersionPinsTest {
   }
 
   @Test
-  void pinRetainsItsVersionUntilTheLeaseExpires() {
+  void pinRetainsOnlyItsVersionUntilTheLeaseExpires() {
     fixture.createTableWithRules();
     clock.addAndGet(LEASE_NANOS);
     long pinnedVersion =
         pins.pinCurrentVersion(fixture::getCatalog, CatalogFixture.TABLE).getVersion();
     fixture.endOperation(fixture.startRepair(), Outcome.COMMITTED);
+    fixture.endOperation(fixture.startRepair(), Outcome.COMMITTED);
 
-    assertThat(getOldestVersion()).isEqualTo(pinnedVersion);
+    assertThat(getOldestVersion()).isEqualTo(pinnedVersion + 2);
+    assertThat(computeRetention().getPinnedVersionsList()).containsExactly(pinnedVersion);
     clock.addAndGet(LEASE_NANOS + 1);
-    assertThat(getOldestVersion()).isEqualTo(pinnedVersion + 1);
+    assertThat(computeRetention().getPinnedVersionsList()).isEmpty();
   }
 
   private long getOldestVersion() {
-    return pins.computeRetention(fixture.getCatalog(), fixture.getHistory().table())
-        .getOldestVersion();
+    return computeRetention().getOldestVersion();
+  }
+
+  private Retention computeRetention() {
+    return pins.computeRetention(fixture.getCatalog(), fixture.getHistory().table());
   }
 }

@@ -35,6 +35,7 @@ public final class SimulatedCluster {
   private final Simulation simulation;
   private final ClusterConfig config;
   private final int snapshotInterval;
+  private final int recentPassCount;
   private final List<SimulatedDisk> disks = new ArrayList<>();
   private final SimulatedProcess[] processes;
   private final Node[] nodes;
@@ -42,6 +43,12 @@ public final class SimulatedCluster {
 
   /** Starts all nodes. Raft takes a snapshot after every {@code snapshotInterval} log entries. */
   public SimulatedCluster(Simulation simulation, int nodeCount, int snapshotInterval) {
+    this(simulation, nodeCount, snapshotInterval, NodeOptions.DEFAULT_RECENT_PASS_COUNT);
+  }
+
+  SimulatedCluster(
+      Simulation simulation, int nodeCount, int snapshotInterval, int recentPassCount) {
+    this.recentPassCount = recentPassCount;
     this.simulation = simulation;
     this.snapshotInterval = snapshotInterval;
     this.config =
@@ -87,7 +94,8 @@ public final class SimulatedCluster {
             process.getEnvironment(),
             process.getTransport(),
             process.getDispatcher(),
-            new NodeOptions(config, DATA_DIRECTORY, raft, JOB_MEMORY_BYTES, nodeId));
+            new NodeOptions(
+                config, DATA_DIRECTORY, raft, JOB_MEMORY_BYTES, nodeId, recentPassCount));
   }
 
   /** Starts a process whose endpoint id is higher than every node's. */

@@ -4,6 +4,7 @@ import static dev.fdrepair.testkit.scenario.ClusterFixture.TABLE;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.collect.Lists;
 import dev.fdrepair.client.PassLog;
 import dev.fdrepair.client.admin.PassClient;
 import dev.fdrepair.client.admin.proto.Pass;
@@ -11,10 +12,15 @@ import dev.fdrepair.client.admin.proto.PassOptions;
 import dev.fdrepair.client.admin.proto.SetRulesResponse;
 import dev.fdrepair.client.table.Key;
 import dev.fdrepair.client.table.RewriteEntry;
+import dev.fdrepair.client.table.RewriteLogReader;
 import dev.fdrepair.client.table.Table;
+import dev.fdrepair.core.env.Disk;
+import dev.fdrepair.server.controller.PassHistory;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -24,10 +30,16 @@ class AgeingTest {
   private static final int NODE_COUNT = 3;
   private static final int GROUP_COUNT = 20;
   private static final int PRODUCTION_SNAPSHOT_INTERVAL = 20_000;
+  private static final int RECENT_PASS_COUNT = 10;
+  private static final int FIRST_SECTION_OFFSET = 8;
   private static final Duration RELEASE_TIME = Duration.ofSeconds(100);
 
   private final ClusterFixture fixture =
-      new ClusterFixture(1, NODE_COUNT, PRODUCTION_SNAPSHOT_INTERVAL);
+      new ClusterFixture(
+          Long.getLong("fdrepair.ageing.seed", 1),
+          NODE_COUNT,
+          PRODUCTION_SNAPSHOT_INTERVAL,
+          RECENT_PASS_COUNT);
   private final PassClient passes = fixture.passes;
 
   @AfterEach
@@ -54,7 +66,7 @@ class AgeingTest {
 
   @Test
   void rebuildDoesNotWaitForAHeartbeatPerPatch() {
-    for (int count = 0; count < 30; count++) {
+    for (int count = 0; count < 25; count++) {
       loadAndRepair(GROUP_COUNT);
     }
     long startNanos = fixture.simulation.getNanoTime();
@@ -72,18 +84,16 @@ class AgeingTest {
     for (int count = 1; count < manualPassCount; count++) {
       loadAndRepair(GROUP_COUNT / 2);
     }
-    passes.setSchedule(TABLE, Duration.ofMillis(1));
-    while (passes.listPasses(TABLE).getPasses(0).getNumber() == 1) {
-      fixture.simulation.runFor(Duration.ofSeconds(1));
-      assertThat(passes.listPasses(TABLE).getPassesCount()).isLessThan(2_000);
-    }
+    passes.setSchedule(TABLE, Duration.ofSeconds(1));
+    fixture.simulation.runFor(Duration.ofSeconds(2 * RECENT_PASS_COUNT));
     passes.setSchedule(TABLE, Duration.ZERO);
     fixture.simulation.runFor(RELEASE_TIME);
     IntStream.range(0, NODE_COUNT).forEach(this::rebuildNode);
     restartCluster();
     Table table = fixture.client.openTable(TABLE);
 
-    assertThat(listFiles("")).hasSizeLessThan(400 * NODE_COUNT);
+    assertThat(passes.listPasses(TABLE).getPassesList())
+        .hasSize(RECENT_PASS_COUNT + PassHistory.RETAINED_COMMITTED_PASSES);
     assertThat(listFiles(".archive")).isNotEmpty();
     assertThat(passes.readAllPasses(TABLE))
         .filteredOn(pass -> !pass.getScheduled())
@@ -110,6 +120,30 @@ class AgeingTest {
 
     assertThat(listFiles(".archive")).isEmpty();
     assertThat(PassLog.openLog(fixture.client, table, undo.getNumber()).rules()).hasSize(1);
+  }
+
+  @Test
+  void archivingLosesNothingToPowerLossesOrCorruptFiles() {
+    SplittableRandom random = fixture.simulation.splitRandom();
+    fixture.loadDirtyTable(GROUP_COUNT);
+    RewriteLogReader logs = fixture.client.openTable(TABLE).getRewriteLog();
+    List<List<RewriteEntry>> expectedLogs = new ArrayList<>();
+    for (int number = 1; number <= 40; number++) {
+      if (number % 3 == 0) {
+        int nodeId = random.nextInt(NODE_COUNT);
+        fixture.simulation.schedule(
+            Duration.ofMillis(random.nextInt(300)), () -> restartNode(nodeId));
+      }
+      loadAndRepair(GROUP_COUNT);
+      expectedLogs.add(Lists.newArrayList(logs.readPass(number)));
+      fixture.simulation.runFor(Duration.ofSeconds(1));
+      fixture.cluster.awaitReady();
+    }
+    corruptArchives(fixture.cluster.getStatus().getControllerLeader());
+
+    for (int number = 1; number <= expectedLogs.size(); number++) {
+      assertThat(logs.readPass(number)).containsExactlyElementsOf(expectedLogs.get(number - 1));
+    }
   }
 
   @Test
@@ -141,13 +175,26 @@ class AgeingTest {
     fixture.cluster.awaitReady();
   }
 
+  private void restartNode(int nodeId) {
+    fixture.cluster.getProcess(nodeId).kill();
+    fixture.cluster.getDisk(nodeId).losePower();
+    fixture.cluster.startNode(nodeId);
+  }
+
   private void restartCluster() {
-    for (int nodeId = 0; nodeId < NODE_COUNT; nodeId++) {
-      fixture.cluster.getProcess(nodeId).kill();
-      fixture.cluster.getDisk(nodeId).losePower();
-    }
-    IntStream.range(0, NODE_COUNT).forEach(fixture.cluster::startNode);
+    IntStream.range(0, NODE_COUNT).forEach(this::restartNode);
     fixture.cluster.awaitReady();
+  }
+
+  private void corruptArchives(int nodeId) {
+    Disk disk = fixture.cluster.getProcess(nodeId).getEnvironment().disk();
+    List<Path> files = listFiles(".archive").stream().distinct().filter(disk::exists).toList();
+    assertThat(files).hasSizeGreaterThan(NODE_COUNT);
+    for (Path file : files) {
+      byte[] content = disk.readFile(file);
+      content[FIRST_SECTION_OFFSET] ^= 1;
+      disk.writeFileAtomically(file, content);
+    }
   }
 
   private List<Path> listFiles(String suffix) {

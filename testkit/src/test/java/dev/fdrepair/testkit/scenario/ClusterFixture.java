@@ -5,6 +5,7 @@ import dev.fdrepair.client.admin.AdminClient;
 import dev.fdrepair.client.admin.PassClient;
 import dev.fdrepair.client.admin.proto.Pass;
 import dev.fdrepair.client.load.LoadRequest;
+import dev.fdrepair.server.NodeOptions;
 import dev.fdrepair.testkit.history.ListRowSource;
 import dev.fdrepair.testkit.sim.Simulation;
 import java.time.Duration;
@@ -24,12 +25,12 @@ final class ClusterFixture implements AutoCloseable {
   final PassClient passes;
 
   ClusterFixture(long seed, int nodeCount) {
-    this(seed, nodeCount, SNAPSHOT_INTERVAL);
+    this(seed, nodeCount, SNAPSHOT_INTERVAL, NodeOptions.DEFAULT_RECENT_PASS_COUNT);
   }
 
-  ClusterFixture(long seed, int nodeCount, int snapshotInterval) {
+  ClusterFixture(long seed, int nodeCount, int snapshotInterval, int recentPassCount) {
     simulation = new Simulation(seed);
-    cluster = new SimulatedCluster(simulation, nodeCount, snapshotInterval);
+    cluster = new SimulatedCluster(simulation, nodeCount, snapshotInterval, recentPassCount);
     cluster.awaitReady();
     client = cluster.connectClient(cluster.startClientProcess());
     admin = client.getAdminClient();
