@@ -55,6 +55,10 @@ still have it.
    C precedes the fence. A creates a fence only when its own log is complete, so the fence's term
    and log end bound them, as C's report would. The other voters' reports bound the rest.
 
+A start by `--trust-disk` is the exception to 3, because it may hear no holder. That run asks the
+possible holders to drop whatever they have until each has answered. If none answers during the whole run,
+a later start from an old disk can use the stale fence.
+
 Timeouts decide only when a fence is created or lifted.
 
 ### Liveness
@@ -85,6 +89,25 @@ writes, and neither has w. That contradicts S.
 A fourth node breaks the symmetry, because A must tell it before w. A three-node cluster keeps R2
 and S. It has R1 for a clean stop, where A's last action is to leave a fence with B: such a fence
 never needs lifting without B, because A cannot start without B's report.
+
+## Measured
+
+In the simulator, with 4, 5 or 9 nodes, one node was destroyed and a neighbor lost power after a varying delay:
+
+| Delay | Runs | Result |
+|---|---|---|
+| 0 to 3.15 s | 64 | 61 wait, because the fence does not exist yet |
+| 3.2 to 7 s | 77 | Every group has a leader within 2.1 s of the start |
+| 40 to 75 s, around the dead node's removal | 501 | The same |
+
+With five processes on one shared machine, under inserts, node 0 was killed, and 10 s later each other node in turn
+was killed and started. 60 keys were all writable 2.1 to 2.3 s after each start, a pass committed, and none of 4,481
+acknowledged writes was lost. With three processes and SIGTERM the times were 2.2 and 2.4 s.
+
+Seven rules were removed one at a time: the check of the witnesses, the dropping of messages, the adoption, the
+bound, the member check, the dropping of a ticket, and the rule for `--trust-disk`. `FenceTest` fails for each.
+100 random seeds noticed only the first, so the scripted tests matter. A stale fence is hard to hit by chance,
+because the owner's next fence replaces it at the witness.
 
 ## What still waits
 

@@ -2,6 +2,7 @@ package dev.fdrepair.storage;
 
 import com.google.protobuf.ByteString;
 import dev.fdrepair.core.FdRepairException;
+import dev.fdrepair.core.UnreadablePageException;
 import dev.fdrepair.core.env.Futures;
 import dev.fdrepair.storage.file.CorruptFileException;
 import dev.fdrepair.storage.file.FileKind;
@@ -165,6 +166,8 @@ final class TableMaintenance {
     files.getScheduler().schedule(RETRY_DELAY, this::resumeSteps);
     if (failure instanceof CorruptFileException corruption) {
       listener.reportCorruptFile(corruption.getFileName());
+    } else if (failure instanceof UnreadablePageException) {
+      listener.reportCorruptFile(UnreadablePageException.UNKNOWN_FILE_NAME);
     }
   }
 

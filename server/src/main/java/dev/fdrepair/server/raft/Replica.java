@@ -14,6 +14,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
@@ -36,6 +37,7 @@ final class Replica<R> implements RaftGroup<R>, FileOwner {
   private final RequestBatcher<CompletableFuture<Void>> reads;
   private final RequestBatcher<Proposal<R>> proposals;
   private final AtomicLong pendingBytes = new AtomicLong();
+  private final AtomicBoolean isVerifyingFiles = new AtomicBoolean();
   private final ReplicaLifecycle<R> lifecycle;
   private volatile GroupStatus status;
 
@@ -132,7 +134,15 @@ final class Replica<R> implements RaftGroup<R>, FileOwner {
 
   @Override
   public void startFileVerification() {
-    context.environment().scheduler().startDetachedTask("verify-files", this::verifyAllFiles);
+    if (isVerifyingFiles.compareAndSet(false, true)) {
+      // A failure is a corrupt file, which has been reported.
+      Futures.onCompletion(
+          context
+              .environment()
+              .scheduler()
+              .startTask("verify-files", Executors.callable(this::verifyAllFiles)),
+          (_, _) -> isVerifyingFiles.set(false));
+    }
   }
 
   @Override

@@ -218,7 +218,7 @@ class FenceTest {
     restartWithDisk(0, cluster.disks[0]);
     network.healPartition();
     cluster.runForSeconds(30);
-    network.isolateEndpoint(1);
+    network.setPartition((source, target) -> source % 2 == 1 || target % 2 == 1);
     assertRecovery();
 
     cluster.processes[2].kill();

@@ -101,7 +101,14 @@ class RandomFaultTest {
           default -> removeFaults();
         }
         if (random.nextBoolean()) {
-          cluster.simulation.getNetwork().isolateEndpoint(chooseMemberNode());
+          int silentNode = chooseMemberNode();
+          List<Integer> isolatedNodes =
+              List.of(silentNode, random.nextInt(3) == 0 ? witnessNode : silentNode);
+          cluster
+              .simulation
+              .getNetwork()
+              .setPartition((source, target) ->
+                  isolatedNodes.contains(source) || isolatedNodes.contains(target));
         }
       }
       removeFaults();
