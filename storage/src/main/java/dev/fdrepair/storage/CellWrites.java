@@ -104,14 +104,16 @@ record CellWrites(
       row.setCell(first);
     } else {
       row.writeCell(first, CellOrigin.EDIT, firstStamp);
-      row.getHistory().endExceptions(column, firstStamp.position());
+      row.updateHistory(history -> history.endExceptions(column, firstStamp.position()));
     }
     for (CellChange edit : laterEdits) {
       row.applyChange(column, row.getValue(column), edit, lastEditPosition);
     }
-    var columns = new BitSet();
-    columns.set(column);
-    row.getHistory().recordWrite(columns, lastPosition);
+    row.updateHistory(history -> {
+      var columns = new BitSet();
+      columns.set(column);
+      history.recordWrite(columns, lastPosition);
+    });
   }
 
   long estimateHeapBytes() {

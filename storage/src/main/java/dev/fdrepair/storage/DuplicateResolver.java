@@ -58,6 +58,9 @@ final class DuplicateResolver {
 
   /** Returns the rows of {@code builder} that lose against another of its rows. */
   BitSet resolveWithinSegment(SegmentBuilder builder, long[] keyHashes, LongList sourceTags) {
+    if (builder.hasUniqueKeyColumn()) {
+      return new BitSet();
+    }
     var winners =
         new Int2IntOpenCustomHashMap(keyHashes.length, new KeyEquality(builder, keyHashes));
     winners.defaultReturnValue(Segment.NO_ROW);

@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  */
 record IndexFile(FramedFile file, List<Integer> columns) {
   /** A column whose values have more rows than this on average is scanned instead. */
-  private static final int MAX_ROWS_PER_VALUE = 512;
+  private static final int MAX_ROWS_PER_VALUE = 32;
 
   static IndexFile open(TableFiles files, IndexReference reference) {
     return new IndexFile(

@@ -129,7 +129,7 @@ record Load(SegmentList rows, BitSet columns, OptionalInt ifNewerColumn) impleme
         column = changedColumns.nextSetBit(column + 1)) {
       row.writeCell(new Cell(column, loaded.getValue(column)), CellOrigin.LOAD, stamp());
     }
-    row.getHistory().recordWrite(columns, stamp().position());
+    row.updateHistory(history -> history.recordWrite(columns, stamp().position()));
     return true;
   }
 }

@@ -3,6 +3,7 @@ package dev.fdrepair.storage;
 import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.primitives.Ints;
 import dev.fdrepair.core.Schema;
 import dev.fdrepair.core.Value;
 import dev.fdrepair.core.table.CellChange;
@@ -11,8 +12,10 @@ import dev.fdrepair.storage.history.HistoryRecord;
 import dev.fdrepair.storage.history.WriteStamp;
 import dev.fdrepair.storage.segment.PrimaryKey;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,6 +32,9 @@ final class MergedRow {
   private @Nullable Cell @Nullable [] changedCells;
   private @Nullable HistoryRecord history;
   private long changedByteCount;
+
+  /** What a point read has not yet applied to the history, because it rarely needs it. */
+  private @Nullable List<Consumer<HistoryRecord>> deferredUpdates;
 
   private MergedRow(RowLocation source, boolean recordsChanges) {
     this.source = source;
@@ -78,19 +84,45 @@ final class MergedRow {
   }
 
   List<@Nullable Value> getValues(List<Integer> columns) {
-    List<@Nullable Value> values = new ArrayList<>(columns.size());
-    for (int column : columns) {
-      values.add(getValue(Objects.checkIndex(column, columnCount)));
+    int[] columnArray = Ints.toArray(columns);
+    for (int column : columnArray) {
+      Objects.checkIndex(column, columnCount);
     }
-    return values;
+    @Nullable Value[] values =
+        source == null
+            ? new Value[columnArray.length]
+            : source.segment().readRow(source.row(), columnArray);
+    for (int i = 0; changedCells != null && i < values.length; i++) {
+      Cell changedCell = changedCells[columnArray[i]];
+      if (changedCell != null) {
+        values[i] = changedCell.value();
+      }
+    }
+    return Arrays.<@Nullable Value>asList(values);
   }
 
   HistoryRecord getHistory() {
     if (history == null) {
       RowLocation location = requireNonNull(source);
       history = location.segment().readHistory(location.row());
+      if (deferredUpdates != null) {
+        for (Consumer<HistoryRecord> update : deferredUpdates) {
+          update.accept(history);
+        }
+      }
     }
     return history;
+  }
+
+  void updateHistory(Consumer<HistoryRecord> update) {
+    if (recordsChanges || history != null) {
+      update.accept(getHistory());
+      return;
+    }
+    if (deferredUpdates == null) {
+      deferredUpdates = new ArrayList<>();
+    }
+    deferredUpdates.add(update);
   }
 
   /** Whether the history may differ from that of the source. */

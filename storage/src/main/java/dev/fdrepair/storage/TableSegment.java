@@ -121,6 +121,14 @@ record TableSegment(
     return rows;
   }
 
+  @Nullable Value[] readRow(int row, int[] columns) {
+    @Nullable Value[] values = segment().readRow(row, columns);
+    for (SegmentDelta delta : deltas) {
+      delta.replaceCells(row, columns, values);
+    }
+    return values;
+  }
+
   int getLiveRowCount() {
     return getRowCount() - deletedRows.cardinality();
   }

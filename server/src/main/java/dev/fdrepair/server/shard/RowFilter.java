@@ -9,6 +9,7 @@ import dev.fdrepair.core.Value;
 import dev.fdrepair.core.table.ColumnIndex;
 import dev.fdrepair.core.table.ColumnVector;
 import dev.fdrepair.core.table.RowBatch;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
@@ -89,26 +90,25 @@ public sealed interface RowFilter {
         return;
       }
       ColumnVector vector = batch.getColumn(column);
-      var testedCodes = new BitSet();
       var matchingCodes = new BitSet();
-      int[] chunkRows = new int[Math.min(ColumnVector.CHUNK_SIZE, rows.cardinality())];
-      int[] codes = new int[chunkRows.length];
-      int row = rows.nextSetBit(0);
-      while (row >= 0) {
-        int count = 0;
-        for (; row >= 0 && count < chunkRows.length; row = rows.nextSetBit(row + 1)) {
-          chunkRows[count++] = row;
+      if (rows.cardinality() > batch.getRowCount() / 2) {
+        matchingCodes.set(ColumnVector.NULL_CODE, predicate.matches(null));
+        vector.visitDictionary((code, bytes, offset, length) ->
+            matchingCodes.set(
+                code,
+                predicate.matches(Value.wrap(Arrays.copyOfRange(bytes, offset, offset + length)))));
+        rows.and(vector.findRows(matchingCodes, batch.getRowCount()));
+        return;
+      }
+      var testedCodes = new BitSet();
+      for (int row = rows.nextSetBit(0); row >= 0; row = rows.nextSetBit(row + 1)) {
+        int code = vector.getCode(row);
+        if (!testedCodes.get(code)) {
+          testedCodes.set(code);
+          matchingCodes.set(code, predicate.matches(vector.decodeValue(code)));
         }
-        vector.gatherCodes(chunkRows, count, codes);
-        for (int i = 0; i < count; i++) {
-          int code = codes[i];
-          if (!testedCodes.get(code)) {
-            testedCodes.set(code);
-            matchingCodes.set(code, predicate.matches(vector.decodeValue(code)));
-          }
-          if (!matchingCodes.get(code)) {
-            rows.clear(chunkRows[i]);
-          }
+        if (!matchingCodes.get(code)) {
+          rows.clear(row);
         }
       }
     }

@@ -28,6 +28,11 @@ public final class CodedColumn {
     interner.internCells(column, codes);
   }
 
+  /** Whether no cell is NULL or equals another. */
+  public boolean isUnique() {
+    return entries.getCount() == rowCount + 1;
+  }
+
   public int getCode(int row) {
     return codes[row];
   }

@@ -18,7 +18,8 @@ public final class ColumnBuilder {
   /** The array extends this far beyond the start of every cell. */
   static final int SHORT_VALUE_BYTES = 2 * Long.BYTES;
 
-  private static final int LONG_VALUE_MARKER = Byte.MAX_VALUE;
+  private static final int FIXED_COPY_BYTES = 3 * Long.BYTES;
+  static final int LONG_VALUE_MARKER = Byte.MAX_VALUE;
   private static final int MAX_IDLE_BYTES = 1 << 14;
   private static final int STAGING_BYTES = 4096;
 
@@ -53,7 +54,14 @@ public final class ColumnBuilder {
     }
     int start = stagedByteCount + 1;
     staging[start - 1] = (byte) length;
-    System.arraycopy(bytes, offset, staging, start, length);
+    if (length <= FIXED_COPY_BYTES && offset <= bytes.length - FIXED_COPY_BYTES) {
+      // Copying too much is harmless, and needs no branch that depends on the length.
+      for (int i = 0; i < FIXED_COPY_BYTES; i += Long.BYTES) {
+        ByteStrings.storeWord(staging, start + i, ByteStrings.loadWord(bytes, offset + i));
+      }
+    } else {
+      System.arraycopy(bytes, offset, staging, start, length);
+    }
     endCell(start + length);
   }
 
@@ -84,26 +92,10 @@ public final class ColumnBuilder {
     rowCount = 0;
   }
 
-  /** Returns the array that {@link #locateCells} then refers to. */
+  /** Returns an array that starts with all cells. */
   byte[] flushAndGetBytes() {
     flushStaging();
     return cells;
-  }
-
-  /** Locates {@code count} cells from {@code firstOffset}, and returns the offset after them. */
-  int locateCells(int firstOffset, int count, int[] offsets, int[] lengths) {
-    int offset = firstOffset;
-    for (int i = 0; i < count; i++) {
-      int length = cells[offset++];
-      if (length == LONG_VALUE_MARKER) {
-        length = (int) ByteStrings.loadWord(cells, offset);
-        offset += Integer.BYTES;
-      }
-      offsets[i] = offset;
-      lengths[i] = length;
-      offset += Math.max(0, length);
-    }
-    return offset;
   }
 
   private void endCell(int stagingEnd) {

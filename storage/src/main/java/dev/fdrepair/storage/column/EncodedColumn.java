@@ -23,6 +23,32 @@ public final class EncodedColumn implements ColumnVector {
             : new FirstOccurrenceCodes(input, rowCount);
   }
 
+  /**
+   * Returns the cells of one row. Each cell takes three dependent cache misses, so each of these
+   * steps has a short loop of its own, in which the misses of different columns overlap.
+   */
+  public static @Nullable Value[] readRow(EncodedColumn[] columns, int row) {
+    int[] codes = new int[columns.length];
+    for (int i = 0; i < columns.length; i++) {
+      codes[i] = columns[i].rowCodes.get(row);
+    }
+    long[] ranges = new long[columns.length];
+    for (int i = 0; i < columns.length; i++) {
+      ranges[i] = columns[i].dictionary.locateEntry(codes[i]);
+    }
+    long[] firstWords = new long[columns.length];
+    for (int i = 0; i < columns.length; i++) {
+      firstWords[i] = columns[i].dictionary.loadFirstWord(ranges[i]);
+    }
+    @Nullable Value[] values = new Value[columns.length];
+    for (int i = 0; i < columns.length; i++) {
+      if (codes[i] != NULL_CODE) {
+        values[i] = Value.wrap(columns[i].dictionary.decodeEntry(ranges[i], firstWords[i]));
+      }
+    }
+    return values;
+  }
+
   @Override
   public int getDictionarySize() {
     return dictionary.getSize();

@@ -87,9 +87,24 @@ final class ValueDictionary {
 
   byte[] decodeEntry(int code) {
     long range = locateEntry(Objects.checkIndex(code, size));
+    return decodeEntry(range, loadFirstWord(range));
+  }
+
+  /** Returns the first 8 stored bytes of the entry that {@link #locateEntry} has located. */
+  long loadFirstWord(long range) {
+    return entryBytes.get(LittleEndian.LONG, getOffset(range));
+  }
+
+  byte[] decodeEntry(long range, long firstWord) {
     int length = getCheckedLength(range);
     byte[] stored = new byte[length];
-    MemorySegment.copy(entryBytes, ValueLayout.JAVA_BYTE, getOffset(range), stored, 0, length);
+    if (length <= Long.BYTES) {
+      for (int i = 0; i < length; i++) {
+        stored[i] = (byte) (firstWord >>> (Byte.SIZE * i));
+      }
+    } else {
+      MemorySegment.copy(entryBytes, ValueLayout.JAVA_BYTE, getOffset(range), stored, 0, length);
+    }
     if (symbols.isEmpty()) {
       return stored;
     }
@@ -104,7 +119,7 @@ final class ValueDictionary {
   }
 
   /** Returns an entry's offset in the high half and its stored length in the low half. */
-  private long locateEntry(int code) {
+  long locateEntry(int code) {
     int block = code >>> BLOCK_SHIFT;
     long bounds = relativeOffsets.getPair(code + block);
     int offset = getBlockOffset(block) + (int) bounds;

@@ -24,8 +24,14 @@ final class ValueInterner {
   private static final int CODE_MASK = (1 << CODE_BITS) - 1;
   private static final long LONG_VALUE_TAIL = -1;
   private static final int LENGTH_SHIFT = Long.SIZE - Byte.SIZE;
+  private static final long NULL_TAIL = (long) ColumnBuilder.NULL_LENGTH << LENGTH_SHIFT;
+
+  /** Differs from {@link #LONG_VALUE_TAIL}, so that equal hashes alone are no match. */
+  private static final long LONG_ENTRY_TAIL = -2;
+
+  private static final long HASH_MULTIPLIER = 0xBF58476D1CE4E5B9L;
   private static final int INITIAL_SLOT_COUNT = 1 << 12;
-  private static final int SLOT_GROWTH_FACTOR = 4;
+
   private static final long TAIL_MULTIPLIER = 0x9E3779B97F4A7C15L;
 
   // By a short value's length, the masks of its bytes in the two words.
@@ -48,10 +54,7 @@ final class ValueInterner {
   private final int[] lengths = new int[BATCH_SIZE];
   private final long[] heads = new long[BATCH_SIZE];
   private final long[] tails = new long[BATCH_SIZE];
-  private final int[] hashes = new int[BATCH_SIZE];
-
-  /** Consumes the prefetching loads, which the compiler would otherwise remove. */
-  private long prefetchSum;
+  private final int[] misses = new int[BATCH_SIZE];
 
   /** Returns the distinct values of the last column, indexed by code. */
   ByteStrings getEntries() {
@@ -65,66 +68,97 @@ final class ValueInterner {
     entries.clear();
     entries.endString(0);
     signaturesByCode = LongArrays.grow(signaturesByCode, 2 * (rowCount + 1), 0);
+    signaturesByCode[2 * ColumnVector.NULL_CODE + 1] = NULL_TAIL;
     resizeSlots(INITIAL_SLOT_COUNT);
     byte[] bytes = column.flushAndGetBytes();
     int offset = 0;
     for (int firstRow = 0; firstRow < rowCount; firstRow += BATCH_SIZE) {
       int count = Math.min(BATCH_SIZE, rowCount - firstRow);
       if (2 * (entries.getCount() - 1 + count) > slotMask + 1) {
-        resizeSlots(SLOT_GROWTH_FACTOR * (slotMask + 1));
+        boolean isNearlyUnique = entries.getCount() > firstRow - firstRow / 64;
+        resizeSlots(
+            Math.max(
+                2 * (slotMask + 1), isNearlyUnique ? Integer.highestOneBit(4 * rowCount - 1) : 0));
       }
-      offset = column.locateCells(offset, count, offsets, lengths);
-      hashBatch(bytes, count);
-      if (slotMask >= INITIAL_SLOT_COUNT) {
-        prefetchBatch(count);
-      }
-      codeBatch(bytes, count, codes, firstRow);
+      offset = hashBatch(bytes, offset, count);
+      int missCount = lookUpBatch(count, codes, firstRow);
+      codeMisses(bytes, missCount, codes, firstRow);
     }
   }
 
-  private void hashBatch(byte[] bytes, int count) {
+  /** Reads {@code count} cells from {@code firstOffset}, and returns the offset after them. */
+  private int hashBatch(byte[] bytes, int firstOffset, int count) {
+    int offset = firstOffset;
     for (int i = 0; i < count; i++) {
-      int length = Math.max(0, lengths[i]);
+      int length = bytes[offset++];
+      long head;
+      long tail = LONG_VALUE_TAIL;
       if (length < SHORT_VALUE_BYTES) {
-        heads[i] = ByteStrings.loadWord(bytes, offsets[i]) & HEAD_MASKS[length];
-        tails[i] =
-            (ByteStrings.loadWord(bytes, offsets[i] + Long.BYTES) & TAIL_MASKS[length])
-                | ((long) length << LENGTH_SHIFT);
+        tail = (long) length << LENGTH_SHIFT;
+        length &= ~(length >> (Integer.SIZE - 1)) & (SHORT_VALUE_BYTES - 1);
+        head = ByteStrings.loadWord(bytes, offset) & HEAD_MASKS[length];
+        tail |= ByteStrings.loadWord(bytes, offset + Long.BYTES) & TAIL_MASKS[length];
       } else {
-        heads[i] = Hashes.hashStable(bytes, offsets[i], length);
-        tails[i] = LONG_VALUE_TAIL;
+        if (length == ColumnBuilder.LONG_VALUE_MARKER) {
+          length = (int) ByteStrings.loadWord(bytes, offset);
+          offset += Integer.BYTES;
+        }
+        head = Hashes.hashStable(bytes, offset, length);
       }
-      hashes[i] = hashSignature(heads[i], tails[i]);
+      offsets[i] = offset;
+      lengths[i] = length;
+      heads[i] = head;
+      tails[i] = tail;
+      offset += length;
     }
+    return offset;
   }
 
   private static int hashSignature(long head, long tail) {
-    return (int) Hashes.mixBits(head + tail * TAIL_MULTIPLIER);
+    long sum = head + tail * TAIL_MULTIPLIER;
+    return (int) (((sum ^ (sum >>> Integer.SIZE)) * HASH_MULTIPLIER) >>> Integer.SIZE);
   }
 
-  private void prefetchBatch(int count) {
-    long sum = prefetchSum;
+  /**
+   * Codes the short cells whose value is in its first slot, without a branch. Lists the other cells
+   * in {@link #misses}, and returns their number.
+   */
+  private int lookUpBatch(int count, int[] codes, int firstRow) {
+    int[] table = slots;
+    long[] signatures = signaturesByCode;
+    int mask = slotMask;
     for (int i = 0; i < count; i++) {
-      int slot = slots[hashes[i] & slotMask];
-      int tagMatchMask = (((slot ^ hashes[i]) >>> CODE_BITS) - 1) >> (Integer.SIZE - 1);
-      sum += signaturesByCode[2 * (slot & CODE_MASK & tagMatchMask)];
+      int hash = hashSignature(heads[i], tails[i]);
+      int slot = table[hash & mask];
+      int tagMatchMask = (((slot ^ hash) >>> CODE_BITS) - 1) >> (Integer.SIZE - 1);
+      codes[firstRow + i] = slot & CODE_MASK & tagMatchMask;
     }
-    prefetchSum = sum;
+    int missCount = 0;
+    for (int i = 0; i < count; i++) {
+      int code = codes[firstRow + i];
+      long difference = (signatures[2 * code] ^ heads[i]) | (signatures[2 * code + 1] ^ tails[i]);
+      misses[missCount] = i;
+      missCount += (int) ((difference | -difference) >>> (Long.SIZE - 1));
+    }
+    return missCount;
   }
 
-  private void codeBatch(byte[] bytes, int count, int[] codes, int firstRow) {
-    for (int i = 0; i < count; i++) {
-      boolean isNull = lengths[i] == ColumnBuilder.NULL_LENGTH;
-      codes[firstRow + i] = isNull ? ColumnVector.NULL_CODE : findOrAddEntry(bytes, i);
+  private void codeMisses(byte[] bytes, int missCount, int[] codes, int firstRow) {
+    for (int i = 0; i < missCount; i++) {
+      int cell = misses[i];
+      codes[firstRow + cell] =
+          tails[cell] == NULL_TAIL ? ColumnVector.NULL_CODE : findOrAddEntry(bytes, cell);
     }
   }
 
   private int findOrAddEntry(byte[] bytes, int cell) {
-    int hash = hashes[cell];
+    int hash = hashSignature(heads[cell], tails[cell]);
     for (int index = hash & slotMask; ; index = (index + 1) & slotMask) {
       int slot = slots[index];
       if (slot == 0) {
-        return addEntry(bytes, cell, index);
+        int code = addEntry(bytes, cell);
+        slots[index] = (hash & ~CODE_MASK) | code;
+        return code;
       }
       if ((slot ^ hash) >>> CODE_BITS == 0 && matchesEntry(slot & CODE_MASK, bytes, cell)) {
         return slot & CODE_MASK;
@@ -133,18 +167,27 @@ final class ValueInterner {
   }
 
   private boolean matchesEntry(int code, byte[] bytes, int cell) {
+    long tail = signaturesByCode[2 * code + 1];
     return signaturesByCode[2 * code] == heads[cell]
-        && signaturesByCode[2 * code + 1] == tails[cell]
-        && (tails[cell] != LONG_VALUE_TAIL
-            || entries.matchesString(code, bytes, offsets[cell], lengths[cell]));
+        && (tail == tails[cell]
+            || (tail == LONG_ENTRY_TAIL
+                && entries.matchesString(code, bytes, offsets[cell], lengths[cell])));
   }
 
-  private int addEntry(byte[] bytes, int cell, int slotIndex) {
+  private int addEntry(byte[] bytes, int cell) {
     int code = entries.getCount();
-    entries.addString(bytes, offsets[cell], lengths[cell]);
     signaturesByCode[2 * code] = heads[cell];
-    signaturesByCode[2 * code + 1] = tails[cell];
-    slots[slotIndex] = (hashes[cell] & ~CODE_MASK) | code;
+    if (tails[cell] == LONG_VALUE_TAIL) {
+      signaturesByCode[2 * code + 1] = LONG_ENTRY_TAIL;
+      entries.addString(bytes, offsets[cell], lengths[cell]);
+    } else {
+      signaturesByCode[2 * code + 1] = tails[cell];
+      byte[] entryBytes = entries.reserveBytes(SHORT_VALUE_BYTES);
+      int start = entries.getByteCount();
+      ByteStrings.storeWord(entryBytes, start, heads[cell]);
+      ByteStrings.storeWord(entryBytes, start + Long.BYTES, tails[cell]);
+      entries.endString(start + lengths[cell]);
+    }
     return code;
   }
 
@@ -153,7 +196,10 @@ final class ValueInterner {
     Arrays.fill(slots, 0, slotCount, 0);
     slotMask = slotCount - 1;
     for (int code = 1; code < entries.getCount(); code++) {
-      int hash = hashSignature(signaturesByCode[2 * code], signaturesByCode[2 * code + 1]);
+      long tail = signaturesByCode[2 * code + 1];
+      int hash =
+          hashSignature(
+              signaturesByCode[2 * code], tail == LONG_ENTRY_TAIL ? LONG_VALUE_TAIL : tail);
       int index = hash & slotMask;
       while (slots[index] != 0) {
         index = (index + 1) & slotMask;

@@ -39,7 +39,7 @@ public final class ChangedCells {
           hashes,
           hashCount,
           (hashIndex, row) -> {
-            if (getRow(findCeiling(row, 0)) != row) {
+            if (findCell(row) < 0) {
               visitor.visitRow(hashIndex, row);
             }
           });
@@ -70,6 +70,12 @@ public final class ChangedCells {
     return cell == count
         ? Integer.MAX_VALUE
         : rows.getAtIndex(LittleEndian.INT, cell) & Segment.MAX_ROW_COUNT;
+  }
+
+  /** Returns the index of the cell of {@code row}, or -1. */
+  int findCell(int row) {
+    int cell = findCeiling(row, 0);
+    return getRow(cell) == row ? cell : -1;
   }
 
   /** Returns the first index from {@code start} on whose row is at least {@code row}. */

@@ -30,8 +30,8 @@ final class OverlaidColumn implements ColumnVector {
 
   @Override
   public int getCode(int row) {
-    int cell = cells.findCeiling(row, 0);
-    return cells.getRow(cell) == row ? getCellCode(cell) : original.getCode(row);
+    int cell = cells.findCell(row);
+    return cell >= 0 ? getCellCode(cell) : original.getCode(row);
   }
 
   @Override

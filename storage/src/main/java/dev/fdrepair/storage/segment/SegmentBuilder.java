@@ -111,6 +111,11 @@ public final class SegmentBuilder {
     return getCodedKeys().stream().map(column -> requireNonNull(column.getValue(row))).toList();
   }
 
+  /** Whether one key column alone tells all rows apart. */
+  public boolean hasUniqueKeyColumn() {
+    return getCodedKeys().stream().anyMatch(CodedColumn::isUnique);
+  }
+
   public boolean haveSameKey(int firstRow, int secondRow) {
     for (CodedColumn column : getCodedKeys()) {
       if (column.getCode(firstRow) != column.getCode(secondRow)) {
