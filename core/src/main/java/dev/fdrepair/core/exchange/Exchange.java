@@ -12,9 +12,25 @@ import java.util.function.LongBinaryOperator;
  * returned may be shared between workers, so nobody modifies them.
  */
 public interface Exchange {
+  /** The number of leading bits of a hash that select its owner. */
+  int OWNER_BITS = 16;
+
   int getWorkerIndex();
 
   int getWorkerCount();
+
+  /** Returns the worker that owns {@code hash}. The shares of the workers can differ. */
+  default int getOwner(long hash) {
+    return (int) (((hash >>> (Long.SIZE - OWNER_BITS)) * getWorkerCount()) >>> OWNER_BITS);
+  }
+
+  /**
+   * Returns the least value of the {@link #OWNER_BITS} that selects {@code worker}. Its range is
+   * not empty, and ends at the result for {@code worker + 1}.
+   */
+  default long getOwnedRangeStart(int worker) {
+    return Math.ceilDiv((long) worker << OWNER_BITS, getWorkerCount());
+  }
 
   /**
    * Sends {@code outgoing[i]} to worker i, and returns at index i what worker i sent to this one. A

@@ -24,7 +24,7 @@ import java.util.function.ObjIntConsumer;
 public record Reduction<T>(RecordCodec<T> codec, BinaryOperator<T> combiner) {
   /** Returns the index of the worker that owns {@code key}. */
   public static int getOwner(Value key, Exchange exchange) {
-    return Hashes.getBucket(Hashes.mixBits(key.hashCode()), exchange.getWorkerCount());
+    return exchange.getOwner(Hashes.mixBits(key.hashCode()));
   }
 
   /** Returns the combination of every worker's {@code contribution}, in one round. */

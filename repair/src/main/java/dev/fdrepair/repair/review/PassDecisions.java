@@ -102,11 +102,7 @@ public final class PassDecisions {
   /** The owner of an id replies in the order of the requests, and only with totals that differ. */
   private void exchangeTotals(Exchange exchange) {
     int[] owners =
-        table
-            .ids()
-            .longStream()
-            .mapToInt(id -> Hashes.getBucket(Hashes.mixBits(id), exchange.getWorkerCount()))
-            .toArray();
+        table.ids().longStream().mapToInt(id -> exchange.getOwner(Hashes.mixBits(id))).toArray();
     var outbox = new Outbox(exchange);
     for (int index = 0; index < owners.length; index++) {
       MessageWriter request = outbox.getWriter(owners[index]);

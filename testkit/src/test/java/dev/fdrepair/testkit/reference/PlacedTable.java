@@ -5,6 +5,7 @@ import dev.fdrepair.core.Value;
 import dev.fdrepair.core.env.Scheduler;
 import dev.fdrepair.core.env.ScratchSpace;
 import dev.fdrepair.core.exchange.Exchange;
+import dev.fdrepair.core.exchange.WeightedExchange;
 import dev.fdrepair.core.rules.RuleSet;
 import dev.fdrepair.core.table.RowBatch;
 import dev.fdrepair.repair.WorkerContext;
@@ -50,6 +51,8 @@ record PlacedTable(
   <T> List<T> runJob(
       Scheduler scheduler, UnaryOperator<Exchange> decorator, Function<WorkerContext, T> job) {
     RuleSet rules = table.parseRules();
+    double[] weights =
+        new SplittableRandom(memoryBudgetBytes).doubles(batchesByWorker.size(), 0.01, 1).toArray();
     return new InMemoryCluster(scheduler, batchesByWorker.size())
         .runJob(exchange ->
             job.apply(
@@ -57,7 +60,7 @@ record PlacedTable(
                     table.schema(),
                     rules,
                     batchesByWorker.get(exchange.getWorkerIndex()),
-                    decorator.apply(exchange),
+                    new WeightedExchange(decorator.apply(exchange), weights),
                     scheduler,
                     memoryBudgetBytes,
                     ScratchSpace.HEAP,

@@ -23,8 +23,6 @@ public record CountContext(
     TupleHasher hasher,
     long tableRowCount,
     long maxWorkerRowCount) {
-  /** The leading bits of a key hash that select its owner. */
-  static final int OWNER_BITS = 16;
 
   public Snapshot getSnapshot() {
     return table.getSnapshot();
@@ -39,11 +37,6 @@ public record CountContext(
   }
 
   public int getOwner(long keyHash) {
-    return (int) (((keyHash >>> (Long.SIZE - OWNER_BITS)) * getWorkerCount()) >>> OWNER_BITS);
-  }
-
-  /** Returns the least value of the {@link #OWNER_BITS} that selects {@code owner}. */
-  long getOwnedRangeStart(int owner) {
-    return Math.ceilDiv((long) owner << OWNER_BITS, getWorkerCount());
+    return exchange.getOwner(keyHash);
   }
 }

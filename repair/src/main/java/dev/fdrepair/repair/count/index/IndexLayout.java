@@ -1,5 +1,6 @@
 package dev.fdrepair.repair.count.index;
 
+import dev.fdrepair.core.exchange.Exchange;
 import dev.fdrepair.repair.count.codec.BitReader;
 import dev.fdrepair.repair.count.codec.BitWriter;
 import dev.fdrepair.repair.count.codec.TallyFormat;
@@ -32,7 +33,7 @@ record IndexLayout(int partitionBits, int prefixBits, int fingerprintBits) {
         partitionBits,
         Math.clamp(
             countBits(partitionSize * workerCount) + SPARE_PREFIX_BITS,
-            CountContext.OWNER_BITS,
+            Exchange.OWNER_BITS,
             Integer.SIZE),
         Math.clamp(countBits(partitionSize) - 2, 1, maxFingerprintBits));
   }
@@ -60,7 +61,7 @@ record IndexLayout(int partitionBits, int prefixBits, int fingerprintBits) {
   }
 
   long getFirstPrefix(CountContext context, int owner) {
-    return context.getOwnedRangeStart(owner) << (prefixBits - CountContext.OWNER_BITS);
+    return context.exchange().getOwnedRangeStart(owner) << (prefixBits - Exchange.OWNER_BITS);
   }
 
   long countPrefixes(CountContext context, int owner) {

@@ -1,0 +1,77 @@
+package dev.fdrepair.core.exchange;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import dev.fdrepair.core.memory.MemoryAccount;
+import java.util.Arrays;
+import java.util.function.BinaryOperator;
+
+/** An exchange whose workers own hashes in proportion to their weights. */
+public final class WeightedExchange implements Exchange {
+  private final Exchange delegate;
+  private final int[] rangeStarts;
+  private final char[] ownersByPrefix = new char[1 << OWNER_BITS];
+
+  /** Every worker passes the same positive {@code weights}, indexed by worker. */
+  public WeightedExchange(Exchange delegate, double[] weights) {
+    checkArgument(
+        weights.length == delegate.getWorkerCount(),
+        "%s weights for %s workers",
+        weights.length,
+        delegate.getWorkerCount());
+    this.delegate = delegate;
+    rangeStarts = new int[weights.length + 1];
+    rangeStarts[weights.length] = ownersByPrefix.length;
+    // Each worker has one prefix in addition to its share, so that no range is empty.
+    double prefixesPerWeight =
+        (ownersByPrefix.length - weights.length) / Arrays.stream(weights).sum();
+    double precedingWeight = 0;
+    for (int worker = 0; worker < weights.length; worker++) {
+      rangeStarts[worker] = worker + (int) (precedingWeight * prefixesPerWeight);
+      precedingWeight += weights[worker];
+    }
+    for (int worker = 0; worker < weights.length; worker++) {
+      Arrays.fill(ownersByPrefix, rangeStarts[worker], rangeStarts[worker + 1], (char) worker);
+    }
+  }
+
+  @Override
+  public int getOwner(long hash) {
+    return ownersByPrefix[(int) (hash >>> (Long.SIZE - OWNER_BITS))];
+  }
+
+  @Override
+  public long getOwnedRangeStart(int worker) {
+    return rangeStarts[worker];
+  }
+
+  @Override
+  public int getWorkerIndex() {
+    return delegate.getWorkerIndex();
+  }
+
+  @Override
+  public int getWorkerCount() {
+    return delegate.getWorkerCount();
+  }
+
+  @Override
+  public byte[][] exchangeAll(byte[][] outgoing) {
+    return delegate.exchangeAll(outgoing);
+  }
+
+  @Override
+  public byte[] reduceAll(byte[] contribution, BinaryOperator<byte[]> combiner) {
+    return delegate.reduceAll(contribution, combiner);
+  }
+
+  @Override
+  public int getRoundCount() {
+    return delegate.getRoundCount();
+  }
+
+  @Override
+  public MemoryAccount getMemory() {
+    return delegate.getMemory();
+  }
+}
