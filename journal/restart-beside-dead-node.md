@@ -44,7 +44,8 @@ still have it.
    disk matters.
 2. **So if all holders have it after A's restart, no earlier run of A has lifted it.**
 3. **No run of A has overlooked it.** A run starts only with the reports of all voters but a fenced
-   one. One of them is a holder, by 4. That report carries the fence, which the run adopts, or else
+   one. That one can only be C, because A fences a node only when no other is fenced. So one of the
+   reports is a holder's, by 4. That report carries the fence, which the run adopts, or else
    the probe has destroyed the ticket, and the fence is never complete.
 4. **A holder is always a voter.** That is required at the creation. A quorum has two voters or
    more and cannot be just A and C, so up to and including the first addition of a member, every
@@ -108,6 +109,13 @@ Seven rules were removed one at a time: the check of the witnesses, the dropping
 bound, the member check, the dropping of a ticket, and the rule for `--trust-disk`. `FenceTest` fails for each.
 100 random seeds noticed only the first, so the scripted tests matter. A stale fence is hard to hit by chance,
 because the owner's next fence replaces it at the witness.
+
+## A hole in the first version
+
+The first argument for 3 overlooked that the holder could itself be fenced. A had fenced B, could not lift
+that fence, and at a clean stop also fenced C, with B as the holder. Its next run used the first fence, never
+asked B, and committed with C. The run after that, from an old disk, used the second fence and lost a write.
+6,600 random seeds had passed. Seed 26 found it as soon as the test also isolated the witness.
 
 ## What still waits
 

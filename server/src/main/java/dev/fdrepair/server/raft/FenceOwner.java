@@ -133,11 +133,13 @@ final class FenceOwner {
   }
 
   /**
-   * Whether the member list is settled, and includes this replica and a voter to hold the fence.
+   * Whether the member list is settled, and includes this replica and a voter to hold the fence. No
+   * other node may be fenced, because a start could then skip the only holder's report.
    */
   private boolean canFence(int fencedNode) {
     MemberList list = log.getSnapshot().getMemberList();
-    return list.getMembersList().contains(parts.id().toMessage())
+    return fences.stream().allMatch(fence -> fence.getFencedNode() == fencedNode)
+        && list.getMembersList().contains(parts.id().toMessage())
         && !getThirdNodes(list.getVotersList(), fencedNode).isEmpty()
         && log.getEntries().stream().noneMatch(Entry::hasMemberChange);
   }

@@ -20,7 +20,8 @@
  *   <li>The owner talks to the fenced node again only after one holder has dropped the fence
  *       ({@code FenceOwner}), and a guard uses the fence only if all holders have it.
  *   <li>Every later run of the owner adopts the fence, because it needs the report of a voter that
- *       is a holder. Its probe also cancels a fence that is still in flight.
+ *       is a holder. No fence can replace that report, because all of an owner's fences name one
+ *       node. Its probe also cancels a fence that is still in flight.
  *   <li>That voter exists until the group gains a member. Every quorum includes a holder, so a
  *       holder's log shows the new member, and the guard then rejects the fence.
  * </ol>

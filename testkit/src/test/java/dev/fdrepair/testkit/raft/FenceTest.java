@@ -257,6 +257,27 @@ class FenceTest {
     cluster.assertConvergence(placement);
   }
 
+  @Test
+  void cleanStopDoesNotFenceASecondNode() {
+    startCluster(4, 3);
+    SimulatedNetwork network = cluster.simulation.getNetwork();
+    network.isolateEndpoint(1);
+    cluster.runForSeconds(10);
+    SimulatedDisk oldDisk = cluster.disks[0].copy();
+    network.isolateEndpoint(2);
+    cluster.stopNode(0);
+    // This start uses the fence of node 1, and would overlook one that node 1 holds.
+    network.isolateEndpoint(1);
+    cluster.startNode(0);
+    assertRecovery();
+
+    cluster.processes[2].kill();
+    restartWithDisk(0, oldDisk);
+    network.healPartition();
+
+    assertGroupWaitsForNode2(ReplicaState.AWAITING_REPORTS);
+  }
+
   private void startCluster(int nodeCount, int replicaCount) {
     cluster = new RaftCluster(1, nodeCount, RaftCluster.SNAPSHOT_INTERVAL, replicaCount);
     cluster.assertConvergence();
