@@ -13,7 +13,9 @@ import dev.fdrepair.core.env.Environment;
 import dev.fdrepair.core.env.Scheduler;
 import dev.fdrepair.rpc.Method;
 import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 
 /** Blocking calls to the controller's leader. */
 record AdminCalls(Environment environment, ControllerClient controller) {
@@ -31,11 +33,21 @@ record AdminCalls(Environment environment, ControllerClient controller) {
 
   @CanIgnoreReturnValue
   <Q extends MessageLite, R extends MessageLite> R callLeader(Method<Q, R> method, Q request) {
+    return retryWhileLocked(() -> controller.callLeader(method, request));
+  }
+
+  /** Makes a change. Any error other than OUTCOME_UNKNOWN means that it was not made. */
+  @CanIgnoreReturnValue
+  <Q extends MessageLite, R extends MessageLite> R changeState(Method<Q, R> method, Q request) {
+    return retryWhileLocked(() -> controller.changeState(method, request));
+  }
+
+  private <R> R retryWhileLocked(Supplier<CompletableFuture<R>> call) {
     Scheduler scheduler = environment.scheduler();
     long deadlineNanos = scheduler.getNanoTime() + LOCK_TIMEOUT.toNanos();
     while (true) {
       try {
-        return scheduler.await(controller.callLeader(method, request));
+        return scheduler.await(call.get());
       } catch (FdRepairException failure) {
         if (failure.getCode() != ErrorCode.TABLE_LOCKED
             || scheduler.getNanoTime() - deadlineNanos > 0) {
@@ -55,11 +67,21 @@ record AdminCalls(Environment environment, ControllerClient controller) {
     return response;
   }
 
-  /** Awaits the operation's decision. Returns the table after a commit, or throws ABORTED. */
+  /**
+   * Awaits the operation's decision. Returns the table after a commit, and throws ABORTED after an
+   * abort and OUTCOME_UNKNOWN if the decision cannot be read.
+   */
   @CanIgnoreReturnValue
   TableDescriptor awaitCommit(OperationId operation) {
-    OperationStatus status =
-        pollUntil(AdminMethods.AWAIT_OPERATION, operation, OperationStatus::hasDecision);
+    OperationStatus status;
+    try {
+      status = pollUntil(AdminMethods.AWAIT_OPERATION, operation, OperationStatus::hasDecision);
+    } catch (FdRepairException failure) {
+      throw new FdRepairException(
+          ErrorCode.OUTCOME_UNKNOWN,
+          "the change may or may not commit: " + failure.getMessage(),
+          failure);
+    }
     if (status.getDecision().getOutcome() != Outcome.COMMITTED) {
       throw new FdRepairException(ErrorCode.ABORTED, status.getAbortReason());
     }

@@ -89,7 +89,7 @@ public final class AdminClient {
             .setRequestId(calls.createRequestId())
             .setTable(table)
             .setSchema(Schemas.toMessage(schema));
-    return calls.awaitCommit(calls.callLeader(AdminMethods.CREATE_TABLE, request.build()));
+    return calls.awaitCommit(calls.changeState(AdminMethods.CREATE_TABLE, request.build()));
   }
 
   /** Deletes the table with its rules, passes and rewrite logs. */
@@ -99,7 +99,7 @@ public final class AdminClient {
             .setRequestId(calls.createRequestId())
             .setTable(table)
             .setTableId(calls.fetchTableId(table));
-    calls.awaitCommit(calls.callLeader(AdminMethods.DROP_TABLE, request.build()));
+    calls.awaitCommit(calls.changeState(AdminMethods.DROP_TABLE, request.build()));
   }
 
   /** Locks an existing table for a load, and returns once every shard accepts staged files. */
@@ -128,7 +128,7 @@ public final class AdminClient {
             .setRequestId(calls.createRequestId())
             .setTable(table)
             .setText(text);
-    return calls.callLeader(AdminMethods.SET_RULES, request.build());
+    return calls.changeState(AdminMethods.SET_RULES, request.build());
   }
 
   /** Returns the current rules, or version 0 with empty text if there are none. */

@@ -65,18 +65,8 @@ public final class LoadOperation implements AutoCloseable {
   @CanIgnoreReturnValue
   public TableDescriptor commit() {
     isOpen = false;
-    try {
-      calls.callLeader(AdminMethods.COMMIT_LOAD, id);
-      return calls.awaitCommit(id);
-    } catch (FdRepairException failure) {
-      if (!failure.getCode().isRetryable()) {
-        throw failure;
-      }
-      throw new FdRepairException(
-          ErrorCode.OUTCOME_UNKNOWN,
-          "the load may or may not commit: " + failure.getMessage(),
-          failure);
-    }
+    calls.changeState(AdminMethods.COMMIT_LOAD, id);
+    return calls.awaitCommit(id);
   }
 
   /** Aborts the load, unless {@link #commit} or this method has already been called. */

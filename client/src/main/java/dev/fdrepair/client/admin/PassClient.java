@@ -98,7 +98,7 @@ public final class PassClient {
   public Optional<Pass> abortPass(String table) {
     for (Pass pass : listPasses(table).getPassesList()) {
       if (pass.getState() == Pass.State.RUNNING) {
-        calls.callLeader(AdminMethods.ABORT_PASS, createPassRequest(table, pass.getNumber()));
+        calls.changeState(AdminMethods.ABORT_PASS, createPassRequest(table, pass.getNumber()));
         return Optional.of(awaitPass(table, pass.getNumber(), _ -> {}));
       }
     }
@@ -147,14 +147,14 @@ public final class PassClient {
 
   /** Deletes the records, snapshots and rewrite logs of the passes before number {@code pass}. */
   public void deletePassesBefore(String table, int pass) {
-    calls.callLeader(
+    calls.changeState(
         AdminMethods.DELETE_PASSES,
         createPassRequest(table, pass).toBuilder().setTableId(calls.fetchTableId(table)).build());
   }
 
   /** Starts a pass with default options every {@code interval}; zero turns the schedule off. */
   public void setSchedule(String table, Duration interval) {
-    calls.callLeader(
+    calls.changeState(
         AdminMethods.SET_SCHEDULE,
         ScheduleRequest.newBuilder()
             .setRequestId(calls.createRequestId())
@@ -179,7 +179,7 @@ public final class PassClient {
 
   private int startPass(String table, StartPassRequest.Builder request) {
     request.setRequestId(calls.createRequestId()).setTable(table);
-    return calls.callLeader(AdminMethods.START_PASS, request.build()).getPass();
+    return calls.changeState(AdminMethods.START_PASS, request.build()).getPass();
   }
 
   private ViolationReport inspectTable(

@@ -17,6 +17,7 @@ import dev.fdrepair.rpc.NodeAddress;
 import dev.fdrepair.rpc.Transport;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.UnaryOperator;
 
 /**
  * Calls the controller's leader, with failover, and caches the shard map. Reads are linearizable.
@@ -122,6 +123,16 @@ public final class ControllerClient {
   public CompletableFuture<OperationDecision> getDecision(long operationId) {
     return callLeader(
         ControllerMethods.GET_DECISION, OperationId.newBuilder().setId(operationId).build());
+  }
+
+  /**
+   * Like {@link #callLeader}, for a request that changes the controller's state. It fails with
+   * OUTCOME_UNKNOWN if the request may have been executed.
+   */
+  public <Q extends MessageLite, R extends MessageLite> CompletableFuture<R> changeState(
+      Method<Q, R> method, Q request) {
+    return router.writeToLeader(
+        ShardMap.CONTROLLER_GROUP, method, request, UnaryOperator.identity(), DEFAULT_TIMEOUT);
   }
 
   /** Calls an idempotent {@code method} on the leader, and retries for up to 30 seconds. */

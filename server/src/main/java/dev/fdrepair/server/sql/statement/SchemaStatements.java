@@ -61,14 +61,7 @@ public final class SchemaStatements {
           try {
             change.run();
           } catch (FdRepairException failure) {
-            ErrorCode code = failure.getCode();
-            if (code.isRetryable() && code != ErrorCode.TABLE_LOCKED) {
-              throw new SqlException(
-                  SqlState.STATEMENT_COMPLETION_UNKNOWN,
-                  "the change may or may not commit: %s",
-                  failure.getMessage());
-            }
-            if (code != toleratedCode) {
+            if (failure.getCode() != toleratedCode) {
               throw failure;
             }
           }
