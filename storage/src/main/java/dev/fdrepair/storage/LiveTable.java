@@ -40,6 +40,7 @@ final class LiveTable {
   private @Nullable ScannedLayers scanned;
   private List<Integer> indexedColumns = List.of();
   private boolean needsIndexUpdate;
+  private boolean isPassComputing;
 
   LiveTable(TableFiles files, LayerStack layers) {
     this.files = files;
@@ -116,13 +117,22 @@ final class LiveTable {
     needsIndexUpdate = IndexUpdater.needsUpdate(layers.base(), indexedColumns);
   }
 
+  /**
+   * While a pass computes its patch, only work that bounds memory or point reads takes cores from
+   * it.
+   */
+  void setPassComputing(boolean isComputing) {
+    isPassComputing = isComputing;
+  }
+
   boolean needsIndexUpdate() {
-    return needsIndexUpdate;
+    return needsIndexUpdate && !isPassComputing;
   }
 
   boolean needsCompaction() {
     StorageLimits limits = files.getLimits();
-    return overlayKeyCount + memtable.estimateKeyCount() >= limits.compactionRowCount()
+    return (!isPassComputing
+            && overlayKeyCount + memtable.estimateKeyCount() >= limits.compactionRowCount())
         || estimateHeapBytes() >= limits.compactionHeapBytes()
         || layers.overlays().size() >= COMPACTION_OVERLAY_COUNT;
   }

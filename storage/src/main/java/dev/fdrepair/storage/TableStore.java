@@ -139,6 +139,7 @@ public final class TableStore implements AutoCloseable {
       if (operation.markerPosition == 0) {
         operation.markerPosition = position;
         operation.snapshot = state.live.sealMemtable();
+        state.live.setPassComputing(true);
         maintenance.startIfDue();
       }
     }
@@ -150,6 +151,7 @@ public final class TableStore implements AutoCloseable {
       OperationState operation = getUncommittedOperation(operationId);
       checkState(operation.markerPosition > 0, "operation %s has no marker", operationId);
       operation.patchFileName = fileName;
+      resumeMaintenance();
     }
   }
 
@@ -234,6 +236,7 @@ public final class TableStore implements AutoCloseable {
   /** Removes the operation's snapshot, staged data and rewrite log. Committed changes stay. */
   public void discardOperation(long operationId) {
     synchronized (state) {
+      resumeMaintenance();
       state.operations.remove(operationId);
     }
   }
@@ -379,6 +382,11 @@ public final class TableStore implements AutoCloseable {
     synchronized (state) {
       maintenance.close();
     }
+  }
+
+  private void resumeMaintenance() {
+    state.live.setPassComputing(false);
+    maintenance.startIfDue();
   }
 
   private void flushMemtable(Memtable memtable) {

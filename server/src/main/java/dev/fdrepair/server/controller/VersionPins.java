@@ -48,6 +48,7 @@ public final class VersionPins {
     boolean areAllPinsKnown = nanoClock.getAsLong() - startNanos >= LEASE_NANOS;
     return Retention.newBuilder()
         .setSequence(catalog.state().getPosition())
+        .addAllIndexedColumns(IndexedColumns.listColumns(table))
         .setOldestVersion(areAllPinsKnown ? table.getTable().getVersion() : 0)
         .addAllPinnedVersions(listPinnedVersions(table.getTable()))
         .addAllSnapshotOperationIds(new PassHistory(table).listRetainedOperationIds())

@@ -45,6 +45,7 @@ final class RetainedOperations {
       return;
     }
     sequence = retention.getSequence();
+    store.setIndexedColumns(retention.getIndexedColumnsList());
     store.releaseVersionsBefore(
         retention.getOldestVersion(), Longs.toArray(retention.getPinnedVersionsList()));
     for (long operationId : List.copyOf(snapshotOperationIds)) {
