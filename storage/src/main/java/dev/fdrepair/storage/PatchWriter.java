@@ -1,56 +1,37 @@
 package dev.fdrepair.storage;
 
-import static com.google.common.base.Preconditions.checkArgument;
-import static java.util.Objects.requireNonNull;
-
-import dev.fdrepair.core.Schema;
-import dev.fdrepair.core.Value;
-import dev.fdrepair.core.table.ColumnVector;
+import com.google.protobuf.ByteString;
 import dev.fdrepair.core.table.Decision;
 import dev.fdrepair.core.table.Rewrite;
 import dev.fdrepair.core.table.RowBatch;
-import dev.fdrepair.storage.column.Compression;
 import dev.fdrepair.storage.file.FileKind;
 import dev.fdrepair.storage.file.FramedFile;
+import dev.fdrepair.storage.proto.EncodedSegment;
 import dev.fdrepair.storage.proto.SegmentFileMetadata;
-import dev.fdrepair.storage.segment.SegmentBuilder;
-import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
-import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
-import it.unimi.dsi.fastutil.ints.IntArrayList;
-import it.unimi.dsi.fastutil.ints.IntList;
 import java.lang.foreign.MemorySegment;
 import java.util.ArrayList;
-import java.util.Arrays;
-import java.util.Comparator;
 import java.util.List;
-import java.util.function.ToDoubleFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Writes one shard's patch file in bounded memory, on one thread at a time. Closing an unfinished
- * writer deletes the file. A pass waits for its patch, so the dictionaries are not compressed.
+ * writer deletes the file.
  */
 public final class PatchWriter implements AutoCloseable {
   /** The name of an empty patch, which has no file. */
   public static final String NO_FILE = "";
 
-  private static final Comparator<Rewrite> CELL_ORDER =
-      Comparator.comparingInt(Rewrite::row).thenComparingInt(Rewrite::column);
-
-  private final Schema schema;
   private final TableFiles files;
-  private final SegmentBuilder builder;
+  private final PatchEncoder encoder;
   private final List<byte[]> decisionBlocks = new ArrayList<>();
-  private final PatchFormat format = new PatchFormat();
+
   private final SegmentFileMetadata.Builder metadata = SegmentFileMetadata.newBuilder();
 
   private FramedFile.@Nullable Writer createdFile;
 
   public PatchWriter(TableFiles files) {
     this.files = files;
-    schema = files.getSchema();
-    builder =
-        new SegmentBuilder(PatchFormat.createLayout(schema), files.getLimits().otherSegments());
+    encoder = new PatchEncoder(files, this::addSegment);
   }
 
   /** Returns the files of the patch for which {@link #finish} returned {@code name}. */
@@ -60,42 +41,15 @@ public final class PatchWriter implements AutoCloseable {
 
   /** Adds all rewrites of one batch of the snapshot, in any order. */
   public void addRewrites(RowBatch batch, List<Rewrite> rewrites) {
-    addRewrites(batch, rewrites, Decision::confidence);
+    encoder.addRewrites(batch, rewrites, Decision::confidence);
   }
 
-  /** Like {@link #addRewrites(RowBatch, List)}, with each decision's confidence over all shards. */
-  public void addRewrites(
-      RowBatch batch, List<Rewrite> rewrites, ToDoubleFunction<Decision> confidences) {
-    Rewrite[] sorted = rewrites.stream().sorted(CELL_ORDER).toArray(Rewrite[]::new);
-    int[] rows = Arrays.stream(sorted).mapToInt(Rewrite::row).toArray();
-    List<@Nullable Value[]> keyCells =
-        schema.keyColumns().stream().map(column -> readCells(batch, column, rows)).toList();
-    @Nullable Value[] oldValues = readOldValues(batch, sorted);
-    for (int i = 0; i < sorted.length; i++) {
-      Rewrite rewrite = sorted[i];
-      checkArgument(
-          !schema.isKeyColumn(rewrite.column()), "rewrite of key column %s", rewrite.column());
-      checkArgument(
-          !batch.getDeletedRows().get(rewrite.row()), "rewrite of deleted row %s", rewrite.row());
-      List<Value> key = new ArrayList<>(keyCells.size());
-      for (@Nullable Value[] cells : keyCells) {
-        key.add(requireNonNull(cells[i]));
-      }
-      addRewrite(
-          new CellRewrite(
-              key,
-              rewrite.column(),
-              oldValues[i],
-              rewrite.newValue(),
-              rewrite.classId(),
-              rewrite.ruleIndex(),
-              rewrite.reason(),
-              rewrite.explanation(),
-              rewrite.decision().id(),
-              (float) confidences.applyAsDouble(rewrite.decision()),
-              rewrite.spreadEditTime(),
-              null));
+  /** Appends a segment of a {@link PatchEncoder}, which may have run on another replica. */
+  public void addSegment(EncodedSegment segment) {
+    for (ByteString section : segment.getSectionsList()) {
+      getOrCreateFile().appendSection(MemorySegment.ofArray(section.toByteArray()));
     }
+    metadata.addRowCounts(segment.getRowCount());
   }
 
   /** Appends {@code block} to the patch's {@link DecisionBlocks}. */
@@ -107,13 +61,12 @@ public final class PatchWriter implements AutoCloseable {
    * Fsyncs the file and its directory, and returns the argument for {@link TableStore#stagePatch}.
    */
   public String finish() {
-    if (createdFile == null && builder.getRowCount() == 0 && decisionBlocks.isEmpty()) {
+    encoder.flush();
+    if (createdFile == null && decisionBlocks.isEmpty()) {
       return NO_FILE;
     }
     FramedFile.Writer file = getOrCreateFile();
-    if (builder.getRowCount() > 0) {
-      metadata.mergeFrom(builder.writeSegment(file, Compression.NONE));
-    }
+
     decisionBlocks.forEach(block -> file.appendSection(MemorySegment.ofArray(block)));
     metadata.setTrailingSectionCount(decisionBlocks.size());
     return file.finishDurably(metadata.build()).getName();
@@ -128,10 +81,7 @@ public final class PatchWriter implements AutoCloseable {
 
   /** Adds one rewrite. The rewrites of one key must be added consecutively. */
   void addRewrite(CellRewrite rewrite) {
-    format.writeRewrite(rewrite, builder);
-    if (builder.isFull()) {
-      metadata.mergeFrom(builder.writeSegment(getOrCreateFile(), Compression.NONE));
-    }
+    encoder.addRewrite(rewrite);
   }
 
   private FramedFile.Writer getOrCreateFile() {
@@ -139,38 +89,5 @@ public final class PatchWriter implements AutoCloseable {
       createdFile = files.createFile(FileKind.PATCH);
     }
     return createdFile;
-  }
-
-  /** Reads one column at a time, so that the cache misses of its cells overlap. */
-  private static @Nullable Value[] readOldValues(RowBatch batch, Rewrite[] rewrites) {
-    Int2ObjectMap<IntList> indexesByColumn = new Int2ObjectOpenHashMap<>();
-    for (int i = 0; i < rewrites.length; i++) {
-      indexesByColumn.computeIfAbsent(rewrites[i].column(), _ -> new IntArrayList()).add(i);
-    }
-    @Nullable Value[] oldValues = new Value[rewrites.length];
-    indexesByColumn.forEach((column, indexes) -> {
-      int[] rows = indexes.intStream().map(i -> rewrites[i].row()).toArray();
-      @Nullable Value[] cells = readCells(batch, column, rows);
-      for (int i = 0; i < cells.length; i++) {
-        oldValues[indexes.getInt(i)] = cells[i];
-      }
-    });
-    return oldValues;
-  }
-
-  private static @Nullable Value[] readCells(RowBatch batch, int column, int[] rows) {
-    ColumnVector vector = batch.getColumn(column);
-    int[] codes = new int[rows.length];
-    vector.gatherCodes(rows, rows.length, codes);
-    @Nullable Value[] cells = new Value[rows.length];
-    vector.visitValues(
-        codes,
-        codes.length,
-        (i, bytes, offset, length) -> {
-          if (codes[i] != ColumnVector.NULL_CODE) {
-            cells[i] = Value.wrap(Arrays.copyOfRange(bytes, offset, offset + length));
-          }
-        });
-    return cells;
   }
 }

@@ -1,16 +1,25 @@
 package dev.fdrepair.storage;
 
+import static com.google.common.base.Preconditions.checkArgument;
+
 import com.google.common.base.Suppliers;
+import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.ListMultimap;
+import com.google.common.collect.Multimaps;
+import com.google.common.hash.HashCode;
+import com.google.common.hash.Hashing;
 import dev.fdrepair.core.Value;
 import dev.fdrepair.core.table.Explanation;
 import dev.fdrepair.core.table.RewriteReason;
 import dev.fdrepair.core.table.RowBatch;
 import dev.fdrepair.storage.history.HistoryColumn;
 import dev.fdrepair.storage.segment.PrimaryKey;
+import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Supplier;
+import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,14 +33,33 @@ public final class TableSnapshot {
   private final LayerStack layers;
   private final Supplier<List<TableSegment>> segments;
 
+  /**
+   * The rows {@code [startRow, endRow)} of a segment, including the deleted ones.
+   *
+   * @param segmentId a hash of the segment's file name and deleted rows. In the snapshots of all
+   *     replicas at one log position, equal ranges therefore have the same live keys.
+   */
+  public record RowRange(HashCode segmentId, int startRow, int endRow) {
+    public int getRowCount() {
+      return endRow - startRow;
+    }
+  }
+
   TableSnapshot(TableFiles files, LayerStack layers) {
-    this.files = files;
-    this.layers = layers;
-    this.segments =
+    this(
+        files,
+        layers,
         Suppliers.memoize(() ->
             layers.mergeLayers(files).segments().stream()
                 .map(segment -> segment.withRepairPosition(layers.getRepairPosition()))
-                .toList());
+                .toList()));
+  }
+
+  private TableSnapshot(
+      TableFiles files, LayerStack layers, Supplier<List<TableSegment>> segments) {
+    this.files = files;
+    this.layers = layers;
+    this.segments = segments;
   }
 
   /** Returns the row's cells in {@code columns}, or null if no row has {@code key}. */
@@ -46,6 +74,72 @@ public final class TableSnapshot {
    */
   public List<RowBatch> getBatches() {
     return List.copyOf(segments.get());
+  }
+
+  /** Returns a range for each of {@link #getBatches} that another replica can have too. */
+  public List<RowRange> listDurableRanges() {
+    return segments.get().stream()
+        .filter(segment -> segment.base().isDurable())
+        .map(segment -> new RowRange(computeSegmentId(segment), 0, segment.getRowCount()))
+        .toList();
+  }
+
+  /** Returns a snapshot whose batches have only the rows of {@code ranges}. */
+  public TableSnapshot retainRanges(List<RowRange> ranges) {
+    return filterRows(ranges, /* retainsRanges= */ true);
+  }
+
+  /** Returns a snapshot whose batches lack the rows of {@code ranges}. */
+  public TableSnapshot removeRanges(List<RowRange> ranges) {
+    return filterRows(ranges, /* retainsRanges= */ false);
+  }
+
+  private TableSnapshot filterRows(List<RowRange> ranges, boolean retainsRanges) {
+    ListMultimap<HashCode, RowRange> rangesById =
+        ArrayListMultimap.create(Multimaps.index(ranges, RowRange::segmentId));
+    List<TableSegment> filtered = new ArrayList<>();
+    for (TableSegment segment : segments.get()) {
+      var deletedRows = new BitSet();
+      rangesById
+          .removeAll(computeSegmentId(segment))
+          .forEach(range -> deletedRows.set(range.startRow(), range.endRow()));
+      if (retainsRanges) {
+        deletedRows.flip(0, segment.getRowCount());
+      }
+      deletedRows.or(segment.deletedRows());
+      if (deletedRows.nextClearBit(0) < segment.getRowCount()) {
+        filtered.add(segment.withDeletedRows(deletedRows));
+      }
+    }
+    checkArgument(
+        rangesById.isEmpty(), "the snapshot lacks the segments of %s", rangesById.values());
+    return new TableSnapshot(files, layers, () -> filtered);
+  }
+
+  private static HashCode computeSegmentId(TableSegment segment) {
+    return Hashing.sha256()
+        .newHasher()
+        .putUnencodedChars(segment.base().getFileName())
+        .putChar('/')
+        .putBytes(segment.deletedRows().toByteArray())
+        .hash();
+  }
+
+  /** Returns an upper bound on {@link #getRowCount}, without merging an overlay. */
+  public long estimateRowCount() {
+    return estimateRows(TableSegment::getLiveRowCount);
+  }
+
+  /** Like {@link #estimateRowCount}, for the rows of {@link #getRowsChangedAfter}. */
+  public long estimateRowsChangedAfter(long position) {
+    return estimateRows(segment ->
+        segment.findRowsAfter(HistoryColumn.Summary::changePosition, position).cardinality());
+  }
+
+  private long estimateRows(ToLongFunction<TableSegment> rowCounter) {
+    LayerStack remainder = layers.skipMergedLayers();
+    return remainder.base().segments().stream().mapToLong(rowCounter).sum()
+        + remainder.overlays().stream().mapToLong(Overlay::estimateKeyCount).sum();
   }
 
   /** Returns the number of live rows in {@link #getBatches}. */

@@ -17,6 +17,7 @@ import dev.fdrepair.server.pass.proto.ForwardedPatch;
 import dev.fdrepair.server.shard.LocalShard;
 import dev.fdrepair.server.shard.ShardHost;
 import dev.fdrepair.server.shard.proto.OperationAttempt;
+import dev.fdrepair.storage.PatchEncoder;
 import dev.fdrepair.storage.PatchWriter;
 import dev.fdrepair.storage.TableFiles;
 import java.time.Duration;
@@ -144,9 +145,11 @@ public final class PatchStager {
       PassDecisions decisions,
       DecisionRecords records) {
     try (var writer = new PatchWriter(files)) {
+      var encoder = new PatchEncoder(files, writer::addSegment);
       for (int index = 0; index < batches.size(); index++) {
-        writer.addRewrites(batches.get(index), rewrites.get(index), decisions::getConfidence);
+        encoder.addRewrites(batches.get(index), rewrites.get(index), decisions::getConfidence);
       }
+      encoder.flush();
       records.writeBlocks(writer);
       return writer.finish();
     }

@@ -178,7 +178,8 @@ public final class SegmentBuilder {
     return byteCount + maxColumnBytes;
   }
 
-  private void encodeSections(Compression compression, Consumer<MemorySegment> output) {
+  /** Empties the builder. Each section is valid only during its call of {@code output}. */
+  public void encodeSections(Compression compression, Consumer<MemorySegment> output) {
     long[] keyHashes = hashKeys();
     StoredRowHashes.Writer rowHashes =
         layout.rowHashes() == null

@@ -2,11 +2,13 @@ package dev.fdrepair.testkit.sim;
 
 import dev.fdrepair.core.FdRepairException;
 import dev.fdrepair.core.env.Scheduler;
+import io.micrometer.core.instrument.Timer;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.OptionalDouble;
 import java.util.Queue;
 import java.util.Set;
 import java.util.SplittableRandom;
@@ -25,6 +27,7 @@ public final class SimulatedScheduler implements Scheduler {
   private static final long MAX_SWITCH_NANOS = 100_000;
   private static final long MAX_STALL_NANOS = 20_000_000;
   private static final int SWITCHES_PER_STALL = 200;
+  private static final double MIN_RANDOM_SPEED = 0.01;
   private static final Duration AWAIT_TIMEOUT = Duration.ofHours(3);
 
   private final Simulation simulation;
@@ -33,6 +36,7 @@ public final class SimulatedScheduler implements Scheduler {
   private final Set<Coroutine> suspendedTasks = new LinkedHashSet<>();
   private final List<Runnable> deferredActions = new ArrayList<>();
   private long clockSkewMillis;
+  private OptionalDouble speed = OptionalDouble.empty();
   private boolean isPaused;
   private boolean isClosed;
 
@@ -51,6 +55,17 @@ public final class SimulatedScheduler implements Scheduler {
     isPaused = false;
     deferredActions.forEach(this::runSoon);
     deferredActions.clear();
+  }
+
+  /** Fixes the result of {@link #measureSpeed}, which is otherwise random in each call. */
+  public void setSpeed(double newSpeed) {
+    speed = OptionalDouble.of(newSpeed);
+  }
+
+  @Override
+  public double measureSpeed(Duration duration) {
+    sleep(duration);
+    return speed.orElseGet(() -> random.nextDouble(MIN_RANDOM_SPEED, 1));
   }
 
   /** Sets the offset of the process's wall clock. */
