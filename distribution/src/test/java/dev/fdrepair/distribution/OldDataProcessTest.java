@@ -7,6 +7,8 @@ import dev.fdrepair.cli.cluster.NodeOptions;
 import dev.fdrepair.client.FdRepairClient;
 import dev.fdrepair.client.admin.PassClient;
 import dev.fdrepair.client.admin.proto.Pass;
+import dev.fdrepair.client.admin.proto.PassOptions;
+import dev.fdrepair.client.load.LoadRequest;
 import dev.fdrepair.client.table.Key;
 import dev.fdrepair.client.table.Scan;
 import dev.fdrepair.client.table.Table;
@@ -14,11 +16,13 @@ import dev.fdrepair.core.Value;
 import dev.fdrepair.rpc.ClusterConfig;
 import dev.fdrepair.rpc.ClusterDirectory;
 import dev.fdrepair.rpc.Role;
+import dev.fdrepair.testkit.history.ListRowSource;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.OptionalInt;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import java.util.zip.ZipEntry;
 import java.util.zip.ZipInputStream;
@@ -53,11 +57,36 @@ class OldDataProcessTest {
             .allMatch(entry -> Value.of("wrong").equals(entry.oldValue()));
         assertThat(passes.verifyTable(TABLE, 1, _ -> {}).getViolations()).isZero();
 
+        runPassesOnNewRows(client);
+        assertThat(passes.getPass(TABLE, 1).getSnapshotRetained()).isFalse();
         Pass undo = passes.awaitPass(TABLE, passes.startUndo(TABLE, 1), _ -> {});
 
         assertThat(undo.getStatistics().getRewrites()).isEqualTo(11);
-        assertThat(readCities(table)).containsExactly("edited", "wrong");
+        assertThat(undo.getStatistics().getCellsSkipped()).isEqualTo(1);
+        assertThat(readCities(table).getLast()).isEqualTo("wrong");
       }
+    }
+  }
+
+  /** Runs enough passes for the shards to archive the fixture's rewrite log. */
+  private static void runPassesOnNewRows(FdRepairClient client) {
+    for (int pass = 0; pass < 24; pass++) {
+      String prefix = "new" + pass + "-";
+      List<List<String>> rows =
+          IntStream.range(0, 150)
+              .mapToObj(row ->
+                  List.of(
+                      prefix + row, prefix + row / 5, row % 5 == 0 ? "wrong" : "town" + row / 5))
+              .toList();
+      client
+          .getLoader()
+          .loadRows(
+              LoadRequest.of(TABLE, List.of(), List.of()),
+              new ListRowSource(List.of("id", "zip", "city"), rows),
+              _ -> {});
+      PassOptions options = PassOptions.newBuilder().setMaxRewriteShare(1).build();
+      assertThat(client.getPassClient().repairTable(TABLE, options).getStatistics().getRewrites())
+          .isPositive();
     }
   }
 

@@ -46,7 +46,7 @@ final class FileMaintenance {
     Set<String> names = new HashSet<>(parts.stateMachine().getLiveFiles());
     if (context.hasElapsed(lastReleaseNanos, RELEASE_INTERVAL)) {
       lastReleaseNanos = lastCollectionNanos;
-      releaseObsoleteFiles(instance, log, name -> !isLog(name) && !names.contains(name));
+      compactLog(instance, log, name -> !isLog(name) && !names.contains(name));
     }
     names.addAll(parts.stateMachine().getCheckpointFiles());
     names.addAll(log.getReferencedFiles());
@@ -93,15 +93,17 @@ final class FileMaintenance {
 
   /**
    * A snapshot replaces the checkpoint and the entries that name obsolete files. MicroRaft keeps
-   * the entries for followers that lag, which is allowed for one more release interval.
+   * the entries for followers that lag, which is allowed for one more release interval. A snapshot
+   * also replaces a long log, because a restart replays it and the steps of passes are slow to
+   * apply.
    */
-  private void releaseObsoleteFiles(
-      RaftInstance<?> instance, LogStore log, Predicate<String> isObsolete) {
+  private void compactLog(RaftInstance<?> instance, LogStore log, Predicate<String> isObsolete) {
     log.findLastEntryWithFile(
             Math.min(lastReleasePosition, log.getSnapshot().getPosition()), isObsolete)
         .ifPresent(instance::dropEntriesThrough);
     lastReleasePosition = log.getLogEnd().getPosition();
-    if (log.getReferencedFiles().stream().anyMatch(isObsolete)
+    if (log.getEntries().size() > context.options().getRetainedEntryCount()
+        || log.getReferencedFiles().stream().anyMatch(isObsolete)
         || parts.stateMachine().getCheckpointFiles().stream().anyMatch(isObsolete)) {
       instance.refreshSnapshot();
     }

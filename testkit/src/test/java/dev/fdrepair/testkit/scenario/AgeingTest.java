@@ -65,6 +65,19 @@ class AgeingTest {
   }
 
   @Test
+  void scheduleOnACleanTableAddsNoFiles() {
+    loadAndRepair(GROUP_COUNT);
+    fixture.simulation.runFor(RELEASE_TIME);
+    List<Path> initialFiles = listFiles("");
+
+    passes.setSchedule(TABLE, Duration.ofSeconds(1));
+    fixture.simulation.runFor(Duration.ofSeconds(RECENT_PASS_COUNT - 1));
+
+    assertThat(passes.listPasses(TABLE).getPassesCount()).isGreaterThan(RECENT_PASS_COUNT / 2);
+    assertThat(listFiles("")).hasSameElementsAs(initialFiles);
+  }
+
+  @Test
   void rebuildDoesNotWaitForAHeartbeatPerPatch() {
     for (int count = 0; count < 25; count++) {
       loadAndRepair(GROUP_COUNT);
