@@ -3,7 +3,6 @@ package dev.fdrepair.core.table;
 import com.google.common.collect.ImmutableSortedMap;
 import com.google.common.collect.Maps;
 import java.util.Map;
-import java.util.Objects;
 import java.util.TreeMap;
 
 /**
@@ -35,7 +34,7 @@ public record RowHistory(CellHistory unchangedCell, Map<Integer, CellHistory> ce
           CellChange edit = cell.findLastEdit();
           yield edit != null
               && edit.origin() == CellOrigin.EDIT
-              && !Objects.equals(edit.newValue(), cell.changes().getFirst().newValue());
+              && cell.getOrigin() != CellOrigin.EDIT;
         }
         case EXCEPTION -> cell.exception() != null;
       };

@@ -2,7 +2,6 @@ package dev.fdrepair.repair.decision;
 
 import com.google.common.primitives.Ints;
 import dev.fdrepair.core.Value;
-import dev.fdrepair.core.table.CellHistory;
 import dev.fdrepair.core.table.RewriteReason;
 import dev.fdrepair.repair.count.Grouping;
 import dev.fdrepair.repair.count.ValueTally;
@@ -208,11 +207,7 @@ record CandidateGenerator(RuleIndex rules, InferenceParameters parameters, Error
    */
   private double recoverKey(Candidate base, CellRepair detach, Consumer<Candidate> consumer) {
     int column = detach.column();
-    CellHistory history = base.getRow().getTimeline().getHistory(column);
-    Value previousKey =
-        history.isNew() && !history.changes().isEmpty()
-            ? history.changes().getFirst().oldValue()
-            : null;
+    Value previousKey = base.getRow().getTimeline().findPreviousValue(column);
     if (previousKey != null && !previousKey.equals(detach.oldValue())) {
       adoptValues(base, List.of(detach.toRecovery(previousKey, 1)), consumer);
     }
@@ -221,14 +216,14 @@ record CandidateGenerator(RuleIndex rules, InferenceParameters parameters, Error
             ? findReverseLookup(base.getRow(), detach.conflict().group().getDeterminant(), column)
             : null;
     if (lookup == null || lookup.getRowCount() == 0 || detach.isStale()) {
-      return 1;
+      return previousKey == null ? 1 : MIN_UNKNOWN_KEY_SHARE;
     }
     double information = -MAX_MISSING_ENTROPY;
     for (int matched : lookup.getKey().grouping().getKeyColumns()) {
       information +=
           errors.getValueModel(matched).getFrequencyCost(base.getRow().getValue(matched));
     }
-    double unknownShare = 1;
+    double unknownShare = previousKey == null ? 1 : 0;
     long otherRowCount =
         lookup.getRowCount()
             - lookup.countRows(column, null)

@@ -55,6 +55,7 @@ public final class DecisionEngine {
   private static final int HAS_PROGRESS = OverruledEdits.FILTER_LENGTH;
   private static final int HAS_DISPUTE = HAS_PROGRESS + 1;
   private static final int HAS_EXACT_DISPUTE = HAS_DISPUTE + 1;
+  private static final int HAS_NEW_VALUE = HAS_EXACT_DISPUTE + 1;
 
   private final WorkingTable table;
   private final GroupCounter counter;
@@ -214,7 +215,9 @@ public final class DecisionEngine {
    * Returns the filter of the disputed edits and the flags, each as the maximum over all workers.
    */
   private long[] shareStatus(boolean hasProgress) {
-    long[] status = new long[HAS_EXACT_DISPUTE + 1];
+    long[] status = new long[HAS_NEW_VALUE + 1];
+    status[HAS_NEW_VALUE] =
+        Iterables.any(disputes.getRows(), row -> row.getTimeline().hasNewChange()) ? 1 : 0;
     OverruledEdits.addDisputedEdits(disputes, status);
     status[HAS_PROGRESS] = hasProgress ? 1 : 0;
     for (Dispute dispute : disputes.getDisputes()) {
@@ -225,16 +228,19 @@ public final class DecisionEngine {
   }
 
   /** Gives each dispute its sides, and decides those in which one side is a detached NULL. */
-  private void shareSupport(long[] editFilter, DetachCut cut) {
+  private void shareSupport(long[] status, DetachCut cut) {
     searches.runInParallel(disputes.getRows(), row -> row.setSourceMask(sources.findMask(row)));
     var aggregator = new SupportAggregator(rules);
     OverruledEdits.emitEdits(
         rules,
         rewrites,
-        editFilter,
+        status,
         (long) parameters.get(Parameter.OVERRULED_EDIT_RETENTION_MILLIS),
         aggregator::addSide);
     aggregator.shareSupport(disputes, exchange);
+    if (status[HAS_NEW_VALUE] != 0) {
+      new SharedValues(rules, parameters, sample, counter).markNewValues(disputes.getDisputes());
+    }
     for (Dispute dispute : disputes.getDisputes()) {
       Group group = dispute.getGroup();
       Dispute.Side nulls = dispute.findSide(null);

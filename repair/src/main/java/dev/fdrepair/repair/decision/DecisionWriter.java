@@ -87,7 +87,7 @@ record DecisionWriter(
               repair.time(),
               repair.isStale(),
               writesDetachedNull(repair),
-              isSubstitution(repair)));
+              isSubstitution(repair) ? conflict.group().getDeterminant() : RuleIndex.NONE));
     }
   }
 
@@ -140,7 +140,9 @@ record DecisionWriter(
   }
 
   private boolean isSubstitution(CellRepair repair) {
-    return repair.oldValue() != null
+    return repair.reason() == RewriteReason.VOTE
+        && !repair.isStale()
+        && repair.oldValue() != null
         && repair.newValue() != null
         && repair.conflict().rival().support().readRowCount() > 0
         && sample.getModel(repair.column()).getSimilarityCost(repair.oldValue(), repair.newValue())

@@ -4,6 +4,7 @@ import dev.fdrepair.repair.decision.cost.HarmModel;
 import dev.fdrepair.repair.decision.model.Group;
 import dev.fdrepair.repair.decision.model.RuleIndex;
 import java.util.Comparator;
+import java.util.stream.IntStream;
 
 /**
  * Bounds a detach. A detached NULL violates each upstream group in which the cell is the dependent.
@@ -29,8 +30,15 @@ record DetachCut(RuleIndex rules, HarmModel harms) {
         .orElse(RuleIndex.NONE);
   }
 
-  /** A NULL in a dependent causes at least one further NULL for each of its determinants. */
+  /**
+   * A NULL in a key disconnects the row from every column downstream, so a cut prefers the end of a
+   * chain.
+   */
   private double computeCutWeight(int column) {
-    return harms.getWeight(column) * (1 + rules.getDeterminantsOf(column).length);
+    return harms.getWeight(column)
+        * (1 + rules.getDeterminantsOf(column).length)
+        * IntStream.range(0, rules.getColumnCount())
+            .filter(other -> rules.hasPath(column, other))
+            .count();
   }
 }

@@ -110,6 +110,6 @@ record DetachFallback(
             decision,
             0));
     rewrites.setState(
-        row, column, new RewriteStates.State(iteration, Recency.NONE, false, true, false));
+        row, column, new RewriteStates.State(iteration, Recency.NONE, false, true, RuleIndex.NONE));
   }
 }

@@ -12,6 +12,7 @@ import dev.fdrepair.repair.decision.model.Group;
 import dev.fdrepair.repair.decision.model.InferenceParameters;
 import dev.fdrepair.repair.decision.model.Parameter;
 import dev.fdrepair.repair.decision.model.RuleIndex;
+import dev.fdrepair.repair.table.Recency;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -169,12 +170,28 @@ final class RowAssessment {
     if (best == null) {
       return null;
     }
-    Dispute dispute = best.getCause().getDispute();
-    int index = Iterables.indexOf(conflicts, conflict -> conflict.dispute() == dispute);
-    double margin = VoteAggregator.computeMargin(dispute, index < 0 ? 0 : leads[index]);
+    double margin = Double.POSITIVE_INFINITY;
+    double odds = 0;
+    for (CellRepair repair : best.repairs()) {
+      Dispute dispute = repair.conflict().dispute();
+      if (dispute != null) {
+        int index = Iterables.indexOf(conflicts, conflict -> conflict.dispute() == dispute);
+        margin =
+            Math.min(margin, VoteAggregator.computeMargin(dispute, index < 0 ? 0 : leads[index]));
+      }
+      if (repair.overrulesEdit() && repair.getNewSupport().time() == Recency.NONE) {
+        odds = Math.max(odds, parameters.get(Parameter.OVERRULED_EDIT_DOUBT));
+      } else if (repair.isStale() && !rules.prefersNewest(repair.column())) {
+        odds =
+            Math.max(
+                odds,
+                parameters.get(Parameter.SPREAD_EDIT_DOUBT)
+                    / Math.clamp(best.repairs().getFirst().getNewSupport().editCount(), 1, 4));
+      }
+    }
     double temperature = parameters.get(Parameter.CONFIDENCE_TEMPERATURE);
-    double odds =
-        dispute.isPrescribed()
+    odds +=
+        margin == Double.POSITIVE_INFINITY
             ? 0
             : StrictMath.exp(-margin / temperature)
                 + StrictMath.exp(best.exceptionGap() / temperature);

@@ -130,10 +130,17 @@ final class CellRecord {
   /** Returns one bit, at its ordinal, for each {@link RowHistory.Feature} of {@code cell}. */
   static int getFeatureBits(StoredCellHistory cell) {
     int bits = cell.hasExceptionId() ? 1 << FEATURES.indexOf(RowHistory.Feature.EXCEPTION) : 0;
+    boolean hasLaterEdit = false;
     for (int i = 0; i < cell.getChangesCount(); i++) {
       bits |= 1 << FEATURES.indexOf(RowHistory.Feature.CHANGE);
       if (ORIGINS.get(cell.getChanges(i).getOrigin()).isEditOrSpreadEdit()) {
         bits |= 1 << FEATURES.indexOf(RowHistory.Feature.EDIT);
+        if (i > 0
+            && !hasLaterEdit
+            && ORIGINS.get(cell.getChanges(i).getOrigin()) == CellOrigin.EDIT) {
+          bits |= 1 << FEATURES.indexOf(RowHistory.Feature.OVERRULED_EDIT);
+        }
+        hasLaterEdit = true;
       }
     }
     return bits;

@@ -19,9 +19,12 @@ record ConfirmationTerm(RuleIndex rules, InferenceParameters parameters, ErrorMo
     implements CostTerm {
   @Override
   public double computeCost(Claim claim) {
+    if (!claim.isOwn()) {
+      return 0;
+    }
     Candidate candidate = claim.candidate();
     double cost = 0;
-    for (Candidate.Move move : claim.moves()) {
+    for (Candidate.Move move : candidate.getMoves()) {
       CellRepair keyRepair = candidate.getKeyRepair(move.determinant());
       long ownRowCount = candidate.getCorrelatedRowCount();
       // The rows that the key was copied from do not confirm it.

@@ -57,6 +57,7 @@ public final class CostFunction {
             witnesses,
             new ConfirmationTerm(rules, parameters, errors),
             new HistoryTerm(parameters),
+            new NewValueTerm(parameters, errors),
             new DirectiveTerm(rules, parameters));
   }
 
@@ -68,11 +69,18 @@ public final class CostFunction {
     double ownCost =
         candidate.getRepairs().isEmpty()
             ? 0
-            : sumTerms(new Claim(candidate, candidate.getRepairs(), candidate.getMoves()));
+            : sumTerms(new Claim(candidate, candidate.getRepairs(), true));
     double harm = harms.computeHarm(candidate.getRepairs());
     double rivalCost = 0;
     double propagationCost = 0;
     List<Conflict> conflicts = listStrongestConflicts(candidate);
+    for (Conflict conflict : conflicts) {
+      // A conflict that the repair creates ends in a further rewrite.
+      harm +=
+          conflict.dispute() == null && !conflict.isPropagation()
+              ? 2 * harms.getWeight(conflict.column())
+              : 0;
+    }
     while (!conflicts.isEmpty()) {
       Conflict first = conflicts.getFirst();
       if (first.isPropagation()) {
@@ -180,7 +188,7 @@ public final class CostFunction {
                     : Double.POSITIVE_INFINITY);
       }
     }
-    return Math.min(maxCost, sumTerms(new Claim(candidate, repairs, List.of())));
+    return Math.min(maxCost, sumTerms(new Claim(candidate, repairs, false)));
   }
 
   /**

@@ -9,6 +9,7 @@ import dev.fdrepair.repair.decision.model.Parameter;
 import dev.fdrepair.repair.decision.model.RuleIndex;
 import dev.fdrepair.repair.decision.statistics.ErrorModel;
 import java.util.List;
+import java.util.Objects;
 
 /** Errors are rare, less so from some sources, and some columns go wrong together. */
 record ErrorRateTerm(RuleIndex rules, InferenceParameters parameters, ErrorModel errors)
@@ -36,6 +37,9 @@ record ErrorRateTerm(RuleIndex rules, InferenceParameters parameters, ErrorModel
       }
       cost +=
           repair.reason() == RewriteReason.KEY_RECOVERY
+                  && !Objects.equals(
+                      repair.newValue(),
+                      claim.candidate().getRow().getTimeline().findPreviousValue(repair.column()))
               ? parameters.get(Parameter.RECOVERED_KEY_COST)
               : 0;
       double cellCost = errors.getErrorCost(repair.column(), repair.support().sourceMask());

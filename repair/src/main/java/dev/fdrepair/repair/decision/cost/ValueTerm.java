@@ -23,9 +23,22 @@ record ValueTerm(RuleIndex rules, InferenceParameters parameters, ErrorModel err
   public double computeCost(Claim claim) {
     double cost = 0;
     for (CellRepair repair : claim.repairs()) {
-      if (!repair.isStale()) {
+      if (repair.isStale()) {
+        // Of two edits with similar values, the later is no more probably right than the earlier.
+        cost -=
+            isBetweenEdits(repair)
+                ? Math.max(
+                    0,
+                    computeEvidence(repair)
+                        - parameters.get(Parameter.MISTAKEN_EDIT_COST)
+                        + parameters.get(Parameter.STALE_VALUE_COST))
+                : 0;
+      } else {
         double evidence = computeEvidence(repair);
-        if (evidence > 0 && repair.oldValue() != null && isInBlock(repair, claim.repairs())) {
+        if (evidence > 0
+            && repair.oldValue() != null
+            && !repair.overrulesEdit()
+            && isInBlock(repair, claim.repairs())) {
           evidence = Math.max(0, evidence - parameters.get(Parameter.BLOCK_VALUE_DISCOUNT));
         }
         cost -= evidence + computeTranspositionEvidence(repair, claim.repairs());
@@ -55,9 +68,19 @@ record ValueTerm(RuleIndex rules, InferenceParameters parameters, ErrorModel err
     }
     // A key that the rival rows have too is well-formed.
     double anomalyCost =
-        repair.reason() != RewriteReason.VOTE ? 0 : values.getAnomalyCost(oldValue);
-    double formatEvidence = errors.getFormatEvidence(repair.column(), oldValue);
-    double similarity = newValue == null ? 0 : values.getSimilarityCost(oldValue, newValue);
+        repair.reason() != RewriteReason.VOTE
+            ? 0
+            : values.getAnomalyCost(
+                oldValue, repair.overrulesEdit() && repair.support().sharingEvidence() < 0);
+    double formatEvidence =
+        errors.getFormatEvidence(repair.column(), oldValue)
+            + errors.getDefaultValueEvidence(
+                repair.column(), oldValue, repair.support().rowCount());
+    // An edit often resembles the value that it replaces.
+    double similarity =
+        newValue == null || (repair.overrulesEdit() && !isBetweenEdits(repair))
+            ? 0
+            : values.getSimilarityCost(oldValue, newValue);
     if (newValue == null || similarity == 0) {
       return anomalyCost == 0
           ? formatEvidence
@@ -94,5 +117,10 @@ record ValueTerm(RuleIndex rules, InferenceParameters parameters, ErrorModel err
       }
     }
     return false;
+  }
+
+  private static boolean isBetweenEdits(CellRepair repair) {
+    return repair.conflict().own().support().editCount() > 0
+        && repair.conflict().rival().support().editCount() > 0;
   }
 }

@@ -22,7 +22,11 @@ record WitnessTerm(RuleIndex rules, InferenceParameters parameters, ErrorModel e
     double cost = 0;
     for (CellRepair repair : claim.repairs()) {
       if (!DirectiveTerm.isRequired(rules, repair)) {
-        cost = Math.max(cost, computeCost(repair.support(), repair.conflict(), repair.isStale()));
+        cost =
+            Math.max(
+                cost,
+                computeCost(
+                    repair.support(), repair.conflict(), repair.isStale() || repair.followsLoad()));
       }
     }
     return cost;
@@ -50,16 +54,22 @@ record WitnessTerm(RuleIndex rules, InferenceParameters parameters, ErrorModel e
       return cost
           + parameters.get(Parameter.STALE_ROW_WITNESS_COST) * StrictMath.log(rowCount * trust);
     }
+    // The source of an edit is its client.
     double sourceCount =
-        isRead && support.sourceMask() != 0
-            ? Math.min(rowCount, Long.bitCount(support.sourceMask()))
-            : estimateSourceCount(rowCount);
+        support.editCount() > 0
+            ? 1
+            : isRead && support.sourceMask() != 0
+                ? Math.min(rowCount, Long.bitCount(support.sourceMask()))
+                : estimateSourceCount(rowCount);
     return cost
         + parameters.get(Parameter.ROW_WITNESS_COST)
             * StrictMath.log(Math.max(rowCount, (double) support.editCount()) * trust)
         + parameters.get(Parameter.SOURCE_WITNESS_COST) * StrictMath.log(sourceCount * trust)
         + parameters.get(Parameter.EDIT_WITNESS_COST)
-            * (countElements(support.editMask(), (double) support.editCount()) - 1);
+            * Math.max(
+                0,
+                countElements(support.editMask(), (double) support.editCount())
+                    - parameters.get(Parameter.CORRELATED_EDIT_COUNT));
   }
 
   private double estimateSourceCount(double rowCount) {

@@ -3,6 +3,7 @@ package dev.fdrepair.repair.decision.model;
 import dev.fdrepair.core.Value;
 import dev.fdrepair.core.table.RewriteReason;
 import dev.fdrepair.repair.table.Recency;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -70,6 +71,20 @@ public record CellRepair(
 
   public boolean isDetach() {
     return reason == RewriteReason.DETACH;
+  }
+
+  /** Returns the evidence for the new value. */
+  public Support getNewSupport() {
+    return (Objects.equals(conflict.rival().value(), newValue) ? conflict.rival() : conflict.own())
+        .support();
+  }
+
+  /** Whether the new value may be a real change that a load has brought to the other rows only. */
+  public boolean followsLoad() {
+    return reason == RewriteReason.VOTE
+        && !isStale
+        && support.loadedRowCount() == 0
+        && getNewSupport().loadedRowCount() > 0;
   }
 
   /** Whether this claims that a client's edit is a mistake. */

@@ -85,6 +85,10 @@ public final class Dispute {
     return sides;
   }
 
+  public void replaceSupport(Side side, Support support) {
+    sides.set(sides.indexOf(side), new Side(side.value(), support));
+  }
+
   public @Nullable Side findSide(@Nullable Value value) {
     for (Side side : sides) {
       if (Objects.equals(side.value(), value)) {

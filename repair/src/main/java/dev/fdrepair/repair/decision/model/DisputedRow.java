@@ -153,11 +153,13 @@ public final class DisputedRow implements RowCells {
         hasMoved ? 1 : 0,
         sourceMask,
         entityMask,
+        timeline.hasNewLoadedValue(determinant, column) ? 1 : 0,
         isOwnEdit ? 1 : 0,
         isOwnEdit ? RowTimeline.createEditMask(entityMask, editTime) : 0,
         hasMoved ? Recency.NONE : timeline.getNewsTime(determinant, column),
         rewrite != null,
-        rewrite != null && rewrite.isDetached());
+        rewrite != null && rewrite.isDetached(),
+        0);
   }
 
   /** Returns the support of a cell as a key, outside any vote. */
@@ -169,11 +171,13 @@ public final class DisputedRow implements RowCells {
         0,
         sourceMask,
         0,
+        0,
         timeline.isNewEdit(column) ? 1 : 0,
         0,
         rules.prefersNewest(column) ? timeline.getRecency(column) : Recency.NONE,
         timeline.findRewrite(column) != null,
-        false);
+        false,
+        0);
   }
 
   /** Whether the row has prepared a reverse lookup. */

@@ -48,7 +48,7 @@ public enum Parameter {
   /** The same for n entities. */
   ENTITY_WITNESS_COST(1.5),
   /** The cost of each further row that a repair rewrites. */
-  ROW_REWRITE_COST(0.01),
+  ROW_REWRITE_COST(0.003),
   /** The cost of claiming that an error extends into another group. */
   PROPAGATION_COST(2),
   /** The share of a group's majority that may hold one wrong value by coincidence. */
@@ -69,6 +69,40 @@ public enum Parameter {
   MISTAKEN_EDIT_COST(4.5),
   /** The same for each further edited cell of the row. */
   FURTHER_MISTAKEN_EDIT_COST(2.5),
+  /** The cost of claiming that a whole edit was meant for another row. */
+  WRONG_ROW_EDIT_COST(7),
+  /** Scales the evidence that another entity holds the edited value. */
+  SHARED_VALUE_FACTOR(1.8),
+  /**
+   * The cost of a load bringing a real change to only some of an entity's rows, beyond that of an
+   * error.
+   */
+  LOADED_CHANGE_COST(0.5),
+  /** The most evidence for a real change that a loaded value gives which no other entity has. */
+  MAX_NOVEL_VALUE_EVIDENCE(4),
+  /** A real change of a key makes about so many of the row's cells stale. */
+  EXPECTED_STALE_CELL_COUNT(4),
+  /** The cost of each further stale cell. */
+  FURTHER_STALE_CELL_COST(1),
+  /** The least odds that it is wrong to spread a single edit. They fall with up to 4 edits. */
+  SPREAD_EDIT_DOUBT(0.06),
+  /**
+   * The least odds that it is wrong to revert an edit, because even a mistaken one shows that the
+   * value has changed.
+   */
+  OVERRULED_EDIT_DOUBT(0.5),
+  /** The evidence for an edit that its value gives if no other entity has it. */
+  MAX_NOVEL_EDIT_EVIDENCE(1.5),
+  /**
+   * The cost of blaming a cell that the last pass accepted instead of one that has changed since.
+   */
+  UNCHANGED_CELL_COST(3),
+  /** The same for the key of the violated group. */
+  UNCHANGED_KEY_COST(8),
+  /** Scales the evidence of sharing if the other entity holds the value in as many rows. */
+  SHARED_VALUE_TIE_FACTOR(0.9),
+  /** So many edits to the same value may be one person's, who repeats one mistake. */
+  CORRELATED_EDIT_COUNT(2),
   /** The cost of each further independent edit to the same value being a mistake too. */
   EDIT_WITNESS_COST(6),
   /** The cost of claiming that cells have not yet followed an edit. */

@@ -12,10 +12,11 @@ public final class RewriteStates {
    *
    * @param iteration the iteration that rewrote it
    * @param time see {@link CellRepair#time}
-   * @param isSubstituted whether it lost a close vote to a dissimilar value
+   * @param substitutingDeterminant the determinant under which it lost a close vote to a dissimilar
+   *     value, or {@link RuleIndex#NONE}
    */
   public record State(
-      int iteration, long time, boolean isStale, boolean isDetached, boolean isSubstituted) {}
+      int iteration, long time, boolean isStale, boolean isDetached, int substitutingDeterminant) {}
 
   private final Long2ObjectMap<State> statesByCell = new Long2ObjectOpenHashMap<>();
   private final IntOpenHashSet rows = new IntOpenHashSet();

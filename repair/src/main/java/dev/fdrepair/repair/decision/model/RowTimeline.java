@@ -1,11 +1,14 @@
 package dev.fdrepair.repair.decision.model;
 
 import com.google.common.collect.Iterables;
+import dev.fdrepair.core.Value;
 import dev.fdrepair.core.rules.RuleSet;
 import dev.fdrepair.core.table.CellHistory;
+import dev.fdrepair.core.table.CellOrigin;
 import dev.fdrepair.core.table.RowHistory;
 import dev.fdrepair.repair.table.Recency;
 import java.util.Arrays;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** Interprets one row's write history, and the rewrites of this pass, as evidence. Immutable. */
@@ -80,7 +83,7 @@ public final class RowTimeline {
     }
     for (int sibling : rules.getDependents(determinant)) {
       RewriteStates.State other = findRewrite(sibling);
-      if (cell == null && other != null && other.isSubstituted()) {
+      if (cell == null && other != null && other.substitutingDeterminant() == determinant) {
         return true;
       }
     }
@@ -94,6 +97,35 @@ public final class RowTimeline {
     return !history.getCell(column).isNew()
         && Arrays.stream(rules.getInputs(determinant))
             .noneMatch(input -> history.getCell(input).isNew());
+  }
+
+  /**
+   * Whether a load since the last pass gave the cell a value that it never had, and left the row in
+   * its group.
+   */
+  public boolean hasNewLoadedValue(int determinant, int column) {
+    CellHistory cell = history.getCell(column);
+    return !cell.changes().isEmpty()
+        && cell.isNew()
+        && cell.getOrigin() == CellOrigin.LOAD
+        && findRewrite(column) == null
+        && rules.getPreference(column) == null
+        && cell.changes().stream()
+            .noneMatch(
+                change -> Objects.equals(change.oldValue(), cell.changes().getFirst().newValue()))
+        && Arrays.stream(rules.getInputs(determinant))
+            .noneMatch(input -> history.getCell(input).isNew());
+  }
+
+  /** Whether a client or a load has changed a cell since the last pass. */
+  public boolean hasNewChange() {
+    return Iterables.any(history.cellsByColumn().values(), CellHistory::isNew);
+  }
+
+  /** Returns the value that a write since the last pass has replaced, or null. */
+  public @Nullable Value findPreviousValue(int column) {
+    CellHistory cell = history.getCell(column);
+    return cell.isNew() && !cell.changes().isEmpty() ? cell.changes().getFirst().oldValue() : null;
   }
 
   /** Whether a client has edited the row since the last pass. */

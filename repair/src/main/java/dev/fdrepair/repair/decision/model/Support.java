@@ -13,11 +13,15 @@ import dev.fdrepair.repair.wire.MessageWriter;
  * @param weight the sum of their trust weights
  * @param readRowCount how many of them the other fields describe
  * @param movedRowCount how many of them have the value only because they are new to the group
+ * @param loadedRowCount how many of them a load has changed to this value since the last pass, for
+ *     the first time
  * @param editCount the client edits to this value, recently overruled ones included
  * @param editMask the independent ones among those edits
  * @param time the {@link Recency} of the newest edit or timestamp that makes the value news
  * @param isRewritten whether this pass gave the value to one of the rows
  * @param isDetached whether the value is a NULL that this pass wrote to take a row out of a group
+ * @param sharingEvidence the evidence that a new value is another entity's; negative if no other
+ *     has it
  */
 public record Support(
     long rowCount,
@@ -26,20 +30,22 @@ public record Support(
     long movedRowCount,
     long sourceMask,
     long entityMask,
+    long loadedRowCount,
     long editCount,
     long editMask,
     long time,
     boolean isRewritten,
-    boolean isDetached) {
+    boolean isDetached,
+    double sharingEvidence) {
 
   /** Returns the support of rows that were counted but not read. */
   public static Support ofUnreadRows(long rowCount, long weight, long time) {
-    return new Support(rowCount, weight, 0, 0, 0, 0, 0, 0, time, false, false);
+    return new Support(rowCount, weight, 0, 0, 0, 0, 0, 0, 0, time, false, false, 0);
   }
 
   /** Returns the support of an edit whose value no longer is in its cell. */
   public static Support ofOverruledEdit(long editMask) {
-    return new Support(0, 0, 0, 0, 0, 0, 1, editMask, Recency.NONE, false, false);
+    return new Support(0, 0, 0, 0, 0, 0, 0, 1, editMask, Recency.NONE, false, false, 0);
   }
 
   /** Returns the mask of one element. */
@@ -56,11 +62,13 @@ public record Support(
         movedRowCount + other.movedRowCount,
         sourceMask | other.sourceMask,
         entityMask | other.entityMask,
+        loadedRowCount + other.loadedRowCount,
         editCount + other.editCount,
         editMask | other.editMask,
         Math.max(time, other.time),
         isRewritten || other.isRewritten,
-        isDetached || other.isDetached);
+        isDetached || other.isDetached,
+        0);
   }
 
   /**
@@ -74,11 +82,30 @@ public record Support(
         0,
         sourceMask,
         entityMask,
+        cell.loadedRowCount,
         cell.editCount,
         cell.editMask,
         cell.time,
         cell.isRewritten,
-        cell.isDetached);
+        cell.isDetached,
+        0);
+  }
+
+  public Support withSharingEvidence(double evidence) {
+    return new Support(
+        rowCount,
+        weight,
+        readRowCount,
+        movedRowCount,
+        sourceMask,
+        entityMask,
+        loadedRowCount,
+        editCount,
+        editMask,
+        time,
+        isRewritten,
+        isDetached,
+        evidence);
   }
 
   /** Returns the mean trust weight of the rows. */
@@ -101,10 +128,12 @@ public record Support(
         readMask(reader),
         readMask(reader),
         reader.readVarint(),
+        reader.readVarint(),
         readMask(reader),
         reader.readVarint() + Recency.NONE,
         reader.readBoolean(),
-        reader.readBoolean());
+        reader.readBoolean(),
+        0);
   }
 
   /** Writes a support all of whose rows were read. */
@@ -114,6 +143,7 @@ public record Support(
     writer.writeVarint(movedRowCount);
     writeMask(sourceMask, writer);
     writeMask(entityMask, writer);
+    writer.writeVarint(loadedRowCount);
     writer.writeVarint(editCount);
     writeMask(editMask, writer);
     writer.writeVarint(time - Recency.NONE);

@@ -27,9 +27,12 @@ public final class ErrorCounts {
   private static final int MINORITY_CELLS = 3;
   private static final int SQUARED_CELL_COUNT = 4;
   private static final int SAMPLED_ROWS = 5;
+  private static final int ERRORS_WITH_VALUE = 6;
   private static final int KIND_BITS = 3;
   private static final int DETAIL_BITS = 16;
-  private static final int SHAPE_BUCKET_COUNT = 256;
+
+  /** Shapes and values are counted by hash, in so many buckets per column. */
+  static final int BUCKET_COUNT = 256;
 
   private final Long2LongOpenHashMap counts = new Long2LongOpenHashMap();
 
@@ -42,6 +45,7 @@ public final class ErrorCounts {
       Value value = row.getValue(column);
       if (value != null) {
         counts.addTo(packShapeKey(column, ValueFeature.hashShape(value.getBytes())), 1);
+        counts.addTo(packValueKey(column, value), 1);
       }
       if (row.getSourceMask() != 0) {
         counts.addTo(
@@ -94,13 +98,24 @@ public final class ErrorCounts {
     return counts.get(packShapeKey(column, shape));
   }
 
+  long countErrorsWithValue(int column, Value value) {
+    return counts.get(packValueKey(column, value));
+  }
+
   long countErrorsFromSource(int column, int source) {
     return counts.get(packKey(ERRORS_FROM_SOURCE, column, source));
   }
 
   private static long packShapeKey(int column, int shape) {
     return packKey(
-        ERRORS_WITH_SHAPE, column, Hashes.getBucket(Hashes.mixBits(shape), SHAPE_BUCKET_COUNT));
+        ERRORS_WITH_SHAPE, column, Hashes.getBucket(Hashes.mixBits(shape), BUCKET_COUNT));
+  }
+
+  private static long packValueKey(int column, Value value) {
+    return packKey(
+        ERRORS_WITH_VALUE,
+        column,
+        Hashes.getBucket(Hashes.mixBits(value.hashCode()), BUCKET_COUNT));
   }
 
   private static long packKey(int kind, int column, int detail) {

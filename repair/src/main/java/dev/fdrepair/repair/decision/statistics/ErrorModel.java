@@ -15,12 +15,18 @@ public final class ErrorModel {
   /** The number of observed errors that the prior of a source's relative error rate is worth. */
   private static final double PRIOR_SOURCE_ERROR_COUNT = 2;
 
+  /** So many errors may have one value by coincidence. */
+  private static final double PRIOR_VALUE_ERROR_COUNT = 2.5;
+
+  private static final double DEFAULT_VALUE_FACTOR = 3;
+
   /** Noisy dependents do not show that their key is noisy too. */
   private static final double MAX_KEY_ERROR_RATE = 0.002;
 
   private final TableSample sample;
   private final Sources sources;
   private final ErrorCounts counts;
+  private final ErrorCounts minorityCounts;
   private final boolean hasJointErrors;
   private final double priorErrorCount;
   private final double[] errorCosts;
@@ -44,6 +50,7 @@ public final class ErrorModel {
       @Nullable ErrorCounts repairCounts) {
     this.sample = sample;
     this.sources = sources;
+    this.minorityCounts = minorityCounts;
     counts = repairCounts != null ? repairCounts : minorityCounts;
     hasJointErrors = repairCounts != null;
     priorErrorCount = parameters.get(Parameter.PRIOR_ERROR_COUNT);
@@ -69,8 +76,7 @@ public final class ErrorModel {
 
     sourceCosts = new double[columnCount][sources.values().size()];
     for (int source = 0; source < sources.values().size(); source++) {
-      estimateSourceCosts(
-          source, errorCount, minorityCounts, parameters.get(Parameter.NOISY_SOURCE_FACTOR));
+      estimateSourceCosts(source, errorCount, parameters.get(Parameter.NOISY_SOURCE_FACTOR));
     }
   }
 
@@ -118,9 +124,23 @@ public final class ErrorModel {
             / (Math.max(0, counts.countErrors(column) - 1) + priorErrorCount));
   }
 
+  /**
+   * Returns the evidence that {@code value} is a default, such as 1900-01-01: it is far more
+   * frequent in minority cells, besides {@code ownRowCount} of them, than in other cells.
+   */
+  public double getDefaultValueEvidence(int column, Value value, long ownRowCount) {
+    double expectedCount =
+        minorityCounts.countErrors(column)
+            * (StrictMath.exp(-sample.getModel(column).getFrequencyCost(value))
+                + 1.0 / ErrorCounts.BUCKET_COUNT);
+    double ratio =
+        (minorityCounts.countErrorsWithValue(column, value) - ownRowCount)
+            / (2 * expectedCount + PRIOR_VALUE_ERROR_COUNT);
+    return ratio <= 1 ? 0 : DEFAULT_VALUE_FACTOR * StrictMath.log(ratio);
+  }
+
   /** Shrinks each column's estimate toward the source's rate in all columns. */
-  private void estimateSourceCosts(
-      int source, long errorCount, ErrorCounts minorityCounts, double noiseFactor) {
+  private void estimateSourceCosts(int source, long errorCount, double noiseFactor) {
     double rowShare = sources.rowShares().get(source);
     long sourceErrorCount =
         IntStream.range(0, sourceCosts.length)

@@ -36,7 +36,7 @@ public final class TableSample {
   /** Longer values are not sampled, which bounds the size of the sample. */
   static final int MAX_VALUE_LENGTH = 256;
 
-  private static final int MIN_SIZE = 512;
+  private static final int MIN_SIZE = 1024;
   private static final int MAX_SIZE = 2048;
 
   private final long tableRowCount;

@@ -34,8 +34,15 @@ public final class ValueModel {
   /** The pairs of values from which the probability of an accidental similarity is estimated. */
   private static final int COMPARED_PAIR_COUNT = 256;
 
-  /** The number of sampled cells with each trait of one kind, and the cost of any other trait. */
-  private record KnownTraits(ValueFeature feature, Int2IntMap cellCounts, double unknownTraitCost) {
+  /**
+   * The number of sampled cells with each trait of one kind, and the cost of any other trait in a
+   * cell and in a value that no cell has.
+   */
+  private record KnownTraits(
+      ValueFeature feature,
+      Int2IntMap cellCounts,
+      double unknownTraitCost,
+      double novelValueTraitCost) {
     int countUnknownTraits(Value value, int ownCellCount) {
       int count = 0;
       for (int code : feature.listTraits(value)) {
@@ -95,6 +102,15 @@ public final class ValueModel {
     return 1 - (values.elementSet().size() + 1.0) / (allValues.elementSet().size() + 1);
   }
 
+  /**
+   * Returns the sampled values of undisputed cells, in an order that depends only on their hashes.
+   */
+  public List<Value> listDistinctValues() {
+    return values.elementSet().stream()
+        .sorted(Comparator.comparingInt(Value::hashCode).thenComparing(Comparator.naturalOrder()))
+        .toList();
+  }
+
   /** Returns the mean frequency cost of the column's non-NULL cells. */
   public double getEntropy() {
     return entropy;
@@ -115,18 +131,30 @@ public final class ValueModel {
 
   /** Returns the additional cost of a rare value with a trait that no other sampled value has. */
   public double getAnomalyCost(Value value) {
+    return getAnomalyCost(value, false);
+  }
+
+  /**
+   * Like {@link #getAnomalyCost(Value)}. If {@code isNovel}, it costs nothing that the value itself
+   * is unknown.
+   */
+  public double getAnomalyCost(Value value, boolean isNovel) {
     int count = values.count(value);
     if (count > maxRareCount || value.getLength() > TableSample.MAX_VALUE_LENGTH) {
       return 0;
     }
+    double cost = 0;
     for (KnownTraits known : traits.get()) {
-      if (known.unknownTraitCost() >= MIN_TRAIT_COST
+      double traitCost = isNovel ? known.novelValueTraitCost() : known.unknownTraitCost();
+      if (traitCost >= MIN_TRAIT_COST
+          && traitCost > cost
           && known.countUnknownTraits(value, count) > 0) {
-        return known.unknownTraitCost()
-            + StrictMath.log1p(getTraits(ValueFeature.BIGRAM).countUnknownTraits(value, count));
+        cost = traitCost;
       }
     }
-    return 0;
+    return cost == 0
+        ? 0
+        : cost + StrictMath.log1p(getTraits(ValueFeature.BIGRAM).countUnknownTraits(value, count));
   }
 
   /** Returns the share of the correct cells that have {@link ValueFeature#hashShape shape}. */
@@ -163,11 +191,7 @@ public final class ValueModel {
 
   /** One similar pair is disregarded, because it may be an undetected typo. */
   private double estimateSimilarPairShare() {
-    List<Value> shuffled =
-        values.elementSet().stream()
-            .sorted(
-                Comparator.comparingInt(Value::hashCode).thenComparing(Comparator.naturalOrder()))
-            .toList();
+    List<Value> shuffled = listDistinctValues();
     int pairCount = 0;
     int similarCount = 0;
     for (int distance = 1;
@@ -206,19 +230,24 @@ public final class ValueModel {
           cellCounts.addTo(codes[i], entry.getCount());
         }
       }
-      if (cellCounts.size() > previousTraitCount && entry.getCount() <= maxRareCount) {
+      if (cellCounts.size() > previousTraitCount) {
         possibleExceptions.add(entry.getElement());
       }
     }
-    var counted = new KnownTraits(feature, cellCounts, 0);
-    int exceptionCount =
+    var counted = new KnownTraits(feature, cellCounts, 0, 0);
+    possibleExceptions.removeIf(
+        value -> counted.countUnknownTraits(value, values.count(value)) == 0);
+    int rareCellCount =
         possibleExceptions.stream()
-            .filter(value -> counted.countUnknownTraits(value, values.count(value)) > 0)
             .mapToInt(values::count)
+            .filter(count -> count <= maxRareCount)
             .sum();
     return new KnownTraits(
         feature,
         cellCounts,
-        StrictMath.log((values.size() + PSEUDOCOUNT) / (exceptionCount + PSEUDOCOUNT)));
+        StrictMath.log((values.size() + PSEUDOCOUNT) / (rareCellCount + PSEUDOCOUNT)),
+        StrictMath.log(
+            (values.elementSet().size() + PSEUDOCOUNT)
+                / (possibleExceptions.size() + PSEUDOCOUNT)));
   }
 }
