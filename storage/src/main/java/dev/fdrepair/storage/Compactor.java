@@ -20,9 +20,7 @@ import java.util.function.Predicate;
 import java.util.stream.Collectors;
 
 /**
- * Turns a merged layer stack into a durable base. Its result is a list file that names old and new
- * files, so any replica with the same stack could adopt it. An instance performs one compaction, on
- * one thread.
+ * Writes the files that make a merged layer stack durable. An instance performs one compaction, on one thread.
  */
 final class Compactor {
   private static final int MAX_SMALL_SEGMENT_COUNT = 8;
@@ -41,12 +39,12 @@ final class Compactor {
   }
 
   /**
-   * Returns an fsynced base with the rows of {@code layers}. The inputs are verified after they
+   * Returns fsynced segments and deltas with the rows of {@code layers}. The inputs are verified after they
    * have been copied, so that damage since their first use does not get a valid checksum.
    *
    * @param newFileNames receives the name of each file written, even if the compaction fails
    */
-  static SegmentList compactLayers(TableFiles files, LayerStack layers, List<String> newFileNames) {
+  static List<TableSegment> compactLayers(TableFiles files, LayerStack layers, List<String> newFileNames) {
     var compactor = new Compactor(files, layers.mergeLayers(files), newFileNames);
     compactor.rewriteSegments();
     compactor.writeDeltas();
@@ -56,12 +54,7 @@ final class Compactor {
       }
     }
     compactor.inputFileNames.forEach(files::verifyFile);
-    if (compactor.segments.isEmpty()) {
-      return SegmentList.EMPTY;
-    }
-    SegmentList base = SegmentList.writeBase(files, List.copyOf(compactor.segments.values()));
-    newFileNames.add(base.fileName());
-    return base;
+    return List.copyOf(compactor.segments.values());
   }
 
   /** Rewrites the transient segments, with those that are small, mostly deleted or much changed. */

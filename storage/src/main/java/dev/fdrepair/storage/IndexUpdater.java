@@ -16,16 +16,15 @@ final class IndexUpdater {
   }
 
   /**
-   * Returns an fsynced base with the same rows. It indexes about one full segment, so that a
+   * Returns {@code input} with further fsynced index files. It indexes about one full segment, so that a
    * compaction does not wait long.
    *
    * @param newFileNames receives the name of each file written, even if the update fails
    */
-  static SegmentList updateIndexes(
-      TableFiles files, SegmentList base, List<Integer> columns, List<String> newFileNames) {
+  static List<TableSegment> updateIndexes(TableFiles files, List<TableSegment> input, List<Integer> columns, List<String> newFileNames) {
     int remainingRowCount = files.getLimits().loadSegments().maxRowCount();
     List<TableSegment> segments = new ArrayList<>();
-    for (TableSegment segment : base.segments()) {
+    for (TableSegment segment : input) {
       List<IndexFile> indexFiles = new ArrayList<>(listUsedFiles(segment, columns));
       List<Integer> unindexedColumns = segment.findUnindexedColumns(columns);
       if (remainingRowCount > 0 && !unindexedColumns.isEmpty()) {
@@ -35,9 +34,7 @@ final class IndexUpdater {
       }
       segments.add(segment.withIndexFiles(List.copyOf(indexFiles)));
     }
-    SegmentList updated = SegmentList.writeBase(files, List.copyOf(segments));
-    newFileNames.add(updated.fileName());
-    return updated;
+    return List.copyOf(segments);
   }
 
   private static List<IndexFile> listUsedFiles(TableSegment segment, List<Integer> columns) {

@@ -1,5 +1,7 @@
 package dev.fdrepair.storage;
 
+import dev.fdrepair.storage.proto.OpenCompaction;
+
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.fdrepair.storage.file.FileKind;
 import dev.fdrepair.storage.history.WriteStamp;
@@ -30,7 +32,8 @@ final class LiveTable {
 
   private final TableFiles files;
   private LayerStack layers;
-  private Memtable memtable;
+  private OpenCompaction compaction;
+ private Memtable memtable;
   private long overlayKeyCount;
   private long sealedHeapBytes;
 
@@ -42,8 +45,8 @@ final class LiveTable {
   private boolean needsIndexUpdate;
   private boolean isPassComputing;
 
-  LiveTable(TableFiles files, LayerStack layers) {
-    this.files = files;
+  LiveTable(TableFiles files, LayerStack layers, OpenCompaction compaction) { this.files = files;
+ this.compaction = compaction;
     this.memtable = createMemtable();
     setLayers(layers);
   }
@@ -90,14 +93,28 @@ final class LiveTable {
 
   void addOverlay(Overlay overlay) {
     setLayers(sealMemtable().withOverlay(overlay));
+    if (overlay instanceof Load && layers.merges().isEmpty()) { // A load may have become the base, which must then stay.
+      compaction = OpenCompaction.getDefaultInstance();
+    }
   }
 
-  /**
-   * Replaces {@code compacted}, which is a prefix of the stack, with the equivalent {@code base}.
-   */
-  void installBase(LayerStack compacted, SegmentList base) {
+  void beginCompaction(long position) {
+    compaction = OpenCompaction.newBuilder().setPosition(position).setOverlayCount(sealMemtable().merges().size()).build();
+  }
+
+  OpenCompaction getCompaction() {
+    return compaction;
+  }
+
+  LayerStack getCompactionInput() {
+    return new LayerStack(layers.base(), layers.merges().subList(0, compaction.getOverlayCount()), layers.repairs());
+  }
+
+  /** Replaces the compaction's input with the equivalent {@code base}. */
+  void finishCompaction(SegmentList base) {
     layers.merges().forEach(LazyMerge::releaseResult);
-    setLayers(layers.withMergedBase(base, compacted.overlays().size()));
+    setLayers(layers.withMergedBase(base, compaction.getOverlayCount()));
+    compaction = OpenCompaction.getDefaultInstance();
   }
 
   void addRepair(RepairMarker repair) {

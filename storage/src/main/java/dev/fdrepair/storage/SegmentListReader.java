@@ -1,5 +1,7 @@
 package dev.fdrepair.storage;
 
+import com.google.common.collect.Iterables;
+
 import dev.fdrepair.storage.delta.SegmentDelta;
 import dev.fdrepair.storage.file.FileKind;
 import dev.fdrepair.storage.file.FramedFile;
@@ -54,6 +56,20 @@ final class SegmentListReader {
     var load =
         new Load(new SegmentList(fileName, WriteStamp.NONE, segments), columns, ifNewerColumn);
     return commit.position() == 0 ? load : load.withCommit(commit);
+  }
+
+  /** Shares the files of {@code layers}, and what has been verified and derived from them. */
+  void reuseOpenFiles(LayerStack layers) {
+    layers.base().segments().forEach(this::reuseSegment);
+    for (Load load : Iterables.filter(layers.overlays(), Load.class)) {
+      load.rows().segments().forEach(this::reuseSegment);
+    }
+  }
+
+  private void reuseSegment(TableSegment segment) {
+    segmentsByName.put(segment.base().getFileName(), segment.base());
+    segment.deltas().forEach(delta -> deltas.put(delta.getReference(), delta));
+    segment.indexFiles().forEach(index -> indexFiles.put(index.getReference(), index));
   }
 
   private TableSegment readSegment(SegmentListEntry entry) {

@@ -1,5 +1,7 @@
 package dev.fdrepair.storage;
 
+import dev.fdrepair.storage.proto.OpenCompaction;
+
 import static com.google.common.base.Preconditions.checkArgument;
 import static com.google.common.base.Preconditions.checkState;
 
@@ -28,7 +30,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>The shard's state machine calls the mutators in log order, with positive positions that never
  * decrease; a marker and a commit each have a position of their own. The result of every read is a
- * function of those calls alone, although replicas compact independently. No mutator does work
+ * function of those calls alone. No mutator does work
  * proportional to a patch, a load or the table. The store has no log of its own: after a restart
  * the caller restores a checkpoint and repeats the later calls.
  *
@@ -36,31 +38,32 @@ import org.jspecify.annotations.Nullable;
  */
 public final class TableStore implements AutoCloseable {
   private final TableFiles files;
-  private final FileListener listener;
+  private final StoreHost host;
   private final TableState state;
-  private final TableMaintenance maintenance;
+  private final LogMaintenance logMaintenance;
+ private final List<BackgroundJob> jobs;
   private final Executor flushExecutor;
 
-  private TableStore(TableFiles files, FileListener listener, TableState state) {
+  private TableStore(TableFiles files, StoreHost host, TableState state) {
     this.files = files;
-    this.listener = listener;
+    this.host = host;
     this.state = state;
-    this.maintenance = new TableMaintenance(files, listener, state);
+    this.logMaintenance = new LogMaintenance(files, state);
+    this.jobs = List.of(
+        new BackgroundJob("compaction", files.getScheduler(), host, state, new CompactionStep(files, host, state)),
+        new BackgroundJob("log-maintenance", files.getScheduler(), host, state, logMaintenance));
     this.flushExecutor = files.getScheduler().createSerialExecutor("memtable-flush");
-    synchronized (state) {
-      maintenance.startIfDue();
-    }
-  }
+    startDueWork(); }
 
   /** Returns an empty table with the table version {@code version}. */
-  public static TableStore create(TableFiles files, FileListener listener, long version) {
+  public static TableStore create(TableFiles files, StoreHost host, long version) {
     return new TableStore(
-        files, listener, new TableState(new LiveTable(files, LayerStack.EMPTY), version));
+        files, host, new TableState(new LiveTable(files, LayerStack.EMPTY, OpenCompaction.getDefaultInstance()), version));
   }
 
   /** Returns the state of a {@link TableCheckpoint} of any replica, whose files must be present. */
-  public static TableStore restore(TableFiles files, FileListener listener, ByteString manifest) {
-    return new TableStore(files, listener, ManifestReader.readState(files, manifest));
+  public static TableStore restore(TableFiles files, StoreHost host, ByteString manifest) {
+    return new TableStore(files, host, ManifestReader.readState(files, manifest));
   }
 
   public long getVersion() {
@@ -91,7 +94,7 @@ public final class TableStore implements AutoCloseable {
     cells.forEach(cell -> checkCell(key, cell));
     synchronized (state) {
       state.live.putRow(primaryKey, cells, new WriteStamp(position, time));
-      maintenance.startIfDue();
+      startDueWork();
     }
   }
 
@@ -100,7 +103,7 @@ public final class TableStore implements AutoCloseable {
     PrimaryKey primaryKey = createKey(key);
     synchronized (state) {
       state.live.deleteRow(primaryKey);
-      maintenance.startIfDue();
+      startDueWork();
     }
   }
 
@@ -119,7 +122,7 @@ public final class TableStore implements AutoCloseable {
   /** Whether compaction or other background work is running or due. */
   public boolean isCompacting() {
     synchronized (state) {
-      return maintenance.isBusy();
+      return jobs.stream().anyMatch(BackgroundJob::isBusy);
     }
   }
 
@@ -140,7 +143,7 @@ public final class TableStore implements AutoCloseable {
         operation.markerPosition = position;
         operation.snapshot = state.live.sealMemtable();
         state.live.setPassComputing(true);
-        maintenance.startIfDue();
+        startDueWork();
       }
     }
   }
@@ -177,7 +180,7 @@ public final class TableStore implements AutoCloseable {
       if (operation.patchFileName != null) {
         state.live.addOverlay(operation.openPatch(files).withCommitTime(time));
         operation.layersAtCommit = layersBefore;
-        maintenance.enqueueOperation(operation);
+        logMaintenance.enqueueOperation(operation);
       } else {
         if (operation.stagedLoad != null) {
           state.live.addOverlay(operation.stagedLoad.withCommit(new WriteStamp(position, time)));
@@ -186,7 +189,7 @@ public final class TableStore implements AutoCloseable {
       }
       state.retainedVersions.put(state.version, layersBefore);
       state.version = newVersion;
-      maintenance.startIfDue();
+      startDueWork();
     }
   }
 
@@ -208,12 +211,45 @@ public final class TableStore implements AutoCloseable {
     }
   }
 
+  /** Makes the current rows the input of a compaction, in place of any that has not finished. */
+  public void beginCompaction(long position) {
+    synchronized (state) {
+      state.live.beginCompaction(position);
+    }
+  }
+
+  /**
+   * Replaces the input of the compaction that began at {@code beginPosition}, if that is still open.
+   *
+   * @param baseFileName the list of the same rows, or empty if there are none
+   */
+  public void finishCompaction(long beginPosition, String baseFileName) {
+    var reader = new SegmentListReader(files);
+    synchronized (state) {
+      if (state.live.getCompaction().getPosition() != beginPosition) {
+        return;
+      }
+      reader.reuseOpenFiles(state.live.getCompactionInput());
+    }
+    SegmentList base = baseFileName.isEmpty() ? SegmentList.EMPTY : reader.readList(baseFileName, WriteStamp.NONE).rows();
+    synchronized (state) {
+      state.live.finishCompaction(base);
+    }
+  }
+
+  /** Starts the background work that is due. */
+  public void startDueWork() {
+    synchronized (state) {
+      jobs.forEach(BackgroundJob::startIfDue);
+    }
+  }
+
   /** Has exactly {@code columns} indexed, in the background. */
   public void setIndexedColumns(List<Integer> columns) {
     columns.forEach(column -> Objects.checkIndex(column, files.getSchema().getColumnCount()));
     synchronized (state) {
       state.live.setIndexedColumns(columns);
-      maintenance.startIfDue();
+      startDueWork();
     }
   }
 
@@ -259,7 +295,7 @@ public final class TableStore implements AutoCloseable {
       releaseSnapshot(operationId);
       findOperation(operationId)
           .ifPresent(operation -> state.finalLogs.addOperation(operationId, operation));
-      maintenance.startIfDue();
+      startDueWork();
     }
   }
 
@@ -267,7 +303,7 @@ public final class TableStore implements AutoCloseable {
   public void discardOperationsBefore(long operationId) {
     synchronized (state) {
       state.finalLogs.deleteLogsBefore(operationId);
-      maintenance.startIfDue();
+      startDueWork();
     }
   }
 
@@ -362,7 +398,7 @@ public final class TableStore implements AutoCloseable {
   public TableCheckpoint startCheckpoint() {
     synchronized (state) {
       state.live.sealMemtable();
-      maintenance.startIfDue();
+      startDueWork();
       List<Memtable> memtables =
           state.getLayerStacks().stream()
               .flatMap(LayerStack::streamMemtables)
@@ -380,18 +416,18 @@ public final class TableStore implements AutoCloseable {
   @Override
   public void close() {
     synchronized (state) {
-      maintenance.close();
+      jobs.forEach(BackgroundJob::close);
     }
   }
 
   private void resumeMaintenance() {
     state.live.setPassComputing(false);
-    maintenance.startIfDue();
+    startDueWork();
   }
 
   private void flushMemtable(Memtable memtable) {
     memtable.flushToFile(files);
-    listener.releaseFiles(List.of(memtable.fileName()));
+    host.releaseFiles(List.of(memtable.fileName()));
   }
 
   private PrimaryKey createKey(List<Value> key) {

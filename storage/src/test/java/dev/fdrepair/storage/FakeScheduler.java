@@ -1,5 +1,6 @@
 package dev.fdrepair.storage;
 
+
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.fdrepair.core.ErrorCode;
@@ -61,8 +62,8 @@ final class FakeScheduler implements Scheduler {
 
   @Override
   public <T> T await(CompletableFuture<T> future) {
-    runTasks();
-    return future.resultNow();
+    if (!future.isDone()) { runTasks(); }
+ return future.resultNow();
   }
 
   @Override

@@ -1,5 +1,7 @@
 package dev.fdrepair.storage;
 
+import java.util.concurrent.CompletableFuture;
+
 import static java.util.Objects.requireNonNull;
 
 import dev.fdrepair.core.Hashes;
@@ -32,7 +34,7 @@ import java.util.stream.IntStream;
  * <p>Arguments: an empty directory, the shard's row count, the whole table's row count, and the
  * number of passes over which to track disk and heap use.
  */
-final class StorageBenchmark implements FileListener {
+final class StorageBenchmark implements StoreHost {
   private static final int REPEAT_COUNT = 3;
   private static final int RANGE_ROW_COUNT = 2048;
   private static final int GET_COUNT = 100_000;
@@ -363,4 +365,13 @@ final class StorageBenchmark implements FileListener {
 
   @Override
   public void releaseFiles(List<String> names) {}
+
+  @Override
+  public boolean isLeader() { return true; }
+
+  @Override
+  public CompletableFuture<?> proposeCompactionBegin() { store.beginCompaction(++position);return CompletableFuture.completedFuture(null); }
+
+  @Override
+  public CompletableFuture<?> proposeCompactionFinish(long beginPosition, String baseFileName, List<String> fileNames) { store.finishCompaction(beginPosition, baseFileName);return CompletableFuture.completedFuture(null); }
 }

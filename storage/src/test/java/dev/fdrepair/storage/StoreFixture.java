@@ -1,5 +1,8 @@
 package dev.fdrepair.storage;
 
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
@@ -26,13 +29,14 @@ import java.util.stream.Stream;
  * A store on a fake disk, driven as a shard would drive it. Its limits are tiny, so that a few
  * dozen rows exercise segment boundaries and compaction. Rows are lists of strings in column order.
  */
-final class StoreFixture implements FileListener {
+final class StoreFixture implements StoreHost {
   static final Explanation EXPLANATION = new Explanation("most votes", List.of(0), 3, List.of());
 
   final FakeDisk disk = new FakeDisk();
   final FakeScheduler scheduler = new FakeScheduler();
   final List<String> corruptFiles = new ArrayList<>();
-  final Schema schema;
+  final List<Consumer<TableStore>> compactionLog = new ArrayList<>();
+ final Schema schema;
   final TableFiles files;
   final List<Integer> allColumns;
   TableStore store;
@@ -212,4 +216,16 @@ final class StoreFixture implements FileListener {
 
   @Override
   public void releaseFiles(List<String> names) {}
+
+  @Override
+  public boolean isLeader() { return true; }
+
+  @Override
+  public CompletableFuture<?> proposeCompactionBegin() { long beginPosition = ++position;
+ store.beginCompaction(beginPosition);
+ compactionLog.add(replica -> replica.beginCompaction(beginPosition));return CompletableFuture.completedFuture(null); }
+
+  @Override
+  public CompletableFuture<?> proposeCompactionFinish(long beginPosition, String baseFileName, List<String> fileNames) { store.finishCompaction(beginPosition, baseFileName);
+ compactionLog.add(replica -> replica.finishCompaction(beginPosition, baseFileName));return CompletableFuture.completedFuture(null); }
 }

@@ -1,5 +1,7 @@
 package dev.fdrepair.storage;
 
+import com.google.protobuf.ByteString;
+
 import static dev.fdrepair.storage.StoreFixture.createKey;
 import static dev.fdrepair.storage.StoreFixture.createRow;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -131,6 +133,59 @@ class TableStoreTest {
     assertThat(fixture.store.isCompacting()).isFalse();
     fixture.restoreStore(fixture.takeCheckpoint());
     assertThat(fixture.scanLiveRows()).hasSize(20);
+  }
+
+  @Test
+  void replicaWithOtherMemtablesAdoptsACompactionAcrossARestart() {
+    ByteString loadedManifest = fixture.takeCheckpoint();
+    fixture.restoreStore(loadedManifest);
+    long loadedPosition = fixture.position;
+    IntStream.range(0, 20).forEach(id -> fixture.putCell(Integer.toString(id), ZIP, "before"));
+    fixture.scheduler.runTasks();
+    List<String> leaderFiles = fixture.store.getLiveFiles();
+
+    fixture.restoreStore(loadedManifest);
+    fixture.position = loadedPosition;
+    for (int id = 0; id < 20; id++) {
+      fixture.putCell(Integer.toString(id), ZIP, "before");
+      fixture.store.startCheckpoint();
+    }
+    fixture.compactionLog.get(0).accept(fixture.store);
+    fixture.position++;
+    fixture.putCell("1", ZIP, "after");
+    TableCheckpoint checkpoint = fixture.store.startCheckpoint();
+    fixture.store.close();
+    fixture.scheduler.runTasks();
+    fixture.restoreStore(checkpoint.manifest());
+    fixture.compactionLog.get(1).accept(fixture.store);
+
+    assertThat(fixture.store.getLiveFiles()).containsAll(leaderFiles).hasSize(leaderFiles.size() + 1);
+    assertThat(fixture.scanLiveRows()).hasSize(20).contains(createRow("1", "after", "Nwe York"), createRow("19", "before", null));
+  }
+
+  @Test
+  void compactionOfAnEmptyTableKeepsALoadThatCommitsMeanwhile() {
+    var empty = new StoreFixture();
+    long beginPosition = ++empty.position;
+    empty.store.beginCompaction(beginPosition);
+    empty.loadRows(List.of(createRow("1", "10001", "New York")));
+
+    empty.store.finishCompaction(beginPosition, "");
+
+    assertThat(empty.scanLiveRows()).hasSize(1);
+  }
+
+  @Test
+  void compactionOfAFormerLeaderIsIgnoredOnceAnotherHasBegun() {
+    fixture.store.deleteRow(createKey("1"));
+    long formerPosition = ++fixture.position;
+    fixture.store.beginCompaction(formerPosition);
+    fixture.putCell("2", ZIP, "60601");
+    fixture.store.beginCompaction(++fixture.position);
+
+    fixture.store.finishCompaction(formerPosition, "");
+
+    assertThat(fixture.scanLiveRows()).containsExactly(createRow("2", "60601", null));
   }
 
   private long stageCityPatch() {

@@ -1,5 +1,7 @@
 package dev.fdrepair.server.shard;
 
+import dev.fdrepair.server.shard.proto.CompactionCommand;
+
 import com.google.common.collect.Iterables;
 import com.google.common.primitives.Longs;
 import dev.fdrepair.client.controller.proto.OperationKind;
@@ -81,7 +83,8 @@ final class ShardState implements AutoCloseable {
     return switch (command.getCommandCase()) {
       case WRITE -> applyWrite(position, command.getWrite());
       case OPERATION -> applyOperationStep(position, command.getOperation());
-      case RETAIN -> applyRetention(command.getRetain());
+      case COMPACTION -> applyCompaction(position, command.getCompaction());
+ case RETAIN -> applyRetention(command.getRetain());
       case COMMAND_NOT_SET -> new Rejected(ErrorCode.INVALID_INPUT, "the shard command is empty");
     };
   }
@@ -99,7 +102,9 @@ final class ShardState implements AutoCloseable {
     return Optional.ofNullable(tables.get(tableId));
   }
 
-  boolean isCompacting() {
+  void startDueWork() { tables.values().forEach(table -> table.store().startDueWork()); }
+
+ boolean isCompacting() {
     return tables.values().stream().anyMatch(table -> table.store().isCompacting());
   }
 
@@ -186,7 +191,7 @@ final class ShardState implements AutoCloseable {
     if (command.hasBegin() && !tables.containsKey(tableId)) {
       tables.put(
           tableId,
-          tableOpener.apply(StoredTable.newBuilder().setSchema(command.getBegin()).build()));
+          tableOpener.apply(StoredTable.newBuilder().setTableId(tableId).setSchema(command.getBegin()).build()));
     }
     ShardTable table = tables.get(tableId);
     return table == null
@@ -210,6 +215,19 @@ final class ShardState implements AutoCloseable {
     if (table != null) {
       table.store().close();
     }
+  }
+
+  private CommandResult applyCompaction(long position, CompactionCommand command) {
+    ShardTable table = tables.get(command.getTableId());
+    if (table == null) {
+      return rejectMissingTable(command.getTableId());
+    }
+    if (command.getBeginPosition() == 0) {
+      table.store().beginCompaction(position);
+    } else {
+      table.store().finishCompaction(command.getBeginPosition(), command.getBaseFileName());
+    }
+    return CommandResult.ACCEPTED;
   }
 
   private CommandResult applyRetention(RetainCommand command) {

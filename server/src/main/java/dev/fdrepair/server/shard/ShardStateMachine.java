@@ -1,5 +1,7 @@
 package dev.fdrepair.server.shard;
 
+import dev.fdrepair.server.raft.GroupStatus;
+
 import com.google.protobuf.ByteString;
 import dev.fdrepair.client.controller.Schemas;
 import dev.fdrepair.core.FdRepairException;
@@ -14,7 +16,7 @@ import dev.fdrepair.server.shard.proto.ShardCommand;
 import dev.fdrepair.server.shard.proto.ShardManifest;
 import dev.fdrepair.server.shard.proto.StoredTable;
 import dev.fdrepair.server.time.LogicalClock;
-import dev.fdrepair.storage.FileListener;
+import dev.fdrepair.storage.StoreHost;
 import dev.fdrepair.storage.TableFiles;
 import dev.fdrepair.storage.file.CorruptFileException;
 import java.util.Collection;
@@ -133,6 +135,11 @@ final class ShardStateMachine implements StateMachine<CommandResult> {
   }
 
   @Override
+  public void onStatusChange(GroupStatus status) {
+    state.startDueWork();
+  }
+
+  @Override
   public void close() {
     closeListener.run();
     state.close();
@@ -145,18 +152,8 @@ final class ShardStateMachine implements StateMachine<CommandResult> {
                 group.getFiles().getDirectory(),
                 Schemas.fromMessage(stored.getSchema()))
             .withRowHashSeed(stored.getSchema().getRowHashSeed());
-    return ShardTable.open(files, new GroupFileListener(), stored);
+    return ShardTable.open(files, new GroupStoreHost(group, stored.getTableId()), stored);
   }
 
-  private final class GroupFileListener implements FileListener {
-    @Override
-    public void reportCorruptFile(String name) {
-      group.reportCorruptFile(name);
-    }
 
-    @Override
-    public void releaseFiles(List<String> names) {
-      group.getFiles().release(names);
-    }
-  }
 }

@@ -8,7 +8,7 @@ import dev.fdrepair.core.FdRepairException;
 import dev.fdrepair.core.Schema;
 import dev.fdrepair.server.shard.proto.OperationAttempt;
 import dev.fdrepair.server.shard.proto.StoredTable;
-import dev.fdrepair.storage.FileListener;
+import dev.fdrepair.storage.StoreHost;
 import dev.fdrepair.storage.RewriteLog;
 import dev.fdrepair.storage.TableFiles;
 import dev.fdrepair.storage.TableSnapshot;
@@ -27,11 +27,11 @@ record ShardTable(
     OperationParticipant participant,
     AtomicLong multiRowWriteCount) {
   /** Opens a checkpointed table, or an empty one if {@code stored} has no store manifest. */
-  static ShardTable open(TableFiles files, FileListener listener, StoredTable stored) {
+  static ShardTable open(TableFiles files, StoreHost host, StoredTable stored) {
     TableStore store =
         stored.getStoreManifest().isEmpty()
-            ? TableStore.create(files, listener, 0)
-            : TableStore.restore(files, listener, stored.getStoreManifest());
+            ? TableStore.create(files, host, 0)
+            : TableStore.restore(files, host, stored.getStoreManifest());
     return new ShardTable(
         files,
         store,

@@ -1,5 +1,7 @@
 package dev.fdrepair.server.shard;
 
+import java.util.concurrent.CompletableFuture;
+
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -17,7 +19,7 @@ import dev.fdrepair.server.shard.proto.OperationAttempt;
 import dev.fdrepair.server.shard.proto.OperationCommand;
 import dev.fdrepair.server.shard.proto.StagedFile;
 import dev.fdrepair.server.shard.proto.StoredTable;
-import dev.fdrepair.storage.FileListener;
+import dev.fdrepair.storage.StoreHost;
 import dev.fdrepair.storage.PatchWriter;
 import dev.fdrepair.storage.TableFiles;
 import dev.fdrepair.storage.TableStore;
@@ -40,7 +42,7 @@ class OperationParticipantTest {
   OperationParticipantTest(@TempDir Path directory) {
     files = new TableFiles(environment, directory, SCHEMA);
     ShardTable table =
-        ShardTable.open(files, new IgnoringListener(), StoredTable.getDefaultInstance());
+        ShardTable.open(files, new FollowerHost(), StoredTable.getDefaultInstance());
     store = table.store();
     participant = table.participant();
   }
@@ -153,11 +155,20 @@ class OperationParticipantTest {
                 .setAttempt(attempt));
   }
 
-  private static final class IgnoringListener implements FileListener {
+  private static final class FollowerHost implements StoreHost {
     @Override
     public void reportCorruptFile(String name) {}
 
     @Override
     public void releaseFiles(List<String> names) {}
+
+  @Override
+  public boolean isLeader() { return false; }
+
+  @Override
+  public CompletableFuture<?> proposeCompactionBegin() { throw new AssertionError("a follower compacts"); }
+
+  @Override
+  public CompletableFuture<?> proposeCompactionFinish(long beginPosition, String baseFileName, List<String> fileNames) { throw new AssertionError("a follower compacts"); }
   }
 }

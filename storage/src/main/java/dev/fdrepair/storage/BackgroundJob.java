@@ -1,0 +1,106 @@
+package dev.fdrepair.storage;
+
+import dev.fdrepair.storage.file.CorruptFileException;
+import java.util.ArrayList;
+import dev.fdrepair.core.UnreadablePageException;
+import java.util.List;
+import java.util.concurrent.Executors;
+import java.time.Duration;
+import org.slf4j.Logger;
+import dev.fdrepair.core.env.Scheduler;
+import dev.fdrepair.core.env.Futures;
+import org.jspecify.annotations.Nullable;
+import dev.fdrepair.core.FdRepairException;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Repeats a step of a store's background work while it is due, and retries it after a failure. A step
+ * takes its immutable input under the store's lock, and works without it.
+ */
+final class BackgroundJob {
+  private static final Logger LOGGER = LoggerFactory.getLogger(BackgroundJob.class);
+  private static final Duration RETRY_DELAY = Duration.ofSeconds(5);
+
+  /** What a job does. */
+  interface Step {
+    /** Called under the store's lock. */
+    boolean isDue();
+
+    /** Adds the name of each file that it writes to {@code newFileNames}, even if it fails. */
+    void runStep(List<String> newFileNames);
+  }
+
+  private final String name;
+  private final Scheduler scheduler;
+  private final StoreHost host;
+  private final TableState state;
+  private final Step step;
+
+  /** Whether a step is running, or a retry is waiting for its timer. */
+  private boolean isBusy;
+
+  private boolean isClosed;
+
+  BackgroundJob(String name, Scheduler scheduler, StoreHost host, TableState state, Step step) {
+    this.name = name;
+    this.scheduler = scheduler;
+    this.host = host;
+    this.state = state;
+    this.step = step;
+  }
+
+  /** The caller holds the lock. */
+  void startIfDue() {
+    if (!isBusy && !isClosed && step.isDue()) {
+      isBusy = true;
+      Futures.onCompletion(scheduler.startBackgroundTask(name, Executors.callable(this::runStep)), (_, failure) -> finishStep(failure));
+    }
+  }
+
+  /** The caller holds the lock. */
+  boolean isBusy() {
+    return isBusy;
+  }
+
+  /** Prevents further steps. The caller holds the lock. */
+  void close() {
+    isClosed = true;
+  }
+
+  private void runStep() {
+    synchronized (state) {
+      if (isClosed) {
+        return;
+      }
+    }
+    List<String> newFileNames = new ArrayList<>();
+    try {
+      step.runStep(newFileNames);
+    } finally {
+      host.releaseFiles(newFileNames);
+    }
+  }
+
+  private void finishStep(@Nullable FdRepairException failure) {
+    synchronized (state) {
+      if (failure == null || isClosed) {
+        resumeSteps();
+        return;
+      }
+    }
+    LOGGER.warn("The {} failed and will be retried in {} s", name, RETRY_DELAY.toSeconds(), failure);
+    scheduler.schedule(RETRY_DELAY, this::resumeSteps);
+    if (failure instanceof CorruptFileException corruption) {
+      host.reportCorruptFile(corruption.getFileName());
+    } else if (failure instanceof UnreadablePageException) {
+      host.reportCorruptFile(UnreadablePageException.UNKNOWN_FILE_NAME);
+    }
+  }
+
+  private void resumeSteps() {
+    synchronized (state) {
+      isBusy = false;
+      startIfDue();
+    }
+  }
+}

@@ -1,0 +1,47 @@
+package dev.fdrepair.storage;
+
+import java.util.TreeSet;
+import java.util.List;
+import java.util.Set;
+
+/**
+ * One compaction by a shard's leader. A first log command fixes its input on every replica, and a
+ * second replaces that input with the leader's files. The replicas thus share their segments, deltas
+ * and indexes, and only one of them computes those.
+ */
+record CompactionStep(TableFiles files, StoreHost host, TableState state) implements BackgroundJob.Step {
+  @Override
+  public boolean isDue() {
+    return (state.live.needsCompaction() || state.live.needsIndexUpdate()) && host.isLeader();
+  }
+
+  @Override
+  public void runStep(List<String> newFileNames) {
+    files.getScheduler().await(host.proposeCompactionBegin());
+    long beginPosition;
+    LayerStack input;
+    List<Integer> indexedColumns;
+    boolean updatesIndexes;
+    synchronized (state) {
+      beginPosition = state.live.getCompaction().getPosition();
+      input = state.live.getCompactionInput();
+      indexedColumns = state.live.getIndexedColumns();
+      updatesIndexes = state.live.needsIndexUpdate();
+    }
+    if (beginPosition == 0) {
+      return;
+    }
+    List<TableSegment> segments = Compactor.compactLayers(files, input, newFileNames);
+    if (updatesIndexes) {
+      segments = IndexUpdater.updateIndexes(files, segments, indexedColumns, newFileNames);
+    }
+    SegmentList base = SegmentList.EMPTY;
+    if (!segments.isEmpty()) {
+      base = SegmentList.writeBase(files, segments);
+      newFileNames.add(base.fileName());
+    }
+    Set<String> fileNames = new TreeSet<>();
+    base.collectFileNames(fileNames);
+    files.getScheduler().await(host.proposeCompactionFinish(beginPosition, base.fileName(), List.copyOf(fileNames)));
+  }
+}
