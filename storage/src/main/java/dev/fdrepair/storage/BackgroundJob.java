@@ -1,21 +1,21 @@
 package dev.fdrepair.storage;
 
-import dev.fdrepair.storage.file.CorruptFileException;
-import java.util.ArrayList;
+import dev.fdrepair.core.FdRepairException;
 import dev.fdrepair.core.UnreadablePageException;
+import dev.fdrepair.core.env.Futures;
+import dev.fdrepair.core.env.Scheduler;
+import dev.fdrepair.storage.file.CorruptFileException;
+import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Executors;
-import java.time.Duration;
-import org.slf4j.Logger;
-import dev.fdrepair.core.env.Scheduler;
-import dev.fdrepair.core.env.Futures;
 import org.jspecify.annotations.Nullable;
-import dev.fdrepair.core.FdRepairException;
+import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Repeats a step of a store's background work while it is due, and retries it after a failure. A step
- * takes its immutable input under the store's lock, and works without it.
+ * Repeats a step of a store's background work while it is due, and retries it after a failure. A
+ * step takes its immutable input under the store's lock, and works without it.
  */
 final class BackgroundJob {
   private static final Logger LOGGER = LoggerFactory.getLogger(BackgroundJob.class);
@@ -53,7 +53,9 @@ final class BackgroundJob {
   void startIfDue() {
     if (!isBusy && !isClosed && step.isDue()) {
       isBusy = true;
-      Futures.onCompletion(scheduler.startBackgroundTask(name, Executors.callable(this::runStep)), (_, failure) -> finishStep(failure));
+      Futures.onCompletion(
+          scheduler.startBackgroundTask(name, Executors.callable(this::runStep)),
+          (_, failure) -> finishStep(failure));
     }
   }
 
@@ -88,7 +90,8 @@ final class BackgroundJob {
         return;
       }
     }
-    LOGGER.warn("The {} failed and will be retried in {} s", name, RETRY_DELAY.toSeconds(), failure);
+    LOGGER.warn(
+        "The {} failed and will be retried in {} s", name, RETRY_DELAY.toSeconds(), failure);
     scheduler.schedule(RETRY_DELAY, this::resumeSteps);
     if (failure instanceof CorruptFileException corruption) {
       host.reportCorruptFile(corruption.getFileName());

@@ -1,15 +1,16 @@
 package dev.fdrepair.storage;
 
-import java.util.TreeSet;
 import java.util.List;
 import java.util.Set;
+import java.util.TreeSet;
 
 /**
  * One compaction by a shard's leader. A first log command fixes its input on every replica, and a
- * second replaces that input with the leader's files. The replicas thus share their segments, deltas
- * and indexes, and only one of them computes those.
+ * second replaces that input with the leader's files. The replicas thus share their segments,
+ * deltas and indexes, and only one of them computes those.
  */
-record CompactionStep(TableFiles files, StoreHost host, TableState state) implements BackgroundJob.Step {
+record CompactionStep(TableFiles files, StoreHost host, TableState state)
+    implements BackgroundJob.Step {
   @Override
   public boolean isDue() {
     return (state.live.needsCompaction() || state.live.needsIndexUpdate()) && host.isLeader();
@@ -42,6 +43,9 @@ record CompactionStep(TableFiles files, StoreHost host, TableState state) implem
     }
     Set<String> fileNames = new TreeSet<>();
     base.collectFileNames(fileNames);
-    files.getScheduler().await(host.proposeCompactionFinish(beginPosition, base.fileName(), List.copyOf(fileNames)));
+    files
+        .getScheduler()
+        .await(
+            host.proposeCompactionFinish(beginPosition, base.fileName(), List.copyOf(fileNames)));
   }
 }

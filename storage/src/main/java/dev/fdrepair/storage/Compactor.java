@@ -20,7 +20,8 @@ import java.util.function.Predicate;
 import java.util.stream.Collectors;
 
 /**
- * Writes the files that make a merged layer stack durable. An instance performs one compaction, on one thread.
+ * Writes the files that make a merged layer stack durable. An instance performs one compaction, on
+ * one thread.
  */
 final class Compactor {
   private static final int MAX_SMALL_SEGMENT_COUNT = 8;
@@ -39,12 +40,14 @@ final class Compactor {
   }
 
   /**
-   * Returns fsynced segments and deltas with the rows of {@code layers}. The inputs are verified after they
-   * have been copied, so that damage since their first use does not get a valid checksum.
+   * Returns fsynced segments and deltas with the rows of {@code layers}. The inputs are verified
+   * after they have been copied, so that damage since their first use does not get a valid
+   * checksum.
    *
    * @param newFileNames receives the name of each file written, even if the compaction fails
    */
-  static List<TableSegment> compactLayers(TableFiles files, LayerStack layers, List<String> newFileNames) {
+  static List<TableSegment> compactLayers(
+      TableFiles files, LayerStack layers, List<String> newFileNames) {
     var compactor = new Compactor(files, layers.mergeLayers(files), newFileNames);
     compactor.rewriteSegments();
     compactor.writeDeltas();

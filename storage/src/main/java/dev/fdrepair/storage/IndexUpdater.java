@@ -16,12 +16,16 @@ final class IndexUpdater {
   }
 
   /**
-   * Returns {@code input} with further fsynced index files. It indexes about one full segment, so that a
-   * compaction does not wait long.
+   * Returns {@code input} with further fsynced index files. It indexes about one full segment, so
+   * that a compaction does not wait long.
    *
    * @param newFileNames receives the name of each file written, even if the update fails
    */
-  static List<TableSegment> updateIndexes(TableFiles files, List<TableSegment> input, List<Integer> columns, List<String> newFileNames) {
+  static List<TableSegment> updateIndexes(
+      TableFiles files,
+      List<TableSegment> input,
+      List<Integer> columns,
+      List<String> newFileNames) {
     int remainingRowCount = files.getLimits().loadSegments().maxRowCount();
     List<TableSegment> segments = new ArrayList<>();
     for (TableSegment segment : input) {

@@ -1,10 +1,9 @@
 package dev.fdrepair.storage;
 
-import dev.fdrepair.storage.proto.OpenCompaction;
-
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.fdrepair.storage.file.FileKind;
 import dev.fdrepair.storage.history.WriteStamp;
+import dev.fdrepair.storage.proto.OpenCompaction;
 import dev.fdrepair.storage.proto.RepairMarker;
 import dev.fdrepair.storage.segment.PrimaryKey;
 import java.util.List;
@@ -33,7 +32,7 @@ final class LiveTable {
   private final TableFiles files;
   private LayerStack layers;
   private OpenCompaction compaction;
- private Memtable memtable;
+  private Memtable memtable;
   private long overlayKeyCount;
   private long sealedHeapBytes;
 
@@ -45,8 +44,9 @@ final class LiveTable {
   private boolean needsIndexUpdate;
   private boolean isPassComputing;
 
-  LiveTable(TableFiles files, LayerStack layers, OpenCompaction compaction) { this.files = files;
- this.compaction = compaction;
+  LiveTable(TableFiles files, LayerStack layers, OpenCompaction compaction) {
+    this.files = files;
+    this.compaction = compaction;
     this.memtable = createMemtable();
     setLayers(layers);
   }
@@ -93,13 +93,18 @@ final class LiveTable {
 
   void addOverlay(Overlay overlay) {
     setLayers(sealMemtable().withOverlay(overlay));
-    if (overlay instanceof Load && layers.merges().isEmpty()) { // A load may have become the base, which must then stay.
+    if (overlay instanceof Load
+        && layers.merges().isEmpty()) { // A load may have become the base, which must then stay.
       compaction = OpenCompaction.getDefaultInstance();
     }
   }
 
   void beginCompaction(long position) {
-    compaction = OpenCompaction.newBuilder().setPosition(position).setOverlayCount(sealMemtable().merges().size()).build();
+    compaction =
+        OpenCompaction.newBuilder()
+            .setPosition(position)
+            .setOverlayCount(sealMemtable().merges().size())
+            .build();
   }
 
   OpenCompaction getCompaction() {
@@ -107,7 +112,8 @@ final class LiveTable {
   }
 
   LayerStack getCompactionInput() {
-    return new LayerStack(layers.base(), layers.merges().subList(0, compaction.getOverlayCount()), layers.repairs());
+    return new LayerStack(
+        layers.base(), layers.merges().subList(0, compaction.getOverlayCount()), layers.repairs());
   }
 
   /** Replaces the compaction's input with the equivalent {@code base}. */

@@ -1,23 +1,13 @@
 package dev.fdrepair.storage;
 
 import com.google.protobuf.ByteString;
-import dev.fdrepair.core.FdRepairException;
-import dev.fdrepair.core.UnreadablePageException;
-import dev.fdrepair.core.env.Futures;
-import dev.fdrepair.storage.file.CorruptFileException;
 import dev.fdrepair.storage.file.FileKind;
 import dev.fdrepair.storage.proto.SupersededMetadata;
-import java.time.Duration;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Queue;
-import java.util.concurrent.Executors;
 import java.util.function.Supplier;
-import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * Saves the superseded flags of committed patches, and archives rewrite logs. Neither changes the
@@ -28,12 +18,12 @@ final class LogMaintenance implements BackgroundJob.Step {
   private static final int MAX_INLINE_BITMAP_BYTES = 64;
 
   private final TableFiles files;
-  
+
   private final TableState state;
   private final Queue<OperationState> unflaggedOperations = new ArrayDeque<>();
 
   LogMaintenance(TableFiles files, TableState state) {
- this.files = files;
+    this.files = files;
     this.state = state;
     state.operations.values().forEach(this::enqueueOperation);
   }
@@ -62,7 +52,7 @@ final class LogMaintenance implements BackgroundJob.Step {
     synchronized (state) {
       unflaggedOperations.removeIf(queued -> !state.operations.containsValue(queued));
       operation = unflaggedOperations.peek();
-      if ( operation == null) {
+      if (operation == null) {
         return;
       }
       flagReader = operation.createFlagReader(files, operation.openPatch(files));
@@ -83,6 +73,4 @@ final class LogMaintenance implements BackgroundJob.Step {
       unflaggedOperations.remove();
     }
   }
-
-
 }

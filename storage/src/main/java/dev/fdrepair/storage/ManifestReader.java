@@ -30,7 +30,8 @@ final class ManifestReader {
   static TableState readState(TableFiles files, ByteString bytes) {
     StoredManifest manifest = parseManifest(bytes);
     var reader = new ManifestReader(files);
-    var live = new LiveTable(files, reader.readLayers(manifest.getLive()), manifest.getCompaction());
+    var live =
+        new LiveTable(files, reader.readLayers(manifest.getLive()), manifest.getCompaction());
     live.setIndexedColumns(manifest.getIndexedColumnsList());
     var state = new TableState(live, manifest.getTableVersion());
     for (StoredVersion version : manifest.getRetainedVersionsList()) {

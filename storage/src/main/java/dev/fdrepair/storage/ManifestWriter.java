@@ -19,7 +19,8 @@ final class ManifestWriter {
     StoredManifest.Builder manifest =
         StoredManifest.newBuilder()
             .setFormatVersion(FORMAT_VERSION)
-            .setTableVersion(state.version).setCompaction(state.live.getCompaction())
+            .setTableVersion(state.version)
+            .setCompaction(state.live.getCompaction())
             .setFinalLogs(state.finalLogs.toMessage())
             .addAllIndexedColumns(state.live.getIndexedColumns())
             .setLive(encodeLayers(state.live.getSealedLayers()));

@@ -1,7 +1,6 @@
 package dev.fdrepair.storage;
 
 import com.google.common.collect.Iterables;
-
 import dev.fdrepair.storage.delta.SegmentDelta;
 import dev.fdrepair.storage.file.FileKind;
 import dev.fdrepair.storage.file.FramedFile;

@@ -24,5 +24,6 @@ public interface StoreHost {
    * Has every replica fsync {@code fileNames} and then call {@link TableStore#finishCompaction}.
    * Completes once this one has.
    */
-  CompletableFuture<?> proposeCompactionFinish(long beginPosition, String baseFileName, List<String> fileNames);
+  CompletableFuture<?> proposeCompactionFinish(
+      long beginPosition, String baseFileName, List<String> fileNames);
 }

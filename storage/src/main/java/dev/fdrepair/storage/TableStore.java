@@ -1,7 +1,5 @@
 package dev.fdrepair.storage;
 
-import dev.fdrepair.storage.proto.OpenCompaction;
-
 import static com.google.common.base.Preconditions.checkArgument;
 import static com.google.common.base.Preconditions.checkState;
 
@@ -13,6 +11,7 @@ import dev.fdrepair.core.FdRepairException;
 import dev.fdrepair.core.Schema;
 import dev.fdrepair.core.Value;
 import dev.fdrepair.storage.history.WriteStamp;
+import dev.fdrepair.storage.proto.OpenCompaction;
 import dev.fdrepair.storage.proto.RepairMarker;
 import dev.fdrepair.storage.segment.PrimaryKey;
 import java.util.Comparator;
@@ -30,9 +29,9 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>The shard's state machine calls the mutators in log order, with positive positions that never
  * decrease; a marker and a commit each have a position of their own. The result of every read is a
- * function of those calls alone. No mutator does work
- * proportional to a patch, a load or the table. The store has no log of its own: after a restart
- * the caller restores a checkpoint and repeats the later calls.
+ * function of those calls alone. No mutator does work proportional to a patch, a load or the table.
+ * The store has no log of its own: after a restart the caller restores a checkpoint and repeats the
+ * later calls.
  *
  * <p>Thread-safe. A method that reads a damaged file throws a {@code CorruptFileException}.
  */
@@ -41,7 +40,7 @@ public final class TableStore implements AutoCloseable {
   private final StoreHost host;
   private final TableState state;
   private final LogMaintenance logMaintenance;
- private final List<BackgroundJob> jobs;
+  private final List<BackgroundJob> jobs;
   private final Executor flushExecutor;
 
   private TableStore(TableFiles files, StoreHost host, TableState state) {
@@ -49,16 +48,27 @@ public final class TableStore implements AutoCloseable {
     this.host = host;
     this.state = state;
     this.logMaintenance = new LogMaintenance(files, state);
-    this.jobs = List.of(
-        new BackgroundJob("compaction", files.getScheduler(), host, state, new CompactionStep(files, host, state)),
-        new BackgroundJob("log-maintenance", files.getScheduler(), host, state, logMaintenance));
+    this.jobs =
+        List.of(
+            new BackgroundJob(
+                "compaction",
+                files.getScheduler(),
+                host,
+                state,
+                new CompactionStep(files, host, state)),
+            new BackgroundJob(
+                "log-maintenance", files.getScheduler(), host, state, logMaintenance));
     this.flushExecutor = files.getScheduler().createSerialExecutor("memtable-flush");
-    startDueWork(); }
+    startDueWork();
+  }
 
   /** Returns an empty table with the table version {@code version}. */
   public static TableStore create(TableFiles files, StoreHost host, long version) {
     return new TableStore(
-        files, host, new TableState(new LiveTable(files, LayerStack.EMPTY, OpenCompaction.getDefaultInstance()), version));
+        files,
+        host,
+        new TableState(
+            new LiveTable(files, LayerStack.EMPTY, OpenCompaction.getDefaultInstance()), version));
   }
 
   /** Returns the state of a {@link TableCheckpoint} of any replica, whose files must be present. */
@@ -219,7 +229,8 @@ public final class TableStore implements AutoCloseable {
   }
 
   /**
-   * Replaces the input of the compaction that began at {@code beginPosition}, if that is still open.
+   * Replaces the input of the compaction that began at {@code beginPosition}, if that is still
+   * open.
    *
    * @param baseFileName the list of the same rows, or empty if there are none
    */
@@ -231,7 +242,10 @@ public final class TableStore implements AutoCloseable {
       }
       reader.reuseOpenFiles(state.live.getCompactionInput());
     }
-    SegmentList base = baseFileName.isEmpty() ? SegmentList.EMPTY : reader.readList(baseFileName, WriteStamp.NONE).rows();
+    SegmentList base =
+        baseFileName.isEmpty()
+            ? SegmentList.EMPTY
+            : reader.readList(baseFileName, WriteStamp.NONE).rows();
     synchronized (state) {
       state.live.finishCompaction(base);
     }

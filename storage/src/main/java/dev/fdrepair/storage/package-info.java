@@ -6,7 +6,9 @@
  * each key has at most one live row, below <em>overlays</em> in log order. An overlay is a
  * memtable, a committed load or a committed patch. Everything but the newest memtable is immutable,
  * so a snapshot is a reference to a stack and a commit appends one overlay. A point read passes the
- * base row through each overlay. A scan or a compaction <em>merges</em> the stack, one overlay at a time: changed cells become {@linkplain dev.fdrepair.storage.delta deltas} of their segments, and inserted rows new segments.
+ * base row through each overlay. A scan or a compaction <em>merges</em> the stack, one overlay at a
+ * time: changed cells become {@linkplain dev.fdrepair.storage.delta deltas} of their segments, and
+ * inserted rows new segments.
  *
  * <p>Files have the framing of {@link dev.fdrepair.storage.file}, and their metadata is specified
  * in {@code storage.proto}. A name is 128 random bits and an extension.
@@ -19,7 +21,8 @@
  *       adjacent. The ids are big-endian: the class id (8 bytes), and from version 2 on the
  *       decision id (8), its confidence (a float) and, for a spread edit, its time (8). In version
  *       2, one section per decision block follows the segments.
- *   <li>{@code .delta}: one {@linkplain dev.fdrepair.storage.delta delta} for each of several segments.
+ *   <li>{@code .delta}: one {@linkplain dev.fdrepair.storage.delta delta} for each of several
+ *       segments.
  *   <li>{@code .index}: {@linkplain dev.fdrepair.storage.index indexes} of one segment.
  *   <li>{@code .archive}: an {@linkplain dev.fdrepair.storage.archive archive} of old rewrite logs.
  *   <li>{@code .list}, {@code .memtable} and {@code .superseded}: metadata only.

@@ -1,6 +1,5 @@
 package dev.fdrepair.storage;
 
-
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.fdrepair.core.ErrorCode;
@@ -62,8 +61,10 @@ final class FakeScheduler implements Scheduler {
 
   @Override
   public <T> T await(CompletableFuture<T> future) {
-    if (!future.isDone()) { runTasks(); }
- return future.resultNow();
+    if (!future.isDone()) {
+      runTasks();
+    }
+    return future.resultNow();
   }
 
   @Override

@@ -1,7 +1,5 @@
 package dev.fdrepair.storage;
 
-import java.util.concurrent.CompletableFuture;
-
 import static java.util.Objects.requireNonNull;
 
 import dev.fdrepair.core.Hashes;
@@ -26,6 +24,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.OptionalInt;
 import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 
 /**
@@ -367,11 +366,20 @@ final class StorageBenchmark implements StoreHost {
   public void releaseFiles(List<String> names) {}
 
   @Override
-  public boolean isLeader() { return true; }
+  public boolean isLeader() {
+    return true;
+  }
 
   @Override
-  public CompletableFuture<?> proposeCompactionBegin() { store.beginCompaction(++position);return CompletableFuture.completedFuture(null); }
+  public CompletableFuture<?> proposeCompactionBegin() {
+    store.beginCompaction(++position);
+    return CompletableFuture.completedFuture(null);
+  }
 
   @Override
-  public CompletableFuture<?> proposeCompactionFinish(long beginPosition, String baseFileName, List<String> fileNames) { store.finishCompaction(beginPosition, baseFileName);return CompletableFuture.completedFuture(null); }
+  public CompletableFuture<?> proposeCompactionFinish(
+      long beginPosition, String baseFileName, List<String> fileNames) {
+    store.finishCompaction(beginPosition, baseFileName);
+    return CompletableFuture.completedFuture(null);
+  }
 }

@@ -1,8 +1,5 @@
 package dev.fdrepair.storage;
 
-import java.util.concurrent.CompletableFuture;
-import java.util.function.Consumer;
-
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
@@ -22,6 +19,8 @@ import java.util.List;
 import java.util.Objects;
 import java.util.OptionalInt;
 import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -36,7 +35,7 @@ final class StoreFixture implements StoreHost {
   final FakeScheduler scheduler = new FakeScheduler();
   final List<String> corruptFiles = new ArrayList<>();
   final List<Consumer<TableStore>> compactionLog = new ArrayList<>();
- final Schema schema;
+  final Schema schema;
   final TableFiles files;
   final List<Integer> allColumns;
   TableStore store;
@@ -218,14 +217,23 @@ final class StoreFixture implements StoreHost {
   public void releaseFiles(List<String> names) {}
 
   @Override
-  public boolean isLeader() { return true; }
+  public boolean isLeader() {
+    return true;
+  }
 
   @Override
-  public CompletableFuture<?> proposeCompactionBegin() { long beginPosition = ++position;
- store.beginCompaction(beginPosition);
- compactionLog.add(replica -> replica.beginCompaction(beginPosition));return CompletableFuture.completedFuture(null); }
+  public CompletableFuture<?> proposeCompactionBegin() {
+    long beginPosition = ++position;
+    store.beginCompaction(beginPosition);
+    compactionLog.add(replica -> replica.beginCompaction(beginPosition));
+    return CompletableFuture.completedFuture(null);
+  }
 
   @Override
-  public CompletableFuture<?> proposeCompactionFinish(long beginPosition, String baseFileName, List<String> fileNames) { store.finishCompaction(beginPosition, baseFileName);
- compactionLog.add(replica -> replica.finishCompaction(beginPosition, baseFileName));return CompletableFuture.completedFuture(null); }
+  public CompletableFuture<?> proposeCompactionFinish(
+      long beginPosition, String baseFileName, List<String> fileNames) {
+    store.finishCompaction(beginPosition, baseFileName);
+    compactionLog.add(replica -> replica.finishCompaction(beginPosition, baseFileName));
+    return CompletableFuture.completedFuture(null);
+  }
 }

@@ -1,12 +1,11 @@
 package dev.fdrepair.storage;
 
-import com.google.protobuf.ByteString;
-
 import static dev.fdrepair.storage.StoreFixture.createKey;
 import static dev.fdrepair.storage.StoreFixture.createRow;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.protobuf.ByteString;
 import dev.fdrepair.core.ErrorCode;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -159,8 +158,12 @@ class TableStoreTest {
     fixture.restoreStore(checkpoint.manifest());
     fixture.compactionLog.get(1).accept(fixture.store);
 
-    assertThat(fixture.store.getLiveFiles()).containsAll(leaderFiles).hasSize(leaderFiles.size() + 1);
-    assertThat(fixture.scanLiveRows()).hasSize(20).contains(createRow("1", "after", "Nwe York"), createRow("19", "before", null));
+    assertThat(fixture.store.getLiveFiles())
+        .containsAll(leaderFiles)
+        .hasSize(leaderFiles.size() + 1);
+    assertThat(fixture.scanLiveRows())
+        .hasSize(20)
+        .contains(createRow("1", "after", "Nwe York"), createRow("19", "before", null));
   }
 
   @Test

@@ -1,12 +1,11 @@
 package dev.fdrepair.server.shard;
 
+import dev.fdrepair.server.raft.RaftGroup;
 import dev.fdrepair.server.shard.proto.CompactionCommand;
-
+import dev.fdrepair.server.shard.proto.ShardCommand;
 import dev.fdrepair.storage.StoreHost;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import dev.fdrepair.server.shard.proto.ShardCommand;
-import dev.fdrepair.server.raft.RaftGroup;
 
 /** Gives one table's store access to its shard's Raft group. */
 record GroupStoreHost(RaftGroup<CommandResult> group, long tableId) implements StoreHost {
@@ -31,12 +30,22 @@ record GroupStoreHost(RaftGroup<CommandResult> group, long tableId) implements S
   }
 
   @Override
-  public CompletableFuture<?> proposeCompactionFinish(long beginPosition, String baseFileName, List<String> fileNames) {
-    return proposeCommand(CompactionCommand.newBuilder().setBeginPosition(beginPosition).setBaseFileName(baseFileName), fileNames);
+  public CompletableFuture<?> proposeCompactionFinish(
+      long beginPosition, String baseFileName, List<String> fileNames) {
+    return proposeCommand(
+        CompactionCommand.newBuilder()
+            .setBeginPosition(beginPosition)
+            .setBaseFileName(baseFileName),
+        fileNames);
   }
 
-  private CompletableFuture<?> proposeCommand(CompactionCommand.Builder compaction, List<String> fileNames) {
-    ShardCommand command = ShardCommand.newBuilder().setFormatVersion(ShardState.FORMAT_VERSION).setCompaction(compaction.setTableId(tableId)).build();
+  private CompletableFuture<?> proposeCommand(
+      CompactionCommand.Builder compaction, List<String> fileNames) {
+    ShardCommand command =
+        ShardCommand.newBuilder()
+            .setFormatVersion(ShardState.FORMAT_VERSION)
+            .setCompaction(compaction.setTableId(tableId))
+            .build();
     return group.propose(command.toByteString(), fileNames);
   }
 }

@@ -1,7 +1,5 @@
 package dev.fdrepair.server.shard;
 
-import dev.fdrepair.server.shard.proto.CompactionCommand;
-
 import com.google.common.collect.Iterables;
 import com.google.common.primitives.Longs;
 import dev.fdrepair.client.controller.proto.OperationKind;
@@ -12,6 +10,7 @@ import dev.fdrepair.core.ErrorCode;
 import dev.fdrepair.core.FdRepairException;
 import dev.fdrepair.server.raft.Checkpoint;
 import dev.fdrepair.server.shard.CommandResult.Rejected;
+import dev.fdrepair.server.shard.proto.CompactionCommand;
 import dev.fdrepair.server.shard.proto.OperationAttempt;
 import dev.fdrepair.server.shard.proto.OperationCommand;
 import dev.fdrepair.server.shard.proto.RetainCommand;
@@ -84,7 +83,7 @@ final class ShardState implements AutoCloseable {
       case WRITE -> applyWrite(position, command.getWrite());
       case OPERATION -> applyOperationStep(position, command.getOperation());
       case COMPACTION -> applyCompaction(position, command.getCompaction());
- case RETAIN -> applyRetention(command.getRetain());
+      case RETAIN -> applyRetention(command.getRetain());
       case COMMAND_NOT_SET -> new Rejected(ErrorCode.INVALID_INPUT, "the shard command is empty");
     };
   }
@@ -102,9 +101,11 @@ final class ShardState implements AutoCloseable {
     return Optional.ofNullable(tables.get(tableId));
   }
 
-  void startDueWork() { tables.values().forEach(table -> table.store().startDueWork()); }
+  void startDueWork() {
+    tables.values().forEach(table -> table.store().startDueWork());
+  }
 
- boolean isCompacting() {
+  boolean isCompacting() {
     return tables.values().stream().anyMatch(table -> table.store().isCompacting());
   }
 
@@ -191,7 +192,8 @@ final class ShardState implements AutoCloseable {
     if (command.hasBegin() && !tables.containsKey(tableId)) {
       tables.put(
           tableId,
-          tableOpener.apply(StoredTable.newBuilder().setTableId(tableId).setSchema(command.getBegin()).build()));
+          tableOpener.apply(
+              StoredTable.newBuilder().setTableId(tableId).setSchema(command.getBegin()).build()));
     }
     ShardTable table = tables.get(tableId);
     return table == null

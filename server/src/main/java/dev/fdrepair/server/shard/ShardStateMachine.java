@@ -1,7 +1,5 @@
 package dev.fdrepair.server.shard;
 
-import dev.fdrepair.server.raft.GroupStatus;
-
 import com.google.protobuf.ByteString;
 import dev.fdrepair.client.controller.Schemas;
 import dev.fdrepair.core.FdRepairException;
@@ -9,6 +7,7 @@ import dev.fdrepair.core.env.Environment;
 import dev.fdrepair.core.env.Futures;
 import dev.fdrepair.rpc.Messages;
 import dev.fdrepair.server.raft.Checkpoint;
+import dev.fdrepair.server.raft.GroupStatus;
 import dev.fdrepair.server.raft.RaftGroup;
 import dev.fdrepair.server.raft.StateMachine;
 import dev.fdrepair.server.shard.ShardState.StartedCheckpoint;
@@ -16,11 +15,9 @@ import dev.fdrepair.server.shard.proto.ShardCommand;
 import dev.fdrepair.server.shard.proto.ShardManifest;
 import dev.fdrepair.server.shard.proto.StoredTable;
 import dev.fdrepair.server.time.LogicalClock;
-import dev.fdrepair.storage.StoreHost;
 import dev.fdrepair.storage.TableFiles;
 import dev.fdrepair.storage.file.CorruptFileException;
 import java.util.Collection;
-import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
@@ -154,6 +151,4 @@ final class ShardStateMachine implements StateMachine<CommandResult> {
             .withRowHashSeed(stored.getSchema().getRowHashSeed());
     return ShardTable.open(files, new GroupStoreHost(group, stored.getTableId()), stored);
   }
-
-
 }

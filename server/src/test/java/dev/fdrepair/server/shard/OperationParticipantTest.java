@@ -1,7 +1,5 @@
 package dev.fdrepair.server.shard;
 
-import java.util.concurrent.CompletableFuture;
-
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -19,12 +17,13 @@ import dev.fdrepair.server.shard.proto.OperationAttempt;
 import dev.fdrepair.server.shard.proto.OperationCommand;
 import dev.fdrepair.server.shard.proto.StagedFile;
 import dev.fdrepair.server.shard.proto.StoredTable;
-import dev.fdrepair.storage.StoreHost;
 import dev.fdrepair.storage.PatchWriter;
+import dev.fdrepair.storage.StoreHost;
 import dev.fdrepair.storage.TableFiles;
 import dev.fdrepair.storage.TableStore;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -41,8 +40,7 @@ class OperationParticipantTest {
 
   OperationParticipantTest(@TempDir Path directory) {
     files = new TableFiles(environment, directory, SCHEMA);
-    ShardTable table =
-        ShardTable.open(files, new FollowerHost(), StoredTable.getDefaultInstance());
+    ShardTable table = ShardTable.open(files, new FollowerHost(), StoredTable.getDefaultInstance());
     store = table.store();
     participant = table.participant();
   }
@@ -162,13 +160,20 @@ class OperationParticipantTest {
     @Override
     public void releaseFiles(List<String> names) {}
 
-  @Override
-  public boolean isLeader() { return false; }
+    @Override
+    public boolean isLeader() {
+      return false;
+    }
 
-  @Override
-  public CompletableFuture<?> proposeCompactionBegin() { throw new AssertionError("a follower compacts"); }
+    @Override
+    public CompletableFuture<?> proposeCompactionBegin() {
+      throw new AssertionError("a follower compacts");
+    }
 
-  @Override
-  public CompletableFuture<?> proposeCompactionFinish(long beginPosition, String baseFileName, List<String> fileNames) { throw new AssertionError("a follower compacts"); }
+    @Override
+    public CompletableFuture<?> proposeCompactionFinish(
+        long beginPosition, String baseFileName, List<String> fileNames) {
+      throw new AssertionError("a follower compacts");
+    }
   }
 }
