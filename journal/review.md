@@ -50,8 +50,8 @@ A mark takes its row out of every rule that names the column, not only those in 
 dependent. Otherwise rejecting a recovered key would leave a violation that no pass may repair.
 
 A write of one determinant ends a mark, and so returns the cell to the groups of its other rules, whose
-columns were not written. An incremental pass therefore examines whole changed rows in a table that has
-ever had a reject.
+columns were not written. At first, incremental passes examined whole changed rows in a table that had
+ever had a reject. Now the storage records the cell whose mark ended as changed.
 
 A load that repeats a value does not end a mark, although it writes the cell. A nightly full feed would
 otherwise end every exception every night.

@@ -48,7 +48,7 @@ final class ReviewTransitions {
             .setUndonePass(review.getPass())
             .addAllReviewedDecisionIds(review.getDecisionIdsList());
     return PassTransitions.openNewPass(
-        catalog, table.toBuilder().setHasHadExceptions(true).build(), pass, operation);
+        catalog, table, pass, operation);
   }
 
   /**

@@ -107,8 +107,7 @@ public final class RepairStager implements Stager {
                 && history.table().getScheduleIntervalMillis()
                     < MIN_WITHHELD_LISTING_INTERVAL.toMillis())
         .setTouchesWholeRows(
-            history.table().getHasHadExceptions()
-                || baseline.filter(history::hasUndoAfter).isPresent())
+             baseline.filter(history::hasUndoAfter).isPresent())
         .build();
   }
 }
