@@ -197,13 +197,8 @@ public final class PassText {
           "It breaks %s, where another repair is just as probable."
               .formatted(formatCount(statistics.getTies(), "tie")));
     }
-    if (statistics.getClientEditsRewritten() > 0 || statistics.getEditsSpread() > 0) {
-      lines.add(
-          "It overrules %s and spreads edits to %s."
-              .formatted(
-                  formatCount(statistics.getClientEditsRewritten(), "client edit"),
-                  formatCount(statistics.getEditsSpread(), "cell")));
-    }
+    if (statistics.getClientEditsRewritten() > 0) { lines.add("It overrules " + formatCount(statistics.getClientEditsRewritten(), "client edit") + "."); }
+if (statistics.getEditsSpread() > 0) { lines.add("It spreads client edits to " + formatCount(statistics.getEditsSpread(), "cell") + "."); }
     if (statistics.getWithheldDecisions() > 0) {
       lines.add(
           "It leaves %s under approximate rules for review."

@@ -27,7 +27,18 @@ class RunProcessTest {
   @TempDir Path directory;
 
   @Test
-  void keepsRowOrderAndLogsRowNumbersWithoutAKey() throws IOException {
+void usesAReferenceFileAndReportsATie() throws IOException {
+  Files.writeString(directory.resolve("in.csv"), "phone,street,zip,city\n555-0101,12 Elm St,,\n555-0101,840 Harbor Blvd,,\n,,1,Salm\n");
+  Files.writeString(directory.resolve("zips.csv"), "zip,city\n1,Salem\n");
+  Files.writeString(directory.resolve("rules.fd"), "phone -> street\nzip -> city from zips");
+
+  JsonNode pass = runRepair("--input DIR/in.csv --rules DIR/rules.fd --reference zips=DIR/zips.csv --output DIR/out.csv --nodes 1");
+
+  assertThat(pass.get("ties").asInt()).isEqualTo(1);
+  assertThat(directory.resolve("out.csv")).content().contains(",1,Salem");
+}
+
+@Test void keepsRowOrderAndLogsRowNumbersWithoutAKey() throws IOException {
     JsonNode pass =
         runRepair(
             "--input ../examples/contacts.csv --rules ../examples/contacts.fd --output DIR/out.csv --log DIR/log.csv");
@@ -40,13 +51,13 @@ class RunProcessTest {
                 .replace("Elm Street", "Elm St")
                 .replace("Bostn", "Boston")
                 .replace(",,", ",Austin,"));
-    assertThat(Files.readString(directory.resolve("log.csv")).replaceAll("[0-9a-f]{16}", "CLASS"))
+    assertThat(Files.readString(directory.resolve("log.csv")).replaceAll("[0-9a-f]{16}", "ID").replaceAll("0\\.[5-9]\\d*", "PROBABLE"))
         .isEqualTo(
             """
-            row,column,old_value,new_value,class_id,rule,reason,superseded
-            3,street,12 Elm Street,12 Elm St,CLASS,phone -> street,vote,false
-            4,city,Bostn,Boston,CLASS,zip -> city,vote,false
-            6,city,,Austin,CLASS,zip -> city,vote,false
+            row,column,old_value,new_value,class_id,rule,reason,superseded,decision_id,confidence
+            3,street,12 Elm Street,12 Elm St,ID,phone -> street,vote,false,ID,PROBABLE
+            4,city,Bostn,Boston,ID,zip -> city,vote,false,ID,PROBABLE
+            6,city,,Austin,ID,zip -> city,vote,false,ID,PROBABLE
             """);
   }
 

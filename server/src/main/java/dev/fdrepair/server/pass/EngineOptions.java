@@ -1,5 +1,11 @@
 package dev.fdrepair.server.pass;
 
+import dev.fdrepair.client.controller.Schemas;
+import dev.fdrepair.server.controller.ControllerService;
+import dev.fdrepair.core.rules.RulesParser;
+import dev.fdrepair.core.Schema;
+import dev.fdrepair.core.rules.Rule;
+import dev.fdrepair.server.controller.PassHistory;
 import dev.fdrepair.client.admin.proto.PassOptions;
 import dev.fdrepair.core.ErrorCode;
 import dev.fdrepair.core.FdRepairException;
@@ -24,7 +30,19 @@ final class EngineOptions {
     var _ = createOptions(options, 0, CountOptions.DEFAULT_MEMORY_BUDGET_BYTES);
   }
 
-  static RepairOptions createOptions(PassOptions options, long seed, long memoryBudgetBytes) {
+  /** Throws ABORTED if the policy of {@code options} cannot honour one of the current rules. */
+static void checkPolicy(PassOptions options, PassHistory history) {
+  if (options.getPolicy() != PassOptions.Policy.MERGE) { return; }
+  Schema schema = Schemas.fromTable(history.table().getTable());
+  String text = history.getRules(0).getText();
+  for (Rule rule : RulesParser.parseRules(ControllerService.RULES_SOURCE_NAME, text, schema).rules()) {
+    if (rule.isApproximate() || rule.referenceTable() != null) {
+      throw new FdRepairException(ErrorCode.ABORTED, rule.toMessageSubject() + " needs --policy guarded; policy merge supports neither `~>` nor `from`");
+    }
+  }
+}
+
+static RepairOptions createOptions(PassOptions options, long seed, long memoryBudgetBytes) {
     Map<String, String> tuning = new TreeMap<>(options.getTuningMap());
     CountOptions defaults = CountOptions.createDefault(seed);
     var countOptions =

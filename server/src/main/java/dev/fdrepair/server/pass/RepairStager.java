@@ -39,7 +39,8 @@ public final class RepairStager implements Stager {
   public Stager.Result stageChange(StagingAttempt attempt) {
     var history = new PassHistory(attempt.table());
     PassOptions options = history.getPass(attempt.operation().getPassNumber()).getOptions();
-    JobAttempt job = describeJobAttempt(attempt, options);
+    EngineOptions.checkPolicy(options, history);
+JobAttempt job = describeJobAttempt(attempt, options);
     JobResult<PassStatistics> result =
         attempt.isInherited()
             ? jobs.adoptJob(RepairWorker.JOB, job)

@@ -1,5 +1,8 @@
 package dev.fdrepair.testkit.scenario;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import org.junit.jupiter.params.ParameterizedTest;
 import static dev.fdrepair.testkit.scenario.ClusterFixture.TABLE;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -123,8 +126,18 @@ class RuleClausesTest {
         .isEqualTo(Pass.State.COMMITTED);
   }
 
-  @Test
-  void checkReportsAWhereClauseThatMatchesNoRow() {
+  @ParameterizedTest
+@ValueSource(strings = {"zip ~> city", "zip -> city from zips"})
+void policyMergeRefusesARuleThatItCannotHonour(String rule) {
+  createReferencedTable();
+  fixture.admin.setRules(TABLE, rule);
+
+  Pass pass = fixture.passes.repairTable(TABLE, DEFAULTS.toBuilder().setPolicy(PassOptions.Policy.MERGE).build());
+
+  assertThat(pass.getAbortReason()).contains(rule, "needs --policy guarded");
+}
+
+@Test void checkReportsAWhereClauseThatMatchesNoRow() {
     fixture.loadDirtyTable(2);
     fixture.admin.setRules(
         TABLE, "zip -> city where id in ('x', 'y')\nzip -> city where id != 'x'");
@@ -134,7 +147,8 @@ class RuleClausesTest {
         .containsExactly(true, false);
   }
 
-  private Table createReferencedTable() {
+  @CanIgnoreReturnValue
+private Table createReferencedTable() {
     fixture.loadRows(
         COLUMNS,
         Stream.of("0 1 Salm", "1 1 Salm", "2 2 Lynn", "3 2 Lynn", "4 2 Lyn")
