@@ -74,6 +74,13 @@ with the reference only while that is unchanged.
 The false-rule guard needs the engine's probabilities. An estimate from counts would disagree with the
 pass in some cases, so `check` computes the rewrites when a rule has over 200 rows in violating groups.
 
+The guard first counted a cell as doubtful at a probability of one half, among all overwritten cells. It
+then missed `phone_number -> name` on a public restaurant table, because the engine cleared 174 shared
+phones as placeholders, which made the doubtful cells a minority. A threshold of one third did not change
+that by itself, although it caught `time_zone -> dst` on an airport table and tripped on none of the
+generated scenarios with true rules. Clear placeholders are now left out as well. Flights, whose rules are
+true, trips the guard under both thresholds, and also exceeds the rewrite limit.
+
 ## Approximate rules and incremental passes
 
 A withheld conflict is in no changed group, but new statistics can lift it over 0.9. A pass after one

@@ -197,8 +197,14 @@ public final class PassText {
           "It breaks %s, where another repair is just as probable."
               .formatted(formatCount(statistics.getTies(), "tie")));
     }
-    if (statistics.getClientEditsRewritten() > 0) { lines.add("It overrules " + formatCount(statistics.getClientEditsRewritten(), "client edit") + "."); }
-if (statistics.getEditsSpread() > 0) { lines.add("It spreads client edits to " + formatCount(statistics.getEditsSpread(), "cell") + "."); }
+    if (statistics.getClientEditsRewritten() > 0) {
+      lines.add(
+          "It overrules " + formatCount(statistics.getClientEditsRewritten(), "client edit") + ".");
+    }
+    if (statistics.getEditsSpread() > 0) {
+      lines.add(
+          "It spreads client edits to " + formatCount(statistics.getEditsSpread(), "cell") + ".");
+    }
     if (statistics.getWithheldDecisions() > 0) {
       lines.add(
           "It leaves %s under approximate rules for review."

@@ -27,18 +27,23 @@ class RunProcessTest {
   @TempDir Path directory;
 
   @Test
-void usesAReferenceFileAndReportsATie() throws IOException {
-  Files.writeString(directory.resolve("in.csv"), "phone,street,zip,city\n555-0101,12 Elm St,,\n555-0101,840 Harbor Blvd,,\n,,1,Salm\n");
-  Files.writeString(directory.resolve("zips.csv"), "zip,city\n1,Salem\n");
-  Files.writeString(directory.resolve("rules.fd"), "phone -> street\nzip -> city from zips");
+  void usesAReferenceFileAndReportsATie() throws IOException {
+    Files.writeString(
+        directory.resolve("in.csv"),
+        "phone,street,zip,city\n555-0101,12 Elm St,,\n555-0101,840 Harbor Blvd,,\n,,1,Salm\n");
+    Files.writeString(directory.resolve("zips.csv"), "zip,city\n1,Salem\n");
+    Files.writeString(directory.resolve("rules.fd"), "phone -> street\nzip -> city from zips");
 
-  JsonNode pass = runRepair("--input DIR/in.csv --rules DIR/rules.fd --reference zips=DIR/zips.csv --output DIR/out.csv --nodes 1");
+    JsonNode pass =
+        runRepair(
+            "--input DIR/in.csv --rules DIR/rules.fd --reference zips=DIR/zips.csv --output DIR/out.csv --nodes 1");
 
-  assertThat(pass.get("ties").asInt()).isEqualTo(1);
-  assertThat(directory.resolve("out.csv")).content().contains(",1,Salem");
-}
+    assertThat(pass.get("ties").asInt()).isEqualTo(1);
+    assertThat(directory.resolve("out.csv")).content().contains(",1,Salem");
+  }
 
-@Test void keepsRowOrderAndLogsRowNumbersWithoutAKey() throws IOException {
+  @Test
+  void keepsRowOrderAndLogsRowNumbersWithoutAKey() throws IOException {
     JsonNode pass =
         runRepair(
             "--input ../examples/contacts.csv --rules ../examples/contacts.fd --output DIR/out.csv --log DIR/log.csv");
@@ -51,7 +56,10 @@ void usesAReferenceFileAndReportsATie() throws IOException {
                 .replace("Elm Street", "Elm St")
                 .replace("Bostn", "Boston")
                 .replace(",,", ",Austin,"));
-    assertThat(Files.readString(directory.resolve("log.csv")).replaceAll("[0-9a-f]{16}", "ID").replaceAll("0\\.[5-9]\\d*", "PROBABLE"))
+    assertThat(
+            Files.readString(directory.resolve("log.csv"))
+                .replaceAll("[0-9a-f]{16}", "ID")
+                .replaceAll("0\\.[5-9]\\d*", "PROBABLE"))
         .isEqualTo(
             """
             row,column,old_value,new_value,class_id,rule,reason,superseded,decision_id,confidence

@@ -11,6 +11,7 @@ import dev.fdrepair.core.rules.RulesFormatter;
 import dev.fdrepair.core.table.ColumnVector;
 import dev.fdrepair.core.table.Decision;
 import dev.fdrepair.core.table.Rewrite;
+import dev.fdrepair.core.table.RewriteReason;
 import dev.fdrepair.repair.WorkerContext;
 import dev.fdrepair.repair.collective.RecordCodec;
 import dev.fdrepair.repair.collective.Reduction;
@@ -33,6 +34,9 @@ import org.jspecify.annotations.Nullable;
 public final class FalseRuleGuard {
   public static final int MAX_DOUBTFUL_CELLS = 200;
 
+  /** An old value counts as doubtful unless the odds against it are better than 2 to 1. */
+  private static final double MIN_DOUBTFUL_PROBABILITY = 1.0 / 3;
+
   private static final int EXAMPLE_COUNT = 3;
   private static final int MAX_EXAMPLE_VALUE_LENGTH = 60;
   private static final Reduction<List<Overwrites>> SUMS =
@@ -41,7 +45,7 @@ public final class FalseRuleGuard {
           (left, right) ->
               Streams.zip(left.stream(), right.stream(), Overwrites::addCounts).toList());
 
-  /** One rule's rewrites of cells that are not NULL. */
+  /** One rule's rewrites of cells that hold neither NULL nor a clear placeholder. */
   private record Overwrites(long count, long doubtfulCount, List<Value> examples) {
     static Overwrites readFrom(MessageReader reader) {
       return new Overwrites(
@@ -100,7 +104,9 @@ public final class FalseRuleGuard {
       for (Rewrite rewrite : rewritesByBatch.get(batch)) {
         ColumnVector column = context.batches().get(batch).getColumn(rewrite.column());
         int oldCode = column.getCode(rewrite.row());
-        if (oldCode == ColumnVector.NULL_CODE) {
+        boolean clearsPlaceholder =
+            rewrite.reason() == RewriteReason.PLACEHOLDER && !isDoubtful(rewrite.decision());
+        if (oldCode == ColumnVector.NULL_CODE || clearsPlaceholder) {
           continue;
         }
         counts[rewrite.ruleIndex()]++;
@@ -119,8 +125,7 @@ public final class FalseRuleGuard {
   }
 
   private static boolean isDoubtful(Decision decision) {
-    return decision.isTie()
-        || decision.oldValueProbability() >= Math.min(0.5, decision.confidence());
+    return decision.isTie() || decision.oldValueProbability() >= MIN_DOUBTFUL_PROBABILITY;
   }
 
   private static void addExample(NavigableSet<Value> examples, String example) {

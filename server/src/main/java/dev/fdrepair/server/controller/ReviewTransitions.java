@@ -47,8 +47,7 @@ final class ReviewTransitions {
             .setOptions(PassTransitions.resolveOptions(PassOptions.getDefaultInstance()))
             .setUndonePass(review.getPass())
             .addAllReviewedDecisionIds(review.getDecisionIdsList());
-    return PassTransitions.openNewPass(
-        catalog, table, pass, operation);
+    return PassTransitions.openNewPass(catalog, table, pass, operation);
   }
 
   /**

@@ -1,17 +1,17 @@
 package dev.fdrepair.server.pass;
 
-import dev.fdrepair.client.controller.Schemas;
-import dev.fdrepair.server.controller.ControllerService;
-import dev.fdrepair.core.rules.RulesParser;
-import dev.fdrepair.core.Schema;
-import dev.fdrepair.core.rules.Rule;
-import dev.fdrepair.server.controller.PassHistory;
 import dev.fdrepair.client.admin.proto.PassOptions;
+import dev.fdrepair.client.controller.Schemas;
 import dev.fdrepair.core.ErrorCode;
 import dev.fdrepair.core.FdRepairException;
+import dev.fdrepair.core.Schema;
+import dev.fdrepair.core.rules.Rule;
+import dev.fdrepair.core.rules.RulesParser;
 import dev.fdrepair.repair.RepairOptions;
 import dev.fdrepair.repair.RepairPolicy;
 import dev.fdrepair.repair.count.CountOptions;
+import dev.fdrepair.server.controller.ControllerService;
+import dev.fdrepair.server.controller.PassHistory;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -31,18 +31,24 @@ final class EngineOptions {
   }
 
   /** Throws ABORTED if the policy of {@code options} cannot honour one of the current rules. */
-static void checkPolicy(PassOptions options, PassHistory history) {
-  if (options.getPolicy() != PassOptions.Policy.MERGE) { return; }
-  Schema schema = Schemas.fromTable(history.table().getTable());
-  String text = history.getRules(0).getText();
-  for (Rule rule : RulesParser.parseRules(ControllerService.RULES_SOURCE_NAME, text, schema).rules()) {
-    if (rule.isApproximate() || rule.referenceTable() != null) {
-      throw new FdRepairException(ErrorCode.ABORTED, rule.toMessageSubject() + " needs --policy guarded; policy merge supports neither `~>` nor `from`");
+  static void checkPolicy(PassOptions options, PassHistory history) {
+    if (options.getPolicy() != PassOptions.Policy.MERGE) {
+      return;
+    }
+    Schema schema = Schemas.fromTable(history.table().getTable());
+    String text = history.getRules(0).getText();
+    for (Rule rule :
+        RulesParser.parseRules(ControllerService.RULES_SOURCE_NAME, text, schema).rules()) {
+      if (rule.isApproximate() || rule.referenceTable() != null) {
+        throw new FdRepairException(
+            ErrorCode.ABORTED,
+            rule.toMessageSubject()
+                + " needs --policy guarded; policy merge supports neither `~>` nor `from`");
+      }
     }
   }
-}
 
-static RepairOptions createOptions(PassOptions options, long seed, long memoryBudgetBytes) {
+  static RepairOptions createOptions(PassOptions options, long seed, long memoryBudgetBytes) {
     Map<String, String> tuning = new TreeMap<>(options.getTuningMap());
     CountOptions defaults = CountOptions.createDefault(seed);
     var countOptions =

@@ -40,7 +40,7 @@ public final class RepairStager implements Stager {
     var history = new PassHistory(attempt.table());
     PassOptions options = history.getPass(attempt.operation().getPassNumber()).getOptions();
     EngineOptions.checkPolicy(options, history);
-JobAttempt job = describeJobAttempt(attempt, options);
+    JobAttempt job = describeJobAttempt(attempt, options);
     JobResult<PassStatistics> result =
         attempt.isInherited()
             ? jobs.adoptJob(RepairWorker.JOB, job)
@@ -107,8 +107,7 @@ JobAttempt job = describeJobAttempt(attempt, options);
             history.getPass(operation.getPassNumber()).getScheduled()
                 && history.table().getScheduleIntervalMillis()
                     < MIN_WITHHELD_LISTING_INTERVAL.toMillis())
-        .setTouchesWholeRows(
-             baseline.filter(history::hasUndoAfter).isPresent())
+        .setTouchesWholeRows(baseline.filter(history::hasUndoAfter).isPresent())
         .build();
   }
 }

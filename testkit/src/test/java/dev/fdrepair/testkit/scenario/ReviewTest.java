@@ -1,6 +1,5 @@
 package dev.fdrepair.testkit.scenario;
 
-import java.util.stream.IntStream;
 import static dev.fdrepair.testkit.scenario.ClusterFixture.TABLE;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -22,6 +21,7 @@ import dev.fdrepair.client.table.wire.ReviewMessages;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -128,20 +128,26 @@ class ReviewTest {
   }
 
   @Test
-void endedExceptionReturnsItsCellToARuleWhoseColumnsWereNotWritten() {
-  fixture.admin.dropTable(TABLE);
-  fixture.loadRows(List.of("id", "zip", "city", "phone"), IntStream.range(0, 5).mapToObj(row -> List.of(Integer.toString(row), "zip0", row == 0 ? "Salm" : "Salem", "phone" + row)).toList());
-  fixture.admin.setRules(TABLE, "zip -> city\nphone -> city");
-  table = fixture.client.openTable(TABLE);
-  rejectRow(runPass(REPAIR), "0");
-  runPass(REPAIR);
+  void endedExceptionReturnsItsCellToARuleWhoseColumnsWereNotWritten() {
+    fixture.admin.dropTable(TABLE);
+    fixture.loadRows(
+        List.of("id", "zip", "city", "phone"),
+        IntStream.range(0, 5)
+            .mapToObj(row ->
+                List.of(Integer.toString(row), "zip0", row == 0 ? "Salm" : "Salem", "phone" + row))
+            .toList());
+    fixture.admin.setRules(TABLE, "zip -> city\nphone -> city");
+    table = fixture.client.openTable(TABLE);
+    rejectRow(runPass(REPAIR), "0");
+    runPass(REPAIR);
 
-  table.put(Key.of("0"), Map.of("phone", "phone9"));
+    table.put(Key.of("0"), Map.of("phone", "phone9"));
 
-  assertNextPassRewrites(1);
-}
+    assertNextPassRewrites(1);
+  }
 
-@Test void loadOfTheSameValuesKeepsTheException() {
+  @Test
+  void loadOfTheSameValuesKeepsTheException() {
     rejectRow(runPass(REPAIR), "0");
 
     fixture.loadRows(List.of("id", "zip", "city"), List.of(List.of("0", "zip0", "wrong")));

@@ -1,12 +1,10 @@
 package dev.fdrepair.testkit.scenario;
 
-import org.junit.jupiter.params.provider.ValueSource;
-import com.google.errorprone.annotations.CanIgnoreReturnValue;
-import org.junit.jupiter.params.ParameterizedTest;
 import static dev.fdrepair.testkit.scenario.ClusterFixture.TABLE;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.fdrepair.client.admin.proto.Pass;
 import dev.fdrepair.client.admin.proto.PassOptions;
 import dev.fdrepair.client.admin.proto.RuleViolations;
@@ -22,6 +20,8 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Reference tables, approximate rules and the guards on a simulated cluster. */
 class RuleClausesTest {
@@ -127,17 +127,20 @@ class RuleClausesTest {
   }
 
   @ParameterizedTest
-@ValueSource(strings = {"zip ~> city", "zip -> city from zips"})
-void policyMergeRefusesARuleThatItCannotHonour(String rule) {
-  createReferencedTable();
-  fixture.admin.setRules(TABLE, rule);
+  @ValueSource(strings = {"zip ~> city", "zip -> city from zips"})
+  void policyMergeRefusesARuleThatItCannotHonour(String rule) {
+    createReferencedTable();
+    fixture.admin.setRules(TABLE, rule);
 
-  Pass pass = fixture.passes.repairTable(TABLE, DEFAULTS.toBuilder().setPolicy(PassOptions.Policy.MERGE).build());
+    Pass pass =
+        fixture.passes.repairTable(
+            TABLE, DEFAULTS.toBuilder().setPolicy(PassOptions.Policy.MERGE).build());
 
-  assertThat(pass.getAbortReason()).contains(rule, "needs --policy guarded");
-}
+    assertThat(pass.getAbortReason()).contains(rule, "needs --policy guarded");
+  }
 
-@Test void checkReportsAWhereClauseThatMatchesNoRow() {
+  @Test
+  void checkReportsAWhereClauseThatMatchesNoRow() {
     fixture.loadDirtyTable(2);
     fixture.admin.setRules(
         TABLE, "zip -> city where id in ('x', 'y')\nzip -> city where id != 'x'");
@@ -148,7 +151,7 @@ void policyMergeRefusesARuleThatItCannotHonour(String rule) {
   }
 
   @CanIgnoreReturnValue
-private Table createReferencedTable() {
+  private Table createReferencedTable() {
     fixture.loadRows(
         COLUMNS,
         Stream.of("0 1 Salm", "1 1 Salm", "2 2 Lynn", "3 2 Lynn", "4 2 Lyn")
