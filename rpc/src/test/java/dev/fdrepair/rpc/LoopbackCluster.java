@@ -1,5 +1,6 @@
 package dev.fdrepair.rpc;
 
+import dev.fdrepair.core.memory.MemoryBudget;
 import dev.fdrepair.core.env.Environment;
 import dev.fdrepair.rpc.ClusterConfig.NodeConfig;
 import dev.fdrepair.rpc.netty.NettyTransport;
@@ -11,6 +12,7 @@ import java.util.List;
 
 /** The transports of several nodes in one process. */
 final class LoopbackCluster implements AutoCloseable {
+final MemoryBudget memory = new MemoryBudget(2L << 30);
   final Environment environment = Environment.createReal();
   final ClusterDirectory directory;
   final List<Dispatcher> dispatchers = new ArrayList<>();
@@ -30,7 +32,7 @@ final class LoopbackCluster implements AutoCloseable {
     for (int nodeId = 0; nodeId < nodeCount; nodeId++) {
       reservations.get(nodeId).close();
       dispatchers.add(new Dispatcher());
-      transports.add(NettyTransport.startNode(directory, nodeId, dispatchers.get(nodeId)));
+      transports.add(NettyTransport.startNode(directory, nodeId, dispatchers.get(nodeId), memory));
     }
   }
 

@@ -1,5 +1,6 @@
 package dev.fdrepair.rpc;
 
+import dev.fdrepair.core.memory.MemoryBudget;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -58,7 +59,7 @@ class NetworkExchangeTest {
     return nodeIds.stream()
         .map(id ->
             new ExchangeService(
-                    cluster.environment.scheduler(),
+                    cluster.environment.scheduler(), MemoryBudget.createForProcess(),
                     cluster.transports.get(id),
                     cluster.dispatchers.get(id))
                 .openExchange(7, nodeIds, id))

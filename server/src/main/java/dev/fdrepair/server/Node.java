@@ -64,8 +64,9 @@ public final class Node implements AutoCloseable {
   private final Controller controller;
   private final RaftService raft;
   private final ShardHost shards;
+private final WorkerService workers;
 
-  private Node(Environment environment, Transport directTransport, NodeOptions options) {
+  private Node(Environment environment, Transport directTransport, Dispatcher dispatcher, NodeOptions options) {
     this.environment = environment;
     this.transport =
         new RelayingTransport(
@@ -74,6 +75,8 @@ public final class Node implements AutoCloseable {
             options.getNodeId(),
             options.config().getNodeCount());
     this.options = options;
+var exchanges = new ExchangeService(environment.scheduler(), environment.memory(), transport, dispatcher);
+this.workers = new WorkerService(options.getNodeId(), environment.scheduler(), transport, exchanges);
     this.controllerClient = new ControllerClient(environment, transport, options.config());
     this.clocks =
         new ClockService(
@@ -102,7 +105,7 @@ public final class Node implements AutoCloseable {
   public static Node start(
       Environment environment, Transport transport, Dispatcher dispatcher, NodeOptions options) {
     DataDirectory.claimDirectory(environment.disk(), options);
-    var node = new Node(environment, transport, options);
+    var node = new Node(environment, transport, dispatcher, options);
     node.transport.registerHandlers(dispatcher);
     node.clocks.start(dispatcher);
     node.registerControllerServices(dispatcher);
@@ -119,7 +122,11 @@ public final class Node implements AutoCloseable {
     return controllerClient;
   }
 
-  public NodeStatus getStatus() {
+  WorkerService getWorkers() {
+return workers;
+}
+
+public NodeStatus getStatus() {
     List<ReplicaStatus> replicas = new ArrayList<>();
     raft.getStatuses().forEach((group, status) -> replicas.add(describeReplica(group, status)));
     boolean isUp = replicas.stream().allMatch(ReplicaStatus::getActive);
@@ -170,8 +177,7 @@ public final class Node implements AutoCloseable {
 
   private void registerShardServices(Dispatcher dispatcher) {
     Scheduler scheduler = environment.scheduler();
-    var exchanges = new ExchangeService(scheduler, transport, dispatcher);
-    var workers = new WorkerService(options.getNodeId(), scheduler, transport, exchanges);
+    
     var scratchSpace =
         new ScratchDirectory(environment.disk(), options.dataDirectory().resolve("job-scratch"));
     var snapshots =

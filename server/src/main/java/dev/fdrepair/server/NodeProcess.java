@@ -1,5 +1,7 @@
 package dev.fdrepair.server;
 
+import dev.fdrepair.core.memory.MemoryBudget;
+import dev.fdrepair.server.job.HeapMonitor;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.io.Closer;
@@ -30,7 +32,7 @@ import org.slf4j.LoggerFactory;
 public final class NodeProcess implements AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(NodeProcess.class);
 
-  /** A job may use this fraction of the heap. The rest holds memtables, Raft logs and patches. */
+  /** A job sizes its temporary data for this fraction of the heap, and reserves its results too. */
   private static final int JOB_MEMORY_DIVISOR = 3;
 
   /** Closed in reverse order of addition. */
@@ -87,13 +89,15 @@ public final class NodeProcess implements AutoCloseable {
   }
 
   private void startServices(ClusterDirectory cluster, NodeOptions options) throws IOException {
-    Transport transport = NettyTransport.startNode(cluster, options.getNodeId(), dispatcher);
+    MemoryBudget memory = MemoryBudget.createForProcess();
+Transport transport = NettyTransport.startNode(cluster, options.getNodeId(), dispatcher, memory);
     resources.register(transport::close);
     lockDirectory(options.dataDirectory());
-    Environment environment = Environment.createReal();
+    Environment environment = Environment.createReal().withMemory(memory);
     resources.register(environment::close);
     Node node = Node.start(environment, transport, dispatcher, options);
     resources.register(node::close);
+resources.register(HeapMonitor.start(node.getWorkers())::close);
     client = FdRepairClient.create(environment, transport, node.getControllerClient());
 
     var listeners = new Listeners(cluster, options.config().getNode(options.getNodeId()).address());

@@ -1,5 +1,6 @@
 package dev.fdrepair.bench.exchange;
 
+import dev.fdrepair.core.memory.MemoryBudget;
 import dev.fdrepair.core.env.Environment;
 import dev.fdrepair.core.exchange.Exchange;
 import dev.fdrepair.rpc.ClusterDirectory;
@@ -35,9 +36,9 @@ public final class ExchangeBenchmark {
         IntStream.range(0, directory.readConfig().getNodeCount()).boxed().toList();
     var dispatcher = new Dispatcher();
     try (Environment environment = Environment.createReal();
-        Transport transport = NettyTransport.startNode(directory, nodeId, dispatcher)) {
+        Transport transport = NettyTransport.startNode(directory, nodeId, dispatcher, environment.memory())) {
       Exchange exchange =
-          new ExchangeService(environment.scheduler(), transport, dispatcher)
+          new ExchangeService(environment.scheduler(), MemoryBudget.createForProcess(), transport, dispatcher)
               .openExchange(EXCHANGE_ID, nodeIds, nodeId);
       for (String payloadBytes : List.of(arguments).subList(2, arguments.length)) {
         byte[][] outgoing = new byte[nodeIds.size()][Integer.parseInt(payloadBytes)];

@@ -1,5 +1,6 @@
 package dev.fdrepair.client.table;
 
+import dev.fdrepair.core.memory.MemoryAccount;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Streams;
@@ -33,13 +34,15 @@ final class ResumableScan {
   private static final int KEY_CELL_OVERHEAD_BYTES = 112;
 
   private final TableContext table;
+private final MemoryAccount memory;
   private final Projection projection;
   private final Projection keyProjection;
 
   /** Selects the projection's columns, and then the other key columns. */
   private final ScanRequest request;
 
-  private final KeyLog returnedKeys;
+  private final MemoryAccount keySetMemory;
+private final KeyLog returnedKeys;
   private final Set<List<Value>> skippedKeys = new HashSet<>();
   private ShardScan scan;
   private long multiRowWriteCount;
@@ -47,7 +50,9 @@ final class ResumableScan {
   private int partition;
   private int partitionCount = 1;
 
-  ResumableScan(TableContext table, Projection projection, ScanRequest projectionRequest) {
+  ResumableScan(TableContext table, Projection projection, ScanRequest projectionRequest, MemoryAccount memory) {
+this.memory = memory.openChild();
+this.keySetMemory = this.memory.openChild();
     this.table = table;
     this.projection = projection;
     returnedKeys = new KeyLog(table.client().getDisk(), KEY_BUFFER_BYTES);
@@ -58,7 +63,7 @@ final class ResumableScan {
         projectionRequest.toBuilder()
             .addAllColumns(Iterables.filter(keyColumns, key -> !projection.columns().contains(key)))
             .build();
-    scan = new ShardScan(table, request);
+    scan = new ShardScan(table, request, this.memory);
   }
 
   /**
@@ -79,6 +84,7 @@ final class ResumableScan {
   void close() {
     scan.close();
     returnedKeys.close();
+memory.close();
   }
 
   private @Nullable ScanPage readPage() {
@@ -97,7 +103,8 @@ final class ResumableScan {
         long keySetBytes =
             returnedKeys.getByteCount() + KEY_CELL_OVERHEAD_BYTES * returnedKeys.getCellCount();
         partitionCount = Math.toIntExact(keySetBytes / MAX_KEY_SET_BYTES + 1);
-        startPartition(0);
+        keySetMemory.resizeTo(keySetBytes / partitionCount);
+startPartition(0);
       }
     }
   }
@@ -123,7 +130,7 @@ final class ResumableScan {
   private void startPartition(int newPartition) {
     partition = newPartition;
     scan.close();
-    scan = new ShardScan(table, request.toBuilder().setLimit(Long.MAX_VALUE).build());
+    scan = new ShardScan(table, request.toBuilder().setLimit(Long.MAX_VALUE).build(), memory);
     skippedKeys.clear();
     returnedKeys.forEachChunk(
         chunk -> decodeKeys(chunk).stream().filter(this::isInPartition).forEach(skippedKeys::add));

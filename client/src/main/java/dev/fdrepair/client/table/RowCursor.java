@@ -1,5 +1,6 @@
 package dev.fdrepair.client.table;
 
+import dev.fdrepair.core.memory.MemoryAccount;
 import static com.google.common.base.Preconditions.checkState;
 
 import com.google.common.collect.AbstractIterator;
@@ -31,6 +32,7 @@ public final class RowCursor implements Iterable<Row>, AutoCloseable {
   private static final int MAX_LOOKUP_ROW_COUNT = 64;
 
   private final TableContext table;
+private final MemoryAccount memory;
   private final Projection projection;
   private final Iterator<ScanRequest> requests;
   private final Deque<ResumableScan> openScans = new ArrayDeque<>();
@@ -44,6 +46,7 @@ public final class RowCursor implements Iterable<Row>, AutoCloseable {
 
   RowCursor(TableContext table, Projection projection, List<ScanRequest> requests, long limit) {
     this.table = table;
+this.memory = table.resultMemory().get();
     this.projection = projection;
     this.requests = requests.iterator();
     this.remainingLimit = limit;
@@ -86,7 +89,7 @@ public final class RowCursor implements Iterable<Row>, AutoCloseable {
       while (openScans.size() < maxOpenCount && requests.hasNext()) {
         openScans.add(
             new ResumableScan(
-                table, projection, requests.next().toBuilder().setLimit(remainingLimit).build()));
+                table, projection, requests.next().toBuilder().setLimit(remainingLimit).build(), memory));
       }
       if (openScans.isEmpty()) {
         return false;

@@ -1,5 +1,11 @@
 package dev.fdrepair.client.table;
 
+import com.google.common.collect.Streams;
+import dev.fdrepair.core.Value;
+import java.util.Collections;
+import dev.fdrepair.core.ErrorCode;
+import dev.fdrepair.core.FdRepairException;
+import dev.fdrepair.core.memory.MemoryAccount;
 import com.google.common.collect.Lists;
 import dev.fdrepair.client.table.proto.GetRequest;
 import dev.fdrepair.client.table.proto.GetResponse;
@@ -21,7 +27,12 @@ import java.util.stream.Collectors;
 
 /** Reads rows by key from one view of a table. Immutable. */
 final class RowReader {
-  private final TableContext table;
+  /** A cell is in the response, in a row, and in what the caller encodes. */
+private static final long CELL_COPY_COUNT = 3;
+
+private static final long CELL_OVERHEAD_BYTES = 48;
+
+private final TableContext table;
   private final ViewSelector view;
 
   RowReader(TableContext table, ViewSelector view) {
@@ -30,10 +41,13 @@ final class RowReader {
   }
 
   CompletableFuture<Optional<Row>> getRow(Key key, List<String> columns) {
-    return TableContext.startOperation(() ->
-            readShard(
-                table.getShard(key), List.of(key), Projection.resolve(table.schema(), columns)))
-        .thenApply(rows -> Optional.ofNullable(rows.get(key)));
+    MemoryAccount memory = table.resultMemory().get();
+    return TableContext.startOperation(() -> readShard(table.getShard(key), List.of(key), Projection.resolve(table.schema(), columns), memory))
+        .thenApply(rows -> Optional.ofNullable(rows.get(key)))
+        .exceptionallyCompose(failure ->
+            FdRepairException.from(failure).getCode() == ErrorCode.LIMIT_EXCEEDED
+                ? table.client().getScheduler().startTask("read-large-row", () -> scanRow(key, columns, memory))
+                : CompletableFuture.failedFuture(failure));
   }
 
   /** Yields the rows that exist, in the order of {@code keys}. */
@@ -42,7 +56,14 @@ final class RowReader {
         () -> readShards(List.copyOf(keys), Projection.resolve(table.schema(), columns)));
   }
 
+  /** Reads a row that is too large for one response. A scan spreads it over several pages. */
+  private Optional<Row> scanRow(Key key, List<String> columns, MemoryAccount memory) {
+    Filter filter = Filter.allOf(Streams.zip(table.schema().getKeyNames().stream(), key.values().stream().map(Value::toString), Filter::equalTo).toList());
+    return new TableView(table.withResultMemory(() -> memory), view, null).scan(new Scan(columns, filter, 1)).toList().stream().findFirst();
+  }
+
   private CompletableFuture<Map<Key, Row>> readShards(List<Key> keys, Projection projection) {
+  MemoryAccount memory = table.resultMemory().get();
     Map<Integer, List<Key>> keysByShard =
         keys.stream()
             .collect(Collectors.groupingBy(table::getShard, TreeMap::new, Collectors.toList()));
@@ -50,7 +71,7 @@ final class RowReader {
     List<CompletableFuture<Void>> reads = new ArrayList<>();
     keysByShard.forEach((shard, shardKeys) -> {
       for (List<Key> chunk : Lists.partition(shardKeys, RowLimits.MAX_KEYS_PER_REQUEST)) {
-        reads.add(readShard(shard, chunk, projection).thenAccept(foundRows::putAll));
+        reads.add(readShard(shard, chunk, projection, memory).thenAccept(foundRows::putAll));
       }
     });
     return CompletableFuture.allOf(reads.toArray(CompletableFuture<?>[]::new))
@@ -58,14 +79,17 @@ final class RowReader {
   }
 
   private CompletableFuture<Map<Key, Row>> readShard(
-      int shard, List<Key> keys, Projection projection) {
+      int shard, List<Key> keys, Projection projection, MemoryAccount memory) {
     var request =
         GetRequest.newBuilder().setShard(shard).setView(view).addAllColumns(projection.columns());
     keys.forEach(key -> request.addKeys(CellWriter.encodeCells(key.values())));
     return table
         .getRouter()
         .callLeader(shard, RowMethods.GET_ROWS, request.build(), table.timeout())
-        .thenApply(response -> decodeRows(keys, projection, response));
+        .thenApply(response -> {
+memory.reserveBytes(CELL_COPY_COUNT * response.getCells().size() + CELL_OVERHEAD_BYTES * Collections.frequency(response.getFoundList(), true) * projection.columns().size());
+return decodeRows(keys, projection, response);
+});
   }
 
   private static Map<Key, Row> decodeRows(

@@ -1,5 +1,6 @@
 package dev.fdrepair.client.table;
 
+import dev.fdrepair.client.table.wire.RowLimits;
 import com.google.common.collect.Lists;
 import dev.fdrepair.client.table.proto.WriteId;
 import dev.fdrepair.client.table.proto.WriteRequest;
@@ -71,7 +72,8 @@ final class RowWriter {
     return switch (response.getStatus()) {
       case APPLIED -> new WriteResult(true, response.getUnmatchedMutationsList());
       case CONDITION_FAILED -> new WriteResult(false, response.getUnmatchedMutationsList());
-      case RESULT_EVICTED, UNRECOGNIZED ->
+      case ROW_TOO_LARGE -> throw new FdRepairException(ErrorCode.LIMIT_EXCEEDED, "the write would grow a row beyond the limit of %d bytes".formatted(RowLimits.MAX_ROW_BYTES));
+case RESULT_EVICTED, UNRECOGNIZED ->
           throw new FdRepairException(
               ErrorCode.OUTCOME_UNKNOWN,
               "the write may or may not have been applied: the shard has no record of its first attempt");

@@ -1,5 +1,10 @@
 package dev.fdrepair.client.table;
 
+import dev.fdrepair.core.env.Scheduler;
+import java.time.Duration;
+import java.util.Objects;
+import dev.fdrepair.client.table.proto.RowChunk;
+import dev.fdrepair.core.memory.MemoryAccount;
 import dev.fdrepair.client.table.proto.PageToken;
 import dev.fdrepair.client.table.proto.ScanPage;
 import dev.fdrepair.client.table.proto.ScanRequest;
@@ -17,28 +22,57 @@ import org.jspecify.annotations.Nullable;
  */
 final class ShardScan {
   private static final int MAX_PAGE_ATTEMPTS = 2;
+private static final Duration OVERLOAD_RETRY_DELAY = Duration.ofMillis(50);
+
+/** The page that is being read, the next one, and the keys or the encoded rows. */
+private static final long PAGE_COPY_COUNT = 3;
 
   private final TableContext table;
   private final int shard;
+private final MemoryAccount memory;
   private @Nullable CompletableFuture<ScanPage> nextPage;
   private @Nullable PageToken lastToken;
 
-  ShardScan(TableContext table, ScanRequest request) {
+  ShardScan(TableContext table, ScanRequest request, MemoryAccount scanMemory) {
+this.memory = scanMemory.openChild();
     this.table = table;
     this.shard = request.getShard();
     this.nextPage =
-        table.getRouter().callLeader(shard, RowMethods.START_SCAN, request, table.getPageTimeout());
+        table.getRouter().callLeader(shard, RowMethods.START_SCAN, request, table.getPageTimeout()).thenApply(this::reservePage);
   }
 
-  /** Blocks until the next page has arrived. Returns null after the last page. */
+  /** Blocks until the next page of complete rows has arrived. Returns null after the last page. */
   @Nullable ScanPage readPage() {
+    ScanPage page = receivePage();
+    while (page != null && page.getChunksCount() > 0 && page.getChunksList().getLast().getIsIncomplete()) {
+      page = reservePage(joinPages(page, Objects.requireNonNull(receivePage())));
+    }
+    return page;
+  }
+
+  /** Joins two pages, of which the second begins with further columns of the first's last row. */
+  private static ScanPage joinPages(ScanPage first, ScanPage second) {
+    RowChunk continuation = second.getChunks(0);
+    RowChunk.Builder row = first.getChunksList().getLast().toBuilder()
+        .addAllColumns(continuation.getColumnsList()).setIsIncomplete(continuation.getIsIncomplete());
+    return first.toBuilder().setChunks(first.getChunksCount() - 1, row)
+        .addAllChunks(second.getChunksList().subList(1, second.getChunksCount())).build();
+  }
+
+  /** The reservation never shrinks, so a scan that has been admitted is rarely refused later. */
+  private ScanPage reservePage(ScanPage page) {
+    memory.resizeTo(Math.max(memory.getReservedBytes(), PAGE_COPY_COUNT * page.getSerializedSize()));
+    return page;
+  }
+
+  private @Nullable ScanPage receivePage() {
     if (nextPage == null) {
       return null;
     }
     ScanPage page = table.await(nextPage);
     if (page.hasNextPage()) {
       lastToken = page.getNextPage();
-      nextPage = fetchPage(page.getNextPage(), 1);
+      nextPage = fetchPage(page.getNextPage(), 1, table.client().getScheduler().getNanoTime()).thenApply(this::reservePage);
     } else {
       nextPage = null;
     }
@@ -52,6 +86,7 @@ final class ShardScan {
 
   /** Releases the node's cursor. */
   void close() {
+memory.close();
     if (lastToken != null) {
       closeCursor(lastToken);
     } else if (nextPage != null) {
@@ -69,7 +104,7 @@ final class ShardScan {
     table.client().getTransport().send(token.getNodeId(), RowMethods.CLOSE_SCAN, token);
   }
 
-  private CompletableFuture<ScanPage> fetchPage(PageToken token, int attempt) {
+  private CompletableFuture<ScanPage> fetchPage(PageToken token, int attempt, long startNanos) {
     return table
         .client()
         .getTransport()
@@ -79,16 +114,24 @@ final class ShardScan {
             token,
             table.getPageTimeout().dividedBy(MAX_PAGE_ATTEMPTS))
         .exceptionallyCompose(
-            failure -> retryPage(token, attempt, FdRepairException.from(failure)));
+            failure -> retryPage(token, attempt, startNanos, FdRepairException.from(failure)));
   }
 
   private CompletableFuture<ScanPage> retryPage(
-      PageToken token, int attempt, FdRepairException failure) {
+      PageToken token, int attempt, long startNanos, FdRepairException failure) {
     if (!failure.getCode().isRetryable()) {
       throw failure;
     }
-    if (attempt < MAX_PAGE_ATTEMPTS) {
-      return fetchPage(token, attempt + 1);
+    if (failure.getCode() == ErrorCode.OVERLOADED) {
+      Scheduler scheduler = table.client().getScheduler();
+      if (scheduler.getNanoTime() - startNanos > table.getPageTimeout().toNanos()) {
+        throw failure;
+      }
+      var delay = new CompletableFuture<PageToken>();
+      scheduler.schedule(OVERLOAD_RETRY_DELAY, () -> delay.complete(token));
+      return delay.thenCompose(_ -> fetchPage(token, attempt, startNanos));
+    }
+    if (attempt < MAX_PAGE_ATTEMPTS) { return fetchPage(token, attempt + 1, startNanos);
     }
     throw new FdRepairException(
         ErrorCode.UNAVAILABLE,

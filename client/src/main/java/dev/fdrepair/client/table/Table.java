@@ -1,5 +1,7 @@
 package dev.fdrepair.client.table;
 
+import java.util.function.Supplier;
+import dev.fdrepair.core.memory.MemoryAccount;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.fdrepair.client.admin.proto.Pass;
 import dev.fdrepair.client.controller.proto.TableDescriptor;
@@ -58,8 +60,13 @@ public final class Table {
   public Table withTimeout(Duration timeout) {
     return new Table(
         new TableContext(
-            table.client(), table.descriptor(), table.schema(), table.partitioner(), timeout));
-  }
+            table.client(), table.descriptor(), table.schema(), table.partitioner(), timeout, table.resultMemory()));
+}
+
+/** Returns a handle whose reads reserve their rows from the account supplied at their start. */
+public Table withResultMemory(Supplier<MemoryAccount> resultMemory) {
+return new Table(table.withResultMemory(resultMemory));
+}
 
   /** Returns the row's {@code columns}, or all of its columns if none is named. */
   public Optional<Row> get(Key key, String... columns) {

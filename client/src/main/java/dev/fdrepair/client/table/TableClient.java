@@ -1,5 +1,6 @@
 package dev.fdrepair.client.table;
 
+import dev.fdrepair.core.memory.MemoryAccount;
 import dev.fdrepair.client.admin.PassClient;
 import dev.fdrepair.client.controller.ControllerClient;
 import dev.fdrepair.client.controller.Schemas;
@@ -39,7 +40,7 @@ public final class TableClient {
   public Table openTable(TableDescriptor table) {
     Schema schema = Schemas.fromTable(table);
     var partitioner = new Partitioner(schema, controller.getShardMap().getShardCount());
-    return new Table(new TableContext(this, table, schema, partitioner, DEFAULT_TIMEOUT));
+    return new Table(new TableContext(this, table, schema, partitioner, DEFAULT_TIMEOUT, MemoryAccount::createUnlimited));
   }
 
   Disk getDisk() {

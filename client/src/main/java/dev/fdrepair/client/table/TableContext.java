@@ -1,5 +1,6 @@
 package dev.fdrepair.client.table;
 
+import dev.fdrepair.core.memory.MemoryAccount;
 import com.google.common.collect.Lists;
 import dev.fdrepair.client.controller.proto.TableDescriptor;
 import dev.fdrepair.client.routing.LeaderRouter;
@@ -16,13 +17,14 @@ import java.util.function.Supplier;
  * One table and the means to reach its shards.
  *
  * @param timeout the limit for one row request, including its retries
+ * @param resultMemory supplies the account for the rows of a read, on the thread that starts it
  */
 record TableContext(
     TableClient client,
     TableDescriptor descriptor,
     Schema schema,
     Partitioner partitioner,
-    Duration timeout) {
+    Duration timeout, Supplier<MemoryAccount> resultMemory) {
   /** A page of a selective scan reads a whole shard, so it gets a multiple of the timeout. */
   private static final int PAGE_TIMEOUT_FACTOR = 4;
 
@@ -35,7 +37,11 @@ record TableContext(
     }
   }
 
-  long getTableId() {
+  TableContext withResultMemory(Supplier<MemoryAccount> newResultMemory) {
+return new TableContext(client, descriptor, schema, partitioner, timeout, newResultMemory);
+}
+
+long getTableId() {
     return descriptor.getTableId();
   }
 

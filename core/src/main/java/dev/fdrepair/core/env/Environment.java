@@ -25,8 +25,12 @@ public record Environment(
     return new Environment(new ThreadScheduler(), new FileSystemDisk(), random);
   }
 
-  @Override
-  public void close() {
+  public Environment withMemory(MemoryBudget newMemory) {
+return new Environment(scheduler, disk, random, newMemory);
+}
+
+@Override
+public void close() {
     scheduler.close();
   }
 

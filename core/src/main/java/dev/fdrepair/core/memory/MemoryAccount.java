@@ -1,5 +1,6 @@
 package dev.fdrepair.core.memory;
 
+import dev.fdrepair.core.FdRepairException;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -14,6 +15,7 @@ public final class MemoryAccount implements AutoCloseable {
   private long reservedBytes;
   private long peakBytes;
   private boolean isClosed;
+private volatile @Nullable FdRepairException revocationReason;
 
   MemoryAccount(MemoryBudget budget, MemoryPool pool, @Nullable MemoryAccount parent) {
     this.budget = budget;
@@ -31,10 +33,14 @@ public final class MemoryAccount implements AutoCloseable {
     return new MemoryAccount(budget, pool, this);
   }
 
-  /** Reserves {@code byteCount}, or throws ABORTED for a job and OVERLOADED for other consumers. */
+  /**
+   * Reserves {@code byteCount}. If it does not fit, a job gets ABORTED. Other consumers get
+   * OVERLOADED, or LIMIT_EXCEEDED if this account alone would exceed its pool.
+   */
   public void reserveBytes(long byteCount) {
+    checkNotRevoked();
     if (!tryReserveBytes(byteCount)) {
-      throw budget.createRefusal(pool, byteCount);
+      throw budget.createRefusal(pool, byteCount, getReservedBytes() + byteCount);
     }
   }
 
@@ -74,6 +80,17 @@ public final class MemoryAccount implements AutoCloseable {
     return Math.max(0, budget.getAvailableBytes(pool));
   }
 
+  /** Whether over three quarters of what the pool can have are reserved. */
+  public boolean isPoolNearlyFull() {
+    return budget.getReservedBytes(pool) / 3 > getAvailableBytes();
+  }
+
+  /** Closes the account, and makes {@link #reserveBytes} throw {@code reason}, in children too. */
+  public void revoke(FdRepairException reason) {
+    revocationReason = reason;
+    close();
+  }
+
   public synchronized long getReservedBytes() {
     return reservedBytes;
   }
@@ -87,6 +104,16 @@ public final class MemoryAccount implements AutoCloseable {
   public synchronized void close() {
     releaseBytes(reservedBytes);
     isClosed = true;
+  }
+
+  private void checkNotRevoked() {
+    FdRepairException reason = revocationReason;
+    if (reason != null) {
+      throw reason;
+    }
+    if (parent != null) {
+      parent.checkNotRevoked();
+    }
   }
 
   private synchronized boolean addBytes(long byteCount) {

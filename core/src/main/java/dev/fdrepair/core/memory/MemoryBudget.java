@@ -52,7 +52,12 @@ public final class MemoryBudget {
   }
 
   /** Returns the error for a reservation of {@code byteCount} that does not fit. */
-  public FdRepairException createRefusal(MemoryPool pool, long byteCount) {
+  FdRepairException createRefusal(MemoryPool pool, long byteCount, long accountBytes) {
+    if (pool != MemoryPool.JOBS && accountBytes > getLimitBytes(pool)) {
+      return new FdRepairException(ErrorCode.LIMIT_EXCEEDED,
+          "the request needs more than the %d MiB that a node's memory budget has for %s; split it, or start the nodes with a larger --memory"
+              .formatted(getLimitBytes(pool) >> 20, pool.description));
+    }
     String usage =
         "%s hold %d MiB of a node's heap of %d MiB, and %d KiB more do not fit"
             .formatted(

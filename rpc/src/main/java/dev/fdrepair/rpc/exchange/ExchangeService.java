@@ -1,5 +1,7 @@
 package dev.fdrepair.rpc.exchange;
 
+import dev.fdrepair.core.memory.MemoryPool;
+import dev.fdrepair.core.memory.MemoryBudget;
 import dev.fdrepair.core.env.Scheduler;
 import dev.fdrepair.rpc.Dispatcher;
 import dev.fdrepair.rpc.Method;
@@ -31,10 +33,12 @@ public final class ExchangeService {
   private static final Duration CLOSED_RETENTION = Duration.ofMinutes(10);
 
   private final Scheduler scheduler;
-  private final Transport transport;
+  private final MemoryBudget memory;
+private final Transport transport;
   private final Map<Long, Mailbox> mailboxes = new ConcurrentHashMap<>();
 
-  public ExchangeService(Scheduler scheduler, Transport transport, Dispatcher dispatcher) {
+  public ExchangeService(Scheduler scheduler, MemoryBudget memory, Transport transport, Dispatcher dispatcher) {
+this.memory = memory;
     this.scheduler = scheduler;
     this.transport = transport;
     dispatcher.register(DELIVER, this::deliverChunk);
@@ -65,8 +69,7 @@ public final class ExchangeService {
         exchangeId,
         _ -> {
           var mailbox =
-              new Mailbox(
-                  scheduler,
+              new Mailbox(scheduler, memory.openAccount(MemoryPool.JOBS),
                   () -> scheduler.schedule(CLOSED_RETENTION, () -> mailboxes.remove(exchangeId)));
           scheduler.schedule(OPEN_TIMEOUT, mailbox::closeIfUnopened);
           return mailbox;

@@ -1,5 +1,6 @@
 package dev.fdrepair.rpc.exchange;
 
+import dev.fdrepair.core.memory.MemoryAccount;
 import com.google.common.primitives.Bytes;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.fdrepair.core.ErrorCode;
@@ -19,7 +20,8 @@ import org.jspecify.annotations.Nullable;
  */
 final class Mailbox {
   private final Scheduler scheduler;
-  private final Runnable closeAction;
+  private final MemoryAccount memory;
+private final Runnable closeAction;
   private final Map<MessageId, PartialMessage> messages = new HashMap<>();
   private int minimumTag;
   private boolean isOpened;
@@ -28,12 +30,18 @@ final class Mailbox {
 
   private record MessageId(int tag, int senderIndex) {}
 
-  Mailbox(Scheduler scheduler, Runnable closeAction) {
+  /** {@code memory} is the worker's account, which is revoked when the mailbox closes. */
+Mailbox(Scheduler scheduler, MemoryAccount memory, Runnable closeAction) {
+this.memory = memory;
     this.scheduler = scheduler;
     this.closeAction = closeAction;
   }
 
-  void addChunk(ExchangeChunk chunk) {
+  MemoryAccount getMemory() {
+return memory;
+}
+
+void addChunk(ExchangeChunk chunk) {
     checkBounds(chunk);
     PartialMessage message;
     synchronized (this) {
@@ -41,6 +49,13 @@ final class Mailbox {
         return;
       }
       message = getMessage(chunk.getTag(), chunk.getSenderIndex());
+      try {
+        memory.reserveBytes(chunk.getData().size());
+      } catch (FdRepairException refusal) {
+        close(refusal);
+        return;
+      }
+      message.reservedBytes += chunk.getData().size();
     }
     byte[] content = message.addChunk(chunk);
     if (content != null) {
@@ -60,7 +75,8 @@ final class Mailbox {
   /** Releases the messages with a tag below {@code tag}, all of which have been received. */
   synchronized void discardMessagesBefore(int tag) {
     minimumTag = tag;
-    messages.keySet().removeIf(id -> id.tag() < tag);
+    messages.forEach((id, message) -> memory.releaseBytes(id.tag() < tag ? message.reservedBytes : 0));
+messages.keySet().removeIf(id -> id.tag() < tag);
   }
 
   /** Awaits {@code future}, and fails it if the mailbox closes first. */
@@ -101,6 +117,7 @@ final class Mailbox {
     }
     closeReason = reason;
     messages.clear();
+memory.revoke(reason);
     if (awaitedFuture != null) {
       awaitedFuture.completeExceptionally(reason);
       awaitedFuture = null;
@@ -127,7 +144,11 @@ final class Mailbox {
   private static final class PartialMessage {
     final CompletableFuture<byte[]> content = new CompletableFuture<>();
     private final SortedMap<Integer, byte[]> chunksByOffset = new TreeMap<>();
-    private long receivedBytes;
+    
+/** Guarded by the mailbox. */
+long reservedBytes;
+
+private long receivedBytes;
     private boolean isComplete;
 
     /** Returns the message if {@code chunk} has completed it, which happens only once. */

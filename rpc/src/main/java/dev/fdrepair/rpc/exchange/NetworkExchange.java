@@ -1,5 +1,6 @@
 package dev.fdrepair.rpc.exchange;
 
+import dev.fdrepair.core.memory.MemoryAccount;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import dev.fdrepair.core.ErrorCode;
@@ -52,7 +53,17 @@ public final class NetworkExchange implements Exchange, AutoCloseable {
   @Override
   public int getRoundCount() {
     return roundCount;
-  }
+}
+
+@Override
+public MemoryAccount getMemory() {
+return mailbox.getMemory();
+}
+
+/** Makes a blocked or later call, and any later reservation, throw {@code reason}. */
+public void abort(FdRepairException reason) {
+mailbox.close(reason);
+}
 
   /**
    * Starts to connect to every worker if a round in which this one sends {@code roundBytes} will

@@ -1,5 +1,6 @@
 package dev.fdrepair.rpc.netty;
 
+import dev.fdrepair.core.memory.MemoryAccount;
 import dev.fdrepair.core.ErrorCode;
 import dev.fdrepair.core.FdRepairException;
 import dev.fdrepair.rpc.Dispatcher;
@@ -29,11 +30,16 @@ final class InboundConnection extends SimpleChannelInboundHandler<Frame> {
   private final Authenticator authenticator;
   private final Dispatcher dispatcher;
   private final Challenge challenge;
+
+/** Holds a client's incomplete request and its unsent responses. */
+private final MemoryAccount memory;
+
   private @Nullable Future<?> handshakeTimer;
   private @Nullable Role role;
 
   InboundConnection(
-      ChannelResources resources, Authenticator authenticator, Dispatcher dispatcher, int nodeId) {
+      ChannelResources resources, Authenticator authenticator, Dispatcher dispatcher, int nodeId, MemoryAccount memory) {
+this.memory = memory;
     this.resources = resources;
     this.authenticator = authenticator;
     this.dispatcher = dispatcher;
@@ -46,7 +52,8 @@ final class InboundConnection extends SimpleChannelInboundHandler<Frame> {
         context
             .executor()
             .schedule(() -> context.close(), HANDSHAKE_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS);
-    context.writeAndFlush(Frame.encodeHandshake(challenge));
+    context.channel().closeFuture().addListener(_ -> memory.close());
+context.writeAndFlush(Frame.encodeHandshake(challenge));
   }
 
   @Override
@@ -62,7 +69,7 @@ final class InboundConnection extends SimpleChannelInboundHandler<Frame> {
         response
             .thenApply(message -> Frame.encodeResponse(callId, message))
             .exceptionally(failure -> Frame.encodeError(callId, logInternalFailure(failure)))
-            .thenAccept(context::writeAndFlush);
+            .thenAccept(encoded -> sendResponse(context, encoded));
       }
     }
   }
@@ -87,12 +94,22 @@ final class InboundConnection extends SimpleChannelInboundHandler<Frame> {
     context.close();
   }
 
+  private void sendResponse(ChannelHandlerContext context, ByteBuf response) {
+    int byteCount = role == Role.NODE ? 0 : response.readableBytes();
+    memory.forceReserveBytes(byteCount);
+    context.writeAndFlush(response).addListener(_ -> memory.releaseBytes(byteCount));
+  }
+
   private void authenticateCaller(Channel channel, Hello hello) {
     ByteBuf acceptance = Frame.encodeHandshake(authenticator.acceptHello(challenge, hello));
     TrafficClass trafficClass = TrafficClass.valueOf(hello.getTrafficClass());
     role = Role.valueOf(hello.getRole());
     Objects.requireNonNull(handshakeTimer).cancel(false);
     channel.pipeline().get(FrameDecoder.class).allowLargeFrames();
+if (role != Role.NODE) {
+channel.pipeline().get(FrameDecoder.class).setMemory(memory.openChild());
+
+}
     TrafficCounter counter = resources.getCounter(trafficClass);
     counter.addCount(channel.pipeline().replace(TrafficCounter.class, null, counter));
     // The caller sends nothing until it is accepted, so the channel can change its thread now.
@@ -102,7 +119,12 @@ final class InboundConnection extends SimpleChannelInboundHandler<Frame> {
             resources
                 .getGroup(trafficClass)
                 .register(channel)
-                .addListener(_ -> channel.writeAndFlush(acceptance)));
+                .addListener(_ -> {
+if (role != Role.NODE) {
+channel.pipeline().addFirst(new IdleClientHandler(memory, () -> true));
+}
+channel.writeAndFlush(acceptance);
+}));
   }
 
   private static FdRepairException logInternalFailure(Throwable cause) {

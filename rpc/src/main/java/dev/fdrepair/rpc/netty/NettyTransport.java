@@ -1,5 +1,7 @@
 package dev.fdrepair.rpc.netty;
 
+import dev.fdrepair.core.memory.MemoryPool;
+import dev.fdrepair.core.memory.MemoryBudget;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.MessageLite;
 import dev.fdrepair.core.ErrorCode;
@@ -66,10 +68,10 @@ public final class NettyTransport implements Transport {
 
   /** Returns the transport of node {@code nodeId}, which passes requests to {@code dispatcher}. */
   public static NettyTransport startNode(
-      ClusterDirectory directory, int nodeId, Dispatcher dispatcher) {
+      ClusterDirectory directory, int nodeId, Dispatcher dispatcher, MemoryBudget memory) {
     var transport = new NettyTransport(directory, Role.NODE, new LocalNode(nodeId, dispatcher));
     try {
-      transport.startListening(nodeId, dispatcher);
+      transport.startListening(nodeId, dispatcher, memory);
     } catch (RuntimeException failure) {
       transport.close();
       throw failure;
@@ -140,7 +142,7 @@ public final class NettyTransport implements Transport {
     resources.close();
   }
 
-  private void startListening(int nodeId, Dispatcher dispatcher) {
+  private void startListening(int nodeId, Dispatcher dispatcher, MemoryBudget memory) {
     resources.startThreads();
     NodeAddress address = getAddress(nodeId);
     SslContext tlsContext = resources.getServerTlsContext(address);
@@ -152,7 +154,7 @@ public final class NettyTransport implements Transport {
           resources.initializePipeline(channel, new TrafficCounter(), tlsContext);
           channel
               .pipeline()
-              .addLast(new InboundConnection(resources, authenticator, dispatcher, nodeId));
+              .addLast(new InboundConnection(resources, authenticator, dispatcher, nodeId, memory.openAccount(MemoryPool.REQUESTS)));
         });
   }
 

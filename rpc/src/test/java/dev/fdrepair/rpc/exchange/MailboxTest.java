@@ -1,5 +1,6 @@
 package dev.fdrepair.rpc.exchange;
 
+import dev.fdrepair.core.memory.MemoryAccount;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -15,7 +16,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 class MailboxTest {
   @AutoClose private final Scheduler scheduler = Environment.createReal().scheduler();
-  private final Mailbox mailbox = new Mailbox(scheduler, () -> {});
+  private final Mailbox mailbox = new Mailbox(scheduler, MemoryAccount.createUnlimited(), () -> {});
 
   @Test
   void reorderedAndRepeatedChunksFormOneMessage() {

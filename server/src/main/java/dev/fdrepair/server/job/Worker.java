@@ -106,7 +106,14 @@ final class Worker {
     return lease;
   }
 
-  void cancel() {
+  /** Unlike {@link #cancel}, makes the worker fail with {@code reason}. */
+void abort(FdRepairException reason) {
+if (!finalStatus.isDone()) {
+exchange.abort(reason);
+}
+}
+
+void cancel() {
     cancellation.cancel(new FdRepairException(ErrorCode.ABORTED, "the job was cancelled"));
     exchange.close();
   }

@@ -71,6 +71,14 @@ public final class WorkerService {
         JobMethods.FINISH, job -> CompletableFuture.completedFuture(finishWorker(job.getId())));
   }
 
+  synchronized boolean hasRunningWorker() {
+    return workers.values().stream().anyMatch(worker -> !worker.getFinalStatus().isDone());
+  }
+
+  synchronized void abortWorkers(FdRepairException reason) {
+    List.copyOf(workers.values()).forEach(worker -> worker.abort(reason));
+  }
+
   private synchronized CompletableFuture<WorkerStatus> startWorker(StartJobRequest request) {
     for (Worker worker : List.copyOf(workers.values())) {
       StartJobRequest other = worker.getRequest();

@@ -1,5 +1,6 @@
 package dev.fdrepair.server.load;
 
+import dev.fdrepair.core.memory.MemoryBudget;
 import dev.fdrepair.client.controller.ControllerClient;
 import dev.fdrepair.client.load.NodeCalls;
 import dev.fdrepair.client.load.RowSource;
@@ -14,7 +15,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 
 /** What the parts of the load service share. */
-record LoadContext(int nodeId, NodeCalls calls, ControllerClient controller, ShardHost shards) {
+record LoadContext(int nodeId, NodeCalls calls, ControllerClient controller, ShardHost shards, MemoryBudget memory) {
   Scheduler getScheduler() {
     return calls.scheduler();
   }

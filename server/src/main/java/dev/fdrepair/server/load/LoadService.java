@@ -56,7 +56,7 @@ public final class LoadService {
       ShardHost shards) {
     context =
         new LoadContext(
-            nodeId, new NodeCalls(environment.scheduler(), transport), controller, shards);
+            nodeId, new NodeCalls(environment.scheduler(), transport), controller, shards, environment.memory());
   }
 
   public void registerHandlers(Dispatcher dispatcher) {

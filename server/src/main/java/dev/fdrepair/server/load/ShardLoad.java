@@ -1,5 +1,7 @@
 package dev.fdrepair.server.load;
 
+import dev.fdrepair.core.memory.MemoryPool;
+import dev.fdrepair.core.memory.MemoryAccount;
 import com.google.protobuf.Empty;
 import dev.fdrepair.client.load.RowBlock;
 import dev.fdrepair.client.load.RowPartitioner;
@@ -45,7 +47,12 @@ import org.jspecify.annotations.Nullable;
  * outcome}; later blocks are discarded, and {@link #finish} reports it.
  */
 final class ShardLoad {
-  private static final long MAX_QUEUED_BYTES = 48 << 20;
+  /** One shard's queue leaves the rest of the pool to other shards and to the writers. */
+private static final int QUEUE_POOL_DIVISOR = 16;
+
+private static final int WRITER_RESERVATION_BYTES = 4 << 20;
+private static final int ROW_OVERHEAD_BYTES = 32;
+private static final int CELL_OVERHEAD_BYTES = 8;
 
   private final LoadContext context;
   private final LoadPlan plan;
@@ -54,7 +61,8 @@ final class ShardLoad {
   private final RowPartitioner partitioner;
   private final Executor executor;
   private final CompletableFuture<FinishShardResponse> outcome = new CompletableFuture<>();
-  private final AtomicLong queuedBytes = new AtomicLong();
+  private final MemoryAccount queueMemory;
+private final MemoryAccount writerMemory;
   private final AtomicLong rowCount = new AtomicLong();
   private final AtomicBoolean isFinishing = new AtomicBoolean();
   private final LongSet blockIds = new LongOpenHashSet();
@@ -63,8 +71,13 @@ final class ShardLoad {
   /** Null once the load is staging or has failed, which frees the writer's buffers. */
   private @Nullable LoadWriter writer;
 
+/** The estimated size of the rows since the last early flush. */
+private long segmentBytes;
+
   ShardLoad(LoadContext context, OpenShardRequest request, LocalShard shard, TableFiles files) {
     this.context = context;
+this.queueMemory = context.memory().openAccount(MemoryPool.LOADS);
+this.writerMemory = context.memory().openAccount(MemoryPool.LOADS);
     this.plan = request.getPlan();
     this.shardNumber = request.getShard();
     this.shard = shard;
@@ -76,8 +89,11 @@ final class ShardLoad {
   /** Completes once the block's rows have been encoded, which gives the sender backpressure. */
   CompletableFuture<Empty> appendBlock(AppendBlockRequest request) {
     int size = request.getRows().size();
-    if (queuedBytes.addAndGet(size) > MAX_QUEUED_BYTES) {
-      queuedBytes.addAndGet(-size);
+    long queuedBytes = queueMemory.getReservedBytes();
+if (queuedBytes == 0) {
+// Writers that fill the pool release it only when they have received all of their rows.
+queueMemory.forceReserveBytes(size);
+} else if (queuedBytes > context.memory().getLimitBytes(MemoryPool.LOADS) / QUEUE_POOL_DIVISOR || !queueMemory.tryReserveBytes(size)) {
       throw new FdRepairException(
           ErrorCode.OVERLOADED, "the load queue of shard " + shardNumber + " is full");
     }
@@ -90,7 +106,7 @@ final class ShardLoad {
                     plan.getColumnsCount(),
                     createSink(openWriter)));
           }
-          queuedBytes.addAndGet(-size);
+          queueMemory.releaseBytes(size);
           return Empty.getDefaultInstance();
         },
         executor);
@@ -138,13 +154,34 @@ final class ShardLoad {
       if (outcome.isDone()) {
         throw createCancellation();
       }
-      openWriter.addRow(buffer, offsets, lengths, sourceTag);
+      reserveRow(openWriter, lengths);
+openWriter.addRow(buffer, offsets, lengths, sourceTag);
       if (partitioner.getShard(buffer, offsets, lengths) != shardNumber) {
         throw new FdRepairException(
             ErrorCode.INVALID_INPUT, "a row of another shard was passed to shard " + shardNumber);
       }
       rowCount.incrementAndGet();
     };
+  }
+
+  /** Grows the writer's reservation, or ends its segment early if the budget has no room. */
+  private void reserveRow(LoadWriter openWriter, int[] lengths) {
+    if (segmentBytes >= openWriter.getMaxHeapBytes()) {
+      return;
+    }
+    long rowBytes = ROW_OVERHEAD_BYTES;
+    for (int length : lengths) {
+      rowBytes += CELL_OVERHEAD_BYTES + 2L * length;
+    }
+    segmentBytes += rowBytes;
+    long missingBytes = segmentBytes - writerMemory.getReservedBytes();
+    long growthBytes = Math.max(missingBytes, WRITER_RESERVATION_BYTES);
+    if (missingBytes == segmentBytes) {
+      writerMemory.reserveBytes(growthBytes);
+    } else if (missingBytes > 0 && !writerMemory.tryReserveBytes(growthBytes)) {
+      openWriter.flushSegment();
+      segmentBytes = rowBytes;
+    }
   }
 
   private void readSource(SourcePart part, RowSink sink) {
@@ -176,7 +213,8 @@ final class ShardLoad {
   private void stageFiles(StagedLoad load) {
     // From here on, the shard releases the files.
     unstagedFiles.clear();
-    writer = null;
+writer = null;
+writerMemory.close();
     Futures.onCompletion(
         shard.stageLoad(plan.getId().getTableId(), plan.getId().getOperationId(), load),
         (_, failure) -> {
@@ -197,8 +235,8 @@ final class ShardLoad {
         "Replicating a loaded segment", shard.getFiles().replicate(List.of(fileName)));
   }
 
-  private void discardWriter() {
-    writer = null;
+  private void discardWriter() { writer = null;
+writerMemory.close();
     shard.getFiles().release(List.copyOf(unstagedFiles));
     unstagedFiles.clear();
   }

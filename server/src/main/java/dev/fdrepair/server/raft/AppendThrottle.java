@@ -29,6 +29,7 @@ final class AppendThrottle {
   private static final Duration MIN_HEARTBEAT_INTERVAL = RaftTiming.HEARTBEAT_PERIOD.dividedBy(2);
 
   private static final int MAX_DEFERRED_ENTRIES = 128;
+private static final int MAX_DEFERRED_BYTES = 128 << 10;
 
   private final GroupContext context;
   private final RaftNodeImpl node;
@@ -39,6 +40,8 @@ final class AppendThrottle {
 
   /** The entries up to this position go to every follower without delay. */
   private long releasedPosition;
+
+private long deferredBytes;
 
   AppendThrottle(GroupContext context, RaftNodeImpl node) {
     this.context = context;
@@ -68,10 +71,11 @@ final class AppendThrottle {
   }
 
   /** Bounds the deferral of {@code count} commands that are about to be appended. */
-  void recordBatch(int count, Future<?> commit) {
+  void recordBatch(int count, long byteCount, Future<?> commit) {
     // A follower that lags by more than the retained entries would need a snapshot.
     int limit = Math.min(MAX_DEFERRED_ENTRIES, context.options().getRetainedEntryCount() / 2);
-    if (getLastPosition() + count - releasedPosition > limit) {
+    deferredBytes += byteCount;
+if (getLastPosition() + count - releasedPosition > limit || deferredBytes > MAX_DEFERRED_BYTES) {
       releaseAppends();
       releasedPosition += count;
       return;
@@ -82,6 +86,7 @@ final class AppendThrottle {
   /** Sends the whole current log to all followers. */
   void releaseAppends() {
     releasedPosition = getLastPosition();
+deferredBytes = 0;
     LeaderState leaderState = node.state().leaderState();
     List<RaftEndpoint> followers = List.copyOf(deferredFollowers);
     deferredFollowers.clear();

@@ -39,7 +39,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class LogStore implements RaftStore, AutoCloseable {
   private static final String METADATA_FILE = "metadata";
-  private static final long MAX_LOG_BYTES = 16 << 20;
+  
 
   private final Disk disk;
   private final FileStore files;
@@ -109,10 +109,10 @@ final class LogStore implements RaftStore, AutoCloseable {
         : EntryIds.of(entries.getLast().getTerm(), entries.getLast().getPosition());
   }
 
-  /** Whether the log needs a snapshot. It is on the heap, and MicroRaft bounds only its length. */
-  boolean isOversized() {
-    return log.getWrittenBytes() > MAX_LOG_BYTES;
-  }
+  /** Returns the size of the active log file, whose entries are also on the heap. */
+long getWrittenBytes() {
+return log.getWrittenBytes();
+}
 
   /**
    * Returns what a stale-disk guard needs to know about this log. The end of a learner's log is

@@ -38,6 +38,7 @@ final class RaftInstance<R> implements MessageSender.Owner {
 
   private final ReplicaParts<R> parts;
   private final LogStore log;
+private final LogMemory logMemory;
   private final StaleDiskGuard guard;
   private final Listener listener;
   private final long startNanos;
@@ -69,6 +70,7 @@ final class RaftInstance<R> implements MessageSender.Owner {
   RaftInstance(ReplicaParts<R> parts, LogStore log, StaleDiskGuard guard, Listener listener) {
     this.parts = parts;
     this.log = log;
+this.logMemory = new LogMemory(parts.context().environment().memory(), log);
     this.guard = guard;
     this.listener = listener;
     this.startNanos = parts.context().getNanoTime();
@@ -105,6 +107,7 @@ final class RaftInstance<R> implements MessageSender.Owner {
   /** Fails the incomplete proposals. The instance does nothing afterwards. */
   void stop() {
     executor.stop();
+logMemory.close();
     fences.stop();
     var _ = node.terminate();
   }
@@ -151,7 +154,8 @@ final class RaftInstance<R> implements MessageSender.Owner {
       } else if (message.hasVoteRequest()
           && Endpoint.fromMessage(message.getSender()).equals(node.state().votedEndpoint())) {
         electionTimer.recordVote();
-      }
+}
+limitLogMemory();
       checkCatchUp();
     }
   }
@@ -163,7 +167,11 @@ final class RaftInstance<R> implements MessageSender.Owner {
     } else if (writeDrain.isRunning()) {
       writeDrain.deferAction(() -> proposeBatch(proposals));
     } else {
-      throttle.recordBatch(proposals.size(), proposals.getLast().result());
+      long byteCount = 0;
+for (Proposal<R> proposal : proposals) {
+byteCount += proposal.command().payload().size();
+}
+throttle.recordBatch(proposals.size(), byteCount, proposals.getLast().result());
       proposer.appendBatch(proposals);
     }
   }
@@ -217,7 +225,7 @@ final class RaftInstance<R> implements MessageSender.Owner {
       reconciler.reconcileMembers();
     }
     // The guards of other replicas wait for a removed voter until a snapshot shows the removal.
-    if (log.isOversized()
+    if (logMemory.needsSnapshot()
         || node.getCommittedMembers().getLogIndex() > log.getSnapshot().getPosition()) {
       takeSnapshot();
     }
@@ -237,7 +245,7 @@ final class RaftInstance<R> implements MessageSender.Owner {
   /** Drops entries that the snapshot covers. A follower that lacks them gets the snapshot. */
   void dropEntriesThrough(long position) {
     log.truncateLogEntriesUntil(position);
-    RaftLogRepair.restoreHead(node.state().log(), log.getTruncatedPosition());
+    logMemory.truncateAfterSnapshot(node.state().log());
   }
 
   /** Takes a snapshot if an entry has been applied since the previous one. */
@@ -288,7 +296,17 @@ final class RaftInstance<R> implements MessageSender.Owner {
     }
   }
 
+  private void limitLogMemory() {
+    logMemory.updateReservation();
+    if (logMemory.needsSnapshot()) {
+      takeSnapshot();
+    }
+  }
+
   private void onReport(RaftNodeReport report) {
+  if (report.getReason() == RaftNodeReportReason.INSTALL_SNAPSHOT) {
+  logMemory.recordInstalledSnapshot();
+  }
     if (report.getReason() == RaftNodeReportReason.TAKE_SNAPSHOT) {
       RaftLogRepair.restoreHead(node.state().log(), log.getTruncatedPosition());
     } else if (report.getReason() == RaftNodeReportReason.FATAL_FAILURE) {

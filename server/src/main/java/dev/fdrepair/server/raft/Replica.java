@@ -26,17 +26,14 @@ final class Replica<R> implements RaftGroup<R>, FileOwner {
   private static final Logger LOGGER = LoggerFactory.getLogger(Replica.class);
   private static final String FILES_DIRECTORY = "files";
 
-  /** Bounds the heap that queued and uncommitted commands occupy. */
-  private static final long MAX_PENDING_BYTES = 32 << 20;
-
-  private static final int COMMAND_OVERHEAD_BYTES = 512;
+  
 
   private final GroupContext context;
   private final ReplicaId id;
   private final FileStore files;
   private final RequestBatcher<CompletableFuture<Void>> reads;
   private final RequestBatcher<Proposal<R>> proposals;
-  private final AtomicLong pendingBytes = new AtomicLong();
+  
   private final AtomicBoolean isVerifyingFiles = new AtomicBoolean();
   private final ReplicaLifecycle<R> lifecycle;
   private volatile GroupStatus status;
@@ -97,18 +94,13 @@ final class Replica<R> implements RaftGroup<R>, FileOwner {
   @Override
   public CompletableFuture<R> propose(ByteString payload, List<String> names) {
     var result = new CompletableFuture<R>();
-    long byteCount = (long) payload.size() + COMMAND_OVERHEAD_BYTES;
-    boolean isOverloaded = pendingBytes.addAndGet(byteCount) > MAX_PENDING_BYTES;
-    Futures.onCompletion(result, (_, _) -> pendingBytes.addAndGet(-byteCount));
+    
     if (payload.size() > MAX_COMMAND_BYTES) {
       String message =
           "a command has %d bytes, but the limit is %d"
               .formatted(payload.size(), MAX_COMMAND_BYTES);
       rejectProposal(result, new FdRepairException(ErrorCode.LIMIT_EXCEEDED, message));
-    } else if (isOverloaded) {
-      String message =
-          "%s has over %d bytes of uncommitted commands".formatted(getId(), MAX_PENDING_BYTES);
-      rejectProposal(result, new FdRepairException(ErrorCode.OVERLOADED, message));
+    
     } else if (!status.isLeader()) {
       rejectProposal(result, context.createNotLeaderError());
     } else {

@@ -41,7 +41,11 @@ record DecodedMutation(
     return mutations;
   }
 
-  /** Whether the mutation applies whatever the row holds. */
+  boolean isDelete() {
+return kind == Kind.DELETE;
+}
+
+/** Whether the mutation applies whatever the row holds. */
   boolean isUnconditional() {
     return kind == Kind.PUT && condition == null;
   }

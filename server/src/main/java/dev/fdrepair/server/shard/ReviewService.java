@@ -26,7 +26,7 @@ import java.util.function.IntFunction;
 final class ReviewService {
   private static final int PAGE_BYTES = 512 << 10;
   private static final int MAX_EXCEPTIONS_PER_PAGE = 128;
-  private static final int MAX_PENDING_REQUESTS = 64;
+  
 
   private final IntFunction<ShardReplica> replicas;
 
@@ -34,10 +34,10 @@ final class ReviewService {
     this.replicas = replicas;
   }
 
-  void registerHandlers(Dispatcher dispatcher) {
-    var limiter = new RequestLimiter("reads of decisions and exceptions", MAX_PENDING_REQUESTS);
-    dispatcher.register(ReviewMessages.READ_DECISIONS, limiter.limitHandler(this::readDecisions));
-    dispatcher.register(ReviewMessages.LIST_EXCEPTIONS, limiter.limitHandler(this::listExceptions));
+  void registerHandlers(Dispatcher dispatcher, RequestMemory memory) {
+    
+    dispatcher.register(ReviewMessages.READ_DECISIONS, memory.wrapPageHandler(this::readDecisions));
+    dispatcher.register(ReviewMessages.LIST_EXCEPTIONS, memory.wrapPageHandler(this::listExceptions));
   }
 
   private CompletableFuture<DecisionPage> readDecisions(DecisionsRequest request) {

@@ -28,7 +28,7 @@ import java.util.function.IntFunction;
 /** Serves rewrite logs. It keeps no state, and decodes the entries in background tasks. */
 final class RewriteLogService {
   private static final int PAGE_BYTES = 512 << 10;
-  private static final int MAX_PENDING_REQUESTS = 64;
+  
 
   private final IntFunction<ShardReplica> replicas;
 
@@ -37,10 +37,10 @@ final class RewriteLogService {
     this.replicas = replicas;
   }
 
-  void registerHandlers(Dispatcher dispatcher) {
-    var limiter = new RequestLimiter("rewrite log reads", MAX_PENDING_REQUESTS);
-    dispatcher.register(RowMethods.READ_REWRITE_LOG, limiter.limitHandler(this::readRewriteLog));
-    dispatcher.register(RowMethods.FIND_ROW_REWRITES, limiter.limitHandler(this::findRowRewrites));
+  void registerHandlers(Dispatcher dispatcher, RequestMemory memory) {
+    
+    dispatcher.register(RowMethods.READ_REWRITE_LOG, memory.wrapPageHandler(this::readRewriteLog));
+    dispatcher.register(RowMethods.FIND_ROW_REWRITES, memory.wrapPageHandler(this::findRowRewrites));
   }
 
   private CompletableFuture<RewritePage> readRewriteLog(RewriteLogRequest request) {

@@ -1,5 +1,6 @@
 package dev.fdrepair.server.shard;
 
+import dev.fdrepair.core.memory.MemoryAccount;
 import com.google.protobuf.ByteString;
 import dev.fdrepair.client.table.proto.GetRequest;
 import dev.fdrepair.client.table.proto.GetResponse;
@@ -22,9 +23,13 @@ import org.jspecify.annotations.Nullable;
 
 /** Serves reads by key and writes. Handlers run on network threads. */
 final class RowService {
-  private static final int MAX_PENDING_REQUESTS = 32_768;
+  /** A cell of a response is in a growing buffer, and then in a frame. */
+private static final long RESPONSE_COPY_COUNT = 3;
 
-  private final LogicalClock clock;
+  /** Bounds the cells that are decoded before their size is known and reserved. */
+private static final int COLUMNS_PER_READ = 32;
+
+private final LogicalClock clock;
   private final IntFunction<ShardReplica> replicas;
 
   RowService(LogicalClock clock, IntFunction<ShardReplica> replicas) {
@@ -32,23 +37,23 @@ final class RowService {
     this.replicas = replicas;
   }
 
-  void registerHandlers(Dispatcher dispatcher) {
+  void registerHandlers(Dispatcher dispatcher, RequestMemory memory) {
     dispatcher.register(
         RowMethods.GET_ROWS,
-        new RequestLimiter("reads", MAX_PENDING_REQUESTS).limitHandler(this::getRows));
+        memory.wrapHandler(this::getRows));
     dispatcher.register(
         RowMethods.WRITE_ROWS,
-        new RequestLimiter("writes", MAX_PENDING_REQUESTS).limitHandler(this::writeRows));
+        memory.wrapHandler((request, _) -> writeRows(request)));
   }
 
-  private CompletableFuture<GetResponse> getRows(GetRequest request) {
+  private CompletableFuture<GetResponse> getRows(GetRequest request, MemoryAccount memory) {
     RowLimits.checkLimit(
         "the number of keys in the request",
         request.getKeysCount(),
         RowLimits.MAX_KEYS_PER_REQUEST);
     return replicas
         .apply(request.getShard())
-        .readTable(request.getView(), table -> readRows(table, request));
+        .readTable(request.getView(), table -> readRows(table, request, memory));
   }
 
   private CompletableFuture<WriteResponse> writeRows(WriteRequest request) {
@@ -61,7 +66,7 @@ final class RowService {
     return replicas.apply(request.getShard()).writeRows(request, clock.getTime());
   }
 
-  private static GetResponse readRows(ShardTable table, GetRequest request) {
+  private static GetResponse readRows(ShardTable table, GetRequest request, MemoryAccount memory) {
     Schema schema = table.getSchema();
     List<Integer> columns = request.getColumnsList();
     ColumnIndexes.checkColumns(schema, columns);
@@ -72,15 +77,27 @@ final class RowService {
     var cells = new CellWriter();
     for (ByteString encodedKey : request.getKeysList()) {
       List<Value> key = CellReader.decodeKey(encodedKey, schema.keyColumns().size());
-      List<@Nullable Value> row =
-          snapshot == null ? table.store().getRow(key, columns) : snapshot.getRow(key, columns);
-      response.addFound(row != null);
-      if (row != null) {
-        row.forEach(cells::writeCell);
-        RowLimits.checkLimit(
-            "the size of the response in bytes", cells.getByteCount(), Transport.MAX_MESSAGE_BYTES);
+      boolean isFound = true;
+      for (int start = 0; isFound && start < Math.max(1, columns.size()); start += COLUMNS_PER_READ) {
+        List<Integer> range = columns.subList(start, Math.min(columns.size(), start + COLUMNS_PER_READ));
+        List<@Nullable Value> row = snapshot == null ? table.store().getRow(key, range) : snapshot.getRow(key, range);
+        isFound = row != null;
+        if (row != null) {
+          appendCells(row, cells, memory);
+        }
       }
+      response.addFound(isFound);
     }
     return response.setCells(cells.finish()).build();
+  }
+
+  private static void appendCells(List<@Nullable Value> row, CellWriter cells, MemoryAccount memory) {
+    long byteCount = row.size();
+    for (Value cell : row) {
+      byteCount += cell == null ? 0 : cell.getLength();
+    }
+    RowLimits.checkLimit("the size of the response in bytes", cells.getByteCount() + byteCount, Transport.MAX_MESSAGE_BYTES);
+    memory.reserveBytes(RESPONSE_COPY_COUNT * byteCount);
+    row.forEach(cells::writeCell);
   }
 }

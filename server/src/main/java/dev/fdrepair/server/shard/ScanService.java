@@ -1,5 +1,7 @@
 package dev.fdrepair.server.shard;
 
+import dev.fdrepair.core.memory.MemoryPool;
+import dev.fdrepair.core.memory.MemoryAccount;
 import com.google.protobuf.Empty;
 import dev.fdrepair.client.table.proto.PageToken;
 import dev.fdrepair.client.table.proto.ScanPage;
@@ -23,12 +25,20 @@ import org.jspecify.annotations.Nullable;
  * at a time, so a slow client holds one page of memory. Pages are computed in background tasks.
  */
 final class ScanService {
-  private static final int MAX_OPEN_CURSORS = 256;
-  private static final int MAX_PENDING_STARTS = 64;
+  /** A cursor's row set and buffers, and its share of the snapshot that it keeps on the heap. */
+  private static final long CURSOR_OVERHEAD_BYTES = 256 << 10;
+
+  /** Cursors leave the rest of their pool to requests. */
+  private static final double MAX_POOL_SHARE = 0.5;
+
+  /** After this time without a request, a cursor is closed if a new one needs its memory. */
+  private static final Duration EVICTION_TIMEOUT = Duration.ofSeconds(5);
+
   private static final Duration IDLE_TIMEOUT = Duration.ofMinutes(30);
 
   private final Environment environment;
   private final int nodeId;
+private final MemoryAccount cursorMemory;
   private final IntFunction<ShardReplica> replicas;
 
   /** By id, from the least to the most recently used. Guarded by this service. */
@@ -37,16 +47,17 @@ final class ScanService {
   ScanService(Environment environment, int nodeId, IntFunction<ShardReplica> replicas) {
     this.environment = environment;
     this.nodeId = nodeId;
+this.cursorMemory = environment.memory().openAccount(MemoryPool.REQUESTS);
     this.replicas = replicas;
   }
 
-  void registerHandlers(Dispatcher dispatcher) {
+  void registerHandlers(Dispatcher dispatcher, RequestMemory memory) {
     dispatcher.register(
         RowMethods.START_SCAN,
-        new RequestLimiter("scan starts", MAX_PENDING_STARTS).limitHandler(this::startScan));
+        memory.wrapPageHandler(this::startScan));
     dispatcher.register(
         RowMethods.CONTINUE_SCAN,
-        token -> getCursor(token.getCursorId()).getPage(token.getPageIndex()));
+        memory.wrapPageHandler(token -> getCursor(token.getCursorId()).getPage(token.getPageIndex())));
     dispatcher.register(
         RowMethods.CLOSE_SCAN,
         token -> {
@@ -66,28 +77,41 @@ final class ScanService {
           long writeCount = isImmutable ? 0 : table.multiRowWriteCount().get();
           return () -> {
             var scanner = new SnapshotScanner(snapshot.getBatches(), table.getSchema(), request);
-            return readFirstPage(new Cursor(replica, scanner, writeCount));
+            return readFirstPage(new Cursor(replica, scanner, writeCount), request);
           };
         });
   }
 
-  private ScanPage readFirstPage(Cursor cursor) {
+  private ScanPage readFirstPage(Cursor cursor, ScanRequest request) {
     ScanPage page = cursor.readPage(0);
     if (page.hasNextPage()) {
-      retainCursor(cursor);
+      admitCursor(cursor, CURSOR_OVERHEAD_BYTES + RequestMemory.estimateHeapBytes(request) + page.getSerializedSize());
     }
     return page;
   }
 
-  /** Restarts the cursor's idle timeout. A full table evicts, so abandoned scans block nobody. */
+  /** Evicts idle cursors until {@code byteCount} fits, so abandoned scans block nobody. */
+  private synchronized void admitCursor(Cursor cursor, long byteCount) {
+    double maxBytes = MAX_POOL_SHARE * environment.memory().getLimitBytes(MemoryPool.REQUESTS);
+    while (!cursors.isEmpty() && cursorMemory.getReservedBytes() + byteCount > maxBytes) {
+      Cursor oldest = cursors.sequencedValues().getFirst();
+      if (environment.scheduler().getNanoTime() - oldest.lastUseNanos < EVICTION_TIMEOUT.toNanos()) {
+        throw new FdRepairException(ErrorCode.OVERLOADED,
+            "the memory budget is exhausted: node %d has %d active scans".formatted(nodeId, cursors.size()));
+      }
+      removeCursor(oldest.id);
+    }
+    cursor.memory.forceReserveBytes(byteCount);
+    retainCursor(cursor);
+  }
+
+  /** Restarts the cursor's idle timeout.  */
   private synchronized void retainCursor(Cursor cursor) {
     cursors.putLast(cursor.id, cursor);
     cursor.idleTimer.cancel();
     cursor.idleTimer =
         environment.scheduler().schedule(IDLE_TIMEOUT, () -> removeCursor(cursor.id));
-    if (cursors.size() > MAX_OPEN_CURSORS) {
-      removeCursor(cursors.sequencedKeySet().getFirst());
-    }
+    cursor.lastUseNanos = environment.scheduler().getNanoTime();
   }
 
   private synchronized Cursor getCursor(long cursorId) {
@@ -95,8 +119,8 @@ final class ScanService {
     if (cursor == null) {
       throw new FdRepairException(
           ErrorCode.UNAVAILABLE,
-          "the cursor is closed: the node restarted, opened %d newer cursors or saw no request for %d minutes"
-              .formatted(MAX_OPEN_CURSORS, IDLE_TIMEOUT.toMinutes()));
+          "the cursor is closed: the node restarted, needed its memory or saw no request for %d minutes"
+              .formatted(IDLE_TIMEOUT.toMinutes()));
     }
     retainCursor(cursor);
     return cursor;
@@ -105,6 +129,7 @@ final class ScanService {
   private synchronized void removeCursor(long cursorId) {
     Cursor cursor = cursors.remove(cursorId);
     if (cursor != null) {
+cursor.memory.close();
       cursor.idleTimer.cancel();
     }
   }
@@ -112,11 +137,13 @@ final class ScanService {
   /** An open scan. It keeps its latest page, so that a repeated request gets the same rows. */
   private final class Cursor {
     private final long id = environment.random().nextLong();
-    private final ShardReplica replica;
+    private final MemoryAccount memory = cursorMemory.openChild();
+private final ShardReplica replica;
     private final SnapshotScanner scanner;
     private final long multiRowWriteCount;
     private Scheduler.Timer idleTimer = () -> {};
-    private int latestPageIndex;
+    private long lastUseNanos;
+private int latestPageIndex;
     private @Nullable CompletableFuture<ScanPage> latestPage;
 
     Cursor(ShardReplica replica, SnapshotScanner scanner, long multiRowWriteCount) {

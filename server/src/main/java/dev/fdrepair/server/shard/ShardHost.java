@@ -57,10 +57,11 @@ public final class ShardHost {
 
   /** Registers the row, scan, rewrite log and operation handlers, and the leader probe. */
   public void registerHandlers(Dispatcher dispatcher, RaftService raft) {
-    new RowService(clock, this::getReplica).registerHandlers(dispatcher);
-    new ScanService(environment, nodeId, this::getReplica).registerHandlers(dispatcher);
-    new RewriteLogService(this::getReplica).registerHandlers(dispatcher);
-    new ReviewService(this::getReplica).registerHandlers(dispatcher);
+    var memory = new RequestMemory(environment.memory());
+new RowService(clock, this::getReplica).registerHandlers(dispatcher, memory);
+    new ScanService(environment, nodeId, this::getReplica).registerHandlers(dispatcher, memory);
+    new RewriteLogService(this::getReplica).registerHandlers(dispatcher, memory);
+    new ReviewService(this::getReplica).registerHandlers(dispatcher, memory);
     new ParticipantService(this::getReplica).registerHandlers(dispatcher);
     decisions.registerHandlers(dispatcher);
     dispatcher.register(

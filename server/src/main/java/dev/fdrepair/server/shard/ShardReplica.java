@@ -1,5 +1,6 @@
 package dev.fdrepair.server.shard;
 
+import dev.fdrepair.client.table.wire.RowLimits;
 import com.google.protobuf.ByteString;
 import dev.fdrepair.client.controller.proto.OperationDecision;
 import dev.fdrepair.client.controller.proto.Outcome;
@@ -100,7 +101,7 @@ final class ShardReplica {
         .thenCompose(_ -> resolveKnownOperation(selectLiveTable(tableId)))
         .thenCompose(operationId ->
             proposeWrite(
-                WriteCommand.newBuilder().setRequest(request).setTimeMillis(timeMillis),
+                WriteCommand.newBuilder().setRequest(request).setTimeMillis(timeMillis).setMaxRowBytes(RowLimits.MAX_ROW_BYTES),
                 operationId));
   }
 
@@ -153,7 +154,10 @@ final class ShardReplica {
 
   private void admitWrite(ShardTable table, WriteRequest request) {
     var _ = DecodedMutation.decodeAll(request, table.getSchema());
-    if (table.store().isWriteBacklogFull() && group.getStatus().isLeader()) {
+    if (stateMachine.isMemoryExhausted() && group.getStatus().isLeader()) {
+throw new FdRepairException(ErrorCode.OVERLOADED, "the memory budget for memtables and Raft logs is exhausted");
+}
+if (table.store().isWriteBacklogFull() && group.getStatus().isLeader()) {
       throw new FdRepairException(
           ErrorCode.OVERLOADED, "compaction of " + group.getId() + " is behind its writes");
     }

@@ -36,6 +36,11 @@ final class SnapshotScanner {
   private BitSet matchingRows = new BitSet();
 
   private int nextRow = -1;
+
+/** Positive while the columns of one large row are spread over several pages. */
+private int nextColumn;
+
+
   private int chunkRowLimit = MAX_CHUNK_ROWS;
   private long remainingLimit;
 
@@ -55,7 +60,7 @@ final class SnapshotScanner {
     while (byteCount < PAGE_BYTES && advanceToRow()) {
       RowChunk chunk = columns.isEmpty() ? countBatch() : readChunk();
       page.addChunks(chunk);
-      remainingLimit -= chunk.getRowCount();
+      remainingLimit -= chunk.getIsIncomplete() ? 0 : chunk.getRowCount();
       byteCount += chunk.getColumnsList().stream().mapToInt(ColumnChunk::getSerializedSize).sum();
     }
     return page;
@@ -87,7 +92,12 @@ final class SnapshotScanner {
       chunkRowLimit = Math.ceilDiv(chunkRowLimit, 2);
       chunk = encodeChunk(selectChunkRows());
     }
-    if (chunk.getSerializedSize() < MAX_CHUNK_BYTES / 4) {
+    nextColumn = chunk.getIsIncomplete() ? nextColumn + chunk.getColumnsCount() : 0;
+if (chunk.getIsIncomplete()) {
+chunkRowLimit = 1;
+return chunk;
+}
+if (chunk.getSerializedSize() < MAX_CHUNK_BYTES / 4) {
       chunkRowLimit = Math.min(2 * chunkRowLimit, MAX_CHUNK_ROWS);
     }
     nextRow = matchingRows.nextSetBit(chunkRows[chunk.getRowCount() - 1] + 1);
@@ -108,9 +118,12 @@ final class SnapshotScanner {
   /** Returns null if the chunk has several rows and is too large. */
   private @Nullable RowChunk encodeChunk(int rowCount) {
     RowChunk.Builder chunk = RowChunk.newBuilder().setRowCount(rowCount);
-    int remainingBytes = rowCount == 1 ? Integer.MAX_VALUE : MAX_CHUNK_BYTES;
-    for (ColumnVector vector : vectors) {
-      ColumnChunk column = encoder.encodeColumn(vector, chunkRows, rowCount, remainingBytes);
+    int remainingBytes = MAX_CHUNK_BYTES;
+for (int index = nextColumn; index < vectors.length; index++) {
+if (remainingBytes < 0) {
+return chunk.setIsIncomplete(true).build();
+}
+ColumnChunk column = encoder.encodeColumn(vectors[index], chunkRows, rowCount, rowCount == 1 ? Integer.MAX_VALUE : remainingBytes);
       if (column == null) {
         return null;
       }

@@ -1,5 +1,6 @@
 package dev.fdrepair.testkit.network;
 
+import dev.fdrepair.core.memory.MemoryBudget;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.fdrepair.core.env.Futures;
@@ -40,7 +41,7 @@ class LossyExchangeTest {
       Simulation simulation, List<Integer> nodeIds, int nodeId) {
     SimulatedProcess process = simulation.startProcess(nodeId, simulation.createDisk());
     Exchange exchange =
-        new ExchangeService(process.getScheduler(), process.getTransport(), process.getDispatcher())
+        new ExchangeService(process.getScheduler(), MemoryBudget.createForProcess(), process.getTransport(), process.getDispatcher())
             .openExchange(1, nodeIds, nodeId);
     return process
         .getScheduler()

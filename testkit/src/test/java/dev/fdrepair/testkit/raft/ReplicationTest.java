@@ -156,7 +156,7 @@ class ReplicationTest {
     assertThat(cluster.awaitFailure(group.propose(oversized))).isEqualTo(ErrorCode.LIMIT_EXCEEDED);
 
     cluster.simulation.getNetwork().isolateEndpoint(0);
-    var proposals = Stream.generate(() -> group.propose(oversized.substring(1))).limit(8).toList();
+    var proposals = Stream.generate(() -> group.propose(ByteString.EMPTY)).limit(10_001).toList();
     assertThat(cluster.awaitFailure(proposals.getLast())).isEqualTo(ErrorCode.OVERLOADED);
   }
 

@@ -1,5 +1,6 @@
 package dev.fdrepair.testkit.sim;
 
+import dev.fdrepair.core.memory.MemoryBudget;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -80,7 +81,7 @@ class SimulatedEnvironmentTest {
       for (int nodeId : nodeIds) {
         SimulatedProcess node = simulation.startProcess(nodeId, simulation.createDisk());
         var service =
-            new ExchangeService(node.getScheduler(), node.getTransport(), node.getDispatcher());
+            new ExchangeService(node.getScheduler(), MemoryBudget.createForProcess(), node.getTransport(), node.getDispatcher());
         sums.add(
             node.getScheduler()
                 .startTask(

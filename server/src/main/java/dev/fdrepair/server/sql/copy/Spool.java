@@ -43,7 +43,11 @@ public final class Spool implements AutoCloseable {
   /**
    * Appends {@code chunk}, unless the file is larger than the space that it leaves to the shards.
    */
-  public void appendChunk(ByteBuffer chunk) {
+  public long getSize() {
+return size;
+}
+
+public void appendChunk(ByteBuffer chunk) {
     try {
       long oldSize = size;
       while (chunk.hasRemaining()) {

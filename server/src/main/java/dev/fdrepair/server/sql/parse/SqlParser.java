@@ -1,5 +1,6 @@
 package dev.fdrepair.server.sql.parse;
 
+import dev.fdrepair.core.memory.MemoryAccount;
 import com.google.common.base.Ascii;
 import com.google.common.collect.Lists;
 import dev.fdrepair.server.sql.catalog.PsqlCatalog;
@@ -33,12 +34,12 @@ public final class SqlParser {
   private final RowStatementParser rowStatements = new RowStatementParser();
 
   /** Returns at least one statement, or throws if any statement of {@code sql} is invalid. */
-  public List<ParsedStatement> parseStatements(String sql) {
+  public List<ParsedStatement> parseStatements(String sql, MemoryAccount memory) {
     Optional<Statement> catalogQuery = PsqlCatalog.findQuery(sql);
     if (catalogQuery.isPresent()) {
       return List.of(ParsedStatement.of(catalogQuery.get()));
     }
-    List<List<Token>> statements = Lexer.splitStatements(sql);
+    List<List<Token>> statements = Lexer.splitStatements(sql, memory);
     return statements.isEmpty()
         ? List.of(ParsedStatement.EMPTY)
         : List.copyOf(Lists.transform(statements, this::parseStatement));

@@ -14,7 +14,10 @@ public final class ChangeSet {
   static final String AUTOCOMMIT_ADVICE =
       "commit each write by itself: use autocommit, and for a batch SET fdrepair.atomic_batches = off";
 
-  private final OpenTable table;
+  private static final long CHANGE_OVERHEAD_BYTES = 256;
+private static final long HEAP_BYTES_PER_ENCODED_BYTE = 3;
+
+private final OpenTable table;
   private final Schema schema;
   private final List<RowChange> changes = new ArrayList<>();
   private long byteCount;
@@ -43,7 +46,11 @@ public final class ChangeSet {
     byteCount = newByteCount;
   }
 
-  OpenTable getTable() {
+  long estimateHeapBytes() {
+return HEAP_BYTES_PER_ENCODED_BYTE * byteCount + CHANGE_OVERHEAD_BYTES * changes.size();
+}
+
+OpenTable getTable() {
     return table;
   }
 

@@ -1,5 +1,7 @@
 package dev.fdrepair.server.sql.session;
 
+import java.util.List;
+import dev.fdrepair.core.memory.MemoryAccount;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.fdrepair.server.sql.type.SqlException;
 import dev.fdrepair.server.sql.type.SqlState;
@@ -7,31 +9,29 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.function.Consumer;
 
-/** A session's prepared statements or portals, with a bounded number and a bounded total size. */
+/** A session's prepared statements or portals, which keep the memory of their messages. */
 public final class NamedObjects<T> {
   private static final int MAX_STATEMENTS = 2_000;
 
-  /** Each open scan holds several pages. */
   private static final int MAX_PORTALS = 16;
 
-  private static final long MAX_TOTAL_BYTES = 2 << 20;
-
   private final Kind kind;
+private final SessionMemory memory;
   private final Consumer<T> closeAction;
   private final Map<String, SizedObject<T>> objects = new HashMap<>();
-  private long totalBytes;
+  
 
   private record Kind(String label, int maxCount, SqlState missingState, SqlState duplicateState) {}
 
-  private record SizedObject<T>(T object, long byteCount) {}
+  private record SizedObject<T>(T object, MemoryAccount account) {}
 
-  private NamedObjects(Kind kind, Consumer<T> closeAction) {
+  private NamedObjects(SessionMemory memory, Kind kind, Consumer<T> closeAction) {
+this.memory = memory;
     this.kind = kind;
     this.closeAction = closeAction;
   }
 
-  static NamedObjects<PreparedStatement> forStatements() {
-    return new NamedObjects<>(
+  static NamedObjects<PreparedStatement> forStatements(SessionMemory memory) { return new NamedObjects<>(memory,
         new Kind(
             "prepared statement",
             MAX_STATEMENTS,
@@ -40,35 +40,29 @@ public final class NamedObjects<T> {
         _ -> {});
   }
 
-  static NamedObjects<Portal> forPortals() {
-    return new NamedObjects<>(
+  static NamedObjects<Portal> forPortals(SessionMemory memory) { return new NamedObjects<>(memory,
         new Kind("cursor", MAX_PORTALS, SqlState.INVALID_CURSOR_NAME, SqlState.DUPLICATE_CURSOR),
         Portal::close);
   }
 
-  /**
-   * Adds an object that came from {@code byteCount} bytes. The unnamed one is replaced, and has no
-   * size limit of its own.
-   */
-  public void add(String name, T object, long byteCount) {
+  /** Adds an object that the current message has created. The unnamed one is replaced. */
+public void add(String name, T object) {
     if (name.isEmpty()) {
       remove(name);
-      objects.put(name, new SizedObject<>(object, 0));
+      objects.put(name, new SizedObject<>(object, memory.detachMessageAccount()));
       return;
     }
     if (objects.containsKey(name)) {
       throw new SqlException(kind.duplicateState(), "%s \"%s\" already exists", kind.label(), name);
     }
-    if (objects.size() >= kind.maxCount() || totalBytes + byteCount > MAX_TOTAL_BYTES) {
+    if (objects.size() >= kind.maxCount() ) {
       throw new SqlException(
           SqlState.PROGRAM_LIMIT_EXCEEDED,
-          "a session can have %d %ss of %d bytes in total",
+          "a session can have %d %ss",
           kind.maxCount(),
-          kind.label(),
-          MAX_TOTAL_BYTES);
+          kind.label());
     }
-    objects.put(name, new SizedObject<>(object, byteCount));
-    totalBytes += byteCount;
+    objects.put(name, new SizedObject<>(object, memory.detachMessageAccount()));
   }
 
   @CanIgnoreReturnValue
@@ -83,14 +77,12 @@ public final class NamedObjects<T> {
   public void remove(String name) {
     SizedObject<T> entry = objects.remove(name);
     if (entry != null) {
-      totalBytes -= entry.byteCount();
+      entry.account().close();
       closeAction.accept(entry.object());
     }
   }
 
   public void clear() {
-    objects.values().forEach(entry -> closeAction.accept(entry.object()));
-    objects.clear();
-    totalBytes = 0;
+    List.copyOf(objects.keySet()).forEach(this::remove);
   }
 }

@@ -30,7 +30,11 @@ final class PendingWrites {
     return operation == null ? changesByKey.size() : 1;
   }
 
-  void addChange(OpenTable table, RowChange change) {
+  long estimateHeapBytes() {
+return changes == null ? 0 : changes.estimateHeapBytes();
+}
+
+void addChange(OpenTable table, RowChange change) {
     if (changes == null) {
       changes = new ChangeSet(table);
     } else if (!writesTo(table)) {

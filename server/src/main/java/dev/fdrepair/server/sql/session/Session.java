@@ -1,5 +1,6 @@
 package dev.fdrepair.server.sql.session;
 
+import dev.fdrepair.core.memory.MemoryAccount;
 import dev.fdrepair.client.FdRepairClient;
 import dev.fdrepair.core.FdRepairException;
 import dev.fdrepair.rpc.Role;
@@ -30,15 +31,19 @@ public final class Session implements AutoCloseable {
   private final Settings initialSettings;
   private final Cancellation cancellation = new Cancellation();
   private final Transaction transaction;
-  private final NamedObjects<PreparedStatement> statements = NamedObjects.forStatements();
-  private final NamedObjects<Portal> portals = NamedObjects.forPortals();
+  private final NamedObjects<PreparedStatement> statements;
+  private final NamedObjects<Portal> portals;
+private final SessionMemory memory;
 
   /** Keeps the controller off the path of row requests. The shards refuse a dropped table's id. */
   private final Map<String, OpenTable> tablesByName = new HashMap<>();
 
   private long tableCacheHitCount;
 
-  public Session(FdRepairClient client, Path spoolDirectory, Role role, Settings initialSettings) {
+  public Session(FdRepairClient client, Path spoolDirectory, Role role, Settings initialSettings, MemoryAccount account) {
+this.memory = new SessionMemory(account);
+this.statements = NamedObjects.forStatements(memory);
+this.portals = NamedObjects.forPortals(memory);
     this.client = client;
     this.spoolDirectory = spoolDirectory;
     this.role = role;
@@ -51,7 +56,16 @@ public final class Session implements AutoCloseable {
     return client;
   }
 
-  public Role getRole() {
+  public SessionMemory getMemory() {
+return memory;
+}
+
+/** Releases what only the current message needed. */
+public void endMessage() {
+memory.endMessage(transaction.getWrites().estimateHeapBytes());
+}
+
+public Role getRole() {
     return role;
   }
 
@@ -98,7 +112,7 @@ public final class Session implements AutoCloseable {
       tableCacheHitCount++;
     }
     return tablesByName.computeIfAbsent(
-        name.getTableName(), table -> new OpenTable(client.openTable(table)));
+        name.getTableName(), table -> new OpenTable(client.openTable(table).withResultMemory(memory::getMessageAccount)));
   }
 
   public void clearTableCache() {

@@ -15,7 +15,10 @@ import java.util.List;
 /** COPY FROM STDIN: a bulk load, and so an atomic upsert that raises the table's version. */
 public record CopyFromStatement(RelationName target, List<String> columnNames, CopyFormat format)
     implements Statement {
-  @Override
+  /** The parser's buffers and the unacknowledged blocks. A smaller input needs less. */
+private static final long MAX_LOAD_BYTES = 24 << 20;
+
+@Override
   public Result execute(Session session, List<Datum> arguments) {
     session.checkWriteAccess("COPY FROM", Role.WRITER);
     session.clearTableCache();
@@ -27,12 +30,17 @@ public record CopyFromStatement(RelationName target, List<String> columnNames, C
           var source =
               new CopySource(session.createSpool(), format, table.columns(), targetColumns);
           chunks.forEachRemaining(source.spool()::appendChunk);
-          long rowCount = source.validateRows();
+          long loadBytes = Math.min(MAX_LOAD_BYTES, (1 << 20) + 3 * source.spool().getSize());
+session.getMemory().getMessageAccount().resizeTo(loadBytes);
+long rowCount = source.validateRows();
           LoadRequest request = LoadRequest.of(table.getName(), List.of(), List.of());
           session
               .getTransaction()
               .submitOperation(
-                  () -> session.getClient().getLoader().loadRows(request, source, _ -> {}));
+                  () -> {
+session.getMemory().getMessageAccount().resizeTo(loadBytes);
+session.getClient().getLoader().loadRows(request, source, _ -> {});
+});
           return rowCount;
         });
   }

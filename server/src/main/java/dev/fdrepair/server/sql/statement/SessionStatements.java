@@ -92,7 +92,7 @@ public final class SessionStatements {
       var portal = new Portal(query, arguments);
       session
           .getPortals()
-          .add(cursor, portal, arguments.stream().mapToLong(Datum::getLength).sum());
+          .add(cursor, portal);
       try {
         portal.execute(session);
       } catch (RuntimeException failure) {

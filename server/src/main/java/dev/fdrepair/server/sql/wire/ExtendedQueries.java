@@ -48,7 +48,7 @@ record ExtendedQueries(
     if (name.isEmpty()) {
       session.getStatements().remove(name);
     }
-    List<ParsedStatement> statements = parser.parseStatements(sql);
+    List<ParsedStatement> statements = parser.parseStatements(sql, session.getMemory().getMessageAccount());
     if (statements.size() > 1) {
       throw new SqlException(
           SqlState.SYNTAX_ERROR, "cannot insert multiple commands into a prepared statement");
@@ -61,8 +61,7 @@ record ExtendedQueries(
         .getStatements()
         .add(
             name,
-            new PreparedStatement(parsed, oids),
-            message.getSize() + (long) Integer.BYTES * oids.size());
+            new PreparedStatement(parsed, oids));
     output.writeMessage(Response.PARSE_COMPLETE);
   }
 
@@ -74,7 +73,7 @@ record ExtendedQueries(
     message.expectEnd();
     session
         .getPortals()
-        .add(portalName, statement.bindPortal(parameters, resultFormats), message.getSize());
+        .add(portalName, statement.bindPortal(parameters, resultFormats));
     output.writeMessage(Response.BIND_COMPLETE);
   }
 

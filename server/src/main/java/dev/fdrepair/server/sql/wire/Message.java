@@ -1,5 +1,6 @@
 package dev.fdrepair.server.sql.wire;
 
+import dev.fdrepair.core.FdRepairException;
 import dev.fdrepair.server.sql.type.SqlException;
 import dev.fdrepair.server.sql.type.SqlState;
 import dev.fdrepair.server.sql.type.TextDecoding;
@@ -9,8 +10,12 @@ import java.util.List;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/** A message from the client. Its body is read once, from left to right. */
-record Message(char type, ByteBuffer body) {
+/**
+ * A message from the client. Its body is read once, from left to right.
+ *
+ * @param refusal why the body was discarded, if it did not fit in the memory budget
+ */
+record Message(char type, ByteBuffer body, @Nullable FdRepairException refusal) {
   /** Stands for the missing type of a startup message or a cancel request. */
   static final char STARTUP = '\0';
 
@@ -29,6 +34,19 @@ record Message(char type, ByteBuffer body) {
   static final char SASL_RESPONSE = 'p';
 
   static final int NULL_LENGTH = -1;
+
+  Message(char type, ByteBuffer body) {
+    this(type, body, null);
+  }
+
+  /** Returns the body, or throws the refusal. */
+  @Override
+  public ByteBuffer body() {
+    if (refusal != null) {
+      throw refusal;
+    }
+    return body;
+  }
 
   int getSize() {
     return body.capacity();

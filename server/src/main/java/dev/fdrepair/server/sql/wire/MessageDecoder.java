@@ -1,5 +1,7 @@
 package dev.fdrepair.server.sql.wire;
 
+import dev.fdrepair.core.FdRepairException;
+import dev.fdrepair.core.memory.MemoryAccount;
 import com.google.common.primitives.Ints;
 import dev.fdrepair.rpc.netty.Listeners;
 import dev.fdrepair.server.sql.type.SqlException;
@@ -20,12 +22,18 @@ final class MessageDecoder extends ByteToMessageDecoder {
   private static final int GSS_REQUEST_CODE = 80_877_104;
 
   private final Listeners listeners;
+
+/** Holds a large message while it arrives. */
+private final MemoryAccount memory;
+
+private int bytesToDiscard;
   private volatile int maxMessageBytes = MAX_UNAUTHENTICATED_BYTES;
   private boolean isBeforeStartup = true;
   private int encryptionRequestCount;
   private boolean hasFailed;
 
-  MessageDecoder(Listeners listeners) {
+  MessageDecoder(Listeners listeners, MemoryAccount memory) {
+this.memory = memory;
     this.listeners = listeners;
   }
 
@@ -38,8 +46,11 @@ final class MessageDecoder extends ByteToMessageDecoder {
     try {
       if (hasFailed) {
         input.skipBytes(input.readableBytes());
-      } else {
-        decodeMessage(context.channel(), input, output);
+      } else if (bytesToDiscard > 0) {
+int byteCount = Math.min(bytesToDiscard, input.readableBytes());
+input.skipBytes(byteCount);
+bytesToDiscard -= byteCount;
+} else { decodeMessage(context.channel(), input, output);
       }
     } catch (SqlException failure) {
       hasFailed = true;
@@ -56,8 +67,15 @@ final class MessageDecoder extends ByteToMessageDecoder {
     int length = input.getInt(input.readerIndex() + typeBytes);
     checkLength(length);
     if (!input.isReadable(typeBytes + length)) {
+      try {
+        memory.resizeTo(length > MAX_UNAUTHENTICATED_BYTES ? 2L * length : 0);
+      } catch (FdRepairException refusal) {
+        output.add(new Message((char) input.readUnsignedByte(), ByteBuffer.allocate(0), refusal));
+        bytesToDiscard = length;
+      }
       return;
     }
+    memory.forceResizeTo(0);
     char type = isBeforeStartup ? Message.STARTUP : (char) input.readUnsignedByte();
     byte[] body = new byte[length - Integer.BYTES];
     input.skipBytes(Integer.BYTES).readBytes(body);

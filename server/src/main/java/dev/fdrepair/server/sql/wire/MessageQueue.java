@@ -1,5 +1,6 @@
 package dev.fdrepair.server.sql.wire;
 
+import dev.fdrepair.core.memory.MemoryAccount;
 import dev.fdrepair.server.sql.type.SqlException;
 import dev.fdrepair.server.sql.type.SqlState;
 import io.netty.channel.Channel;
@@ -25,14 +26,16 @@ final class MessageQueue extends SimpleChannelInboundHandler<Message> {
   private static final int MESSAGE_OVERHEAD_BYTES = 128;
 
   private final Channel channel;
+private final MemoryAccount memory;
   private final BlockingQueue<Message> messages = new LinkedBlockingQueue<>();
   private final AtomicInteger queuedBytes = new AtomicInteger();
   private volatile @Nullable SqlException inputError;
   private @Nullable Message peekedMessage;
   private Duration timeout;
+private volatile boolean isAwaitingInput;
 
-  MessageQueue(Channel channel, Duration timeout) {
-    super(Message.class);
+  MessageQueue(Channel channel, Duration timeout, MemoryAccount memory) { super(Message.class);
+this.memory = memory;
     this.channel = channel;
     this.timeout = timeout;
   }
@@ -45,7 +48,9 @@ final class MessageQueue extends SimpleChannelInboundHandler<Message> {
   /** Blocks until there is a next message, and returns it without removing it. */
   Message peekMessage() {
     if (peekedMessage == null) {
-      peekedMessage = awaitMessage();
+      isAwaitingInput = true;
+peekedMessage = awaitMessage();
+isAwaitingInput = false;
     }
     return peekedMessage;
   }
@@ -59,7 +64,11 @@ final class MessageQueue extends SimpleChannelInboundHandler<Message> {
     return message;
   }
 
-  /** Returns why the input has ended, unless the client ended it. */
+  boolean isAwaitingInput() {
+return isAwaitingInput;
+}
+
+/** Returns why the input has ended, unless the client ended it. */
   Optional<SqlException> findInputError() {
     return Optional.ofNullable(inputError);
   }
@@ -67,6 +76,7 @@ final class MessageQueue extends SimpleChannelInboundHandler<Message> {
   @Override
   protected void channelRead0(ChannelHandlerContext context, Message message) {
     queuedBytes.addAndGet(getWeight(message));
+memory.forceReserveBytes(getWeight(message));
     messages.add(message);
     updateAutoRead();
   }
@@ -100,7 +110,8 @@ final class MessageQueue extends SimpleChannelInboundHandler<Message> {
                 timeout.toSeconds());
         return createTerminate();
       }
-      int oldBytes = queuedBytes.getAndAdd(-getWeight(message));
+      memory.releaseBytes(message.type() == Message.TERMINATE ? 0 : getWeight(message));
+int oldBytes = queuedBytes.getAndAdd(-getWeight(message));
       if (oldBytes > MAX_QUEUED_BYTES && oldBytes - getWeight(message) <= MAX_QUEUED_BYTES) {
         channel.eventLoop().execute(this::updateAutoRead);
       }

@@ -1,5 +1,7 @@
 package dev.fdrepair.server.sql.wire;
 
+import java.util.function.Consumer;
+import dev.fdrepair.core.memory.MemoryAccount;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.fdrepair.server.sql.parse.SqlParser;
 import dev.fdrepair.server.sql.session.FormatCodes;
@@ -20,7 +22,13 @@ import org.slf4j.LoggerFactory;
 final class QueryLoop {
   private static final Logger LOGGER = LoggerFactory.getLogger(QueryLoop.class);
 
-  private final SqlParser parser;
+  /** A value exists in the message, as text, as a token, as a cell, in a request and in a frame. */
+private static final long MESSAGE_COPY_COUNT = 6;
+
+/** COMMIT, ROLLBACK and CLOSE release memory, so they must run when there is none. */
+private static final int MAX_UNREFUSED_BYTES = 64;
+
+private final SqlParser parser;
   private final Session session;
   private final MessageQueue input;
   private final MessageWriter output;
@@ -71,12 +79,12 @@ final class QueryLoop {
         }
         case Message.QUERY -> {
           if (!hasFailed) {
-            tryAction(() -> runSimpleQuery(message));
+            tryMessage(message, this::runSimpleQuery);
             return true;
           }
         }
         case Message.PARSE, Message.BIND, Message.DESCRIBE, Message.EXECUTE, Message.CLOSE ->
-            hasFailed = hasFailed || !tryAction(() -> extendedQueries.handleMessage(message));
+            hasFailed = hasFailed || !tryMessage(message, extendedQueries::handleMessage);
         case Message.FLUSH -> output.flush();
         case Message.COPY_DATA, Message.COPY_DONE, Message.COPY_FAIL -> {
           // The remainder of a COPY that has already failed.
@@ -89,13 +97,28 @@ final class QueryLoop {
   private void runSimpleQuery(Message message) {
     String sql = message.readString();
     message.expectEnd();
-    for (Iterator<ParsedStatement> statements = parser.parseStatements(sql).iterator();
+    for (Iterator<ParsedStatement> statements = parser.parseStatements(sql, session.getMemory().getMessageAccount()).iterator();
         statements.hasNext(); ) {
       try (var portal = new Portal(statements.next(), List.of(), FormatCodes.TEXT)) {
         runner.runSimple(portal, !statements.hasNext());
       }
     }
     session.endBatch();
+  }
+
+  /** Like {@link #tryAction}, for a handler that needs memory in proportion to its message. */
+  @CanIgnoreReturnValue
+  private boolean tryMessage(Message message, Consumer<Message> handler) {
+    return tryAction(() -> {
+      MemoryAccount account = session.getMemory().getMessageAccount();
+      long byteCount = MESSAGE_COPY_COUNT * message.body().capacity();
+      if (message.getSize() <= MAX_UNREFUSED_BYTES) {
+        account.forceReserveBytes(byteCount);
+      } else {
+        account.reserveBytes(byteCount);
+      }
+      handler.accept(message);
+    });
   }
 
   /** Returns false after reporting the failure of {@code action} to the client. */
@@ -112,8 +135,10 @@ final class QueryLoop {
       session.failTransaction();
       output.writeError("ERROR", error);
       output.flush();
-      return false;
-    }
+return false;
+} finally {
+session.endMessage();
+}
   }
 
   private void reportReadiness() {

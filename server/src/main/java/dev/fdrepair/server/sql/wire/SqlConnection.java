@@ -1,5 +1,8 @@
 package dev.fdrepair.server.sql.wire;
 
+import dev.fdrepair.rpc.netty.IdleClientHandler;
+import dev.fdrepair.core.memory.MemoryPool;
+import dev.fdrepair.core.memory.MemoryAccount;
 import dev.fdrepair.rpc.Role;
 import dev.fdrepair.server.sql.session.Session;
 import dev.fdrepair.server.sql.session.Setting;
@@ -30,6 +33,7 @@ final class SqlConnection implements Runnable {
 
   private final SqlServer server;
   private final Channel channel;
+private final MemoryAccount memory;
   private final MessageDecoder decoder;
   private final MessageQueue input;
   private final MessageWriter output;
@@ -38,10 +42,11 @@ final class SqlConnection implements Runnable {
   SqlConnection(SqlServer server, Channel channel) {
     this.server = server;
     this.channel = channel;
-    this.decoder = new MessageDecoder(server.getContext().listeners());
-    this.input = new MessageQueue(channel, LOGIN_TIMEOUT);
+this.memory = server.getContext().client().getEnvironment().memory().openAccount(MemoryPool.SQL);
+    this.decoder = new MessageDecoder(server.getContext().listeners(), memory.openChild());
+    this.input = new MessageQueue(channel, LOGIN_TIMEOUT, memory);
     this.output = new MessageWriter(channel, STALL_TIMEOUT);
-    channel.pipeline().addLast(decoder, input);
+    channel.pipeline().addLast(new IdleClientHandler(memory, input::isAwaitingInput), decoder, input);
   }
 
   @Override
@@ -59,7 +64,8 @@ final class SqlConnection implements Runnable {
       output.writeError(
           "FATAL", input.findInputError().orElseGet(() -> QueryLoop.translateFailure(failure)));
     } finally {
-      output.close();
+      memory.close();
+output.close();
     }
   }
 
@@ -75,7 +81,7 @@ final class SqlConnection implements Runnable {
     Role role = request.getRole();
     server.getAuthenticator().authenticateRole(role, input, output);
     decoder.allowLargeMessages();
-    return new Session(context.client(), context.spoolDirectory(), role, request.createSettings());
+    return new Session(context.client(), context.spoolDirectory(), role, request.createSettings(), memory);
   }
 
   private void serveSession(Session session) {

@@ -1,5 +1,6 @@
 package dev.fdrepair.server.sql.parse;
 
+import dev.fdrepair.core.memory.MemoryAccount;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -72,7 +73,7 @@ class SqlParserTest {
           """)
   void whereClauseSelectsExpectedRows(String condition, String expectedIds) {
     ParsedStatement parsed =
-        parser.parseStatements("SELECT * FROM t WHERE " + condition).getFirst();
+        parser.parseStatements("SELECT * FROM t WHERE " + condition, MemoryAccount.createUnlimited()).getFirst();
     List<Datum> arguments =
         parsed.operands().stream().map(operand -> operand.evaluate(List.of())).toList();
     Filter filter = ((SelectStatement) parsed.statement()).where().toFilter(COLUMNS, arguments);
@@ -172,9 +173,9 @@ class SqlParserTest {
 
   @Test
   void statementsThatDifferOnlyInValuesAreParsedOnce() {
-    assertThat(parser.parseStatements("SELECT a FROM t WHERE id = 1").getFirst().statement())
-        .isSameAs(parser.parseStatements("select A from t where id = 'x'").getFirst().statement())
-        .isNotSameAs(parser.parseStatements("SELECT b FROM t WHERE id = 1").getFirst().statement());
+    assertThat(parser.parseStatements("SELECT a FROM t WHERE id = 1", MemoryAccount.createUnlimited()).getFirst().statement())
+        .isSameAs(parser.parseStatements("select A from t where id = 'x'", MemoryAccount.createUnlimited()).getFirst().statement())
+        .isNotSameAs(parser.parseStatements("SELECT b FROM t WHERE id = 1", MemoryAccount.createUnlimited()).getFirst().statement());
   }
 
   @Test
@@ -197,7 +198,7 @@ class SqlParserTest {
       tokens.subList(start, Math.min(tokens.size(), start + random.nextInt(4))).clear();
       String sql = String.join(" ", tokens);
       try {
-        assertThat(parser.parseStatements(sql)).isNotEmpty();
+        assertThat(parser.parseStatements(sql, MemoryAccount.createUnlimited())).isNotEmpty();
       } catch (RuntimeException failure) {
         assertThat(SqlException.from(failure).getState())
             .as("%s: %s", sql, failure)
@@ -207,7 +208,7 @@ class SqlParserTest {
   }
 
   private void assertFailure(String sql, SqlState expectedState) {
-    assertThatThrownBy(() -> parser.parseStatements(sql))
+    assertThatThrownBy(() -> parser.parseStatements(sql, MemoryAccount.createUnlimited()))
         .extracting(failure -> SqlException.from(failure).getState())
         .as(sql)
         .isEqualTo(expectedState);

@@ -1,0 +1,46 @@
+package dev.fdrepair.server.shard;
+
+import com.google.protobuf.MessageLite;
+import dev.fdrepair.core.memory.MemoryAccount;
+import dev.fdrepair.core.memory.MemoryBudget;
+import dev.fdrepair.core.memory.MemoryPool;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
+import java.util.function.Function;
+
+/** Wraps handlers, so that a request holds a reservation until it completes or gets OVERLOADED. */
+record RequestMemory(MemoryBudget budget) {
+  /** The futures, timers and messages of an incomplete request. */
+  private static final long REQUEST_OVERHEAD_BYTES = 2 << 10;
+
+  /** A request exists as a message, as decoded cells, as a log entry and in two appends. */
+  private static final long REQUEST_COPY_COUNT = 5;
+
+  /** A page and the buffers in which it is encoded. */
+  private static final long PAGE_BYTES = 2 << 20;
+
+  static long estimateHeapBytes(MessageLite request) {
+    return REQUEST_OVERHEAD_BYTES + REQUEST_COPY_COUNT * request.getSerializedSize();
+  }
+
+  /** {@code handler} reserves its response from the account that it receives. */
+  <Q extends MessageLite, R> Function<Q, CompletableFuture<R>> wrapHandler(
+      BiFunction<Q, MemoryAccount, CompletableFuture<R>> handler) {
+    return request -> {
+      MemoryAccount account = budget.openAccount(MemoryPool.REQUESTS);
+      account.reserveBytes(estimateHeapBytes(request));
+      return CompletableFuture.completedFuture(request)
+          .thenCompose(_ -> handler.apply(request, account))
+          .whenComplete((_, _) -> account.close());
+    };
+  }
+
+  /** Like {@link #wrapHandler}, for a handler that responds with one page. */
+  <Q extends MessageLite, R> Function<Q, CompletableFuture<R>> wrapPageHandler(
+      Function<Q, CompletableFuture<R>> handler) {
+    return wrapHandler((request, account) -> {
+      account.reserveBytes(PAGE_BYTES);
+      return handler.apply(request);
+    });
+  }
+}
