@@ -1,5 +1,6 @@
 package dev.fdrepair.rpc;
 
+import dev.fdrepair.core.memory.MemoryBudget;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -92,7 +93,7 @@ class NettyTransportTest {
   void occupiedPortIsATemporaryFailure() throws IOException {
     startCluster("127.0.0.1");
 
-    assertThatThrownBy(() -> NettyTransport.startNode(cluster.directory, 0, new Dispatcher()))
+    assertThatThrownBy(() -> NettyTransport.startNode(cluster.directory, 0, new Dispatcher(), MemoryBudget.createForProcess()))
         .hasMessageContaining("cannot listen on port")
         .hasFieldOrPropertyWithValue("code", ErrorCode.UNAVAILABLE);
   }

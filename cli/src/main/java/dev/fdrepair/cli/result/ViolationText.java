@@ -27,6 +27,9 @@ public final class ViolationText {
   }
 
   public static String formatCheck(ViolationReport report) {
+if (report.getOmitsSamples()) {
+return formatVerify(report) + "\nSamples and false-rule warnings are omitted: they exceed the nodes' memory budget.\n";
+}
     List<RuleViolations> rules = listViolatedRules(report);
     List<String> lines = new ArrayList<>();
     rules.forEach(rule -> lines.addAll(describeRule(rule)));
@@ -45,7 +48,10 @@ public final class ViolationText {
                 .formatted(rule.getRule()));
       }
     }
-    lines.addAll(PassText.formatSuggestions(report.getSuggestionsList()));
+    if (report.getOmitsForecast()) {
+Collections.addAll(lines, "", "A pass would abort: these violations exceed the nodes' memory budget.");
+}
+lines.addAll(PassText.formatSuggestions(report.getSuggestionsList()));
     return TerminalText.joinLines(lines);
   }
 

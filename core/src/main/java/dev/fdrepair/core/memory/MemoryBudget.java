@@ -12,7 +12,9 @@ public final class MemoryBudget {
   /** The rest of the heap is for guaranteed shares, fixed structures and the garbage collector. */
   private static final double SHARED_HEAP_SHARE = 0.65;
 
-  private final long heapBytes;
+  private static final String JOB_FAILURE_PREFIX = "the job exceeds the memory budget: ";
+
+private final long heapBytes;
   private final AtomicLong totalBytes = new AtomicLong();
   private final Map<MemoryPool, AtomicLong> bytesByPool = new EnumMap<>(MemoryPool.class);
 
@@ -74,9 +76,13 @@ public final class MemoryBudget {
   public static FdRepairException createJobFailure(String usage) {
     return new FdRepairException(
         ErrorCode.ABORTED,
-        "the job exceeds the memory budget: %s; start the nodes with a larger --memory"
-            .formatted(usage));
-  }
+        JOB_FAILURE_PREFIX + usage + "; start the nodes with a larger --memory");
+}
+
+/** Whether {@code failure}, which may come from another node, is a job's over its budget. */
+public static boolean isJobFailure(FdRepairException failure) {
+return failure.getCode() == ErrorCode.ABORTED && failure.getMessage().contains(JOB_FAILURE_PREFIX);
+}
 
   /** Adds {@code byteCount}, which may be negative, and returns whether the pool is in budget. */
   boolean addBytes(MemoryPool pool, long byteCount) {

@@ -1,5 +1,6 @@
 package dev.fdrepair.repair.check;
 
+import dev.fdrepair.core.memory.MemoryAccount;
 import com.google.common.collect.Streams;
 import dev.fdrepair.core.Value;
 import dev.fdrepair.core.exchange.Exchange;
@@ -39,7 +40,10 @@ public final class RuleChecker {
           (left, right) ->
               Streams.zip(left.stream(), right.stream(), RuleTally::addTally).toList());
 
-  private RuleChecker() {}
+  /** A group's summary, its key and its entries in a reduction. */
+private static final long HEAP_BYTES_PER_GROUP = 600;
+
+private RuleChecker() {}
 
   /** Returns one report per rule, in rule order, equal on all workers. */
   public static List<RuleReport> checkTable(WorkerContext context, long seed) {
@@ -51,8 +55,12 @@ public final class RuleChecker {
     List<Integer> dependents = rules.stream().map(Rule::dependent).distinct().toList();
     Violations violations = counter.findViolations(dependents, RowSelection.DISSENTING);
 
-    List<GroupRows> groups = selectGroupsToReport(violations.localGroups(), exchange);
-    List<RuleTally> tallies = TALLY_SUMS.reduceAll(exchange, tallyGroups(groups, rules.size()));
+    List<RuleTally> tallies;
+try (MemoryAccount memory = exchange.getMemory().openChild()) {
+memory.reserveBytes(HEAP_BYTES_PER_GROUP * violations.localGroups().size());
+List<GroupRows> groups = selectGroupsToReport(violations.localGroups(), exchange);
+tallies = TALLY_SUMS.reduceAll(exchange, tallyGroups(groups, rules.size()));
+}
     long[] rowCounts = exchange.sumLongs(countApplicableRows(context, counter.getDeterminants()));
     return IntStream.range(0, rules.size())
         .mapToObj(i -> tallies.get(i).createReport(i, rowCounts[i]))

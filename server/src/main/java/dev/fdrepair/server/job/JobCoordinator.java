@@ -30,7 +30,8 @@ import java.util.stream.IntStream;
  */
 public final class JobCoordinator {
   private static final Duration AVAILABILITY_CHECK_INTERVAL = Duration.ofMillis(100);
-  private static final Duration DESCRIBE_TIMEOUT = Duration.ofSeconds(2);
+  private static final String WAITING_PREFIX = "waiting: ";
+private static final Duration DESCRIBE_TIMEOUT = Duration.ofSeconds(2);
 
   /** Nearly every node has a worker, so a new coordinator asks only this many for the job. */
   private static final int MAX_DESCRIBE_CALLS = 16;
@@ -68,7 +69,12 @@ public final class JobCoordinator {
     return awaitWorkers(type, monitors, attempt);
   }
 
-  /** Like {@link #runJob}, for an attempt whose workers an earlier leader has started. */
+  /** Whether a job in the phase {@code name} has opened its snapshot. */
+public static boolean isComputationPhase(String name) {
+return !name.isEmpty() && !name.equals(Worker.FIRST_PHASE) && !name.startsWith(WAITING_PREFIX);
+}
+
+/** Like {@link #runJob}, for an attempt whose workers an earlier leader has started. */
   public <R extends MessageLite> JobResult<R> adoptJob(JobType<?, R> type, JobAttempt attempt) {
     StartJobRequest request =
         attempt
@@ -122,7 +128,7 @@ public final class JobCoordinator {
         if (scheduler.getNanoTime() - deadlineNanos > 0) {
           throw unavailable;
         }
-        attempt.phaseListener().accept("waiting: " + unavailable.getMessage());
+        attempt.phaseListener().accept(WAITING_PREFIX + unavailable.getMessage());
       }
       attempt.cancellation().sleep(AVAILABILITY_CHECK_INTERVAL);
     }

@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
 
 /** This node's part of one job. One task calls {@link #runFunction}; the rest is thread-safe. */
 final class Worker {
-  private static final String FIRST_PHASE = "open";
+  static final String FIRST_PHASE = "open";
 
   /** Longer than an election, so that a new coordinator finds the workers still running. */
   private static final Duration LEASE_CHECK_INTERVAL = Duration.ofSeconds(20);

@@ -1,5 +1,6 @@
 package dev.fdrepair.server.operation;
 
+import dev.fdrepair.server.job.JobCoordinator;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.fdrepair.client.admin.proto.PassStatistics;
 import dev.fdrepair.client.admin.proto.PhaseTime;
@@ -34,6 +35,9 @@ final class OperationDriver {
   private static final Duration RETRY_DELAY_PER_ATTEMPT = Duration.ofMillis(50);
   private static final int MAX_RETRY_MULTIPLIER = 60;
 
+/** A job may be what ends its workers, so it is not repeated without limit. */
+private static final int MAX_LOST_ATTEMPTS = 5;
+
   /** Failures that are final for one attempt, but not for the operation. */
   private static final Set<ErrorCode> ATTEMPT_FAILURES =
       Set.of(ErrorCode.FENCED, ErrorCode.OUTCOME_UNKNOWN);
@@ -44,6 +48,9 @@ final class OperationDriver {
   private final Cancellation stagingCancellation;
   private volatile String phase = "snapshot";
   private Scheduler.@Nullable Timer deadlineTimer;
+
+/** Whether the workers of the latest attempt have run, or may have under an earlier leader. */
+private volatile boolean haveWorkersRun;
 
   /** What all drivers of a node share. */
   record Dependencies(
@@ -135,7 +142,10 @@ final class OperationDriver {
         if (!failure.getCode().isRetryable() && !ATTEMPT_FAILURES.contains(failure.getCode())) {
           throw failure;
         }
-        LOGGER.info("Operation {} starts another attempt: {}", operationId, failure.getMessage());
+        if (haveWorkersRun && getOperation().getLostAttemptCount() + 1 >= MAX_LOST_ATTEMPTS) {
+throw new FdRepairException(ErrorCode.ABORTED, "the pass was abandoned, because %d attempts each lost a worker: %s".formatted(MAX_LOST_ATTEMPTS, failure.getMessage()), failure);
+}
+LOGGER.info("Operation {} starts another attempt: {}", operationId, failure.getMessage());
         phase = "waiting: " + failure.getMessage();
       }
       stagingCancellation.sleep(
@@ -170,7 +180,7 @@ final class OperationDriver {
     Catalog catalog =
         isInherited
             ? dependencies.controller().getLocalCatalog()
-            : executeCommand(CatalogCommand.newBuilder().setStartAttempt(operationId));
+            : executeCommand(haveWorkersRun ? CatalogCommand.newBuilder().setReplaceLostAttempt(operationId) : CatalogCommand.newBuilder().setStartAttempt(operationId));
     OperationRecord operation = catalog.getOperation(operationId);
     TableRecord table =
         catalog
@@ -178,9 +188,17 @@ final class OperationDriver {
             .orElseThrow(
                 () -> new FdRepairException(ErrorCode.ABORTED, "the operation is decided"));
     phase = "stage";
+haveWorkersRun = isInherited && operation.getKind() == OperationKind.REPAIR;
     return new StagingAttempt(
-        operation, table, isInherited, leadership, stagingCancellation, name -> phase = name);
-  }
+        operation, table, isInherited, leadership, stagingCancellation, this::recordJobPhase);
+}
+
+private void recordJobPhase(String name) {
+phase = name;
+if (JobCoordinator.isComputationPhase(name)) {
+haveWorkersRun = true;
+}
+}
 
   /** An APPLY records no phases, because its pass already has those of the dry run. */
   private void runPhase(String name, PassStatistics.Builder statistics, Runnable step) {

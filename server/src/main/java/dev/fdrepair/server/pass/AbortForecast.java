@@ -26,7 +26,7 @@ final class AbortForecast {
   /** Every worker calls this with an equal {@code report}. */
   static void addAbortReasons(
       WorkerContext context, TableInput input, ViolationReport.Builder report) {
-    if (report.getRulesList().stream()
+    if (input.getOmitsForecast() || report.getRulesList().stream()
         .allMatch(rule -> rule.getRowsInViolatingGroups() <= FalseRuleGuard.MAX_DOUBTFUL_CELLS)) {
       return;
     }

@@ -37,6 +37,11 @@ final class Inspection {
   private volatile CompletableFuture<ViolationReport> report = new CompletableFuture<>();
   private volatile String phase = "start";
 
+/** A check over the memory budget is repeated without its forecast, then without samples. */
+private boolean omitsForecast;
+
+private boolean omitsSamples;
+
   Inspection(Environment environment, Leadership leadership, InspectRequest request) {
     this.scheduler = environment.scheduler();
     this.leadership = leadership;
@@ -93,13 +98,19 @@ final class Inspection {
             .workerResults()
             .getFirst()
             .toBuilder()
-            .setSeconds((scheduler.getNanoTime() - startNanos) / 1e9)
+            .setOmitsForecast(omitsForecast).setOmitsSamples(omitsSamples).setSeconds((scheduler.getNanoTime() - startNanos) / 1e9)
             .build();
       } catch (FdRepairException failure) {
-        if (!failure.getCode().isRetryable()) {
+        if (type.equals(InspectionWorker.CHECK_JOB) && MemoryBudget.isJobFailure(failure)) {
+omitsSamples = omitsForecast;
+omitsForecast = true;
+type = omitsSamples ? InspectionWorker.VERIFY_JOB : type;
+continue;
+}
+if (!failure.getCode().isRetryable()) {
           throw failure;
         }
-        if (number == MAX_ATTEMPTS) {
+        if (number >= MAX_ATTEMPTS) {
           leadership.getCancellation().throwIfCancelled();
           throw new FdRepairException(ErrorCode.ABORTED, failure.getMessage(), failure);
         }
@@ -131,7 +142,7 @@ final class Inspection {
         .setView(view)
         .setSchema(table.getSchema())
         .setRulesText(history.getRules(pass).getText())
-        .setSeed(seed)
+        .setSeed(seed).setOmitsForecast(omitsForecast)
         .build();
   }
 }
