@@ -23,7 +23,10 @@ import org.jspecify.annotations.Nullable;
  * may contain primary keys, so it must not reach a server log.
  */
 public final class RepairPass {
-  private final WorkerContext context;
+  /** The least that a violating group needs, with its summary, its rows and their rewrites. */
+private static final long HEAP_BYTES_PER_GROUP = 600;
+
+private final WorkerContext context;
   private final RepairOptions options;
   private final WorkingTable table;
   private final GroupCounter counter;
@@ -55,7 +58,8 @@ public final class RepairPass {
     counter.screenSnapshot();
     context.phaseListener().accept("count");
     Violations violations = findViolations(RowSelection.DISSENTING_OR_DISPERSED);
-    List<String> earlyBreaches =
+    exchange.getMemory().reserveBytes(HEAP_BYTES_PER_GROUP * violations.localGroups().size());
+List<String> earlyBreaches =
         ConflictLimit.mayBeExceeded(options, violations, counter.getTableRowCount())
             ? ConflictLimit.checkConflicts(context, options, table, violations)
             : List.of();

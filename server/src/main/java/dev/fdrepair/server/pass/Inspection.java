@@ -1,5 +1,6 @@
 package dev.fdrepair.server.pass;
 
+import dev.fdrepair.core.memory.MemoryBudget;
 import dev.fdrepair.client.admin.proto.InspectRequest;
 import dev.fdrepair.client.admin.proto.InspectResponse;
 import dev.fdrepair.client.admin.proto.ViolationReport;
