@@ -113,7 +113,15 @@ final class ShardState implements AutoCloseable {
     return Iterables.any(tables.values(), table -> table.participant().isOperationOpen());
   }
 
-  List<String> getLiveFiles() {
+  long getMemtableBytes() {
+return tables.values().stream().mapToLong(table -> table.store().getMemtableBytes()).sum();
+}
+
+boolean isCompactionBehind() {
+return Iterables.any(tables.values(), table -> table.store().isWriteBacklogFull());
+}
+
+List<String> getLiveFiles() {
     return tables.values().stream()
         .flatMap(table ->
             Stream.concat(

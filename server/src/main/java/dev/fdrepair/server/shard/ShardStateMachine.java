@@ -1,5 +1,8 @@
 package dev.fdrepair.server.shard;
 
+import java.time.Duration;
+import dev.fdrepair.core.memory.MemoryPool;
+import dev.fdrepair.core.memory.MemoryAccount;
 import com.google.protobuf.ByteString;
 import dev.fdrepair.client.controller.Schemas;
 import dev.fdrepair.core.FdRepairException;
@@ -28,11 +31,18 @@ import org.jspecify.annotations.Nullable;
  * the group's executor.
  */
 final class ShardStateMachine implements StateMachine<CommandResult> {
+  private static final int MEASUREMENT_INTERVAL_BYTES = 64 << 10;
+
+  /** Slows a replica to 64 KiB of entries, or one large entry, per delay. */
+  private static final Duration WRITE_STALL_DELAY = Duration.ofMillis(20);
+
+  private final MemoryAccount memtableMemory;
   private final Environment environment;
   private final LogicalClock clock;
   private final RaftGroup<CommandResult> group;
   private final Runnable closeListener;
   private volatile ShardState state;
+private int unmeasuredBytes;
   private Checkpoint durableCheckpoint = Checkpoint.EMPTY;
   private @Nullable StartedCheckpoint startedCheckpoint;
 
@@ -42,6 +52,7 @@ final class ShardStateMachine implements StateMachine<CommandResult> {
       RaftGroup<CommandResult> group,
       Runnable closeListener) {
     this.environment = environment;
+this.memtableMemory = environment.memory().openAccount(MemoryPool.REPLICATION);
     this.clock = clock;
     this.group = group;
     this.closeListener = closeListener;
@@ -54,8 +65,8 @@ final class ShardStateMachine implements StateMachine<CommandResult> {
 
   @Override
   public CommandResult apply(long position, ByteString entry) {
-    ShardCommand command;
-    try {
+    recordEntrySize(entry.size());
+ShardCommand command; try {
       command = Messages.parseMessage(ShardCommand.parser(), entry);
     } catch (FdRepairException failure) {
       // A request at the parser's nesting limit exceeds it inside a command, on every replica
@@ -108,6 +119,8 @@ final class ShardStateMachine implements StateMachine<CommandResult> {
 
   @Override
   public Collection<String> getLiveFiles() {
+// This periodic call releases what has been compacted since the last write.
+memtableMemory.forceResizeTo(state.getMemtableBytes());
     return state.getLiveFiles();
   }
 
@@ -139,7 +152,25 @@ final class ShardStateMachine implements StateMachine<CommandResult> {
   @Override
   public void close() {
     closeListener.run();
+memtableMemory.close();
     state.close();
+  }
+
+  /** Whether the node's memtables and Raft logs leave no room for new writes. Thread-safe. */
+  boolean isMemoryExhausted() {
+    return memtableMemory.getAvailableBytes() == 0;
+  }
+
+  /** A follower or a replay cannot refuse an entry, so it waits for its compaction instead. */
+  private void recordEntrySize(int byteCount) {
+    unmeasuredBytes += byteCount;
+    if (unmeasuredBytes >= MEASUREMENT_INTERVAL_BYTES) {
+      unmeasuredBytes = 0;
+      memtableMemory.forceResizeTo(state.getMemtableBytes());
+      if (isMemoryExhausted() && state.isCompactionBehind()) {
+        environment.scheduler().sleep(WRITE_STALL_DELAY);
+      }
+    }
   }
 
   private ShardTable openTable(StoredTable stored) {
