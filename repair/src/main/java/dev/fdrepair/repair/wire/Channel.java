@@ -1,5 +1,7 @@
 package dev.fdrepair.repair.wire;
 
+import org.jspecify.annotations.Nullable;
+import dev.fdrepair.core.memory.MemoryAccount;
 import com.google.common.collect.Iterables;
 import dev.fdrepair.core.exchange.Exchange;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
@@ -24,14 +26,16 @@ public final class Channel {
   private List<ReceivedMessage> receivedMessages = new ArrayList<>();
   private boolean needsNextRound;
 
+/** Holds the messages that answer a round, whose size the receiver of that round cannot choose. */
+private @Nullable MemoryAccount memory;
+
   private record ReceivedMessage(int sender, ByteSlice bytes) {}
 
   /** Returns the message that the next round sends to {@code destination}, unless it is empty. */
   public MessageWriter getWriter(int destination) {
     MessageWriter writer = writers.get(destination);
     if (writer == null) {
-      writer = new MessageWriter();
-      writers.put(destination, writer);
+      writer = new MessageWriter(memory); writers.put(destination, writer);
     }
     return writer;
   }
@@ -89,7 +93,13 @@ public final class Channel {
    */
   public static boolean exchangeMessages(Exchange exchange, List<Channel> channels) {
     byte[][] incoming = exchange.exchangeAll(drainPayloads(channels, exchange.getWorkerCount()));
-    boolean isRoundRequested = false;
+    for (Channel channel : channels) {
+if (channel.memory != null) {
+channel.memory.close();
+}
+channel.memory = exchange.getMemory().openChild();
+}
+boolean isRoundRequested = false;
     for (int sender = 0; sender < incoming.length; sender++) {
       var reader = new MessageReader(incoming[sender]);
       while (reader.hasRemaining()) {

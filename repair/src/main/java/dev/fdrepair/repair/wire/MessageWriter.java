@@ -1,5 +1,6 @@
 package dev.fdrepair.repair.wire;
 
+import dev.fdrepair.core.memory.MemoryAccount;
 import dev.fdrepair.core.Value;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
@@ -19,10 +20,18 @@ public final class MessageWriter {
   private static final int MAX_VARINT_LENGTH = 10;
   private static final int MIN_CAPACITY = 64;
 
-  private byte[] buffer = EMPTY;
+  private static final int MIN_RESERVED_CAPACITY = 4 << 10;
+
+private @Nullable MemoryAccount memory;
+private byte[] buffer = EMPTY;
   private int size;
 
   public MessageWriter() {}
+
+/** Creates a writer that reserves its growth from {@code memory}, which the caller releases. */
+MessageWriter(@Nullable MemoryAccount memory) {
+this.memory = memory;
+}
 
   /** Creates a writer that holds {@code capacity} bytes before it grows. */
   public MessageWriter(int capacity) {
@@ -150,7 +159,11 @@ public final class MessageWriter {
   private void reserveBytes(int byteCount) {
     if (byteCount > buffer.length - size) {
       int requiredSize = Math.addExact(size, byteCount);
-      buffer = Arrays.copyOf(buffer, Math.max(requiredSize, Math.max(MIN_CAPACITY, 2 * size)));
+      int capacity = Math.max(requiredSize, Math.max(MIN_CAPACITY, 2 * size));
+if (memory != null && capacity >= MIN_RESERVED_CAPACITY) {
+memory.reserveBytes((long) capacity - buffer.length);
+}
+buffer = Arrays.copyOf(buffer, capacity);
     }
   }
 }

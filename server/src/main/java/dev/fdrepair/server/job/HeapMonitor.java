@@ -21,7 +21,10 @@ import javax.management.openmbean.CompositeData;
  */
 public final class HeapMonitor implements NotificationListener, AutoCloseable {
   private static final String FULL_COLLECTION_ACTION = "end of major GC";
-  private static final double MAX_LIVE_SHARE = 0.75;
+  private static final double MAX_LIVE_SHARE = 0.8;
+
+/** The serial collector's old generation, which must hold the live objects, is smaller. */
+private static final double MAX_OLD_GENERATION_SHARE = 0.95;
 
   /** Above this share after a partial collection, a full one determines how much of it is live. */
   private static final double MAX_USED_SHARE = 0.88;
@@ -38,7 +41,11 @@ public final class HeapMonitor implements NotificationListener, AutoCloseable {
           .map(MemoryPoolMXBean::getName)
           .collect(Collectors.toSet());
 
-  private HeapMonitor(WorkerService workers) {
+  private final double maxLiveBytes;
+
+private HeapMonitor(WorkerService workers) {
+long oldGenerationBytes = ManagementFactory.getMemoryPoolMXBeans().stream().filter(pool -> heapPoolNames.contains(pool.getName())).mapToLong(pool -> pool.getUsage().getMax()).max().orElseThrow();
+this.maxLiveBytes = Math.min(MAX_LIVE_SHARE * heapBytes, MAX_OLD_GENERATION_SHARE * oldGenerationBytes);
     this.workers = workers;
   }
 
@@ -57,7 +64,7 @@ public final class HeapMonitor implements NotificationListener, AutoCloseable {
             .filter(pool -> heapPoolNames.contains(pool.getKey()))
             .mapToLong(pool -> pool.getValue().getUsed())
             .sum();
-    if (usedBytes <= MAX_LIVE_SHARE * heapBytes || !workers.hasRunningWorker()) {
+    if (usedBytes <= maxLiveBytes || !workers.hasRunningWorker()) {
       return;
     }
     Runtime runtime = Runtime.getRuntime();
