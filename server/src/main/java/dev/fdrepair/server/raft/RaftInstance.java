@@ -245,7 +245,7 @@ throttle.recordBatch(proposals.size(), byteCount, proposals.getLast().result());
   /** Drops entries that the snapshot covers. A follower that lacks them gets the snapshot. */
   void dropEntriesThrough(long position) {
     log.truncateLogEntriesUntil(position);
-    logMemory.truncateAfterSnapshot(node.state().log());
+    RaftLogRepair.restoreHead(node.state().log(), log.getTruncatedPosition());
   }
 
   /** Takes a snapshot if an entry has been applied since the previous one. */
@@ -308,7 +308,7 @@ throttle.recordBatch(proposals.size(), byteCount, proposals.getLast().result());
   logMemory.recordInstalledSnapshot();
   }
     if (report.getReason() == RaftNodeReportReason.TAKE_SNAPSHOT) {
-      RaftLogRepair.restoreHead(node.state().log(), log.getTruncatedPosition());
+      logMemory.truncateAfterSnapshot(node.state().log());
     } else if (report.getReason() == RaftNodeReportReason.FATAL_FAILURE) {
       reportTermination(ErrorCode.IO_ERROR, "cannot write the Raft log; the disk may be full");
     } else if (report.getStatus() == RaftNodeStatus.TERMINATED) {
