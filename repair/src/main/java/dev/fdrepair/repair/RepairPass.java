@@ -24,9 +24,9 @@ import org.jspecify.annotations.Nullable;
  */
 public final class RepairPass {
   /** The least that a violating group needs, with its summary, its rows and their rewrites. */
-private static final long HEAP_BYTES_PER_GROUP = 600;
+  private static final long HEAP_BYTES_PER_GROUP = 600;
 
-private final WorkerContext context;
+  private final WorkerContext context;
   private final RepairOptions options;
   private final WorkingTable table;
   private final GroupCounter counter;
@@ -59,7 +59,7 @@ private final WorkerContext context;
     context.phaseListener().accept("count");
     Violations violations = findViolations(RowSelection.DISSENTING_OR_DISPERSED);
     exchange.getMemory().reserveBytes(HEAP_BYTES_PER_GROUP * violations.localGroups().size());
-List<String> earlyBreaches =
+    List<String> earlyBreaches =
         ConflictLimit.mayBeExceeded(options, violations, counter.getTableRowCount())
             ? ConflictLimit.checkConflicts(context, options, table, violations)
             : List.of();

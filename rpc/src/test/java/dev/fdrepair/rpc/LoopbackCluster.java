@@ -1,7 +1,7 @@
 package dev.fdrepair.rpc;
 
-import dev.fdrepair.core.memory.MemoryBudget;
 import dev.fdrepair.core.env.Environment;
+import dev.fdrepair.core.memory.MemoryBudget;
 import dev.fdrepair.rpc.ClusterConfig.NodeConfig;
 import dev.fdrepair.rpc.netty.NettyTransport;
 import java.io.IOException;
@@ -12,7 +12,7 @@ import java.util.List;
 
 /** The transports of several nodes in one process. */
 final class LoopbackCluster implements AutoCloseable {
-final MemoryBudget memory = new MemoryBudget(2L << 30);
+  final MemoryBudget memory = new MemoryBudget(2L << 30);
   final Environment environment = Environment.createReal();
   final ClusterDirectory directory;
   final List<Dispatcher> dispatchers = new ArrayList<>();

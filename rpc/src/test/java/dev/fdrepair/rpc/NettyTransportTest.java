@@ -1,6 +1,5 @@
 package dev.fdrepair.rpc;
 
-import dev.fdrepair.core.memory.MemoryBudget;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -8,6 +7,7 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.BytesValue;
 import dev.fdrepair.core.ErrorCode;
 import dev.fdrepair.core.FdRepairException;
+import dev.fdrepair.core.memory.MemoryBudget;
 import dev.fdrepair.rpc.netty.NettyTransport;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -93,7 +93,9 @@ class NettyTransportTest {
   void occupiedPortIsATemporaryFailure() throws IOException {
     startCluster("127.0.0.1");
 
-    assertThatThrownBy(() -> NettyTransport.startNode(cluster.directory, 0, new Dispatcher(), MemoryBudget.createForProcess()))
+    assertThatThrownBy(() ->
+            NettyTransport.startNode(
+                cluster.directory, 0, new Dispatcher(), MemoryBudget.createForProcess()))
         .hasMessageContaining("cannot listen on port")
         .hasFieldOrPropertyWithValue("code", ErrorCode.UNAVAILABLE);
   }

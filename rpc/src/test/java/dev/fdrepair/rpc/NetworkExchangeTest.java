@@ -1,12 +1,12 @@
 package dev.fdrepair.rpc;
 
-import dev.fdrepair.core.memory.MemoryBudget;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.primitives.Bytes;
 import dev.fdrepair.core.env.Scheduler;
 import dev.fdrepair.core.exchange.Exchange;
+import dev.fdrepair.core.memory.MemoryBudget;
 import dev.fdrepair.rpc.exchange.ExchangeService;
 import dev.fdrepair.rpc.exchange.NetworkExchange;
 import java.io.IOException;
@@ -59,7 +59,8 @@ class NetworkExchangeTest {
     return nodeIds.stream()
         .map(id ->
             new ExchangeService(
-                    cluster.environment.scheduler(), MemoryBudget.createForProcess(),
+                    cluster.environment.scheduler(),
+                    MemoryBudget.createForProcess(),
                     cluster.transports.get(id),
                     cluster.dispatchers.get(id))
                 .openExchange(7, nodeIds, id))

@@ -64,9 +64,13 @@ public final class Node implements AutoCloseable {
   private final Controller controller;
   private final RaftService raft;
   private final ShardHost shards;
-private final WorkerService workers;
+  private final WorkerService workers;
 
-  private Node(Environment environment, Transport directTransport, Dispatcher dispatcher, NodeOptions options) {
+  private Node(
+      Environment environment,
+      Transport directTransport,
+      Dispatcher dispatcher,
+      NodeOptions options) {
     this.environment = environment;
     this.transport =
         new RelayingTransport(
@@ -75,8 +79,10 @@ private final WorkerService workers;
             options.getNodeId(),
             options.config().getNodeCount());
     this.options = options;
-var exchanges = new ExchangeService(environment.scheduler(), environment.memory(), transport, dispatcher);
-this.workers = new WorkerService(options.getNodeId(), environment.scheduler(), transport, exchanges);
+    var exchanges =
+        new ExchangeService(environment.scheduler(), environment.memory(), transport, dispatcher);
+    this.workers =
+        new WorkerService(options.getNodeId(), environment.scheduler(), transport, exchanges);
     this.controllerClient = new ControllerClient(environment, transport, options.config());
     this.clocks =
         new ClockService(
@@ -123,10 +129,10 @@ this.workers = new WorkerService(options.getNodeId(), environment.scheduler(), t
   }
 
   WorkerService getWorkers() {
-return workers;
-}
+    return workers;
+  }
 
-public NodeStatus getStatus() {
+  public NodeStatus getStatus() {
     List<ReplicaStatus> replicas = new ArrayList<>();
     raft.getStatuses().forEach((group, status) -> replicas.add(describeReplica(group, status)));
     boolean isUp = replicas.stream().allMatch(ReplicaStatus::getActive);
@@ -177,7 +183,7 @@ public NodeStatus getStatus() {
 
   private void registerShardServices(Dispatcher dispatcher) {
     Scheduler scheduler = environment.scheduler();
-    
+
     var scratchSpace =
         new ScratchDirectory(environment.disk(), options.dataDirectory().resolve("job-scratch"));
     var snapshots =

@@ -1,7 +1,5 @@
 package dev.fdrepair.server;
 
-import dev.fdrepair.core.memory.MemoryBudget;
-import dev.fdrepair.server.job.HeapMonitor;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.io.Closer;
@@ -9,11 +7,13 @@ import dev.fdrepair.client.FdRepairClient;
 import dev.fdrepair.core.ErrorCode;
 import dev.fdrepair.core.FdRepairException;
 import dev.fdrepair.core.env.Environment;
+import dev.fdrepair.core.memory.MemoryBudget;
 import dev.fdrepair.rpc.ClusterDirectory;
 import dev.fdrepair.rpc.Dispatcher;
 import dev.fdrepair.rpc.Transport;
 import dev.fdrepair.rpc.netty.Listeners;
 import dev.fdrepair.rpc.netty.NettyTransport;
+import dev.fdrepair.server.job.HeapMonitor;
 import dev.fdrepair.server.metrics.HttpEndpoint;
 import dev.fdrepair.server.metrics.Metrics;
 import dev.fdrepair.server.raft.RaftOptions;
@@ -90,14 +90,15 @@ public final class NodeProcess implements AutoCloseable {
 
   private void startServices(ClusterDirectory cluster, NodeOptions options) throws IOException {
     MemoryBudget memory = MemoryBudget.createForProcess();
-Transport transport = NettyTransport.startNode(cluster, options.getNodeId(), dispatcher, memory);
+    Transport transport =
+        NettyTransport.startNode(cluster, options.getNodeId(), dispatcher, memory);
     resources.register(transport::close);
     lockDirectory(options.dataDirectory());
     Environment environment = Environment.createReal().withMemory(memory);
     resources.register(environment::close);
     Node node = Node.start(environment, transport, dispatcher, options);
     resources.register(node::close);
-resources.register(HeapMonitor.start(node.getWorkers())::close);
+    resources.register(HeapMonitor.start(node.getWorkers())::close);
     client = FdRepairClient.create(environment, transport, node.getControllerClient());
 
     var listeners = new Listeners(cluster, options.config().getNode(options.getNodeId()).address());

@@ -83,24 +83,24 @@ public final class LoadWriter {
   }
 
   /** Returns the size of the buffers at which a segment is complete. */
-public long getMaxHeapBytes() {
-return files.getLimits().loadSegments().maxHeapBytes();
-}
+  public long getMaxHeapBytes() {
+    return files.getLimits().loadSegments().maxHeapBytes();
+  }
 
-/** Completes the current segment early, so that later rows reuse its buffers. */
-public void flushSegment() {
-if (builder.getRowCount() > 0) {
-writeSegment();
-}
-}
+  /** Completes the current segment early, so that later rows reuse its buffers. */
+  public void flushSegment() {
+    if (builder.getRowCount() > 0) {
+      writeSegment();
+    }
+  }
 
-/**
- * Writes the remaining rows and the list of segments.
+  /**
+   * Writes the remaining rows and the list of segments.
    *
    * @throws DuplicateKeyException if two rows have the same key and the policy forbids that
    */
   public StagedLoad finish() {
-flushSegment();
+    flushSegment();
     List<TableSegment> segments = duplicates.getSegments();
     String fileName = SegmentList.writeLoad(files, segments, options);
     return new StagedLoad(

@@ -1,8 +1,8 @@
 package dev.fdrepair.bench.exchange;
 
-import dev.fdrepair.core.memory.MemoryBudget;
 import dev.fdrepair.core.env.Environment;
 import dev.fdrepair.core.exchange.Exchange;
+import dev.fdrepair.core.memory.MemoryBudget;
 import dev.fdrepair.rpc.ClusterDirectory;
 import dev.fdrepair.rpc.Dispatcher;
 import dev.fdrepair.rpc.Transport;
@@ -36,9 +36,11 @@ public final class ExchangeBenchmark {
         IntStream.range(0, directory.readConfig().getNodeCount()).boxed().toList();
     var dispatcher = new Dispatcher();
     try (Environment environment = Environment.createReal();
-        Transport transport = NettyTransport.startNode(directory, nodeId, dispatcher, environment.memory())) {
+        Transport transport =
+            NettyTransport.startNode(directory, nodeId, dispatcher, environment.memory())) {
       Exchange exchange =
-          new ExchangeService(environment.scheduler(), MemoryBudget.createForProcess(), transport, dispatcher)
+          new ExchangeService(
+                  environment.scheduler(), MemoryBudget.createForProcess(), transport, dispatcher)
               .openExchange(EXCHANGE_ID, nodeIds, nodeId);
       for (String payloadBytes : List.of(arguments).subList(2, arguments.length)) {
         byte[][] outgoing = new byte[nodeIds.size()][Integer.parseInt(payloadBytes)];

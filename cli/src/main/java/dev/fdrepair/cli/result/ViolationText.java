@@ -27,9 +27,10 @@ public final class ViolationText {
   }
 
   public static String formatCheck(ViolationReport report) {
-if (report.getOmitsSamples()) {
-return formatVerify(report) + "\nSamples and false-rule warnings are omitted: they exceed the nodes' memory budget.\n";
-}
+    if (report.getOmitsSamples()) {
+      return formatVerify(report)
+          + "\nSamples and false-rule warnings are omitted: they exceed the nodes' memory budget.\n";
+    }
     List<RuleViolations> rules = listViolatedRules(report);
     List<String> lines = new ArrayList<>();
     rules.forEach(rule -> lines.addAll(describeRule(rule)));
@@ -49,9 +50,10 @@ return formatVerify(report) + "\nSamples and false-rule warnings are omitted: th
       }
     }
     if (report.getOmitsForecast()) {
-Collections.addAll(lines, "", "A pass would abort: these violations exceed the nodes' memory budget.");
-}
-lines.addAll(PassText.formatSuggestions(report.getSuggestionsList()));
+      Collections.addAll(
+          lines, "", "A pass would abort: these violations exceed the nodes' memory budget.");
+    }
+    lines.addAll(PassText.formatSuggestions(report.getSuggestionsList()));
     return TerminalText.joinLines(lines);
   }
 

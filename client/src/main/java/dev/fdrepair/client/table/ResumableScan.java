@@ -1,6 +1,5 @@
 package dev.fdrepair.client.table;
 
-import dev.fdrepair.core.memory.MemoryAccount;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Streams;
@@ -12,6 +11,7 @@ import dev.fdrepair.core.ErrorCode;
 import dev.fdrepair.core.FdRepairException;
 import dev.fdrepair.core.Hashes;
 import dev.fdrepair.core.Value;
+import dev.fdrepair.core.memory.MemoryAccount;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -34,7 +34,7 @@ final class ResumableScan {
   private static final int KEY_CELL_OVERHEAD_BYTES = 112;
 
   private final TableContext table;
-private final MemoryAccount memory;
+  private final MemoryAccount memory;
   private final Projection projection;
   private final Projection keyProjection;
 
@@ -42,7 +42,7 @@ private final MemoryAccount memory;
   private final ScanRequest request;
 
   private final MemoryAccount keySetMemory;
-private final KeyLog returnedKeys;
+  private final KeyLog returnedKeys;
   private final Set<List<Value>> skippedKeys = new HashSet<>();
   private ShardScan scan;
   private long multiRowWriteCount;
@@ -50,9 +50,13 @@ private final KeyLog returnedKeys;
   private int partition;
   private int partitionCount = 1;
 
-  ResumableScan(TableContext table, Projection projection, ScanRequest projectionRequest, MemoryAccount memory) {
-this.memory = memory.openChild();
-this.keySetMemory = this.memory.openChild();
+  ResumableScan(
+      TableContext table,
+      Projection projection,
+      ScanRequest projectionRequest,
+      MemoryAccount memory) {
+    this.memory = memory.openChild();
+    this.keySetMemory = this.memory.openChild();
     this.table = table;
     this.projection = projection;
     returnedKeys = new KeyLog(table.client().getDisk(), KEY_BUFFER_BYTES);
@@ -84,7 +88,7 @@ this.keySetMemory = this.memory.openChild();
   void close() {
     scan.close();
     returnedKeys.close();
-memory.close();
+    memory.close();
   }
 
   private @Nullable ScanPage readPage() {
@@ -104,7 +108,7 @@ memory.close();
             returnedKeys.getByteCount() + KEY_CELL_OVERHEAD_BYTES * returnedKeys.getCellCount();
         partitionCount = Math.toIntExact(keySetBytes / MAX_KEY_SET_BYTES + 1);
         keySetMemory.resizeTo(keySetBytes / partitionCount);
-startPartition(0);
+        startPartition(0);
       }
     }
   }

@@ -1,12 +1,12 @@
 package dev.fdrepair.client.table;
 
-import dev.fdrepair.core.memory.MemoryAccount;
 import static com.google.common.base.Preconditions.checkState;
 
 import com.google.common.collect.AbstractIterator;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Streams;
 import dev.fdrepair.client.table.proto.ScanRequest;
+import dev.fdrepair.core.memory.MemoryAccount;
 import java.util.ArrayDeque;
 import java.util.Collections;
 import java.util.Deque;
@@ -32,7 +32,7 @@ public final class RowCursor implements Iterable<Row>, AutoCloseable {
   private static final int MAX_LOOKUP_ROW_COUNT = 64;
 
   private final TableContext table;
-private final MemoryAccount memory;
+  private final MemoryAccount memory;
   private final Projection projection;
   private final Iterator<ScanRequest> requests;
   private final Deque<ResumableScan> openScans = new ArrayDeque<>();
@@ -46,7 +46,7 @@ private final MemoryAccount memory;
 
   RowCursor(TableContext table, Projection projection, List<ScanRequest> requests, long limit) {
     this.table = table;
-this.memory = table.resultMemory().get();
+    this.memory = table.resultMemory().get();
     this.projection = projection;
     this.requests = requests.iterator();
     this.remainingLimit = limit;
@@ -89,7 +89,10 @@ this.memory = table.resultMemory().get();
       while (openScans.size() < maxOpenCount && requests.hasNext()) {
         openScans.add(
             new ResumableScan(
-                table, projection, requests.next().toBuilder().setLimit(remainingLimit).build(), memory));
+                table,
+                projection,
+                requests.next().toBuilder().setLimit(remainingLimit).build(),
+                memory));
       }
       if (openScans.isEmpty()) {
         return false;

@@ -1,12 +1,7 @@
 package dev.fdrepair.client.table;
 
-import com.google.common.collect.Streams;
-import dev.fdrepair.core.Value;
-import java.util.Collections;
-import dev.fdrepair.core.ErrorCode;
-import dev.fdrepair.core.FdRepairException;
-import dev.fdrepair.core.memory.MemoryAccount;
 import com.google.common.collect.Lists;
+import com.google.common.collect.Streams;
 import dev.fdrepair.client.table.proto.GetRequest;
 import dev.fdrepair.client.table.proto.GetResponse;
 import dev.fdrepair.client.table.proto.ViewSelector;
@@ -14,7 +9,12 @@ import dev.fdrepair.client.table.wire.CellReader;
 import dev.fdrepair.client.table.wire.CellWriter;
 import dev.fdrepair.client.table.wire.RowLimits;
 import dev.fdrepair.client.table.wire.RowMethods;
+import dev.fdrepair.core.ErrorCode;
+import dev.fdrepair.core.FdRepairException;
+import dev.fdrepair.core.Value;
+import dev.fdrepair.core.memory.MemoryAccount;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -28,11 +28,11 @@ import java.util.stream.Collectors;
 /** Reads rows by key from one view of a table. Immutable. */
 final class RowReader {
   /** A cell is in the response, in a row, and in what the caller encodes. */
-private static final long CELL_COPY_COUNT = 3;
+  private static final long CELL_COPY_COUNT = 3;
 
-private static final long CELL_OVERHEAD_BYTES = 48;
+  private static final long CELL_OVERHEAD_BYTES = 48;
 
-private final TableContext table;
+  private final TableContext table;
   private final ViewSelector view;
 
   RowReader(TableContext table, ViewSelector view) {
@@ -42,11 +42,19 @@ private final TableContext table;
 
   CompletableFuture<Optional<Row>> getRow(Key key, List<String> columns) {
     MemoryAccount memory = table.resultMemory().get();
-    return TableContext.startOperation(() -> readShard(table.getShard(key), List.of(key), Projection.resolve(table.schema(), columns), memory))
+    return TableContext.startOperation(() ->
+            readShard(
+                table.getShard(key),
+                List.of(key),
+                Projection.resolve(table.schema(), columns),
+                memory))
         .thenApply(rows -> Optional.ofNullable(rows.get(key)))
         .exceptionallyCompose(failure ->
             FdRepairException.from(failure).getCode() == ErrorCode.LIMIT_EXCEEDED
-                ? table.client().getScheduler().startTask("read-large-row", () -> scanRow(key, columns, memory))
+                ? table
+                    .client()
+                    .getScheduler()
+                    .startTask("read-large-row", () -> scanRow(key, columns, memory))
                 : CompletableFuture.failedFuture(failure));
   }
 
@@ -58,12 +66,19 @@ private final TableContext table;
 
   /** Reads a row that is too large for one response. A scan spreads it over several pages. */
   private Optional<Row> scanRow(Key key, List<String> columns, MemoryAccount memory) {
-    Filter filter = Filter.allOf(Streams.zip(table.schema().getKeyNames().stream(), key.values().stream().map(Value::toString), Filter::equalTo).toList());
-    return new TableView(table.withResultMemory(() -> memory), view, null).scan(new Scan(columns, filter, 1)).toList().stream().findFirst();
+    Filter filter =
+        Filter.allOf(
+            Streams.zip(
+                    table.schema().getKeyNames().stream(),
+                    key.values().stream().map(Value::toString),
+                    Filter::equalTo)
+                .toList());
+    return new TableView(table.withResultMemory(() -> memory), view, null)
+        .scan(new Scan(columns, filter, 1)).toList().stream().findFirst();
   }
 
   private CompletableFuture<Map<Key, Row>> readShards(List<Key> keys, Projection projection) {
-  MemoryAccount memory = table.resultMemory().get();
+    MemoryAccount memory = table.resultMemory().get();
     Map<Integer, List<Key>> keysByShard =
         keys.stream()
             .collect(Collectors.groupingBy(table::getShard, TreeMap::new, Collectors.toList()));
@@ -87,9 +102,13 @@ private final TableContext table;
         .getRouter()
         .callLeader(shard, RowMethods.GET_ROWS, request.build(), table.timeout())
         .thenApply(response -> {
-memory.reserveBytes(CELL_COPY_COUNT * response.getCells().size() + CELL_OVERHEAD_BYTES * Collections.frequency(response.getFoundList(), true) * projection.columns().size());
-return decodeRows(keys, projection, response);
-});
+          memory.reserveBytes(
+              CELL_COPY_COUNT * response.getCells().size()
+                  + CELL_OVERHEAD_BYTES
+                      * Collections.frequency(response.getFoundList(), true)
+                      * projection.columns().size());
+          return decodeRows(keys, projection, response);
+        });
   }
 
   private static Map<Key, Row> decodeRows(

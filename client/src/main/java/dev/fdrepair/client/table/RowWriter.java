@@ -1,10 +1,10 @@
 package dev.fdrepair.client.table;
 
-import dev.fdrepair.client.table.wire.RowLimits;
 import com.google.common.collect.Lists;
 import dev.fdrepair.client.table.proto.WriteId;
 import dev.fdrepair.client.table.proto.WriteRequest;
 import dev.fdrepair.client.table.proto.WriteResponse;
+import dev.fdrepair.client.table.wire.RowLimits;
 import dev.fdrepair.client.table.wire.RowMethods;
 import dev.fdrepair.core.ErrorCode;
 import dev.fdrepair.core.FdRepairException;
@@ -72,8 +72,12 @@ final class RowWriter {
     return switch (response.getStatus()) {
       case APPLIED -> new WriteResult(true, response.getUnmatchedMutationsList());
       case CONDITION_FAILED -> new WriteResult(false, response.getUnmatchedMutationsList());
-      case ROW_TOO_LARGE -> throw new FdRepairException(ErrorCode.LIMIT_EXCEEDED, "the write would grow a row beyond the limit of %d bytes".formatted(RowLimits.MAX_ROW_BYTES));
-case RESULT_EVICTED, UNRECOGNIZED ->
+      case ROW_TOO_LARGE ->
+          throw new FdRepairException(
+              ErrorCode.LIMIT_EXCEEDED,
+              "the write would grow a row beyond the limit of %d bytes"
+                  .formatted(RowLimits.MAX_ROW_BYTES));
+      case RESULT_EVICTED, UNRECOGNIZED ->
           throw new FdRepairException(
               ErrorCode.OUTCOME_UNKNOWN,
               "the write may or may not have been applied: the shard has no record of its first attempt");

@@ -1,17 +1,17 @@
 package dev.fdrepair.client.table;
 
-import dev.fdrepair.core.env.Scheduler;
-import java.time.Duration;
-import java.util.Objects;
-import dev.fdrepair.client.table.proto.RowChunk;
-import dev.fdrepair.core.memory.MemoryAccount;
 import dev.fdrepair.client.table.proto.PageToken;
+import dev.fdrepair.client.table.proto.RowChunk;
 import dev.fdrepair.client.table.proto.ScanPage;
 import dev.fdrepair.client.table.proto.ScanRequest;
 import dev.fdrepair.client.table.wire.RowMethods;
 import dev.fdrepair.core.ErrorCode;
 import dev.fdrepair.core.FdRepairException;
 import dev.fdrepair.core.env.Futures;
+import dev.fdrepair.core.env.Scheduler;
+import dev.fdrepair.core.memory.MemoryAccount;
+import java.time.Duration;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -22,29 +22,34 @@ import org.jspecify.annotations.Nullable;
  */
 final class ShardScan {
   private static final int MAX_PAGE_ATTEMPTS = 2;
-private static final Duration OVERLOAD_RETRY_DELAY = Duration.ofMillis(50);
+  private static final Duration OVERLOAD_RETRY_DELAY = Duration.ofMillis(50);
 
-/** The page that is being read, the next one, and the keys or the encoded rows. */
-private static final long PAGE_COPY_COUNT = 3;
+  /** The page that is being read, the next one, and the keys or the encoded rows. */
+  private static final long PAGE_COPY_COUNT = 3;
 
   private final TableContext table;
   private final int shard;
-private final MemoryAccount memory;
+  private final MemoryAccount memory;
   private @Nullable CompletableFuture<ScanPage> nextPage;
   private @Nullable PageToken lastToken;
 
   ShardScan(TableContext table, ScanRequest request, MemoryAccount scanMemory) {
-this.memory = scanMemory.openChild();
+    this.memory = scanMemory.openChild();
     this.table = table;
     this.shard = request.getShard();
     this.nextPage =
-        table.getRouter().callLeader(shard, RowMethods.START_SCAN, request, table.getPageTimeout()).thenApply(this::reservePage);
+        table
+            .getRouter()
+            .callLeader(shard, RowMethods.START_SCAN, request, table.getPageTimeout())
+            .thenApply(this::reservePage);
   }
 
   /** Blocks until the next page of complete rows has arrived. Returns null after the last page. */
   @Nullable ScanPage readPage() {
     ScanPage page = receivePage();
-    while (page != null && page.getChunksCount() > 0 && page.getChunksList().getLast().getIsIncomplete()) {
+    while (page != null
+        && page.getChunksCount() > 0
+        && page.getChunksList().getLast().getIsIncomplete()) {
       page = reservePage(joinPages(page, Objects.requireNonNull(receivePage())));
     }
     return page;
@@ -53,15 +58,20 @@ this.memory = scanMemory.openChild();
   /** Joins two pages, of which the second begins with further columns of the first's last row. */
   private static ScanPage joinPages(ScanPage first, ScanPage second) {
     RowChunk continuation = second.getChunks(0);
-    RowChunk.Builder row = first.getChunksList().getLast().toBuilder()
-        .addAllColumns(continuation.getColumnsList()).setIsIncomplete(continuation.getIsIncomplete());
-    return first.toBuilder().setChunks(first.getChunksCount() - 1, row)
-        .addAllChunks(second.getChunksList().subList(1, second.getChunksCount())).build();
+    RowChunk.Builder row =
+        first.getChunksList().getLast().toBuilder()
+            .addAllColumns(continuation.getColumnsList())
+            .setIsIncomplete(continuation.getIsIncomplete());
+    return first.toBuilder()
+        .setChunks(first.getChunksCount() - 1, row)
+        .addAllChunks(second.getChunksList().subList(1, second.getChunksCount()))
+        .build();
   }
 
   /** The reservation never shrinks, so a scan that has been admitted is rarely refused later. */
   private ScanPage reservePage(ScanPage page) {
-    memory.resizeTo(Math.max(memory.getReservedBytes(), PAGE_COPY_COUNT * page.getSerializedSize()));
+    memory.resizeTo(
+        Math.max(memory.getReservedBytes(), PAGE_COPY_COUNT * page.getSerializedSize()));
     return page;
   }
 
@@ -72,7 +82,9 @@ this.memory = scanMemory.openChild();
     ScanPage page = table.await(nextPage);
     if (page.hasNextPage()) {
       lastToken = page.getNextPage();
-      nextPage = fetchPage(page.getNextPage(), 1, table.client().getScheduler().getNanoTime()).thenApply(this::reservePage);
+      nextPage =
+          fetchPage(page.getNextPage(), 1, table.client().getScheduler().getNanoTime())
+              .thenApply(this::reservePage);
     } else {
       nextPage = null;
     }
@@ -86,7 +98,7 @@ this.memory = scanMemory.openChild();
 
   /** Releases the node's cursor. */
   void close() {
-memory.close();
+    memory.close();
     if (lastToken != null) {
       closeCursor(lastToken);
     } else if (nextPage != null) {
@@ -131,7 +143,8 @@ memory.close();
       scheduler.schedule(OVERLOAD_RETRY_DELAY, () -> delay.complete(token));
       return delay.thenCompose(_ -> fetchPage(token, attempt, startNanos));
     }
-    if (attempt < MAX_PAGE_ATTEMPTS) { return fetchPage(token, attempt + 1, startNanos);
+    if (attempt < MAX_PAGE_ATTEMPTS) {
+      return fetchPage(token, attempt + 1, startNanos);
     }
     throw new FdRepairException(
         ErrorCode.UNAVAILABLE,

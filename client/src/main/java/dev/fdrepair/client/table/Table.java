@@ -1,7 +1,5 @@
 package dev.fdrepair.client.table;
 
-import java.util.function.Supplier;
-import dev.fdrepair.core.memory.MemoryAccount;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.fdrepair.client.admin.proto.Pass;
 import dev.fdrepair.client.controller.proto.TableDescriptor;
@@ -9,6 +7,7 @@ import dev.fdrepair.client.table.proto.ViewSelector;
 import dev.fdrepair.core.ErrorCode;
 import dev.fdrepair.core.FdRepairException;
 import dev.fdrepair.core.Schema;
+import dev.fdrepair.core.memory.MemoryAccount;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -16,6 +15,7 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -60,13 +60,18 @@ public final class Table {
   public Table withTimeout(Duration timeout) {
     return new Table(
         new TableContext(
-            table.client(), table.descriptor(), table.schema(), table.partitioner(), timeout, table.resultMemory()));
-}
+            table.client(),
+            table.descriptor(),
+            table.schema(),
+            table.partitioner(),
+            timeout,
+            table.resultMemory()));
+  }
 
-/** Returns a handle whose reads reserve their rows from the account supplied at their start. */
-public Table withResultMemory(Supplier<MemoryAccount> resultMemory) {
-return new Table(table.withResultMemory(resultMemory));
-}
+  /** Returns a handle whose reads reserve their rows from the account supplied at their start. */
+  public Table withResultMemory(Supplier<MemoryAccount> resultMemory) {
+    return new Table(table.withResultMemory(resultMemory));
+  }
 
   /** Returns the row's {@code columns}, or all of its columns if none is named. */
   public Optional<Row> get(Key key, String... columns) {

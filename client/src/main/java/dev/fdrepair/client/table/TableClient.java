@@ -1,6 +1,5 @@
 package dev.fdrepair.client.table;
 
-import dev.fdrepair.core.memory.MemoryAccount;
 import dev.fdrepair.client.admin.PassClient;
 import dev.fdrepair.client.controller.ControllerClient;
 import dev.fdrepair.client.controller.Schemas;
@@ -10,6 +9,7 @@ import dev.fdrepair.core.Schema;
 import dev.fdrepair.core.env.Disk;
 import dev.fdrepair.core.env.Environment;
 import dev.fdrepair.core.env.Scheduler;
+import dev.fdrepair.core.memory.MemoryAccount;
 import dev.fdrepair.rpc.Transport;
 import java.time.Duration;
 import java.util.Map;
@@ -40,7 +40,9 @@ public final class TableClient {
   public Table openTable(TableDescriptor table) {
     Schema schema = Schemas.fromTable(table);
     var partitioner = new Partitioner(schema, controller.getShardMap().getShardCount());
-    return new Table(new TableContext(this, table, schema, partitioner, DEFAULT_TIMEOUT, MemoryAccount::createUnlimited));
+    return new Table(
+        new TableContext(
+            this, table, schema, partitioner, DEFAULT_TIMEOUT, MemoryAccount::createUnlimited));
   }
 
   Disk getDisk() {

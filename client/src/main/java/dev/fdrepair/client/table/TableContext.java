@@ -1,6 +1,5 @@
 package dev.fdrepair.client.table;
 
-import dev.fdrepair.core.memory.MemoryAccount;
 import com.google.common.collect.Lists;
 import dev.fdrepair.client.controller.proto.TableDescriptor;
 import dev.fdrepair.client.routing.LeaderRouter;
@@ -9,6 +8,7 @@ import dev.fdrepair.client.table.proto.ViewSelector;
 import dev.fdrepair.core.ErrorCode;
 import dev.fdrepair.core.FdRepairException;
 import dev.fdrepair.core.Schema;
+import dev.fdrepair.core.memory.MemoryAccount;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
@@ -24,7 +24,8 @@ record TableContext(
     TableDescriptor descriptor,
     Schema schema,
     Partitioner partitioner,
-    Duration timeout, Supplier<MemoryAccount> resultMemory) {
+    Duration timeout,
+    Supplier<MemoryAccount> resultMemory) {
   /** A page of a selective scan reads a whole shard, so it gets a multiple of the timeout. */
   private static final int PAGE_TIMEOUT_FACTOR = 4;
 
@@ -38,10 +39,10 @@ record TableContext(
   }
 
   TableContext withResultMemory(Supplier<MemoryAccount> newResultMemory) {
-return new TableContext(client, descriptor, schema, partitioner, timeout, newResultMemory);
-}
+    return new TableContext(client, descriptor, schema, partitioner, timeout, newResultMemory);
+  }
 
-long getTableId() {
+  long getTableId() {
     return descriptor.getTableId();
   }
 

@@ -26,11 +26,11 @@ public record Environment(
   }
 
   public Environment withMemory(MemoryBudget newMemory) {
-return new Environment(scheduler, disk, random, newMemory);
-}
+    return new Environment(scheduler, disk, random, newMemory);
+  }
 
-@Override
-public void close() {
+  @Override
+  public void close() {
     scheduler.close();
   }
 

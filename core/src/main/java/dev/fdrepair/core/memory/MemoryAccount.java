@@ -15,7 +15,7 @@ public final class MemoryAccount implements AutoCloseable {
   private long reservedBytes;
   private long peakBytes;
   private boolean isClosed;
-private volatile @Nullable FdRepairException revocationReason;
+  private volatile @Nullable FdRepairException revocationReason;
 
   MemoryAccount(MemoryBudget budget, MemoryPool pool, @Nullable MemoryAccount parent) {
     this.budget = budget;

@@ -14,7 +14,7 @@ public final class MemoryBudget {
 
   private static final String JOB_FAILURE_PREFIX = "the job exceeds the memory budget: ";
 
-private final long heapBytes;
+  private final long heapBytes;
   private final AtomicLong totalBytes = new AtomicLong();
   private final Map<MemoryPool, AtomicLong> bytesByPool = new EnumMap<>(MemoryPool.class);
 
@@ -56,7 +56,8 @@ private final long heapBytes;
   /** Returns the error for a reservation of {@code byteCount} that does not fit. */
   FdRepairException createRefusal(MemoryPool pool, long byteCount, long accountBytes) {
     if (pool != MemoryPool.JOBS && accountBytes > getLimitBytes(pool)) {
-      return new FdRepairException(ErrorCode.LIMIT_EXCEEDED,
+      return new FdRepairException(
+          ErrorCode.LIMIT_EXCEEDED,
           "the request needs more than the %d MiB that a node's memory budget has for %s; split it, or start the nodes with a larger --memory"
               .formatted(getLimitBytes(pool) >> 20, pool.description));
     }
@@ -75,14 +76,14 @@ private final long heapBytes;
   /** Returns the error of a job over its budget. It is final, because a retry needs as much. */
   public static FdRepairException createJobFailure(String usage) {
     return new FdRepairException(
-        ErrorCode.ABORTED,
-        JOB_FAILURE_PREFIX + usage + "; start the nodes with a larger --memory");
-}
+        ErrorCode.ABORTED, JOB_FAILURE_PREFIX + usage + "; start the nodes with a larger --memory");
+  }
 
-/** Whether {@code failure}, which may come from another node, is a job's over its budget. */
-public static boolean isJobFailure(FdRepairException failure) {
-return failure.getCode() == ErrorCode.ABORTED && failure.getMessage().contains(JOB_FAILURE_PREFIX);
-}
+  /** Whether {@code failure}, which may come from another node, is a job's over its budget. */
+  public static boolean isJobFailure(FdRepairException failure) {
+    return failure.getCode() == ErrorCode.ABORTED
+        && failure.getMessage().contains(JOB_FAILURE_PREFIX);
+  }
 
   /** Adds {@code byteCount}, which may be negative, and returns whether the pool is in budget. */
   boolean addBytes(MemoryPool pool, long byteCount) {

@@ -1,9 +1,9 @@
 package dev.fdrepair.repair.check;
 
-import dev.fdrepair.core.memory.MemoryAccount;
 import com.google.common.collect.Streams;
 import dev.fdrepair.core.Value;
 import dev.fdrepair.core.exchange.Exchange;
+import dev.fdrepair.core.memory.MemoryAccount;
 import dev.fdrepair.core.rules.Rule;
 import dev.fdrepair.repair.WorkerContext;
 import dev.fdrepair.repair.collective.GroupIds;
@@ -41,9 +41,9 @@ public final class RuleChecker {
               Streams.zip(left.stream(), right.stream(), RuleTally::addTally).toList());
 
   /** A group's summary, its key and its entries in a reduction. */
-private static final long HEAP_BYTES_PER_GROUP = 600;
+  private static final long HEAP_BYTES_PER_GROUP = 600;
 
-private RuleChecker() {}
+  private RuleChecker() {}
 
   /** Returns one report per rule, in rule order, equal on all workers. */
   public static List<RuleReport> checkTable(WorkerContext context, long seed) {
@@ -56,11 +56,11 @@ private RuleChecker() {}
     Violations violations = counter.findViolations(dependents, RowSelection.DISSENTING);
 
     List<RuleTally> tallies;
-try (MemoryAccount memory = exchange.getMemory().openChild()) {
-memory.reserveBytes(HEAP_BYTES_PER_GROUP * violations.localGroups().size());
-List<GroupRows> groups = selectGroupsToReport(violations.localGroups(), exchange);
-tallies = TALLY_SUMS.reduceAll(exchange, tallyGroups(groups, rules.size()));
-}
+    try (MemoryAccount memory = exchange.getMemory().openChild()) {
+      memory.reserveBytes(HEAP_BYTES_PER_GROUP * violations.localGroups().size());
+      List<GroupRows> groups = selectGroupsToReport(violations.localGroups(), exchange);
+      tallies = TALLY_SUMS.reduceAll(exchange, tallyGroups(groups, rules.size()));
+    }
     long[] rowCounts = exchange.sumLongs(countApplicableRows(context, counter.getDeterminants()));
     return IntStream.range(0, rules.size())
         .mapToObj(i -> tallies.get(i).createReport(i, rowCounts[i]))

@@ -1,15 +1,15 @@
 package dev.fdrepair.repair.wire;
 
-import org.jspecify.annotations.Nullable;
-import dev.fdrepair.core.memory.MemoryAccount;
 import com.google.common.collect.Iterables;
 import dev.fdrepair.core.exchange.Exchange;
+import dev.fdrepair.core.memory.MemoryAccount;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;
 import java.util.function.ObjIntConsumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One of several independent message streams that share exchange rounds. Between rounds each
@@ -26,8 +26,10 @@ public final class Channel {
   private List<ReceivedMessage> receivedMessages = new ArrayList<>();
   private boolean needsNextRound;
 
-/** Holds the messages that answer a round, whose size the receiver of that round cannot choose. */
-private @Nullable MemoryAccount memory;
+  /**
+   * Holds the messages that answer a round, whose size the receiver of that round cannot choose.
+   */
+  private @Nullable MemoryAccount memory;
 
   private record ReceivedMessage(int sender, ByteSlice bytes) {}
 
@@ -35,7 +37,8 @@ private @Nullable MemoryAccount memory;
   public MessageWriter getWriter(int destination) {
     MessageWriter writer = writers.get(destination);
     if (writer == null) {
-      writer = new MessageWriter(memory); writers.put(destination, writer);
+      writer = new MessageWriter(memory);
+      writers.put(destination, writer);
     }
     return writer;
   }
@@ -94,12 +97,12 @@ private @Nullable MemoryAccount memory;
   public static boolean exchangeMessages(Exchange exchange, List<Channel> channels) {
     byte[][] incoming = exchange.exchangeAll(drainPayloads(channels, exchange.getWorkerCount()));
     for (Channel channel : channels) {
-if (channel.memory != null) {
-channel.memory.close();
-}
-channel.memory = exchange.getMemory().openChild();
-}
-boolean isRoundRequested = false;
+      if (channel.memory != null) {
+        channel.memory.close();
+      }
+      channel.memory = exchange.getMemory().openChild();
+    }
+    boolean isRoundRequested = false;
     for (int sender = 0; sender < incoming.length; sender++) {
       var reader = new MessageReader(incoming[sender]);
       while (reader.hasRemaining()) {

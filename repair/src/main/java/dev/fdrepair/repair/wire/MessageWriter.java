@@ -1,7 +1,7 @@
 package dev.fdrepair.repair.wire;
 
-import dev.fdrepair.core.memory.MemoryAccount;
 import dev.fdrepair.core.Value;
+import dev.fdrepair.core.memory.MemoryAccount;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
@@ -22,16 +22,16 @@ public final class MessageWriter {
 
   private static final int MIN_RESERVED_CAPACITY = 4 << 10;
 
-private @Nullable MemoryAccount memory;
-private byte[] buffer = EMPTY;
+  private @Nullable MemoryAccount memory;
+  private byte[] buffer = EMPTY;
   private int size;
 
   public MessageWriter() {}
 
-/** Creates a writer that reserves its growth from {@code memory}, which the caller releases. */
-MessageWriter(@Nullable MemoryAccount memory) {
-this.memory = memory;
-}
+  /** Creates a writer that reserves its growth from {@code memory}, which the caller releases. */
+  MessageWriter(@Nullable MemoryAccount memory) {
+    this.memory = memory;
+  }
 
   /** Creates a writer that holds {@code capacity} bytes before it grows. */
   public MessageWriter(int capacity) {
@@ -160,10 +160,10 @@ this.memory = memory;
     if (byteCount > buffer.length - size) {
       int requiredSize = Math.addExact(size, byteCount);
       int capacity = Math.max(requiredSize, Math.max(MIN_CAPACITY, 2 * size));
-if (memory != null && capacity >= MIN_RESERVED_CAPACITY) {
-memory.reserveBytes((long) capacity - buffer.length);
-}
-buffer = Arrays.copyOf(buffer, capacity);
+      if (memory != null && capacity >= MIN_RESERVED_CAPACITY) {
+        memory.reserveBytes((long) capacity - buffer.length);
+      }
+      buffer = Arrays.copyOf(buffer, capacity);
     }
   }
 }

@@ -1,8 +1,8 @@
 package dev.fdrepair.rpc.exchange;
 
-import dev.fdrepair.core.memory.MemoryPool;
-import dev.fdrepair.core.memory.MemoryBudget;
 import dev.fdrepair.core.env.Scheduler;
+import dev.fdrepair.core.memory.MemoryBudget;
+import dev.fdrepair.core.memory.MemoryPool;
 import dev.fdrepair.rpc.Dispatcher;
 import dev.fdrepair.rpc.Method;
 import dev.fdrepair.rpc.Role;
@@ -34,11 +34,12 @@ public final class ExchangeService {
 
   private final Scheduler scheduler;
   private final MemoryBudget memory;
-private final Transport transport;
+  private final Transport transport;
   private final Map<Long, Mailbox> mailboxes = new ConcurrentHashMap<>();
 
-  public ExchangeService(Scheduler scheduler, MemoryBudget memory, Transport transport, Dispatcher dispatcher) {
-this.memory = memory;
+  public ExchangeService(
+      Scheduler scheduler, MemoryBudget memory, Transport transport, Dispatcher dispatcher) {
+    this.memory = memory;
     this.scheduler = scheduler;
     this.transport = transport;
     dispatcher.register(DELIVER, this::deliverChunk);
@@ -69,7 +70,9 @@ this.memory = memory;
         exchangeId,
         _ -> {
           var mailbox =
-              new Mailbox(scheduler, memory.openAccount(MemoryPool.JOBS),
+              new Mailbox(
+                  scheduler,
+                  memory.openAccount(MemoryPool.JOBS),
                   () -> scheduler.schedule(CLOSED_RETENTION, () -> mailboxes.remove(exchangeId)));
           scheduler.schedule(OPEN_TIMEOUT, mailbox::closeIfUnopened);
           return mailbox;

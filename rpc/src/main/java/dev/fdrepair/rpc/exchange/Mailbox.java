@@ -1,11 +1,11 @@
 package dev.fdrepair.rpc.exchange;
 
-import dev.fdrepair.core.memory.MemoryAccount;
 import com.google.common.primitives.Bytes;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.fdrepair.core.ErrorCode;
 import dev.fdrepair.core.FdRepairException;
 import dev.fdrepair.core.env.Scheduler;
+import dev.fdrepair.core.memory.MemoryAccount;
 import dev.fdrepair.rpc.proto.ExchangeChunk;
 import java.util.HashMap;
 import java.util.Map;
@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
 final class Mailbox {
   private final Scheduler scheduler;
   private final MemoryAccount memory;
-private final Runnable closeAction;
+  private final Runnable closeAction;
   private final Map<MessageId, PartialMessage> messages = new HashMap<>();
   private int minimumTag;
   private boolean isOpened;
@@ -31,17 +31,17 @@ private final Runnable closeAction;
   private record MessageId(int tag, int senderIndex) {}
 
   /** {@code memory} is the worker's account, which is revoked when the mailbox closes. */
-Mailbox(Scheduler scheduler, MemoryAccount memory, Runnable closeAction) {
-this.memory = memory;
+  Mailbox(Scheduler scheduler, MemoryAccount memory, Runnable closeAction) {
+    this.memory = memory;
     this.scheduler = scheduler;
     this.closeAction = closeAction;
   }
 
   MemoryAccount getMemory() {
-return memory;
-}
+    return memory;
+  }
 
-void addChunk(ExchangeChunk chunk) {
+  void addChunk(ExchangeChunk chunk) {
     checkBounds(chunk);
     PartialMessage message;
     synchronized (this) {
@@ -75,8 +75,9 @@ void addChunk(ExchangeChunk chunk) {
   /** Releases the messages with a tag below {@code tag}, all of which have been received. */
   synchronized void discardMessagesBefore(int tag) {
     minimumTag = tag;
-    messages.forEach((id, message) -> memory.releaseBytes(id.tag() < tag ? message.reservedBytes : 0));
-messages.keySet().removeIf(id -> id.tag() < tag);
+    messages.forEach(
+        (id, message) -> memory.releaseBytes(id.tag() < tag ? message.reservedBytes : 0));
+    messages.keySet().removeIf(id -> id.tag() < tag);
   }
 
   /** Awaits {@code future}, and fails it if the mailbox closes first. */
@@ -117,7 +118,7 @@ messages.keySet().removeIf(id -> id.tag() < tag);
     }
     closeReason = reason;
     messages.clear();
-memory.revoke(reason);
+    memory.revoke(reason);
     if (awaitedFuture != null) {
       awaitedFuture.completeExceptionally(reason);
       awaitedFuture = null;
@@ -144,11 +145,11 @@ memory.revoke(reason);
   private static final class PartialMessage {
     final CompletableFuture<byte[]> content = new CompletableFuture<>();
     private final SortedMap<Integer, byte[]> chunksByOffset = new TreeMap<>();
-    
-/** Guarded by the mailbox. */
-long reservedBytes;
 
-private long receivedBytes;
+    /** Guarded by the mailbox. */
+    long reservedBytes;
+
+    private long receivedBytes;
     private boolean isComplete;
 
     /** Returns the message if {@code chunk} has completed it, which happens only once. */

@@ -1,11 +1,11 @@
 package dev.fdrepair.rpc.exchange;
 
-import dev.fdrepair.core.memory.MemoryAccount;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import dev.fdrepair.core.ErrorCode;
 import dev.fdrepair.core.FdRepairException;
 import dev.fdrepair.core.exchange.Exchange;
+import dev.fdrepair.core.memory.MemoryAccount;
 import dev.fdrepair.rpc.FanOut;
 import java.util.ArrayList;
 import java.util.List;
@@ -53,17 +53,17 @@ public final class NetworkExchange implements Exchange, AutoCloseable {
   @Override
   public int getRoundCount() {
     return roundCount;
-}
+  }
 
-@Override
-public MemoryAccount getMemory() {
-return mailbox.getMemory();
-}
+  @Override
+  public MemoryAccount getMemory() {
+    return mailbox.getMemory();
+  }
 
-/** Makes a blocked or later call, and any later reservation, throw {@code reason}. */
-public void abort(FdRepairException reason) {
-mailbox.close(reason);
-}
+  /** Makes a blocked or later call, and any later reservation, throw {@code reason}. */
+  public void abort(FdRepairException reason) {
+    mailbox.close(reason);
+  }
 
   /**
    * Starts to connect to every worker if a round in which this one sends {@code roundBytes} will

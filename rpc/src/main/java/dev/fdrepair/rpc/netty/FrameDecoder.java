@@ -1,25 +1,25 @@
 package dev.fdrepair.rpc.netty;
 
-import org.jspecify.annotations.Nullable;
+import com.google.protobuf.UnsafeByteOperations;
 import dev.fdrepair.core.FdRepairException;
 import dev.fdrepair.core.memory.MemoryAccount;
-import com.google.protobuf.UnsafeByteOperations;
 import dev.fdrepair.rpc.Transport;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.handler.codec.ByteToMessageDecoder;
 import io.netty.handler.codec.CorruptedFrameException;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Splits a connection's bytes into frames. An unauthenticated peer may send only small ones. */
 final class FrameDecoder extends ByteToMessageDecoder {
   private static final int MAX_HANDSHAKE_BYTES = 1_024;
   private static final int MAX_UNRESERVED_BYTES = 16 << 10;
 
-/** A payload is in a direct buffer, on the heap and in the parsed message. */
-private static final int PAYLOAD_COPY_COUNT = 3;
+  /** A payload is in a direct buffer, on the heap and in the parsed message. */
+  private static final int PAYLOAD_COPY_COUNT = 3;
 
-private static final List<Frame.Kind> KINDS = List.of(Frame.Kind.values());
+  private static final List<Frame.Kind> KINDS = List.of(Frame.Kind.values());
 
   private int maxPayloadBytes = MAX_HANDSHAKE_BYTES;
 
@@ -53,12 +53,12 @@ private static final List<Frame.Kind> KINDS = List.of(Frame.Kind.values());
           "invalid frame: kind " + kindIndex + ", payload length " + payloadLength);
     }
     if (input.readableBytes() < Frame.LENGTH_BYTES + Frame.HEADER_BYTES + payloadLength) {
-reservePayload(context, input, (int) payloadLength);
-return;
-}
-if (memory != null && payloadLength > MAX_UNRESERVED_BYTES) {
-memory.forceResizeTo(0);
-}
+      reservePayload(context, input, (int) payloadLength);
+      return;
+    }
+    if (memory != null && payloadLength > MAX_UNRESERVED_BYTES) {
+      memory.forceResizeTo(0);
+    }
     input.skipBytes(Frame.LENGTH_BYTES + Byte.BYTES);
     int callId = input.readInt();
     int methodId = input.readInt();

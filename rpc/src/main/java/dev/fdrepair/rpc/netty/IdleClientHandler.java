@@ -27,7 +27,9 @@ public final class IdleClientHandler extends IdleStateHandler {
   @Override
   protected void channelIdle(ChannelHandlerContext context, IdleStateEvent event) {
     boolean isAwaitingClient = isAwaitingInput.getAsBoolean() || !context.channel().isWritable();
-    if (isAwaitingClient && memory.getReservedBytes() > MAX_IDLE_BYTES && memory.isPoolNearlyFull()) {
+    if (isAwaitingClient
+        && memory.getReservedBytes() > MAX_IDLE_BYTES
+        && memory.isPoolNearlyFull()) {
       LOGGER.warn(
           "Closing the connection from {}: it has been idle for {} s and holds {} KiB of a nearly exhausted memory budget",
           context.channel().remoteAddress(),

@@ -1,8 +1,8 @@
 package dev.fdrepair.rpc.netty;
 
-import dev.fdrepair.core.memory.MemoryAccount;
 import dev.fdrepair.core.ErrorCode;
 import dev.fdrepair.core.FdRepairException;
+import dev.fdrepair.core.memory.MemoryAccount;
 import dev.fdrepair.rpc.Dispatcher;
 import dev.fdrepair.rpc.Role;
 import dev.fdrepair.rpc.TrafficClass;
@@ -31,15 +31,19 @@ final class InboundConnection extends SimpleChannelInboundHandler<Frame> {
   private final Dispatcher dispatcher;
   private final Challenge challenge;
 
-/** Holds a client's incomplete request and its unsent responses. */
-private final MemoryAccount memory;
+  /** Holds a client's incomplete request and its unsent responses. */
+  private final MemoryAccount memory;
 
   private @Nullable Future<?> handshakeTimer;
   private @Nullable Role role;
 
   InboundConnection(
-      ChannelResources resources, Authenticator authenticator, Dispatcher dispatcher, int nodeId, MemoryAccount memory) {
-this.memory = memory;
+      ChannelResources resources,
+      Authenticator authenticator,
+      Dispatcher dispatcher,
+      int nodeId,
+      MemoryAccount memory) {
+    this.memory = memory;
     this.resources = resources;
     this.authenticator = authenticator;
     this.dispatcher = dispatcher;
@@ -53,7 +57,7 @@ this.memory = memory;
             .executor()
             .schedule(() -> context.close(), HANDSHAKE_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS);
     context.channel().closeFuture().addListener(_ -> memory.close());
-context.writeAndFlush(Frame.encodeHandshake(challenge));
+    context.writeAndFlush(Frame.encodeHandshake(challenge));
   }
 
   @Override
@@ -106,10 +110,9 @@ context.writeAndFlush(Frame.encodeHandshake(challenge));
     role = Role.valueOf(hello.getRole());
     Objects.requireNonNull(handshakeTimer).cancel(false);
     channel.pipeline().get(FrameDecoder.class).allowLargeFrames();
-if (role != Role.NODE) {
-channel.pipeline().get(FrameDecoder.class).setMemory(memory.openChild());
-
-}
+    if (role != Role.NODE) {
+      channel.pipeline().get(FrameDecoder.class).setMemory(memory.openChild());
+    }
     TrafficCounter counter = resources.getCounter(trafficClass);
     counter.addCount(channel.pipeline().replace(TrafficCounter.class, null, counter));
     // The caller sends nothing until it is accepted, so the channel can change its thread now.
@@ -120,11 +123,11 @@ channel.pipeline().get(FrameDecoder.class).setMemory(memory.openChild());
                 .getGroup(trafficClass)
                 .register(channel)
                 .addListener(_ -> {
-if (role != Role.NODE) {
-channel.pipeline().addFirst(new IdleClientHandler(memory, () -> true));
-}
-channel.writeAndFlush(acceptance);
-}));
+                  if (role != Role.NODE) {
+                    channel.pipeline().addFirst(new IdleClientHandler(memory, () -> true));
+                  }
+                  channel.writeAndFlush(acceptance);
+                }));
   }
 
   private static FdRepairException logInternalFailure(Throwable cause) {

@@ -1,12 +1,12 @@
 package dev.fdrepair.rpc.netty;
 
-import dev.fdrepair.core.memory.MemoryPool;
-import dev.fdrepair.core.memory.MemoryBudget;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.MessageLite;
 import dev.fdrepair.core.ErrorCode;
 import dev.fdrepair.core.FdRepairException;
 import dev.fdrepair.core.env.Futures;
+import dev.fdrepair.core.memory.MemoryBudget;
+import dev.fdrepair.core.memory.MemoryPool;
 import dev.fdrepair.rpc.ClusterConfig;
 import dev.fdrepair.rpc.ClusterDirectory;
 import dev.fdrepair.rpc.Dispatcher;
@@ -154,7 +154,13 @@ public final class NettyTransport implements Transport {
           resources.initializePipeline(channel, new TrafficCounter(), tlsContext);
           channel
               .pipeline()
-              .addLast(new InboundConnection(resources, authenticator, dispatcher, nodeId, memory.openAccount(MemoryPool.REQUESTS)));
+              .addLast(
+                  new InboundConnection(
+                      resources,
+                      authenticator,
+                      dispatcher,
+                      nodeId,
+                      memory.openAccount(MemoryPool.REQUESTS)));
         });
   }
 

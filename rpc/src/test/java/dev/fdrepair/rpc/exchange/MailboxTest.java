@@ -1,6 +1,5 @@
 package dev.fdrepair.rpc.exchange;
 
-import dev.fdrepair.core.memory.MemoryAccount;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -8,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.google.protobuf.ByteString;
 import dev.fdrepair.core.env.Environment;
 import dev.fdrepair.core.env.Scheduler;
+import dev.fdrepair.core.memory.MemoryAccount;
 import dev.fdrepair.rpc.proto.ExchangeChunk;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;

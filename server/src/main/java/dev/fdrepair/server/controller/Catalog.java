@@ -52,7 +52,8 @@ public record Catalog(CatalogState state) {
               catalog -> PassTransitions.deletePasses(catalog, command.getDeletePasses()));
       case ARCHIVE_PASSES -> PassTransitions.archivePasses(base, command.getArchivePasses());
       case START_ATTEMPT -> OperationTransitions.startAttempt(base, command.getStartAttempt());
-case REPLACE_LOST_ATTEMPT -> OperationTransitions.replaceLostAttempt(base, command.getReplaceLostAttempt());
+      case REPLACE_LOST_ATTEMPT ->
+          OperationTransitions.replaceLostAttempt(base, command.getReplaceLostAttempt());
       case REQUEST_COMMIT -> OperationTransitions.requestCommit(base, command.getRequestCommit());
       case DECIDE -> OperationTransitions.decideOperation(base, command.getDecide());
       case CLOSE -> OperationTransitions.closeOperation(base, command.getClose());

@@ -42,13 +42,14 @@ final class OperationTransitions {
     }
     return catalog.withOperation(
         operation.toBuilder().setAttempt(operation.getAttempt() + 1).build());
-}
+  }
 
-static Catalog replaceLostAttempt(Catalog catalog, long operationId) {
-Catalog started = startAttempt(catalog, operationId);
-OperationRecord operation = started.getOperation(operationId);
-return started.withOperation(operation.toBuilder().setLostAttemptCount(operation.getLostAttemptCount() + 1).build());
-}
+  static Catalog replaceLostAttempt(Catalog catalog, long operationId) {
+    Catalog started = startAttempt(catalog, operationId);
+    OperationRecord operation = started.getOperation(operationId);
+    return started.withOperation(
+        operation.toBuilder().setLostAttemptCount(operation.getLostAttemptCount() + 1).build());
+  }
 
   static Catalog requestCommit(Catalog catalog, long operationId) {
     return catalog.withOperation(

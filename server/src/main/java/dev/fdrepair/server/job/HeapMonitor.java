@@ -23,8 +23,8 @@ public final class HeapMonitor implements NotificationListener, AutoCloseable {
   private static final String FULL_COLLECTION_ACTION = "end of major GC";
   private static final double MAX_LIVE_SHARE = 0.8;
 
-/** The serial collector's old generation, which must hold the live objects, is smaller. */
-private static final double MAX_OLD_GENERATION_SHARE = 0.95;
+  /** The serial collector's old generation, which must hold the live objects, is smaller. */
+  private static final double MAX_OLD_GENERATION_SHARE = 0.95;
 
   /** Above this share after a partial collection, a full one determines how much of it is live. */
   private static final double MAX_USED_SHARE = 0.88;
@@ -43,9 +43,15 @@ private static final double MAX_OLD_GENERATION_SHARE = 0.95;
 
   private final double maxLiveBytes;
 
-private HeapMonitor(WorkerService workers) {
-long oldGenerationBytes = ManagementFactory.getMemoryPoolMXBeans().stream().filter(pool -> heapPoolNames.contains(pool.getName())).mapToLong(pool -> pool.getUsage().getMax()).max().orElseThrow();
-this.maxLiveBytes = Math.min(MAX_LIVE_SHARE * heapBytes, MAX_OLD_GENERATION_SHARE * oldGenerationBytes);
+  private HeapMonitor(WorkerService workers) {
+    long oldGenerationBytes =
+        ManagementFactory.getMemoryPoolMXBeans().stream()
+            .filter(pool -> heapPoolNames.contains(pool.getName()))
+            .mapToLong(pool -> pool.getUsage().getMax())
+            .max()
+            .orElseThrow();
+    this.maxLiveBytes =
+        Math.min(MAX_LIVE_SHARE * heapBytes, MAX_OLD_GENERATION_SHARE * oldGenerationBytes);
     this.workers = workers;
   }
 
@@ -73,7 +79,8 @@ this.maxLiveBytes = Math.min(MAX_LIVE_SHARE * heapBytes, MAX_OLD_GENERATION_SHAR
           MemoryBudget.createJobFailure(
               "%d MiB of a node's heap of %d MiB are in use"
                   .formatted(usedBytes >> 20, heapBytes >> 20)));
-    } else if (Math.min(usedBytes, runtime.totalMemory() - runtime.freeMemory()) > MAX_USED_SHARE * heapBytes) {
+    } else if (Math.min(usedBytes, runtime.totalMemory() - runtime.freeMemory())
+        > MAX_USED_SHARE * heapBytes) {
       System.gc();
     }
   }

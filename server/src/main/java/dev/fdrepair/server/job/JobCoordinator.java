@@ -31,7 +31,7 @@ import java.util.stream.IntStream;
 public final class JobCoordinator {
   private static final Duration AVAILABILITY_CHECK_INTERVAL = Duration.ofMillis(100);
   private static final String WAITING_PREFIX = "waiting: ";
-private static final Duration DESCRIBE_TIMEOUT = Duration.ofSeconds(2);
+  private static final Duration DESCRIBE_TIMEOUT = Duration.ofSeconds(2);
 
   /** Nearly every node has a worker, so a new coordinator asks only this many for the job. */
   private static final int MAX_DESCRIBE_CALLS = 16;
@@ -70,11 +70,11 @@ private static final Duration DESCRIBE_TIMEOUT = Duration.ofSeconds(2);
   }
 
   /** Whether a job in the phase {@code name} has opened its snapshot. */
-public static boolean isComputationPhase(String name) {
-return !name.isEmpty() && !name.equals(Worker.FIRST_PHASE) && !name.startsWith(WAITING_PREFIX);
-}
+  public static boolean isComputationPhase(String name) {
+    return !name.isEmpty() && !name.equals(Worker.FIRST_PHASE) && !name.startsWith(WAITING_PREFIX);
+  }
 
-/** Like {@link #runJob}, for an attempt whose workers an earlier leader has started. */
+  /** Like {@link #runJob}, for an attempt whose workers an earlier leader has started. */
   public <R extends MessageLite> JobResult<R> adoptJob(JobType<?, R> type, JobAttempt attempt) {
     StartJobRequest request =
         attempt

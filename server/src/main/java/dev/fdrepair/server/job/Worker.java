@@ -107,13 +107,13 @@ final class Worker {
   }
 
   /** Unlike {@link #cancel}, makes the worker fail with {@code reason}. */
-void abort(FdRepairException reason) {
-if (!finalStatus.isDone()) {
-exchange.abort(reason);
-}
-}
+  void abort(FdRepairException reason) {
+    if (!finalStatus.isDone()) {
+      exchange.abort(reason);
+    }
+  }
 
-void cancel() {
+  void cancel() {
     cancellation.cancel(new FdRepairException(ErrorCode.ABORTED, "the job was cancelled"));
     exchange.close();
   }

@@ -1,6 +1,5 @@
 package dev.fdrepair.server.load;
 
-import dev.fdrepair.core.memory.MemoryBudget;
 import dev.fdrepair.client.controller.ControllerClient;
 import dev.fdrepair.client.load.NodeCalls;
 import dev.fdrepair.client.load.RowSource;
@@ -9,13 +8,19 @@ import dev.fdrepair.client.load.proto.SourcePart;
 import dev.fdrepair.core.ErrorCode;
 import dev.fdrepair.core.FdRepairException;
 import dev.fdrepair.core.env.Scheduler;
+import dev.fdrepair.core.memory.MemoryBudget;
 import dev.fdrepair.server.shard.ShardHost;
 import java.util.ServiceLoader;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 
 /** What the parts of the load service share. */
-record LoadContext(int nodeId, NodeCalls calls, ControllerClient controller, ShardHost shards, MemoryBudget memory) {
+record LoadContext(
+    int nodeId,
+    NodeCalls calls,
+    ControllerClient controller,
+    ShardHost shards,
+    MemoryBudget memory) {
   Scheduler getScheduler() {
     return calls.scheduler();
   }

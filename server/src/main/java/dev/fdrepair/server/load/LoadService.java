@@ -56,7 +56,11 @@ public final class LoadService {
       ShardHost shards) {
     context =
         new LoadContext(
-            nodeId, new NodeCalls(environment.scheduler(), transport), controller, shards, environment.memory());
+            nodeId,
+            new NodeCalls(environment.scheduler(), transport),
+            controller,
+            shards,
+            environment.memory());
   }
 
   public void registerHandlers(Dispatcher dispatcher) {

@@ -1,7 +1,5 @@
 package dev.fdrepair.server.load;
 
-import dev.fdrepair.core.memory.MemoryPool;
-import dev.fdrepair.core.memory.MemoryAccount;
 import com.google.protobuf.Empty;
 import dev.fdrepair.client.load.RowBlock;
 import dev.fdrepair.client.load.RowPartitioner;
@@ -19,6 +17,8 @@ import dev.fdrepair.core.ErrorCode;
 import dev.fdrepair.core.FdRepairException;
 import dev.fdrepair.core.Value;
 import dev.fdrepair.core.env.Futures;
+import dev.fdrepair.core.memory.MemoryAccount;
+import dev.fdrepair.core.memory.MemoryPool;
 import dev.fdrepair.server.shard.LocalShard;
 import dev.fdrepair.storage.DuplicateKeyException;
 import dev.fdrepair.storage.DuplicatePolicy;
@@ -48,11 +48,11 @@ import org.jspecify.annotations.Nullable;
  */
 final class ShardLoad {
   /** One shard's queue leaves the rest of the pool to other shards and to the writers. */
-private static final int QUEUE_POOL_DIVISOR = 16;
+  private static final int QUEUE_POOL_DIVISOR = 16;
 
-private static final int WRITER_RESERVATION_BYTES = 4 << 20;
-private static final int ROW_OVERHEAD_BYTES = 32;
-private static final int CELL_OVERHEAD_BYTES = 8;
+  private static final int WRITER_RESERVATION_BYTES = 4 << 20;
+  private static final int ROW_OVERHEAD_BYTES = 32;
+  private static final int CELL_OVERHEAD_BYTES = 8;
 
   private final LoadContext context;
   private final LoadPlan plan;
@@ -62,7 +62,7 @@ private static final int CELL_OVERHEAD_BYTES = 8;
   private final Executor executor;
   private final CompletableFuture<FinishShardResponse> outcome = new CompletableFuture<>();
   private final MemoryAccount queueMemory;
-private final MemoryAccount writerMemory;
+  private final MemoryAccount writerMemory;
   private final AtomicLong rowCount = new AtomicLong();
   private final AtomicBoolean isFinishing = new AtomicBoolean();
   private final LongSet blockIds = new LongOpenHashSet();
@@ -71,13 +71,13 @@ private final MemoryAccount writerMemory;
   /** Null once the load is staging or has failed, which frees the writer's buffers. */
   private @Nullable LoadWriter writer;
 
-/** The estimated size of the rows since the last early flush. */
-private long segmentBytes;
+  /** The estimated size of the rows since the last early flush. */
+  private long segmentBytes;
 
   ShardLoad(LoadContext context, OpenShardRequest request, LocalShard shard, TableFiles files) {
     this.context = context;
-this.queueMemory = context.memory().openAccount(MemoryPool.LOADS);
-this.writerMemory = context.memory().openAccount(MemoryPool.LOADS);
+    this.queueMemory = context.memory().openAccount(MemoryPool.LOADS);
+    this.writerMemory = context.memory().openAccount(MemoryPool.LOADS);
     this.plan = request.getPlan();
     this.shardNumber = request.getShard();
     this.shard = shard;
@@ -90,10 +90,11 @@ this.writerMemory = context.memory().openAccount(MemoryPool.LOADS);
   CompletableFuture<Empty> appendBlock(AppendBlockRequest request) {
     int size = request.getRows().size();
     long queuedBytes = queueMemory.getReservedBytes();
-if (queuedBytes == 0) {
-// Writers that fill the pool release it only when they have received all of their rows.
-queueMemory.forceReserveBytes(size);
-} else if (queuedBytes > context.memory().getLimitBytes(MemoryPool.LOADS) / QUEUE_POOL_DIVISOR || !queueMemory.tryReserveBytes(size)) {
+    if (queuedBytes == 0) {
+      // Writers that fill the pool release it only when they have received all of their rows.
+      queueMemory.forceReserveBytes(size);
+    } else if (queuedBytes > context.memory().getLimitBytes(MemoryPool.LOADS) / QUEUE_POOL_DIVISOR
+        || !queueMemory.tryReserveBytes(size)) {
       throw new FdRepairException(
           ErrorCode.OVERLOADED, "the load queue of shard " + shardNumber + " is full");
     }
@@ -155,7 +156,7 @@ queueMemory.forceReserveBytes(size);
         throw createCancellation();
       }
       reserveRow(openWriter, lengths);
-openWriter.addRow(buffer, offsets, lengths, sourceTag);
+      openWriter.addRow(buffer, offsets, lengths, sourceTag);
       if (partitioner.getShard(buffer, offsets, lengths) != shardNumber) {
         throw new FdRepairException(
             ErrorCode.INVALID_INPUT, "a row of another shard was passed to shard " + shardNumber);
@@ -213,8 +214,8 @@ openWriter.addRow(buffer, offsets, lengths, sourceTag);
   private void stageFiles(StagedLoad load) {
     // From here on, the shard releases the files.
     unstagedFiles.clear();
-writer = null;
-writerMemory.close();
+    writer = null;
+    writerMemory.close();
     Futures.onCompletion(
         shard.stageLoad(plan.getId().getTableId(), plan.getId().getOperationId(), load),
         (_, failure) -> {
@@ -235,8 +236,9 @@ writerMemory.close();
         "Replicating a loaded segment", shard.getFiles().replicate(List.of(fileName)));
   }
 
-  private void discardWriter() { writer = null;
-writerMemory.close();
+  private void discardWriter() {
+    writer = null;
+    writerMemory.close();
     shard.getFiles().release(List.copyOf(unstagedFiles));
     unstagedFiles.clear();
   }

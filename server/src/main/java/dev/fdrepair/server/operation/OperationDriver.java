@@ -1,6 +1,5 @@
 package dev.fdrepair.server.operation;
 
-import dev.fdrepair.server.job.JobCoordinator;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.fdrepair.client.admin.proto.PassStatistics;
 import dev.fdrepair.client.admin.proto.PhaseTime;
@@ -19,6 +18,7 @@ import dev.fdrepair.server.controller.proto.CloseOperation;
 import dev.fdrepair.server.controller.proto.DecideOperation;
 import dev.fdrepair.server.controller.proto.OperationRecord;
 import dev.fdrepair.server.controller.proto.TableRecord;
+import dev.fdrepair.server.job.JobCoordinator;
 import java.time.Duration;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -35,8 +35,8 @@ final class OperationDriver {
   private static final Duration RETRY_DELAY_PER_ATTEMPT = Duration.ofMillis(50);
   private static final int MAX_RETRY_MULTIPLIER = 60;
 
-/** A job may be what ends its workers, so it is not repeated without limit. */
-private static final int MAX_LOST_ATTEMPTS = 5;
+  /** A job may be what ends its workers, so it is not repeated without limit. */
+  private static final int MAX_LOST_ATTEMPTS = 5;
 
   /** Failures that are final for one attempt, but not for the operation. */
   private static final Set<ErrorCode> ATTEMPT_FAILURES =
@@ -49,8 +49,8 @@ private static final int MAX_LOST_ATTEMPTS = 5;
   private volatile String phase = "snapshot";
   private Scheduler.@Nullable Timer deadlineTimer;
 
-/** Whether the workers of the latest attempt have run, or may have under an earlier leader. */
-private volatile boolean haveWorkersRun;
+  /** Whether the workers of the latest attempt have run, or may have under an earlier leader. */
+  private volatile boolean haveWorkersRun;
 
   /** What all drivers of a node share. */
   record Dependencies(
@@ -143,9 +143,13 @@ private volatile boolean haveWorkersRun;
           throw failure;
         }
         if (haveWorkersRun && getOperation().getLostAttemptCount() + 1 >= MAX_LOST_ATTEMPTS) {
-throw new FdRepairException(ErrorCode.ABORTED, "the pass was abandoned, because %d attempts each lost a worker: %s".formatted(MAX_LOST_ATTEMPTS, failure.getMessage()), failure);
-}
-LOGGER.info("Operation {} starts another attempt: {}", operationId, failure.getMessage());
+          throw new FdRepairException(
+              ErrorCode.ABORTED,
+              "the pass was abandoned, because %d attempts each lost a worker: %s"
+                  .formatted(MAX_LOST_ATTEMPTS, failure.getMessage()),
+              failure);
+        }
+        LOGGER.info("Operation {} starts another attempt: {}", operationId, failure.getMessage());
         phase = "waiting: " + failure.getMessage();
       }
       stagingCancellation.sleep(
@@ -180,7 +184,10 @@ LOGGER.info("Operation {} starts another attempt: {}", operationId, failure.getM
     Catalog catalog =
         isInherited
             ? dependencies.controller().getLocalCatalog()
-            : executeCommand(haveWorkersRun ? CatalogCommand.newBuilder().setReplaceLostAttempt(operationId) : CatalogCommand.newBuilder().setStartAttempt(operationId));
+            : executeCommand(
+                haveWorkersRun
+                    ? CatalogCommand.newBuilder().setReplaceLostAttempt(operationId)
+                    : CatalogCommand.newBuilder().setStartAttempt(operationId));
     OperationRecord operation = catalog.getOperation(operationId);
     TableRecord table =
         catalog
@@ -188,17 +195,17 @@ LOGGER.info("Operation {} starts another attempt: {}", operationId, failure.getM
             .orElseThrow(
                 () -> new FdRepairException(ErrorCode.ABORTED, "the operation is decided"));
     phase = "stage";
-haveWorkersRun = isInherited && operation.getKind() == OperationKind.REPAIR;
+    haveWorkersRun = isInherited && operation.getKind() == OperationKind.REPAIR;
     return new StagingAttempt(
         operation, table, isInherited, leadership, stagingCancellation, this::recordJobPhase);
-}
+  }
 
-private void recordJobPhase(String name) {
-phase = name;
-if (JobCoordinator.isComputationPhase(name)) {
-haveWorkersRun = true;
-}
-}
+  private void recordJobPhase(String name) {
+    phase = name;
+    if (JobCoordinator.isComputationPhase(name)) {
+      haveWorkersRun = true;
+    }
+  }
 
   /** An APPLY records no phases, because its pass already has those of the dry run. */
   private void runPhase(String name, PassStatistics.Builder statistics, Runnable step) {

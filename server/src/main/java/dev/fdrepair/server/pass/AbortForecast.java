@@ -26,8 +26,10 @@ final class AbortForecast {
   /** Every worker calls this with an equal {@code report}. */
   static void addAbortReasons(
       WorkerContext context, TableInput input, ViolationReport.Builder report) {
-    if (input.getOmitsForecast() || report.getRulesList().stream()
-        .allMatch(rule -> rule.getRowsInViolatingGroups() <= FalseRuleGuard.MAX_DOUBTFUL_CELLS)) {
+    if (input.getOmitsForecast()
+        || report.getRulesList().stream()
+            .allMatch(
+                rule -> rule.getRowsInViolatingGroups() <= FalseRuleGuard.MAX_DOUBTFUL_CELLS)) {
       return;
     }
     for (String reason : findAbortReasons(context, input)) {

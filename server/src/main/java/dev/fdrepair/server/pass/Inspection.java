@@ -1,6 +1,5 @@
 package dev.fdrepair.server.pass;
 
-import dev.fdrepair.core.memory.MemoryBudget;
 import dev.fdrepair.client.admin.proto.InspectRequest;
 import dev.fdrepair.client.admin.proto.InspectResponse;
 import dev.fdrepair.client.admin.proto.ViolationReport;
@@ -10,6 +9,7 @@ import dev.fdrepair.core.ErrorCode;
 import dev.fdrepair.core.FdRepairException;
 import dev.fdrepair.core.env.Environment;
 import dev.fdrepair.core.env.Scheduler;
+import dev.fdrepair.core.memory.MemoryBudget;
 import dev.fdrepair.server.controller.Cancellation;
 import dev.fdrepair.server.controller.Controller;
 import dev.fdrepair.server.controller.Leadership;
@@ -38,10 +38,10 @@ final class Inspection {
   private volatile CompletableFuture<ViolationReport> report = new CompletableFuture<>();
   private volatile String phase = "start";
 
-/** A check over the memory budget is repeated without its forecast, then without samples. */
-private boolean omitsForecast;
+  /** A check over the memory budget is repeated without its forecast, then without samples. */
+  private boolean omitsForecast;
 
-private boolean omitsSamples;
+  private boolean omitsSamples;
 
   Inspection(Environment environment, Leadership leadership, InspectRequest request) {
     this.scheduler = environment.scheduler();
@@ -99,16 +99,18 @@ private boolean omitsSamples;
             .workerResults()
             .getFirst()
             .toBuilder()
-            .setOmitsForecast(omitsForecast).setOmitsSamples(omitsSamples).setSeconds((scheduler.getNanoTime() - startNanos) / 1e9)
+            .setOmitsForecast(omitsForecast)
+            .setOmitsSamples(omitsSamples)
+            .setSeconds((scheduler.getNanoTime() - startNanos) / 1e9)
             .build();
       } catch (FdRepairException failure) {
         if (type.equals(InspectionWorker.CHECK_JOB) && MemoryBudget.isJobFailure(failure)) {
-omitsSamples = omitsForecast;
-omitsForecast = true;
-type = omitsSamples ? InspectionWorker.VERIFY_JOB : type;
-continue;
-}
-if (!failure.getCode().isRetryable()) {
+          omitsSamples = omitsForecast;
+          omitsForecast = true;
+          type = omitsSamples ? InspectionWorker.VERIFY_JOB : type;
+          continue;
+        }
+        if (!failure.getCode().isRetryable()) {
           throw failure;
         }
         if (number >= MAX_ATTEMPTS) {
@@ -143,7 +145,8 @@ if (!failure.getCode().isRetryable()) {
         .setView(view)
         .setSchema(table.getSchema())
         .setRulesText(history.getRules(pass).getText())
-        .setSeed(seed).setOmitsForecast(omitsForecast)
+        .setSeed(seed)
+        .setOmitsForecast(omitsForecast)
         .build();
   }
 }

@@ -29,7 +29,7 @@ final class AppendThrottle {
   private static final Duration MIN_HEARTBEAT_INTERVAL = RaftTiming.HEARTBEAT_PERIOD.dividedBy(2);
 
   private static final int MAX_DEFERRED_ENTRIES = 128;
-private static final int MAX_DEFERRED_BYTES = 128 << 10;
+  private static final int MAX_DEFERRED_BYTES = 128 << 10;
 
   private final GroupContext context;
   private final RaftNodeImpl node;
@@ -41,7 +41,7 @@ private static final int MAX_DEFERRED_BYTES = 128 << 10;
   /** The entries up to this position go to every follower without delay. */
   private long releasedPosition;
 
-private long deferredBytes;
+  private long deferredBytes;
 
   AppendThrottle(GroupContext context, RaftNodeImpl node) {
     this.context = context;
@@ -75,7 +75,8 @@ private long deferredBytes;
     // A follower that lags by more than the retained entries would need a snapshot.
     int limit = Math.min(MAX_DEFERRED_ENTRIES, context.options().getRetainedEntryCount() / 2);
     deferredBytes += byteCount;
-if (getLastPosition() + count - releasedPosition > limit || deferredBytes > MAX_DEFERRED_BYTES) {
+    if (getLastPosition() + count - releasedPosition > limit
+        || deferredBytes > MAX_DEFERRED_BYTES) {
       releaseAppends();
       releasedPosition += count;
       return;
@@ -86,7 +87,7 @@ if (getLastPosition() + count - releasedPosition > limit || deferredBytes > MAX_
   /** Sends the whole current log to all followers. */
   void releaseAppends() {
     releasedPosition = getLastPosition();
-deferredBytes = 0;
+    deferredBytes = 0;
     LeaderState leaderState = node.state().leaderState();
     List<RaftEndpoint> followers = List.copyOf(deferredFollowers);
     deferredFollowers.clear();

@@ -49,7 +49,9 @@ final class LogMemory implements AutoCloseable {
     long logIndex = raftLog.snapshotIndex();
     long limitBytes = getLimitBytes();
     recordInstalledSnapshot();
-    for (; logIndex > log.getTruncatedPosition() && raftLog.containsLogEntry(logIndex); logIndex--) {
+    for (;
+        logIndex > log.getTruncatedPosition() && raftLog.containsLogEntry(logIndex);
+        logIndex--) {
       if (raftLog.getLogEntry(logIndex).getOperation() instanceof Command command) {
         if (retainedBytes + command.payload().size() > limitBytes) {
           break;

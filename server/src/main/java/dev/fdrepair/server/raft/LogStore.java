@@ -39,7 +39,6 @@ import org.jspecify.annotations.Nullable;
  */
 final class LogStore implements RaftStore, AutoCloseable {
   private static final String METADATA_FILE = "metadata";
-  
 
   private final Disk disk;
   private final FileStore files;
@@ -110,9 +109,9 @@ final class LogStore implements RaftStore, AutoCloseable {
   }
 
   /** Returns the size of the active log file, whose entries are also on the heap. */
-long getWrittenBytes() {
-return log.getWrittenBytes();
-}
+  long getWrittenBytes() {
+    return log.getWrittenBytes();
+  }
 
   /**
    * Returns what a stale-disk guard needs to know about this log. The end of a learner's log is

@@ -38,7 +38,7 @@ final class RaftInstance<R> implements MessageSender.Owner {
 
   private final ReplicaParts<R> parts;
   private final LogStore log;
-private final LogMemory logMemory;
+  private final LogMemory logMemory;
   private final StaleDiskGuard guard;
   private final Listener listener;
   private final long startNanos;
@@ -70,7 +70,7 @@ private final LogMemory logMemory;
   RaftInstance(ReplicaParts<R> parts, LogStore log, StaleDiskGuard guard, Listener listener) {
     this.parts = parts;
     this.log = log;
-this.logMemory = new LogMemory(parts.context().environment().memory(), log);
+    this.logMemory = new LogMemory(parts.context().environment().memory(), log);
     this.guard = guard;
     this.listener = listener;
     this.startNanos = parts.context().getNanoTime();
@@ -107,7 +107,7 @@ this.logMemory = new LogMemory(parts.context().environment().memory(), log);
   /** Fails the incomplete proposals. The instance does nothing afterwards. */
   void stop() {
     executor.stop();
-logMemory.close();
+    logMemory.close();
     fences.stop();
     var _ = node.terminate();
   }
@@ -154,8 +154,8 @@ logMemory.close();
       } else if (message.hasVoteRequest()
           && Endpoint.fromMessage(message.getSender()).equals(node.state().votedEndpoint())) {
         electionTimer.recordVote();
-}
-limitLogMemory();
+      }
+      limitLogMemory();
       checkCatchUp();
     }
   }
@@ -168,10 +168,10 @@ limitLogMemory();
       writeDrain.deferAction(() -> proposeBatch(proposals));
     } else {
       long byteCount = 0;
-for (Proposal<R> proposal : proposals) {
-byteCount += proposal.command().payload().size();
-}
-throttle.recordBatch(proposals.size(), byteCount, proposals.getLast().result());
+      for (Proposal<R> proposal : proposals) {
+        byteCount += proposal.command().payload().size();
+      }
+      throttle.recordBatch(proposals.size(), byteCount, proposals.getLast().result());
       proposer.appendBatch(proposals);
     }
   }
@@ -304,9 +304,9 @@ throttle.recordBatch(proposals.size(), byteCount, proposals.getLast().result());
   }
 
   private void onReport(RaftNodeReport report) {
-  if (report.getReason() == RaftNodeReportReason.INSTALL_SNAPSHOT) {
-  logMemory.recordInstalledSnapshot();
-  }
+    if (report.getReason() == RaftNodeReportReason.INSTALL_SNAPSHOT) {
+      logMemory.recordInstalledSnapshot();
+    }
     if (report.getReason() == RaftNodeReportReason.TAKE_SNAPSHOT) {
       logMemory.truncateAfterSnapshot(node.state().log());
     } else if (report.getReason() == RaftNodeReportReason.FATAL_FAILURE) {

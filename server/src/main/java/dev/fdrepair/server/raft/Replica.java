@@ -16,7 +16,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -26,14 +25,12 @@ final class Replica<R> implements RaftGroup<R>, FileOwner {
   private static final Logger LOGGER = LoggerFactory.getLogger(Replica.class);
   private static final String FILES_DIRECTORY = "files";
 
-  
-
   private final GroupContext context;
   private final ReplicaId id;
   private final FileStore files;
   private final RequestBatcher<CompletableFuture<Void>> reads;
   private final RequestBatcher<Proposal<R>> proposals;
-  
+
   private final AtomicBoolean isVerifyingFiles = new AtomicBoolean();
   private final ReplicaLifecycle<R> lifecycle;
   private volatile GroupStatus status;
@@ -94,13 +91,13 @@ final class Replica<R> implements RaftGroup<R>, FileOwner {
   @Override
   public CompletableFuture<R> propose(ByteString payload, List<String> names) {
     var result = new CompletableFuture<R>();
-    
+
     if (payload.size() > MAX_COMMAND_BYTES) {
       String message =
           "a command has %d bytes, but the limit is %d"
               .formatted(payload.size(), MAX_COMMAND_BYTES);
       rejectProposal(result, new FdRepairException(ErrorCode.LIMIT_EXCEEDED, message));
-    
+
     } else if (!status.isLeader()) {
       rejectProposal(result, context.createNotLeaderError());
     } else {

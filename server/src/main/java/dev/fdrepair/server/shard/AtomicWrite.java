@@ -49,10 +49,11 @@ final class AtomicWrite {
     WriteResponse.Builder response = WriteResponse.newBuilder().setPosition(position);
     if (!Iterables.all(mutations, DecodedMutation::isUnconditional)) {
       mutations = new AtomicWrite(table.store(), schema, mutations).selectMutations(response);
-}
-if (command.getMaxRowBytes() > 0 && RowSizeLimit.isExceeded(table, mutations, command.getMaxRowBytes())) {
-return response.setStatus(WriteResponse.Status.ROW_TOO_LARGE).build();
-}
+    }
+    if (command.getMaxRowBytes() > 0
+        && RowSizeLimit.isExceeded(table, mutations, command.getMaxRowBytes())) {
+      return response.setStatus(WriteResponse.Status.ROW_TOO_LARGE).build();
+    }
     for (DecodedMutation mutation : mutations) {
       if (mutation.kind() == Kind.DELETE) {
         table.store().deleteRow(mutation.key());

@@ -42,10 +42,10 @@ record DecodedMutation(
   }
 
   boolean isDelete() {
-return kind == Kind.DELETE;
-}
+    return kind == Kind.DELETE;
+  }
 
-/** Whether the mutation applies whatever the row holds. */
+  /** Whether the mutation applies whatever the row holds. */
   boolean isUnconditional() {
     return kind == Kind.PUT && condition == null;
   }

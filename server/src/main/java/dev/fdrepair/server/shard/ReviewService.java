@@ -26,7 +26,6 @@ import java.util.function.IntFunction;
 final class ReviewService {
   private static final int PAGE_BYTES = 512 << 10;
   private static final int MAX_EXCEPTIONS_PER_PAGE = 128;
-  
 
   private final IntFunction<ShardReplica> replicas;
 
@@ -35,9 +34,10 @@ final class ReviewService {
   }
 
   void registerHandlers(Dispatcher dispatcher, RequestMemory memory) {
-    
+
     dispatcher.register(ReviewMessages.READ_DECISIONS, memory.wrapPageHandler(this::readDecisions));
-    dispatcher.register(ReviewMessages.LIST_EXCEPTIONS, memory.wrapPageHandler(this::listExceptions));
+    dispatcher.register(
+        ReviewMessages.LIST_EXCEPTIONS, memory.wrapPageHandler(this::listExceptions));
   }
 
   private CompletableFuture<DecisionPage> readDecisions(DecisionsRequest request) {

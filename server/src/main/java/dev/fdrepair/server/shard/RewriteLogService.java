@@ -28,7 +28,6 @@ import java.util.function.IntFunction;
 /** Serves rewrite logs. It keeps no state, and decodes the entries in background tasks. */
 final class RewriteLogService {
   private static final int PAGE_BYTES = 512 << 10;
-  
 
   private final IntFunction<ShardReplica> replicas;
 
@@ -38,9 +37,10 @@ final class RewriteLogService {
   }
 
   void registerHandlers(Dispatcher dispatcher, RequestMemory memory) {
-    
+
     dispatcher.register(RowMethods.READ_REWRITE_LOG, memory.wrapPageHandler(this::readRewriteLog));
-    dispatcher.register(RowMethods.FIND_ROW_REWRITES, memory.wrapPageHandler(this::findRowRewrites));
+    dispatcher.register(
+        RowMethods.FIND_ROW_REWRITES, memory.wrapPageHandler(this::findRowRewrites));
   }
 
   private CompletableFuture<RewritePage> readRewriteLog(RewriteLogRequest request) {

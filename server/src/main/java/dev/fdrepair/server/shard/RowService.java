@@ -1,6 +1,5 @@
 package dev.fdrepair.server.shard;
 
-import dev.fdrepair.core.memory.MemoryAccount;
 import com.google.protobuf.ByteString;
 import dev.fdrepair.client.table.proto.GetRequest;
 import dev.fdrepair.client.table.proto.GetResponse;
@@ -12,6 +11,7 @@ import dev.fdrepair.client.table.wire.RowLimits;
 import dev.fdrepair.client.table.wire.RowMethods;
 import dev.fdrepair.core.Schema;
 import dev.fdrepair.core.Value;
+import dev.fdrepair.core.memory.MemoryAccount;
 import dev.fdrepair.rpc.Dispatcher;
 import dev.fdrepair.rpc.Transport;
 import dev.fdrepair.server.time.LogicalClock;
@@ -24,12 +24,12 @@ import org.jspecify.annotations.Nullable;
 /** Serves reads by key and writes. Handlers run on network threads. */
 final class RowService {
   /** A cell of a response is in a growing buffer, and then in a frame. */
-private static final long RESPONSE_COPY_COUNT = 3;
+  private static final long RESPONSE_COPY_COUNT = 3;
 
   /** Bounds the cells that are decoded before their size is known and reserved. */
-private static final int COLUMNS_PER_READ = 32;
+  private static final int COLUMNS_PER_READ = 32;
 
-private final LogicalClock clock;
+  private final LogicalClock clock;
   private final IntFunction<ShardReplica> replicas;
 
   RowService(LogicalClock clock, IntFunction<ShardReplica> replicas) {
@@ -38,12 +38,9 @@ private final LogicalClock clock;
   }
 
   void registerHandlers(Dispatcher dispatcher, RequestMemory memory) {
+    dispatcher.register(RowMethods.GET_ROWS, memory.wrapHandler(this::getRows));
     dispatcher.register(
-        RowMethods.GET_ROWS,
-        memory.wrapHandler(this::getRows));
-    dispatcher.register(
-        RowMethods.WRITE_ROWS,
-        memory.wrapHandler((request, _) -> writeRows(request)));
+        RowMethods.WRITE_ROWS, memory.wrapHandler((request, _) -> writeRows(request)));
   }
 
   private CompletableFuture<GetResponse> getRows(GetRequest request, MemoryAccount memory) {
@@ -78,9 +75,13 @@ private final LogicalClock clock;
     for (ByteString encodedKey : request.getKeysList()) {
       List<Value> key = CellReader.decodeKey(encodedKey, schema.keyColumns().size());
       boolean isFound = true;
-      for (int start = 0; isFound && start < Math.max(1, columns.size()); start += COLUMNS_PER_READ) {
-        List<Integer> range = columns.subList(start, Math.min(columns.size(), start + COLUMNS_PER_READ));
-        List<@Nullable Value> row = snapshot == null ? table.store().getRow(key, range) : snapshot.getRow(key, range);
+      for (int start = 0;
+          isFound && start < Math.max(1, columns.size());
+          start += COLUMNS_PER_READ) {
+        List<Integer> range =
+            columns.subList(start, Math.min(columns.size(), start + COLUMNS_PER_READ));
+        List<@Nullable Value> row =
+            snapshot == null ? table.store().getRow(key, range) : snapshot.getRow(key, range);
         isFound = row != null;
         if (row != null) {
           appendCells(row, cells, memory);
@@ -91,12 +92,16 @@ private final LogicalClock clock;
     return response.setCells(cells.finish()).build();
   }
 
-  private static void appendCells(List<@Nullable Value> row, CellWriter cells, MemoryAccount memory) {
+  private static void appendCells(
+      List<@Nullable Value> row, CellWriter cells, MemoryAccount memory) {
     long byteCount = row.size();
     for (Value cell : row) {
       byteCount += cell == null ? 0 : cell.getLength();
     }
-    RowLimits.checkLimit("the size of the response in bytes", cells.getByteCount() + byteCount, Transport.MAX_MESSAGE_BYTES);
+    RowLimits.checkLimit(
+        "the size of the response in bytes",
+        cells.getByteCount() + byteCount,
+        Transport.MAX_MESSAGE_BYTES);
     memory.reserveBytes(RESPONSE_COPY_COUNT * byteCount);
     row.forEach(cells::writeCell);
   }

@@ -1,7 +1,5 @@
 package dev.fdrepair.server.shard;
 
-import dev.fdrepair.core.memory.MemoryPool;
-import dev.fdrepair.core.memory.MemoryAccount;
 import com.google.protobuf.Empty;
 import dev.fdrepair.client.table.proto.PageToken;
 import dev.fdrepair.client.table.proto.ScanPage;
@@ -11,6 +9,8 @@ import dev.fdrepair.core.ErrorCode;
 import dev.fdrepair.core.FdRepairException;
 import dev.fdrepair.core.env.Environment;
 import dev.fdrepair.core.env.Scheduler;
+import dev.fdrepair.core.memory.MemoryAccount;
+import dev.fdrepair.core.memory.MemoryPool;
 import dev.fdrepair.rpc.Dispatcher;
 import dev.fdrepair.storage.TableSnapshot;
 import java.time.Duration;
@@ -38,7 +38,7 @@ final class ScanService {
 
   private final Environment environment;
   private final int nodeId;
-private final MemoryAccount cursorMemory;
+  private final MemoryAccount cursorMemory;
   private final IntFunction<ShardReplica> replicas;
 
   /** By id, from the least to the most recently used. Guarded by this service. */
@@ -47,17 +47,16 @@ private final MemoryAccount cursorMemory;
   ScanService(Environment environment, int nodeId, IntFunction<ShardReplica> replicas) {
     this.environment = environment;
     this.nodeId = nodeId;
-this.cursorMemory = environment.memory().openAccount(MemoryPool.REQUESTS);
+    this.cursorMemory = environment.memory().openAccount(MemoryPool.REQUESTS);
     this.replicas = replicas;
   }
 
   void registerHandlers(Dispatcher dispatcher, RequestMemory memory) {
-    dispatcher.register(
-        RowMethods.START_SCAN,
-        memory.wrapPageHandler(this::startScan));
+    dispatcher.register(RowMethods.START_SCAN, memory.wrapPageHandler(this::startScan));
     dispatcher.register(
         RowMethods.CONTINUE_SCAN,
-        memory.wrapPageHandler(token -> getCursor(token.getCursorId()).getPage(token.getPageIndex())));
+        memory.wrapPageHandler(
+            token -> getCursor(token.getCursorId()).getPage(token.getPageIndex())));
     dispatcher.register(
         RowMethods.CLOSE_SCAN,
         token -> {
@@ -85,7 +84,11 @@ this.cursorMemory = environment.memory().openAccount(MemoryPool.REQUESTS);
   private ScanPage readFirstPage(Cursor cursor, ScanRequest request) {
     ScanPage page = cursor.readPage(0);
     if (page.hasNextPage()) {
-      admitCursor(cursor, CURSOR_OVERHEAD_BYTES + RequestMemory.estimateHeapBytes(request) + page.getSerializedSize());
+      admitCursor(
+          cursor,
+          CURSOR_OVERHEAD_BYTES
+              + RequestMemory.estimateHeapBytes(request)
+              + page.getSerializedSize());
     }
     return page;
   }
@@ -95,9 +98,12 @@ this.cursorMemory = environment.memory().openAccount(MemoryPool.REQUESTS);
     double maxBytes = MAX_POOL_SHARE * environment.memory().getLimitBytes(MemoryPool.REQUESTS);
     while (!cursors.isEmpty() && cursorMemory.getReservedBytes() + byteCount > maxBytes) {
       Cursor oldest = cursors.sequencedValues().getFirst();
-      if (environment.scheduler().getNanoTime() - oldest.lastUseNanos < EVICTION_TIMEOUT.toNanos()) {
-        throw new FdRepairException(ErrorCode.OVERLOADED,
-            "the memory budget is exhausted: node %d has %d active scans".formatted(nodeId, cursors.size()));
+      if (environment.scheduler().getNanoTime() - oldest.lastUseNanos
+          < EVICTION_TIMEOUT.toNanos()) {
+        throw new FdRepairException(
+            ErrorCode.OVERLOADED,
+            "the memory budget is exhausted: node %d has %d active scans"
+                .formatted(nodeId, cursors.size()));
       }
       removeCursor(oldest.id);
     }
@@ -105,7 +111,7 @@ this.cursorMemory = environment.memory().openAccount(MemoryPool.REQUESTS);
     retainCursor(cursor);
   }
 
-  /** Restarts the cursor's idle timeout.  */
+  /** Restarts the cursor's idle timeout. */
   private synchronized void retainCursor(Cursor cursor) {
     cursors.putLast(cursor.id, cursor);
     cursor.idleTimer.cancel();
@@ -129,7 +135,7 @@ this.cursorMemory = environment.memory().openAccount(MemoryPool.REQUESTS);
   private synchronized void removeCursor(long cursorId) {
     Cursor cursor = cursors.remove(cursorId);
     if (cursor != null) {
-cursor.memory.close();
+      cursor.memory.close();
       cursor.idleTimer.cancel();
     }
   }
@@ -138,12 +144,12 @@ cursor.memory.close();
   private final class Cursor {
     private final long id = environment.random().nextLong();
     private final MemoryAccount memory = cursorMemory.openChild();
-private final ShardReplica replica;
+    private final ShardReplica replica;
     private final SnapshotScanner scanner;
     private final long multiRowWriteCount;
     private Scheduler.Timer idleTimer = () -> {};
     private long lastUseNanos;
-private int latestPageIndex;
+    private int latestPageIndex;
     private @Nullable CompletableFuture<ScanPage> latestPage;
 
     Cursor(ShardReplica replica, SnapshotScanner scanner, long multiRowWriteCount) {

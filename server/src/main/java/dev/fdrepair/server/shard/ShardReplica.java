@@ -1,12 +1,12 @@
 package dev.fdrepair.server.shard;
 
-import dev.fdrepair.client.table.wire.RowLimits;
 import com.google.protobuf.ByteString;
 import dev.fdrepair.client.controller.proto.OperationDecision;
 import dev.fdrepair.client.controller.proto.Outcome;
 import dev.fdrepair.client.table.proto.ViewSelector;
 import dev.fdrepair.client.table.proto.WriteRequest;
 import dev.fdrepair.client.table.proto.WriteResponse;
+import dev.fdrepair.client.table.wire.RowLimits;
 import dev.fdrepair.core.ErrorCode;
 import dev.fdrepair.core.FdRepairException;
 import dev.fdrepair.core.UnreadablePageException;
@@ -101,7 +101,10 @@ final class ShardReplica {
         .thenCompose(_ -> resolveKnownOperation(selectLiveTable(tableId)))
         .thenCompose(operationId ->
             proposeWrite(
-                WriteCommand.newBuilder().setRequest(request).setTimeMillis(timeMillis).setMaxRowBytes(RowLimits.MAX_ROW_BYTES),
+                WriteCommand.newBuilder()
+                    .setRequest(request)
+                    .setTimeMillis(timeMillis)
+                    .setMaxRowBytes(RowLimits.MAX_ROW_BYTES),
                 operationId));
   }
 
@@ -155,9 +158,10 @@ final class ShardReplica {
   private void admitWrite(ShardTable table, WriteRequest request) {
     var _ = DecodedMutation.decodeAll(request, table.getSchema());
     if (stateMachine.isMemoryExhausted() && group.getStatus().isLeader()) {
-throw new FdRepairException(ErrorCode.OVERLOADED, "the memory budget for memtables and Raft logs is exhausted");
-}
-if (table.store().isWriteBacklogFull() && group.getStatus().isLeader()) {
+      throw new FdRepairException(
+          ErrorCode.OVERLOADED, "the memory budget for memtables and Raft logs is exhausted");
+    }
+    if (table.store().isWriteBacklogFull() && group.getStatus().isLeader()) {
       throw new FdRepairException(
           ErrorCode.OVERLOADED, "compaction of " + group.getId() + " is behind its writes");
     }

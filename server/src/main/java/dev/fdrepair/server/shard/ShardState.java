@@ -114,14 +114,14 @@ final class ShardState implements AutoCloseable {
   }
 
   long getMemtableBytes() {
-return tables.values().stream().mapToLong(table -> table.store().getMemtableBytes()).sum();
-}
+    return tables.values().stream().mapToLong(table -> table.store().getMemtableBytes()).sum();
+  }
 
-boolean isCompactionBehind() {
-return Iterables.any(tables.values(), table -> table.store().isWriteBacklogFull());
-}
+  boolean isCompactionBehind() {
+    return Iterables.any(tables.values(), table -> table.store().isWriteBacklogFull());
+  }
 
-List<String> getLiveFiles() {
+  List<String> getLiveFiles() {
     return tables.values().stream()
         .flatMap(table ->
             Stream.concat(

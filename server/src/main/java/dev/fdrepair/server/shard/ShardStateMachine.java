@@ -1,13 +1,12 @@
 package dev.fdrepair.server.shard;
 
-import java.time.Duration;
-import dev.fdrepair.core.memory.MemoryPool;
-import dev.fdrepair.core.memory.MemoryAccount;
 import com.google.protobuf.ByteString;
 import dev.fdrepair.client.controller.Schemas;
 import dev.fdrepair.core.FdRepairException;
 import dev.fdrepair.core.env.Environment;
 import dev.fdrepair.core.env.Futures;
+import dev.fdrepair.core.memory.MemoryAccount;
+import dev.fdrepair.core.memory.MemoryPool;
 import dev.fdrepair.rpc.Messages;
 import dev.fdrepair.server.raft.Checkpoint;
 import dev.fdrepair.server.raft.GroupStatus;
@@ -20,6 +19,7 @@ import dev.fdrepair.server.shard.proto.StoredTable;
 import dev.fdrepair.server.time.LogicalClock;
 import dev.fdrepair.storage.TableFiles;
 import dev.fdrepair.storage.file.CorruptFileException;
+import java.time.Duration;
 import java.util.Collection;
 import java.util.Set;
 import java.util.TreeSet;
@@ -42,7 +42,7 @@ final class ShardStateMachine implements StateMachine<CommandResult> {
   private final RaftGroup<CommandResult> group;
   private final Runnable closeListener;
   private volatile ShardState state;
-private int unmeasuredBytes;
+  private int unmeasuredBytes;
   private Checkpoint durableCheckpoint = Checkpoint.EMPTY;
   private @Nullable StartedCheckpoint startedCheckpoint;
 
@@ -52,7 +52,7 @@ private int unmeasuredBytes;
       RaftGroup<CommandResult> group,
       Runnable closeListener) {
     this.environment = environment;
-this.memtableMemory = environment.memory().openAccount(MemoryPool.REPLICATION);
+    this.memtableMemory = environment.memory().openAccount(MemoryPool.REPLICATION);
     this.clock = clock;
     this.group = group;
     this.closeListener = closeListener;
@@ -66,7 +66,8 @@ this.memtableMemory = environment.memory().openAccount(MemoryPool.REPLICATION);
   @Override
   public CommandResult apply(long position, ByteString entry) {
     recordEntrySize(entry.size());
-ShardCommand command; try {
+    ShardCommand command;
+    try {
       command = Messages.parseMessage(ShardCommand.parser(), entry);
     } catch (FdRepairException failure) {
       // A request at the parser's nesting limit exceeds it inside a command, on every replica
@@ -119,8 +120,8 @@ ShardCommand command; try {
 
   @Override
   public Collection<String> getLiveFiles() {
-// This periodic call releases what has been compacted since the last write.
-memtableMemory.forceResizeTo(state.getMemtableBytes());
+    // This periodic call releases what has been compacted since the last write.
+    memtableMemory.forceResizeTo(state.getMemtableBytes());
     return state.getLiveFiles();
   }
 
@@ -152,7 +153,7 @@ memtableMemory.forceResizeTo(state.getMemtableBytes());
   @Override
   public void close() {
     closeListener.run();
-memtableMemory.close();
+    memtableMemory.close();
     state.close();
   }
 

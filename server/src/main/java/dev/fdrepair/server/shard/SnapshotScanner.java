@@ -37,9 +37,8 @@ final class SnapshotScanner {
 
   private int nextRow = -1;
 
-/** Positive while the columns of one large row are spread over several pages. */
-private int nextColumn;
-
+  /** Positive while the columns of one large row are spread over several pages. */
+  private int nextColumn;
 
   private int chunkRowLimit = MAX_CHUNK_ROWS;
   private long remainingLimit;
@@ -93,11 +92,11 @@ private int nextColumn;
       chunk = encodeChunk(selectChunkRows());
     }
     nextColumn = chunk.getIsIncomplete() ? nextColumn + chunk.getColumnsCount() : 0;
-if (chunk.getIsIncomplete()) {
-chunkRowLimit = 1;
-return chunk;
-}
-if (chunk.getSerializedSize() < MAX_CHUNK_BYTES / 4) {
+    if (chunk.getIsIncomplete()) {
+      chunkRowLimit = 1;
+      return chunk;
+    }
+    if (chunk.getSerializedSize() < MAX_CHUNK_BYTES / 4) {
       chunkRowLimit = Math.min(2 * chunkRowLimit, MAX_CHUNK_ROWS);
     }
     nextRow = matchingRows.nextSetBit(chunkRows[chunk.getRowCount() - 1] + 1);
@@ -119,11 +118,16 @@ if (chunk.getSerializedSize() < MAX_CHUNK_BYTES / 4) {
   private @Nullable RowChunk encodeChunk(int rowCount) {
     RowChunk.Builder chunk = RowChunk.newBuilder().setRowCount(rowCount);
     int remainingBytes = MAX_CHUNK_BYTES;
-for (int index = nextColumn; index < vectors.length; index++) {
-if (remainingBytes < 0) {
-return chunk.setIsIncomplete(true).build();
-}
-ColumnChunk column = encoder.encodeColumn(vectors[index], chunkRows, rowCount, rowCount == 1 ? Integer.MAX_VALUE : remainingBytes);
+    for (int index = nextColumn; index < vectors.length; index++) {
+      if (remainingBytes < 0) {
+        return chunk.setIsIncomplete(true).build();
+      }
+      ColumnChunk column =
+          encoder.encodeColumn(
+              vectors[index],
+              chunkRows,
+              rowCount,
+              rowCount == 1 ? Integer.MAX_VALUE : remainingBytes);
       if (column == null) {
         return null;
       }

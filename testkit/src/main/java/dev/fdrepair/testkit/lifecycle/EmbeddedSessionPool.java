@@ -1,8 +1,8 @@
 package dev.fdrepair.testkit.lifecycle;
 
-import dev.fdrepair.core.memory.MemoryAccount;
 import dev.fdrepair.client.FdRepairClient;
 import dev.fdrepair.core.FdRepairException;
+import dev.fdrepair.core.memory.MemoryAccount;
 import dev.fdrepair.rpc.Role;
 import dev.fdrepair.server.sql.parse.SqlParser;
 import dev.fdrepair.server.sql.session.FormatCodes;
@@ -25,7 +25,13 @@ public final class EmbeddedSessionPool {
 
   public EmbeddedSessionPool(FdRepairClient client) {
     for (int index = 0; index < SESSION_COUNT; index++) {
-      idleSessions.add(new Session(client, Path.of(""), Role.WRITER, Settings.DEFAULTS, MemoryAccount.createUnlimited()));
+      idleSessions.add(
+          new Session(
+              client,
+              Path.of(""),
+              Role.WRITER,
+              Settings.DEFAULTS,
+              MemoryAccount.createUnlimited()));
     }
   }
 
@@ -48,7 +54,10 @@ public final class EmbeddedSessionPool {
 
   private void executeStatement(Session session, String sql) {
     try (var portal =
-        new Portal(parser.parseStatements(sql, MemoryAccount.createUnlimited()).getFirst(), List.of(), FormatCodes.TEXT)) {
+        new Portal(
+            parser.parseStatements(sql, MemoryAccount.createUnlimited()).getFirst(),
+            List.of(),
+            FormatCodes.TEXT)) {
       session.getTransaction().beginStatement(/* isLastOfBatch= */ true);
       portal.execute(session);
     }

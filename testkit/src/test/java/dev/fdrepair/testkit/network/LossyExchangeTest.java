@@ -1,10 +1,10 @@
 package dev.fdrepair.testkit.network;
 
-import dev.fdrepair.core.memory.MemoryBudget;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.fdrepair.core.env.Futures;
 import dev.fdrepair.core.exchange.Exchange;
+import dev.fdrepair.core.memory.MemoryBudget;
 import dev.fdrepair.rpc.exchange.ExchangeService;
 import dev.fdrepair.testkit.sim.SimulatedProcess;
 import dev.fdrepair.testkit.sim.Simulation;
@@ -41,7 +41,11 @@ class LossyExchangeTest {
       Simulation simulation, List<Integer> nodeIds, int nodeId) {
     SimulatedProcess process = simulation.startProcess(nodeId, simulation.createDisk());
     Exchange exchange =
-        new ExchangeService(process.getScheduler(), MemoryBudget.createForProcess(), process.getTransport(), process.getDispatcher())
+        new ExchangeService(
+                process.getScheduler(),
+                MemoryBudget.createForProcess(),
+                process.getTransport(),
+                process.getDispatcher())
             .openExchange(1, nodeIds, nodeId);
     return process
         .getScheduler()

@@ -1,39 +1,28 @@
 package dev.fdrepair.testkit.scenario;
+
 import static dev.fdrepair.testkit.scenario.ClusterFixture.TABLE;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import dev.fdrepair.client.admin.LoadOperation;
-import dev.fdrepair.client.admin.PassClient;
-import dev.fdrepair.client.admin.proto.NamedCount;
+
 import dev.fdrepair.client.admin.proto.Pass;
 import dev.fdrepair.client.admin.proto.PassOptions;
-import dev.fdrepair.client.admin.proto.PassStatistics;
-import dev.fdrepair.client.admin.proto.PhaseTime;
-import dev.fdrepair.client.controller.proto.Outcome;
 import dev.fdrepair.client.table.Key;
+import dev.fdrepair.client.table.Scan;
 import dev.fdrepair.client.table.Table;
+import dev.fdrepair.core.ErrorCode;
 import dev.fdrepair.core.Schema;
-import dev.fdrepair.server.controller.Controller;
-import dev.fdrepair.server.controller.PassHistory;
-import dev.fdrepair.testkit.sim.SimulatedNetwork;
-import dev.fdrepair.testkit.sim.SimulatedProcess;
-import dev.fdrepair.testkit.sim.SimulatedScheduler;
+import dev.fdrepair.core.memory.MemoryAccount;
+import dev.fdrepair.core.memory.MemoryBudget;
+import dev.fdrepair.core.memory.MemoryPool;
 import java.time.Duration;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import dev.fdrepair.client.table.Scan;
-import dev.fdrepair.core.ErrorCode;
-import dev.fdrepair.core.memory.MemoryAccount;
-import dev.fdrepair.core.memory.MemoryBudget;
-import dev.fdrepair.core.memory.MemoryPool;
-import java.util.stream.IntStream;
 
 /** Real nodes in the simulator, whose memory budgets are exhausted or whose rows are large. */
 class MemoryBudgetTest {
@@ -54,10 +43,13 @@ class MemoryBudgetTest {
   void writeIsRefusedOnlyWhileItsPoolIsExhausted(MemoryPool pool) {
     fixture.loadDirtyTable(20);
     Table table = fixture.client.openTable(TABLE).withTimeout(Duration.ofSeconds(1));
-    List<MemoryAccount> accounts = IntStream.range(0, NODE_COUNT).mapToObj(node -> fillPool(node, pool)).toList();
+    List<MemoryAccount> accounts =
+        IntStream.range(0, NODE_COUNT).mapToObj(node -> fillPool(node, pool)).toList();
 
-    assertThatThrownBy(() -> table.put(KEY, Map.of("city", "refused"))).hasFieldOrPropertyWithValue("code", ErrorCode.OVERLOADED);
-    assertThat(fixture.passes.repairTable(TABLE, DEFAULTS).getState()).isEqualTo(Pass.State.COMMITTED);
+    assertThatThrownBy(() -> table.put(KEY, Map.of("city", "refused")))
+        .hasFieldOrPropertyWithValue("code", ErrorCode.OVERLOADED);
+    assertThat(fixture.passes.repairTable(TABLE, DEFAULTS).getState())
+        .isEqualTo(Pass.State.COMMITTED);
 
     accounts.forEach(MemoryAccount::close);
     assertThat(table.get(KEY).orElseThrow().getText("city")).isNotEqualTo("refused");
@@ -97,15 +89,21 @@ class MemoryBudgetTest {
 
   @Test
   void rowThatLoadsHaveGrownIsReadableAndCanOnlyShrink() {
-    List<String> columns = IntStream.range(0, 12).mapToObj(index -> index == 0 ? "id" : "c" + index).toList();
-    Table table = fixture.client.openTable(fixture.admin.createTable(TABLE, Schema.of(columns, List.of("id"), List.of())));
+    List<String> columns =
+        IntStream.range(0, 12).mapToObj(index -> index == 0 ? "id" : "c" + index).toList();
+    Table table =
+        fixture.client.openTable(
+            fixture.admin.createTable(TABLE, Schema.of(columns, List.of("id"), List.of())));
     String cell = "x".repeat(1 << 20);
     for (String column : columns.subList(1, 11)) {
       fixture.loadRows(List.of("id", column), List.of(List.of("0", cell), List.of("1", column)));
     }
 
-    assertThat(table.scan(Scan.ALL).toList()).extracting(row -> row.getText("c10")).containsExactlyInAnyOrder(cell, "c10");
-    assertThatThrownBy(() -> table.put(KEY, Map.of("c11", cell))).hasFieldOrPropertyWithValue("code", ErrorCode.LIMIT_EXCEEDED);
+    assertThat(table.scan(Scan.ALL).toList())
+        .extracting(row -> row.getText("c10"))
+        .containsExactlyInAnyOrder(cell, "c10");
+    assertThatThrownBy(() -> table.put(KEY, Map.of("c11", cell)))
+        .hasFieldOrPropertyWithValue("code", ErrorCode.LIMIT_EXCEEDED);
     table.put(KEY, Map.of("c1", cell.substring(1)));
     assertThat(table.get(KEY).orElseThrow().getText("c1")).hasSize(cell.length() - 1);
     assertPoolIsEmpty(MemoryPool.REQUESTS);

@@ -1,11 +1,11 @@
 package dev.fdrepair.testkit.sim;
 
-import dev.fdrepair.core.memory.MemoryBudget;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.Int64Value;
 import dev.fdrepair.core.env.Disk;
+import dev.fdrepair.core.memory.MemoryBudget;
 import dev.fdrepair.rpc.Method;
 import dev.fdrepair.rpc.Role;
 import dev.fdrepair.rpc.exchange.ExchangeService;
@@ -81,7 +81,11 @@ class SimulatedEnvironmentTest {
       for (int nodeId : nodeIds) {
         SimulatedProcess node = simulation.startProcess(nodeId, simulation.createDisk());
         var service =
-            new ExchangeService(node.getScheduler(), MemoryBudget.createForProcess(), node.getTransport(), node.getDispatcher());
+            new ExchangeService(
+                node.getScheduler(),
+                MemoryBudget.createForProcess(),
+                node.getTransport(),
+                node.getDispatcher());
         sums.add(
             node.getScheduler()
                 .startTask(

@@ -11,9 +11,9 @@ public final class RowLimits {
   public static final int MAX_WRITE_BYTES = 3 << 20;
 
   /** The size beyond which a write must not grow a row. */
-public static final int MAX_ROW_BYTES = 8 << 20;
+  public static final int MAX_ROW_BYTES = 8 << 20;
 
-public static final int MAX_MUTATIONS_PER_WRITE = 10_000;
+  public static final int MAX_MUTATIONS_PER_WRITE = 10_000;
 
   /** The keys that one shard reads in one step. The client splits a larger read. */
   public static final int MAX_KEYS_PER_REQUEST = 1_000;

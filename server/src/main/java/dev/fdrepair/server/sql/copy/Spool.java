@@ -44,10 +44,10 @@ public final class Spool implements AutoCloseable {
    * Appends {@code chunk}, unless the file is larger than the space that it leaves to the shards.
    */
   public long getSize() {
-return size;
-}
+    return size;
+  }
 
-public void appendChunk(ByteBuffer chunk) {
+  public void appendChunk(ByteBuffer chunk) {
     try {
       long oldSize = size;
       while (chunk.hasRemaining()) {

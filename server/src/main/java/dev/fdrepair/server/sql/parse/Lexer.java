@@ -1,11 +1,11 @@
 package dev.fdrepair.server.sql.parse;
 
-import dev.fdrepair.core.memory.MemoryAccount;
 import com.google.common.base.Ascii;
 import com.google.common.base.CharMatcher;
 import com.google.common.base.Verify;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.fdrepair.client.table.wire.RowLimits;
+import dev.fdrepair.core.memory.MemoryAccount;
 import dev.fdrepair.server.sql.type.SqlException;
 import dev.fdrepair.server.sql.type.SqlState;
 import dev.fdrepair.server.sql.type.TextDecoding;
@@ -18,10 +18,10 @@ import java.util.regex.Pattern;
 final class Lexer {
   private static final int MAX_TOKENS = 100_000;
   private static final int MAX_NAME_LENGTH = 1_000;
-private static final int TOKENS_PER_RESERVATION = 32;
+  private static final int TOKENS_PER_RESERVATION = 32;
 
-/** A token, its syntax tree node, and the argument, key and filter that it becomes. */
-private static final long HEAP_BYTES_PER_TOKEN = 300;
+  /** A token, its syntax tree node, and the argument, key and filter that it becomes. */
+  private static final long HEAP_BYTES_PER_TOKEN = 300;
 
   private static final CharMatcher WHITESPACE = CharMatcher.anyOf(" \t\n\r\f");
   private static final CharMatcher DIGIT = CharMatcher.inRange('0', '9');
@@ -57,9 +57,9 @@ private static final long HEAP_BYTES_PER_TOKEN = 300;
     for (int tokenCount = 1; lexer.advanceToToken(); tokenCount++) {
       RowLimits.checkLimit("the number of tokens in the query", tokenCount, MAX_TOKENS);
       if (tokenCount % TOKENS_PER_RESERVATION == 0) {
-memory.reserveBytes(TOKENS_PER_RESERVATION * HEAP_BYTES_PER_TOKEN);
-}
-Token token = lexer.readToken();
+        memory.reserveBytes(TOKENS_PER_RESERVATION * HEAP_BYTES_PER_TOKEN);
+      }
+      Token token = lexer.readToken();
       if (token.matches(";")) {
         statements.add(new ArrayList<>());
       } else {

@@ -1,8 +1,8 @@
 package dev.fdrepair.server.sql.parse;
 
-import dev.fdrepair.core.memory.MemoryAccount;
 import com.google.common.base.Ascii;
 import com.google.common.collect.Lists;
+import dev.fdrepair.core.memory.MemoryAccount;
 import dev.fdrepair.server.sql.catalog.PsqlCatalog;
 import dev.fdrepair.server.sql.copy.CopyFormat;
 import dev.fdrepair.server.sql.relation.RelationName;

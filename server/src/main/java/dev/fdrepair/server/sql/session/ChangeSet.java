@@ -15,9 +15,9 @@ public final class ChangeSet {
       "commit each write by itself: use autocommit, and for a batch SET fdrepair.atomic_batches = off";
 
   private static final long CHANGE_OVERHEAD_BYTES = 256;
-private static final long HEAP_BYTES_PER_ENCODED_BYTE = 3;
+  private static final long HEAP_BYTES_PER_ENCODED_BYTE = 3;
 
-private final OpenTable table;
+  private final OpenTable table;
   private final Schema schema;
   private final List<RowChange> changes = new ArrayList<>();
   private long byteCount;
@@ -47,10 +47,10 @@ private final OpenTable table;
   }
 
   long estimateHeapBytes() {
-return HEAP_BYTES_PER_ENCODED_BYTE * byteCount + CHANGE_OVERHEAD_BYTES * changes.size();
-}
+    return HEAP_BYTES_PER_ENCODED_BYTE * byteCount + CHANGE_OVERHEAD_BYTES * changes.size();
+  }
 
-OpenTable getTable() {
+  OpenTable getTable() {
     return table;
   }
 

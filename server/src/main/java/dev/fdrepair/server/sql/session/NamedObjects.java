@@ -1,11 +1,11 @@
 package dev.fdrepair.server.sql.session;
 
-import java.util.List;
-import dev.fdrepair.core.memory.MemoryAccount;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import dev.fdrepair.core.memory.MemoryAccount;
 import dev.fdrepair.server.sql.type.SqlException;
 import dev.fdrepair.server.sql.type.SqlState;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 
@@ -16,22 +16,23 @@ public final class NamedObjects<T> {
   private static final int MAX_PORTALS = 16;
 
   private final Kind kind;
-private final SessionMemory memory;
+  private final SessionMemory memory;
   private final Consumer<T> closeAction;
   private final Map<String, SizedObject<T>> objects = new HashMap<>();
-  
 
   private record Kind(String label, int maxCount, SqlState missingState, SqlState duplicateState) {}
 
   private record SizedObject<T>(T object, MemoryAccount account) {}
 
   private NamedObjects(SessionMemory memory, Kind kind, Consumer<T> closeAction) {
-this.memory = memory;
+    this.memory = memory;
     this.kind = kind;
     this.closeAction = closeAction;
   }
 
-  static NamedObjects<PreparedStatement> forStatements(SessionMemory memory) { return new NamedObjects<>(memory,
+  static NamedObjects<PreparedStatement> forStatements(SessionMemory memory) {
+    return new NamedObjects<>(
+        memory,
         new Kind(
             "prepared statement",
             MAX_STATEMENTS,
@@ -40,13 +41,15 @@ this.memory = memory;
         _ -> {});
   }
 
-  static NamedObjects<Portal> forPortals(SessionMemory memory) { return new NamedObjects<>(memory,
+  static NamedObjects<Portal> forPortals(SessionMemory memory) {
+    return new NamedObjects<>(
+        memory,
         new Kind("cursor", MAX_PORTALS, SqlState.INVALID_CURSOR_NAME, SqlState.DUPLICATE_CURSOR),
         Portal::close);
   }
 
   /** Adds an object that the current message has created. The unnamed one is replaced. */
-public void add(String name, T object) {
+  public void add(String name, T object) {
     if (name.isEmpty()) {
       remove(name);
       objects.put(name, new SizedObject<>(object, memory.detachMessageAccount()));
@@ -55,7 +58,7 @@ public void add(String name, T object) {
     if (objects.containsKey(name)) {
       throw new SqlException(kind.duplicateState(), "%s \"%s\" already exists", kind.label(), name);
     }
-    if (objects.size() >= kind.maxCount() ) {
+    if (objects.size() >= kind.maxCount()) {
       throw new SqlException(
           SqlState.PROGRAM_LIMIT_EXCEEDED,
           "a session can have %d %ss",

@@ -31,10 +31,10 @@ final class PendingWrites {
   }
 
   long estimateHeapBytes() {
-return changes == null ? 0 : changes.estimateHeapBytes();
-}
+    return changes == null ? 0 : changes.estimateHeapBytes();
+  }
 
-void addChange(OpenTable table, RowChange change) {
+  void addChange(OpenTable table, RowChange change) {
     if (changes == null) {
       changes = new ChangeSet(table);
     } else if (!writesTo(table)) {

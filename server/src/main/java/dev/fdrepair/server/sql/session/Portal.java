@@ -1,7 +1,7 @@
 package dev.fdrepair.server.sql.session;
 
-import dev.fdrepair.core.memory.MemoryAccount;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import dev.fdrepair.core.memory.MemoryAccount;
 import dev.fdrepair.server.sql.type.Datum;
 import dev.fdrepair.server.sql.type.Field;
 import dev.fdrepair.server.sql.type.SqlException;
@@ -17,7 +17,7 @@ public final class Portal implements AutoCloseable {
   private final List<Datum> arguments;
   private final FormatCodes resultFormats;
   private @Nullable Result result;
-private @Nullable MemoryAccount resultMemory;
+  private @Nullable MemoryAccount resultMemory;
 
   public Portal(ParsedStatement parsed, List<Datum> parameters, FormatCodes resultFormats) {
     this.statement = parsed.statement();
@@ -48,9 +48,9 @@ private @Nullable MemoryAccount resultMemory;
     session.getTransaction().checkAccepts(statement);
     if (result == null) {
       result = session.executeStatement(statement, arguments);
-if (result instanceof Result.Rows) {
-resultMemory = session.getMemory().detachMessageAccount();
-}
+      if (result instanceof Result.Rows) {
+        resultMemory = session.getMemory().detachMessageAccount();
+      }
     } else if (!(result instanceof Result.Rows)) {
       throw new SqlException(
           SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE, "the portal has already been executed");
@@ -69,9 +69,9 @@ resultMemory = session.getMemory().detachMessageAccount();
 
   @Override
   public void close() {
-if (resultMemory != null) {
-resultMemory.close();
-}
+    if (resultMemory != null) {
+      resultMemory.close();
+    }
     if (result instanceof Result.Rows rows) {
       rows.stream().close();
     } else if (result instanceof Result.CopyOut copy) {

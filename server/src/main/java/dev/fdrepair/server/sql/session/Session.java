@@ -1,8 +1,8 @@
 package dev.fdrepair.server.sql.session;
 
-import dev.fdrepair.core.memory.MemoryAccount;
 import dev.fdrepair.client.FdRepairClient;
 import dev.fdrepair.core.FdRepairException;
+import dev.fdrepair.core.memory.MemoryAccount;
 import dev.fdrepair.rpc.Role;
 import dev.fdrepair.server.sql.copy.Spool;
 import dev.fdrepair.server.sql.relation.Relation;
@@ -33,17 +33,22 @@ public final class Session implements AutoCloseable {
   private final Transaction transaction;
   private final NamedObjects<PreparedStatement> statements;
   private final NamedObjects<Portal> portals;
-private final SessionMemory memory;
+  private final SessionMemory memory;
 
   /** Keeps the controller off the path of row requests. The shards refuse a dropped table's id. */
   private final Map<String, OpenTable> tablesByName = new HashMap<>();
 
   private long tableCacheHitCount;
 
-  public Session(FdRepairClient client, Path spoolDirectory, Role role, Settings initialSettings, MemoryAccount account) {
-this.memory = new SessionMemory(account);
-this.statements = NamedObjects.forStatements(memory);
-this.portals = NamedObjects.forPortals(memory);
+  public Session(
+      FdRepairClient client,
+      Path spoolDirectory,
+      Role role,
+      Settings initialSettings,
+      MemoryAccount account) {
+    this.memory = new SessionMemory(account);
+    this.statements = NamedObjects.forStatements(memory);
+    this.portals = NamedObjects.forPortals(memory);
     this.client = client;
     this.spoolDirectory = spoolDirectory;
     this.role = role;
@@ -57,15 +62,15 @@ this.portals = NamedObjects.forPortals(memory);
   }
 
   public SessionMemory getMemory() {
-return memory;
-}
+    return memory;
+  }
 
-/** Releases what only the current message needed. */
-public void endMessage() {
-memory.endMessage(transaction.getWrites().estimateHeapBytes());
-}
+  /** Releases what only the current message needed. */
+  public void endMessage() {
+    memory.endMessage(transaction.getWrites().estimateHeapBytes());
+  }
 
-public Role getRole() {
+  public Role getRole() {
     return role;
   }
 
@@ -112,7 +117,9 @@ public Role getRole() {
       tableCacheHitCount++;
     }
     return tablesByName.computeIfAbsent(
-        name.getTableName(), table -> new OpenTable(client.openTable(table).withResultMemory(memory::getMessageAccount)));
+        name.getTableName(),
+        table ->
+            new OpenTable(client.openTable(table).withResultMemory(memory::getMessageAccount)));
   }
 
   public void clearTableCache() {

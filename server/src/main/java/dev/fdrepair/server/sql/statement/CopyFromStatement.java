@@ -16,9 +16,9 @@ import java.util.List;
 public record CopyFromStatement(RelationName target, List<String> columnNames, CopyFormat format)
     implements Statement {
   /** The parser's buffers and the unacknowledged blocks. A smaller input needs less. */
-private static final long MAX_LOAD_BYTES = 24 << 20;
+  private static final long MAX_LOAD_BYTES = 24 << 20;
 
-@Override
+  @Override
   public Result execute(Session session, List<Datum> arguments) {
     session.checkWriteAccess("COPY FROM", Role.WRITER);
     session.clearTableCache();
@@ -31,16 +31,15 @@ private static final long MAX_LOAD_BYTES = 24 << 20;
               new CopySource(session.createSpool(), format, table.columns(), targetColumns);
           chunks.forEachRemaining(source.spool()::appendChunk);
           long loadBytes = Math.min(MAX_LOAD_BYTES, (1 << 20) + 3 * source.spool().getSize());
-session.getMemory().getMessageAccount().resizeTo(loadBytes);
-long rowCount = source.validateRows();
+          session.getMemory().getMessageAccount().resizeTo(loadBytes);
+          long rowCount = source.validateRows();
           LoadRequest request = LoadRequest.of(table.getName(), List.of(), List.of());
           session
               .getTransaction()
-              .submitOperation(
-                  () -> {
-session.getMemory().getMessageAccount().resizeTo(loadBytes);
-session.getClient().getLoader().loadRows(request, source, _ -> {});
-});
+              .submitOperation(() -> {
+                session.getMemory().getMessageAccount().resizeTo(loadBytes);
+                session.getClient().getLoader().loadRows(request, source, _ -> {});
+              });
           return rowCount;
         });
   }

@@ -90,9 +90,7 @@ public final class SessionStatements {
     return (session, arguments) -> {
       session.getTransaction().checkExplicit("DECLARE CURSOR");
       var portal = new Portal(query, arguments);
-      session
-          .getPortals()
-          .add(cursor, portal);
+      session.getPortals().add(cursor, portal);
       try {
         portal.execute(session);
       } catch (RuntimeException failure) {

@@ -48,7 +48,8 @@ record ExtendedQueries(
     if (name.isEmpty()) {
       session.getStatements().remove(name);
     }
-    List<ParsedStatement> statements = parser.parseStatements(sql, session.getMemory().getMessageAccount());
+    List<ParsedStatement> statements =
+        parser.parseStatements(sql, session.getMemory().getMessageAccount());
     if (statements.size() > 1) {
       throw new SqlException(
           SqlState.SYNTAX_ERROR, "cannot insert multiple commands into a prepared statement");
@@ -57,11 +58,7 @@ record ExtendedQueries(
     while (oids.size() < parsed.parameterCount()) {
       oids.add(SqlType.TEXT.getOid());
     }
-    session
-        .getStatements()
-        .add(
-            name,
-            new PreparedStatement(parsed, oids));
+    session.getStatements().add(name, new PreparedStatement(parsed, oids));
     output.writeMessage(Response.PARSE_COMPLETE);
   }
 
@@ -71,9 +68,7 @@ record ExtendedQueries(
     List<Datum> parameters = readParameters(message, statement.getParameterOids());
     FormatCodes resultFormats = readFormats(message);
     message.expectEnd();
-    session
-        .getPortals()
-        .add(portalName, statement.bindPortal(parameters, resultFormats));
+    session.getPortals().add(portalName, statement.bindPortal(parameters, resultFormats));
     output.writeMessage(Response.BIND_COMPLETE);
   }
 

@@ -1,8 +1,8 @@
 package dev.fdrepair.server.sql.wire;
 
+import com.google.common.primitives.Ints;
 import dev.fdrepair.core.FdRepairException;
 import dev.fdrepair.core.memory.MemoryAccount;
-import com.google.common.primitives.Ints;
 import dev.fdrepair.rpc.netty.Listeners;
 import dev.fdrepair.server.sql.type.SqlException;
 import dev.fdrepair.server.sql.type.SqlState;
@@ -23,17 +23,17 @@ final class MessageDecoder extends ByteToMessageDecoder {
 
   private final Listeners listeners;
 
-/** Holds a large message while it arrives. */
-private final MemoryAccount memory;
+  /** Holds a large message while it arrives. */
+  private final MemoryAccount memory;
 
-private int bytesToDiscard;
+  private int bytesToDiscard;
   private volatile int maxMessageBytes = MAX_UNAUTHENTICATED_BYTES;
   private boolean isBeforeStartup = true;
   private int encryptionRequestCount;
   private boolean hasFailed;
 
   MessageDecoder(Listeners listeners, MemoryAccount memory) {
-this.memory = memory;
+    this.memory = memory;
     this.listeners = listeners;
   }
 
@@ -47,10 +47,11 @@ this.memory = memory;
       if (hasFailed) {
         input.skipBytes(input.readableBytes());
       } else if (bytesToDiscard > 0) {
-int byteCount = Math.min(bytesToDiscard, input.readableBytes());
-input.skipBytes(byteCount);
-bytesToDiscard -= byteCount;
-} else { decodeMessage(context.channel(), input, output);
+        int byteCount = Math.min(bytesToDiscard, input.readableBytes());
+        input.skipBytes(byteCount);
+        bytesToDiscard -= byteCount;
+      } else {
+        decodeMessage(context.channel(), input, output);
       }
     } catch (SqlException failure) {
       hasFailed = true;

@@ -26,16 +26,17 @@ final class MessageQueue extends SimpleChannelInboundHandler<Message> {
   private static final int MESSAGE_OVERHEAD_BYTES = 128;
 
   private final Channel channel;
-private final MemoryAccount memory;
+  private final MemoryAccount memory;
   private final BlockingQueue<Message> messages = new LinkedBlockingQueue<>();
   private final AtomicInteger queuedBytes = new AtomicInteger();
   private volatile @Nullable SqlException inputError;
   private @Nullable Message peekedMessage;
   private Duration timeout;
-private volatile boolean isAwaitingInput;
+  private volatile boolean isAwaitingInput;
 
-  MessageQueue(Channel channel, Duration timeout, MemoryAccount memory) { super(Message.class);
-this.memory = memory;
+  MessageQueue(Channel channel, Duration timeout, MemoryAccount memory) {
+    super(Message.class);
+    this.memory = memory;
     this.channel = channel;
     this.timeout = timeout;
   }
@@ -49,8 +50,8 @@ this.memory = memory;
   Message peekMessage() {
     if (peekedMessage == null) {
       isAwaitingInput = true;
-peekedMessage = awaitMessage();
-isAwaitingInput = false;
+      peekedMessage = awaitMessage();
+      isAwaitingInput = false;
     }
     return peekedMessage;
   }
@@ -65,10 +66,10 @@ isAwaitingInput = false;
   }
 
   boolean isAwaitingInput() {
-return isAwaitingInput;
-}
+    return isAwaitingInput;
+  }
 
-/** Returns why the input has ended, unless the client ended it. */
+  /** Returns why the input has ended, unless the client ended it. */
   Optional<SqlException> findInputError() {
     return Optional.ofNullable(inputError);
   }
@@ -76,7 +77,7 @@ return isAwaitingInput;
   @Override
   protected void channelRead0(ChannelHandlerContext context, Message message) {
     queuedBytes.addAndGet(getWeight(message));
-memory.forceReserveBytes(getWeight(message));
+    memory.forceReserveBytes(getWeight(message));
     messages.add(message);
     updateAutoRead();
   }
@@ -111,7 +112,7 @@ memory.forceReserveBytes(getWeight(message));
         return createTerminate();
       }
       memory.releaseBytes(message.type() == Message.TERMINATE ? 0 : getWeight(message));
-int oldBytes = queuedBytes.getAndAdd(-getWeight(message));
+      int oldBytes = queuedBytes.getAndAdd(-getWeight(message));
       if (oldBytes > MAX_QUEUED_BYTES && oldBytes - getWeight(message) <= MAX_QUEUED_BYTES) {
         channel.eventLoop().execute(this::updateAutoRead);
       }

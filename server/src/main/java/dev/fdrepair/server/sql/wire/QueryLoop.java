@@ -1,8 +1,7 @@
 package dev.fdrepair.server.sql.wire;
 
-import java.util.function.Consumer;
-import dev.fdrepair.core.memory.MemoryAccount;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import dev.fdrepair.core.memory.MemoryAccount;
 import dev.fdrepair.server.sql.parse.SqlParser;
 import dev.fdrepair.server.sql.session.FormatCodes;
 import dev.fdrepair.server.sql.session.ParsedStatement;
@@ -15,6 +14,7 @@ import java.time.Duration;
 import java.util.Arrays;
 import java.util.Iterator;
 import java.util.List;
+import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -23,12 +23,12 @@ final class QueryLoop {
   private static final Logger LOGGER = LoggerFactory.getLogger(QueryLoop.class);
 
   /** A value exists in the message, as text, as a token, as a cell, in a request and in a frame. */
-private static final long MESSAGE_COPY_COUNT = 6;
+  private static final long MESSAGE_COPY_COUNT = 6;
 
-/** COMMIT, ROLLBACK and CLOSE release memory, so they must run when there is none. */
-private static final int MAX_UNREFUSED_BYTES = 64;
+  /** COMMIT, ROLLBACK and CLOSE release memory, so they must run when there is none. */
+  private static final int MAX_UNREFUSED_BYTES = 64;
 
-private final SqlParser parser;
+  private final SqlParser parser;
   private final Session session;
   private final MessageQueue input;
   private final MessageWriter output;
@@ -97,7 +97,8 @@ private final SqlParser parser;
   private void runSimpleQuery(Message message) {
     String sql = message.readString();
     message.expectEnd();
-    for (Iterator<ParsedStatement> statements = parser.parseStatements(sql, session.getMemory().getMessageAccount()).iterator();
+    for (Iterator<ParsedStatement> statements =
+            parser.parseStatements(sql, session.getMemory().getMessageAccount()).iterator();
         statements.hasNext(); ) {
       try (var portal = new Portal(statements.next(), List.of(), FormatCodes.TEXT)) {
         runner.runSimple(portal, !statements.hasNext());
@@ -135,10 +136,10 @@ private final SqlParser parser;
       session.failTransaction();
       output.writeError("ERROR", error);
       output.flush();
-return false;
-} finally {
-session.endMessage();
-}
+      return false;
+    } finally {
+      session.endMessage();
+    }
   }
 
   private void reportReadiness() {

@@ -1,9 +1,9 @@
 package dev.fdrepair.server.sql.wire;
 
-import dev.fdrepair.rpc.netty.IdleClientHandler;
-import dev.fdrepair.core.memory.MemoryPool;
 import dev.fdrepair.core.memory.MemoryAccount;
+import dev.fdrepair.core.memory.MemoryPool;
 import dev.fdrepair.rpc.Role;
+import dev.fdrepair.rpc.netty.IdleClientHandler;
 import dev.fdrepair.server.sql.session.Session;
 import dev.fdrepair.server.sql.session.Setting;
 import dev.fdrepair.server.sql.type.SqlException;
@@ -33,7 +33,7 @@ final class SqlConnection implements Runnable {
 
   private final SqlServer server;
   private final Channel channel;
-private final MemoryAccount memory;
+  private final MemoryAccount memory;
   private final MessageDecoder decoder;
   private final MessageQueue input;
   private final MessageWriter output;
@@ -42,11 +42,14 @@ private final MemoryAccount memory;
   SqlConnection(SqlServer server, Channel channel) {
     this.server = server;
     this.channel = channel;
-this.memory = server.getContext().client().getEnvironment().memory().openAccount(MemoryPool.SQL);
+    this.memory =
+        server.getContext().client().getEnvironment().memory().openAccount(MemoryPool.SQL);
     this.decoder = new MessageDecoder(server.getContext().listeners(), memory.openChild());
     this.input = new MessageQueue(channel, LOGIN_TIMEOUT, memory);
     this.output = new MessageWriter(channel, STALL_TIMEOUT);
-    channel.pipeline().addLast(new IdleClientHandler(memory, input::isAwaitingInput), decoder, input);
+    channel
+        .pipeline()
+        .addLast(new IdleClientHandler(memory, input::isAwaitingInput), decoder, input);
   }
 
   @Override
@@ -65,7 +68,7 @@ this.memory = server.getContext().client().getEnvironment().memory().openAccount
           "FATAL", input.findInputError().orElseGet(() -> QueryLoop.translateFailure(failure)));
     } finally {
       memory.close();
-output.close();
+      output.close();
     }
   }
 
@@ -81,7 +84,8 @@ output.close();
     Role role = request.getRole();
     server.getAuthenticator().authenticateRole(role, input, output);
     decoder.allowLargeMessages();
-    return new Session(context.client(), context.spoolDirectory(), role, request.createSettings(), memory);
+    return new Session(
+        context.client(), context.spoolDirectory(), role, request.createSettings(), memory);
   }
 
   private void serveSession(Session session) {

@@ -1,6 +1,5 @@
 package dev.fdrepair.server.sql.parse;
 
-import dev.fdrepair.core.memory.MemoryAccount;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -8,6 +7,7 @@ import com.google.common.base.Splitter;
 import dev.fdrepair.client.table.Filter;
 import dev.fdrepair.core.Schema;
 import dev.fdrepair.core.Value;
+import dev.fdrepair.core.memory.MemoryAccount;
 import dev.fdrepair.server.sql.relation.Columns;
 import dev.fdrepair.server.sql.session.ParsedStatement;
 import dev.fdrepair.server.sql.statement.SelectStatement;
@@ -73,7 +73,9 @@ class SqlParserTest {
           """)
   void whereClauseSelectsExpectedRows(String condition, String expectedIds) {
     ParsedStatement parsed =
-        parser.parseStatements("SELECT * FROM t WHERE " + condition, MemoryAccount.createUnlimited()).getFirst();
+        parser
+            .parseStatements("SELECT * FROM t WHERE " + condition, MemoryAccount.createUnlimited())
+            .getFirst();
     List<Datum> arguments =
         parsed.operands().stream().map(operand -> operand.evaluate(List.of())).toList();
     Filter filter = ((SelectStatement) parsed.statement()).where().toFilter(COLUMNS, arguments);
@@ -173,9 +175,21 @@ class SqlParserTest {
 
   @Test
   void statementsThatDifferOnlyInValuesAreParsedOnce() {
-    assertThat(parser.parseStatements("SELECT a FROM t WHERE id = 1", MemoryAccount.createUnlimited()).getFirst().statement())
-        .isSameAs(parser.parseStatements("select A from t where id = 'x'", MemoryAccount.createUnlimited()).getFirst().statement())
-        .isNotSameAs(parser.parseStatements("SELECT b FROM t WHERE id = 1", MemoryAccount.createUnlimited()).getFirst().statement());
+    assertThat(
+            parser
+                .parseStatements("SELECT a FROM t WHERE id = 1", MemoryAccount.createUnlimited())
+                .getFirst()
+                .statement())
+        .isSameAs(
+            parser
+                .parseStatements("select A from t where id = 'x'", MemoryAccount.createUnlimited())
+                .getFirst()
+                .statement())
+        .isNotSameAs(
+            parser
+                .parseStatements("SELECT b FROM t WHERE id = 1", MemoryAccount.createUnlimited())
+                .getFirst()
+                .statement());
   }
 
   @Test
