@@ -51,7 +51,7 @@ public record WorkerContext(
         table,
         exchange,
         scheduler,
-        new SlabPool(budgetBytes, scratchSpace),
+        new SlabPool(budgetBytes, exchange.getMemory(), scratchSpace),
         new CountOptions(options.seed(), options.splitsHeavyGroups(), budgetBytes));
   }
 }

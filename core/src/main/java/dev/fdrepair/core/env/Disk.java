@@ -31,6 +31,14 @@ public interface Disk {
    */
   MemorySegment mapFile(Path file);
 
+  /**
+   * Creates a file of {@code length} zeros that nobody else reads, and maps it like {@link
+   * #mapFile}, but writable.
+   */
+  default ByteBuffer mapScratchFile(Path file, int length) {
+    return ByteBuffer.allocateDirect(length);
+  }
+
   /** Releases unreachable mappings, which frees the space of their files if those are deleted. */
   default void releaseUnreachableMappings() {}
 

@@ -25,6 +25,8 @@ import java.util.stream.Stream;
 
 /** The {@link Disk} of a real process. */
 public final class FileSystemDisk implements Disk {
+  private static final byte[] ZEROS = new byte[1 << 16];
+
   /** The JDK copies a heap buffer into a cached direct buffer of the same size on every write. */
   private static final int MAX_WRITE_BYTES = 1 << 20;
 
@@ -58,6 +60,22 @@ public final class FileSystemDisk implements Disk {
     return callUnchecked(() -> {
       try (FileChannel channel = FileChannel.open(file)) {
         return channel.map(FileChannel.MapMode.READ_ONLY, 0, channel.size(), Arena.ofAuto());
+      }
+    });
+  }
+
+  /** Writes the zeros, so that a full disk fails here and not at a later access to the mapping. */
+  @Override
+  public ByteBuffer mapScratchFile(Path file, int length) {
+    try (OutputFile output = createFile(file)) {
+      for (int remaining = length; remaining > 0; remaining -= ZEROS.length) {
+        output.append(ByteBuffer.wrap(ZEROS, 0, Math.min(remaining, ZEROS.length)));
+      }
+    }
+    return callUnchecked(() -> {
+      try (FileChannel channel =
+          FileChannel.open(file, StandardOpenOption.READ, StandardOpenOption.WRITE)) {
+        return channel.map(FileChannel.MapMode.READ_WRITE, 0, length);
       }
     });
   }

@@ -22,12 +22,11 @@ public final class ScratchDirectory implements ScratchSpace {
   }
 
   @Override
-  public ByteBuffer storeBytes(byte[] bytes, int length) {
+  public ByteBuffer allocateBytes(int length) {
     disk.createDirectories(directory);
     Path file = directory.resolve(Long.toString(fileCount.incrementAndGet()));
-    try (Disk.OutputFile output = disk.createFile(file)) {
-      output.append(ByteBuffer.wrap(bytes, 0, length));
-      return disk.mapFile(file).asByteBuffer();
+    try {
+      return disk.mapScratchFile(file, length);
     } finally {
       disk.deleteRecursively(file);
     }

@@ -1,17 +1,15 @@
 package dev.fdrepair.core.env;
 
 import java.nio.ByteBuffer;
-import java.util.Arrays;
 
-/** Holds a job's immutable arrays that exceed its memory budget. Thread-safe. */
+/** Holds, outside the heap, the arrays of a job that exceed its memory budget. Thread-safe. */
 @FunctionalInterface
 public interface ScratchSpace {
-  /** Leaves every array on the heap, for a job that runs without a disk. */
-  ScratchSpace HEAP = (bytes, length) -> ByteBuffer.wrap(Arrays.copyOf(bytes, length));
+  /** Uses native memory, for a job that runs without a disk. */
+  ScratchSpace HEAP = ByteBuffer::allocateDirect;
 
   /**
-   * Returns a copy of the first {@code length} bytes. Its space is freed when the buffer is
-   * unreachable.
+   * Returns a direct buffer of {@code length} zeros, whose space is freed when it is unreachable.
    */
-  ByteBuffer storeBytes(byte[] bytes, int length);
+  ByteBuffer allocateBytes(int length);
 }

@@ -17,8 +17,9 @@ final class ScratchDirectoryTest {
     byte[] bytes = new byte[100_000];
     new SplittableRandom(1).nextBytes(bytes);
 
-    ByteBuffer stored =
-        new ScratchDirectory(new FileSystemDisk(), directory).storeBytes(bytes, 70_000);
+    ByteBuffer stored = new ScratchDirectory(new FileSystemDisk(), directory).allocateBytes(70_000);
+    assertThat(stored).isEqualTo(ByteBuffer.allocate(70_000));
+    stored.put(0, bytes, 0, 70_000);
 
     assertThat(stored).isEqualTo(ByteBuffer.wrap(bytes, 0, 70_000));
     assertThat(stored.isDirect()).isTrue();

@@ -2,70 +2,115 @@ package dev.fdrepair.repair.spill;
 
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import dev.fdrepair.core.env.ScratchSpace;
+import dev.fdrepair.core.memory.MemoryAccount;
 import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.util.ArrayList;
 import java.util.List;
 
 /**
- * Accounts for the heap of a job's {@link SpillableStore}s, and recycles their slabs. A slab of the
- * full size is so large that the garbage collector does not copy it. Thread-safe.
+ * Decides whether a job's next array goes on the heap or into its scratch space, and recycles
+ * slabs. A slab of the full size is so large that the garbage collector does not copy it.
+ * Thread-safe.
  */
 public final class SlabPool {
+  /** A smaller array is not worth a scratch file. */
+  static final int MIN_SPILLED_BYTES = 1 << 16;
+
   /** With its array header, such a slab fills whole heap regions. */
   private static final int MAX_SLAB_BYTES = (8 << 20) - 64;
 
-  private static final int MIN_SLAB_BYTES = 1 << 14;
   private static final int MIN_SLABS_PER_BUDGET = 64;
 
   private final long budgetBytes;
+  private final MemoryAccount memory;
   private final ScratchSpace scratchSpace;
   private final int fullSlabBytes;
 
   @GuardedBy("this")
-  private final List<byte[]> freeSlabs = new ArrayList<>();
+  private final List<ByteBuffer> freeSlabs = new ArrayList<>();
 
-  @GuardedBy("this")
-  private long usedBytes;
-
-  public SlabPool(long budgetBytes, ScratchSpace scratchSpace) {
+  /**
+   * Reserves from {@code jobMemory}, and spills beyond {@code budgetBytes} or when that refuses.
+   */
+  public SlabPool(long budgetBytes, MemoryAccount jobMemory, ScratchSpace scratchSpace) {
     this.budgetBytes = budgetBytes;
     this.scratchSpace = scratchSpace;
-    fullSlabBytes = Math.clamp(budgetBytes / MIN_SLABS_PER_BUDGET, MIN_SLAB_BYTES, MAX_SLAB_BYTES);
+    memory = jobMemory.openChild();
+    fullSlabBytes =
+        Math.clamp(budgetBytes / MIN_SLABS_PER_BUDGET, MIN_SPILLED_BYTES, MAX_SLAB_BYTES);
   }
 
-  /** Returns a slab with any content, of at least {@code minBytes}. */
-  byte[] allocateSlab(int minBytes, long preferredBytes) {
-    int length = (int) Math.max(minBytes, Math.min(preferredBytes, fullSlabBytes));
-    synchronized (this) {
-      usedBytes += length;
-      if (length == fullSlabBytes && !freeSlabs.isEmpty()) {
-        return freeSlabs.removeLast();
-      }
-    }
-    return new byte[length];
+  /** Returns a pool for temporary arrays, within what is left of this one's budget. */
+  public SlabPool openChild() {
+    return new SlabPool(Math.max(0, budgetBytes - memory.getReservedBytes()), memory, scratchSpace);
   }
 
-  /** Takes back a slab to which nobody refers any longer. */
-  synchronized void recycleSlab(byte[] slab) {
-    usedBytes -= slab.length;
-    if (slab.length == fullSlabBytes) {
-      freeSlabs.add(slab);
-    }
+  /** Ends all reservations. */
+  public void releaseAll() {
+    memory.close();
+  }
+
+  /** Reserves heap for an array that the caller can do without or can spill. */
+  public synchronized boolean tryReserveBytes(long byteCount) {
+    return byteCount <= budgetBytes - memory.getReservedBytes()
+        && memory.tryReserveBytes(byteCount);
+  }
+
+  /** Reserves heap for an array that cannot spill, or throws ABORTED. */
+  public void reserveBytes(long byteCount) {
+    memory.reserveBytes(byteCount);
+  }
+
+  public void releaseBytes(long byteCount) {
+    memory.releaseBytes(byteCount);
   }
 
   /** Leaves the recycled slabs to the garbage collector. */
   public synchronized void discardFreeSlabs() {
+    freeSlabs.forEach(this::releaseBuffer);
     freeSlabs.clear();
   }
 
-  synchronized boolean isOverBudget() {
-    return usedBytes > budgetBytes;
+  /** Returns whether an array of {@code length} bytes goes on the heap, and reserves it if so. */
+  boolean tryPlaceOnHeap(long length) {
+    if (length >= MIN_SPILLED_BYTES) {
+      return tryReserveBytes(length);
+    }
+    reserveBytes(length);
+    return true;
   }
 
-  /** Moves the first {@code length} bytes of {@code slab} to the scratch space, and recycles it. */
-  ByteBuffer spillSlab(byte[] slab, int length) {
-    ByteBuffer spilled = scratchSpace.storeBytes(slab, length);
-    recycleSlab(slab);
-    return spilled;
+  /** Returns {@code length} zero bytes in the scratch space. */
+  ByteBuffer allocateScratch(int length) {
+    return scratchSpace.allocateBytes(length).order(ByteOrder.nativeOrder());
+  }
+
+  /** Returns a slab with any content, of at least {@code minBytes}. */
+  ByteBuffer allocateSlab(int minBytes, long preferredBytes) {
+    int length = (int) Math.max(minBytes, Math.min(preferredBytes, fullSlabBytes));
+    synchronized (this) {
+      if (length == fullSlabBytes && !freeSlabs.isEmpty()) {
+        return freeSlabs.removeLast();
+      }
+    }
+    return tryPlaceOnHeap(length)
+        ? ByteBuffer.allocate(length).order(ByteOrder.nativeOrder())
+        : allocateScratch(length);
+  }
+
+  /** Takes back a slab to which nobody refers any longer. */
+  synchronized void recycleSlab(ByteBuffer slab) {
+    if (slab.capacity() == fullSlabBytes) {
+      freeSlabs.add(slab);
+    } else {
+      releaseBuffer(slab);
+    }
+  }
+
+  private void releaseBuffer(ByteBuffer buffer) {
+    if (!buffer.isDirect()) {
+      releaseBytes(buffer.capacity());
+    }
   }
 }

@@ -1,2 +1,4 @@
-/** Write-once arrays that move from the heap to scratch files when a job exceeds its budget. */
+/**
+ * Arrays that are on the heap while a job's memory budget lasts, and in scratch files beyond it.
+ */
 package dev.fdrepair.repair.spill;

@@ -142,7 +142,7 @@ final class CounterComparison {
               table,
               exchange,
               scheduler,
-              new SlabPool(options.memoryBudgetBytes(), scratchSpace),
+              new SlabPool(options.memoryBudgetBytes(), exchange.getMemory(), scratchSpace),
               options);
       var part =
           new Part(

@@ -59,9 +59,9 @@ final class LargeCountTest {
     var scratchDirectory = new ScratchDirectory(environment.disk(), directory);
     var fileCount = new AtomicInteger();
     CounterComparison comparison = recordCalls(List.copyOf(batches));
-    comparison.setScratchSpace((values, count) -> {
+    comparison.setScratchSpace(length -> {
       fileCount.incrementAndGet();
-      return scratchDirectory.storeBytes(values, count);
+      return scratchDirectory.allocateBytes(length);
     });
 
     int roundCount =
@@ -80,6 +80,7 @@ final class LargeCountTest {
             batches);
     comparison.findViolations(List.of(1, 2, 3), RowSelection.DISSENTING);
     comparison.findViolations(List.of(5), RowSelection.ALL);
+    comparison.findViolations(List.of(1, 2, 3), RowSelection.ALL);
     return comparison;
   }
 

@@ -35,6 +35,7 @@ final class BroadcastLoader implements GroupLoader {
   private final CountContext context;
   private final ChangeSender sender;
   private final boolean usesSegmentTuples;
+  private final boolean locatesRows;
   private final int[] cellHashes;
   private final long[] tally;
 
@@ -53,16 +54,14 @@ final class BroadcastLoader implements GroupLoader {
    */
   private record Matches(long[] baseTuples, int[] replacedRows, int[] rows) {}
 
-  /**
-   * Caching {@link SegmentTuples} pays only if {@code isRecurring}: later passes use the grouping
-   * too.
-   */
-  BroadcastLoader(GroupingChannel channel, ChangeSender sender, boolean isRecurring) {
+  /** Without {@code locatesRows}, the resolvers get no addresses and can only answer lookups. */
+  BroadcastLoader(GroupingChannel channel, ChangeSender sender, boolean locatesRows) {
+    this.locatesRows = locatesRows;
     this.channel = channel;
     this.sender = sender;
     context = channel.getContext();
     tally = new long[channel.getTallyFormat().getWidth()];
-    usesSegmentTuples = isRecurring && tally.length == 1;
+    usesSegmentTuples = tally.length == 1;
     cellHashes = new int[channel.getGrouping().getKeyColumns().size()];
     pendingKeys = new KeyFilter(channel.getGrouping());
   }
@@ -204,7 +203,9 @@ final class BroadcastLoader implements GroupLoader {
   }
 
   private long createAddress(RowAddresses.Kind kind, int row) {
-    return RowAddresses.createAddress(context.getWorkerIndex(), kind, 0, row);
+    return locatesRows
+        ? RowAddresses.createAddress(context.getWorkerIndex(), kind, 0, row)
+        : ChangeSender.NO_ADDRESS;
   }
 
   private TupleCursor openBaseCursor(int[] rows) {

@@ -1,8 +1,9 @@
 package dev.fdrepair.repair.count.aggregate;
 
+import dev.fdrepair.repair.spill.SlabPool;
+import dev.fdrepair.repair.spill.SpillableLongList;
+import dev.fdrepair.repair.spill.SpillableStringList;
 import dev.fdrepair.repair.wire.ByteSlice;
-import dev.fdrepair.repair.wire.ByteStringList;
-import java.util.Arrays;
 
 /**
  * Numbers distinct byte strings from 0, without an object per string. Equal strings in different
@@ -17,10 +18,17 @@ final class ByteStringInterner {
   /** Odd, so equal strings have equal hashes only in the same scope, which is then not stored. */
   private static final int SCOPE_MULTIPLIER = 0x9E3779B9;
 
-  private final ByteStringList strings = new ByteStringList();
+  private final SlabPool pool;
+  private final SpillableStringList strings;
 
   /** Open addressing. A slot holds a hash in its high half and the id plus 1 in its low half. */
-  private long[] slots = new long[INITIAL_SLOT_COUNT];
+  private SpillableLongList slots;
+
+  ByteStringInterner(SlabPool pool) {
+    this.pool = pool;
+    strings = new SpillableStringList(pool);
+    slots = new SpillableLongList(pool);
+  }
 
   int getSize() {
     return strings.getSize();
@@ -32,7 +40,9 @@ final class ByteStringInterner {
 
   /** Returns the id of {@code string} in the default scope, or {@link #ABSENT}. */
   int findId(ByteSlice string) {
-    return (int) slots[findSlot(hashString(DEFAULT_SCOPE, string), string)] - 1;
+    return getSize() == 0
+        ? ABSENT
+        : (int) slots.get(findSlot(hashString(DEFAULT_SCOPE, string), string)) - 1;
   }
 
   int internString(ByteSlice string) {
@@ -41,31 +51,37 @@ final class ByteStringInterner {
 
   /** Returns the id of {@code string}. A new string is copied, and gets the next unused id. */
   int internString(int scope, ByteSlice string) {
-    int hash = hashString(scope, string);
-    int slot = findSlot(hash, string);
-    if (slots[slot] != 0) {
-      return (int) slots[slot] - 1;
-    }
-    strings.addString(string);
-    slots[slot] = ((long) hash << Integer.SIZE) | getSize();
-    if (getSize() > slots.length / 4 * 3) {
+    if (getSize() >= slots.getSize() / 4 * 3) {
       doubleSlots();
     }
+    int hash = hashString(scope, string);
+    int slot = findSlot(hash, string);
+    if (slots.get(slot) != 0) {
+      return (int) slots.get(slot) - 1;
+    }
+    strings.addString(string);
+    slots.set(slot, ((long) hash << Integer.SIZE) | getSize());
     return getSize() - 1;
   }
 
   void clear() {
-    if (getSize() > 0) {
-      strings.clear();
-      Arrays.fill(slots, 0);
+    for (int slot = 0; getSize() > 0 && slot < slots.getSize(); slot++) {
+      slots.set(slot, 0);
     }
+    strings.clear();
+  }
+
+  /** Ends the reservation of an interner that is about to become unreachable. */
+  void releaseMemory() {
+    strings.releaseMemory();
+    slots.releaseMemory();
   }
 
   /** Returns the slot of {@code string}, or the empty slot in which it belongs. */
   private int findSlot(int hash, ByteSlice string) {
-    int mask = slots.length - 1;
+    int mask = slots.getSize() - 1;
     for (int slot = hash & mask; ; slot = (slot + 1) & mask) {
-      long entry = slots[slot];
+      long entry = slots.get(slot);
       if (entry == 0
           || (getHash(entry) == hash && getString((int) entry - 1).hasSameBytes(string))) {
         return slot;
@@ -74,16 +90,18 @@ final class ByteStringInterner {
   }
 
   private void doubleSlots() {
-    long[] oldSlots = slots;
-    slots = new long[2 * oldSlots.length];
-    int mask = slots.length - 1;
-    for (long entry : oldSlots) {
+    SpillableLongList oldSlots = slots;
+    oldSlots.releaseMemory();
+    slots = new SpillableLongList(pool, Math.max(INITIAL_SLOT_COUNT, 2 * oldSlots.getSize()));
+    int mask = slots.getSize() - 1;
+    for (int oldSlot = 0; oldSlot < oldSlots.getSize(); oldSlot++) {
+      long entry = oldSlots.get(oldSlot);
       if (entry != 0) {
         int slot = getHash(entry) & mask;
-        while (slots[slot] != 0) {
+        while (slots.get(slot) != 0) {
           slot = (slot + 1) & mask;
         }
-        slots[slot] = entry;
+        slots.set(slot, entry);
       }
     }
   }

@@ -28,7 +28,7 @@ final class ChangeSender {
     this.locator = locator;
     this.splitGroups = splitGroups;
     tally = new long[channel.getTallyFormat().getWidth()];
-    changes = new GroupStore(channel.getTallyFormat());
+    changes = new GroupStore(channel.getTallyFormat(), channel.getContext().slabs());
   }
 
   /** Queues a change. {@code address} locates the rows that it adds, or is {@link #NO_ADDRESS}. */

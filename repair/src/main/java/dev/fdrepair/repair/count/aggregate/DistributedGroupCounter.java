@@ -59,6 +59,7 @@ public final class DistributedGroupCounter implements GroupCounter {
   /** The counters of such groupings in the current call, in the same order on all workers. */
   private final SortedMap<Value, GroupingCounter> adHocCounters = new TreeMap<>();
 
+  private SlabPool adHocSlabs;
   private @Nullable List<GroupingCounter> determinantCounters;
 
   /** The version of this worker's table that the resolvers have counted. */
@@ -76,6 +77,7 @@ public final class DistributedGroupCounter implements GroupCounter {
     this.scheduler = scheduler;
     determinants = Determinant.listDeterminants(table.getRuleSet());
     planner = new CountPlanner(table, exchange, scheduler, slabs, options);
+    adHocSlabs = slabs.openChild();
   }
 
   @Override
@@ -151,6 +153,8 @@ public final class DistributedGroupCounter implements GroupCounter {
       }
     }
     adHocCounters.clear();
+    adHocSlabs.releaseAll();
+    adHocSlabs = planner.getContext().slabs().openChild();
     return sharedCounts.receiveSums(1)[0] == 0 ? Optional.empty() : Optional.of(List.of(summaries));
   }
 
@@ -202,7 +206,7 @@ public final class DistributedGroupCounter implements GroupCounter {
         Value.wrap(encodedGrouping),
         _ ->
             new GroupingCounter(
-                planner.getContext(),
+                planner.getContext().withSlabs(adHocSlabs),
                 GroupingCodec.decodeGrouping(ByteSlice.of(encodedGrouping)),
                 null,
                 false));

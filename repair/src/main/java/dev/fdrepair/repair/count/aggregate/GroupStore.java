@@ -2,36 +2,45 @@ package dev.fdrepair.repair.count.aggregate;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.fdrepair.repair.count.codec.TallyFormat;
+import dev.fdrepair.repair.spill.SlabPool;
+import dev.fdrepair.repair.spill.SpillableLongList;
 import dev.fdrepair.repair.wire.ByteSlice;
-import it.unimi.dsi.fastutil.ints.IntArrayList;
-import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongList;
 
 /**
- * Groups and their variants, both numbered from 0, in primitive arrays. A variant has encoded
- * values, a tally and row addresses. It stays when its rows leave. Not thread-safe.
+ * Groups, which are numbered from 0, and their variants, in arrays that can spill. A variant has
+ * encoded values, a tally and row addresses. It stays when its rows leave. Not thread-safe.
  */
 final class GroupStore {
   static final int NONE = ByteStringInterner.ABSENT;
 
-  private final TallyFormat format;
-  private final int width;
-  private final ByteStringInterner keys = new ByteStringInterner();
-  private final ByteStringInterner values = new ByteStringInterner();
-  private final IntArrayList firstVariants = new IntArrayList();
-  private final IntArrayList nextVariants = new IntArrayList();
-  private final LongArrayList tallies = new LongArrayList();
-  private final IntArrayList firstAddresses = new IntArrayList();
-  private final IntArrayList nextAddresses = new IntArrayList();
-  private final LongArrayList addresses = new LongArrayList();
+  // The fields of a variant.
+  private static final int NEXT_VARIANT = 0;
+  private static final int FIRST_ADDRESS = 1;
+  private static final int TALLY = 2;
 
-  GroupStore(TallyFormat format) {
+  private final TallyFormat format;
+  private final int fieldCount;
+  private final ByteStringInterner keys;
+  private final ByteStringInterner values;
+  private final SpillableLongList firstVariants;
+  private final SpillableLongList variantFields;
+
+  /** Pairs of an address and the offset of its variant's next pair. */
+  private final SpillableLongList addresses;
+
+  GroupStore(TallyFormat format, SlabPool pool) {
     this.format = format;
-    width = format.getWidth();
+    fieldCount = TALLY + format.getWidth();
+    keys = new ByteStringInterner(pool);
+    values = new ByteStringInterner(pool);
+    firstVariants = new SpillableLongList(pool);
+    variantFields = new SpillableLongList(pool);
+    addresses = new SpillableLongList(pool);
   }
 
   int getGroupCount() {
-    return firstVariants.size();
+    return firstVariants.getSize();
   }
 
   ByteSlice getKey(int group) {
@@ -45,7 +54,7 @@ final class GroupStore {
 
   int findOrAddGroup(ByteSlice key) {
     int group = keys.internString(key);
-    if (group == firstVariants.size()) {
+    if (group == firstVariants.getSize()) {
       firstVariants.add(NONE);
     }
     return group;
@@ -55,16 +64,18 @@ final class GroupStore {
   @CanIgnoreReturnValue
   int addTally(int group, ByteSlice encodedValues, long[] tally) {
     int variant = values.internString(group, encodedValues);
-    if (variant == nextVariants.size()) {
-      nextVariants.add(firstVariants.set(group, variant));
-      firstAddresses.add(NONE);
-      for (int measure = 0; measure < width; measure++) {
-        tallies.add(tally[measure]);
+    int offset = variant * fieldCount;
+    if (offset == variantFields.getSize()) {
+      variantFields.add(firstVariants.get(group));
+      variantFields.add(NONE);
+      firstVariants.set(group, variant);
+      for (long measure : tally) {
+        variantFields.add(measure);
       }
     } else {
-      for (int measure = 0; measure < width; measure++) {
-        tallies.set(
-            variant * width + measure,
+      for (int measure = 0; measure < tally.length; measure++) {
+        variantFields.set(
+            offset + TALLY + measure,
             format.combineMeasures(measure, getMeasure(variant, measure), tally[measure]));
       }
     }
@@ -72,18 +83,21 @@ final class GroupStore {
   }
 
   void addAddress(int variant, long address) {
-    nextAddresses.add(firstAddresses.set(variant, addresses.size()));
+    int field = variant * fieldCount + FIRST_ADDRESS;
+    long next = variantFields.get(field);
+    variantFields.set(field, addresses.getSize());
     addresses.add(address);
+    addresses.add(next);
   }
 
   /** Returns a variant of {@code group}, or {@link #NONE}. */
   int getFirstVariant(int group) {
-    return firstVariants.getInt(group);
+    return (int) firstVariants.get(group);
   }
 
   /** Returns another variant of the same group, or {@link #NONE} after the last. */
   int getNextVariant(int variant) {
-    return nextVariants.getInt(variant);
+    return (int) variantFields.get(variant * fieldCount + NEXT_VARIANT);
   }
 
   int countVariants(int group) {
@@ -94,23 +108,12 @@ final class GroupStore {
     return count;
   }
 
-  void clear() {
-    keys.clear();
-    values.clear();
-    firstVariants.clear();
-    nextVariants.clear();
-    tallies.clear();
-    firstAddresses.clear();
-    nextAddresses.clear();
-    addresses.clear();
-  }
-
   ByteSlice getValues(int variant) {
     return values.getString(variant);
   }
 
   long getMeasure(int variant, int measure) {
-    return tallies.getLong(variant * width + measure);
+    return variantFields.get(variant * fieldCount + TALLY + measure);
   }
 
   long getRowCount(int variant) {
@@ -118,17 +121,24 @@ final class GroupStore {
   }
 
   void readTally(int variant, long[] tally) {
-    for (int measure = 0; measure < width; measure++) {
+    for (int measure = 0; measure < tally.length; measure++) {
       tally[measure] = getMeasure(variant, measure);
     }
   }
 
   /** Adds the addresses of {@code variant} to {@code list}. */
   void listAddresses(int variant, LongList list) {
-    for (int index = firstAddresses.getInt(variant);
-        index != NONE;
-        index = nextAddresses.getInt(index)) {
-      list.add(addresses.getLong(index));
+    int offset = (int) variantFields.get(variant * fieldCount + FIRST_ADDRESS);
+    for (; offset != NONE; offset = (int) addresses.get(offset + 1)) {
+      list.add(addresses.get(offset));
     }
+  }
+
+  void clear() {
+    keys.clear();
+    values.clear();
+    firstVariants.clear();
+    variantFields.clear();
+    addresses.clear();
   }
 }

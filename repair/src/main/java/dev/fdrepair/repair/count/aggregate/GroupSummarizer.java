@@ -23,6 +23,11 @@ final class GroupSummarizer {
   /** The variants of the current group that have rows or a recency. */
   private final List<VariantCursor> cursors = new ArrayList<>();
 
+  @FunctionalInterface
+  private interface Tallies {
+    long getMeasure(int variant, int measure);
+  }
+
   /** A variant and its cell in the current column. */
   private static final class VariantCursor {
     final int variant;
@@ -43,43 +48,44 @@ final class GroupSummarizer {
 
   /** Returns the summary of {@code group}, or of an absent group for {@link GroupStore#NONE}. */
   ByteSlice summarizeGroup(GroupStore store, int group) {
-    long rowCount = 0;
-    long weight = 0;
     cursors.clear();
     int variant = group == GroupStore.NONE ? GroupStore.NONE : store.getFirstVariant(group);
     for (; variant != GroupStore.NONE; variant = store.getNextVariant(variant)) {
       if (store.getRowCount(variant) != 0 || format.hasRecencies()) {
         cursors.add(new VariantCursor(variant, store.getValues(variant)));
-        rowCount += store.getRowCount(variant);
-        weight += store.getMeasure(variant, format.getWeightMeasure());
       }
+    }
+    return summarizeCursors(store::getMeasure);
+  }
+
+  /** Returns the summary of a group that has only one variant. */
+  ByteSlice summarizeVariant(ByteSlice values, long[] tally) {
+    cursors.clear();
+    cursors.add(new VariantCursor(0, values));
+    return summarizeCursors((_, measure) -> tally[measure]);
+  }
+
+  private ByteSlice summarizeCursors(Tallies tallies) {
+    long rowCount = 0;
+    long weight = 0;
+    for (int i = 0; i < cursors.size(); i++) {
+      rowCount += tallies.getMeasure(cursors.get(i).variant, TallyFormat.ROW_COUNT);
+      weight += tallies.getMeasure(cursors.get(i).variant, format.getWeightMeasure());
     }
     for (int position = 0; position < columns.size(); position++) {
       int column = columns.get(position);
       if (advanceCursors() && format.findRecencyMeasure(column) == TallyFormat.NO_MEASURE) {
         writer.addUniformColumns(cursors.isEmpty() ? NULL_CELL : cursors.getFirst().cell);
       } else {
-        writer.addColumn(summarizeColumn(store, column));
+        writer.addColumn(summarizeColumn(tallies, column));
       }
     }
     return writer.finishSummary(rowCount, weight);
   }
 
-  /** Returns the summary of a group that has only one variant. */
-  ByteSlice summarizeVariant(ByteSlice values, long[] tally) {
-    if (!format.hasRecencies() && !TupleCursor.hasExceptedCell(values)) {
-      writer.addUniformColumns(values);
-      return writer.finishSummary(tally[TallyFormat.ROW_COUNT], tally[format.getWeightMeasure()]);
-    }
-    var store = new GroupStore(format);
-    int group = store.findOrAddGroup(ByteSlice.EMPTY);
-    store.addTally(group, values, tally);
-    return summarizeGroup(store, group);
-  }
-
   ByteSlice summarizeAbsentGroup() {
-    writer.addUniformColumns(ByteSlice.of(new byte[columns.size()]));
-    return writer.finishSummary(0, 0);
+    cursors.clear();
+    return summarizeCursors((_, _) -> 0);
   }
 
   /** Moves to the next column, and returns whether all its cells are counted and equal. */
@@ -97,7 +103,7 @@ final class GroupSummarizer {
     return isUniform;
   }
 
-  private ColumnSummary summarizeColumn(GroupStore store, int column) {
+  private ColumnSummary summarizeColumn(Tallies tallies, int column) {
     if (columns.size() > 1) {
       cursors.sort((left, right) -> left.cell.compareBytes(right.cell));
     }
@@ -110,12 +116,12 @@ final class GroupSummarizer {
       long recency = Recency.NONE;
       do {
         int variant = cursors.get(index++).variant;
-        rowCount += store.getRowCount(variant);
-        weight += store.getMeasure(variant, format.getWeightMeasure());
+        rowCount += tallies.getMeasure(variant, TallyFormat.ROW_COUNT);
+        weight += tallies.getMeasure(variant, format.getWeightMeasure());
         if (recencyMeasure != TallyFormat.NO_MEASURE) {
           recency =
               Math.max(
-                  recency, TallyFormat.decodeRecency(store.getMeasure(variant, recencyMeasure)));
+                  recency, TallyFormat.decodeRecency(tallies.getMeasure(variant, recencyMeasure)));
         }
       } while (index < cursors.size() && cursors.get(index).cell.hasSameBytes(cell));
       if (rowCount != 0 && !TupleCursor.isExcepted(cell)) {

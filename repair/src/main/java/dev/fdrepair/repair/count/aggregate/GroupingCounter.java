@@ -35,7 +35,7 @@ final class GroupingCounter {
   // The state of the current call.
   private boolean isLoading;
   private Lookups lookups;
-  private ByteStringInterner completeKeys = new ByteStringInterner();
+  private final ByteStringInterner completeKeys;
 
   /**
    * Creates a counter that loads groups through {@code index}, or by broadcast if that is null.
@@ -55,6 +55,7 @@ final class GroupingCounter {
             ? new BroadcastLoader(channel, sender, isDeterminant)
             : new IndexedLoader(channel, index, resolver);
     lookups = new Lookups(channel);
+    completeKeys = new ByteStringInterner(context.slabs());
     splitGroups.sendMessages();
   }
 
@@ -125,11 +126,12 @@ final class GroupingCounter {
   /** Examines this worker's groups. No message may be under way. */
   ViolationSearch startSearch(Collection<Integer> columns, RowSelection selection) {
     var search = new ViolationSearch(channel, locator, columns, selection, completeKeys);
-    completeKeys = new ByteStringInterner();
+
     if (!Collections.disjoint(columns, getGrouping().getValueColumns())) {
       resolver.searchGroups(search);
       splitGroups.searchGroups(search);
     }
+    completeKeys.clear();
     return search;
   }
 

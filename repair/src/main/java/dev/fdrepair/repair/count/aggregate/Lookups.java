@@ -21,7 +21,7 @@ final class Lookups {
   private static final int SIZE_ONLY = 1;
 
   private final GroupingChannel channel;
-  private final ByteStringInterner distinctKeys = new ByteStringInterner();
+  private final ByteStringInterner distinctKeys;
   private final List<@Nullable GroupSummary> answers = new ArrayList<>();
   private final IntArrayList keyIds = new IntArrayList();
   private final List<Request> receivedRequests = new ArrayList<>();
@@ -31,6 +31,7 @@ final class Lookups {
 
   Lookups(GroupingChannel channel) {
     this.channel = channel;
+    distinctKeys = new ByteStringInterner(channel.getContext().slabs());
   }
 
   static void sendAnswer(GroupingChannel channel, int requester, int requestId, ByteSlice summary) {
@@ -100,6 +101,7 @@ final class Lookups {
       }
       summaries.add(summary.withValueColumns(keys.get(i).grouping().getValueColumns()));
     }
+    distinctKeys.releaseMemory();
     return summaries;
   }
 

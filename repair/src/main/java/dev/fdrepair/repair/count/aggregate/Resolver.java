@@ -18,7 +18,7 @@ final class Resolver {
   private final BitSet candidateGroups = new BitSet();
 
   Resolver(GroupingChannel channel) {
-    store = new GroupStore(channel.getTallyFormat());
+    store = new GroupStore(channel.getTallyFormat(), channel.getContext().slabs());
     summarizer = new GroupSummarizer(channel.getGrouping(), channel.getTallyFormat());
   }
 

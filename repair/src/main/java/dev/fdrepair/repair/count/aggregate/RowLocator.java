@@ -8,6 +8,7 @@ import dev.fdrepair.repair.count.codec.RowAddresses;
 import dev.fdrepair.repair.count.index.CountContext;
 import dev.fdrepair.repair.count.index.KeyIndex;
 import dev.fdrepair.repair.count.index.SegmentTuples;
+import dev.fdrepair.repair.spill.SpillableLongList;
 import dev.fdrepair.repair.table.Snapshot;
 import dev.fdrepair.repair.wire.ByteSlice;
 import dev.fdrepair.repair.wire.MessageReader;
@@ -31,13 +32,15 @@ import org.jspecify.annotations.Nullable;
  * moves, and ignores an address from before the last. One thread at a time uses it.
  */
 final class RowLocator {
+  private static final int BYTES_PER_MOVED_ROW = 16;
+
   private final GroupingChannel channel;
   private final CountContext context;
   private final @Nullable KeyIndex index;
   private final Int2IntOpenHashMap moveCountsByRow = new Int2IntOpenHashMap();
 
   /** The stored lists, each of which starts with its length. */
-  private final LongArrayList lists = new LongArrayList();
+  private final SpillableLongList lists;
 
   /** By batch, the rows of each tuple of its base. Finding them takes a scan, but few passes do. */
   private final Int2ObjectMap<Int2ObjectMap<IntList>> segmentRows = new Int2ObjectOpenHashMap<>();
@@ -46,16 +49,24 @@ final class RowLocator {
   private final LongArrayList remoteAddresses = new LongArrayList();
   private SelectedGroups selectedGroups;
 
+  /** The last result, which its caller is assumed to drop when it gets the next. */
+  private SelectedGroups previousGroups;
+
   RowLocator(GroupingChannel channel, @Nullable KeyIndex index) {
     this.channel = channel;
     this.index = index;
     context = channel.getContext();
+    lists = new SpillableLongList(context.slabs());
     selectedGroups = new SelectedGroups(channel);
+    previousGroups = new SelectedGroups(channel);
   }
 
   /** Records that the tuple of {@code row} has changed, and returns the row's new address. */
   long moveRow(int row) {
     int moveCount = moveCountsByRow.addTo(row, 1) + 1;
+    if (moveCount == 1 && Integer.bitCount(moveCountsByRow.size()) == 1) {
+      context.slabs().reserveBytes((long) BYTES_PER_MOVED_ROW * moveCountsByRow.size());
+    }
     checkState(moveCount < RowAddresses.QUALIFIER_LIMIT, "a row was rewritten %s times", moveCount);
     return RowAddresses.createAddress(
         context.getWorkerIndex(), RowAddresses.Kind.ROW, moveCount, row);
@@ -65,9 +76,9 @@ final class RowLocator {
   long storeList(LongList addresses) {
     long address =
         RowAddresses.createAddress(
-            context.getWorkerIndex(), RowAddresses.Kind.LIST, 0, lists.size());
+            context.getWorkerIndex(), RowAddresses.Kind.LIST, 0, lists.getSize());
     lists.add(addresses.size());
-    lists.addAll(addresses);
+    addresses.forEach(lists::add);
     return address;
   }
 
@@ -103,6 +114,8 @@ final class RowLocator {
 
   /** Returns the groups that have been selected since the last call. */
   List<GroupRows> drainGroups(Determinant determinant) {
+    previousGroups.releaseMemory();
+    previousGroups = selectedGroups;
     List<GroupRows> groups = selectedGroups.listGroups(determinant);
     selectedGroups = new SelectedGroups(channel);
     return groups;
@@ -112,11 +125,11 @@ final class RowLocator {
     int addressIndex = RowAddresses.getIndex(address);
     switch (RowAddresses.getKind(address)) {
       case ROW -> addRow(addressIndex, RowAddresses.getQualifier(address));
-      case LIST ->
-          addresses.addAll(
-              lists.subList(
-                  addressIndex + 1,
-                  addressIndex + 1 + Math.toIntExact(lists.getLong(addressIndex))));
+      case LIST -> {
+        for (int i = 1; i <= lists.get(addressIndex); i++) {
+          addresses.add(lists.get(addressIndex + i));
+        }
+      }
       case SEGMENT_TUPLE -> resolveSegmentTuple(addressIndex);
       case VARIANT -> {
         if (getIndex().resolveVariant(addressIndex, addresses)) {

@@ -5,12 +5,12 @@ import dev.fdrepair.repair.count.GroupKey;
 import dev.fdrepair.repair.count.GroupRows;
 import dev.fdrepair.repair.count.GroupSummary;
 import dev.fdrepair.repair.count.SummaryFormat;
+import dev.fdrepair.repair.spill.SlabPool;
+import dev.fdrepair.repair.spill.SpillableLongList;
+import dev.fdrepair.repair.spill.SpillableStringList;
 import dev.fdrepair.repair.wire.ByteSlice;
-import dev.fdrepair.repair.wire.ByteStringList;
-import it.unimi.dsi.fastutil.ints.IntArrays;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
-import it.unimi.dsi.fastutil.longs.LongArrayList;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 
@@ -19,15 +19,21 @@ import java.util.List;
  * summaries. One thread adds them, and any thread may then read the list.
  */
 final class SelectedGroups {
+  /** A {@link Group}, and its references in the lists of the result. */
+  private static final int BYTES_PER_GROUP = 40;
+
+  private final SlabPool pool;
   private final SummaryFormat summaryFormat;
-  private final ByteStringInterner keys = new ByteStringInterner();
-  private final ByteStringList summaries = new ByteStringList();
+  private final ByteStringInterner keys;
+  private final SpillableStringList summaries;
 
-  /** Each element is a row above its group. */
-  private final LongArrayList selections = new LongArrayList();
+  /** For each group, its least row above the index of its latest selection. */
+  private final SpillableLongList heads;
 
-  private int[] rowStarts = IntArrays.EMPTY_ARRAY;
-  private int[] rows = IntArrays.EMPTY_ARRAY;
+  /**
+   * Each element is a row above the index of its group's previous selection, or its own if none.
+   */
+  private final SpillableLongList selections;
 
   private record Group(SelectedGroups groups, Determinant determinant, int index)
       implements GroupRows {
@@ -43,45 +49,73 @@ final class SelectedGroups {
 
     @Override
     public int[] rows() {
-      return Arrays.copyOfRange(groups.rows, groups.rowStarts[index], groups.rowStarts[index + 1]);
+      return groups.listRows(index);
     }
   }
 
   SelectedGroups(GroupingChannel channel) {
+    pool = channel.getContext().slabs();
     summaryFormat = channel.getSummaryFormat();
+    keys = new ByteStringInterner(pool);
+    summaries = new SpillableStringList(pool);
+    heads = new SpillableLongList(pool);
+    selections = new SpillableLongList(pool);
   }
 
   void addRows(ByteSlice key, ByteSlice summary, IntList groupRows) {
     int group = keys.internString(key);
     if (group == summaries.getSize()) {
       summaries.addString(summary);
+      heads.add(packInts(Integer.MAX_VALUE, selections.getSize()));
     }
+    long head = heads.get(group);
     for (int i = 0; i < groupRows.size(); i++) {
-      selections.add(((long) groupRows.getInt(i) << Integer.SIZE) | group);
+      int row = groupRows.getInt(i);
+      selections.add(packInts(row, (int) head));
+      head = packInts(Math.min(row, getRow(head)), selections.getSize() - 1);
     }
+    heads.set(group, head);
   }
 
   /** Returns the groups in the order of their first rows. No rows may be added afterwards. */
   List<GroupRows> listGroups(Determinant determinant) {
-    long[] sorted = selections.elements();
-    int count = selections.size();
-    Arrays.sort(sorted, 0, count);
-    List<GroupRows> groups = new ArrayList<>(keys.getSize());
-    rowStarts = new int[keys.getSize() + 1];
-    for (int i = 0; i < count; i++) {
-      if (rowStarts[(int) sorted[i]]++ == 0) {
-        groups.add(new Group(this, determinant, (int) sorted[i]));
-      }
+    pool.reserveBytes((long) BYTES_PER_GROUP * heads.getSize());
+    long[] order = new long[heads.getSize()];
+    Arrays.setAll(order, group -> packInts(getRow(heads.get(group)), group));
+    Arrays.sort(order);
+    return Arrays.stream(order)
+        .<GroupRows>mapToObj(element -> new Group(this, determinant, (int) element))
+        .toList();
+  }
+
+  /** Ends the reservation of the listed groups. They remain readable. */
+  void releaseMemory() {
+    pool.releaseBytes((long) BYTES_PER_GROUP * heads.getSize());
+    keys.releaseMemory();
+    summaries.releaseMemory();
+    heads.releaseMemory();
+    selections.releaseMemory();
+  }
+
+  private int[] listRows(int group) {
+    var rows = new IntArrayList(1);
+    int previousIndex = -1;
+    for (int index = (int) heads.get(group);
+        index != previousIndex;
+        index = (int) selections.get(index)) {
+      rows.add(getRow(selections.get(index)));
+      previousIndex = index;
     }
-    for (int group = 1; group < rowStarts.length; group++) {
-      rowStarts[group] += rowStarts[group - 1];
-    }
-    rows = new int[count];
-    for (int i = count - 1; i >= 0; i--) {
-      rows[--rowStarts[(int) sorted[i]]] = (int) (sorted[i] >>> Integer.SIZE);
-    }
-    selections.clear();
-    selections.trim();
-    return groups;
+    int[] sortedRows = rows.toIntArray();
+    Arrays.sort(sortedRows);
+    return sortedRows;
+  }
+
+  private static long packInts(int row, int index) {
+    return ((long) row << Integer.SIZE) | index;
+  }
+
+  private static int getRow(long element) {
+    return (int) (element >>> Integer.SIZE);
   }
 }

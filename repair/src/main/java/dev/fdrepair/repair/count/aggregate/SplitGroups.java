@@ -67,8 +67,8 @@ final class SplitGroups {
       format = new TallyFormat(channel.getContext().table().getRuleSet(), columnGrouping);
       summaryFormat = new SummaryFormat(columnGrouping);
       summarizer = new GroupSummarizer(columnGrouping, format);
-      unsentChanges = new GroupStore(format);
-      counts = new GroupStore(format);
+      unsentChanges = new GroupStore(format, channel.getContext().slabs());
+      counts = new GroupStore(format, channel.getContext().slabs());
       tally = new long[format.getWidth()];
     }
 
@@ -139,7 +139,7 @@ final class SplitGroups {
   SplitGroups(GroupingChannel channel, @Nullable KeyIndex index) {
     this.channel = channel;
     this.index = index;
-    localVariants = new GroupStore(channel.getTallyFormat());
+    localVariants = new GroupStore(channel.getTallyFormat(), channel.getContext().slabs());
     if (index != null && index.hasSplitKeys()) {
       for (int position = 0;
           position < channel.getGrouping().getValueColumns().size();

@@ -48,15 +48,6 @@ public final class TupleCursor {
     return cell.getLength() == EXCEPTED_CELL.getLength() && cell.hasSameBytes(EXCEPTED_CELL);
   }
 
-  public static boolean hasExceptedCell(ByteSlice values) {
-    for (MessageReader cells = values.openReader(); cells.hasRemaining(); ) {
-      if (isExcepted(cells.readEncodedValue())) {
-        return true;
-      }
-    }
-    return false;
-  }
-
   /** Returns false if no row is left. */
   public boolean advanceRow() {
     return cursor.advanceRow();

@@ -38,31 +38,31 @@ final class ColumnHasher {
     indexes = new int[block.getCapacity()];
   }
 
-  /** Adds the value hash of each cell of the block, times {@code sign}, to its sum. */
-  void addValueHashes(long[] sums, int sign) {
-    loadBlock();
-    addHashes(valueHashes, indexes, block.getSize(), sign, sums);
+  /**
+   * Adds the value hashes of {@code count} cells from {@code start}, times {@code sign}, to {@code
+   * sums}.
+   */
+  void addValueHashes(int start, int count, int sign, long[] sums) {
+    addHashes(valueHashes, indexes, start, count, sign, sums);
   }
 
-  void addKeyHashes(long[] sums) {
-    loadBlock();
-    addHashes(keyHashes, indexes, block.getSize(), 1, sums);
+  void addKeyHashes(int start, int count, long[] sums) {
+    addHashes(keyHashes, indexes, start, count, 1, sums);
   }
 
   /** Marks, in {@code rowKeyHashes}, the rows whose cell is excepted or fails {@code predicate}. */
-  void excludeRows(ColumnPredicate predicate, long[] rowKeyHashes) {
-    loadBlock();
+  void excludeRows(ColumnPredicate predicate, int start, int count, long[] rowKeyHashes) {
     if (!context.exceptions().getRows(column).isEmpty()) {
-      excludeIndex(indexes, block.getSize(), exceptedIndex, rowKeyHashes);
+      excludeIndex(indexes, start, count, exceptedIndex, rowKeyHashes);
     }
     if (!predicate.matchesCell(null)) {
-      excludeIndex(indexes, block.getSize(), ColumnVector.NULL_CODE, rowKeyHashes);
+      excludeIndex(indexes, start, count, ColumnVector.NULL_CODE, rowKeyHashes);
     }
     boolean excludesListedHashes = predicate.operator() == ColumnPredicate.Operator.NOT_IN;
     if (!excludesListedHashes || !predicate.values().isEmpty()) {
       LongSet listedHashes = hashListedValues(predicate);
-      for (int i = 0; i < block.getSize(); i++) {
-        if (listedHashes.contains(valueHashes[indexes[i]]) == excludesListedHashes) {
+      for (int i = 0; i < count; i++) {
+        if (listedHashes.contains(valueHashes[indexes[start + i]]) == excludesListedHashes) {
           rowKeyHashes[i] = RowHasher.EXCLUDED;
         }
       }
@@ -81,7 +81,8 @@ final class ColumnHasher {
     return hashes;
   }
 
-  private void loadBlock() {
+  /** Reads the current block, unless it has been read. */
+  void loadBlock() {
     if (loadedVersion == block.getVersion()) {
       return;
     }
@@ -153,15 +154,17 @@ final class ColumnHasher {
     }
   }
 
-  private static void addHashes(long[] hashes, int[] indexes, int count, int sign, long[] sums) {
+  private static void addHashes(
+      long[] hashes, int[] indexes, int start, int count, int sign, long[] sums) {
     for (int i = 0; i < count; i++) {
-      sums[i] += sign * hashes[indexes[i]];
+      sums[i] += sign * hashes[indexes[start + i]];
     }
   }
 
-  private static void excludeIndex(int[] indexes, int count, int excludedIndex, long[] keyHashes) {
+  private static void excludeIndex(
+      int[] indexes, int start, int count, int excludedIndex, long[] keyHashes) {
     for (int i = 0; i < count; i++) {
-      if (indexes[i] == excludedIndex) {
+      if (indexes[start + i] == excludedIndex) {
         keyHashes[i] = RowHasher.EXCLUDED;
       }
     }

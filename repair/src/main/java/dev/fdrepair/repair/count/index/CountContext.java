@@ -24,6 +24,19 @@ public record CountContext(
     long tableRowCount,
     long maxWorkerRowCount) {
 
+  public CountContext withSlabs(SlabPool otherSlabs) {
+    return new CountContext(
+        table,
+        exceptions,
+        exchange,
+        scheduler,
+        otherSlabs,
+        options,
+        hasher,
+        tableRowCount,
+        maxWorkerRowCount);
+  }
+
   public Snapshot getSnapshot() {
     return table.getSnapshot();
   }

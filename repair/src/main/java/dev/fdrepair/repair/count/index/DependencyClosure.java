@@ -19,10 +19,11 @@ import java.util.Set;
  * deduplication compares the columns themselves.
  */
 record DependencyClosure(Grouping root, List<Grouping> members) {
-  // Approximate nanoseconds for each source.
-  private static final int EXCHANGE_COST = 70;
-  private static final int PARTIAL_AGGREGATION_COST = 5;
-  private static final int COLUMN_COST = 3;
+  // Approximate nanoseconds for each source or entry.
+  private static final int SORT_COST = 35;
+  private static final int EXCHANGE_COST = 60;
+  private static final int PARTIAL_AGGREGATION_COST = 10;
+  private static final int COLUMN_COST = 8;
 
   /** Chooses closures without common members, greedily by the time that each saves. */
   static List<DependencyClosure> chooseClosures(
@@ -75,20 +76,23 @@ record DependencyClosure(Grouping root, List<Grouping> members) {
   }
 
   private long estimateSaving(CountContext context, Map<Grouping, KeyStatistics> statistics) {
-    long memberCost = 0;
+    long rowCount = context.maxWorkerRowCount();
+    long rootKeyCount = Objects.requireNonNull(statistics.get(root)).keyCount();
+    long representativeCount = Math.min(rowCount, rootKeyCount / context.getWorkerCount());
+    long saving =
+        -estimateIndexCost(rootKeyCount, rowCount)
+            - representativeCount * COLUMN_COST * getDuplicateGrouping().getValueColumns().size();
     for (Grouping member : members) {
       long keyCount = Objects.requireNonNull(statistics.get(member)).keyCount();
-      memberCost +=
-          PartialAggregator.hasFewKeys(keyCount, context.maxWorkerRowCount())
-              ? PARTIAL_AGGREGATION_COST
-              : EXCHANGE_COST;
+      saving +=
+          estimateIndexCost(keyCount, rowCount) - estimateIndexCost(keyCount, representativeCount);
     }
-    long rowCount = context.tableRowCount();
-    long representativeCount =
-        Math.min(rowCount, Objects.requireNonNull(statistics.get(root)).keyCount());
-    long hashCost = (long) COLUMN_COST * getDuplicateGrouping().getValueColumns().size();
-    return (rowCount - representativeCount) * memberCost
-        - rowCount * EXCHANGE_COST
-        - representativeCount * hashCost;
+    return saving;
+  }
+
+  private static long estimateIndexCost(long keyCount, long sourceCount) {
+    int sourceCost =
+        PartialAggregator.hasFewKeys(keyCount, sourceCount) ? PARTIAL_AGGREGATION_COST : SORT_COST;
+    return sourceCount * sourceCost + Math.min(keyCount, sourceCount) * EXCHANGE_COST;
   }
 }

@@ -3,10 +3,6 @@ package dev.fdrepair.repair.count.index;
 import dev.fdrepair.core.table.RowBatch;
 import dev.fdrepair.core.table.RowHashes;
 import dev.fdrepair.repair.spill.SpillableStore;
-import it.unimi.dsi.fastutil.ints.IntArrayList;
-import it.unimi.dsi.fastutil.ints.IntList;
-import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
-import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Queue;
@@ -16,8 +12,9 @@ import org.jspecify.annotations.Nullable;
 /** Hashes the sources of several {@link IndexSpec}s in one parallel scan. */
 final class FingerprintScan {
   /** A thread's hashed dictionaries, code buffers and partial aggregation tables. */
-  private static final long BYTES_PER_THREAD = 48L << 20;
+  private static final long BYTES_PER_THREAD = 32L << 20;
 
+  private static final int MIN_SOURCES_PER_THREAD = 1 << 13;
   private static final int MIN_RANGES_PER_THREAD = 2;
 
   /** The cost of decoding and hashing a dictionary entry, relative to adding a known hash. */
@@ -30,8 +27,7 @@ final class FingerprintScan {
   private final List<ScanOutput> outputs;
   private final List<PartialAggregator> aggregators;
   private final RowHasher hasher;
-  private final int[] recordSources;
-  private final long[] recordBuffer;
+  private final RecordBuffer records;
 
   private FingerprintScan(CountContext context, List<ScanOutput> outputs, int threadCount) {
     this.context = context;
@@ -39,28 +35,37 @@ final class FingerprintScan {
     List<IndexSpec> specs = outputs.stream().map(ScanOutput::getSpec).toList();
     Sources sources = specs.getFirst().sources();
     aggregators =
-        specs.stream()
-            .map(spec -> new PartialAggregator(spec, sources.getCount() / threadCount))
+        outputs.stream()
+            .map(output -> new PartialAggregator(output, sources.getCount() / threadCount))
             .toList();
-    hasher = new RowHasher(context, sources, specs.stream().map(IndexSpec::grouping).toList());
-    recordSources = new int[hasher.getBlock().getCapacity()];
-    recordBuffer = new long[RecordSorter.RECORD_LENGTH * recordSources.length];
+    hasher =
+        new RowHasher(
+            context, sources, specs.stream().map(IndexSpec::grouping).toList(), threadCount);
+    records = new RecordBuffer(hasher.getBlock().getCapacity());
   }
 
   /** Returns the records of {@code specs}, which all have the same sources, in {@code store}. */
   static List<ScanOutput> scanSources(
       CountContext context, List<IndexSpec> specs, SpillableStore store) {
     int partitionBits = IndexLayout.countPartitionBits(context.maxWorkerRowCount());
-    List<ScanOutput> outputs =
-        specs.stream().map(spec -> new ScanOutput(spec, store, partitionBits)).toList();
+
     Sources sources = specs.getFirst().sources();
     int threadCount =
         Math.clamp(
             Math.min(
-                sources.getCount() / RowHasher.MAX_BLOCK_SIZE,
+                sources.getCount() / MIN_SOURCES_PER_THREAD,
                 context.options().memoryBudgetBytes() / BYTES_PER_THREAD),
             1,
             context.scheduler().getParallelism());
+    List<ScanOutput> outputs =
+        specs.stream()
+            .map(spec ->
+                new ScanOutput(
+                    spec,
+                    store,
+                    partitionBits,
+                    CountedSources.allocateLinks(context, spec, threadCount)))
+            .toList();
     int maxRangeSize =
         threadCount == 1
             ? Integer.MAX_VALUE
@@ -73,33 +78,6 @@ final class FingerprintScan {
             _ -> new FingerprintScan(context, outputs, threadCount).scanRanges(ranges));
     outputs.forEach(ScanOutput::finishScan);
     return outputs;
-  }
-
-  /**
-   * Scans again, and returns all sources of {@code spec} that have each of {@code fingerprints}.
-   */
-  static Long2ObjectOpenHashMap<IntList> findSources(
-      CountContext context, IndexSpec spec, long[] fingerprints) {
-    var sourcesByFingerprint = new Long2ObjectOpenHashMap<IntList>();
-    Arrays.stream(fingerprints)
-        .forEach(fingerprint -> sourcesByFingerprint.put(fingerprint, new IntArrayList()));
-    var hasher = new RowHasher(context, spec.sources(), List.of(spec.grouping()));
-    RowBlock block = hasher.getBlock();
-    for (Sources.Range range : spec.sources().listRanges(Integer.MAX_VALUE)) {
-      block.visitBlocks(
-          range,
-          context.getSnapshot().getBatch(range.batchIndex()).getDeletedRows(),
-          () -> {
-            hashBlock(hasher, spec, null);
-            for (int i = 0; i < block.getSize(); i++) {
-              IntList sources = sourcesByFingerprint.get(hasher.getFingerprints()[i]);
-              if (sources != null && hasher.getKeyHashes()[i] != RowHasher.EXCLUDED) {
-                sources.add(block.getSources()[i]);
-              }
-            }
-          });
-    }
-    return sourcesByFingerprint;
   }
 
   private void scanRanges(Queue<Sources.Range> ranges) {
@@ -141,23 +119,17 @@ final class FingerprintScan {
       boolean usesStoredHashes =
           storedHashes != null
               && isCheaper(storedHashes, output.getSpec(), hasher.getBlock().getBatch());
-      hashBlock(hasher, output.getSpec(), usesStoredHashes ? storedHashes : null);
-      int recordCount = aggregators.get(i).aggregateBlock(hasher, recordSources);
-      output.addRecords(
-          hasher.getKeyHashes(),
-          hasher.getFingerprints(),
-          recordSources,
-          recordCount,
-          recordBuffer);
-    }
-  }
-
-  private static void hashBlock(
-      RowHasher hasher, IndexSpec spec, @Nullable RowHashes storedHashes) {
-    if (spec.findsDuplicates()) {
-      hasher.hashDuplicates(spec.grouping(), storedHashes);
-    } else {
-      hasher.hashGroups(spec.grouping());
+      PartialAggregator aggregator = aggregators.get(i);
+      hasher.hashBlock(
+          output.getSpec(),
+          usesStoredHashes ? storedHashes : null,
+          () -> {
+            aggregator.aggregateChunk(hasher, records);
+            if (records.isFull()) {
+              records.flushRun(output);
+            }
+          });
+      records.flushRun(output);
     }
   }
 

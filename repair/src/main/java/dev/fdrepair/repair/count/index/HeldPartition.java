@@ -7,6 +7,7 @@ import dev.fdrepair.repair.spill.SpillableStore;
 import dev.fdrepair.repair.spill.SpillableStore.StoredArray;
 import it.unimi.dsi.fastutil.ints.IntArrays;
 import it.unimi.dsi.fastutil.longs.LongArrays;
+import java.util.Arrays;
 import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -203,7 +204,10 @@ final class HeldPartition {
 
   private static void writeMeasures(
       BitWriter writer, int measure, long[] values, int start, int end) {
-    for (int entry = start; entry < end; entry++) {
+    boolean isConstant = Arrays.equals(values, start, end - 1, values, start + 1, end);
+    writer.writeBits(isConstant ? 1 : 0, 1);
+    int writtenEnd = isConstant ? start + 1 : end;
+    for (int entry = start; entry < writtenEnd; entry++) {
       IndexLayout.writeMeasure(writer, measure, values[entry]);
     }
   }

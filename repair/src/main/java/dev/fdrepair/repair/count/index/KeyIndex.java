@@ -1,6 +1,5 @@
 package dev.fdrepair.repair.count.index;
 
-import com.google.common.base.Suppliers;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.fdrepair.repair.count.codec.RowAddresses;
 import dev.fdrepair.repair.count.codec.TallyFormat;
@@ -9,13 +8,11 @@ import dev.fdrepair.repair.spill.SpillableStore.StoredArray;
 import dev.fdrepair.repair.table.Ranges;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
-import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.IntConsumer;
-import java.util.function.Supplier;
 import java.util.stream.IntStream;
 
 /**
@@ -33,10 +30,7 @@ public final class KeyIndex {
   private final OwnedPartition[] ownedPartitions;
   private final int[] firstVariants;
   private final long scanChecksum;
-  private final long[] countedFingerprints;
-
-  /** Finding the rows of counted sources takes a scan, but few passes select any. */
-  private final Supplier<Long2ObjectOpenHashMap<IntList>> sourcesByCountedFingerprint;
+  private final CountedSources countedSources;
 
   /** The tallies of the entries of split keys, by measure. */
   private List<StoredArray> splitMeasures = List.of();
@@ -52,9 +46,7 @@ public final class KeyIndex {
         ownedPartitions, partition -> new OwnedPartition(context, spec, layout, partition));
     firstVariants = new int[ownedPartitions.length + 1];
     scanChecksum = output.getChecksum();
-    countedFingerprints = output.getCountedFingerprints();
-    sourcesByCountedFingerprint =
-        Suppliers.memoize(() -> FingerprintScan.findSources(context, spec, countedFingerprints));
+    countedSources = output.createCountedSources(context);
   }
 
   IndexSpec getSpec() {
@@ -125,15 +117,12 @@ public final class KeyIndex {
     }
   }
 
-  /** Visits every candidate that this worker owns, some of them twice. */
+  /** Visits every candidate that this worker owns. */
   public void visitCandidates(IntConsumer visitor) {
     for (int partition = 0; partition < ownedPartitions.length; partition++) {
-      OwnedPartition variants = ownedPartitions[partition];
-      for (int variant = 0; variant < variants.getVariantCount(); variant++) {
-        if (variants.sharesPrefixWithNext(variant)) {
-          visitor.accept(firstVariants[partition] + variant);
-          visitor.accept(firstVariants[partition] + variant + 1);
-        }
+      StoredArray candidates = ownedPartitions[partition].getCandidates();
+      for (int i = 0; i < candidates.getLength(); i++) {
+        visitor.accept(firstVariants[partition] + candidates.getInt(i));
       }
     }
   }
@@ -228,14 +217,7 @@ public final class KeyIndex {
     var sources = new IntArrayList(1);
     heldPartitions[RowAddresses.getQualifier(entryAddress)].visitSources(
         RowAddresses.getIndex(entryAddress), sources::add);
-    IntList realSources = sources;
-    for (int i = 0; i < sources.size(); i++) {
-      int countedIndex = sources.getInt(i) - spec.sources().getCount();
-      if (countedIndex >= 0) {
-        realSources = sourcesByCountedFingerprint.get().get(countedFingerprints[countedIndex]);
-        break;
-      }
-    }
+    IntList realSources = countedSources.expandSources(sources);
     realSources.forEach(visitor);
     return realSources.size();
   }

@@ -139,7 +139,7 @@ final class KeySample {
     Sources sources = drawRows();
     List<LongArrayList> tuples =
         groupings.stream().map(_ -> new LongArrayList(sources.getCount())).toList();
-    var hasher = new RowHasher(context, sources, groupings);
+    var hasher = new RowHasher(context, sources, groupings, 1);
     for (Sources.Range range : sources.listRanges(Integer.MAX_VALUE)) {
       hasher
           .getBlock()
@@ -148,8 +148,8 @@ final class KeySample {
               context.getSnapshot().getBatch(range.batchIndex()).getDeletedRows(),
               () -> {
                 for (int i = 0; i < groupings.size(); i++) {
-                  hasher.hashGroups(groupings.get(i));
-                  addTuples(hasher, tuples.get(i));
+                  LongList target = tuples.get(i);
+                  hasher.hashGroups(groupings.get(i), () -> addTuples(hasher, target));
                 }
               });
     }
@@ -157,7 +157,7 @@ final class KeySample {
   }
 
   private static void addTuples(RowHasher hasher, LongList tuples) {
-    for (int i = 0; i < hasher.getBlock().getSize(); i++) {
+    for (int i = 0; i < hasher.getChunkSize(); i++) {
       long keyHash = hasher.getKeyHashes()[i];
       if (keyHash != RowHasher.EXCLUDED) {
         tuples.add(

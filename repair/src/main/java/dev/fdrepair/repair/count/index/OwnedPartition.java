@@ -40,6 +40,8 @@ final class OwnedPartition {
   private StoredArray representatives = StoredArray.EMPTY;
   private final StoredArray[] measures;
 
+  private StoredArray candidates = StoredArray.EMPTY;
+
   private boolean needsFingerprints;
 
   OwnedPartition(CountContext context, IndexSpec spec, IndexLayout layout, int partition) {
@@ -99,6 +101,10 @@ final class OwnedPartition {
         buffers.writer,
         checksums.length,
         _ -> buffers.writer.writeBits(0, needsFingerprints ? 1 : 0));
+  }
+
+  StoredArray getCandidates() {
+    return candidates;
   }
 
   int getVariantCount() {
@@ -202,6 +208,10 @@ final class OwnedPartition {
 
   private static void readMeasures(
       BitReader reader, int measure, int start, int end, long[] values) {
+    if (reader.readBits(1) == 1) {
+      Arrays.fill(values, start, end, IndexLayout.readMeasure(reader, measure));
+      return;
+    }
     for (int entry = start; entry < end; entry++) {
       values[entry] = IndexLayout.readMeasure(reader, measure);
     }
@@ -244,8 +254,19 @@ final class OwnedPartition {
       buffer[variant] = chooseRepresentative(sorter, variant);
     }
     representatives = store.storeInts(buffer, variantCount);
+    candidates = store.storeInts(buffer, listCandidates(sorter, buffer));
     Arrays.setAll(
         measures, measure -> store.storeLongs(buffers.getRunMeasures(measure), variantCount));
+  }
+
+  private static int listCandidates(RecordSorter sorter, int[] variants) {
+    int count = 0;
+    for (int variant = 0; variant < sorter.getRunCount(); variant++) {
+      if (isCandidate(sorter, variant)) {
+        variants[count++] = variant;
+      }
+    }
+    return count;
   }
 
   private static void markRepresentatives(RecordSorter sorter, int[] variantsByEntry) {

@@ -23,6 +23,7 @@ final class Representatives {
   private final Sources sources;
   private final long[] addresses;
   private final long[][] measures;
+  private final byte[] smallRowCounts;
 
   /** Orders by row the representatives that {@link #appendRepresentative} has encoded. */
   Representatives(CountContext context, KeyIndex duplicateIndex, List<StoredArray> parts) {
@@ -39,6 +40,7 @@ final class Representatives {
     sources = new Sources(snapshot, rows);
     addresses = new long[rows.length];
     measures = new long[width][rows.length];
+    smallRowCounts = new byte[rows.length];
     context
         .scheduler()
         .runInParallel(parts.size(), index -> copyFields(parts.get(index), rowBitmap, ranks));
@@ -50,6 +52,13 @@ final class Representatives {
     for (long measure : tally) {
       part.add(measure);
     }
+  }
+
+  /**
+   * Returns the row counts that fit in a byte, and 0 for others. They miss the cache less often.
+   */
+  byte[] getSmallRowCounts() {
+    return smallRowCounts;
   }
 
   KeyIndex getDuplicateIndex() {
@@ -101,6 +110,8 @@ final class Representatives {
       for (int measure = 0; measure < measures.length; measure++) {
         measures[measure][source] = part.getLong(start + TALLY + measure);
       }
+      long rowCount = measures[TallyFormat.ROW_COUNT][source];
+      smallRowCounts[source] = rowCount > Byte.MAX_VALUE ? 0 : (byte) rowCount;
     }
   }
 }

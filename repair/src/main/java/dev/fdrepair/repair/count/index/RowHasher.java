@@ -1,5 +1,6 @@
 package dev.fdrepair.repair.count.index;
 
+import com.google.common.primitives.Ints;
 import dev.fdrepair.core.Hashes;
 import dev.fdrepair.core.rules.ColumnPredicate;
 import dev.fdrepair.core.table.RowHashes;
@@ -10,14 +11,18 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Computes the key hashes and fingerprints of one block after another. It belongs to one thread.
+ * Computes the key hashes and fingerprints of one block after another. A block is large, so that
+ * the dictionaries of one grouping stay in the CPU cache for long. Its sums are computed a
+ * <em>chunk</em> at a time, so that they stay there too. It belongs to one thread.
  */
 final class RowHasher {
   /** The key hash of a row that is in no group. */
   static final long EXCLUDED = 0;
 
-  /** Larger blocks use each cached dictionary longer, but their sums leave the CPU cache. */
-  static final int MAX_BLOCK_SIZE = 1 << 14;
+  static final int MAX_CHUNK_SIZE = 1 << 10;
+
+  private static final int MAX_BLOCK_SIZE = 1 << 15;
+  private static final int BUDGET_BYTES_PER_BLOCK_CELL = 128;
 
   private final CountContext context;
   private final RowBlock block;
@@ -25,44 +30,71 @@ final class RowHasher {
   private final @Nullable ColumnHasher[] columnHashers;
   private final long[] keyHashes;
   private final long[] fingerprints;
+  private int chunkStart;
+  private int chunkSize;
 
-  RowHasher(CountContext context, Sources sources, List<Grouping> groupings) {
+  RowHasher(CountContext context, Sources sources, List<Grouping> groupings, int threadCount) {
     this.context = context;
-    int capacity = Math.min(MAX_BLOCK_SIZE, sources.getCount());
+    columnHashers = new ColumnHasher[context.table().getSchema().getColumnCount()];
+    long affordableSize =
+        context.options().memoryBudgetBytes() / BUDGET_BYTES_PER_BLOCK_CELL / columnHashers.length;
+    int capacity =
+        Math.min(
+            sources.getMaxBatchCount(),
+            Math.clamp(
+                2 * affordableSize / Math.max(2, threadCount), MAX_CHUNK_SIZE, MAX_BLOCK_SIZE));
     block = new RowBlock(context.getSnapshot(), sources, capacity);
     groupings.forEach(grouping -> grouping.getKeyColumns().forEach(keyColumns::set));
-    columnHashers = new ColumnHasher[context.table().getSchema().getColumnCount()];
-    keyHashes = new long[capacity];
-    fingerprints = new long[capacity];
+    keyHashes = new long[Math.min(capacity, MAX_CHUNK_SIZE)];
+    fingerprints = new long[keyHashes.length];
   }
 
   RowBlock getBlock() {
     return block;
   }
 
-  /** Returns the key hashes of the last call, which the caller may overwrite. */
+  /** Returns the index in the block of the current chunk's first row. */
+  int getChunkStart() {
+    return chunkStart;
+  }
+
+  int getChunkSize() {
+    return chunkSize;
+  }
+
   long[] getKeyHashes() {
     return keyHashes;
   }
 
-  /** Returns the fingerprints of the last call, which the caller may overwrite. */
   long[] getFingerprints() {
     return fingerprints;
   }
 
+  void hashBlock(IndexSpec spec, @Nullable RowHashes storedHashes, Runnable chunkVisitor) {
+    if (spec.findsDuplicates()) {
+      hashDuplicates(spec.grouping(), storedHashes, chunkVisitor);
+    } else {
+      hashGroups(spec.grouping(), chunkVisitor);
+    }
+  }
+
   /** Hashes the block so that the rows of one group have equal key hashes. */
-  void hashGroups(Grouping grouping) {
-    clearSums(keyHashes);
-    clearSums(fingerprints);
-    for (int column : grouping.getKeyColumns()) {
-      getColumnHasher(column).addKeyHashes(keyHashes);
-      getColumnHasher(column).addValueHashes(fingerprints, 1);
-    }
-    for (int column : grouping.getValueColumns()) {
-      getColumnHasher(column).addValueHashes(fingerprints, 1);
-    }
-    for (ColumnPredicate filter : grouping.listFilters(context.table().getRuleSet())) {
-      getColumnHasher(filter.column()).excludeRows(filter, keyHashes);
+  void hashGroups(Grouping grouping, Runnable chunkVisitor) {
+    ColumnHasher[] keys = loadColumns(Ints.toArray(grouping.getKeyColumns()));
+    ColumnHasher[] values = loadColumns(Ints.toArray(grouping.getValueColumns()));
+    List<ColumnPredicate> filters = grouping.listFilters(context.table().getRuleSet());
+    ColumnHasher[] filtered =
+        loadColumns(filters.stream().mapToInt(ColumnPredicate::column).toArray());
+    for (chunkStart = 0; selectChunk(); chunkStart += chunkSize) {
+      Arrays.fill(keyHashes, 0);
+      Arrays.fill(fingerprints, 0);
+      addKeyHashes(keys);
+      addValueHashes(keys, 1);
+      addValueHashes(values, 1);
+      for (int i = 0; i < filtered.length; i++) {
+        filtered[i].excludeRows(filters.get(i), chunkStart, chunkSize, keyHashes);
+      }
+      chunkVisitor.run();
     }
   }
 
@@ -72,42 +104,64 @@ final class RowHasher {
    *
    * @param storedHashes sums that are valid for all rows of the block, or null
    */
-  void hashDuplicates(Grouping grouping, @Nullable RowHashes storedHashes) {
-    BitSet addedColumns = grouping.listColumns();
-    if (storedHashes == null) {
-      clearSums(fingerprints);
-    } else {
-      storedHashes.gatherHashes(block.getBatchRows(), 0, block.getSize(), fingerprints);
-      storedHashes.getColumns().stream()
-          .filter(column -> !addedColumns.get(column))
-          .forEach(column -> getColumnHasher(column).addValueHashes(fingerprints, -1));
-      addedColumns.andNot(storedHashes.getColumns());
-    }
-    addedColumns.stream()
-        .forEach(column -> getColumnHasher(column).addValueHashes(fingerprints, 1));
-    mixHashes(
-        fingerprints, block.getSize(), Hashes.mixBits(context.options().seed()) | 1, keyHashes);
-    for (int column : grouping.getKeyColumns()) {
-      getColumnHasher(column).addKeyHashes(keyHashes);
+  private void hashDuplicates(
+      Grouping grouping, @Nullable RowHashes storedHashes, Runnable chunkVisitor) {
+    BitSet columns = grouping.listColumns();
+    BitSet storedColumns = storedHashes == null ? new BitSet() : storedHashes.getColumns();
+    ColumnHasher[] added =
+        loadColumns(columns.stream().filter(column -> !storedColumns.get(column)).toArray());
+    ColumnHasher[] subtracted =
+        loadColumns(storedColumns.stream().filter(column -> !columns.get(column)).toArray());
+    ColumnHasher[] keys = loadColumns(Ints.toArray(grouping.getKeyColumns()));
+    for (chunkStart = 0; selectChunk(); chunkStart += chunkSize) {
+      if (storedHashes == null) {
+        Arrays.fill(fingerprints, 0);
+      } else {
+        storedHashes.gatherHashes(block.getBatchRows(), chunkStart, chunkSize, fingerprints);
+      }
+      addValueHashes(added, 1);
+      addValueHashes(subtracted, -1);
+      mixHashes(fingerprints, context.options().seed(), keyHashes);
+      addKeyHashes(keys);
+      chunkVisitor.run();
     }
   }
 
-  private void clearSums(long[] sums) {
-    Arrays.fill(sums, 0, block.getSize(), 0);
+  private boolean selectChunk() {
+    chunkSize = Math.min(keyHashes.length, block.getSize() - chunkStart);
+    return chunkSize > 0;
   }
 
-  private ColumnHasher getColumnHasher(int column) {
-    ColumnHasher hasher = columnHashers[column];
-    if (hasher == null) {
-      hasher = new ColumnHasher(context, column, keyColumns.get(column), block);
-      columnHashers[column] = hasher;
+  private void addKeyHashes(ColumnHasher[] columns) {
+    for (ColumnHasher column : columns) {
+      column.addKeyHashes(chunkStart, chunkSize, keyHashes);
     }
-    return hasher;
   }
 
-  private static void mixHashes(long[] hashes, int count, long seed, long[] mixedHashes) {
-    for (int i = 0; i < count; i++) {
-      mixedHashes[i] = Hashes.mixBits(hashes[i] ^ seed);
+  private void addValueHashes(ColumnHasher[] columns, int sign) {
+    for (ColumnHasher column : columns) {
+      column.addValueHashes(chunkStart, chunkSize, sign, fingerprints);
+    }
+  }
+
+  private ColumnHasher[] loadColumns(int[] columns) {
+    var hashers = new ColumnHasher[columns.length];
+    for (int i = 0; i < columns.length; i++) {
+      ColumnHasher hasher = columnHashers[columns[i]];
+      if (hasher == null) {
+        hasher = new ColumnHasher(context, columns[i], keyColumns.get(columns[i]), block);
+        columnHashers[columns[i]] = hasher;
+      }
+      hasher.loadBlock();
+      hashers[i] = hasher;
+    }
+    return hashers;
+  }
+
+  /** The complement keeps a row of NULL cells from being excluded under the seed 0. */
+  private static void mixHashes(long[] hashes, long seed, long[] mixedHashes) {
+    for (int i = 0; i < hashes.length; i++) {
+      mixedHashes[i] = ~Hashes.mixBits(hashes[i] ^ seed);
     }
   }
 }

@@ -1,11 +1,15 @@
 package dev.fdrepair.repair.count.index;
 
+import dev.fdrepair.repair.count.codec.TallyFormat;
 import dev.fdrepair.repair.spill.SpillableStore;
 import dev.fdrepair.repair.spill.SpillableStore.StoredArray;
+import it.unimi.dsi.fastutil.bytes.ByteArrays;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One worker's records of one {@link IndexSpec}, as runs that are each sorted by partition. The
@@ -21,12 +25,16 @@ final class ScanOutput {
   private final LongArrayList countedKeyHashes = new LongArrayList();
   private final LongArrayList countedFingerprints = new LongArrayList();
   private final LongArrayList countedTallies = new LongArrayList();
+  private final IntArrayList lastCountedSources = new IntArrayList();
+  private final int @Nullable [] previousSources;
   private long recordCount;
   private long checksum;
 
   private record Run(StoredArray records, int[] partitionStarts) {}
 
-  ScanOutput(IndexSpec spec, SpillableStore store, int partitionBits) {
+  ScanOutput(
+      IndexSpec spec, SpillableStore store, int partitionBits, int @Nullable [] previousSources) {
+    this.previousSources = previousSources;
     this.spec = spec;
     this.store = store;
     this.partitionBits = partitionBits;
@@ -49,18 +57,34 @@ final class ScanOutput {
     return checksum;
   }
 
-  /** Returns the fingerprint of each counted source. */
-  long[] getCountedFingerprints() {
-    return countedFingerprints.toLongArray();
+  /** Returns the array that links each counted source to the previous one of its slot, if any. */
+  int @Nullable [] getPreviousSources() {
+    return previousSources;
+  }
+
+  CountedSources createCountedSources(CountContext context) {
+    return new CountedSources(
+        context,
+        spec,
+        countedFingerprints.toLongArray(),
+        lastCountedSources.toIntArray(),
+        previousSources);
   }
 
   /** Sets each of {@code values} to the measure of the real or counted source at the same index. */
   void gatherMeasures(int measure, int[] sources, int count, long[] values) {
     int realCount = spec.sources().getCount();
     long[] realValues = spec.sourceMeasures()[measure];
+    Representatives representatives = spec.representatives();
+    byte[] smallValues =
+        representatives != null && measure == TallyFormat.ROW_COUNT
+            ? representatives.getSmallRowCounts()
+            : ByteArrays.EMPTY_ARRAY;
     for (int i = 0; i < count; i++) {
       int source = sources[i];
-      if (source < realCount) {
+      if (source < smallValues.length && smallValues[source] > 0) {
+        values[i] = smallValues[source];
+      } else if (source < realCount) {
         values[i] = realValues == null ? 1 : realValues[source];
       } else {
         values[i] =
@@ -93,13 +117,11 @@ final class ScanOutput {
     checksum += partialChecksum;
   }
 
-  synchronized void addCountedTuple(
-      long keyHash, long fingerprint, long[] tallies, int tallyStart) {
+  synchronized void addCountedTuple(long keyHash, long fingerprint, long[] tally, int lastSource) {
+    lastCountedSources.add(lastSource);
     countedKeyHashes.add(keyHash);
     countedFingerprints.add(fingerprint);
-    for (int measure = 0; measure < spec.tallyFormat().getWidth(); measure++) {
-      countedTallies.add(tallies[tallyStart + measure]);
-    }
+    countedTallies.addElements(countedTallies.size(), tally);
   }
 
   /** Adds the records of the counted sources, after all threads have finished. */

@@ -25,6 +25,14 @@ final class Sources {
     return rows == null ? snapshot.getRowLimit() : rows.length;
   }
 
+  /** Returns the most sources that one batch has. */
+  int getMaxBatchCount() {
+    return listRanges(Integer.MAX_VALUE).stream()
+        .mapToInt(range -> range.end - range.start)
+        .max()
+        .orElse(0);
+  }
+
   int getRow(int source) {
     return rows == null ? source : rows[source];
   }

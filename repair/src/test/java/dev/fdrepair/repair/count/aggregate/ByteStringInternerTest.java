@@ -3,11 +3,15 @@ package dev.fdrepair.repair.count.aggregate;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.fdrepair.core.Value;
+import dev.fdrepair.core.env.ScratchSpace;
+import dev.fdrepair.core.memory.MemoryAccount;
+import dev.fdrepair.repair.spill.SlabPool;
 import dev.fdrepair.repair.wire.ByteSlice;
 import org.junit.jupiter.api.Test;
 
 final class ByteStringInternerTest {
-  private final ByteStringInterner interner = new ByteStringInterner();
+  private final ByteStringInterner interner =
+      new ByteStringInterner(new SlabPool(0, MemoryAccount.createUnlimited(), ScratchSpace.HEAP));
 
   @Test
   void keepsIdsAndStringsWhileItGrows() {

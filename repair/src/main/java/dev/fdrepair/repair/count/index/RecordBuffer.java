@@ -1,0 +1,51 @@
+package dev.fdrepair.repair.count.index;
+
+/**
+ * Collects the records of one {@link ScanOutput} after another into runs. It belongs to one thread.
+ */
+final class RecordBuffer {
+  /** A run is partitioned within the CPU cache. */
+  private static final int MAX_RUN_SIZE = 1 << 14;
+
+  private final long[] keyHashes;
+  private final long[] fingerprints;
+  private final int[] sources;
+  private final long[] partitionedRecords;
+  private int size;
+
+  RecordBuffer(int maxBlockSize) {
+    int capacity = Math.min(maxBlockSize, MAX_RUN_SIZE);
+    keyHashes = new long[capacity];
+    fingerprints = new long[capacity];
+    sources = new int[capacity];
+    partitionedRecords = new long[RecordSorter.RECORD_LENGTH * capacity];
+  }
+
+  /** Whether another chunk of the same block may not fit. */
+  boolean isFull() {
+    return size > MAX_RUN_SIZE - RowHasher.MAX_CHUNK_SIZE;
+  }
+
+  /** Adds the rows of the hasher's current chunk that have the first {@code count} indexes. */
+  void addRecords(RowHasher hasher, int[] indexes, int count) {
+    long[] chunkKeyHashes = hasher.getKeyHashes();
+    long[] chunkFingerprints = hasher.getFingerprints();
+    int[] blockSources = hasher.getBlock().getSources();
+    int chunkStart = hasher.getChunkStart();
+    int start = size;
+    for (int i = 0; i < count; i++) {
+      int index = indexes[i];
+      keyHashes[start + i] = chunkKeyHashes[index];
+      fingerprints[start + i] = chunkFingerprints[index];
+      sources[start + i] = blockSources[chunkStart + index];
+    }
+    size += count;
+  }
+
+  void flushRun(ScanOutput output) {
+    if (size > 0) {
+      output.addRecords(keyHashes, fingerprints, sources, size, partitionedRecords);
+      size = 0;
+    }
+  }
+}

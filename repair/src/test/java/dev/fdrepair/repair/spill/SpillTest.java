@@ -1,0 +1,79 @@
+package dev.fdrepair.repair.spill;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.fdrepair.core.Value;
+import dev.fdrepair.core.env.ScratchSpace;
+import dev.fdrepair.core.memory.MemoryAccount;
+import dev.fdrepair.repair.spill.SpillableStore.StoredArray;
+import dev.fdrepair.repair.wire.ByteSlice;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.IntFunction;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Each structure returns what it was given, whether it is on the heap, partly there or spilled. */
+final class SpillTest {
+  private static final int COUNT = 100_000;
+  private static final long MAX_EXCESS_BYTES = 4L * SlabPool.MIN_SPILLED_BYTES;
+
+  private final MemoryAccount memory = MemoryAccount.createUnlimited();
+
+  @ParameterizedTest
+  @ValueSource(longs = {0, 300_000, 1 << 30})
+  void longListKeepsItsElements(long budgetBytes) {
+    var list = new SpillableLongList(new SlabPool(budgetBytes, memory, ScratchSpace.HEAP));
+    for (int i = 0; i < COUNT; i++) {
+      list.add(0);
+      list.set(i, -i);
+    }
+
+    assertThat(IntStream.range(0, COUNT).filter(i -> list.get(i) != -i)).isEmpty();
+    assertThat(memory.getPeakBytes()).isLessThan(budgetBytes + MAX_EXCESS_BYTES);
+    list.releaseMemory();
+    assertThat(memory.getReservedBytes()).isZero();
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {0, 300_000, 1 << 30})
+  void stringListKeepsItsStringsAlsoAfterBeingCleared(long budgetBytes) {
+    var list = new SpillableStringList(new SlabPool(budgetBytes, memory, ScratchSpace.HEAP));
+    IntFunction<ByteSlice> strings =
+        i -> ByteSlice.of(Value.of(Integer.toString(i).repeat(i % 4)).getBytes());
+    for (int run = 0; run < 2; run++) {
+      list.clear();
+      IntStream.range(0, COUNT).mapToObj(strings).forEach(list::addString);
+
+      assertThat(
+              IntStream.range(0, COUNT)
+                  .filter(i -> !list.getString(i).hasSameBytes(strings.apply(i))))
+          .isEmpty();
+    }
+    assertThat(memory.getPeakBytes()).isLessThan(budgetBytes + MAX_EXCESS_BYTES);
+    list.releaseMemory();
+    assertThat(memory.getReservedBytes()).isZero();
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {0, 300_000, 1 << 30})
+  void storeKeepsArraysOfOddLengths(long budgetBytes) {
+    var pool = new SlabPool(budgetBytes, memory, ScratchSpace.HEAP);
+    var store = new SpillableStore(pool);
+    List<StoredArray> ints = new ArrayList<>();
+    List<StoredArray> longs = new ArrayList<>();
+    for (int length = 1; length < 500; length++) {
+      ints.add(store.storeInts(IntStream.range(0, 500).toArray(), length));
+      longs.add(store.storeLongs(LongStream.range(0, 500).toArray(), length));
+    }
+
+    assertThat(IntStream.range(0, ints.size()))
+        .allMatch(i -> ints.get(i).getInt(i) == i && longs.get(i).getLong(i) == i);
+    assertThat(memory.getPeakBytes()).isLessThan(budgetBytes + MAX_EXCESS_BYTES);
+    store.releaseArrays();
+    pool.discardFreeSlabs();
+    assertThat(memory.getReservedBytes()).isZero();
+  }
+}
