@@ -46,6 +46,19 @@ sent that snapshot back, node 0 found the name on its disk, replayed one command
 600 seeds of `RandomFaultTest` had passed. The whole-cluster simulator found it with seed 1. A file
 now gets a new name when it is sealed, and a restore checks that it replays every position.
 
+## A voter that no surviving log names
+
+Random runs with several moves in quick succession lost writes in 2 of over 2,900 seeds. In one, node 3 replaced
+node 1 while node 2 was cut off. The placement then moved back to node 1, and node 0 got an old disk. Neither
+the placement nor any reported log named node 3, so nodes 0 and 2 elected a leader without it.
+
+A new replica starts only after all voters have stored its placement. They now keep the replicas of earlier
+placements, and the guard also waits for those that are newer than every reported member. The price is a wait if
+a substitute is dead and a voter restarts in the seconds between its removal and its successor's joining.
+
+In the other seed, three replicas that had yet to join campaigned, which made their nodes recreate the initial
+voters, empty. A replica now campaigns only if its log names it as a voter.
+
 ## Two damaged replicas waited for each other
 
 One of 10,000 simulator seeds left a shard without a leader. Node 0 restarted with corrupt segments

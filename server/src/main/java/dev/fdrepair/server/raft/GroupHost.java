@@ -131,7 +131,10 @@ final class GroupHost<R> {
     if (replica == null) {
       openPlacedReplica();
     }
-    return report.addAllPlacement(peers.getPlacement().toMessages()).build();
+    return report
+        .addAllAddedReplicas(peers.getAddedReplicas())
+        .addAllPlacement(peers.getPlacement().toMessages())
+        .build();
   }
 
   private Report.Builder createLocalReport(int requestingNode) {
@@ -153,7 +156,8 @@ final class GroupHost<R> {
     if (!message.hasPreVoteRequest() || (current != null && !canReplace(current, id))) {
       return;
     }
-    var guard = new StaleDiskGuard(context, peers, createLocalReport(context.localNode()).build());
+    var guard =
+        new StaleDiskGuard(context, peers, id, createLocalReport(context.localNode()).build());
     guard.collectReports(() -> {
       boolean isCandidateCurrent =
           guard.hasReport(message.getSender().getNode())
@@ -177,6 +181,7 @@ final class GroupHost<R> {
   private static boolean canReplace(Replica<?> current, ReplicaId id) {
     GroupStatus status = current.getStatus();
     return !current.getReplicaId().equals(id)
+        && current.getLifecycle().hasOpenedLog()
         && status.state() != ReplicaState.FAILED
         && status.leader().isEmpty();
   }

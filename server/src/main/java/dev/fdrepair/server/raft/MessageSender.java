@@ -53,6 +53,12 @@ final class MessageSender implements io.microraft.transport.Transport {
       return;
     }
     Envelope.Builder envelope = MessageCodec.encodeMessage(message, log.getSnapshot());
+    if (envelope.hasPreVoteRequest()
+        && !log.createReport(ReplicaId.fromMessage(localMember)).hasLogEnd()) {
+      // The request of a replica that has yet to join would make others recreate the initial
+      // voters.
+      return;
+    }
     if (message instanceof AppendEntriesFailureResponse response) {
       envelope
           .getAppendFailureBuilder()

@@ -1,5 +1,6 @@
 package dev.fdrepair.server.raft;
 
+import dev.fdrepair.server.raft.proto.Member;
 import dev.fdrepair.server.raft.proto.Probe;
 import dev.fdrepair.server.raft.proto.Report;
 import dev.fdrepair.server.raft.proto.StoredPlacement;
@@ -7,10 +8,14 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -29,21 +34,31 @@ final class Peers {
   private final Path groupDirectory;
   private final FrameFile placementFile;
   private volatile Placement placement;
+  private List<Member> addedReplicas;
 
   Peers(GroupContext context, Path groupDirectory) {
     this.context = context;
     this.groupDirectory = groupDirectory;
     this.placementFile = new FrameFile(context.disk(), groupDirectory.resolve(PLACEMENT_FILE));
+    Optional<StoredPlacement> stored =
+        placementFile.readRecoverableMessage(StoredPlacement.parser());
     this.placement =
-        placementFile
-            .readRecoverableMessage(StoredPlacement.parser())
-            .map(stored -> Placement.fromMessages(stored.getPlacementList()))
+        stored
+            .map(message -> Placement.fromMessages(message.getPlacementList()))
             .orElse(context.initialPlacement());
+    this.addedReplicas =
+        mergeAddedReplicas(
+            stored.map(StoredPlacement::getAddedReplicasList).orElse(List.of()), placement);
   }
 
   /** Thread-safe. */
   Placement getPlacement() {
     return placement;
+  }
+
+  /** Returns each node's newest replica in the adopted placements, except the initial replicas. */
+  List<Member> getAddedReplicas() {
+    return addedReplicas;
   }
 
   /** Returns the placement's nodes, except the local one. */
@@ -55,8 +70,13 @@ final class Peers {
   void adoptPlacement(Placement candidate) {
     if (candidate.getGeneration() > placement.getGeneration()) {
       context.disk().createDirectories(groupDirectory);
+      List<Member> newAddedReplicas = mergeAddedReplicas(addedReplicas, candidate);
       placementFile.writeMessage(
-          StoredPlacement.newBuilder().addAllPlacement(candidate.toMessages()).build());
+          StoredPlacement.newBuilder()
+              .addAllPlacement(candidate.toMessages())
+              .addAllAddedReplicas(newAddedReplicas)
+              .build());
+      addedReplicas = newAddedReplicas;
       placement = candidate;
       LOGGER.info("{} is now placed on nodes {}", context.group(), candidate.getNodes());
     }
@@ -121,5 +141,13 @@ final class Peers {
         .setGroup(context.group().value())
         .setSenderNode(context.localNode())
         .addAllPlacement(offeredPlacement.toMessages());
+  }
+
+  private static List<Member> mergeAddedReplicas(List<Member> earlier, Placement newer) {
+    Map<Integer, Member> replicasByNode = new TreeMap<>();
+    Stream.concat(earlier.stream(), newer.toMessages().stream())
+        .filter(replica -> replica.getGeneration() > 0)
+        .forEach(replica -> replicasByNode.put(replica.getNode(), replica));
+    return List.copyOf(replicasByNode.values());
   }
 }

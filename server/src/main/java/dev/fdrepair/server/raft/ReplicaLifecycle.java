@@ -108,6 +108,10 @@ final class ReplicaLifecycle<R> implements RaftInstance.Listener {
     return phase instanceof Running<R>(var instance) ? Optional.of(instance) : Optional.empty();
   }
 
+  boolean hasOpenedLog() {
+    return log != null;
+  }
+
   /** Reads a whole file. Thread-safe. */
   boolean isFileCorrupt(String name) {
     return fileMaintenance.isFileCorrupt(name);
@@ -232,7 +236,8 @@ final class ReplicaLifecycle<R> implements RaftInstance.Listener {
     phase =
         new AwaitingReports<>(
             openLog,
-            new StaleDiskGuard(context, parts.peers(), openLog.createReport(parts.id()).build()));
+            new StaleDiskGuard(
+                context, parts.peers(), parts.id(), openLog.createReport(parts.id()).build()));
     runMaintenance();
   }
 
@@ -243,7 +248,7 @@ final class ReplicaLifecycle<R> implements RaftInstance.Listener {
     if (guard.canResume()) {
       runOrFail(() -> startInstance(openLog, guard));
     } else {
-      guard.requestFenceConfirmation(parts.id(), this::checkReports);
+      guard.requestFenceConfirmation(this::checkReports);
       publishStoppedStatus(
           ReplicaState.AWAITING_REPORTS,
           "waiting for nodes %s to show that this disk is not an old copy; start or replace them, or restart this node with --trust-disk"

@@ -11,6 +11,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.stream.Stream;
 
 /**
  * Bounds what a starting replica may have forgotten, because its disk can be old or empty.
@@ -28,13 +29,15 @@ final class StaleDiskGuard {
 
   private final GroupContext context;
   private final Peers peers;
+  private final ReplicaId owner;
   private final boolean mayTrustDisk;
   private final long startNanos;
   private final Map<Integer, Report> reportsByNode = new TreeMap<>();
 
-  StaleDiskGuard(GroupContext context, Peers peers, Report localReport) {
+  StaleDiskGuard(GroupContext context, Peers peers, ReplicaId owner, Report localReport) {
     this.context = context;
     this.peers = peers;
+    this.owner = owner;
     // An empty log is no evidence, and two of them could elect a leader that has lost everything.
     this.mayTrustDisk = context.options().trustDisk() && localReport.getLogEnd().getPosition() > 0;
     this.startNanos = context.getNanoTime();
@@ -71,16 +74,16 @@ final class StaleDiskGuard {
   }
 
   /**
-   * If only one report is missing and {@code owner} has fenced that node, asks the fence's holders.
+   * If only one report is missing and the replica has fenced that node, asks the fence's holders.
    * Runs {@code listener} if the fence has then replaced the report.
    */
-  void requestFenceConfirmation(ReplicaId owner, Runnable listener) {
+  void requestFenceConfirmation(Runnable listener) {
     for (Fence fence : getFences()) {
-      if (canReplaceMissingReport(fence, owner)) {
+      if (canReplaceMissingReport(fence)) {
         context.onCompletion(
             FenceOwner.checkHolders(context, fence),
             (_, failure) -> {
-              if (failure == null && canReplaceMissingReport(fence, owner)) {
+              if (failure == null && canReplaceMissingReport(fence)) {
                 reportsByNode.put(fence.getFencedNode(), fence.getOwnerReport());
                 listener.run();
               }
@@ -99,7 +102,7 @@ final class StaleDiskGuard {
   }
 
   /** With a new member, an earlier run may have started without hearing from any holder. */
-  private boolean canReplaceMissingReport(Fence fence, ReplicaId owner) {
+  private boolean canReplaceMissingReport(Fence fence) {
     List<Member> members = fence.getOwnerReport().getPossibleMembersList();
     return fence.getOwner().equals(owner.toMessage())
         && getMissingNodes().equals(Set.of(fence.getFencedNode()))
@@ -127,8 +130,29 @@ final class StaleDiskGuard {
         nodes.addAll(report.getVoterNodesList());
       }
     }
+    nodes.addAll(getUnlistedNodes());
     nodes.removeAll(reportsByNode.keySet());
     return nodes;
+  }
+
+  /**
+   * Returns the nodes of earlier placements whose replicas are newer than every reported member.
+   * Such a replica may have become a voter by entries that only the lost data and removed replicas
+   * had.
+   */
+  private List<Integer> getUnlistedNodes() {
+    int listedGeneration =
+        reportsByNode.values().stream()
+            .flatMap(report -> report.getPossibleMembersList().stream())
+            .mapToInt(Member::getGeneration)
+            .reduce(owner.generation(), Math::max);
+    return Stream.concat(
+            peers.getAddedReplicas().stream(),
+            reportsByNode.values().stream()
+                .flatMap(report -> report.getAddedReplicasList().stream()))
+        .filter(replica -> replica.getGeneration() > listedGeneration)
+        .map(Member::getNode)
+        .toList();
   }
 
   /** Whether the replica may start to exchange Raft messages. */

@@ -83,7 +83,7 @@ class RandomFaultTest {
       for (int step = 0; step < 10; step++) {
         staleDisks.add(cluster.disks[staleNode].copy());
         SimulatedDisk oldWitnessDisk = cluster.disks[witnessNode].copy();
-        for (int second = random.nextInt(8); second > 0; second--) {
+        for (int second = random.nextInt(3) == 0 ? 0 : random.nextInt(8); second > 0; second--) {
           runClients(2);
           cluster.runForSeconds(1);
         }
@@ -100,10 +100,15 @@ class RandomFaultTest {
           case 7 -> delayFenceRequests();
           default -> removeFaults();
         }
-        if (random.nextBoolean()) {
+        if (seed % 5 == 0 && random.nextInt(3) == 0) {
+          moveReplicaTo(random.nextInt(witnessNode));
+        }
+        if (random.nextInt(4) == 0) {
+          blockRandomLinks();
+        } else if (random.nextInt(4) > 0) {
           int silentNode = chooseMemberNode();
           List<Integer> isolatedNodes =
-              List.of(silentNode, random.nextInt(3) == 0 ? witnessNode : silentNode);
+              List.of(silentNode, random.nextInt(2) == 0 ? witnessNode : silentNode);
           cluster
               .simulation
               .getNetwork()
@@ -116,12 +121,24 @@ class RandomFaultTest {
     }
   }
 
+  private void blockRandomLinks() {
+    int nodeCount = cluster.disks.length;
+    boolean isSymmetric = random.nextBoolean();
+    List<Integer> links = random.ints(nodeCount + 1L, 0, nodeCount * nodeCount).boxed().toList();
+    cluster
+        .simulation
+        .getNetwork()
+        .setPartition((source, target) ->
+            links.contains(source * nodeCount + target)
+                || (isSymmetric && links.contains(target * nodeCount + source)));
+  }
+
   private int chooseMemberNode() {
     return placement.getNodes().get(random.nextInt(placement.replicas().size()));
   }
 
   private void restartNode(int node, SimulatedDisk disk) {
-    if (random.nextInt(3) == 0) {
+    if (random.nextInt(2) == 0) {
       cluster.stopNode(node);
     } else {
       cluster.processes[node].losePower();

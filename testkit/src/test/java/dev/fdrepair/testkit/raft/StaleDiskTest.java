@@ -2,6 +2,7 @@ package dev.fdrepair.testkit.raft;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.fdrepair.server.raft.Placement;
 import dev.fdrepair.server.raft.ReplicaState;
 import dev.fdrepair.testkit.sim.SimulatedDisk;
 import dev.fdrepair.testkit.sim.SimulatedProcess;
@@ -107,6 +108,35 @@ class StaleDiskTest {
     cluster.startNode(1, true);
 
     assertThat(cluster.replicas[cluster.awaitLeader()].commands).hasSize(10);
+  }
+
+  @Test
+  void oldDiskWaitsForAVoterThatOnlyAnEarlierPlacementNames() {
+    try (var group = new RaftCluster(1, 4)) {
+      group.assertConvergence();
+      SimulatedDisk oldDisk = group.disks[0].copy();
+      Placement moved = group.initialPlacement.replaceReplica(1, 3);
+      var _ = group.announcePlacement(3, moved);
+      group.waitUntil(() ->
+          group.replicas[3] != null && group.getStatus(3).state() == ReplicaState.CATCHING_UP);
+      group.simulation.getNetwork().isolateEndpoint(2);
+      group.waitUntil(() -> group.getStatus(1).state() == ReplicaState.CLOSED);
+      group.commitCommands(10);
+
+      group.processes[3].kill();
+      group.processes[0].kill();
+      group.simulation.getNetwork().healPartition();
+      Placement returned = moved.replaceReplica(1, 1);
+      var _ = group.announcePlacement(1, returned);
+      group.runForSeconds(1);
+      group.disks[0] = oldDisk;
+      group.startNode(0);
+      group.runForSeconds(30);
+
+      assertThat(group.streamLeaders()).isEmpty();
+      group.startNode(3);
+      group.assertConvergence(returned);
+    }
   }
 
   private void commitWithoutNode2() {
