@@ -140,6 +140,13 @@ public final class PassText {
   }
 
   private static String describeRestoration(Pass pass, String action) {
+    boolean hasCounts =
+        pass.getCountsPending()
+            || pass.getStatistics().getRewrites() + pass.getStatistics().getCellsSkipped() > 0;
+    if (!hasCounts && PassKind.of(pass) == PassKind.REJECT) {
+      return "Pass %d %s pass %d; the cells keep their old values."
+          .formatted(pass.getNumber(), action, pass.getUndonePass());
+    }
     String counts =
         pass.getCountsPending()
             ? "the number of restored cells is " + UNKNOWN_COUNT

@@ -46,7 +46,8 @@ class EndpointsProcessTest {
             "fdrepair_replica_active{group=\"shard-0\"} 1",
             "fdrepair_pass_phase{phase=\"idle\",table=\"measured\"} 1",
             "fdrepair_last_committed_pass_age_seconds{table=\"measured\"}",
-            "fdrepair_last_committed_pass_rewrites{table=\"measured\"} 1")
+            "fdrepair_last_committed_pass_rewrites{table=\"measured\"} 1",
+            "fdrepair_last_committed_pass_decisions{table=\"measured\"} 1")
         .doesNotContain("Bost");
   }
 

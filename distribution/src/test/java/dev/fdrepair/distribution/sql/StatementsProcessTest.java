@@ -240,5 +240,12 @@ class StatementsProcessTest {
         "SELECT \"column\", old_value, new_value, rule FROM fdrepair.rewrites WHERE table_name = 'viewed' AND pass = 1 AND superseded = false AND key = ?";
     assertThat(sql.selectRows(query, "3")).containsExactly("city,Bostn,Boston,zip -> city");
     assertThat(sql.selectRows(query, "2")).isEmpty();
+    assertThat(
+            sql.selectRows(
+                "SELECT id, confidence FROM fdrepair.decisions WHERE table_name = 'viewed' AND confidence > 0.5"))
+        .hasSize(1)
+        .isEqualTo(
+            sql.selectRows(
+                "SELECT decision_id, confidence FROM fdrepair.rewrites WHERE table_name = 'viewed'"));
   }
 }
