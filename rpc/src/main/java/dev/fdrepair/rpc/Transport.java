@@ -22,6 +22,12 @@ public interface Transport extends AutoCloseable {
   /** Sends a request without a response. It is dropped if the node is unreachable or congested. */
   <Q extends MessageLite> void send(int nodeId, Method<Q, ?> method, Q request);
 
+  /**
+   * Opens a TCP connection to a node, never through a relay, and closes it. The node's kernel
+   * answers, so this succeeds even while its process is paused or overloaded.
+   */
+  CompletableFuture<?> probeHost(int nodeId, Duration timeout);
+
   /** Directs later requests for {@code nodeId} to {@code address}. */
   void setAddress(int nodeId, NodeAddress address);
 

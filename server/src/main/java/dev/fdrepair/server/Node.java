@@ -160,7 +160,8 @@ public final class Node implements AutoCloseable {
   /** These services act only while this node leads the controller. */
   private void registerControllerServices(Dispatcher dispatcher) {
     Scheduler scheduler = environment.scheduler();
-    var jobs = new JobCoordinator(scheduler, transport, options.config());
+    var jobs = new JobCoordinator(scheduler, transport, options.config(), options.getNodeId());
+    jobs.registerHandlers(dispatcher);
     var participants =
         new Participants(scheduler, transport, options.config(), options.getNodeId());
     var operations =

@@ -130,11 +130,13 @@ record JobReport(
   }
 
   private String formatPhases() {
-    var table = new TextTable("PHASE", "TIME", "BYTES/ROW", "ROUNDS");
+    var table = new TextTable("PHASE", "TIME", "MEAN BUSY", "MAX BUSY", "BYTES/ROW", "ROUNDS");
     for (PhaseTime phase : getStatistics().getPhasesList()) {
       table.addRow(
           phase.getName(),
           TerminalText.formatSeconds(phase.getSeconds()),
+          TerminalText.formatSeconds(phase.getBusySeconds()),
+          TerminalText.formatSeconds(phase.getMaxBusySeconds()),
           formatDecimal(divideByRows(phase.getBytesShipped())),
           (long) phase.getRounds());
     }

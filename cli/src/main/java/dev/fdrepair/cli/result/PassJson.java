@@ -98,7 +98,9 @@ public final class PassJson {
                     phase.getName(),
                     phase.getSeconds(),
                     phase.getRounds(),
-                    phase.getBytesShipped()))
+                    phase.getBytesShipped(),
+                    phase.getBusySeconds(),
+                    phase.getMaxBusySeconds()))
             .toList());
   }
 
@@ -108,7 +110,13 @@ public final class PassJson {
     return map;
   }
 
-  record PhaseJson(String name, double seconds, int rounds, long bytesShipped) {}
+  record PhaseJson(
+      String name,
+      double seconds,
+      int rounds,
+      long bytesShipped,
+      double busySeconds,
+      double maxBusySeconds) {}
 
   record HistoryJson(List<Object> passes, Object schedule) {}
 

@@ -28,6 +28,9 @@ final class Mailbox {
   private @Nullable FdRepairException closeReason;
   private @Nullable CompletableFuture<?> awaitedFuture;
 
+  /** Owned by the worker's task. */
+  private long waitNanos;
+
   private record MessageId(int tag, int senderIndex) {}
 
   /** {@code memory} is the worker's account, which is revoked when the mailbox closes. */
@@ -87,7 +90,14 @@ final class Mailbox {
       checkOpen();
       awaitedFuture = future;
     }
-    return scheduler.await(future);
+    long startNanos = scheduler.getNanoTime();
+    T result = scheduler.await(future);
+    waitNanos += scheduler.getNanoTime() - startNanos;
+    return result;
+  }
+
+  long getWaitNanos() {
+    return waitNanos;
   }
 
   synchronized boolean isClosed() {

@@ -42,6 +42,10 @@ final class MessageSender {
     this.chunks = chunks;
   }
 
+  MessageSender withWorkers(WorkerGroup otherWorkers) {
+    return new MessageSender(scheduler, otherWorkers, chunks);
+  }
+
   void sendMessage(int receiverIndex, int tag, byte[] message) {
     if (message.length <= MAX_ONE_WAY_BYTES) {
       ChunkSender.Delivery delivery = createDelivery(receiverIndex, tag, message, 0);

@@ -24,10 +24,11 @@ public final class NetworkExchange implements Exchange, AutoCloseable {
 
   private static final int REDUCTION_FAN_IN = 20;
 
-  private final WorkerGroup workers;
-  private final MessageSender sender;
   private final Mailbox mailbox;
-  private final BundleRouter router;
+
+  private WorkerGroup workers;
+  private MessageSender sender;
+  private BundleRouter router;
   private int roundCount;
 
   /** The first tag of the current round. */
@@ -63,6 +64,28 @@ public final class NetworkExchange implements Exchange, AutoCloseable {
   /** Makes a blocked or later call, and any later reservation, throw {@code reason}. */
   public void abort(FdRepairException reason) {
     mailbox.close(reason);
+  }
+
+  /** Returns the time for which the worker's task has been blocked in rounds. */
+  public long getWaitNanos() {
+    return mailbox.getWaitNanos();
+  }
+
+  /**
+   * Continues among only {@code workerIndexes}, which are renumbered in that order. Each of them
+   * calls this after the same round, and the other workers start no further round.
+   */
+  public void retainWorkers(List<Integer> workerIndexes) {
+    if (workerIndexes.size() < getWorkerCount()) {
+      workers =
+          new WorkerGroup(
+              workers.exchangeId(),
+              workerIndexes.stream().map(workers.nodeIds()::get).toList(),
+              workerIndexes.indexOf(getWorkerIndex()));
+      // No later round confirms a message to a worker that has left, so the old sender repeats it.
+      sender = sender.withWorkers(workers);
+      router = new BundleRouter(workers, sender, mailbox);
+    }
   }
 
   /**

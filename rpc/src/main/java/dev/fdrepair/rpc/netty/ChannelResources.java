@@ -6,15 +6,19 @@ import dev.fdrepair.core.FdRepairException;
 import dev.fdrepair.rpc.ClusterDirectory;
 import dev.fdrepair.rpc.NodeAddress;
 import dev.fdrepair.rpc.TrafficClass;
+import io.netty.bootstrap.Bootstrap;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelFutureListener;
+import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.nio.NioIoHandler;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
+import io.netty.channel.socket.nio.NioSocketChannel;
 import io.netty.handler.flush.FlushConsolidationHandler;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
@@ -22,6 +26,7 @@ import io.netty.util.concurrent.DefaultThreadFactory;
 import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -75,6 +80,31 @@ final class ChannelResources implements AutoCloseable {
 
   HostResolver getResolver() {
     return resolver;
+  }
+
+  /** Uses the interactive threads, on which no transfer delays the result. */
+  CompletableFuture<?> probeHost(NodeAddress address, Duration timeout) {
+    return resolver
+        .resolveHost(address.host())
+        .thenCompose(host -> {
+          var result = new CompletableFuture<Boolean>();
+          var _ =
+              new Bootstrap()
+                  .group(interactiveGroup)
+                  .channel(NioSocketChannel.class)
+                  .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, Math.toIntExact(timeout.toMillis()))
+                  .handler(new ChannelInboundHandlerAdapter())
+                  .connect(host, address.port())
+                  .addListener(ChannelFutureListener.CLOSE)
+                  .addListener(connection -> {
+                    if (connection.isSuccess()) {
+                      result.complete(true);
+                    } else {
+                      result.completeExceptionally(connection.cause());
+                    }
+                  });
+          return result;
+        });
   }
 
   int getConnectionCount() {

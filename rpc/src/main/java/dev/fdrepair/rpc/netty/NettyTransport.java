@@ -115,6 +115,11 @@ public final class NettyTransport implements Transport {
   }
 
   @Override
+  public CompletableFuture<?> probeHost(int nodeId, Duration timeout) {
+    return resources.probeHost(getAddress(nodeId), timeout);
+  }
+
+  @Override
   public void setAddress(int nodeId, NodeAddress address) {
     if (address.equals(addresses.put(nodeId, address))) {
       return;

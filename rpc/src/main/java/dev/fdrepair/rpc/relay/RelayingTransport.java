@@ -69,6 +69,11 @@ public final class RelayingTransport implements Transport {
   }
 
   @Override
+  public CompletableFuture<?> probeHost(int nodeId, Duration timeout) {
+    return directTransport.probeHost(nodeId, timeout);
+  }
+
+  @Override
   public void setAddress(int nodeId, NodeAddress address) {
     directTransport.setAddress(nodeId, address);
   }

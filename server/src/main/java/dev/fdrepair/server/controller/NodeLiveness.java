@@ -18,7 +18,7 @@ public final class NodeLiveness {
   private final LongSupplier nanoClock;
   private final NodeStatus[] statuses;
   private final long[] heartbeatNanos;
-  private final int[] silenceCounts;
+  private final int[] timeoutCounts;
   private final BitSet unreportedNodes = new BitSet();
 
   NodeLiveness(LongSupplier nanoClock, int nodeCount) {
@@ -27,7 +27,7 @@ public final class NodeLiveness {
         HeartbeatSender.getRetryInterval(nodeCount).multipliedBy(2).plus(MAX_HEARTBEAT_DELAY);
     this.statuses = new NodeStatus[nodeCount];
     this.heartbeatNanos = new long[nodeCount];
-    this.silenceCounts = new int[nodeCount];
+    this.timeoutCounts = new int[nodeCount];
     unreportedNodes.set(0, nodeCount);
     Arrays.setAll(statuses, ClusterStatuses::createDownStatus);
     Arrays.fill(heartbeatNanos, nanoClock.getAsLong());
@@ -50,12 +50,12 @@ public final class NodeLiveness {
   }
 
   /** Returns how many jobs have timed out on the node since one last completed on it. */
-  public synchronized int getSilenceCount(int nodeId) {
-    return silenceCounts[nodeId];
+  public synchronized int getTimeoutCount(int nodeId) {
+    return timeoutCounts[nodeId];
   }
 
-  public synchronized void setSilenceCount(int nodeId, int count) {
-    silenceCounts[nodeId] = count;
+  public synchronized void setTimeoutCount(int nodeId, int count) {
+    timeoutCounts[nodeId] = count;
   }
 
   /** Whether every node has either sent this leader a heartbeat or had the time to do so. */

@@ -1,5 +1,6 @@
 package dev.fdrepair.server.job;
 
+import com.google.protobuf.Empty;
 import com.google.protobuf.MessageLite;
 import dev.fdrepair.client.admin.proto.NodeStatus;
 import dev.fdrepair.core.ErrorCode;
@@ -7,6 +8,7 @@ import dev.fdrepair.core.FdRepairException;
 import dev.fdrepair.core.env.Futures;
 import dev.fdrepair.core.env.Scheduler;
 import dev.fdrepair.rpc.ClusterConfig;
+import dev.fdrepair.rpc.Dispatcher;
 import dev.fdrepair.rpc.FanOut;
 import dev.fdrepair.rpc.Transport;
 import dev.fdrepair.server.controller.Cancellation;
@@ -17,11 +19,12 @@ import dev.fdrepair.server.job.proto.WorkerTraffic;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Consumer;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.IntStream;
 
 /**
@@ -39,11 +42,26 @@ public final class JobCoordinator {
   private final Scheduler scheduler;
   private final Transport transport;
   private final ClusterConfig config;
+  private final int nodeId;
+  private final Map<Long, List<WorkerMonitor>> monitorsByJob = new ConcurrentHashMap<>();
 
-  public JobCoordinator(Scheduler scheduler, Transport transport, ClusterConfig config) {
+  public JobCoordinator(
+      Scheduler scheduler, Transport transport, ClusterConfig config, int nodeId) {
     this.scheduler = scheduler;
     this.transport = transport;
     this.config = config;
+    this.nodeId = nodeId;
+  }
+
+  public void registerHandlers(Dispatcher dispatcher) {
+    dispatcher.register(
+        JobMethods.REPORT_UNREACHABLE,
+        report -> {
+          monitorsByJob.getOrDefault(report.getJobId(), List.of()).stream()
+              .filter(monitor -> monitor.getNodeId() == report.getNode())
+              .forEach(monitor -> monitor.recordUnreachable(report.getReporterNode()));
+          return CompletableFuture.completedFuture(Empty.getDefaultInstance());
+        });
   }
 
   /**
@@ -52,7 +70,7 @@ public final class JobCoordinator {
    */
   public <P extends MessageLite, R extends MessageLite> JobResult<R> runJob(
       JobType<P, R> type, P parameters, JobAttempt attempt) {
-    SortedMap<Integer, List<Integer>> shardsByNode = awaitAssignment(attempt);
+    SortedMap<Integer, List<Integer>> shardsByNode = awaitAssignment(type, attempt);
     StartJobRequest sharedRequest =
         createRequest(attempt, shardsByNode.keySet())
             .setJobType(type.name())
@@ -93,6 +111,7 @@ public final class JobCoordinator {
             .setJobId(attempt.getJobId())
             .setSeriesId(attempt.seriesId())
             .setAttempt(attempt.number())
+            .setCoordinatorNode(nodeId)
             .setNodeCount(config.getNodeCount());
     IntStream.range(0, config.getNodeCount())
         .filter(node -> !workerNodes.contains(node))
@@ -103,6 +122,7 @@ public final class JobCoordinator {
   private <R extends MessageLite> JobResult<R> awaitWorkers(
       JobType<?, R> type, List<WorkerMonitor> monitors, JobAttempt attempt) {
     Cancellation cancellation = attempt.cancellation();
+    monitorsByJob.put(attempt.getJobId(), monitors);
     try {
       List<WorkerOutput> outputs =
           cancellation.awaitAll(monitors.stream().map(WorkerMonitor::getOutput).toList());
@@ -114,16 +134,21 @@ public final class JobCoordinator {
       boolean isDeposed = attempt.leadership().getCancellation().isCancelled();
       monitors.forEach(isDeposed ? WorkerMonitor::stopPolling : WorkerMonitor::cancelWorker);
       throw failure;
+    } finally {
+      monitorsByJob.remove(attempt.getJobId(), monitors);
     }
   }
 
-  private SortedMap<Integer, List<Integer>> awaitAssignment(JobAttempt attempt) {
+  private SortedMap<Integer, List<Integer>> awaitAssignment(
+      JobType<?, ?> type, JobAttempt attempt) {
+    // In a first attempt, a shard has just appended the marker, so only a heartbeat can be missing.
+    boolean allowsFollowers = type.canReadFollowers() && attempt.number() > 1;
     long deadlineNanos = scheduler.getNanoTime() + attempt.availability().timeout().toNanos();
     while (true) {
       List<NodeStatus> nodes = attempt.leadership().getLiveness().getStatuses();
       try {
         return ShardAssignment.assignShards(
-            config.shardCount(), nodes, attempt.availability().requireAllNodes());
+            config.shardCount(), nodes, attempt.availability().requireAllNodes(), allowsFollowers);
       } catch (FdRepairException unavailable) {
         if (scheduler.getNanoTime() - deadlineNanos > 0) {
           throw unavailable;
@@ -144,14 +169,12 @@ public final class JobCoordinator {
     return Futures.findFirstResult(calls);
   }
 
-  /** Workers advance in lockstep, so the first one's phase stands for the job's. */
   private List<WorkerMonitor> createMonitors(List<Integer> nodes, JobAttempt attempt) {
     var context =
-        new WorkerMonitor.Context(scheduler, transport, attempt.leadership().getLiveness());
+        new WorkerMonitor.Context(scheduler, transport, attempt.leadership().getLiveness(), nodeId);
     List<WorkerMonitor> monitors = new ArrayList<>();
     for (int node : nodes) {
-      Consumer<String> phaseListener = monitors.isEmpty() ? attempt.phaseListener() : null;
-      monitors.add(new WorkerMonitor(context, node, attempt.getJobId(), phaseListener));
+      monitors.add(new WorkerMonitor(context, node, attempt, monitors.isEmpty()));
     }
     return monitors;
   }

@@ -1,5 +1,6 @@
 package dev.fdrepair.server.job;
 
+import com.google.protobuf.Empty;
 import com.google.protobuf.MessageLite;
 import com.google.protobuf.Parser;
 import dev.fdrepair.rpc.Method;
@@ -8,6 +9,7 @@ import dev.fdrepair.rpc.TrafficClass;
 import dev.fdrepair.server.job.proto.JobId;
 import dev.fdrepair.server.job.proto.PollRequest;
 import dev.fdrepair.server.job.proto.StartJobRequest;
+import dev.fdrepair.server.job.proto.UnreachableHost;
 import dev.fdrepair.server.job.proto.WorkerStatus;
 import dev.fdrepair.server.job.proto.WorkerTraffic;
 import java.util.HashSet;
@@ -32,6 +34,10 @@ final class JobMethods {
   /** Responds with the request that started the worker, or fails with NOT_FOUND. */
   static final Method<JobId, StartJobRequest> DESCRIBE =
       defineMethod("job.describe", JobId.parser(), StartJobRequest.parser());
+
+  /** Sent to the coordinator, without a response, for as long as it is true. */
+  static final Method<UnreachableHost, Empty> REPORT_UNREACHABLE =
+      defineMethod("job.reportUnreachable", UnreachableHost.parser(), Empty.parser());
 
   private JobMethods() {}
 

@@ -20,7 +20,8 @@ import java.util.Map;
  */
 public record JobResult<R extends MessageLite>(List<R> workerResults, PassStatistics statistics) {
   static <R extends MessageLite> JobResult<R> combineOutputs(
-      Parser<R> parser, List<WorkerOutput> outputs, List<WorkerTraffic> traffic) {
+      Parser<R> parser, List<WorkerOutput> allOutputs, List<WorkerTraffic> traffic) {
+    List<WorkerOutput> outputs = allOutputs.stream().filter(WorkerOutput::hasResult).toList();
     List<PhaseTime> phases = averagePhases(outputs);
     LongSummaryStatistics receivedBytes =
         traffic.stream().mapToLong(WorkerTraffic::getReceivedBytes).summaryStatistics();
@@ -43,12 +44,17 @@ public record JobResult<R extends MessageLite>(List<R> workerResults, PassStatis
     for (WorkerOutput output : outputs) {
       output
           .getPhasesList()
-          .forEach(phase -> totals.merge(phase.getName(), phase, PhaseTimer::addPhaseTimes));
+          .forEach(phase ->
+              totals.merge(
+                  phase.getName(),
+                  phase.toBuilder().setMaxBusySeconds(phase.getBusySeconds()).build(),
+                  PhaseTimer::addPhaseTimes));
     }
     return totals.values().stream()
         .map(total ->
             total.toBuilder()
                 .setSeconds(total.getSeconds() / outputs.size())
+                .setBusySeconds(total.getBusySeconds() / outputs.size())
                 .setRounds(total.getRounds() / outputs.size())
                 .build())
         .toList();

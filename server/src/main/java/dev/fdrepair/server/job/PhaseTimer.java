@@ -17,7 +17,7 @@ final class PhaseTimer {
   private volatile String currentPhase;
 
   /** Cumulative readings, of which only differences are meaningful. */
-  record Counters(long nanos, long sentBytes, int roundCount) {}
+  record Counters(long nanos, long waitNanos, long sentBytes, int roundCount) {}
 
   PhaseTimer(String firstPhase, Supplier<Counters> counterSupplier) {
     this.counterSupplier = counterSupplier;
@@ -32,10 +32,12 @@ final class PhaseTimer {
   /** Ends the current phase and starts {@code phase}. */
   void startPhase(String phase) {
     Counters now = counterSupplier.get();
+    long elapsedNanos = now.nanos() - phaseStart.nanos();
     PhaseTime ended =
         PhaseTime.newBuilder()
             .setName(currentPhase)
-            .setSeconds((now.nanos() - phaseStart.nanos()) / 1e9)
+            .setSeconds(elapsedNanos / 1e9)
+            .setBusySeconds((elapsedNanos - now.waitNanos() + phaseStart.waitNanos()) / 1e9)
             .setBytesShipped(now.sentBytes() - phaseStart.sentBytes())
             .setRounds(now.roundCount() - phaseStart.roundCount())
             .build();
@@ -53,6 +55,8 @@ final class PhaseTimer {
   static PhaseTime addPhaseTimes(PhaseTime left, PhaseTime right) {
     return left.toBuilder()
         .setSeconds(left.getSeconds() + right.getSeconds())
+        .setBusySeconds(left.getBusySeconds() + right.getBusySeconds())
+        .setMaxBusySeconds(Math.max(left.getMaxBusySeconds(), right.getMaxBusySeconds()))
         .setBytesShipped(left.getBytesShipped() + right.getBytesShipped())
         .setRounds(left.getRounds() + right.getRounds())
         .build();

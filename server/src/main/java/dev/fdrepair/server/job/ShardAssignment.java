@@ -2,9 +2,12 @@ package dev.fdrepair.server.job;
 
 import dev.fdrepair.client.admin.proto.NodeStatus;
 import dev.fdrepair.client.admin.proto.ReplicaStatus;
+import dev.fdrepair.client.controller.ShardMap;
 import dev.fdrepair.core.ErrorCode;
 import dev.fdrepair.core.FdRepairException;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
@@ -17,6 +20,8 @@ import java.util.TreeMap;
  * and the placement gives the shards of a lost node to different nodes.
  */
 final class ShardAssignment {
+  private static final int MIN_ELECTION_REPLICA_COUNT = 2;
+
   private ShardAssignment() {}
 
   /**
@@ -24,9 +29,10 @@ final class ShardAssignment {
    * for.
    *
    * @param requireAllNodes whether every node must be up and take part
+   * @param allowsFollowers whether a shard that can elect a leader is read without waiting for that
    */
   static SortedMap<Integer, List<Integer>> assignShards(
-      int shardCount, List<NodeStatus> nodes, boolean requireAllNodes) {
+      int shardCount, List<NodeStatus> nodes, boolean requireAllNodes, boolean allowsFollowers) {
     SortedMap<Integer, List<Integer>> shardsByNode = new TreeMap<>();
     if (requireAllNodes) {
       for (NodeStatus node : nodes) {
@@ -39,19 +45,36 @@ final class ShardAssignment {
       }
     }
     Map<Integer, Integer> leaders = findLeaders(nodes);
+    leaders.forEach(
+        (shard, leader) -> shardsByNode.computeIfAbsent(leader, _ -> new ArrayList<>()).add(shard));
     for (int shard = 0; shard < shardCount; shard++) {
-      Integer leader = leaders.get(shard);
-      if (leader == null) {
-        throw new FdRepairException(ErrorCode.UNAVAILABLE, "shard " + shard + " has no leader");
+      if (!leaders.containsKey(shard)) {
+        List<Integer> followers = listActiveReplicas(nodes, shard);
+        if (!allowsFollowers || followers.size() < MIN_ELECTION_REPLICA_COUNT) {
+          throw new FdRepairException(ErrorCode.UNAVAILABLE, "shard " + shard + " has no leader");
+        }
+        int follower =
+            Collections.min(
+                followers,
+                Comparator.comparingInt(node -> shardsByNode.getOrDefault(node, List.of()).size()));
+        shardsByNode.computeIfAbsent(follower, _ -> new ArrayList<>()).add(shard);
       }
-      shardsByNode.computeIfAbsent(leader, _ -> new ArrayList<>()).add(shard);
     }
     return shardsByNode;
   }
 
-  /** Returns for each group the node that claims to lead it in the highest term. */
+  private static List<Integer> listActiveReplicas(List<NodeStatus> nodes, int shard) {
+    return nodes.stream()
+        .filter(node ->
+            node.getReplicasList().stream()
+                .anyMatch(replica -> replica.getGroup() == shard && replica.getActive()))
+        .map(NodeStatus::getId)
+        .toList();
+  }
+
+  /** Returns for each shard the node that claims to lead it in the highest term. */
   private static Map<Integer, Integer> findLeaders(List<NodeStatus> nodes) {
-    Map<Integer, Integer> leaders = new HashMap<>();
+    Map<Integer, Integer> leaders = new TreeMap<>();
     Map<Integer, Integer> terms = new HashMap<>();
     for (NodeStatus node : nodes) {
       for (ReplicaStatus replica : node.getReplicasList()) {
@@ -61,6 +84,7 @@ final class ShardAssignment {
         }
       }
     }
+    leaders.remove(ShardMap.CONTROLLER_GROUP);
     return leaders;
   }
 }

@@ -1,7 +1,6 @@
 package dev.fdrepair.server.job;
 
 import com.google.protobuf.ByteString;
-import com.google.protobuf.MessageLite;
 import dev.fdrepair.core.ErrorCode;
 import dev.fdrepair.core.FdRepairException;
 import dev.fdrepair.core.env.Scheduler;
@@ -15,6 +14,7 @@ import dev.fdrepair.server.job.proto.WorkerOutput;
 import dev.fdrepair.server.job.proto.WorkerStatus;
 import dev.fdrepair.server.job.proto.WorkerTraffic;
 import java.time.Duration;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
 import org.jspecify.annotations.Nullable;
@@ -34,6 +34,7 @@ final class Worker {
   private final PhaseTimer phaseTimer;
   private final CompletableFuture<WorkerStatus> finalStatus = new CompletableFuture<>();
   private final PollLease lease;
+  private final NeighborMonitor neighbors;
 
   Worker(
       StartJobRequest request, Scheduler scheduler, Transport transport, NetworkExchange exchange) {
@@ -43,12 +44,14 @@ final class Worker {
     this.initialTraffic = transport.getTrafficCount(TrafficClass.PASS);
     this.cancellation = new Cancellation(scheduler);
     this.lease = new PollLease(scheduler, LEASE_CHECK_INTERVAL);
+    this.neighbors = new NeighborMonitor(scheduler, transport, request, exchange.getWorkerIndex());
     this.phaseTimer =
         new PhaseTimer(
             FIRST_PHASE,
             () ->
                 new PhaseTimer.Counters(
                     scheduler.getNanoTime(),
+                    exchange.getWaitNanos(),
                     transport.getTrafficCount(TrafficClass.PASS).sentBytes(),
                     exchange.getRoundCount()));
   }
@@ -63,13 +66,12 @@ final class Worker {
     return request;
   }
 
-  WorkerOutput runFunction(BiFunction<JobContext, ByteString, MessageLite> function) {
+  WorkerOutput runFunction(BiFunction<JobContext, ByteString, Optional<ByteString>> function) {
     var context =
         new JobContext(request.getShardsList(), exchange, phaseTimer::startPhase, cancellation);
-    return WorkerOutput.newBuilder()
-        .setResult(function.apply(context, request.getParameters()).toByteString())
-        .addAllPhases(phaseTimer.getPhaseTimes())
-        .build();
+    var output = WorkerOutput.newBuilder();
+    function.apply(context, request.getParameters()).ifPresent(output::setResult);
+    return output.addAllPhases(phaseTimer.getPhaseTimes()).build();
   }
 
   /** Records how the task ended. A cancelled worker's failure is retryable, whatever it threw. */
@@ -102,6 +104,10 @@ final class Worker {
         WorkerStatus.newBuilder().setPhase(phaseTimer.getCurrentPhase()).build());
   }
 
+  NeighborMonitor getNeighbors() {
+    return neighbors;
+  }
+
   PollLease getLease() {
     return lease;
   }
@@ -114,6 +120,7 @@ final class Worker {
   }
 
   void cancel() {
+    neighbors.stop();
     cancellation.cancel(new FdRepairException(ErrorCode.ABORTED, "the job was cancelled"));
     exchange.close();
   }

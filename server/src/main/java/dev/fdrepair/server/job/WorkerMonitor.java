@@ -18,7 +18,9 @@ import dev.fdrepair.server.job.proto.WorkerOutput;
 import dev.fdrepair.server.job.proto.WorkerStatus;
 import dev.fdrepair.server.job.proto.WorkerTraffic;
 import java.time.Duration;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -30,38 +32,44 @@ final class WorkerMonitor {
   /** The time that a worker has to respond, in addition to a poll's hold time. */
   private static final Duration RESPONSE_TIMEOUT = Duration.ofSeconds(3);
 
-  /** The last call before the silence timeout is shortened, but to no less than this. */
+  /** The last call before the liveness timeout is shortened, but to no less than this. */
   private static final Duration MIN_RESPONSE_TIMEOUT = Duration.ofMillis(1_500);
 
-  /** The hold time of a poll whose phase nobody shows. It keeps the coordinator's load low. */
+  /** The hold time of most polls, which keeps the coordinator's load low. */
   private static final Duration MAX_HOLD_TIME = Duration.ofSeconds(2);
 
   private static final Duration RETRY_DELAY = Duration.ofMillis(20);
 
   /** Grows for a node that keeps exceeding it, so that a job completes despite its pauses. */
-  private static final Duration SILENCE_TIMEOUT = Duration.ofSeconds(8);
+  private static final Duration LIVENESS_TIMEOUT = Duration.ofSeconds(8);
 
-  private static final int MAX_SILENCE_MULTIPLIER = 4;
+  private static final int MAX_TIMEOUT_MULTIPLIER = 4;
+
+  private static final Duration MAX_REPORT_AGE = NeighborMonitor.PROBE_INTERVAL.multipliedBy(2);
 
   private final Context context;
   private final int nodeId;
   private final JobId jobId;
   private final Duration holdTime;
-  private final @Nullable Consumer<String> phaseListener;
+  private final Consumer<String> phaseListener;
   private final CompletableFuture<WorkerOutput> output = new CompletableFuture<>();
+  private final Map<Integer, Long> reportNanosByNeighbor = new ConcurrentHashMap<>();
+
   private @Nullable StartJobRequest unacknowledgedRequest;
   private long lastResponseNanos;
   private int consecutiveFailureCount;
 
   /** What a job's monitors share. */
-  record Context(Scheduler scheduler, Transport transport, NodeLiveness liveness) {}
+  record Context(
+      Scheduler scheduler, Transport transport, NodeLiveness liveness, int coordinatorNode) {}
 
-  WorkerMonitor(Context context, int nodeId, long jobId, @Nullable Consumer<String> phaseListener) {
+  /** Workers advance in lockstep, so only the first one is polled often for its phase. */
+  WorkerMonitor(Context context, int nodeId, JobAttempt attempt, boolean isFirst) {
     this.context = context;
     this.nodeId = nodeId;
-    this.jobId = JobId.newBuilder().setId(jobId).build();
-    this.phaseListener = phaseListener;
-    this.holdTime = phaseListener == null ? MAX_HOLD_TIME : Controller.LONG_POLL_TIMEOUT;
+    this.jobId = JobId.newBuilder().setId(attempt.getJobId()).build();
+    this.phaseListener = attempt.phaseListener();
+    this.holdTime = isFirst ? Controller.LONG_POLL_TIMEOUT : MAX_HOLD_TIME;
   }
 
   /** Like {@link #startPolling}, but first repeats {@code request} until it is acknowledged. */
@@ -76,12 +84,29 @@ final class WorkerMonitor {
     return pollWorker(Duration.ZERO);
   }
 
+  int getNodeId() {
+    return nodeId;
+  }
+
   CompletableFuture<WorkerOutput> getOutput() {
     return output;
   }
 
   void stopPolling() {
     output.cancel(false);
+  }
+
+  /**
+   * Fails the worker if both of its neighbors report it; a single report may mean a broken link. A
+   * node that has returned from an earlier timeout gets the whole {@link #LIVENESS_TIMEOUT}.
+   */
+  void recordUnreachable(int reporterNode) {
+    long nowNanos = context.scheduler().getNanoTime();
+    reportNanosByNeighbor.put(reporterNode, nowNanos);
+    reportNanosByNeighbor.values().removeIf(nanos -> nowNanos - nanos > MAX_REPORT_AGE.toNanos());
+    if (reportNanosByNeighbor.size() > 1 && context.liveness().getTimeoutCount(nodeId) == 0) {
+      failWorker(1, "its machine does not answer");
+    }
   }
 
   /** If the request is lost, the worker ends with its lease or when the next attempt starts. */
@@ -92,7 +117,7 @@ final class WorkerMonitor {
 
   /** Releases a worker that has delivered its output. An unreachable one yields no traffic. */
   CompletableFuture<WorkerTraffic> finishWorker() {
-    context.liveness().setSilenceCount(nodeId, 0);
+    context.liveness().setTimeoutCount(nodeId, 0);
     return context
         .transport()
         .call(nodeId, JobMethods.FINISH, jobId, RESPONSE_TIMEOUT)
@@ -105,7 +130,10 @@ final class WorkerMonitor {
       return output;
     }
     var poll =
-        PollRequest.newBuilder().setJobId(jobId.getId()).setHoldMillis(pollHoldTime.toMillis());
+        PollRequest.newBuilder()
+            .setJobId(jobId.getId())
+            .setCoordinatorNode(context.coordinatorNode())
+            .setHoldMillis(pollHoldTime.toMillis());
     CompletableFuture<WorkerStatus> response =
         unacknowledgedRequest == null
             ? callWorker(JobMethods.POLL, poll.build(), pollHoldTime)
@@ -126,17 +154,17 @@ final class WorkerMonitor {
       Method<Q, R> method, Q message, Duration callHoldTime) {
     long responseNanos =
         Math.clamp(
-            getNanosUntilSilent(), MIN_RESPONSE_TIMEOUT.toNanos(), RESPONSE_TIMEOUT.toNanos());
+            getNanosUntilTimeout(), MIN_RESPONSE_TIMEOUT.toNanos(), RESPONSE_TIMEOUT.toNanos());
     return context.transport().call(nodeId, method, message, callHoldTime.plusNanos(responseNanos));
   }
 
-  private int getSilenceMultiplier() {
-    return Math.min(context.liveness().getSilenceCount(nodeId) + 1, MAX_SILENCE_MULTIPLIER);
+  private int getTimeoutMultiplier() {
+    return Math.min(context.liveness().getTimeoutCount(nodeId) + 1, MAX_TIMEOUT_MULTIPLIER);
   }
 
-  private long getNanosUntilSilent() {
+  private long getNanosUntilTimeout() {
     long silentNanos = context.scheduler().getNanoTime() - lastResponseNanos;
-    return SILENCE_TIMEOUT.toNanos() * getSilenceMultiplier() - silentNanos;
+    return LIVENESS_TIMEOUT.toNanos() * getTimeoutMultiplier() - silentNanos;
   }
 
   private void handleStatus(WorkerStatus status) {
@@ -148,7 +176,7 @@ final class WorkerMonitor {
     } else if (status.hasFailure()) {
       handleWorkerFailure(status.getFailure());
     } else {
-      if (phaseListener != null) {
+      if (!output.isDone()) {
         phaseListener.accept(status.getPhase());
       }
       pollWorker(holdTime);
@@ -169,18 +197,23 @@ final class WorkerMonitor {
    * failure may be a pause of this node.
    */
   private void handleCallFailure(FdRepairException failure) {
-    boolean isSilent = getNanosUntilSilent() <= 0;
-    boolean appearsLost = isSilent || failure.getCode() == ErrorCode.UNAVAILABLE;
+    boolean hasTimedOut = getNanosUntilTimeout() <= 0;
+    boolean appearsLost = hasTimedOut || failure.getCode() == ErrorCode.UNAVAILABLE;
     consecutiveFailureCount++;
     if (!appearsLost || consecutiveFailureCount == 1) {
       context.scheduler().schedule(RETRY_DELAY, () -> pollWorker(Duration.ZERO));
-    } else if (!output.isDone()) {
-      context.liveness().setSilenceCount(nodeId, isSilent ? getSilenceMultiplier() : 0);
+    } else {
+      failWorker(hasTimedOut ? getTimeoutMultiplier() : 0, failure.getMessage());
+    }
+  }
+
+  private void failWorker(int timeoutCount, String cause) {
+    if (!output.isDone()) {
+      context.liveness().setTimeoutCount(nodeId, timeoutCount);
       context.liveness().markDown(nodeId);
       output.completeExceptionally(
           new FdRepairException(
-              ErrorCode.UNAVAILABLE,
-              "node " + nodeId + " is unreachable: " + failure.getMessage()));
+              ErrorCode.UNAVAILABLE, "node " + nodeId + " is unreachable: " + cause));
     }
   }
 }

@@ -13,6 +13,7 @@ import dev.fdrepair.rpc.Transport;
 import dev.fdrepair.rpc.exchange.ExchangeService;
 import dev.fdrepair.rpc.exchange.NetworkExchange;
 import dev.fdrepair.server.job.proto.JobId;
+import dev.fdrepair.server.job.proto.PollRequest;
 import dev.fdrepair.server.job.proto.StartJobRequest;
 import dev.fdrepair.server.job.proto.WorkerStatus;
 import dev.fdrepair.server.job.proto.WorkerTraffic;
@@ -22,6 +23,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
 import org.slf4j.Logger;
@@ -37,7 +39,7 @@ public final class WorkerService {
   private final Scheduler scheduler;
   private final Transport transport;
   private final ExchangeService exchanges;
-  private final Map<String, BiFunction<JobContext, ByteString, MessageLite>> functions =
+  private final Map<String, BiFunction<JobContext, ByteString, Optional<ByteString>>> functions =
       new HashMap<>();
   private final Map<Long, Worker> workers = new LinkedHashMap<>();
 
@@ -52,21 +54,24 @@ public final class WorkerService {
     this.exchanges = exchanges;
   }
 
-  /** Defines the blocking function of a job type. Call this before {@link #registerHandlers}. */
+  /**
+   * Defines the blocking function of a job type, which returns nothing if its worker has left the
+   * job to the others. Call this before {@link #registerHandlers}.
+   */
   public <P extends MessageLite, R extends MessageLite> void registerFunction(
-      JobType<P, R> type, BiFunction<JobContext, P, R> function) {
+      JobType<P, R> type, BiFunction<JobContext, P, Optional<R>> function) {
     functions.put(
         type.name(),
         (context, bytes) ->
-            function.apply(context, Messages.parseMessage(type.parameterParser(), bytes)));
+            function
+                .apply(context, Messages.parseMessage(type.parameterParser(), bytes))
+                .map(MessageLite::toByteString));
   }
 
   public void registerHandlers(Dispatcher dispatcher) {
     dispatcher.register(JobMethods.START, this::startWorker);
     dispatcher.register(JobMethods.DESCRIBE, this::describeWorker);
-    dispatcher.register(
-        JobMethods.POLL,
-        poll -> pollWorker(poll.getJobId(), Duration.ofMillis(poll.getHoldMillis())));
+    dispatcher.register(JobMethods.POLL, this::pollWorker);
     dispatcher.register(
         JobMethods.FINISH, job -> CompletableFuture.completedFuture(finishWorker(job.getId())));
   }
@@ -92,9 +97,14 @@ public final class WorkerService {
       var worker = new Worker(request, scheduler, transport, openExchange(request));
       startWorkerTask(request.getJobType(), worker);
       workers.put(jobId, worker);
+      worker.getNeighbors().start();
       worker.getLease().scheduleExpiry(() -> finishWorker(jobId));
     }
-    return pollWorker(jobId, Duration.ZERO);
+    return pollWorker(
+        PollRequest.newBuilder()
+            .setJobId(jobId)
+            .setCoordinatorNode(request.getCoordinatorNode())
+            .build());
   }
 
   private NetworkExchange openExchange(StartJobRequest request) {
@@ -116,14 +126,15 @@ public final class WorkerService {
         });
   }
 
-  private synchronized CompletableFuture<WorkerStatus> pollWorker(long jobId, Duration holdTime) {
-    Worker worker = workers.get(jobId);
+  private synchronized CompletableFuture<WorkerStatus> pollWorker(PollRequest poll) {
+    Worker worker = workers.get(poll.getJobId());
     if (worker == null) {
       return CompletableFuture.completedFuture(
           Worker.createFailureStatus(
               ErrorCode.UNAVAILABLE, "node " + nodeId + " has restarted or cancelled the job"));
     }
-    return worker.pollStatus(scheduler, holdTime);
+    worker.getNeighbors().setCoordinatorNode(poll.getCoordinatorNode());
+    return worker.pollStatus(scheduler, Duration.ofMillis(poll.getHoldMillis()));
   }
 
   private synchronized CompletableFuture<StartJobRequest> describeWorker(JobId job) {

@@ -2,6 +2,7 @@ package dev.fdrepair.server.pass;
 
 import dev.fdrepair.repair.WorkerContext;
 import dev.fdrepair.repair.table.TouchedCells;
+import dev.fdrepair.server.balance.WorkerShare;
 import dev.fdrepair.server.controller.Cancellation;
 import dev.fdrepair.server.pass.proto.RepairParameters;
 import dev.fdrepair.storage.RewriteLog;
@@ -53,8 +54,24 @@ final class BaselineChanges {
     return Optional.of((batch, column) -> writtenCells.get(batch).get(column));
   }
 
+  /** Returns about the size of a full pass that costs as much as the pass over {@code parts}. */
+  static long estimateEquivalentRowCount(
+      RepairParameters parameters, List<WorkerShare.Part> parts, Cancellation cancellation) {
+    long rowCount = parts.stream().mapToLong(part -> part.snapshot().estimateRowCount()).sum();
+    if (parameters.getBaselineOperationId() == 0) {
+      return rowCount;
+    }
+    long changedRowCount =
+        parts.stream()
+            .map(part -> findBaseline(parameters, part, cancellation))
+            .mapToLong(
+                baseline -> baseline.snapshot().estimateRowsChangedAfter(baseline.markerPosition()))
+            .sum();
+    return Math.min(rowCount, (long) (changedRowCount / MAX_INCREMENTAL_SHARE));
+  }
+
   private static Baseline findBaseline(
-      RepairParameters parameters, LocalSnapshots.Part part, Cancellation cancellation) {
+      RepairParameters parameters, WorkerShare.Part part, Cancellation cancellation) {
     long tableId = parameters.getOperation().getTableId();
     Optional<RewriteLog> log =
         cancellation.await(

@@ -19,11 +19,18 @@ import java.util.Optional;
 import java.util.TreeMap;
 
 /**
- * Translates a pass's options for the repair module. The only tuning key is {@code
- * split-heavy-groups} (true or false).
+ * Translates a pass's options for the repair module. The tuning keys are {@code split-heavy-groups}
+ * and {@code balance}, both true or false.
  */
 final class EngineOptions {
+  private static final String BALANCE_KEY = "balance";
+
   private EngineOptions() {}
+
+  /** Returns whether work is divided by speed, if that is not left to the size of the pass. */
+  static Optional<Boolean> findBalanceChoice(PassOptions options) {
+    return removeChoice(new TreeMap<>(options.getTuningMap()), BALANCE_KEY, List.of(true, false));
+  }
 
   /** Throws INVALID_INPUT if {@code options} has an unknown tuning key or value. */
   static void validateOptions(PassOptions options) {
@@ -57,6 +64,7 @@ final class EngineOptions {
             removeChoice(tuning, "split-heavy-groups", List.of(true, false))
                 .orElse(defaults.splitsHeavyGroups()),
             memoryBudgetBytes);
+    var _ = removeChoice(tuning, BALANCE_KEY, List.of(true, false));
     if (!tuning.isEmpty()) {
       throw new FdRepairException(
           ErrorCode.INVALID_INPUT, "unknown tuning keys " + tuning.keySet());

@@ -5,24 +5,29 @@ import dev.fdrepair.repair.WorkerContext;
 import dev.fdrepair.server.job.JobType;
 import dev.fdrepair.server.job.WorkerService;
 import dev.fdrepair.server.pass.proto.TableInput;
+import java.util.Optional;
 import java.util.function.Function;
 
 /** The worker functions of verify and check. Only the first worker returns the report. */
 public final class InspectionWorker {
   static final JobType<TableInput, ViolationReport> VERIFY_JOB =
-      new JobType<>("verify", TableInput.parser(), ViolationReport.parser());
+      new JobType<>(
+          "verify", TableInput.parser(), ViolationReport.parser(), /* canReadFollowers= */ false);
   static final JobType<TableInput, ViolationReport> CHECK_JOB =
-      new JobType<>("check", TableInput.parser(), ViolationReport.parser());
+      new JobType<>(
+          "check", TableInput.parser(), ViolationReport.parser(), /* canReadFollowers= */ false);
 
   private InspectionWorker() {}
 
   public static void registerFunctions(WorkerService workers, LocalSnapshots snapshots) {
     workers.registerFunction(
         VERIFY_JOB,
-        (job, input) -> snapshots.readShards(job, input, local -> verifyTable(local, input)));
+        (job, input) ->
+            Optional.of(snapshots.readShards(job, input, local -> verifyTable(local, input))));
     workers.registerFunction(
         CHECK_JOB,
-        (job, input) -> snapshots.readShards(job, input, local -> checkTable(local, input)));
+        (job, input) ->
+            Optional.of(snapshots.readShards(job, input, local -> checkTable(local, input))));
   }
 
   private static ViolationReport verifyTable(

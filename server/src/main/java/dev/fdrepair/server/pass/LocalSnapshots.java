@@ -9,15 +9,20 @@ import dev.fdrepair.core.env.Scheduler;
 import dev.fdrepair.core.env.ScratchSpace;
 import dev.fdrepair.core.table.RowBatch;
 import dev.fdrepair.repair.WorkerContext;
+import dev.fdrepair.server.balance.WorkBalancer;
+import dev.fdrepair.server.balance.WorkerShare;
+import dev.fdrepair.server.balance.WorkerShare.Part;
 import dev.fdrepair.server.controller.Cancellation;
 import dev.fdrepair.server.job.JobContext;
 import dev.fdrepair.server.pass.proto.TableInput;
 import dev.fdrepair.server.shard.LocalShard;
 import dev.fdrepair.server.shard.ShardHost;
-import dev.fdrepair.storage.TableSnapshot;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
 
 /** Opens the snapshots that this node's workers read. Thread-safe. */
 public final class LocalSnapshots {
@@ -30,12 +35,13 @@ public final class LocalSnapshots {
   private final long memoryBudgetBytes;
   private final ScratchSpace scratchSpace;
 
-  /** One shard's rows. */
-  record Part(int shardNumber, LocalShard shard, TableSnapshot snapshot) {}
-
-  /** {@code context.batches()} is the concatenation of the batches of {@code parts}. */
+  /** {@code context.batches()} is the concatenation of the batches of the parts. */
   record WorkerInput(
-      WorkerContext context, List<Part> parts, JobContext job, long referenceFingerprint) {
+      WorkerContext context, WorkerShare share, JobContext job, long referenceFingerprint) {
+    List<Part> parts() {
+      return share.parts();
+    }
+
     Cancellation cancellation() {
       return job.cancellation();
     }
@@ -65,41 +71,65 @@ public final class LocalSnapshots {
         .sum();
   }
 
-  /** Calls {@code reader} on the job's shards. A corrupt file that it encounters is replaced. */
+  /** Calls {@code reader} on the job's shards, which this node must lead. */
   <R> R readShards(JobContext job, TableInput input, Function<WorkerInput, R> reader) {
+    return reportReadFailures(() -> {
+      List<Part> parts =
+          job.cancellation()
+              .awaitAll(
+                  job.shards().stream()
+                      .map(shard -> openPart(job, shard, input.getView()))
+                      .toList());
+      return reader.apply(openInput(job, input, new WorkerShare(job.exchange(), parts, false)));
+    });
+  }
+
+  /** Calls {@code reader} on the result of {@link WorkBalancer#openShare}, if there is one. */
+  <R> Optional<R> readBalancedShare(
+      JobContext job,
+      TableInput input,
+      Predicate<List<Part>> isWorthBalancing,
+      Function<WorkerInput, R> reader) {
+    return reportReadFailures(() ->
+        new WorkBalancer(scheduler, host)
+            .openShare(job, input.getView(), isWorthBalancing)
+            .map(share -> reader.apply(openInput(job, input, share))));
+  }
+
+  /** A corrupt file that {@code reader} encounters is replaced. */
+  private <R> R reportReadFailures(Supplier<R> reader) {
     try {
-      return reader.apply(openInput(job, input));
+      return reader.get();
     } catch (FdRepairException | InternalError failure) {
       host.reportReadFailure(failure);
       throw failure;
     }
   }
 
-  private CompletableFuture<Part> openPart(int shardNumber, ViewSelector view) {
+  private CompletableFuture<Part> openPart(JobContext job, int shardNumber, ViewSelector view) {
     LocalShard shard = host.getLocalShard(shardNumber);
-    return shard.openSnapshot(view).thenApply(snapshot -> new Part(shardNumber, shard, snapshot));
+    int worker = job.exchange().getWorkerIndex();
+    return shard
+        .openSnapshot(view)
+        .thenApply(snapshot -> new Part(shardNumber, shard, snapshot, worker));
   }
 
-  private WorkerInput openInput(JobContext job, TableInput input) {
-    List<CompletableFuture<Part>> openingParts =
-        job.shards().stream().map(shardNumber -> openPart(shardNumber, input.getView())).toList();
+  private WorkerInput openInput(JobContext job, TableInput input, WorkerShare share) {
     Schema schema = Schemas.fromMessage(input.getSchema());
-    JobRules rules = JobRules.readRules(client, input, schema, job.exchange());
-    List<Part> parts = job.cancellation().awaitAll(openingParts);
-    // The first call merges a snapshot's recent writes into batches.
-    scheduler.runInParallel(parts.size(), index -> parts.get(index).snapshot().getBatches());
+    JobRules rules = JobRules.readRules(client, input, schema, share.exchange());
+    share.mergeOverlays(scheduler);
     List<RowBatch> batches =
-        parts.stream().flatMap(part -> part.snapshot().getBatches().stream()).toList();
+        share.parts().stream().flatMap(part -> part.snapshot().getBatches().stream()).toList();
     var context =
         new WorkerContext(
             schema,
             rules.rules(),
             batches,
-            job.exchange(),
+            share.exchange(),
             scheduler,
             memoryBudgetBytes,
             scratchSpace,
             job.phaseListener());
-    return new WorkerInput(context, parts, job, rules.referenceFingerprint());
+    return new WorkerInput(context, share, job, rules.referenceFingerprint());
   }
 }

@@ -1,6 +1,10 @@
 package dev.fdrepair.server.pass;
 
+import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.Iterables;
+import com.google.common.collect.ListMultimap;
 import com.google.protobuf.Empty;
+import com.google.protobuf.UnsafeByteOperations;
 import dev.fdrepair.client.routing.LeaderRouter;
 import dev.fdrepair.core.ErrorCode;
 import dev.fdrepair.core.FdRepairException;
@@ -9,9 +13,13 @@ import dev.fdrepair.core.table.Rewrite;
 import dev.fdrepair.core.table.RowBatch;
 import dev.fdrepair.repair.RepairResult;
 import dev.fdrepair.repair.review.PassDecisions;
+import dev.fdrepair.repair.wire.Outbox;
 import dev.fdrepair.rpc.Dispatcher;
+import dev.fdrepair.rpc.Messages;
 import dev.fdrepair.rpc.Method;
 import dev.fdrepair.rpc.Role;
+import dev.fdrepair.server.balance.WorkerShare;
+import dev.fdrepair.server.balance.WorkerShare.Part;
 import dev.fdrepair.server.controller.Cancellation;
 import dev.fdrepair.server.pass.proto.ForwardedPatch;
 import dev.fdrepair.server.shard.LocalShard;
@@ -20,6 +28,7 @@ import dev.fdrepair.server.shard.proto.OperationAttempt;
 import dev.fdrepair.storage.PatchEncoder;
 import dev.fdrepair.storage.PatchWriter;
 import dev.fdrepair.storage.TableFiles;
+import dev.fdrepair.storage.proto.EncodedSegment;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -56,8 +65,8 @@ public final class PatchStager {
   }
 
   /**
-   * Stages one patch for each of the worker's shards, concurrently. The first has the worker's
-   * decision {@code records}.
+   * Stages, concurrently, one patch for each shard of which the worker is the primary. The first
+   * has the worker's decision {@code records}. Every worker calls it.
    */
   CompletableFuture<?> stagePatches(
       LocalSnapshots.WorkerInput input,
@@ -65,29 +74,77 @@ public final class PatchStager {
       RepairResult result,
       PassDecisions decisions,
       DecisionRecords records) {
+    ListMultimap<Integer, EncodedSegment> segmentsByShard =
+        encodeRewrites(input, result, decisions);
+    if (input.share().hasSecondaries()) {
+      sendToPrimaries(input.share(), segmentsByShard);
+    }
     List<CompletableFuture<?>> stagings = new ArrayList<>();
-    int firstBatch = 0;
-    for (LocalSnapshots.Part part : input.parts()) {
-      List<RowBatch> batches = part.snapshot().getBatches();
-      List<List<Rewrite>> rewrites =
-          result.rewritesByBatch().subList(firstBatch, firstBatch + batches.size());
-      var files =
-          new TableFiles(
-              environment, part.shard().getFiles().getDirectory(), input.context().schema());
+    for (Part part : Iterables.filter(input.parts(), input.share()::isPrimary)) {
+      TableFiles files = openFiles(input, part);
+      List<EncodedSegment> segments = List.copyOf(segmentsByShard.get(part.shardNumber()));
       DecisionRecords shardRecords = stagings.isEmpty() ? records : new DecisionRecords();
       Supplier<CompletableFuture<?>> staging =
-          () ->
-              stageFile(
-                  part, operation, writePatch(files, batches, rewrites, decisions, shardRecords));
+          () -> stageFile(part, operation, writePatch(files, segments, shardRecords));
       stagings.add(
           environment
               .scheduler()
               .startBackgroundTask(
                   "stage-patch",
                   Executors.callable(() -> retryStaging(staging, input.cancellation()))));
-      firstBatch += batches.size();
     }
     return CompletableFuture.allOf(stagings.toArray(CompletableFuture<?>[]::new));
+  }
+
+  private ListMultimap<Integer, EncodedSegment> encodeRewrites(
+      LocalSnapshots.WorkerInput input, RepairResult result, PassDecisions decisions) {
+    List<Supplier<List<EncodedSegment>>> encodings = new ArrayList<>();
+    int firstBatch = 0;
+    for (Part part : input.parts()) {
+      List<RowBatch> batches = part.snapshot().getBatches();
+      List<List<Rewrite>> rewrites =
+          result.rewritesByBatch().subList(firstBatch, firstBatch + batches.size());
+      encodings.add(() -> {
+        List<EncodedSegment> segments = new ArrayList<>();
+        var encoder = new PatchEncoder(openFiles(input, part), segments::add);
+        for (int index = 0; index < batches.size(); index++) {
+          encoder.addRewrites(batches.get(index), rewrites.get(index), decisions::getConfidence);
+        }
+        encoder.flush();
+        return segments;
+      });
+      firstBatch += batches.size();
+    }
+    List<List<EncodedSegment>> segmentsByPart =
+        environment.scheduler().mapInParallel(encodings, Supplier::get);
+    ListMultimap<Integer, EncodedSegment> segmentsByShard = ArrayListMultimap.create();
+    for (int index = 0; index < segmentsByPart.size(); index++) {
+      segmentsByShard.putAll(input.parts().get(index).shardNumber(), segmentsByPart.get(index));
+    }
+    return segmentsByShard;
+  }
+
+  /** Moves the segments of each shard to its primary, in one round. */
+  private static void sendToPrimaries(
+      WorkerShare share, ListMultimap<Integer, EncodedSegment> segmentsByShard) {
+    var outbox = new Outbox(share.exchange());
+    for (Part part : Iterables.filter(share.parts(), part -> !share.isPrimary(part))) {
+      for (EncodedSegment segment : segmentsByShard.removeAll(part.shardNumber())) {
+        outbox.getWriter(part.primaryWorker()).writeVarint(part.shardNumber());
+        outbox.getWriter(part.primaryWorker()).writeByteString(segment.toByteArray());
+      }
+    }
+    outbox.exchangeRecords((reader, _) ->
+        segmentsByShard.put(
+            reader.readInt(),
+            Messages.parseMessage(
+                EncodedSegment.parser(),
+                UnsafeByteOperations.unsafeWrap(reader.readByteString()))));
+  }
+
+  private TableFiles openFiles(LocalSnapshots.WorkerInput input, Part part) {
+    return new TableFiles(
+        environment, part.shard().getFiles().getDirectory(), input.context().schema());
   }
 
   /** A failed staging releases its file, so {@code staging} writes a new one each time. */
@@ -108,8 +165,7 @@ public final class PatchStager {
     }
   }
 
-  private CompletableFuture<?> stageFile(
-      LocalSnapshots.Part part, OperationAttempt operation, String fileName) {
+  private CompletableFuture<?> stageFile(Part part, OperationAttempt operation, String fileName) {
     if (part.shard().isLeader()) {
       return part.shard().stagePatch(operation, fileName);
     }
@@ -139,17 +195,9 @@ public final class PatchStager {
   }
 
   private static String writePatch(
-      TableFiles files,
-      List<RowBatch> batches,
-      List<List<Rewrite>> rewrites,
-      PassDecisions decisions,
-      DecisionRecords records) {
+      TableFiles files, List<EncodedSegment> segments, DecisionRecords records) {
     try (var writer = new PatchWriter(files)) {
-      var encoder = new PatchEncoder(files, writer::addSegment);
-      for (int index = 0; index < batches.size(); index++) {
-        encoder.addRewrites(batches.get(index), rewrites.get(index), decisions::getConfidence);
-      }
-      encoder.flush();
+      segments.forEach(writer::addSegment);
       records.writeBlocks(writer);
       return writer.finish();
     }

@@ -8,6 +8,8 @@ import dev.fdrepair.repair.WorkerContext;
 import dev.fdrepair.repair.check.FalseRuleGuard;
 import dev.fdrepair.repair.review.PassDecisions;
 import dev.fdrepair.repair.table.TouchedCells;
+import dev.fdrepair.server.balance.WorkerShare;
+import dev.fdrepair.server.controller.Cancellation;
 import dev.fdrepair.server.job.JobType;
 import dev.fdrepair.server.job.WorkerService;
 import dev.fdrepair.server.pass.proto.RepairParameters;
@@ -18,7 +20,14 @@ import java.util.concurrent.CompletableFuture;
 /** One node's part of one repair attempt: computes its shards' patches and stages them. */
 public final class RepairWorker {
   static final JobType<RepairParameters, PassStatistics> JOB =
-      new JobType<>("repair", RepairParameters.parser(), PassStatistics.parser());
+      new JobType<>(
+          "repair",
+          RepairParameters.parser(),
+          PassStatistics.parser(),
+          /* canReadFollowers= */ true);
+
+  /** For fewer rows per worker, measuring the speeds costs more than balancing usually gains. */
+  private static final long MIN_BALANCED_ROW_COUNT = 2_000_000;
 
   private RepairWorker() {}
 
@@ -27,8 +36,19 @@ public final class RepairWorker {
     workers.registerFunction(
         JOB,
         (job, parameters) ->
-            snapshots.readShards(
-                job, parameters.getInput(), input -> repairShards(parameters, input, stager)));
+            snapshots.readBalancedShare(
+                job,
+                parameters.getInput(),
+                parts -> isWorthBalancing(parameters, parts, job.cancellation()),
+                input -> repairShards(parameters, input, stager)));
+  }
+
+  private static boolean isWorthBalancing(
+      RepairParameters parameters, List<WorkerShare.Part> parts, Cancellation cancellation) {
+    return EngineOptions.findBalanceChoice(parameters.getOptions())
+        .orElseGet(() ->
+            BaselineChanges.estimateEquivalentRowCount(parameters, parts, cancellation)
+                >= MIN_BALANCED_ROW_COUNT);
   }
 
   private static PassStatistics repairShards(

@@ -84,6 +84,15 @@ final class AppendThrottle {
     hedgeTimer.addRequest(commit, () -> node.getExecutor().submit(this::releaseAppends));
   }
 
+  /** Like {@link #releaseAppends}, and also sends the commit index to those that have the log. */
+  void updateFollowers() {
+    if (node.state().leaderState() != null) {
+      lastAppendNanosByFollower.clear();
+      releaseAppends();
+      node.broadcastAppendEntriesRequest();
+    }
+  }
+
   /** Sends the whole current log to all followers. */
   void releaseAppends() {
     releasedPosition = getLastPosition();

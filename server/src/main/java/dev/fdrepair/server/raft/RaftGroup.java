@@ -52,6 +52,12 @@ public interface RaftGroup<R> {
   <T> CompletableFuture<T> readLinearizably(Supplier<T> reader);
 
   /**
+   * On the leader, sends the log and the commit index to all followers now. They otherwise lag by
+   * up to two heartbeats.
+   */
+  void updateFollowers();
+
+  /**
    * Stops the replica because a file failed its checksum. The replica fetches the file again, or
    * the leader's whole state if no other replica has that file, and restarts.
    */

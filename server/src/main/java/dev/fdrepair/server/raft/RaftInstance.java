@@ -176,6 +176,11 @@ final class RaftInstance<R> implements MessageSender.Owner {
     }
   }
 
+  /** Thread-safe. */
+  void updateFollowers() {
+    executor.submit(throttle::updateFollowers);
+  }
+
   /** Whether this replica has not seen, and so has not voted in, a later term. Thread-safe. */
   boolean acceptsTerm(int term) {
     return node.getTerm().getTerm() <= term && !executor.isStopped();

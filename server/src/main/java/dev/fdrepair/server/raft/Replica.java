@@ -117,6 +117,11 @@ final class Replica<R> implements RaftGroup<R>, FileOwner {
   }
 
   @Override
+  public void updateFollowers() {
+    lifecycle.findInstance().ifPresent(RaftInstance::updateFollowers);
+  }
+
+  @Override
   public void reportCorruptFile(String name) {
     context.executor().execute(() -> lifecycle.onCorruptFile(name));
   }

@@ -12,6 +12,7 @@ import dev.fdrepair.storage.RewriteLog;
 import dev.fdrepair.storage.StagedLoad;
 import dev.fdrepair.storage.TableFiles;
 import dev.fdrepair.storage.TableSnapshot;
+import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -49,9 +50,32 @@ public final class LocalShard {
     return replica.readTable(view, table -> table.openSnapshot(view));
   }
 
-  /** Yields the rewrite log of an operation, which has its marker position, if it is retained. */
+  /**
+   * Yields the snapshot at the marker of {@code view}'s open operation. All replicas have the same
+   * one, so this also works on a follower, unless it has not applied the marker within {@code
+   * timeout}.
+   */
+  public CompletableFuture<TableSnapshot> awaitMarker(ViewSelector view, Duration timeout) {
+    return replica.pollLocalTable(
+        view.getTableId(),
+        table ->
+            table.participant().hasBegun(view.getBeforeOperationId())
+                ? Optional.of(table.openSnapshot(view))
+                : Optional.empty(),
+        timeout);
+  }
+
+  /** On the leader, has the followers apply all committed commands without delay. */
+  public void updateFollowers() {
+    replica.getGroup().updateFollowers();
+  }
+
+  /**
+   * Yields this replica's rewrite log of an operation, which has its marker position, if it is
+   * retained. It also works on a follower.
+   */
   public CompletableFuture<Optional<RewriteLog>> findRewriteLog(long tableId, long operationId) {
-    return replica.readLiveTable(tableId, table -> table.store().findRewriteLog(operationId));
+    return replica.readLocalTable(tableId, table -> table.store().findRewriteLog(operationId));
   }
 
   /** Replicates a finished patch as the result of {@code operation}. */

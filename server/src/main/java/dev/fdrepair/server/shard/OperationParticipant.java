@@ -60,6 +60,10 @@ final class OperationParticipant {
     return retained;
   }
 
+  boolean hasBegun(long operationId) {
+    return getLatestId() >= operationId;
+  }
+
   boolean isOperationOpen() {
     return latest.getPhase() != Phase.FINISHED;
   }

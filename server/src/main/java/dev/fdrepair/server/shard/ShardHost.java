@@ -17,9 +17,11 @@ import dev.fdrepair.server.raft.GroupId;
 import dev.fdrepair.server.raft.GroupStatus;
 import dev.fdrepair.server.raft.RaftGroup;
 import dev.fdrepair.server.raft.RaftService;
+import dev.fdrepair.server.raft.ReplicaState;
 import dev.fdrepair.server.raft.StateMachine;
 import dev.fdrepair.server.time.LogicalClock;
 import dev.fdrepair.storage.file.CorruptFileException;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -71,6 +73,15 @@ public final class ShardHost {
         LeaderRouter.PROBE_LEADER,
         probe ->
             CompletableFuture.completedFuture(getLeaderClaim(raft, new GroupId(probe.getGroup()))));
+  }
+
+  /** Returns, in ascending order, the shards whose local replicas have caught up and vote. */
+  public List<Integer> listActiveShards() {
+    return replicasByShard.entrySet().stream()
+        .filter(entry -> entry.getValue().getGroup().getStatus().state() == ReplicaState.ACTIVE)
+        .map(Map.Entry::getKey)
+        .sorted()
+        .toList();
   }
 
   /** Returns the local replica of {@code shard}, or throws NOT_LEADER if there is none. */

@@ -19,6 +19,7 @@ import dev.fdrepair.server.shard.proto.OperationCommand;
 import dev.fdrepair.server.shard.proto.ShardCommand;
 import dev.fdrepair.server.shard.proto.WriteCommand;
 import dev.fdrepair.storage.file.CorruptFileException;
+import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.Callable;
@@ -37,6 +38,7 @@ import java.util.function.Function;
  */
 final class ShardReplica {
   private static final long NO_OPERATION = 0;
+  private static final Duration POLL_INTERVAL = Duration.ofMillis(25);
 
   private final Scheduler scheduler;
   private final RaftGroup<CommandResult> group;
@@ -76,6 +78,36 @@ final class ShardReplica {
   /** Like {@link #readTable}, for the live table. */
   <T> CompletableFuture<T> readLiveTable(long tableId, Function<ShardTable, T> reader) {
     return readTable(selectLiveTable(tableId), reader);
+  }
+
+  /**
+   * Calls {@code reader} on the Raft executor, if this replica has the table. It may be outdated.
+   */
+  <T> CompletableFuture<Optional<T>> readLocalTable(
+      long tableId, Function<ShardTable, Optional<T>> reader) {
+    return reportCorruption(
+        CompletableFuture.supplyAsync(
+            () -> stateMachine.getState().findTable(tableId).flatMap(reader), group.getExecutor()));
+  }
+
+  /** Repeats {@link #readLocalTable} until it has a result, or fails with NOT_LEADER. */
+  <T> CompletableFuture<T> pollLocalTable(
+      long tableId, Function<ShardTable, Optional<T>> reader, Duration timeout) {
+    return readLocalTable(tableId, reader)
+        .thenCompose(result -> {
+          if (result.isPresent()) {
+            return CompletableFuture.completedFuture(result.get());
+          }
+          if (!timeout.isPositive()) {
+            throw new FdRepairException(
+                ErrorCode.NOT_LEADER,
+                "the replica of " + group.getId() + " lags behind its leader");
+          }
+          var delay = new CompletableFuture<Boolean>();
+          scheduler.schedule(POLL_INTERVAL, () -> delay.complete(true));
+          return delay.thenCompose(
+              _ -> pollLocalTable(tableId, reader, timeout.minus(POLL_INTERVAL)));
+        });
   }
 
   /** Like {@link #readTable} for a long read: {@code taskFactory} returns a background task. */

@@ -137,6 +137,7 @@ final class OperationDriver {
         PassOptions.newBuilder()
             .setMaxRewriteShare(1)
             .setFull(random.nextBoolean())
+            .putTuning("balance", Boolean.toString(lastPassNumber % 2 == 0))
             .setTimeoutMillis(PASS_TIMEOUT_MILLIS);
     return switch (random.nextInt(8)) {
       case 0 ->

@@ -83,6 +83,23 @@ public final class SimulatedTransport implements Transport {
     sendRequest(new Request(this, nodeId, method, request.toByteString(), null));
   }
 
+  @Override
+  public CompletableFuture<?> probeHost(int nodeId, Duration timeout) {
+    var result = new CompletableFuture<Boolean>();
+    Runnable acceptAction =
+        () -> {
+          if (network.findTransport(nodeId) != null) {
+            network.transmitMessage(
+                nodeId,
+                endpointId,
+                () -> scheduler.runInProcess(() -> result.complete(true)),
+                () -> {});
+          }
+        };
+    network.transmitMessage(endpointId, nodeId, acceptAction, () -> {});
+    return scheduler.withTimeout(result, timeout, "the host probe");
+  }
+
   /** Simulated endpoints are addressed by id, so an address changes nothing. */
   @Override
   public void setAddress(int nodeId, NodeAddress address) {}

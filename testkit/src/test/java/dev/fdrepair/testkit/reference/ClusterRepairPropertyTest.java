@@ -87,6 +87,7 @@ class ClusterRepairPropertyTest {
               .repairTable(
                   TABLE_NAME,
                   PassOptions.newBuilder()
+                      .putTuning("balance", Boolean.toString(seed % 4 > 0))
                       .setPolicy(PassOptions.Policy.valueOf(policy.name()))
                       .build());
 

@@ -116,12 +116,40 @@ class PassCoordinationTest {
     assertThat(fixture.countViolations()).isZero();
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void lostMachineIsGivenUpWithoutTheLivenessTimeout(boolean isCoordinatorLost) {
+    fixture.loadDirtyTable(GROUP_COUNT);
+    int nodeId =
+        isCoordinatorLost ? fixture.cluster.getStatus().getControllerLeader() : WORKER_ONLY_NODE;
+    fixture.runOnNextRequest(
+        "exchange.deliver", () -> fixture.simulation.getNetwork().isolateEndpoint(nodeId));
+
+    Pass pass = passes.repairTable(TABLE, DEFAULTS);
+
+    assertThat(pass.getAttemptCount()).isEqualTo(2);
+    assertThat(pass.getSeconds()).isLessThan(4.5);
+    assertThat(fixture.countViolations()).isZero();
+  }
+
   @Test
-  void silentNodeIsGivenUpAfterEightSeconds() {
+  void machineLostAfterStagingCostsNoAttempt() {
     fixture.loadDirtyTable(GROUP_COUNT);
     fixture.runOnNextRequest(
-        "exchange.deliver",
-        () -> fixture.simulation.getNetwork().isolateEndpoint(WORKER_ONLY_NODE));
+        "job.finish", () -> fixture.simulation.getNetwork().isolateEndpoint(WORKER_ONLY_NODE));
+
+    Pass pass = passes.repairTable(TABLE, DEFAULTS);
+
+    assertThat(pass.getAttemptCount()).isEqualTo(1);
+    assertThat(pass.getSeconds()).isLessThan(4.5);
+    assertThat(fixture.countViolations()).isZero();
+  }
+
+  @Test
+  void pausedNodeIsGivenUpAfterEightSeconds() {
+    fixture.loadDirtyTable(GROUP_COUNT);
+    fixture.runOnNextRequest(
+        "exchange.deliver", fixture.cluster.getProcess(WORKER_ONLY_NODE).getScheduler()::pause);
 
     Pass pass = passes.repairTable(TABLE, DEFAULTS);
 

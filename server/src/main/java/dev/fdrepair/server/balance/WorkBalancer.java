@@ -1,0 +1,131 @@
+package dev.fdrepair.server.balance;
+
+import com.google.common.collect.Iterables;
+import com.google.common.collect.Lists;
+import dev.fdrepair.client.table.proto.ViewSelector;
+import dev.fdrepair.core.env.Scheduler;
+import dev.fdrepair.core.exchange.WeightedExchange;
+import dev.fdrepair.rpc.exchange.NetworkExchange;
+import dev.fdrepair.server.balance.WorkerShare.Part;
+import dev.fdrepair.server.job.JobContext;
+import dev.fdrepair.server.shard.LocalShard;
+import dev.fdrepair.server.shard.ShardHost;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Opens a worker's share of the snapshot at an operation's marker. Thread-safe. */
+public final class WorkBalancer {
+  private static final Logger LOGGER = LoggerFactory.getLogger(WorkBalancer.class);
+
+  /** Longer than the period in which Linux enforces a CPU quota. */
+  private static final Duration PROBE_DURATION = Duration.ofMillis(150);
+
+  /** Longer than an election, after which a follower learns that the marker has committed. */
+  private static final Duration ASSIGNED_MARKER_TIMEOUT = Duration.ofSeconds(4);
+
+  /** A follower that lags by more than this is no secondary. */
+  private static final Duration OTHER_MARKER_TIMEOUT = Duration.ofMillis(300);
+
+  private final Scheduler scheduler;
+  private final ShardHost host;
+
+  public WorkBalancer(Scheduler scheduler, ShardHost host) {
+    this.scheduler = scheduler;
+    this.host = host;
+  }
+
+  /**
+   * Returns nothing if this worker has left the job. Every worker calls it.
+   *
+   * @param isWorthBalancing tests the shards that the coordinator has assigned to this worker
+   */
+  public Optional<WorkerShare> openShare(
+      JobContext job, ViewSelector view, Predicate<List<Part>> isWorthBalancing) {
+    List<Part> assignedParts =
+        job.cancellation()
+            .awaitAll(
+                job.shards().stream()
+                    .map(shard -> openPart(job, shard, view, ASSIGNED_MARKER_TIMEOUT))
+                    .toList());
+    double speed = 0;
+    List<Part> otherParts = List.of();
+    if (job.exchange().getWorkerCount() > 1 && isWorthBalancing.test(assignedParts)) {
+      assignedParts.forEach(part -> part.shard().updateFollowers());
+      List<CompletableFuture<Optional<Part>>> openingParts = openOtherParts(job, view);
+      speed = scheduler.measureSpeed(PROBE_DURATION);
+      otherParts =
+          job.cancellation().awaitAll(openingParts).stream().flatMap(Optional::stream).toList();
+    }
+    SortedMap<Integer, Long> rowCounts = new TreeMap<>();
+    assignedParts.forEach(
+        part -> rowCounts.put(part.shardNumber(), part.snapshot().estimateRowCount()));
+    List<WorkerReport> reports =
+        new WorkerReport(speed, rowCounts, Lists.transform(otherParts, Part::shardNumber))
+            .gatherReports(job.exchange());
+    if (reports.stream().allMatch(report -> report.speed() == 0)) {
+      return Optional.of(new WorkerShare(job.exchange(), assignedParts, false));
+    }
+    var plan = new WorkPlan(reports);
+    double weight = plan.getWeight(job.exchange().getWorkerIndex());
+    Optional<WorkerShare> share =
+        weight == 0
+            ? Optional.empty()
+            : Optional.of(
+                applyPlan(plan, job.exchange(), Iterables.concat(assignedParts, otherParts)));
+    LOGGER.info(
+        "Operation {}: this node has speed {} and weight {}%, and reads {} rows",
+        view.getBeforeOperationId(),
+        Math.round(speed),
+        Math.round(100 * weight),
+        share.stream()
+            .flatMap(present -> present.parts().stream())
+            .mapToLong(part -> part.snapshot().getRowCount())
+            .sum());
+    return share;
+  }
+
+  private WorkerShare applyPlan(
+      WorkPlan plan, NetworkExchange exchange, Iterable<Part> readableParts) {
+    int worker = exchange.getWorkerIndex();
+    List<Integer> remainingWorkers = plan.listRemainingWorkers();
+    List<Part> parts = new ArrayList<>();
+    for (Part part : readableParts) {
+      int primary = plan.getWorkers(part.shardNumber()).getFirst();
+      if (primary == worker || plan.getRowShare(part.shardNumber(), worker) > 0) {
+        parts.add(part.withPrimaryWorker(remainingWorkers.indexOf(primary)));
+      }
+    }
+    exchange.retainWorkers(remainingWorkers);
+    double[] weights = remainingWorkers.stream().mapToDouble(plan::getWeight).toArray();
+    var share = new WorkerShare(new WeightedExchange(exchange, weights), parts, false);
+    share.mergeOverlays(scheduler);
+    return plan.hasSecondaries() ? new ShardSplitter(share, plan).splitShards() : share;
+  }
+
+  private List<CompletableFuture<Optional<Part>>> openOtherParts(
+      JobContext job, ViewSelector view) {
+    return host.listActiveShards().stream()
+        .filter(shard -> !job.shards().contains(shard))
+        .map(shard ->
+            openPart(job, shard, view, OTHER_MARKER_TIMEOUT)
+                .handle((part, _) -> Optional.ofNullable(part)))
+        .toList();
+  }
+
+  private CompletableFuture<Part> openPart(
+      JobContext job, int shardNumber, ViewSelector view, Duration timeout) {
+    LocalShard shard = host.getLocalShard(shardNumber);
+    int worker = job.exchange().getWorkerIndex();
+    return shard
+        .awaitMarker(view, timeout)
+        .thenApply(snapshot -> new Part(shardNumber, shard, snapshot, worker));
+  }
+}

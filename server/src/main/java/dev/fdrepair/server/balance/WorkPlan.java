@@ -1,0 +1,224 @@
+package dev.fdrepair.server.balance;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Iterables;
+import com.google.common.collect.ListMultimap;
+import com.google.common.collect.Multiset;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+
+/**
+ * The weight of each worker, and its share of each shard. It is a pure function of the reports.
+ *
+ * <p>The rows are divided into tasks of equal size. A worker above its capacity passes one task at
+ * a time along the shortest chain of common shards to a worker below its capacity. Few rows move
+ * that way, and a moved row costs more, because its replica may have to read it from the disk.
+ */
+final class WorkPlan {
+  private static final int TASKS_PER_SHARD = 32;
+
+  /** Rows move only from a worker that would take this much longer than with a perfect division. */
+  private static final double TOLERATED_IMBALANCE = 1.08;
+
+  private static final double CAPACITY_GROWTH = 1.03;
+
+  /**
+   * Below this share of the median speed, a worker leaves the job. Even without rows and keys, it
+   * would delay every round by the cost of its messages.
+   */
+  private static final double MIN_RELATIVE_SPEED = 0.4;
+
+  /**
+   * An overestimated worker delays all others, and an underestimated one costs almost nothing.
+   * Speeds are therefore capped, by both of these factors.
+   */
+  private static final double MAX_SPEED_OVER_MEDIAN = 1.25;
+
+  private static final double MAX_SPEED_OVER_UPPER_QUARTILE = 0.9;
+
+  private final double[] weights;
+  private final int[] taskCounts;
+  private final Map<Integer, Shard> shardsByNumber = new TreeMap<>();
+  private final ListMultimap<Integer, Shard> shardsByWorker = ArrayListMultimap.create();
+
+  /** The tasks that a worker of weight 1 may have. */
+  private double capacity;
+
+  private static final class Shard {
+    final long rowCount;
+
+    /** The workers that can read the shard. The first one is the primary. */
+    final List<Integer> workers = new ArrayList<>();
+
+    /** Has a worker once for each of its tasks. */
+    final Multiset<Integer> tasks = HashMultiset.create();
+
+    Shard(long rowCount, int assignedWorker) {
+      this.rowCount = rowCount;
+      workers.add(assignedWorker);
+    }
+  }
+
+  /** One link of a chain, in which a worker receives a task of {@code shard}. */
+  private record Move(int sourceWorker, Shard shard) {}
+
+  WorkPlan(List<WorkerReport> reports) {
+    weights = new double[reports.size()];
+    taskCounts = new int[reports.size()];
+    indexShards(reports);
+    weighWorkers(reports);
+    createTasks();
+    capacity = TOLERATED_IMBALANCE * Arrays.stream(taskCounts).sum() / Arrays.stream(weights).sum();
+    for (int worker = 0; worker < weights.length; worker++) {
+      while (taskCounts[worker] > capacity * weights[worker]) {
+        if (!moveTask(worker)) {
+          capacity *= CAPACITY_GROWTH;
+        }
+      }
+    }
+  }
+
+  /** Returns the workers that stay in the job, in ascending order. */
+  List<Integer> listRemainingWorkers() {
+    return IntStream.range(0, weights.length)
+        .filter(worker -> weights[worker] > 0)
+        .boxed()
+        .toList();
+  }
+
+  /** Returns at most 1, and 0 if {@code worker} leaves the job. */
+  double getWeight(int worker) {
+    return weights[worker];
+  }
+
+  /** Returns the primary of {@code shard}, and then its possible secondaries. */
+  List<Integer> getWorkers(int shard) {
+    return getShard(shard).workers;
+  }
+
+  double getRowShare(int shard, int worker) {
+    Multiset<Integer> tasks = getShard(shard).tasks;
+    return (double) tasks.count(worker) / tasks.size();
+  }
+
+  boolean hasSecondaries() {
+    return shardsByNumber.keySet().stream()
+        .anyMatch(shard -> getRowShare(shard, getWorkers(shard).getFirst()) < 1);
+  }
+
+  private Shard getShard(int number) {
+    return requireNonNull(shardsByNumber.get(number));
+  }
+
+  private void indexShards(List<WorkerReport> reports) {
+    for (int worker = 0; worker < reports.size(); worker++) {
+      for (Map.Entry<Integer, Long> shard : reports.get(worker).rowCountsByShard().entrySet()) {
+        shardsByNumber.put(shard.getKey(), new Shard(shard.getValue(), worker));
+      }
+    }
+    for (int worker = 0; worker < reports.size(); worker++) {
+      // A worker stores its decisions in the patch of one of its own shards.
+      if (!reports.get(worker).rowCountsByShard().isEmpty()) {
+        for (int shard : reports.get(worker).otherShards()) {
+          getShard(shard).workers.add(worker);
+        }
+      }
+    }
+    shardsByNumber
+        .values()
+        .forEach(shard -> shard.workers.forEach(worker -> shardsByWorker.put(worker, shard)));
+  }
+
+  private void weighWorkers(List<WorkerReport> reports) {
+    double[] speeds =
+        reports.stream()
+            .mapToDouble(WorkerReport::speed)
+            .filter(speed -> speed > 0)
+            .sorted()
+            .toArray();
+    Arrays.fill(weights, 1);
+    if (speeds.length == 0) {
+      return;
+    }
+    double medianSpeed = speeds[speeds.length / 2];
+    double maxSpeed =
+        Math.min(
+            MAX_SPEED_OVER_MEDIAN * medianSpeed,
+            MAX_SPEED_OVER_UPPER_QUARTILE * speeds[3 * speeds.length / 4]);
+    for (int worker = 0; worker < weights.length; worker++) {
+      double speed = reports.get(worker).speed() > 0 ? reports.get(worker).speed() : medianSpeed;
+      weights[worker] = Math.min(1, speed / maxSpeed);
+      if (speed < MIN_RELATIVE_SPEED * medianSpeed) {
+        removeIfReplaceable(worker);
+      }
+    }
+  }
+
+  private void removeIfReplaceable(int worker) {
+    if (shardsByWorker.get(worker).stream().allMatch(shard -> shard.workers.size() > 1)) {
+      shardsByWorker
+          .removeAll(worker)
+          .forEach(shard -> shard.workers.remove(Integer.valueOf(worker)));
+      weights[worker] = 0;
+    }
+  }
+
+  private void createTasks() {
+    double meanRowCount =
+        shardsByNumber.values().stream().mapToLong(shard -> shard.rowCount).average().orElse(0);
+    for (Shard shard : shardsByNumber.values()) {
+      int taskCount =
+          (int)
+              Math.max(
+                  1,
+                  Math.round(
+                      (double) shard.rowCount * TASKS_PER_SHARD / Math.max(1, meanRowCount)));
+      shard.tasks.add(shard.workers.getFirst(), taskCount);
+      taskCounts[shard.workers.getFirst()] += taskCount;
+    }
+  }
+
+  /** Searches breadth-first, and returns false if no chain ends at a worker with spare capacity. */
+  private boolean moveTask(int overloadedWorker) {
+    Map<Integer, Move> movesByTarget = new HashMap<>();
+    Queue<Integer> sources = new ArrayDeque<>(List.of(overloadedWorker));
+    while (!sources.isEmpty()) {
+      int source = sources.remove();
+      for (Shard shard :
+          Iterables.filter(shardsByWorker.get(source), shard -> shard.tasks.contains(source))) {
+        for (int target : shard.workers) {
+          if (target != overloadedWorker
+              && movesByTarget.putIfAbsent(target, new Move(source, shard)) == null) {
+            if (taskCounts[target] + 1 <= capacity * weights[target]) {
+              applyMoves(movesByTarget, target);
+              return true;
+            }
+            sources.add(target);
+          }
+        }
+      }
+    }
+    return false;
+  }
+
+  private void applyMoves(Map<Integer, Move> movesByTarget, int lastTarget) {
+    int target = lastTarget;
+    for (Move move = movesByTarget.get(target); move != null; move = movesByTarget.get(target)) {
+      move.shard().tasks.add(target);
+      move.shard().tasks.remove(move.sourceWorker());
+      taskCounts[target]++;
+      taskCounts[move.sourceWorker()]--;
+      target = move.sourceWorker();
+    }
+  }
+}

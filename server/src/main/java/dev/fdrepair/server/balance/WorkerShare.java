@@ -1,0 +1,39 @@
+package dev.fdrepair.server.balance;
+
+import dev.fdrepair.core.env.Scheduler;
+import dev.fdrepair.core.exchange.Exchange;
+import dev.fdrepair.server.shard.LocalShard;
+import dev.fdrepair.storage.TableSnapshot;
+import java.util.List;
+
+/**
+ * The rows that one worker reads, and the exchange that says which keys it owns.
+ *
+ * @param parts the worker is the primary of the first one
+ * @param hasSecondaries whether any shard of the job may have several readers
+ */
+public record WorkerShare(Exchange exchange, List<Part> parts, boolean hasSecondaries) {
+  /**
+   * Rows of one shard.
+   *
+   * @param primaryWorker the index of the worker that stages the shard's patch
+   */
+  public record Part(int shardNumber, LocalShard shard, TableSnapshot snapshot, int primaryWorker) {
+    Part withSnapshot(TableSnapshot newSnapshot) {
+      return new Part(shardNumber, shard, newSnapshot, primaryWorker);
+    }
+
+    Part withPrimaryWorker(int worker) {
+      return new Part(shardNumber, shard, snapshot, worker);
+    }
+  }
+
+  /** Turns the recent writes of all parts into batches, in parallel. */
+  public void mergeOverlays(Scheduler scheduler) {
+    scheduler.runInParallel(parts.size(), index -> parts.get(index).snapshot().getBatches());
+  }
+
+  public boolean isPrimary(Part part) {
+    return part.primaryWorker() == exchange.getWorkerIndex();
+  }
+}

@@ -1,0 +1,88 @@
+package dev.fdrepair.server.balance;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.TreeMap;
+import java.util.stream.DoubleStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+class WorkPlanTest {
+  private static final int WORKER_COUNT = 400;
+
+  private final double[] speeds = DoubleStream.generate(() -> 1).limit(WORKER_COUNT).toArray();
+
+  @Test
+  void measurementNoiseMovesNoRows() {
+    var random = new SplittableRandom(1);
+    Arrays.setAll(speeds, _ -> random.nextDouble(0.9, 1.1));
+
+    assertThat(createPlan(true).hasSecondaries()).isFalse();
+  }
+
+  @Test
+  void rowsOfAVerySlowWorkerSpreadBeyondItsNeighbors() {
+    speeds[7] = 0.25;
+
+    WorkPlan plan = createPlan(true);
+
+    assertThat(plan.listRemainingWorkers()).hasSize(WORKER_COUNT - 1).doesNotContain(7);
+    assertThat(computeMaxTime(plan)).isLessThan(1.1);
+  }
+
+  @Test
+  void speedsThatDifferByTwoCostLittleMoreThanTheirMean() {
+    var random = new SplittableRandom(1);
+    Arrays.setAll(speeds, _ -> random.nextDouble(1, 2));
+
+    assertThat(computeMaxTime(createPlan(true))).isLessThan(1.2 / 1.5);
+  }
+
+  @Test
+  void lastReaderOfAShardStays() {
+    Arrays.fill(speeds, 7, 10, 0.25);
+
+    assertThat(createPlan(false).listRemainingWorkers()).hasSize(WORKER_COUNT);
+    assertThat(createPlan(true).listRemainingWorkers()).contains(9).doesNotContain(7, 8);
+  }
+
+  /**
+   * Worker i leads shards 2i and 2i + 1, whose followers are the two next and the two previous
+   * ones.
+   */
+  private WorkPlan createPlan(boolean areFollowersReadable) {
+    List<WorkerReport> reports = new ArrayList<>();
+    for (int worker = 0; worker < WORKER_COUNT; worker++) {
+      int shard = 2 * worker;
+      List<Integer> otherShards =
+          Stream.of(shard - 2, shard - 4, shard + 3, shard + 5)
+              .map(other -> Math.floorMod(other, 2 * WORKER_COUNT))
+              .toList();
+      reports.add(
+          new WorkerReport(
+              speeds[worker],
+              new TreeMap<>(Map.of(shard, 1_000L, shard + 1, 1_000L)),
+              areFollowersReadable ? otherShards : List.of()));
+    }
+    return new WorkPlan(reports);
+  }
+
+  /** A worker of speed 1 reads two shards in time 1. */
+  private double computeMaxTime(WorkPlan plan) {
+    double[] times = new double[WORKER_COUNT];
+    for (int shard = 0; shard < 2 * WORKER_COUNT; shard++) {
+      double totalShare = 0;
+      for (int worker : plan.getWorkers(shard)) {
+        totalShare += plan.getRowShare(shard, worker);
+        times[worker] += plan.getRowShare(shard, worker) / 2 / speeds[worker];
+      }
+      assertThat(totalShare).isEqualTo(1);
+    }
+    return Arrays.stream(times).max().orElseThrow();
+  }
+}

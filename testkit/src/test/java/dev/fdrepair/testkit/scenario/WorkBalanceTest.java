@@ -1,0 +1,71 @@
+package dev.fdrepair.testkit.scenario;
+
+import static dev.fdrepair.testkit.scenario.ClusterFixture.TABLE;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.fdrepair.client.admin.proto.Pass;
+import dev.fdrepair.client.admin.proto.PassOptions;
+import dev.fdrepair.client.table.Key;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class WorkBalanceTest {
+  private static final int NODE_COUNT = 6;
+  private static final int SLOW_NODE = 4;
+  private static final int GROUP_COUNT = 150;
+  private static final PassOptions BALANCED =
+      PassOptions.newBuilder().putTuning("balance", "true").build();
+
+  @AutoClose private final ClusterFixture fixture = new ClusterFixture(1, NODE_COUNT);
+
+  @BeforeEach
+  void loadTable() {
+    fixture.loadDirtyTable(GROUP_COUNT);
+    IntStream.range(0, NODE_COUNT).forEach(node -> setSpeed(node, 1));
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, SLOW_NODE})
+  void verySlowNodeLeavesOnlyWhileItIsSlow(int slowNode) {
+    setSpeed(slowNode, 0.25);
+    Pass fullPass = fixture.passes.repairTable(TABLE, BALANCED);
+    setSpeed(slowNode, 0.5);
+    for (int group = 0; group < GROUP_COUNT; group++) {
+      fixture.client.openTable(TABLE).put(Key.of("new" + group), Map.of("zip", "zip" + group));
+    }
+    Pass nextPass = fixture.passes.repairTable(TABLE, BALANCED);
+
+    assertThat(fullPass.getStatistics().getWorkerCount()).isEqualTo(NODE_COUNT - 1);
+    assertRepairedInOneAttempt(fullPass, 5 * GROUP_COUNT);
+    assertThat(nextPass.getStatistics().getWorkerCount()).isEqualTo(NODE_COUNT);
+    assertRepairedInOneAttempt(nextPass, 6 * GROUP_COUNT);
+  }
+
+  @Test
+  void losingANodeThatHasLeftCostsNoAttempt() {
+    setSpeed(SLOW_NODE, 0.25);
+    fixture.runOnNextRequest("pass.forwardPatch", fixture.cluster.getProcess(SLOW_NODE)::kill);
+
+    Pass pass = fixture.passes.repairTable(TABLE, BALANCED);
+
+    assertThat(fixture.cluster.getProcess(SLOW_NODE).isAlive()).isFalse();
+    assertRepairedInOneAttempt(pass, 5 * GROUP_COUNT);
+  }
+
+  private void setSpeed(int node, double speed) {
+    fixture.cluster.getProcess(node).getScheduler().setSpeed(speed);
+  }
+
+  private void assertRepairedInOneAttempt(Pass pass, int rowCount) {
+    assertThat(pass.getAttemptCount()).isEqualTo(1);
+    assertThat(pass.getStatistics().getRows()).isEqualTo(rowCount);
+    assertThat(pass.getStatistics().getRewrites()).isEqualTo(GROUP_COUNT);
+    assertThat(fixture.passes.verifyTable(TABLE, pass.getNumber(), _ -> {}).getViolations())
+        .isZero();
+  }
+}
