@@ -1,5 +1,6 @@
 package dev.fdrepair.rpc;
 
+import java.net.ServerSocket;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -65,6 +66,16 @@ class NettyTransportTest {
         .isGreaterThan(bytes.length)
         .isEqualTo(client.getTrafficCount(TrafficClass.BULK).sentBytes());
     assertThat(node.getTrafficCount(TrafficClass.INTERACTIVE).receivedBytes()).isZero();
+  }
+
+  @Test
+  void hostProbeNeedsAListeningSocketButNoResponsiveProcess() throws IOException {
+    startCluster("127.0.0.1");
+    Transport node = cluster.transports.getFirst();
+    try (var socket = new ServerSocket(0, 0, InetAddress.getLoopbackAddress())) {
+      node.setAddress(1, new NodeAddress(socket.getInetAddress().getHostAddress(), socket.getLocalPort()));
+      assertThat(node.probeHost(1, TIMEOUT)).succeedsWithin(TIMEOUT);
+    }
   }
 
   @Test

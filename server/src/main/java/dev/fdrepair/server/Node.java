@@ -1,5 +1,6 @@
 package dev.fdrepair.server;
 
+import dev.fdrepair.rpc.exchange.ConnectionKeepAlive;
 import dev.fdrepair.client.FdRepairClient;
 import dev.fdrepair.client.admin.proto.NodeStatus;
 import dev.fdrepair.client.admin.proto.ReplicaStatus;
@@ -190,7 +191,8 @@ public final class Node implements AutoCloseable {
     var snapshots =
         new LocalSnapshots(
             scheduler, createClient(), shards, options.jobMemoryBytes(), scratchSpace);
-    var patches =
+    new ConnectionKeepAlive(scheduler, transport, options.getNodeId(), options.config().getNodeCount(), snapshots::estimateMaxRoundBytes).start(dispatcher);
+var patches =
         new PatchStager(environment, options.getNodeId(), shards, controllerClient.getRouter());
     patches.registerHandlers(dispatcher);
     RepairWorker.registerFunction(workers, snapshots, patches);

@@ -129,6 +129,13 @@ public final class TableStore implements AutoCloseable {
     }
   }
 
+  /** Returns about the number of rows, without reading any. */
+  public long estimateRowCount() {
+    synchronized (state) {
+      return new TableSnapshot(files, state.live.getSealedLayers()).estimateRowCount();
+    }
+  }
+
   /** Whether compaction or other background work is running or due. */
   public boolean isCompacting() {
     synchronized (state) {

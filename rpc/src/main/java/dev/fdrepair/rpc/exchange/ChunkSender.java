@@ -49,6 +49,21 @@ final class ChunkSender {
     fillWindow();
   }
 
+  /** Sends a message of one chunk reliably, unless its receiver confirms that it has arrived. */
+  void sendIfMissing(Delivery delivery) {
+    if (mailbox.isClosed()) {
+      return;
+    }
+    ExchangeChunk header = delivery.chunk().toBuilder().clearData().build();
+    Futures.onCompletion(
+        transport.call(delivery.nodeId(), ExchangeService.IS_MISSING, header, CALL_TIMEOUT),
+        (isMissing, failure) -> {
+          if (failure != null || isMissing.getValue()) {
+            sendReliably(delivery);
+          }
+        });
+  }
+
   /** Sends the chunk once, ahead of the queue, and yields its acknowledgement. */
   CompletableFuture<?> sendOnce(Delivery delivery) {
     return transport.call(

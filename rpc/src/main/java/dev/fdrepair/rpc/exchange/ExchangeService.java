@@ -1,5 +1,6 @@
 package dev.fdrepair.rpc.exchange;
 
+import com.google.protobuf.BoolValue;
 import dev.fdrepair.core.env.Scheduler;
 import dev.fdrepair.core.memory.MemoryBudget;
 import dev.fdrepair.core.memory.MemoryPool;
@@ -26,6 +27,10 @@ public final class ExchangeService {
               ExchangeAcknowledgement.parser())
           .withTrafficClass(TrafficClass.PASS);
 
+  /** Whether the receiver still needs the message of a chunk, whose data is omitted. */
+  static final Method<ExchangeChunk, BoolValue> IS_MISSING =
+      Method.of("exchange.isMissing", Role.NODE, ExchangeChunk.parser(), BoolValue.parser()).withTrafficClass(TrafficClass.PASS);
+
   /** How long chunks from faster peers are kept for an exchange that this node has not opened. */
   private static final Duration OPEN_TIMEOUT = Duration.ofMinutes(10);
 
@@ -43,6 +48,8 @@ public final class ExchangeService {
     this.scheduler = scheduler;
     this.transport = transport;
     dispatcher.register(DELIVER, this::deliverChunk);
+    dispatcher.register(IS_MISSING, chunk -> CompletableFuture.completedFuture(
+        BoolValue.of(getMailbox(chunk.getExchangeId()).isMissing(chunk.getTag(), chunk.getSenderIndex()))));
   }
 
   /**

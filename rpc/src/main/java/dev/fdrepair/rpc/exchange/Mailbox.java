@@ -71,6 +71,10 @@ final class Mailbox {
     return getMessage(tag, senderIndex).content;
   }
 
+  synchronized boolean isMissing(int tag, int senderIndex) {
+    return closeReason == null && tag >= minimumTag && !receiveMessage(tag, senderIndex).isDone();
+  }
+
   byte[] awaitMessage(int tag, int senderIndex) {
     return awaitUnlessClosed(receiveMessage(tag, senderIndex));
   }

@@ -13,14 +13,16 @@ import java.util.function.Predicate;
  * Sends one worker's messages reliably. Methods are thread-safe and do not block.
  *
  * <p>An acknowledgement costs as much as a small message, so such a message is first sent without
- * one. The end of the next round proves that it has arrived. If that takes too long, it is repeated
- * with acknowledgements, like the chunks of a large message.
+ * one. The end of the next round proves that it has arrived. If that takes too long, the sender asks the receiver, and repeats a missing message with acknowledgements, like the chunks of a large one.
  */
 final class MessageSender {
   private static final int CHUNK_BYTES = 256 << 10;
-  private static final int MAX_ONE_WAY_BYTES = 4 << 10;
+  private static final int MAX_ONE_WAY_BYTES = 64 << 10;
 
-  /** An unconfirmed message is repeated after between one and two of these intervals. */
+  /** One-way messages bypass the window of {@link ChunkSender}, so they have a limit of their own. */
+  private static final int MAX_ONE_WAY_BYTES_PER_ROUND = 4 << 20;
+
+  /** An unconfirmed message is checked after between one and two of these intervals. */
   private static final Duration REPEAT_INTERVAL = Duration.ofMillis(400);
 
   /** Precedes every round, so the receiver discards the message. */
@@ -35,6 +37,7 @@ final class MessageSender {
 
   private List<ChunkSender.Delivery> olderMessages = new ArrayList<>();
   private boolean isRepeatScheduled;
+  private int roundOneWayBytes;
 
   MessageSender(Scheduler scheduler, WorkerGroup workers, ChunkSender chunks) {
     this.scheduler = scheduler;
@@ -47,7 +50,7 @@ final class MessageSender {
   }
 
   void sendMessage(int receiverIndex, int tag, byte[] message) {
-    if (message.length <= MAX_ONE_WAY_BYTES) {
+    if (reserveOneWayBytes(message.length)) {
       ChunkSender.Delivery delivery = createDelivery(receiverIndex, tag, message, 0);
       chunks.sendOneWay(delivery);
       retainUntilConfirmed(delivery);
@@ -58,10 +61,11 @@ final class MessageSender {
     }
   }
 
-  /** Records that all messages with a tag below {@code tag} have arrived. */
+  /** Records, at the end of a round, that all messages with a tag below {@code tag} have arrived. */
   synchronized void confirmMessagesBefore(int tag) {
     Predicate<ChunkSender.Delivery> isConfirmed = delivery -> delivery.chunk().getTag() < tag;
-    recentMessages.removeIf(isConfirmed);
+    roundOneWayBytes = 0;
+recentMessages.removeIf(isConfirmed);
     olderMessages.removeIf(isConfirmed);
   }
 
@@ -85,6 +89,14 @@ final class MessageSender {
             .build());
   }
 
+  private synchronized boolean reserveOneWayBytes(int byteCount) {
+    if (byteCount > Math.min(MAX_ONE_WAY_BYTES, MAX_ONE_WAY_BYTES_PER_ROUND - roundOneWayBytes)) {
+      return false;
+    }
+    roundOneWayBytes += byteCount;
+    return true;
+  }
+
   private synchronized void retainUntilConfirmed(ChunkSender.Delivery delivery) {
     recentMessages.add(delivery);
     scheduleRepeat();
@@ -93,7 +105,7 @@ final class MessageSender {
   private synchronized void scheduleRepeat() {
     if (!isRepeatScheduled) {
       isRepeatScheduled = true;
-      scheduler.schedule(REPEAT_INTERVAL, () -> endInterval().forEach(chunks::sendReliably));
+      scheduler.schedule(REPEAT_INTERVAL, () -> endInterval().forEach(chunks::sendIfMissing));
     }
   }
 

@@ -94,10 +94,14 @@ public final class NetworkExchange implements Exchange, AutoCloseable {
    * computation before that round.
    */
   public void prepareConnections(long roundBytes) {
-    if (roundBytes / getWorkerCount() > MAX_BUNDLED_BYTES) {
+    if (needsDirectMessages(roundBytes, getWorkerCount())) {
       FanOut.startCalls(
           getWorkerCount() - 1, index -> sender.connectWorker(workers.getPeerIndex(index + 1)));
     }
+  }
+
+  static boolean needsDirectMessages(long roundBytes, int workerCount) {
+    return roundBytes / workerCount > MAX_BUNDLED_BYTES;
   }
 
   @Override

@@ -65,6 +65,11 @@ public final class LocalSnapshots {
     this.scratchSpace = scratchSpace;
   }
 
+  /** Returns what this node would send in the largest round of a job over its largest table. */
+  public long estimateMaxRoundBytes() {
+    return host.estimateMaxLedRowCount() * ROUND_BYTES_PER_ROW;
+  }
+
   static long countRows(WorkerContext context) {
     return context.batches().stream()
         .mapToLong(batch -> batch.getRowCount() - batch.getDeletedRows().cardinality())

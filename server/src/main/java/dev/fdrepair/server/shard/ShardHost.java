@@ -84,6 +84,14 @@ public final class ShardHost {
         .toList();
   }
 
+  /** Returns about the rows of the largest table in the shards that this node leads. */
+  public long estimateMaxLedRowCount() {
+    return replicasByShard.values().stream()
+        .filter(replica -> replica.getGroup().getStatus().isLeader())
+        .mapToLong(ShardReplica::estimateMaxRowCount)
+        .sum();
+  }
+
   /** Returns the local replica of {@code shard}, or throws NOT_LEADER if there is none. */
   public LocalShard getLocalShard(int shard) {
     return new LocalShard(getReplica(shard));

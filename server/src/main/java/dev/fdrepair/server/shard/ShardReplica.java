@@ -60,7 +60,11 @@ final class ShardReplica {
     return ViewSelector.newBuilder().setTableId(tableId).build();
   }
 
-  boolean isCompacting() {
+  long estimateMaxRowCount() {
+return stateMachine.getState().estimateMaxRowCount();
+}
+
+boolean isCompacting() {
     return stateMachine.getState().isCompacting();
   }
 

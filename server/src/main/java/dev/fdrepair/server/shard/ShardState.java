@@ -105,7 +105,11 @@ final class ShardState implements AutoCloseable {
     tables.values().forEach(table -> table.store().startDueWork());
   }
 
-  boolean isCompacting() {
+  long estimateMaxRowCount() {
+return tables.values().stream().mapToLong(table -> table.store().estimateRowCount()).max().orElse(0);
+}
+
+boolean isCompacting() {
     return tables.values().stream().anyMatch(table -> table.store().isCompacting());
   }
 

@@ -1,5 +1,9 @@
 package dev.fdrepair.testkit.network;
 
+import java.util.ArrayList;
+import dev.fdrepair.rpc.exchange.ConnectionKeepAlive;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.api.Test;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.fdrepair.core.env.Futures;
@@ -34,6 +38,36 @@ class LossyExchangeTest {
       simulation.runUntil(workers::isDone, Duration.ofMinutes(10));
 
       assertThat(workers).isCompleted();
+    }
+  }
+
+  @Test
+  void messagesThatHaveArrivedAreNotRepeated() {
+    try (var simulation = new Simulation(1)) {
+      List<String> methods = new ArrayList<>();
+      simulation.getNetwork().setRequestListener(methods::add);
+      List<Integer> nodeIds = List.of(0, 1);
+      CompletableFuture<?> workers = Futures.collectResults(nodeIds.stream().map(id -> startWorker(simulation, nodeIds, id)).toList());
+
+      simulation.runFor(Duration.ofSeconds(10));
+
+      assertThat(workers).isCompleted();
+      assertThat(methods).contains("exchange.isMissing").filteredOn("exchange.deliver"::equals).hasSize(4);
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1000, 0", "40000000, 399"})
+  void onlyANodeWithALargeTablePingsItsPeers(long roundBytes, int expectedPingCount) {
+    try (var simulation = new Simulation(1)) {
+      List<String> methods = new ArrayList<>();
+      simulation.getNetwork().setRequestListener(methods::add);
+      SimulatedProcess process = simulation.startProcess(0, simulation.createDisk());
+      new ConnectionKeepAlive(process.getScheduler(), process.getTransport(), 0, 400, () -> roundBytes).start(process.getDispatcher());
+
+      simulation.runFor(Duration.ofSeconds(48));
+
+      assertThat(methods).hasSize(expectedPingCount);
     }
   }
 
