@@ -1,6 +1,5 @@
 package dev.fdrepair.rpc;
 
-import java.net.ServerSocket;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -12,6 +11,7 @@ import dev.fdrepair.core.memory.MemoryBudget;
 import dev.fdrepair.rpc.netty.NettyTransport;
 import java.io.IOException;
 import java.net.InetAddress;
+import java.net.ServerSocket;
 import java.net.Socket;
 import java.net.SocketException;
 import java.nio.ByteBuffer;
@@ -73,7 +73,8 @@ class NettyTransportTest {
     startCluster("127.0.0.1");
     Transport node = cluster.transports.getFirst();
     try (var socket = new ServerSocket(0, 0, InetAddress.getLoopbackAddress())) {
-      node.setAddress(1, new NodeAddress(socket.getInetAddress().getHostAddress(), socket.getLocalPort()));
+      node.setAddress(
+          1, new NodeAddress(socket.getInetAddress().getHostAddress(), socket.getLocalPort()));
       assertThat(node.probeHost(1, TIMEOUT)).succeedsWithin(TIMEOUT);
     }
   }

@@ -1,6 +1,5 @@
 package dev.fdrepair.server;
 
-import dev.fdrepair.rpc.exchange.ConnectionKeepAlive;
 import dev.fdrepair.client.FdRepairClient;
 import dev.fdrepair.client.admin.proto.NodeStatus;
 import dev.fdrepair.client.admin.proto.ReplicaStatus;
@@ -12,6 +11,7 @@ import dev.fdrepair.core.env.Scheduler;
 import dev.fdrepair.core.env.ScratchDirectory;
 import dev.fdrepair.rpc.Dispatcher;
 import dev.fdrepair.rpc.Transport;
+import dev.fdrepair.rpc.exchange.ConnectionKeepAlive;
 import dev.fdrepair.rpc.exchange.ExchangeService;
 import dev.fdrepair.rpc.relay.RelayingTransport;
 import dev.fdrepair.server.controller.Controller;
@@ -191,8 +191,14 @@ public final class Node implements AutoCloseable {
     var snapshots =
         new LocalSnapshots(
             scheduler, createClient(), shards, options.jobMemoryBytes(), scratchSpace);
-    new ConnectionKeepAlive(scheduler, transport, options.getNodeId(), options.config().getNodeCount(), snapshots::estimateMaxRoundBytes).start(dispatcher);
-var patches =
+    new ConnectionKeepAlive(
+            scheduler,
+            transport,
+            options.getNodeId(),
+            options.config().getNodeCount(),
+            snapshots::estimateMaxRoundBytes)
+        .start(dispatcher);
+    var patches =
         new PatchStager(environment, options.getNodeId(), shards, controllerClient.getRouter());
     patches.registerHandlers(dispatcher);
     RepairWorker.registerFunction(workers, snapshots, patches);

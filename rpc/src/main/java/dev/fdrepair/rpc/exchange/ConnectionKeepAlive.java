@@ -1,23 +1,25 @@
 package dev.fdrepair.rpc.exchange;
 
-import java.util.concurrent.CompletableFuture;
-import dev.fdrepair.rpc.Dispatcher;
-import java.time.Duration;
 import com.google.protobuf.Empty;
-import java.util.function.LongSupplier;
+import dev.fdrepair.core.env.Scheduler;
+import dev.fdrepair.rpc.Dispatcher;
 import dev.fdrepair.rpc.Method;
 import dev.fdrepair.rpc.Role;
-import dev.fdrepair.core.env.Scheduler;
 import dev.fdrepair.rpc.TrafficClass;
 import dev.fdrepair.rpc.Transport;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.LongSupplier;
+
 /**
  * Pings one node after another for as long as a job would send to all of them directly. The TLS
- * handshakes, and the search for routes around broken links, then precede even the first job, and no
- * firewall or tunnel discards the state of an idle connection.
+ * handshakes, and the search for routes around broken links, then precede even the first job, and
+ * no firewall or tunnel discards the state of an idle connection.
  */
 public final class ConnectionKeepAlive {
   private static final Method<Empty, Empty> PING =
-      Method.of("exchange.ping", Role.NODE, Empty.parser(), Empty.parser()).withTrafficClass(TrafficClass.PASS);
+      Method.of("exchange.ping", Role.NODE, Empty.parser(), Empty.parser())
+          .withTrafficClass(TrafficClass.PASS);
 
   /** Below 30 s, which is the shortest idle timeout that networks commonly have. */
   private static final Duration CYCLE_DURATION = Duration.ofSeconds(24);
@@ -30,8 +32,15 @@ public final class ConnectionKeepAlive {
   private final int nodeCount;
   private final LongSupplier roundBytesEstimator;
 
-  /** {@code roundBytesEstimator} returns what this node would send in the largest round of a job. */
-  public ConnectionKeepAlive(Scheduler scheduler, Transport transport, int nodeId, int nodeCount, LongSupplier roundBytesEstimator) {
+  /**
+   * {@code roundBytesEstimator} returns what this node would send in the largest round of a job.
+   */
+  public ConnectionKeepAlive(
+      Scheduler scheduler,
+      Transport transport,
+      int nodeId,
+      int nodeCount,
+      LongSupplier roundBytesEstimator) {
     this.scheduler = scheduler;
     this.transport = transport;
     this.nodeId = nodeId;

@@ -29,7 +29,8 @@ public final class ExchangeService {
 
   /** Whether the receiver still needs the message of a chunk, whose data is omitted. */
   static final Method<ExchangeChunk, BoolValue> IS_MISSING =
-      Method.of("exchange.isMissing", Role.NODE, ExchangeChunk.parser(), BoolValue.parser()).withTrafficClass(TrafficClass.PASS);
+      Method.of("exchange.isMissing", Role.NODE, ExchangeChunk.parser(), BoolValue.parser())
+          .withTrafficClass(TrafficClass.PASS);
 
   /** How long chunks from faster peers are kept for an exchange that this node has not opened. */
   private static final Duration OPEN_TIMEOUT = Duration.ofMinutes(10);
@@ -48,8 +49,13 @@ public final class ExchangeService {
     this.scheduler = scheduler;
     this.transport = transport;
     dispatcher.register(DELIVER, this::deliverChunk);
-    dispatcher.register(IS_MISSING, chunk -> CompletableFuture.completedFuture(
-        BoolValue.of(getMailbox(chunk.getExchangeId()).isMissing(chunk.getTag(), chunk.getSenderIndex()))));
+    dispatcher.register(
+        IS_MISSING,
+        chunk ->
+            CompletableFuture.completedFuture(
+                BoolValue.of(
+                    getMailbox(chunk.getExchangeId())
+                        .isMissing(chunk.getTag(), chunk.getSenderIndex()))));
   }
 
   /**

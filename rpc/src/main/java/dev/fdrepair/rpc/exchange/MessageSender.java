@@ -13,13 +13,17 @@ import java.util.function.Predicate;
  * Sends one worker's messages reliably. Methods are thread-safe and do not block.
  *
  * <p>An acknowledgement costs as much as a small message, so such a message is first sent without
- * one. The end of the next round proves that it has arrived. If that takes too long, the sender asks the receiver, and repeats a missing message with acknowledgements, like the chunks of a large one.
+ * one. The end of the next round proves that it has arrived. If that takes too long, the sender
+ * asks the receiver, and repeats a missing message with acknowledgements, like the chunks of a
+ * large one.
  */
 final class MessageSender {
   private static final int CHUNK_BYTES = 256 << 10;
   private static final int MAX_ONE_WAY_BYTES = 64 << 10;
 
-  /** One-way messages bypass the window of {@link ChunkSender}, so they have a limit of their own. */
+  /**
+   * One-way messages bypass the window of {@link ChunkSender}, so they have a limit of their own.
+   */
   private static final int MAX_ONE_WAY_BYTES_PER_ROUND = 4 << 20;
 
   /** An unconfirmed message is checked after between one and two of these intervals. */
@@ -61,11 +65,13 @@ final class MessageSender {
     }
   }
 
-  /** Records, at the end of a round, that all messages with a tag below {@code tag} have arrived. */
+  /**
+   * Records, at the end of a round, that all messages with a tag below {@code tag} have arrived.
+   */
   synchronized void confirmMessagesBefore(int tag) {
     Predicate<ChunkSender.Delivery> isConfirmed = delivery -> delivery.chunk().getTag() < tag;
     roundOneWayBytes = 0;
-recentMessages.removeIf(isConfirmed);
+    recentMessages.removeIf(isConfirmed);
     olderMessages.removeIf(isConfirmed);
   }
 

@@ -77,7 +77,9 @@ public final class WorkerService {
   }
 
   synchronized boolean hasRunningWorker() {
-    return workers.values().stream().anyMatch(worker -> !worker.getFinalStatus().isDone());
+    // The heap that a cancelled worker still holds is no reason to abort its successor.
+    return cancelledWorkersEnded.isDone()
+        && workers.values().stream().anyMatch(worker -> !worker.getFinalStatus().isDone());
   }
 
   synchronized void abortWorkers(FdRepairException reason) {

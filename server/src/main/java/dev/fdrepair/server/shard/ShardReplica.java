@@ -61,10 +61,10 @@ final class ShardReplica {
   }
 
   long estimateMaxRowCount() {
-return stateMachine.getState().estimateMaxRowCount();
-}
+    return stateMachine.getState().estimateMaxRowCount();
+  }
 
-boolean isCompacting() {
+  boolean isCompacting() {
     return stateMachine.getState().isCompacting();
   }
 

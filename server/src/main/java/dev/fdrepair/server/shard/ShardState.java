@@ -106,10 +106,13 @@ final class ShardState implements AutoCloseable {
   }
 
   long estimateMaxRowCount() {
-return tables.values().stream().mapToLong(table -> table.store().estimateRowCount()).max().orElse(0);
-}
+    return tables.values().stream()
+        .mapToLong(table -> table.store().estimateRowCount())
+        .max()
+        .orElse(0);
+  }
 
-boolean isCompacting() {
+  boolean isCompacting() {
     return tables.values().stream().anyMatch(table -> table.store().isCompacting());
   }
 

@@ -1,25 +1,25 @@
 package dev.fdrepair.testkit.network;
 
-import java.util.ArrayList;
-import dev.fdrepair.rpc.exchange.ConnectionKeepAlive;
-import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.api.Test;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.fdrepair.core.env.Futures;
 import dev.fdrepair.core.exchange.Exchange;
 import dev.fdrepair.core.memory.MemoryBudget;
+import dev.fdrepair.rpc.exchange.ConnectionKeepAlive;
 import dev.fdrepair.rpc.exchange.ExchangeService;
 import dev.fdrepair.testkit.sim.SimulatedProcess;
 import dev.fdrepair.testkit.sim.Simulation;
 import java.nio.ByteBuffer;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executors;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** The exchange on a simulated network that loses and reorders messages. */
@@ -47,12 +47,17 @@ class LossyExchangeTest {
       List<String> methods = new ArrayList<>();
       simulation.getNetwork().setRequestListener(methods::add);
       List<Integer> nodeIds = List.of(0, 1);
-      CompletableFuture<?> workers = Futures.collectResults(nodeIds.stream().map(id -> startWorker(simulation, nodeIds, id)).toList());
+      CompletableFuture<?> workers =
+          Futures.collectResults(
+              nodeIds.stream().map(id -> startWorker(simulation, nodeIds, id)).toList());
 
       simulation.runFor(Duration.ofSeconds(10));
 
       assertThat(workers).isCompleted();
-      assertThat(methods).contains("exchange.isMissing").filteredOn("exchange.deliver"::equals).hasSize(4);
+      assertThat(methods)
+          .contains("exchange.isMissing")
+          .filteredOn("exchange.deliver"::equals)
+          .hasSize(4);
     }
   }
 
@@ -63,7 +68,9 @@ class LossyExchangeTest {
       List<String> methods = new ArrayList<>();
       simulation.getNetwork().setRequestListener(methods::add);
       SimulatedProcess process = simulation.startProcess(0, simulation.createDisk());
-      new ConnectionKeepAlive(process.getScheduler(), process.getTransport(), 0, 400, () -> roundBytes).start(process.getDispatcher());
+      new ConnectionKeepAlive(
+              process.getScheduler(), process.getTransport(), 0, 400, () -> roundBytes)
+          .start(process.getDispatcher());
 
       simulation.runFor(Duration.ofSeconds(48));
 
