@@ -1,5 +1,8 @@
 package dev.fdrepair.distribution;
 
+import dev.fdrepair.client.table.TableView;
+import java.util.Map;
+
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.fdrepair.cli.cluster.LocalCluster;
@@ -65,6 +68,33 @@ class OldDataProcessTest {
         assertThat(undo.getStatistics().getCellsSkipped()).isEqualTo(1);
         assertThat(readCities(table).getLast()).isEqualTo("wrong");
       }
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = "0.2.0")
+  void editBeforeAnUpgradeBeatsLoadedCellsAndLosesToALaterEdit(String release) throws IOException {
+    try (LocalCluster cluster = restoreCluster(release)) {
+      cluster.start(NodeOptions.TEMPORARY);
+      try (var client = FdRepairClient.connect(directory, Role.ADMIN)) {
+        Table table = client.openTable(TABLE);
+        client.getAdminClient().setRules(TABLE, "zip -> city\nprefer edits for city");
+        assertThat(readRepairedCity(client)).isEqualTo("edited");
+
+        for (String id : List.of("2", "3")) {
+          table.put(Key.of(id), Map.of("city", "later" + id));
+          assertThat(readRepairedCity(client)).isEqualTo("later" + id);
+        }
+      }
+    }
+  }
+
+  /** Returns the city that a dry run gives to an unedited row of the fixture's edited zip. */
+  private static String readRepairedCity(FdRepairClient client) {
+    PassOptions options = PassOptions.newBuilder().setDryRun(true).setMaxRewriteShare(1).build();
+    int pass = client.getPassClient().repairTable(TABLE, options).getNumber();
+    try (TableView view = client.openTable(TABLE).openAfterPass(pass)) {
+      return view.get(Key.of("4")).orElseThrow().getText("city");
     }
   }
 
