@@ -201,13 +201,17 @@ public final class FramedFile {
    * #finishDurably} has succeeded.
    */
   public static final class Writer implements AutoCloseable {
+ /** Bounds the dirty pages behind which an fsync of a Raft log can queue. */
+ private static final long SYNC_INTERVAL_BYTES = 6 << 20;
+
     private final Disk disk;
     private final Path path;
     private final Disk.OutputFile output;
     private final SectionBuffer header = new SectionBuffer();
     private final SectionBuffer footer = new SectionBuffer();
     private int sectionCount;
-    private boolean isDurable;
+    private long unsyncedByteCount;
+ private boolean isDurable;
 
     public Writer(Disk disk, Path path, FileKind kind) {
       this.disk = disk;
@@ -224,6 +228,8 @@ public final class FramedFile {
       footer.appendInt(Math.toIntExact(section.byteSize()));
       footer.appendInt(computeChecksum(section));
       output.append(section.asByteBuffer());
+ unsyncedByteCount += section.byteSize();
+ if (unsyncedByteCount >= SYNC_INTERVAL_BYTES) { output.sync(); unsyncedByteCount = 0; }
     }
 
     /** Completes the file, fsyncs it and its directory, and maps it. */
