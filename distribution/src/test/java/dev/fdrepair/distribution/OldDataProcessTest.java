@@ -1,8 +1,5 @@
 package dev.fdrepair.distribution;
 
-import dev.fdrepair.client.table.TableView;
-import java.util.Map;
-
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.fdrepair.cli.cluster.LocalCluster;
@@ -15,6 +12,7 @@ import dev.fdrepair.client.load.LoadRequest;
 import dev.fdrepair.client.table.Key;
 import dev.fdrepair.client.table.Scan;
 import dev.fdrepair.client.table.Table;
+import dev.fdrepair.client.table.TableView;
 import dev.fdrepair.core.Value;
 import dev.fdrepair.rpc.ClusterConfig;
 import dev.fdrepair.rpc.ClusterDirectory;
@@ -24,6 +22,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import java.util.OptionalInt;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;

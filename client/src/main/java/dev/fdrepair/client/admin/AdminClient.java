@@ -15,6 +15,7 @@ import dev.fdrepair.client.controller.ControllerClient;
 import dev.fdrepair.client.controller.ControllerMethods;
 import dev.fdrepair.client.controller.Schemas;
 import dev.fdrepair.client.controller.ShardMap;
+import dev.fdrepair.client.controller.proto.IndexRequest;
 import dev.fdrepair.client.controller.proto.TableDescriptor;
 import dev.fdrepair.core.FdRepairException;
 import dev.fdrepair.core.Schema;
@@ -100,6 +101,33 @@ public final class AdminClient {
             .setTable(table)
             .setTableId(calls.fetchTableId(table));
     calls.awaitCommit(calls.changeState(AdminMethods.DROP_TABLE, request.build()));
+  }
+
+  /**
+   * Like {@link #createIndex(String, String, String)}, and returns the name {@code
+   * TABLE_COLUMN_idx}.
+   */
+  @CanIgnoreReturnValue
+  public String createIndex(String table, String column) {
+    String name = table + "_" + column + "_idx";
+    createIndex(table, column, name);
+    return name;
+  }
+
+  /**
+   * Has {@code column} indexed for equality filters, unless the index exists. The nodes build it in
+   * the background. The columns of rules are indexed without this.
+   */
+  public void createIndex(String table, String column, String name) {
+    calls.callLeader(
+        AdminMethods.SET_INDEX,
+        IndexRequest.newBuilder().setTable(table).setName(name).setColumn(column).build());
+  }
+
+  /** Removes the index, if it exists. {@link #getTable} lists a table's indexes. */
+  public void dropIndex(String table, String name) {
+    calls.callLeader(
+        AdminMethods.SET_INDEX, IndexRequest.newBuilder().setTable(table).setName(name).build());
   }
 
   /** Locks an existing table for a load, and returns once every shard accepts staged files. */

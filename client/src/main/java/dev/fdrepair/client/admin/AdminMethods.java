@@ -21,6 +21,7 @@ import dev.fdrepair.client.admin.proto.ScheduleRequest;
 import dev.fdrepair.client.admin.proto.SetRulesRequest;
 import dev.fdrepair.client.admin.proto.SetRulesResponse;
 import dev.fdrepair.client.admin.proto.StartPassRequest;
+import dev.fdrepair.client.controller.proto.IndexRequest;
 import dev.fdrepair.client.controller.proto.OperationId;
 import dev.fdrepair.rpc.Method;
 import dev.fdrepair.rpc.Role;
@@ -46,6 +47,9 @@ public final class AdminMethods {
 
   public static final Method<DropTableRequest, OperationId> DROP_TABLE =
       Method.of("admin.dropTable", Role.ADMIN, DropTableRequest.parser(), OperationId.parser());
+
+  public static final Method<IndexRequest, Empty> SET_INDEX =
+      Method.of("admin.setIndex", Role.ADMIN, IndexRequest.parser(), Empty.parser());
 
   /** Requires an existing table. */
   public static final Method<BeginLoadRequest, OperationId> BEGIN_LOAD =

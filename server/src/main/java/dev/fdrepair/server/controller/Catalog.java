@@ -35,6 +35,7 @@ public record Catalog(CatalogState state) {
       case DROP_TABLE -> TableTransitions.dropTable(base, command.getDropTable());
       case BEGIN_LOAD -> TableTransitions.beginLoad(base, command.getBeginLoad());
       case SET_RULES -> TableTransitions.setRules(base, command.getSetRules());
+      case SET_INDEX -> TableTransitions.setIndex(base, command.getSetIndex());
       case SET_SCHEDULE -> PassTransitions.setSchedule(base, command.getSetSchedule());
       case START_PASS ->
           PassTransitions.runWithReferencedPass(

@@ -10,6 +10,7 @@ import dev.fdrepair.client.admin.proto.SetRulesRequest;
 import dev.fdrepair.client.admin.proto.SetRulesResponse;
 import dev.fdrepair.client.controller.ControllerMethods;
 import dev.fdrepair.client.controller.Schemas;
+import dev.fdrepair.client.controller.proto.IndexRequest;
 import dev.fdrepair.client.controller.proto.ShardMapChanges;
 import dev.fdrepair.client.controller.proto.TableDescriptor;
 import dev.fdrepair.client.controller.proto.TableList;
@@ -48,6 +49,7 @@ public final class ControllerService {
     dispatcher.register(HeartbeatSender.HEARTBEAT, this::recordHeartbeat);
     dispatcher.register(ControllerMethods.RENEW_PIN, this::renewPin);
     dispatcher.register(AdminMethods.SET_RULES, this::setRules);
+    dispatcher.register(AdminMethods.SET_INDEX, this::setIndex);
     dispatcher.register(
         ControllerMethods.LIST_TABLES, _ -> queryCatalog(ControllerService::listTables));
     dispatcher.register(ControllerMethods.PIN_VERSION, name -> queryCatalog(_ -> pinVersion(name)));
@@ -91,6 +93,12 @@ public final class ControllerService {
   private CompletableFuture<Empty> renewPin(VersionPin pin) {
     controller.getLeadership().getVersionPins().renewPin(pin);
     return CompletableFuture.completedFuture(Empty.getDefaultInstance());
+  }
+
+  private CompletableFuture<Empty> setIndex(IndexRequest request) {
+    return controller
+        .executeCommand(CatalogCommand.newBuilder().setSetIndex(request))
+        .thenApply(_ -> Empty.getDefaultInstance());
   }
 
   private CompletableFuture<SetRulesResponse> setRules(SetRulesRequest request) {

@@ -5,6 +5,7 @@ import dev.fdrepair.client.admin.proto.CreateTableRequest;
 import dev.fdrepair.client.admin.proto.DropTableRequest;
 import dev.fdrepair.client.admin.proto.SetRulesRequest;
 import dev.fdrepair.client.controller.Schemas;
+import dev.fdrepair.client.controller.proto.IndexRequest;
 import dev.fdrepair.client.controller.proto.OperationKind;
 import dev.fdrepair.client.controller.proto.Outcome;
 import dev.fdrepair.client.controller.proto.TableDescriptor;
@@ -12,6 +13,7 @@ import dev.fdrepair.client.controller.proto.TableSchema;
 import dev.fdrepair.core.ErrorCode;
 import dev.fdrepair.core.FdRepairException;
 import dev.fdrepair.core.Hashes;
+import dev.fdrepair.core.Schema;
 import dev.fdrepair.server.controller.proto.DecideOperation;
 import dev.fdrepair.server.controller.proto.OperationRecord;
 import dev.fdrepair.server.controller.proto.RulesChange;
@@ -106,6 +108,27 @@ final class TableTransitions {
         .setText(request.getText())
         .setTimeMillis(catalog.state().getTimeMillis());
     return catalog.withTable(changed.build());
+  }
+
+  /** Creating an index that exists, or dropping one that does not, changes nothing. */
+  static Catalog setIndex(Catalog catalog, IndexRequest request) {
+    TableRecord.Builder table = catalog.getTable(request.getTable()).toBuilder();
+    String name = request.getName();
+    if (!request.hasColumn()) {
+      table.getTableBuilder().removeIndexes(name);
+      return catalog.withTable(table.build());
+    }
+    Schema schema = Schemas.fromTable(table.getTable());
+    int column = schema.getColumnIndex(request.getColumn());
+    int existingColumn = table.getTable().getIndexesOrDefault(name, column);
+    if (existingColumn != column) {
+      throw new FdRepairException(
+          ErrorCode.TABLE_EXISTS,
+          "index \"%s\" already exists on column \"%s\""
+              .formatted(name, schema.getColumnName(existingColumn)));
+    }
+    table.getTableBuilder().putIndexes(name, column);
+    return catalog.withTable(table.build());
   }
 
   private static OperationRecord.Builder createOperation(OperationKind kind, long requestId) {

@@ -201,8 +201,8 @@ public final class FramedFile {
    * #finishDurably} has succeeded.
    */
   public static final class Writer implements AutoCloseable {
- /** Bounds the dirty pages behind which an fsync of a Raft log can queue. */
- private static final long SYNC_INTERVAL_BYTES = 6 << 20;
+    /** Bounds the dirty pages behind which an fsync of a Raft log can queue. */
+    private static final long SYNC_INTERVAL_BYTES = 6 << 20;
 
     private final Disk disk;
     private final Path path;
@@ -211,7 +211,7 @@ public final class FramedFile {
     private final SectionBuffer footer = new SectionBuffer();
     private int sectionCount;
     private long unsyncedByteCount;
- private boolean isDurable;
+    private boolean isDurable;
 
     public Writer(Disk disk, Path path, FileKind kind) {
       this.disk = disk;
@@ -228,8 +228,11 @@ public final class FramedFile {
       footer.appendInt(Math.toIntExact(section.byteSize()));
       footer.appendInt(computeChecksum(section));
       output.append(section.asByteBuffer());
- unsyncedByteCount += section.byteSize();
- if (unsyncedByteCount >= SYNC_INTERVAL_BYTES) { output.sync(); unsyncedByteCount = 0; }
+      unsyncedByteCount += section.byteSize();
+      if (unsyncedByteCount >= SYNC_INTERVAL_BYTES) {
+        output.sync();
+        unsyncedByteCount = 0;
+      }
     }
 
     /** Completes the file, fsyncs it and its directory, and maps it. */

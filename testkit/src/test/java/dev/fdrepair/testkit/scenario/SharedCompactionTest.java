@@ -1,15 +1,15 @@
 package dev.fdrepair.testkit.scenario;
 
-import dev.fdrepair.storage.file.FileKind;
-import java.util.List;
-import dev.fdrepair.client.table.Scan;
-import java.util.stream.IntStream;
-import org.junit.jupiter.api.Test;
-import java.nio.file.Path;
-import java.time.Duration;
+import static dev.fdrepair.testkit.scenario.ClusterFixture.TABLE;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import static dev.fdrepair.testkit.scenario.ClusterFixture.TABLE;
+import dev.fdrepair.client.table.Scan;
+import dev.fdrepair.storage.file.FileKind;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 
 class SharedCompactionTest {
   private static final int ROW_COUNT = 600;
@@ -41,11 +41,18 @@ class SharedCompactionTest {
   }
 
   private static void loadRows(ClusterFixture fixture, int rowCount, String notePrefix) {
-    fixture.loadRows(List.of("id", "note"), IntStream.range(0, rowCount).mapToObj(row -> List.of(Integer.toString(row), notePrefix + row)).toList());
+    fixture.loadRows(
+        List.of("id", "note"),
+        IntStream.range(0, rowCount)
+            .mapToObj(row -> List.of(Integer.toString(row), notePrefix + row))
+            .toList());
   }
 
   private static List<String> listBaseFiles(ClusterFixture fixture, int nodeId) {
-    return fixture.cluster.getDisk(nodeId).listFiles().stream().map(Path::toString)
-        .filter(name -> FileKind.SEGMENT.matchesName(name) || FileKind.DELTA.matchesName(name)).sorted().toList();
+    return fixture.cluster.getDisk(nodeId).listFiles().stream()
+        .map(Path::toString)
+        .filter(name -> FileKind.SEGMENT.matchesName(name) || FileKind.DELTA.matchesName(name))
+        .sorted()
+        .toList();
   }
 }

@@ -62,8 +62,14 @@ public final class SqlParser {
         switch (command.text()) {
           case "copy" -> parseCopy(reader);
           case "declare" -> parseDeclare(reader);
-          case "create" -> ParsedStatement.of(new CreateTableParser(reader).parseCreate());
-          case "drop" -> ParsedStatement.of(parseDrop(reader));
+          case "create" ->
+              ParsedStatement.of(
+                  reader.skip("index")
+                      ? IndexParser.parseCreate(reader)
+                      : new CreateTableParser(reader).parseCreate());
+          case "drop" ->
+              ParsedStatement.of(
+                  reader.skip("index") ? IndexParser.parseDrop(reader) : parseDrop(reader));
           default -> ParsedStatement.of(new SessionStatementParser(reader).parseStatement(command));
         };
     if (!reader.isAtEnd()) {

@@ -1,0 +1,71 @@
+package dev.fdrepair.testkit.scenario;
+
+import static dev.fdrepair.testkit.scenario.ClusterFixture.TABLE;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.fdrepair.client.table.Filter;
+import dev.fdrepair.client.table.Key;
+import dev.fdrepair.client.table.Scan;
+import dev.fdrepair.client.table.Table;
+import dev.fdrepair.storage.file.FileKind;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class IndexTest {
+  /** Each of the two shards gets a segment that is large enough for an index file. */
+  private static final int ROW_COUNT = 18_000;
+
+  @Test
+  void rulesAndCreatedIndexesGetFilesAndLookupsSeeLaterWrites() {
+    try (var fixture = new ClusterFixture(1, 1)) {
+      fixture.loadRows(
+          List.of("id", "phone", "city", "policy"),
+          IntStream.range(0, ROW_COUNT)
+              .mapToObj(row ->
+                  List.of(
+                      Integer.toString(row), "phone" + row / 2, "city" + row / 2 % 3, "P" + row))
+              .toList());
+      fixture.admin.setRules(TABLE, "phone -> city");
+      assertThat(countIndexFiles(fixture, Duration.ofSeconds(1))).isEqualTo(2);
+      String name = fixture.admin.createIndex(TABLE, "policy");
+      assertThat(countIndexFiles(fixture, Duration.ofSeconds(1))).isEqualTo(4);
+
+      Table table = fixture.client.openTable(TABLE);
+      table.put(Key.of("10"), Map.of("phone", "phone7"));
+      table.put(Key.of("new"), Map.of("phone", "phone7"));
+      table.delete(Key.of("14"));
+
+      assertThat(findIds(table, Filter.equalTo("phone", "phone7")))
+          .containsExactly("10", "15", "new");
+      assertThat(
+              findIds(table, Filter.equalTo("phone", "phone5").or(Filter.equalTo("policy", "P3"))))
+          .containsExactly("11", "3");
+      assertThat(
+              findIds(
+                  table, Filter.equalTo("city", "city2").and(Filter.equalTo("phone", "phone7"))))
+          .containsExactly("10");
+      assertThat(table.count(Filter.equalTo("policy", "P3").or(Filter.equalTo("city", "city0"))))
+          .isEqualTo(ROW_COUNT / 3 + 1);
+
+      fixture.admin.dropIndex(TABLE, name);
+      assertThat(countIndexFiles(fixture, Duration.ofMinutes(3))).isEqualTo(2);
+    }
+  }
+
+  private static long countIndexFiles(ClusterFixture fixture, Duration delay) {
+    fixture.simulation.runFor(delay);
+    return fixture.cluster.getDisk(0).listFiles().stream()
+        .filter(file -> FileKind.INDEX.matchesName(file.toString()))
+        .count();
+  }
+
+  private static List<String> findIds(Table table, Filter filter) {
+    return table.scan(Scan.ALL.withFilter(filter)).toList().stream()
+        .map(row -> row.getText("id"))
+        .sorted()
+        .toList();
+  }
+}
