@@ -32,6 +32,10 @@ public final class ExceptedCells {
     return cells;
   }
 
+  public boolean hasExceptedCell(int row) {
+    return rows.get(row);
+  }
+
   public boolean isExcepted(int row, int column) {
     return rows.get(row) && getRows(column).get(row);
   }

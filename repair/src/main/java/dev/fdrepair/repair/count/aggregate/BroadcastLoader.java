@@ -2,6 +2,7 @@ package dev.fdrepair.repair.count.aggregate;
 
 import dev.fdrepair.core.table.RowBatch;
 import dev.fdrepair.repair.count.ExceptedCells;
+import dev.fdrepair.repair.count.Grouping;
 import dev.fdrepair.repair.count.codec.RowAddresses;
 import dev.fdrepair.repair.count.codec.TallyFormat;
 import dev.fdrepair.repair.count.codec.TupleCursor;
@@ -15,7 +16,7 @@ import dev.fdrepair.repair.table.WorkingTable;
 import dev.fdrepair.repair.wire.ByteSlice;
 import dev.fdrepair.repair.wire.MessageReader;
 import dev.fdrepair.repair.wire.MessageWriter;
-import it.unimi.dsi.fastutil.ints.IntArrays;
+import it.unimi.dsi.fastutil.ints.IntList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrays;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
@@ -24,6 +25,7 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 
 /**
@@ -46,13 +48,15 @@ final class BroadcastLoader implements GroupLoader {
   private long snapshotChecksum;
 
   /**
-   * The rows of one batch that have the pending keys.
+   * The rows of one batch that have the pending keys, relative to {@code firstRow}.
    *
    * @param baseTuples the cached tuples of its base, each a first row above a row count
-   * @param replacedRows rows that {@code baseTuples} include, but that differ from the base
-   * @param rows the rows that are counted one by one
+   * @param replacedRows rows that {@code baseTuples} include but that differ from the base, by
+   *     tuple
+   * @param rows the other rows, by tuple
    */
-  private record Matches(long[] baseTuples, int[] replacedRows, int[] rows) {}
+  private record Matches(
+      int firstRow, long[] baseTuples, List<IntList> replacedRows, List<IntList> rows) {}
 
   /** Without {@code locatesRows}, the resolvers get no addresses and can only answer lookups. */
   BroadcastLoader(GroupingChannel channel, ChangeSender sender, boolean locatesRows) {
@@ -106,7 +110,7 @@ final class BroadcastLoader implements GroupLoader {
             .scheduler()
             .mapInParallel(batchIndexes, batchIndex -> searchBatch(keys, batchIndex))) {
       addBaseTuples(matches);
-      addRows(matches.rows);
+      addRows(matches);
     }
     sender.sendChanges();
     return true;
@@ -123,37 +127,40 @@ final class BroadcastLoader implements GroupLoader {
     return announcedKeys.contains(KeyFilter.computeProbeHash(cellHashes));
   }
 
-  /** Returns snapshot row indexes. */
   private Matches searchBatch(KeyFilter keys, int batchIndex) {
     Snapshot snapshot = context.getSnapshot();
+    Grouping grouping = channel.getGrouping();
     RowBatch batch = snapshot.getBatch(batchIndex);
     int firstRow = snapshot.getFirstRow(batchIndex);
+    IntPredicate hasException = row -> context.exceptions().hasExceptedCell(firstRow + row);
     Optional<SegmentTuples> cachedTuples =
-        usesSegmentTuples
-            ? SegmentTuples.findTuples(batch.getBase(), channel.getGrouping())
+        usesSegmentTuples && 2 * batch.getDeletedRows().cardinality() < batch.getRowCount()
+            ? SegmentTuples.findTuples(batch.getBase(), grouping)
             : Optional.empty();
     if (cachedTuples.isEmpty()) {
       return new Matches(
+          firstRow,
           LongArrays.EMPTY_ARRAY,
-          IntArrays.EMPTY_ARRAY,
-          offsetRows(keys.findRows(batch), firstRow));
+          List.of(),
+          SegmentTuples.groupRows(batch, grouping, keys.findRows(batch), hasException));
     }
     var tuples = new LongArrayList();
     cachedTuples
         .get()
-        .visitTuples(
-            keys,
-            (row, rowCount) -> tuples.add(((long) (firstRow + row) << Integer.SIZE) | rowCount));
+        .visitTuples(keys, (row, rowCount) -> tuples.add(((long) row << Integer.SIZE) | rowCount));
     tuples.sort(null);
     BitSet changedRows =
         context
             .exceptions()
-            .findRowsThatDifferFromBase(snapshot, batchIndex, channel.getGrouping().listColumns());
+            .findRowsThatDifferFromBase(snapshot, batchIndex, grouping.listColumns());
     int[] replacedRows = keys.filterRows(batch.getBase(), changedRows.stream().toArray());
     changedRows.andNot(batch.getDeletedRows());
     int[] rows = keys.filterRows(batch, changedRows.stream().toArray());
     return new Matches(
-        tuples.toLongArray(), offsetRows(replacedRows, firstRow), offsetRows(rows, firstRow));
+        firstRow,
+        tuples.toLongArray(),
+        SegmentTuples.groupRows(batch.getBase(), grouping, replacedRows, _ -> false),
+        SegmentTuples.groupRows(batch, grouping, rows, hasException));
   }
 
   private void addBaseTuples(Matches matches) {
@@ -163,7 +170,7 @@ final class BroadcastLoader implements GroupLoader {
     TupleCursor cursor =
         openBaseCursor(
             Arrays.stream(matches.baseTuples)
-                .mapToInt(tuple -> (int) (tuple >>> Integer.SIZE))
+                .mapToInt(tuple -> matches.firstRow + (int) (tuple >>> Integer.SIZE))
                 .toArray());
     while (cursor.advanceRow()) {
       if (cursor.encodeTuple(ChangeLog.NO_CHANGE)) {
@@ -171,25 +178,41 @@ final class BroadcastLoader implements GroupLoader {
         addTuple(cursor, createAddress(RowAddresses.Kind.SEGMENT_TUPLE, cursor.getRow()));
       }
     }
-    cursor = openBaseCursor(matches.replacedRows);
+    cursor = openBaseCursor(listFirstRows(matches.replacedRows, matches.firstRow));
     while (cursor.advanceRow()) {
       if (cursor.encodeTuple(ChangeLog.NO_CHANGE)) {
-        tally[TallyFormat.ROW_COUNT] = -1;
+        tally[TallyFormat.ROW_COUNT] = -matches.replacedRows.get(cursor.getIndex()).size();
         addTuple(cursor, ChangeSender.NO_ADDRESS);
       }
     }
   }
 
-  private void addRows(int[] rows) {
-    TupleCursor cursor = channel.openCursor(rows);
+  private void addRows(Matches matches) {
+    if (matches.rows.isEmpty()) {
+      return;
+    }
+    TallyFormat format = channel.getTallyFormat();
+    TupleCursor cursor = channel.openCursor(listFirstRows(matches.rows, matches.firstRow));
+    var addresses = new LongArrayList();
     while (cursor.advanceRow()) {
-      if (cursor.encodeTuple(ChangeLog.NO_CHANGE)) {
+      if (!cursor.encodeTuple(ChangeLog.NO_CHANGE)) {
+        continue;
+      }
+      IntList rows = matches.rows.get(cursor.getIndex());
+      Arrays.fill(tally, 0);
+      addresses.clear();
+      for (int i = 0; i < rows.size(); i++) {
+        int row = matches.firstRow + rows.getInt(i);
         for (int measure = 0; measure < tally.length; measure++) {
           tally[measure] =
-              channel.getTallyFormat().measureRow(measure, context.table(), cursor.getRow());
+              format.combineMeasures(
+                  measure, tally[measure], format.measureRow(measure, context.table(), row));
         }
-        addTuple(cursor, createAddress(RowAddresses.Kind.ROW, cursor.getRow()));
+        if (locatesRows) {
+          addresses.add(createAddress(RowAddresses.Kind.ROW, row));
+        }
       }
+      addTuple(cursor, sender.mergeAddresses(addresses));
     }
   }
 
@@ -222,7 +245,7 @@ final class BroadcastLoader implements GroupLoader {
         rows);
   }
 
-  private static int[] offsetRows(int[] batchRows, int firstRow) {
-    return Arrays.stream(batchRows).map(row -> firstRow + row).toArray();
+  private static int[] listFirstRows(List<IntList> rowsByTuple, int firstRow) {
+    return rowsByTuple.stream().mapToInt(rows -> firstRow + rows.getInt(0)).toArray();
   }
 }

@@ -5,6 +5,7 @@ import dev.fdrepair.repair.wire.ByteSlice;
 import dev.fdrepair.repair.wire.MessageReader;
 import dev.fdrepair.repair.wire.MessageWriter;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongList;
 
 /**
  * Adds up changes to the tallies of variants, and sends them to the resolvers in one message for
@@ -42,6 +43,15 @@ final class ChangeSender {
     }
   }
 
+  /** Returns one address for all of {@code list}, or {@link #NO_ADDRESS} if it is empty. */
+  long mergeAddresses(LongList list) {
+    return switch (list.size()) {
+      case 0 -> NO_ADDRESS;
+      case 1 -> list.getLong(0);
+      default -> locator.storeList(list);
+    };
+  }
+
   void sendChanges() {
     for (int group = 0; group < changes.getGroupCount(); group++) {
       ByteSlice key = changes.getKey(group);
@@ -73,7 +83,7 @@ final class ChangeSender {
         variant != GroupStore.NONE;
         variant = changes.getNextVariant(variant)) {
       changes.readTally(variant, tally);
-      splitGroups.addChange(key, changes.getValues(variant), tally, mergeAddresses(variant));
+      splitGroups.addChange(key, changes.getValues(variant), tally, getAddress(variant));
     }
   }
 
@@ -90,7 +100,7 @@ final class ChangeSender {
       previousValues = values;
       changes.readTally(variant, tally);
       GroupingChannel.writeTally(tally, writer);
-      long address = mergeAddresses(variant);
+      long address = getAddress(variant);
       writer.writeBoolean(address != NO_ADDRESS);
       if (address != NO_ADDRESS) {
         RowAddresses.writeAddress(address, writer);
@@ -98,14 +108,10 @@ final class ChangeSender {
     }
   }
 
-  private long mergeAddresses(int variant) {
+  private long getAddress(int variant) {
     addresses.clear();
     changes.listAddresses(variant, addresses);
-    return switch (addresses.size()) {
-      case 0 -> NO_ADDRESS;
-      case 1 -> addresses.getLong(0);
-      default -> locator.storeList(addresses);
-    };
+    return mergeAddresses(addresses);
   }
 
   private static void writeDifference(ByteSlice values, ByteSlice previous, MessageWriter writer) {

@@ -4,6 +4,7 @@ import com.google.common.collect.Iterables;
 import dev.fdrepair.core.env.Scheduler;
 import dev.fdrepair.core.exchange.Exchange;
 import dev.fdrepair.core.rules.Rule;
+import dev.fdrepair.core.table.RowBatch;
 import dev.fdrepair.core.table.RowHashes;
 import dev.fdrepair.repair.collective.RecordCodec;
 import dev.fdrepair.repair.collective.Reduction;
@@ -14,6 +15,7 @@ import dev.fdrepair.repair.count.Grouping;
 import dev.fdrepair.repair.count.index.CountContext;
 import dev.fdrepair.repair.count.index.IndexBuilder;
 import dev.fdrepair.repair.count.index.KeyIndex;
+import dev.fdrepair.repair.count.index.SegmentTuples;
 import dev.fdrepair.repair.count.index.TupleHasher;
 import dev.fdrepair.repair.spill.SlabPool;
 import dev.fdrepair.repair.table.Snapshot;
@@ -35,9 +37,11 @@ import org.jspecify.annotations.Nullable;
 /** Decides how each determinant's groups are loaded, and creates its counter. */
 final class CountPlanner {
   // Approximate nanoseconds on one worker.
-  private static final long SCAN_COST_PER_ROW_AND_DETERMINANT = 12;
+  private static final long SCAN_COST_PER_ROW_AND_DETERMINANT = 16;
   private static final long PROBE_COST_PER_KEY_AND_BATCH = 100;
   private static final long LOAD_COST_PER_KEY = 8_000;
+  private static final long READ_COST_PER_TUPLE = 1_000;
+  private static final long GROUP_COST_PER_ROW = 80;
   private static final long INDEX_ROUNDS_COST = 10_000_000;
 
   private static final Reduction<TableStatistics> STATISTICS =
@@ -54,14 +58,14 @@ final class CountPlanner {
   /**
    * What all workers know about the snapshot.
    *
-   * @param touchedKeyCount the sum of the touched rows of all determinants
+   * @param incrementalCost the time that loading the touched keys of all workers takes on each
    * @param rowHashSeeds the seed of the stored row hashes, if any batch has them
    */
   private record TableStatistics(
       long rowCount,
       long maxRowCount,
       long maxBatchCount,
-      long touchedKeyCount,
+      long incrementalCost,
       long budgetBytes,
       List<Long> rowHashSeeds) {
     static TableStatistics readFrom(MessageReader reader) {
@@ -75,7 +79,7 @@ final class CountPlanner {
     }
 
     void writeTo(MessageWriter writer) {
-      LongStream.of(rowCount, maxRowCount, maxBatchCount, touchedKeyCount, budgetBytes)
+      LongStream.of(rowCount, maxRowCount, maxBatchCount, incrementalCost, budgetBytes)
           .forEach(writer::writeVarint);
       writer.writeList(rowHashSeeds, writer::writeFixedLong);
     }
@@ -85,7 +89,7 @@ final class CountPlanner {
           rowCount + other.rowCount,
           Math.max(maxRowCount, other.maxRowCount),
           Math.max(maxBatchCount, other.maxBatchCount),
-          touchedKeyCount + other.touchedKeyCount,
+          incrementalCost + other.incrementalCost,
           Math.min(budgetBytes, other.budgetBytes),
           rowHashSeeds.isEmpty() ? other.rowHashSeeds : rowHashSeeds);
     }
@@ -110,12 +114,23 @@ final class CountPlanner {
                 snapshot.getLiveRowCount(),
                 snapshot.getLiveRowCount(),
                 snapshot.getBatchCount(),
-                localRows.stream().mapToLong(rows -> rows.length).sum(),
+                IntStream.range(0, localRows.size())
+                    .mapToLong(i ->
+                        estimateLoadCost(
+                            snapshot,
+                            determinants.get(i).grouping(),
+                            localRows.get(i).length,
+                            exchange.getWorkerCount()))
+                    .sum(),
                 options.memoryBudgetBytes(),
                 findRowHashSeeds(snapshot)));
     touchedRows =
         touchedCells != null
-                && isIncrementalCheaper(statistics, determinants.size(), exchange.getWorkerCount())
+                && statistics.incrementalCost
+                    <= INDEX_ROUNDS_COST
+                        + SCAN_COST_PER_ROW_AND_DETERMINANT
+                            * determinants.size()
+                            * statistics.maxRowCount
             ? localRows
             : null;
     context =
@@ -162,14 +177,36 @@ final class CountPlanner {
             });
   }
 
-  /** Every worker probes all touched keys, but loads only its share of their rows. */
-  private static boolean isIncrementalCheaper(
-      TableStatistics statistics, int determinantCount, int workerCount) {
-    long keyCost =
-        PROBE_COST_PER_KEY_AND_BATCH * statistics.maxBatchCount + LOAD_COST_PER_KEY / workerCount;
-    return statistics.touchedKeyCount * keyCost
-        <= INDEX_ROUNDS_COST
-            + SCAN_COST_PER_ROW_AND_DETERMINANT * determinantCount * statistics.maxRowCount;
+  /**
+   * Returns what this worker's touched rows cost each worker, whose batches are assumed to be like
+   * its own. Every worker probes all keys, but only a key that recurs in a batch has rows in all of
+   * them.
+   */
+  private static long estimateLoadCost(
+      Snapshot snapshot, Grouping grouping, int touchedRowCount, int workerCount) {
+    double cost = 0;
+    double loadedKeyCount = 0;
+    for (int batchIndex = 0;
+        touchedRowCount > 0 && batchIndex < snapshot.getBatchCount();
+        batchIndex++) {
+      RowBatch batch = snapshot.getBatch(batchIndex);
+      double batchKeyCount =
+          grouping.getKeyColumns().stream()
+              .mapToInt(column -> batch.getColumn(column).getDictionarySize())
+              .max()
+              .orElseThrow();
+      double rowsPerKey = batch.getRowCount() / batchKeyCount;
+      double keyCount =
+          rowsPerKey < 2 ? touchedRowCount : Math.min(touchedRowCount, batchKeyCount / workerCount);
+      double rowCost =
+          rowsPerKey < SegmentTuples.MIN_ROWS_PER_TUPLE ? GROUP_COST_PER_ROW * rowsPerKey : 0;
+      cost +=
+          keyCount
+              * (PROBE_COST_PER_KEY_AND_BATCH
+                  + Math.clamp(rowsPerKey - 1, 0, 1) * (READ_COST_PER_TUPLE + rowCost));
+      loadedKeyCount += keyCount * batch.getRowCount() / snapshot.getRowLimit();
+    }
+    return Math.round(cost + loadedKeyCount * LOAD_COST_PER_KEY / workerCount);
   }
 
   private static List<int[]> findTouchedRows(

@@ -2,6 +2,7 @@ package dev.fdrepair.repair.count.aggregate;
 
 import static com.google.common.base.Preconditions.checkState;
 
+import dev.fdrepair.core.table.RowBatch;
 import dev.fdrepair.repair.count.Determinant;
 import dev.fdrepair.repair.count.GroupRows;
 import dev.fdrepair.repair.count.codec.RowAddresses;
@@ -24,6 +25,7 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -163,13 +165,21 @@ final class RowLocator {
 
   private Int2ObjectMap<IntList> groupSegmentRows(int batchIndex) {
     Snapshot snapshot = context.getSnapshot();
+    RowBatch base = snapshot.getBatch(batchIndex).getBase();
     BitSet changedRows =
         context
             .exceptions()
             .findRowsThatDifferFromBase(snapshot, batchIndex, channel.getGrouping().listColumns());
-    Int2ObjectMap<IntList> rowsByFirstRow =
-        SegmentTuples.groupRows(snapshot.getBatch(batchIndex).getBase(), channel.getGrouping());
-    rowsByFirstRow.values().forEach(rows -> rows.removeIf(changedRows::get));
+    var rowsByFirstRow = new Int2ObjectOpenHashMap<IntList>();
+    for (IntList rows :
+        SegmentTuples.groupRows(
+            base,
+            channel.getGrouping(),
+            IntStream.range(0, base.getRowCount()).toArray(),
+            _ -> false)) {
+      rowsByFirstRow.put(rows.getInt(0), rows);
+      rows.removeIf(changedRows::get);
+    }
     return rowsByFirstRow;
   }
 

@@ -7,10 +7,11 @@ import dev.fdrepair.core.table.RowBatch;
 import dev.fdrepair.repair.count.Grouping;
 import dev.fdrepair.repair.wire.ByteSlice;
 import dev.fdrepair.repair.wire.MessageReader;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
-import java.util.BitSet;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
@@ -70,13 +71,16 @@ public final class KeyFilter {
 
   /** Returns the live rows of {@code batch} that have one of the keys, ascending. */
   public int[] findRows(RowBatch batch) {
-    BitSet candidates = findCandidateRows(batch);
-    candidates.andNot(batch.getDeletedRows());
-    return filterRows(batch, candidates.stream().toArray());
+    IntArrayList candidates = findCandidateRows(batch);
+    candidates.removeIf(batch.getDeletedRows()::get);
+    return filterRows(batch, candidates.toIntArray());
   }
 
   /** Returns those of the ascending {@code rows} of {@code batch} that have one of the keys. */
   public int[] filterRows(RowBatch batch, int[] rows) {
+    if (rows.length == 0) {
+      return rows;
+    }
     int[] remainingRows = rows.clone();
     long[] sums = new long[rows.length];
     int count = rows.length;
@@ -110,14 +114,15 @@ public final class KeyFilter {
   }
 
   /** Probes the most selective index, or else scans the column with the smallest dictionary. */
-  private BitSet findCandidateRows(RowBatch batch) {
+  private IntArrayList findCandidateRows(RowBatch batch) {
     List<Integer> positions = sortByDictionarySize(batch);
     for (int position : positions.reversed()) {
       ColumnIndex index = batch.findIndex(keyColumns.get(position));
       IntOpenHashSet hashes = cellHashes.get(position);
       if (index != null && hashes.size() <= batch.getRowCount() / ROWS_PER_PROBE) {
-        var rows = new BitSet();
-        index.visitCandidateRows(hashes.toIntArray(), hashes.size(), (_, row) -> rows.set(row));
+        var rows = new IntArrayList();
+        index.visitCandidateRows(hashes.toIntArray(), hashes.size(), (_, row) -> rows.add(row));
+        sortDistinct(rows);
         return rows;
       }
     }
@@ -134,7 +139,19 @@ public final class KeyFilter {
         + batch.getRowCount() * Math.min(1, cellHashes.get(position).size() / dictionarySize);
   }
 
-  private BitSet scanColumn(RowBatch batch, int position) {
+  private static void sortDistinct(IntArrayList rows) {
+    int[] elements = rows.elements();
+    Arrays.sort(elements, 0, rows.size());
+    int count = 0;
+    for (int i = 0; i < rows.size(); i++) {
+      if (count == 0 || elements[i] != elements[count - 1]) {
+        elements[count++] = elements[i];
+      }
+    }
+    rows.size(count);
+  }
+
+  private IntArrayList scanColumn(RowBatch batch, int position) {
     ColumnVector column = batch.getColumn(keyColumns.get(position));
     int[] hashes = hashDictionary(column);
     boolean[] isAccepted = new boolean[hashes.length];
@@ -142,21 +159,21 @@ public final class KeyFilter {
     for (int code = ColumnVector.NULL_CODE + 1; code < hashes.length; code++) {
       isAccepted[code] = acceptedHashes.contains(hashes[code]);
     }
-    long[] words = new long[Math.ceilDiv(batch.getRowCount(), Long.SIZE)];
+    var rows = new IntArrayList();
     int[] codes = new int[Math.min(CHUNK_SIZE, batch.getRowCount())];
     for (int firstRow = 0; firstRow < batch.getRowCount(); firstRow += CHUNK_SIZE) {
       int count = Math.min(CHUNK_SIZE, batch.getRowCount() - firstRow);
       column.readCodes(firstRow, count, codes);
-      markRows(codes, count, isAccepted, firstRow, words);
+      listAcceptedRows(codes, count, isAccepted, firstRow, rows);
     }
-    return BitSet.valueOf(words);
+    return rows;
   }
 
-  private static void markRows(
-      int[] codes, int count, boolean[] isAccepted, int firstRow, long[] words) {
+  private static void listAcceptedRows(
+      int[] codes, int count, boolean[] isAccepted, int firstRow, IntArrayList rows) {
     for (int i = 0; i < count; i++) {
       if (isAccepted[codes[i]]) {
-        words[(firstRow + i) / Long.SIZE] |= 1L << (firstRow + i);
+        rows.add(firstRow + i);
       }
     }
   }

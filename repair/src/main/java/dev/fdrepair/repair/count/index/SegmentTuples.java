@@ -7,18 +7,18 @@ import dev.fdrepair.core.Hashes;
 import dev.fdrepair.core.table.ColumnVector;
 import dev.fdrepair.core.table.RowBatch;
 import dev.fdrepair.repair.count.Grouping;
-import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
-import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
-import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.IntPredicate;
 import java.util.function.ObjIntConsumer;
 
 /**
@@ -28,7 +28,7 @@ import java.util.function.ObjIntConsumer;
  */
 public final class SegmentTuples {
   /** With smaller groups, reading their rows costs no more than the cache saves. */
-  private static final int MIN_ROWS_PER_TUPLE = 16;
+  public static final int MIN_ROWS_PER_TUPLE = 16;
 
   /** The keys are compared by identity. The collector frees the values if the heap is short. */
   private static final LoadingCache<RowBatch, Map<Grouping, Optional<SegmentTuples>>> CACHE =
@@ -66,20 +66,25 @@ public final class SegmentTuples {
     return CACHE.getUnchecked(base).computeIfAbsent(grouping, _ -> countTuples(base, grouping));
   }
 
-  /** Scans {@code base}, and returns the rows of each tuple by its first row. */
-  public static Int2ObjectMap<IntList> groupRows(RowBatch base, Grouping grouping) {
-    var rowsByHash = new Long2ObjectOpenHashMap<IntList>();
-    scanCodes(
-        base,
-        grouping,
-        (hashes, firstRow) -> {
-          for (int i = 0; i < hashes.length; i++) {
-            rowsByHash.computeIfAbsent(hashes[i], _ -> new IntArrayList()).add(firstRow + i);
-          }
-        });
-    var rowsByFirstRow = new Int2ObjectOpenHashMap<IntList>();
-    rowsByHash.values().forEach(rows -> rowsByFirstRow.put(rows.getInt(0), rows));
-    return rowsByFirstRow;
+  /**
+   * Returns the ascending {@code rows} of any batch in lists of equal tuples, ordered by first row.
+   * A row that {@code isSeparate} gets a list of its own.
+   */
+  public static List<IntList> groupRows(
+      RowBatch batch, Grouping grouping, int[] rows, IntPredicate isSeparate) {
+    long[] hashes = new long[rows.length];
+    int[] codes = new int[rows.length];
+    Arrays.setAll(hashes, i -> isSeparate.test(rows[i]) ? ~rows[i] : 1);
+    BitSet columns = rows.length > 1 ? grouping.listColumns() : new BitSet();
+    for (int column = columns.nextSetBit(0); column >= 0; column = columns.nextSetBit(column + 1)) {
+      batch.getColumn(column).gatherCodes(rows, rows.length, codes);
+      combineCodes(codes, hashes);
+    }
+    var rowsByHash = new Long2ObjectLinkedOpenHashMap<IntList>();
+    for (int i = 0; i < rows.length; i++) {
+      rowsByHash.computeIfAbsent(hashes[i], _ -> new IntArrayList(1)).add(rows[i]);
+    }
+    return List.copyOf(rowsByHash.values());
   }
 
   /** Visits the tuples that have a key of {@code filter}. */
