@@ -1,5 +1,6 @@
 package dev.fdrepair.repair;
 
+import dev.fdrepair.core.Progress.Phase;
 import dev.fdrepair.core.exchange.Exchange;
 import dev.fdrepair.core.rules.Rule;
 import dev.fdrepair.core.table.Rewrite;
@@ -53,10 +54,10 @@ public final class RepairPass {
   }
 
   private RepairResult runStages() {
-    context.phaseListener().accept("screen");
+    context.phaseListener().accept(Phase.SCREEN);
     TimestampCheck.checkColumns(table, exchange);
     counter.screenSnapshot();
-    context.phaseListener().accept("count");
+    context.phaseListener().accept(Phase.COUNT);
     Violations violations = findViolations(RowSelection.DISSENTING_OR_DISPERSED);
     exchange.getMemory().reserveBytes(HEAP_BYTES_PER_GROUP * violations.localGroups().size());
     List<String> earlyBreaches =
@@ -65,7 +66,7 @@ public final class RepairPass {
             : List.of();
     new ProtectedConflicts(table, counter, exchange).checkRepairExists();
     DecisionEngine.Result result = repairViolations(violations);
-    context.phaseListener().accept("recheck");
+    context.phaseListener().accept(Phase.RECHECK);
     counter.recheckTable();
     List<List<Rewrite>> rewritesByBatch = table.getRewrites();
     List<String> breaches =
@@ -84,7 +85,7 @@ public final class RepairPass {
 
   private DecisionEngine.Result repairViolations(Violations violations) {
     if (options.policy() == RepairPolicy.GUARDED) {
-      context.phaseListener().accept("inference");
+      context.phaseListener().accept(Phase.INFERENCE);
       return DecisionEngine.repairTable(
           table,
           counter,
@@ -94,7 +95,7 @@ public final class RepairPass {
           options.parameters(),
           violations);
     }
-    context.phaseListener().accept("classes");
+    context.phaseListener().accept(Phase.CLASSES);
     if (!violations.isTableConsistent()) {
       new MergeRepair(table, counter, exchange).repairTable();
     }

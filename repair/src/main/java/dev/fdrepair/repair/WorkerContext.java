@@ -1,5 +1,6 @@
 package dev.fdrepair.repair;
 
+import dev.fdrepair.core.Progress.Phase;
 import dev.fdrepair.core.Schema;
 import dev.fdrepair.core.env.Scheduler;
 import dev.fdrepair.core.env.ScratchSpace;
@@ -19,7 +20,7 @@ import java.util.function.Consumer;
  *
  * @param batches this worker's part of the snapshot
  * @param memoryBudgetBytes the heap that the job's messages and hash tables may occupy
- * @param phaseListener receives the name of each phase when it starts, on the calling task
+ * @param phaseListener receives each phase when it starts, on the calling task
  */
 public record WorkerContext(
     Schema schema,
@@ -29,7 +30,7 @@ public record WorkerContext(
     Scheduler scheduler,
     long memoryBudgetBytes,
     ScratchSpace scratchSpace,
-    Consumer<String> phaseListener) {
+    Consumer<Phase> phaseListener) {
 
   /** Returns the same job with other rules and rows. */
   public WorkerContext withTable(RuleSet otherRules, List<RowBatch> otherBatches) {

@@ -34,7 +34,7 @@ import dev.fdrepair.server.pass.LocalSnapshots;
 import dev.fdrepair.server.pass.PassScheduler;
 import dev.fdrepair.server.pass.PassService;
 import dev.fdrepair.server.pass.PatchStager;
-import dev.fdrepair.server.pass.RepairStager;
+import dev.fdrepair.server.pass.RepairJobRunner;
 import dev.fdrepair.server.pass.RepairWorker;
 import dev.fdrepair.server.raft.GroupId;
 import dev.fdrepair.server.raft.GroupStatus;
@@ -167,7 +167,7 @@ public final class Node implements AutoCloseable {
         new Participants(scheduler, transport, options.config(), options.getNodeId());
     var operations =
         new OperationCoordinator(
-            scheduler, controller, participants, new RepairStager(environment.random(), jobs));
+            scheduler, controller, participants, new RepairJobRunner(environment.random(), jobs));
     new ControllerService(scheduler, controller).registerHandlers(dispatcher);
     new OperationService(controller, operations).registerHandlers(dispatcher);
     new PassService(scheduler, controller, operations, createClient()).registerHandlers(dispatcher);

@@ -1,6 +1,7 @@
 package dev.fdrepair.repair.check;
 
 import com.google.common.collect.Streams;
+import dev.fdrepair.core.Progress.Phase;
 import dev.fdrepair.core.Value;
 import dev.fdrepair.core.exchange.Exchange;
 import dev.fdrepair.core.memory.MemoryAccount;
@@ -47,7 +48,7 @@ public final class RuleChecker {
 
   /** Returns one report per rule, in rule order, equal on all workers. */
   public static List<RuleReport> checkTable(WorkerContext context, long seed) {
-    context.phaseListener().accept("check");
+    context.phaseListener().accept(Phase.CHECK);
     Exchange exchange = context.exchange();
     List<Rule> rules = context.rules().rules();
     var table = new WorkingTable(context.schema(), context.rules(), context.batches());

@@ -1,5 +1,6 @@
 package dev.fdrepair.repair.verify;
 
+import dev.fdrepair.core.Progress.Phase;
 import dev.fdrepair.core.exchange.Exchange;
 import dev.fdrepair.core.table.RowBatch;
 import dev.fdrepair.repair.WorkerContext;
@@ -47,7 +48,7 @@ public final class Verifier {
 
   /** Returns one entry per rule, in rule order, equal on all workers. */
   public static List<RuleViolations> verifyTable(WorkerContext context) {
-    context.phaseListener().accept("verify");
+    context.phaseListener().accept(Phase.VERIFY);
     return new Verifier(ExceptionColumns.replaceMarks(context)).verifyRules();
   }
 

@@ -1,6 +1,7 @@
 package dev.fdrepair.server.job;
 
 import dev.fdrepair.core.Hashes;
+import dev.fdrepair.core.Progress;
 import dev.fdrepair.server.controller.Cancellation;
 import dev.fdrepair.server.controller.Leadership;
 import java.time.Duration;
@@ -11,7 +12,7 @@ import java.util.function.Consumer;
  *
  * @param seriesId unique in the cluster, and shared by all attempts of the same work
  * @param number counts from 1
- * @param phaseListener receives what the job is doing or waiting for, on any thread
+ * @param progressListener receives what the job is doing or waiting for, on any thread
  */
 public record JobAttempt(
     Leadership leadership,
@@ -19,7 +20,7 @@ public record JobAttempt(
     int number,
     Availability availability,
     Cancellation cancellation,
-    Consumer<String> phaseListener) {
+    Consumer<Progress> progressListener) {
   /** Any coordinator can derive the id, and so find the workers of its predecessor. */
   long getJobId() {
     return Hashes.combineHashes(Hashes.mixBits(seriesId), number);

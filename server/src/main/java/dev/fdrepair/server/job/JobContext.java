@@ -1,5 +1,6 @@
 package dev.fdrepair.server.job;
 
+import dev.fdrepair.core.Progress.Phase;
 import dev.fdrepair.rpc.exchange.NetworkExchange;
 import dev.fdrepair.server.controller.Cancellation;
 import java.util.List;
@@ -9,11 +10,11 @@ import java.util.function.Consumer;
  * What one worker's function runs with.
  *
  * @param shards the local shards to read; each shard of the cluster belongs to exactly one worker
- * @param phaseListener receives the name of each phase when it starts, on the worker's task
+ * @param phaseListener receives each phase when it starts, on the worker's task
  * @param cancellation the function waits through this for everything but {@code exchange}
  */
 public record JobContext(
     List<Integer> shards,
     NetworkExchange exchange,
-    Consumer<String> phaseListener,
+    Consumer<Phase> phaseListener,
     Cancellation cancellation) {}

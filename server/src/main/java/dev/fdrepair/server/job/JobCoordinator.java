@@ -5,6 +5,7 @@ import com.google.protobuf.MessageLite;
 import dev.fdrepair.client.admin.proto.NodeStatus;
 import dev.fdrepair.core.ErrorCode;
 import dev.fdrepair.core.FdRepairException;
+import dev.fdrepair.core.Progress;
 import dev.fdrepair.core.env.Futures;
 import dev.fdrepair.core.env.Scheduler;
 import dev.fdrepair.rpc.ClusterConfig;
@@ -33,7 +34,7 @@ import java.util.stream.IntStream;
  */
 public final class JobCoordinator {
   private static final Duration AVAILABILITY_CHECK_INTERVAL = Duration.ofMillis(100);
-  private static final String WAITING_PREFIX = "waiting: ";
+
   private static final Duration DESCRIBE_TIMEOUT = Duration.ofSeconds(2);
 
   /** Nearly every node has a worker, so a new coordinator asks only this many for the job. */
@@ -85,11 +86,6 @@ public final class JobCoordinator {
                 .get(index)
                 .startWorker(sharedRequest.toBuilder().addAllShards(shards.get(index)).build()));
     return awaitWorkers(type, monitors, attempt);
-  }
-
-  /** Whether a job in the phase {@code name} has opened its snapshot. */
-  public static boolean isComputationPhase(String name) {
-    return !name.isEmpty() && !name.equals(Worker.FIRST_PHASE) && !name.startsWith(WAITING_PREFIX);
   }
 
   /** Like {@link #runJob}, for an attempt whose workers an earlier leader has started. */
@@ -153,7 +149,7 @@ public final class JobCoordinator {
         if (scheduler.getNanoTime() - deadlineNanos > 0) {
           throw unavailable;
         }
-        attempt.phaseListener().accept(WAITING_PREFIX + unavailable.getMessage());
+        attempt.progressListener().accept(new Progress.Waiting(unavailable.getMessage()));
       }
       attempt.cancellation().sleep(AVAILABILITY_CHECK_INTERVAL);
     }

@@ -1,41 +1,42 @@
 package dev.fdrepair.server.job;
 
 import dev.fdrepair.client.admin.proto.PhaseTime;
+import dev.fdrepair.core.Progress.Phase;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Supplier;
 
 /**
- * Attributes time, sent bytes and exchange rounds to named phases. A phase that occurs several
- * times is summed. One task owns the timer; any thread may call {@link #getCurrentPhase}.
+ * Attributes time, sent bytes and exchange rounds to phases. A phase that occurs several times is
+ * summed. One task owns the timer; any thread may call {@link #getCurrentPhase}.
  */
 final class PhaseTimer {
   private final Supplier<Counters> counterSupplier;
-  private final Map<String, PhaseTime> phases = new LinkedHashMap<>();
+  private final Map<Phase, PhaseTime> phases = new LinkedHashMap<>();
   private Counters phaseStart;
-  private volatile String currentPhase;
+  private volatile Phase currentPhase;
 
   /** Cumulative readings, of which only differences are meaningful. */
   record Counters(long nanos, long waitNanos, long sentBytes, int roundCount) {}
 
-  PhaseTimer(String firstPhase, Supplier<Counters> counterSupplier) {
+  PhaseTimer(Phase firstPhase, Supplier<Counters> counterSupplier) {
     this.counterSupplier = counterSupplier;
     this.phaseStart = counterSupplier.get();
     this.currentPhase = firstPhase;
   }
 
-  String getCurrentPhase() {
+  Phase getCurrentPhase() {
     return currentPhase;
   }
 
   /** Ends the current phase and starts {@code phase}. */
-  void startPhase(String phase) {
+  void startPhase(Phase phase) {
     Counters now = counterSupplier.get();
     long elapsedNanos = now.nanos() - phaseStart.nanos();
     PhaseTime ended =
         PhaseTime.newBuilder()
-            .setName(currentPhase)
+            .setName(currentPhase.getLabel())
             .setSeconds(elapsedNanos / 1e9)
             .setBusySeconds((elapsedNanos - now.waitNanos() + phaseStart.waitNanos()) / 1e9)
             .setBytesShipped(now.sentBytes() - phaseStart.sentBytes())

@@ -3,6 +3,7 @@ package dev.fdrepair.server.job;
 import com.google.protobuf.ByteString;
 import dev.fdrepair.core.ErrorCode;
 import dev.fdrepair.core.FdRepairException;
+import dev.fdrepair.core.Progress.Phase;
 import dev.fdrepair.core.env.Scheduler;
 import dev.fdrepair.rpc.TrafficClass;
 import dev.fdrepair.rpc.Transport;
@@ -21,7 +22,6 @@ import org.jspecify.annotations.Nullable;
 
 /** This node's part of one job. One task calls {@link #runFunction}; the rest is thread-safe. */
 final class Worker {
-  static final String FIRST_PHASE = "open";
 
   /** Longer than an election, so that a new coordinator finds the workers still running. */
   private static final Duration LEASE_CHECK_INTERVAL = Duration.ofSeconds(20);
@@ -47,7 +47,7 @@ final class Worker {
     this.neighbors = new NeighborMonitor(scheduler, transport, request, exchange.getWorkerIndex());
     this.phaseTimer =
         new PhaseTimer(
-            FIRST_PHASE,
+            Phase.OPEN,
             () ->
                 new PhaseTimer.Counters(
                     scheduler.getNanoTime(),
@@ -101,7 +101,7 @@ final class Worker {
 
   private WorkerStatus getStatus() {
     return finalStatus.getNow(
-        WorkerStatus.newBuilder().setPhase(phaseTimer.getCurrentPhase()).build());
+        WorkerStatus.newBuilder().setPhase(phaseTimer.getCurrentPhase().name()).build());
   }
 
   NeighborMonitor getNeighbors() {

@@ -4,6 +4,8 @@ import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import com.google.protobuf.MessageLite;
 import dev.fdrepair.core.ErrorCode;
 import dev.fdrepair.core.FdRepairException;
+import dev.fdrepair.core.Progress;
+import dev.fdrepair.core.Progress.Phase;
 import dev.fdrepair.core.env.Futures;
 import dev.fdrepair.core.env.Scheduler;
 import dev.fdrepair.rpc.Method;
@@ -51,7 +53,7 @@ final class WorkerMonitor {
   private final int nodeId;
   private final JobId jobId;
   private final Duration holdTime;
-  private final Consumer<String> phaseListener;
+  private final Consumer<Progress> progressListener;
   private final CompletableFuture<WorkerOutput> output = new CompletableFuture<>();
   private final Map<Integer, Long> reportNanosByNeighbor = new ConcurrentHashMap<>();
 
@@ -68,7 +70,7 @@ final class WorkerMonitor {
     this.context = context;
     this.nodeId = nodeId;
     this.jobId = JobId.newBuilder().setId(attempt.getJobId()).build();
-    this.phaseListener = attempt.phaseListener();
+    this.progressListener = attempt.progressListener();
     this.holdTime = isFirst ? Controller.LONG_POLL_TIMEOUT : MAX_HOLD_TIME;
   }
 
@@ -177,7 +179,7 @@ final class WorkerMonitor {
       handleWorkerFailure(status.getFailure());
     } else {
       if (!output.isDone()) {
-        phaseListener.accept(status.getPhase());
+        progressListener.accept(Phase.valueOf(status.getPhase()));
       }
       pollWorker(holdTime);
     }

@@ -6,6 +6,8 @@ import dev.fdrepair.client.admin.proto.PassStatistics;
 import dev.fdrepair.client.controller.proto.OperationKind;
 import dev.fdrepair.core.ErrorCode;
 import dev.fdrepair.core.FdRepairException;
+import dev.fdrepair.core.Progress;
+import dev.fdrepair.core.Progress.Phase;
 import dev.fdrepair.core.env.Scheduler;
 import dev.fdrepair.server.controller.Catalog;
 import dev.fdrepair.server.controller.Controller;
@@ -43,9 +45,9 @@ public final class OperationCoordinator {
   }
 
   /** Returns what an open operation is doing or waiting for. */
-  public String getPhase(long operationId) {
+  public Progress getProgress(long operationId) {
     OperationDriver driver = currentDrivers.get(operationId);
-    return driver == null ? "start" : driver.getPhase();
+    return driver == null ? Phase.START : driver.getProgress();
   }
 
   /** The leader task. It wakes on every change of the catalog. */

@@ -8,6 +8,8 @@ import dev.fdrepair.client.controller.proto.Outcome;
 import dev.fdrepair.client.controller.proto.Retention;
 import dev.fdrepair.core.ErrorCode;
 import dev.fdrepair.core.FdRepairException;
+import dev.fdrepair.core.Progress;
+import dev.fdrepair.core.Progress.Phase;
 import dev.fdrepair.core.env.Scheduler;
 import dev.fdrepair.server.controller.Cancellation;
 import dev.fdrepair.server.controller.Catalog;
@@ -18,7 +20,6 @@ import dev.fdrepair.server.controller.proto.CloseOperation;
 import dev.fdrepair.server.controller.proto.DecideOperation;
 import dev.fdrepair.server.controller.proto.OperationRecord;
 import dev.fdrepair.server.controller.proto.TableRecord;
-import dev.fdrepair.server.job.JobCoordinator;
 import java.time.Duration;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -46,7 +47,7 @@ final class OperationDriver {
   private final Leadership leadership;
   private final long operationId;
   private final Cancellation stagingCancellation;
-  private volatile String phase = "snapshot";
+  private volatile Progress progress = Phase.SNAPSHOT;
   private Scheduler.@Nullable Timer deadlineTimer;
 
   /** Whether the workers of the latest attempt have run, or may have under an earlier leader. */
@@ -64,8 +65,8 @@ final class OperationDriver {
   }
 
   /** Returns what the operation is doing or waiting for. */
-  String getPhase() {
-    return phase;
+  Progress getProgress() {
+    return progress;
   }
 
   /** Aborts the operation with {@code reason} after {@code timeout}. Replaces the last deadline. */
@@ -78,7 +79,8 @@ final class OperationDriver {
                 timeout,
                 () ->
                     cancelStaging(
-                        new FdRepairException(ErrorCode.TIMEOUT, reason + " (" + phase + ")")));
+                        new FdRepairException(
+                            ErrorCode.TIMEOUT, reason + " (" + progress.getLabel() + ")")));
   }
 
   /** Interrupts every step before the decision. */
@@ -95,7 +97,7 @@ final class OperationDriver {
     OperationRecord operation = getOperation();
     PassStatistics.Builder statistics = PassStatistics.newBuilder();
     runPhase(
-        "commit",
+        Phase.COMMIT,
         statistics,
         () ->
             statistics.mergeFrom(
@@ -150,7 +152,7 @@ final class OperationDriver {
               failure);
         }
         LOGGER.info("Operation {} starts another attempt: {}", operationId, failure.getMessage());
-        phase = "waiting: " + failure.getMessage();
+        progress = new Progress.Waiting(failure.getMessage());
       }
       stagingCancellation.sleep(
           RETRY_DELAY_PER_ATTEMPT.multipliedBy(Math.min(failureCount, MAX_RETRY_MULTIPLIER)));
@@ -162,14 +164,16 @@ final class OperationDriver {
     PassStatistics.Builder statistics = PassStatistics.newBuilder();
     if (getOperation().getAttempt() == 0) {
       runPhase(
-          "snapshot", statistics, () -> participants.beginAll(getOperation(), stagingCancellation));
+          Phase.SNAPSHOT,
+          statistics,
+          () -> participants.beginAll(getOperation(), stagingCancellation));
     }
     StagingAttempt attempt = openAttempt(isInherited);
     Stager.Result staged = dependencies.stager().stageChange(attempt);
     statistics.mergeFrom(staged.statistics());
     if (staged.outcome() == Outcome.COMMITTED) {
       runPhase(
-          "prepare",
+          Phase.PREPARE,
           statistics,
           () -> participants.prepareAll(attempt.operation(), stagingCancellation));
     }
@@ -194,27 +198,28 @@ final class OperationDriver {
             .findTable(operation.getTable().getName())
             .orElseThrow(
                 () -> new FdRepairException(ErrorCode.ABORTED, "the operation is decided"));
-    phase = "stage";
+    progress = Phase.STAGE;
     haveWorkersRun = isInherited && operation.getKind() == OperationKind.REPAIR;
     return new StagingAttempt(
-        operation, table, isInherited, leadership, stagingCancellation, this::recordJobPhase);
+        operation, table, isInherited, leadership, stagingCancellation, this::recordJobProgress);
   }
 
-  private void recordJobPhase(String name) {
-    phase = name;
-    if (JobCoordinator.isComputationPhase(name)) {
+  private void recordJobProgress(Progress jobProgress) {
+    progress = jobProgress;
+    if (jobProgress instanceof Phase && !jobProgress.equals(Phase.OPEN)) {
       haveWorkersRun = true;
     }
   }
 
   /** An APPLY records no phases, because its pass already has those of the dry run. */
-  private void runPhase(String name, PassStatistics.Builder statistics, Runnable step) {
-    phase = name;
+  private void runPhase(Phase phase, PassStatistics.Builder statistics, Runnable step) {
+    progress = phase;
     long startNanos = dependencies.scheduler().getNanoTime();
     step.run();
     if (getOperation().getKind() != OperationKind.APPLY) {
       long elapsedNanos = dependencies.scheduler().getNanoTime() - startNanos;
-      statistics.addPhases(PhaseTime.newBuilder().setName(name).setSeconds(elapsedNanos / 1e9));
+      statistics.addPhases(
+          PhaseTime.newBuilder().setName(phase.getLabel()).setSeconds(elapsedNanos / 1e9));
     }
   }
 

@@ -1,5 +1,6 @@
 package dev.fdrepair.server.operation;
 
+import dev.fdrepair.core.Progress;
 import dev.fdrepair.server.controller.Cancellation;
 import dev.fdrepair.server.controller.Leadership;
 import dev.fdrepair.server.controller.proto.OperationRecord;
@@ -14,7 +15,7 @@ import java.util.function.Consumer;
  * @param isInherited whether an earlier leader started this attempt, whose work may still be
  *     running
  * @param cancellation fires on an abort, at the operation's deadline and when the leadership ends
- * @param phaseListener receives what the attempt is doing or waiting for, on any thread
+ * @param progressListener receives what the attempt is doing or waiting for, on any thread
  */
 public record StagingAttempt(
     OperationRecord operation,
@@ -22,4 +23,4 @@ public record StagingAttempt(
     boolean isInherited,
     Leadership leadership,
     Cancellation cancellation,
-    Consumer<String> phaseListener) {}
+    Consumer<Progress> progressListener) {}

@@ -7,6 +7,8 @@ import dev.fdrepair.client.controller.proto.TableDescriptor;
 import dev.fdrepair.client.table.proto.ViewSelector;
 import dev.fdrepair.core.ErrorCode;
 import dev.fdrepair.core.FdRepairException;
+import dev.fdrepair.core.Progress;
+import dev.fdrepair.core.Progress.Phase;
 import dev.fdrepair.core.env.Environment;
 import dev.fdrepair.core.env.Scheduler;
 import dev.fdrepair.core.memory.MemoryBudget;
@@ -36,7 +38,7 @@ final class Inspection {
   private final Cancellation cancellation;
   private final PollLease lease;
   private volatile CompletableFuture<ViolationReport> report = new CompletableFuture<>();
-  private volatile String phase = "start";
+  private volatile Progress progress = Phase.START;
 
   /** A check over the memory budget is repeated without its forecast, then without samples. */
   private boolean omitsForecast;
@@ -71,7 +73,8 @@ final class Inspection {
         report.thenApply(result -> InspectResponse.newBuilder().setReport(result).build());
     scheduler.schedule(
         Controller.LONG_POLL_TIMEOUT,
-        () -> response.complete(InspectResponse.newBuilder().setPhase(phase).build()));
+        () ->
+            response.complete(InspectResponse.newBuilder().setPhase(progress.getLabel()).build()));
     return response;
   }
 
@@ -93,7 +96,7 @@ final class Inspection {
       try {
         var attempt =
             new JobAttempt(
-                leadership, seed, number, AVAILABILITY, cancellation, name -> phase = name);
+                leadership, seed, number, AVAILABILITY, cancellation, update -> progress = update);
         return jobs
             .runJob(type, createParameters(controller), attempt)
             .workerResults()

@@ -3,6 +3,7 @@ package dev.fdrepair.server.pass;
 import dev.fdrepair.client.admin.AdminMethods;
 import dev.fdrepair.client.admin.proto.InspectRequest;
 import dev.fdrepair.client.admin.proto.InspectResponse;
+import dev.fdrepair.core.Progress;
 import dev.fdrepair.core.env.Environment;
 import dev.fdrepair.rpc.Dispatcher;
 import dev.fdrepair.server.controller.Controller;
@@ -60,7 +61,7 @@ public final class InspectionService {
     var response = new CompletableFuture<InspectResponse>();
     InspectResponse waiting =
         InspectResponse.newBuilder()
-            .setPhase("waiting: another verify or check is running")
+            .setPhase(new Progress.Waiting("another verify or check is running").getLabel())
             .build();
     environment
         .scheduler()

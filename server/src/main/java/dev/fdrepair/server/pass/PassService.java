@@ -191,7 +191,7 @@ public final class PassService {
       return pass;
     }
     return pass.toBuilder()
-        .setPhase(coordinator.getPhase(table.getLockOperationId()))
+        .setPhase(coordinator.getProgress(table.getLockOperationId()).getLabel())
         .setSeconds(PassHistory.getElapsedSeconds(pass, scheduler.getCurrentTimeMillis()))
         .build();
   }

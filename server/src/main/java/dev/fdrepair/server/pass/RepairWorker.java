@@ -1,6 +1,7 @@
 package dev.fdrepair.server.pass;
 
 import dev.fdrepair.client.admin.proto.PassStatistics;
+import dev.fdrepair.core.Progress.Phase;
 import dev.fdrepair.repair.RepairOptions;
 import dev.fdrepair.repair.RepairPass;
 import dev.fdrepair.repair.RepairResult;
@@ -65,7 +66,7 @@ public final class RepairWorker {
         touchedCells.isPresent()
             ? RepairPass.runIncrementalPass(context, options, touchedCells.get())
             : RepairPass.runFullPass(context, options);
-    context.phaseListener().accept("stage");
+    context.phaseListener().accept(Phase.STAGE);
     PassDecisions decisions = PassDecisions.combineDecisions(result, context.exchange());
     var counts = new RewriteStatistics(context.schema(), context.rules().rules());
     DecisionRecords records = collectDecisions(parameters, decisions, counts);

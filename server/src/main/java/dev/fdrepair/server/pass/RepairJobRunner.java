@@ -23,14 +23,14 @@ import java.util.Optional;
 import java.util.random.RandomGenerator;
 
 /** The coordinator's side of a repair attempt: runs the job and sums its workers' statistics. */
-public final class RepairStager implements Stager {
+public final class RepairJobRunner implements Stager {
   /** Every pass withholds much the same decisions, so a frequent schedule must not store them. */
   private static final Duration MIN_WITHHELD_LISTING_INTERVAL = Duration.ofHours(1);
 
   private final RandomGenerator random;
   private final JobCoordinator jobs;
 
-  public RepairStager(RandomGenerator random, JobCoordinator jobs) {
+  public RepairJobRunner(RandomGenerator random, JobCoordinator jobs) {
     this.random = random;
     this.jobs = jobs;
   }
@@ -72,7 +72,7 @@ public final class RepairStager implements Stager {
         new JobAttempt.Availability(
             options.getRequireAllNodes(), Duration.ofMillis(options.getTimeoutMillis())),
         attempt.cancellation(),
-        attempt.phaseListener());
+        attempt.progressListener());
   }
 
   private RepairParameters createParameters(
