@@ -4,25 +4,26 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.HashMultiset;
-import com.google.common.collect.Iterables;
 import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Multiset;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.PriorityQueue;
 import java.util.Queue;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 
 /**
  * The weight of each worker, and its share of each shard. It is a pure function of the reports.
  *
  * <p>The rows are divided into tasks of equal size. A worker above its capacity passes one task at
- * a time along the shortest chain of common shards to a worker below its capacity. Few rows move
- * that way, and a moved row costs more, because its replica may have to read it from the disk.
+ * a time along a chain of common shards to a worker below its capacity. A moved row may have to be
+ * read from the disk, so the chain prefers workers that have received few tasks.
  */
 final class WorkPlan {
   private static final int TASKS_PER_SHARD = 32;
@@ -48,6 +49,7 @@ final class WorkPlan {
 
   private final double[] weights;
   private final int[] taskCounts;
+  private final int[] receivedTaskCounts;
   private final Map<Integer, Shard> shardsByNumber = new TreeMap<>();
   private final ListMultimap<Integer, Shard> shardsByWorker = ArrayListMultimap.create();
 
@@ -70,14 +72,15 @@ final class WorkPlan {
   }
 
   /** One link of a chain, in which a worker receives a task of {@code shard}. */
-  private record Move(int sourceWorker, Shard shard) {}
+  private record Move(int sourceWorker, Shard shard, int targetWorker, int chainCost) {}
 
   WorkPlan(List<WorkerReport> reports) {
     weights = new double[reports.size()];
     taskCounts = new int[reports.size()];
+    receivedTaskCounts = new int[reports.size()];
     indexShards(reports);
-    weighWorkers(reports);
     createTasks();
+    weighWorkers(reports);
     capacity = TOLERATED_IMBALANCE * Arrays.stream(taskCounts).sum() / Arrays.stream(weights).sum();
     for (int worker = 0; worker < weights.length; worker++) {
       while (taskCounts[worker] > capacity * weights[worker]) {
@@ -166,9 +169,7 @@ final class WorkPlan {
 
   private void removeIfReplaceable(int worker) {
     if (shardsByWorker.get(worker).stream().allMatch(shard -> shard.workers.size() > 1)) {
-      shardsByWorker
-          .removeAll(worker)
-          .forEach(shard -> shard.workers.remove(Integer.valueOf(worker)));
+      shardsByWorker.get(worker).forEach(shard -> shard.workers.remove(Integer.valueOf(worker)));
       weights[worker] = 0;
     }
   }
@@ -188,27 +189,43 @@ final class WorkPlan {
     }
   }
 
-  /** Searches breadth-first, and returns false if no chain ends at a worker with spare capacity. */
+  /**
+   * Runs Dijkstra's algorithm, and returns false if no chain ends at a worker with spare capacity.
+   */
   private boolean moveTask(int overloadedWorker) {
     Map<Integer, Move> movesByTarget = new HashMap<>();
-    Queue<Integer> sources = new ArrayDeque<>(List.of(overloadedWorker));
-    while (!sources.isEmpty()) {
-      int source = sources.remove();
-      for (Shard shard :
-          Iterables.filter(shardsByWorker.get(source), shard -> shard.tasks.contains(source))) {
-        for (int target : shard.workers) {
-          if (target != overloadedWorker
-              && movesByTarget.putIfAbsent(target, new Move(source, shard)) == null) {
-            if (taskCounts[target] + 1 <= capacity * weights[target]) {
-              applyMoves(movesByTarget, target);
-              return true;
-            }
-            sources.add(target);
+    Queue<Move> queue =
+        new PriorityQueue<>(
+            Comparator.comparingInt(Move::chainCost).thenComparingInt(Move::targetWorker));
+    // A link's cost depends only on its target, so the first chain to a worker is the cheapest.
+    Consumer<Move> enqueueMove =
+        move -> {
+          if (move.targetWorker() != overloadedWorker
+              && movesByTarget.putIfAbsent(move.targetWorker(), move) == null) {
+            queue.add(move);
           }
+        };
+    visitMoves(overloadedWorker, 0, enqueueMove);
+    for (Move move = queue.poll(); move != null; move = queue.poll()) {
+      int target = move.targetWorker();
+      if (taskCounts[target] + 1 <= capacity * weights[target]) {
+        applyMoves(movesByTarget, target);
+        return true;
+      }
+      visitMoves(target, move.chainCost(), enqueueMove);
+    }
+    return false;
+  }
+
+  private void visitMoves(int source, int chainCost, Consumer<Move> visitor) {
+    for (Shard shard : shardsByWorker.get(source)) {
+      if (shard.tasks.contains(source)) {
+        for (int target : shard.workers) {
+          visitor.accept(
+              new Move(source, shard, target, chainCost + 1 + receivedTaskCounts[target]));
         }
       }
     }
-    return false;
   }
 
   private void applyMoves(Map<Integer, Move> movesByTarget, int lastTarget) {
@@ -217,6 +234,7 @@ final class WorkPlan {
       move.shard().tasks.add(target);
       move.shard().tasks.remove(move.sourceWorker());
       taskCounts[target]++;
+      receivedTaskCounts[target]++;
       taskCounts[move.sourceWorker()]--;
       target = move.sourceWorker();
     }

@@ -41,11 +41,11 @@ final class JobMethods {
 
   private JobMethods() {}
 
-  /** The coordinator's calls to all workers stay off the thread that serves Raft and rows. */
+  /** These calls use the exchange's connections, which are open before a large job starts. */
   private static <Q extends MessageLite, R extends MessageLite> Method<Q, R> defineMethod(
       String name, Parser<Q> requestParser, Parser<R> responseParser) {
     return Method.of(name, Role.NODE, requestParser, responseParser)
-        .withTrafficClass(TrafficClass.BULK);
+        .withTrafficClass(TrafficClass.PASS);
   }
 
   /** Returns the node of each worker, in order of worker index. */

@@ -33,6 +33,7 @@ class WorkPlanTest {
 
     assertThat(plan.listRemainingWorkers()).hasSize(WORKER_COUNT - 1).doesNotContain(7);
     assertThat(computeMaxTime(plan)).isLessThan(1.1);
+    assertThat(plan.getWorkers(2 * 7)).allMatch(worker -> plan.getRowShare(2 * 7, worker) < 0.7);
   }
 
   @Test
