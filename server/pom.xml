@@ -20,6 +20,10 @@
     </dependency>
     <dependency>
       <groupId>dev.fdrepair</groupId>
+      <artifactId>fdrepair-workload</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>dev.fdrepair</groupId>
       <artifactId>fdrepair-client</artifactId>
     </dependency>
     <dependency>

@@ -18,6 +18,7 @@ import dev.fdrepair.server.metrics.HttpEndpoint;
 import dev.fdrepair.server.metrics.Metrics;
 import dev.fdrepair.server.raft.RaftOptions;
 import dev.fdrepair.server.sql.wire.SqlServer;
+import dev.fdrepair.server.warmup.WarmUp;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.channels.FileChannel;
@@ -99,6 +100,11 @@ public final class NodeProcess implements AutoCloseable {
     Node node = Node.start(environment, transport, dispatcher, options);
     resources.register(node::close);
     resources.register(HeapMonitor.start(node.getWorkers())::close);
+    WarmUp.start(
+        environment,
+        options.dataDirectory(),
+        options.jobMemoryBytes(),
+        node.getWorkers()::hasRunningWorker);
     client = FdRepairClient.create(environment, transport, node.getControllerClient());
 
     var listeners = new Listeners(cluster, options.config().getNode(options.getNodeId()).address());

@@ -7,6 +7,7 @@ import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
 
 /**
  * Decides whether a job's next array goes on the heap or into its scratch space, and recycles
@@ -26,6 +27,7 @@ public final class SlabPool {
   private final MemoryAccount memory;
   private final ScratchSpace scratchSpace;
   private final int fullSlabBytes;
+  private final AtomicLong scratchBytes = new AtomicLong();
 
   @GuardedBy("this")
   private final List<ByteBuffer> freeSlabs = new ArrayList<>();
@@ -66,6 +68,11 @@ public final class SlabPool {
     memory.releaseBytes(byteCount);
   }
 
+  /** Returns the bytes that have been allocated in the scratch space. */
+  public long getScratchBytes() {
+    return scratchBytes.get();
+  }
+
   /** Leaves the recycled slabs to the garbage collector. */
   public synchronized void discardFreeSlabs() {
     freeSlabs.forEach(this::releaseBuffer);
@@ -83,6 +90,7 @@ public final class SlabPool {
 
   /** Returns {@code length} zero bytes in the scratch space. */
   ByteBuffer allocateScratch(int length) {
+    scratchBytes.addAndGet(length);
     return scratchSpace.allocateBytes(length).order(ByteOrder.nativeOrder());
   }
 

@@ -20,6 +20,7 @@ public final class IndexBuilder {
   private final CountContext context;
   private final Sources allRows;
   private final SpillableStore recordStore;
+  private final StepTimer timer;
   private final IndexRounds rounds;
 
   /** The weights and recencies of all rows, by their measure in a tally of all columns. */
@@ -29,7 +30,8 @@ public final class IndexBuilder {
     this.context = context;
     allRows = new Sources(context.getSnapshot(), null);
     recordStore = new SpillableStore(context.slabs());
-    rounds = new IndexRounds(context, recordStore);
+    timer = new StepTimer(context);
+    rounds = new IndexRounds(context, recordStore, timer);
   }
 
   /** Returns the index of each of {@code groupings}, which have the same trusts. Collective. */
@@ -50,6 +52,7 @@ public final class IndexBuilder {
 
   /** Deduplicates the closures beside the other groupings, and then indexes their members. */
   private List<KeyIndex> buildIndexes(Map<Grouping, KeyStatistics> statistics) {
+    timer.finishStep("sample");
     List<DependencyClosure> closures = DependencyClosure.chooseClosures(context, statistics);
     List<IndexSpec> specs = new ArrayList<>();
     Map<Grouping, KeyStatistics> others = new LinkedHashMap<>(statistics);
@@ -67,6 +70,9 @@ public final class IndexBuilder {
     List<Representatives> representatives =
         rounds.drainRepresentatives(firstIndexes.subList(0, closures.size()));
 
+    timer.finishStep("representatives");
+    timer.logSteps("all rows");
+
     List<ScanOutput> memberOutputs = new ArrayList<>();
     for (int i = 0; i < closures.size(); i++) {
       Representatives rows = representatives.get(i);
@@ -81,6 +87,7 @@ public final class IndexBuilder {
     List<KeyIndex> indexes = new ArrayList<>(firstIndexes.subList(closures.size(), specs.size()));
     if (!closures.isEmpty()) {
       indexes.addAll(rounds.buildIndexes(memberOutputs));
+      timer.logSteps("the representatives");
     }
     return indexes;
   }

@@ -27,6 +27,7 @@ final class IndexRounds {
 
   private final CountContext context;
   private final SpillableStore recordStore;
+  private final StepTimer timer;
   private final SpillableStore indexStore;
   private final SpillableStore fingerprintStore;
   private final SpillableStore representativeStore;
@@ -50,7 +51,8 @@ final class IndexRounds {
     R runStep(Partition partition, int position, PartitionBuffers buffers);
   }
 
-  IndexRounds(CountContext context, SpillableStore recordStore) {
+  IndexRounds(CountContext context, SpillableStore recordStore, StepTimer timer) {
+    this.timer = timer;
     this.context = context;
     this.recordStore = recordStore;
     indexStore = new SpillableStore(context.slabs());
@@ -60,11 +62,13 @@ final class IndexRounds {
 
   /** Returns the index of each of {@code outputs}, and releases their records. Collective. */
   List<KeyIndex> buildIndexes(List<ScanOutput> outputs) {
+    timer.finishStep("scan");
     long[] recordCounts =
         context
             .exchange()
             .reduceLongs(
                 outputs.stream().mapToLong(ScanOutput::getRecordCount).toArray(), Math::max);
+    timer.finishStep("slower scans");
     List<KeyIndex> indexes = new ArrayList<>();
     for (int i = 0; i < outputs.size(); i++) {
       ScanOutput output = outputs.get(i);
@@ -119,6 +123,7 @@ final class IndexRounds {
 
   private StreamRound sendEntries(List<Partition> batch) {
     return runRound(
+        "entries",
         batch,
         (partition, _, buffers) -> {
           partition
@@ -131,6 +136,7 @@ final class IndexRounds {
   private void finishRounds(List<Partition> batch, StreamRound entries) {
     StreamRound replies =
         runRound(
+            "variants",
             batch,
             (partition, position, buffers) ->
                 partition
@@ -138,11 +144,13 @@ final class IndexRounds {
                     .groupEntries(entries.openStreams(position), null, buffers, indexStore));
     StreamRound checksums =
         runRound(
+            "checksums",
             batch,
             (partition, position, buffers) ->
                 partition.getHeldPart().sendChecksums(replies.openStreams(position), buffers));
     StreamRound verdicts =
         runRound(
+            "checksums",
             batch,
             (partition, position, buffers) ->
                 partition.getOwnedPart().sendVerdict(checksums.openStreams(position), buffers));
@@ -166,10 +174,12 @@ final class IndexRounds {
       List<Partition> batch, StreamRound entries, StreamRound verdicts) {
     StreamRound fingerprints =
         runRound(
+            "corrections",
             batch,
             (partition, position, buffers) ->
                 partition.getHeldPart().sendFingerprints(verdicts.openStreams(position), buffers));
     return runRound(
+        "corrections",
         batch,
         (partition, position, buffers) ->
             partition
@@ -208,8 +218,12 @@ final class IndexRounds {
     return representativeStore.storeLongs(fields.elements(), fields.size());
   }
 
-  private StreamRound runRound(List<Partition> batch, Step<StreamRound.Streams> step) {
-    return new StreamRound(context.exchange(), mapPartitions(batch, step));
+  private StreamRound runRound(String name, List<Partition> batch, Step<StreamRound.Streams> step) {
+    List<StreamRound.Streams> streams = mapPartitions(batch, step);
+    timer.finishStep(name);
+    var round = new StreamRound(context.exchange(), streams);
+    timer.finishStep(name + " round");
+    return round;
   }
 
   private <R> List<R> mapPartitions(List<Partition> batch, Step<R> step) {
