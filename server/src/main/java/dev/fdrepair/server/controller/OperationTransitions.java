@@ -110,7 +110,8 @@ final class OperationTransitions {
       Catalog catalog, OperationRecord operation, DecideOperation command) {
     String name = operation.getTable().getName();
     long version = operation.getDecision().getTableVersion();
-    if (version == 0 || operation.getKind() == OperationKind.DROP) {
+    boolean isCommitted = operation.getDecision().getOutcome() == Outcome.COMMITTED;
+if (version == 0 || (isCommitted && operation.getKind() == OperationKind.DROP)) {
       return catalog.withoutTable(name);
     }
     TableRecord.Builder table = catalog.state().getTablesOrThrow(name).toBuilder();

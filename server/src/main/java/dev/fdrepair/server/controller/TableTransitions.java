@@ -55,19 +55,17 @@ final class TableTransitions {
         catalog, table, createOperation(OperationKind.LOAD, request.getRequestId()));
   }
 
-  /** A drop needs nothing from the shards, so the same command opens and commits it. */
-  static Catalog dropTable(Catalog catalog, DropTableRequest request) {
-    if (catalog.findOperationByRequest(request.getRequestId()).isPresent()) {
-      return catalog;
-    }
-    ReferenceChecks.checkUnreferenced(catalog, request.getTable());
-    Catalog opened =
-        OperationTransitions.openOperation(
-            catalog,
-            catalog.getTable(request.getTable(), request.getTableId()),
-            createOperation(OperationKind.DROP, request.getRequestId()));
-    return OperationTransitions.decideOperation(
-        opened,
+  /** The shards must be prepared, or they would acknowledge writes after the commit. */
+static Catalog beginDrop(Catalog catalog, DropTableRequest request) {
+  if (catalog.findOperationByRequest(request.getRequestId()).isPresent()) { return catalog; }
+  ReferenceChecks.checkUnreferenced(catalog, request.getTable());
+  return OperationTransitions.openOperation(catalog, catalog.getTable(request.getTable(), request.getTableId()), createOperation(OperationKind.DROP, request.getRequestId()));
+}
+
+/** Replays a command of release 0.2.0, which both opens and commits the drop. */
+static Catalog dropTable(Catalog catalog, DropTableRequest request) {
+  if (catalog.findOperationByRequest(request.getRequestId()).isPresent()) { return catalog; }
+  return OperationTransitions.decideOperation(beginDrop(catalog, request),
         DecideOperation.newBuilder()
             .setOperationId(catalog.state().getPosition())
             .setOutcome(Outcome.COMMITTED)
@@ -88,7 +86,7 @@ final class TableTransitions {
     }
     catalog.checkUnlocked(table);
     // Throws if a reference table was dropped while the rules were being validated.
-    change.getReferenceTablesList().forEach(catalog::getTable);
+    change.getReferenceTablesList().forEach(name -> checkNotBeingDropped(catalog, name));
     int version = table.getRulesCount() + 1;
     boolean disablesSchedule =
         table.getScheduleIntervalMillis() > 0
@@ -131,7 +129,12 @@ final class TableTransitions {
     return catalog.withTable(table.build());
   }
 
-  private static OperationRecord.Builder createOperation(OperationKind kind, long requestId) {
+  private static void checkNotBeingDropped(Catalog catalog, String tableName) {
+  TableRecord table = catalog.getTable(tableName);
+  if (catalog.isLocked(tableName) && catalog.getOperation(table.getLockOperationId()).getKind() == OperationKind.DROP) { catalog.checkUnlocked(table); }
+}
+
+private static OperationRecord.Builder createOperation(OperationKind kind, long requestId) {
     return OperationRecord.newBuilder().setKind(kind).setRequestId(requestId);
   }
 

@@ -23,7 +23,7 @@ import java.util.function.Predicate;
 
 /** Runs a driver for every open operation while this node leads the controller. Thread-safe. */
 public final class OperationCoordinator {
-  /** The time that the shards have for a CREATE, and for a LOAD's markers and its commit. */
+  /** The time that the shards have for a CREATE or DROP, and for a LOAD's markers and its commit. */
   private static final Duration COMMIT_TIMEOUT = Duration.ofSeconds(60);
 
   private static final Duration CATALOG_WAIT_TIMEOUT = Duration.ofMinutes(10);
@@ -130,8 +130,8 @@ public final class OperationCoordinator {
       case REPAIR -> repairStager.stageChange(attempt);
       case UNDO -> stageUndo(attempt);
       case LOAD -> awaitCommitRequest(attempt);
-      case CREATE, APPLY -> Stager.Result.forCommit(PassStatistics.getDefaultInstance());
-      case DROP, OPERATION_KIND_UNSPECIFIED, UNRECOGNIZED ->
+      case CREATE, DROP, APPLY -> Stager.Result.forCommit(PassStatistics.getDefaultInstance());
+      case OPERATION_KIND_UNSPECIFIED, UNRECOGNIZED ->
           throw new FdRepairException(
               ErrorCode.INTERNAL,
               "an operation of kind " + attempt.operation().getKind() + " has no staging step");

@@ -70,7 +70,7 @@ public final class OperationService {
     return openOperation(
         request.getTable(),
         request.getRequestId(),
-        CatalogCommand.newBuilder().setDropTable(request));
+        CatalogCommand.newBuilder().setBeginDrop(request));
   }
 
   private CompletableFuture<OperationId> beginLoad(BeginLoadRequest request) {

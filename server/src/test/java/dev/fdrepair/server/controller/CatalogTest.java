@@ -204,7 +204,7 @@ class CatalogTest {
     var deletion = PassRequest.newBuilder().setTable(TABLE).setTableId(tableId).setPass(1);
 
     assertThatThrownBy(() ->
-            fixture.applyCommand(CatalogCommand.newBuilder().setDropTable(drop.setRequestId(-2))))
+            fixture.applyCommand(CatalogCommand.newBuilder().setBeginDrop(drop.setRequestId(-2))))
         .hasMessageContaining("created again");
     assertThatThrownBy(
             () -> fixture.applyCommand(CatalogCommand.newBuilder().setDeletePasses(deletion)))
@@ -212,6 +212,19 @@ class CatalogTest {
   }
 
   @Test
+void dropRemovesTheTableOnlyWhenItCommits() {
+  fixture.createTableWithRules();
+  var drop = DropTableRequest.newBuilder().setTable(TABLE);
+
+  fixture.endOperation(fixture.applyCommand(CatalogCommand.newBuilder().setBeginDrop(drop.setRequestId(-1))), Outcome.ABORTED);
+  long operationId = fixture.applyCommand(CatalogCommand.newBuilder().setBeginDrop(drop.setRequestId(-2)));
+
+  assertThat(fixture.getCatalog().findTable(TABLE)).isPresent();
+  fixture.endOperation(operationId, Outcome.COMMITTED);
+  assertThat(fixture.getCatalog().findTable(TABLE)).isEmpty();
+}
+
+@Test
   void delayedDuplicateDoesNotTurnAScheduleOnAgain() {
     fixture.createTableWithRules();
     setSchedule(-1, 1_000);

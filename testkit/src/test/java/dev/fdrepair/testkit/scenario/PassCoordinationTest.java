@@ -1,5 +1,8 @@
 package dev.fdrepair.testkit.scenario;
 
+import java.util.stream.IntStream;
+import java.util.concurrent.CompletableFuture;
+import dev.fdrepair.client.table.Mutation;
 import static dev.fdrepair.testkit.scenario.ClusterFixture.TABLE;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -309,6 +312,19 @@ class PassCoordinationTest {
   }
 
   @Test
+void shardWithoutALeaderAcknowledgesNoWriteAfterADrop() {
+  fixture.loadDirtyTable(GROUP_COUNT);
+  Table table = fixture.client.openTable(TABLE);
+  fixture.cluster.getProcess(WORKER_ONLY_NODE).kill();
+
+  fixture.admin.dropTable(TABLE);
+  List<CompletableFuture<Boolean>> writes = IntStream.range(0, 200).mapToObj(id -> table.writeAsync(Mutation.put(Key.of("new" + id)).set("city", "lost"))).toList();
+  fixture.simulation.runUntil(() -> writes.stream().allMatch(CompletableFuture::isDone), Duration.ofMinutes(1));
+
+  assertThat(writes).allMatch(CompletableFuture::isCompletedExceptionally);
+}
+
+@Test
   void scheduleSurvivesItsCoordinatorAndYieldsToARuleChange() {
     fixture.loadDirtyTable(GROUP_COUNT);
     passes.setSchedule(TABLE, Duration.ofMillis(1));
