@@ -110,14 +110,17 @@ final class AgeingTable {
   }
 
   /** Equal typos in many rows would be evidence of a real change, and would stop being repaired. */
-private String createRandomTypo(int row) {
-  var city = new StringBuilder(getCorrectCity(row));
-  return city.insert(random.nextInt(city.length()), (char) random.nextInt('a', 'z' + 1)).toString();
-}
+  private String createRandomTypo(int row) {
+    var city = new StringBuilder(getCorrectCity(row));
+    return city.insert(random.nextInt(city.length()), (char) random.nextInt('a', 'z' + 1))
+        .toString();
+  }
 
-private static String getCorrectCity(int row) { return "Springfield " + row / GROUP_SIZE; }
+  private static String getCorrectCity(int row) {
+    return "Springfield " + row / GROUP_SIZE;
+  }
 
-private static List<String> createRow(int row) {
+  private static List<String> createRow(int row) {
     boolean isDirty = row < FIRST_WRITTEN_ROW && row % GROUP_SIZE == 0;
     String city = isDirty ? getMisspelledCity(row) : getCorrectCity(row);
     return List.of(Integer.toString(row), Integer.toString(10_000 + row / GROUP_SIZE), city, "0");

@@ -34,7 +34,7 @@ public record Catalog(CatalogState state) {
       case CREATE_TABLE -> TableTransitions.createTable(base, command.getCreateTable());
       case DROP_TABLE -> TableTransitions.dropTable(base, command.getDropTable());
       case BEGIN_DROP -> TableTransitions.beginDrop(base, command.getBeginDrop());
-case BEGIN_LOAD -> TableTransitions.beginLoad(base, command.getBeginLoad());
+      case BEGIN_LOAD -> TableTransitions.beginLoad(base, command.getBeginLoad());
       case SET_RULES -> TableTransitions.setRules(base, command.getSetRules());
       case SET_INDEX -> TableTransitions.setIndex(base, command.getSetIndex());
       case SET_SCHEDULE -> PassTransitions.setSchedule(base, command.getSetSchedule());

@@ -111,7 +111,7 @@ final class OperationTransitions {
     String name = operation.getTable().getName();
     long version = operation.getDecision().getTableVersion();
     boolean isCommitted = operation.getDecision().getOutcome() == Outcome.COMMITTED;
-if (version == 0 || (isCommitted && operation.getKind() == OperationKind.DROP)) {
+    if (version == 0 || (isCommitted && operation.getKind() == OperationKind.DROP)) {
       return catalog.withoutTable(name);
     }
     TableRecord.Builder table = catalog.state().getTablesOrThrow(name).toBuilder();

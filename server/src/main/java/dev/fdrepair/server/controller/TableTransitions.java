@@ -56,16 +56,24 @@ final class TableTransitions {
   }
 
   /** The shards must be prepared, or they would acknowledge writes after the commit. */
-static Catalog beginDrop(Catalog catalog, DropTableRequest request) {
-  if (catalog.findOperationByRequest(request.getRequestId()).isPresent()) { return catalog; }
-  ReferenceChecks.checkUnreferenced(catalog, request.getTable());
-  return OperationTransitions.openOperation(catalog, catalog.getTable(request.getTable(), request.getTableId()), createOperation(OperationKind.DROP, request.getRequestId()));
-}
+  static Catalog beginDrop(Catalog catalog, DropTableRequest request) {
+    if (catalog.findOperationByRequest(request.getRequestId()).isPresent()) {
+      return catalog;
+    }
+    ReferenceChecks.checkUnreferenced(catalog, request.getTable());
+    return OperationTransitions.openOperation(
+        catalog,
+        catalog.getTable(request.getTable(), request.getTableId()),
+        createOperation(OperationKind.DROP, request.getRequestId()));
+  }
 
-/** Replays a command of release 0.2.0, which both opens and commits the drop. */
-static Catalog dropTable(Catalog catalog, DropTableRequest request) {
-  if (catalog.findOperationByRequest(request.getRequestId()).isPresent()) { return catalog; }
-  return OperationTransitions.decideOperation(beginDrop(catalog, request),
+  /** Replays a command of release 0.2.0, which both opens and commits the drop. */
+  static Catalog dropTable(Catalog catalog, DropTableRequest request) {
+    if (catalog.findOperationByRequest(request.getRequestId()).isPresent()) {
+      return catalog;
+    }
+    return OperationTransitions.decideOperation(
+        beginDrop(catalog, request),
         DecideOperation.newBuilder()
             .setOperationId(catalog.state().getPosition())
             .setOutcome(Outcome.COMMITTED)
@@ -130,11 +138,14 @@ static Catalog dropTable(Catalog catalog, DropTableRequest request) {
   }
 
   private static void checkNotBeingDropped(Catalog catalog, String tableName) {
-  TableRecord table = catalog.getTable(tableName);
-  if (catalog.isLocked(tableName) && catalog.getOperation(table.getLockOperationId()).getKind() == OperationKind.DROP) { catalog.checkUnlocked(table); }
-}
+    TableRecord table = catalog.getTable(tableName);
+    if (catalog.isLocked(tableName)
+        && catalog.getOperation(table.getLockOperationId()).getKind() == OperationKind.DROP) {
+      catalog.checkUnlocked(table);
+    }
+  }
 
-private static OperationRecord.Builder createOperation(OperationKind kind, long requestId) {
+  private static OperationRecord.Builder createOperation(OperationKind kind, long requestId) {
     return OperationRecord.newBuilder().setKind(kind).setRequestId(requestId);
   }
 

@@ -23,7 +23,9 @@ import java.util.function.Predicate;
 
 /** Runs a driver for every open operation while this node leads the controller. Thread-safe. */
 public final class OperationCoordinator {
-  /** The time that the shards have for a CREATE or DROP, and for a LOAD's markers and its commit. */
+  /**
+   * The time that the shards have for a CREATE or DROP, and for a LOAD's markers and its commit.
+   */
   private static final Duration COMMIT_TIMEOUT = Duration.ofSeconds(60);
 
   private static final Duration CATALOG_WAIT_TIMEOUT = Duration.ofMinutes(10);

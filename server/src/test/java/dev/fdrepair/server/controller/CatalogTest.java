@@ -212,19 +212,22 @@ class CatalogTest {
   }
 
   @Test
-void dropRemovesTheTableOnlyWhenItCommits() {
-  fixture.createTableWithRules();
-  var drop = DropTableRequest.newBuilder().setTable(TABLE);
+  void dropRemovesTheTableOnlyWhenItCommits() {
+    fixture.createTableWithRules();
+    var drop = DropTableRequest.newBuilder().setTable(TABLE);
 
-  fixture.endOperation(fixture.applyCommand(CatalogCommand.newBuilder().setBeginDrop(drop.setRequestId(-1))), Outcome.ABORTED);
-  long operationId = fixture.applyCommand(CatalogCommand.newBuilder().setBeginDrop(drop.setRequestId(-2)));
+    fixture.endOperation(
+        fixture.applyCommand(CatalogCommand.newBuilder().setBeginDrop(drop.setRequestId(-1))),
+        Outcome.ABORTED);
+    long operationId =
+        fixture.applyCommand(CatalogCommand.newBuilder().setBeginDrop(drop.setRequestId(-2)));
 
-  assertThat(fixture.getCatalog().findTable(TABLE)).isPresent();
-  fixture.endOperation(operationId, Outcome.COMMITTED);
-  assertThat(fixture.getCatalog().findTable(TABLE)).isEmpty();
-}
+    assertThat(fixture.getCatalog().findTable(TABLE)).isPresent();
+    fixture.endOperation(operationId, Outcome.COMMITTED);
+    assertThat(fixture.getCatalog().findTable(TABLE)).isEmpty();
+  }
 
-@Test
+  @Test
   void delayedDuplicateDoesNotTurnAScheduleOnAgain() {
     fixture.createTableWithRules();
     setSchedule(-1, 1_000);

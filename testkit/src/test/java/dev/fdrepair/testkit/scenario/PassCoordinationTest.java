@@ -1,8 +1,5 @@
 package dev.fdrepair.testkit.scenario;
 
-import java.util.stream.IntStream;
-import java.util.concurrent.CompletableFuture;
-import dev.fdrepair.client.table.Mutation;
 import static dev.fdrepair.testkit.scenario.ClusterFixture.TABLE;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -16,6 +13,7 @@ import dev.fdrepair.client.admin.proto.PassStatistics;
 import dev.fdrepair.client.admin.proto.PhaseTime;
 import dev.fdrepair.client.controller.proto.Outcome;
 import dev.fdrepair.client.table.Key;
+import dev.fdrepair.client.table.Mutation;
 import dev.fdrepair.client.table.Table;
 import dev.fdrepair.core.Schema;
 import dev.fdrepair.server.controller.Controller;
@@ -28,7 +26,9 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -312,19 +312,23 @@ class PassCoordinationTest {
   }
 
   @Test
-void shardWithoutALeaderAcknowledgesNoWriteAfterADrop() {
-  fixture.loadDirtyTable(GROUP_COUNT);
-  Table table = fixture.client.openTable(TABLE);
-  fixture.cluster.getProcess(WORKER_ONLY_NODE).kill();
+  void shardWithoutALeaderAcknowledgesNoWriteAfterADrop() {
+    fixture.loadDirtyTable(GROUP_COUNT);
+    Table table = fixture.client.openTable(TABLE);
+    fixture.cluster.getProcess(WORKER_ONLY_NODE).kill();
 
-  fixture.admin.dropTable(TABLE);
-  List<CompletableFuture<Boolean>> writes = IntStream.range(0, 200).mapToObj(id -> table.writeAsync(Mutation.put(Key.of("new" + id)).set("city", "lost"))).toList();
-  fixture.simulation.runUntil(() -> writes.stream().allMatch(CompletableFuture::isDone), Duration.ofMinutes(1));
+    fixture.admin.dropTable(TABLE);
+    List<CompletableFuture<Boolean>> writes =
+        IntStream.range(0, 200)
+            .mapToObj(id -> table.writeAsync(Mutation.put(Key.of("new" + id)).set("city", "lost")))
+            .toList();
+    fixture.simulation.runUntil(
+        () -> writes.stream().allMatch(CompletableFuture::isDone), Duration.ofMinutes(1));
 
-  assertThat(writes).allMatch(CompletableFuture::isCompletedExceptionally);
-}
+    assertThat(writes).allMatch(CompletableFuture::isCompletedExceptionally);
+  }
 
-@Test
+  @Test
   void scheduleSurvivesItsCoordinatorAndYieldsToARuleChange() {
     fixture.loadDirtyTable(GROUP_COUNT);
     passes.setSchedule(TABLE, Duration.ofMillis(1));
