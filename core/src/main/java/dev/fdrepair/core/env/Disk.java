@@ -47,6 +47,9 @@ public interface Disk {
 
   long getFileSize(Path file);
 
+  /** Advises that the fsynced content of {@code file} should not stay in memory. */
+  default void evictFile(Path file) {}
+
   boolean exists(Path path);
 
   /** Returns the sorted names of the entries of {@code directory}, or none if it is absent. */

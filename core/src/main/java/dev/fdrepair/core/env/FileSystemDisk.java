@@ -104,6 +104,11 @@ public final class FileSystemDisk implements Disk {
   }
 
   @Override
+  public void evictFile(Path file) {
+    PageCache.evictFile(file);
+  }
+
+  @Override
   public boolean exists(Path path) {
     return Files.exists(path);
   }

@@ -1,7 +1,6 @@
 package dev.fdrepair.core.env;
 
 import java.lang.foreign.FunctionDescriptor;
-import java.lang.foreign.Linker;
 import java.lang.foreign.ValueLayout;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -19,18 +18,15 @@ final class ThreadPriorities {
    * Permanently lowers the priority of the calling thread, and of the threads that it starts. Does
    * nothing on other systems than Linux, where a priority applies to the whole process.
    */
-  @SuppressWarnings("restricted") // The descriptor matches setpriority(2).
   static void lowerCurrentThreadPriority() {
-    if (!System.getProperty("os.name").equals("Linux")
-        || !ThreadPriorities.class.getModule().isNativeAccessEnabled()) {
+    if (!LinuxCalls.isAvailable()) {
       return;
     }
-    Linker linker = Linker.nativeLinker();
+
     var descriptor =
         FunctionDescriptor.ofVoid(ValueLayout.JAVA_INT, ValueLayout.JAVA_INT, ValueLayout.JAVA_INT);
     try {
-      linker
-          .downcallHandle(linker.defaultLookup().findOrThrow("setpriority"), descriptor)
+      LinuxCalls.findFunction("setpriority", descriptor)
           .invokeExact(PRIO_PROCESS, CALLING_THREAD, BACKGROUND_NICE_VALUE);
     } catch (Throwable failure) {
       LOGGER.warn("Cannot lower the priority of a background thread", failure);

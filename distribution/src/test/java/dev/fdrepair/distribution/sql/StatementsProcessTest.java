@@ -58,6 +58,16 @@ class StatementsProcessTest {
   }
 
   @Test
+  void indexesAreCreatedAndDroppedByName() throws SQLException {
+    sql.execute("CREATE INDEX ON cells (A)");
+    sql.assertFailure("42P07", "CREATE INDEX cells_a_idx ON cells (b)");
+    sql.execute("CREATE INDEX IF NOT EXISTS cells_a_idx ON cells USING hash (b)");
+    sql.assertFailure("42703", "CREATE INDEX ON cells (missing)");
+    sql.execute("DROP INDEX cells_a_idx");
+    sql.assertFailure("42704", "DROP INDEX cells_a_idx");
+  }
+
+  @Test
   void furtherConditionsMakeACompareAndSet() throws SQLException {
     sql.execute("INSERT INTO cells VALUES ('cas', 'old')");
     assertThat(sql.execute("UPDATE cells SET a = 'new' WHERE id = 'cas' AND a = 'old'")).isOne();

@@ -47,7 +47,7 @@ record Download(
     Path partialFile = file.resolveSibling(randomName + PARTIAL_SUFFIX);
     try (Disk.OutputFile output = disk.createFile(partialFile)) {
       output.append(firstChunk.getData().asReadOnlyByteBuffer());
-      copyRemainingChunks(firstChunk.getFileSize(), output);
+      copyRemainingChunks(firstChunk.getFileSize(), partialFile, output);
       output.sync();
       disk.renameFile(partialFile, file);
     } finally {
@@ -62,7 +62,7 @@ record Download(
     }
   }
 
-  private void copyRemainingChunks(long fileSize, Disk.OutputFile output) {
+  private void copyRemainingChunks(long fileSize, Path file, Disk.OutputFile output) {
     Queue<CompletableFuture<Chunk>> window = new ArrayDeque<>();
     long requestOffset = CHUNK_BYTES;
     for (long offset = CHUNK_BYTES; offset < fileSize; offset += CHUNK_BYTES) {
@@ -73,6 +73,8 @@ record Download(
       output.append(awaitChunk(window.remove(), offset).getData().asReadOnlyByteBuffer());
       if (offset % SYNC_INTERVAL_BYTES == 0) {
         output.sync();
+        // A follower rarely reads its files, and they would displace those of the node's leaders.
+        context.disk().evictFile(file);
       }
     }
   }

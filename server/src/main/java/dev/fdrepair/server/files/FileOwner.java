@@ -9,4 +9,6 @@ public interface FileOwner {
 
   /** Reads a whole local file, and throws CORRUPT_DATA if it fails its checksums. */
   void verifyFile(String name);
+
+  boolean isLeader();
 }

@@ -101,9 +101,22 @@ public final class FileStore implements ReplicatedFiles {
     return listFiles().stream().filter(FileContext::isValidName).toList();
   }
 
-  /** Has the owner verify a file in a task. */
-  public void startVerification(String name) {
-    context.scheduler().startDetachedTask("verify-file", () -> owner.verifyFile(name));
+  /**
+   * Has the owner verify a file in a task.
+   *
+   * @param previousName the file verified before, whose mapping has been released by now, or empty
+   */
+  public void startVerification(String name, String previousName) {
+    context
+        .scheduler()
+        .startDetachedTask(
+            "verify-file",
+            () -> {
+              if (!previousName.isEmpty() && !owner.isLeader()) {
+                context.disk().evictFile(context.resolveName(previousName));
+              }
+              owner.verifyFile(name);
+            });
   }
 
   /** Renames a corrupt file, so that it counts as missing and is no longer served. */

@@ -36,9 +36,9 @@ final class FileScrubber {
     if (!context.disk().exists(file)) {
       throw new FdRepairException(ErrorCode.CORRUPT_DATA, file + " is missing");
     }
+    parts.files().startVerification(name, previousName);
     previousName = name;
     previousStartNanos = context.getNanoTime();
     pause = Duration.ofSeconds(context.disk().getFileSize(file) / BYTES_PER_SECOND);
-    parts.files().startVerification(name);
   }
 }

@@ -145,6 +145,11 @@ final class Replica<R> implements RaftGroup<R>, FileOwner {
   }
 
   @Override
+  public boolean isLeader() {
+    return status.isLeader();
+  }
+
+  @Override
   public void verifyFile(String name) {
     if (lifecycle.isFileCorrupt(name)) {
       reportCorruptFile(name);
