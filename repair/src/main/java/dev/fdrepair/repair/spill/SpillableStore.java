@@ -98,6 +98,10 @@ public final class SpillableStore {
       return slab.bytes.getLong(offset + Long.BYTES * Objects.checkIndex(index, length));
     }
 
+    public void copyInts(int[] target, int targetStart) {
+      slab.ints.get(offset / Integer.BYTES, target, targetStart, length);
+    }
+
     /** Copies {@code count} longs from the index {@code start} to {@code target}. */
     public void copyLongs(int start, int count, long[] target, int targetStart) {
       slab.longs.get(offset / Long.BYTES + start, target, targetStart, count);

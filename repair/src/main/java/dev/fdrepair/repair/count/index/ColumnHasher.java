@@ -1,5 +1,6 @@
 package dev.fdrepair.repair.count.index;
 
+import com.google.common.math.IntMath;
 import dev.fdrepair.core.Value;
 import dev.fdrepair.core.rules.ColumnPredicate;
 import dev.fdrepair.core.table.CellHasher;
@@ -38,16 +39,13 @@ final class ColumnHasher {
     indexes = new int[block.getCapacity()];
   }
 
-  /**
-   * Adds the value hashes of {@code count} cells from {@code start}, times {@code sign}, to {@code
-   * sums}.
-   */
-  void addValueHashes(int start, int count, int sign, long[] sums) {
-    addHashes(valueHashes, indexes, start, count, sign, sums);
+  /** Adds the value hashes of {@code count} cells from {@code start} to {@code sums}. */
+  void addValueHashes(int start, int count, long[] sums) {
+    addHashes(valueHashes, indexes, start, count, sums);
   }
 
   void addKeyHashes(int start, int count, long[] sums) {
-    addHashes(keyHashes, indexes, start, count, 1, sums);
+    addHashes(keyHashes, indexes, start, count, sums);
   }
 
   /** Marks, in {@code rowKeyHashes}, the rows whose cell is excepted or fails {@code predicate}. */
@@ -128,8 +126,10 @@ final class ColumnHasher {
 
   private void reserveHashes(int count) {
     exceptedIndex = count;
-    valueHashes = LongArrays.grow(valueHashes, count + 1, 0);
-    keyHashes = LongArrays.grow(keyHashes, isKeyColumn ? count + 1 : 1, 0);
+    // With a length that is a power of two, a mask replaces the bounds check.
+    int length = IntMath.ceilingPowerOfTwo(count + 1);
+    valueHashes = LongArrays.ensureCapacity(valueHashes, length, 0);
+    keyHashes = LongArrays.ensureCapacity(keyHashes, isKeyColumn ? length : 1, 0);
     valueHashes[exceptedIndex] = context.hasher().hashExceptedCell(column);
     if (isKeyColumn) {
       keyHashes[exceptedIndex] = CellHasher.NULL_HASH;
@@ -154,10 +154,10 @@ final class ColumnHasher {
     }
   }
 
-  private static void addHashes(
-      long[] hashes, int[] indexes, int start, int count, int sign, long[] sums) {
+  private static void addHashes(long[] hashes, int[] indexes, int start, int count, long[] sums) {
+    int mask = hashes.length - 1;
     for (int i = 0; i < count; i++) {
-      sums[i] += sign * hashes[indexes[start + i]];
+      sums[i] += hashes[indexes[start + i] & mask];
     }
   }
 

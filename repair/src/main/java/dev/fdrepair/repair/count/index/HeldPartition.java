@@ -150,6 +150,20 @@ final class HeldPartition {
     return sources.getInt(index);
   }
 
+  /** Returns {@link #getRealSource} of every entry, in an array of {@code buffers}. */
+  int[] loadRealSources(PartitionBuffers buffers) {
+    int firstSourceIndex = entryStarts.getLength();
+    int[] values = buffers.getInts(firstSourceIndex + sources.getLength());
+    entryStarts.copyInts(values, 0);
+    sources.copyInts(values, firstSourceIndex);
+    int realCount = spec.sources().getCount();
+    for (int entry = 0; entry < firstSourceIndex - 1; entry++) {
+      int source = values[firstSourceIndex + values[entry]];
+      values[entry] = source < realCount ? source : getRealSource(entry);
+    }
+    return values;
+  }
+
   /** Visits the real and the counted sources of {@code entry}. */
   void visitSources(int entry, IntConsumer visitor) {
     int end = entryStarts.getInt(entry + 1);

@@ -204,13 +204,14 @@ final class IndexRounds {
     }
     LongArrayList fields = buffers.representativeFields;
     fields.clear();
+    int[] rows = entries.loadRealSources(buffers);
     entries.finishRounds(
         replies,
         corrections,
         buffers,
         (owner, entry, tally) ->
             Representatives.appendRepresentative(
-                entries.getRealSource(entry),
+                rows[entry],
                 RowAddresses.createAddress(
                     owner, RowAddresses.Kind.REPRESENTATIVE, partition.number, entry),
                 tally,

@@ -19,6 +19,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
@@ -90,7 +91,23 @@ final class KeySample {
 
   /** Returns the statistics of each of {@code groupings}. A collective call of two rounds. */
   Map<Grouping, KeyStatistics> estimateStatistics(List<Grouping> groupings) {
-    List<Channel> channels = hashSample(groupings).stream().map(this::sendTuples).toList();
+    Sources sources = drawRows();
+    List<List<LongArrayList>> tuplesByBatch =
+        context
+            .scheduler()
+            .mapInParallel(
+                sources.listRanges(Integer.MAX_VALUE),
+                range -> hashSample(sources, range, groupings));
+    List<Channel> channels =
+        context
+            .scheduler()
+            .mapInParallel(
+                IntStream.range(0, groupings.size()).boxed().toList(),
+                i ->
+                    sendTuples(
+                        tuplesByBatch.stream()
+                            .flatMapToLong(tuples -> tuples.get(i).longStream())
+                            .toArray()));
     var _ = Channel.exchangeMessages(context.exchange(), channels);
     var batch = new ReductionBatch();
     List<Supplier<Counts>> sums =
@@ -135,24 +152,23 @@ final class KeySample {
     return new Sources(context.getSnapshot(), rows.toIntArray());
   }
 
-  private List<LongArrayList> hashSample(List<Grouping> groupings) {
-    Sources sources = drawRows();
+  /** Returns the sampled tuples of each grouping in one batch. */
+  private List<LongArrayList> hashSample(
+      Sources sources, Sources.Range range, List<Grouping> groupings) {
     List<LongArrayList> tuples =
-        groupings.stream().map(_ -> new LongArrayList(sources.getCount())).toList();
+        groupings.stream().map(_ -> new LongArrayList(range.end() - range.start())).toList();
     var hasher = new RowHasher(context, sources, groupings, 1);
-    for (Sources.Range range : sources.listRanges(Integer.MAX_VALUE)) {
-      hasher
-          .getBlock()
-          .visitBlocks(
-              range,
-              context.getSnapshot().getBatch(range.batchIndex()).getDeletedRows(),
-              () -> {
-                for (int i = 0; i < groupings.size(); i++) {
-                  LongList target = tuples.get(i);
-                  hasher.hashGroups(groupings.get(i), () -> addTuples(hasher, target));
-                }
-              });
-    }
+    hasher
+        .getBlock()
+        .visitBlocks(
+            range,
+            context.getSnapshot().getBatch(range.batchIndex()).getDeletedRows(),
+            () -> {
+              for (int i = 0; i < groupings.size(); i++) {
+                LongList target = tuples.get(i);
+                hasher.hashGroups(groupings.get(i), () -> addTuples(hasher, target));
+              }
+            });
     return tuples;
   }
 
@@ -170,9 +186,9 @@ final class KeySample {
   /**
    * Omits the copies of a tuple and the variants of a key that cannot change the {@link Counts}.
    */
-  private Channel sendTuples(LongList sampledTuples) {
+  private Channel sendTuples(long[] tuples) {
     var channel = new Channel();
-    long[] tuples = sampledTuples.toLongArray();
+
     Arrays.sort(tuples);
     int variantCount = 0;
     for (int i = 0; i < tuples.length; i++) {

@@ -1,6 +1,7 @@
 package dev.fdrepair.repair.count.index;
 
 import com.google.common.math.IntMath;
+import com.google.common.primitives.Longs;
 import dev.fdrepair.repair.count.codec.TallyFormat;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
@@ -59,6 +60,7 @@ final class PartialAggregator {
 
   private final long[] rowCounts = new long[RowHasher.MAX_CHUNK_SIZE];
   private final int[] misses = new int[RowHasher.MAX_CHUNK_SIZE];
+  private boolean hasOccupiedSlot;
   private long checksum;
 
   PartialAggregator(ScanOutput output, int threadSourceCount) {
@@ -117,7 +119,13 @@ final class PartialAggregator {
     long[] keyHashes = hasher.getKeyHashes();
     long[] fingerprints = hasher.getFingerprints();
     checksum += sumChecksums(fingerprints, rowCounts, size);
-    int missCount = countHits(keyHashes, fingerprints, sources, start, size);
+    if (slotMask >= MIN_FEW_KEYS_SLOT_COUNT) {
+      prefetchSlots(keyHashes, size);
+    }
+    int missCount =
+        hasOccupiedSlot || Longs.contains(keyHashes, RowHasher.EXCLUDED)
+            ? countHits(keyHashes, fingerprints, sources, start, size)
+            : missAllRows(size);
     trackRuns(keyHashes, fingerprints, missCount);
     records.addRecords(hasher, misses, missCount);
   }
@@ -156,6 +164,20 @@ final class PartialAggregator {
       sum += TupleHasher.computeChecksum(fingerprints[i], rowCounts[i]);
     }
     return sum;
+  }
+
+  /** Loads each row's slot in a loop without branches, so that the cache misses overlap. */
+  private void prefetchSlots(long[] keyHashes, int size) {
+    for (int i = 0; i < size; i++) {
+      misses[i] = (int) slots[SLOT_LENGTH * ((int) keyHashes[i] & slotMask)];
+    }
+  }
+
+  private int missAllRows(int size) {
+    for (int i = 0; i < size; i++) {
+      misses[i] = i;
+    }
+    return size;
   }
 
   /** Lists the rows that are neither counted nor excluded, and returns their number. */
@@ -198,6 +220,7 @@ final class PartialAggregator {
         slots[offset] = tag;
         slots[offset + 1] = NO_SOURCE;
         keyHashesBySlot[slot] = keyHash;
+        hasOccupiedSlot = true;
       } else if (slots[offset] == ~tag) {
         slots[offset + 1]--;
       } else if (word == -1) {

@@ -21,7 +21,9 @@ final class RowHasher {
 
   static final int MAX_CHUNK_SIZE = 1 << 10;
 
-  private static final int MAX_BLOCK_SIZE = 1 << 15;
+  /** With those of NULL and of an excepted cell, the hashes of a block number a power of two. */
+  private static final int MAX_BLOCK_SIZE = (1 << 15) - 2;
+
   private static final int BUDGET_BYTES_PER_BLOCK_CELL = 128;
 
   private final CountContext context;
@@ -89,8 +91,8 @@ final class RowHasher {
       Arrays.fill(keyHashes, 0);
       Arrays.fill(fingerprints, 0);
       addKeyHashes(keys);
-      addValueHashes(keys, 1);
-      addValueHashes(values, 1);
+      addValueHashes(keys, fingerprints);
+      addValueHashes(values, fingerprints);
       for (int i = 0; i < filtered.length; i++) {
         filtered[i].excludeRows(filters.get(i), chunkStart, chunkSize, keyHashes);
       }
@@ -119,8 +121,10 @@ final class RowHasher {
       } else {
         storedHashes.gatherHashes(block.getBatchRows(), chunkStart, chunkSize, fingerprints);
       }
-      addValueHashes(added, 1);
-      addValueHashes(subtracted, -1);
+      addValueHashes(added, fingerprints);
+      Arrays.fill(keyHashes, 0);
+      addValueHashes(subtracted, keyHashes);
+      subtractHashes(fingerprints, keyHashes);
       mixHashes(fingerprints, context.options().seed(), keyHashes);
       addKeyHashes(keys);
       chunkVisitor.run();
@@ -138,9 +142,9 @@ final class RowHasher {
     }
   }
 
-  private void addValueHashes(ColumnHasher[] columns, int sign) {
+  private void addValueHashes(ColumnHasher[] columns, long[] sums) {
     for (ColumnHasher column : columns) {
-      column.addValueHashes(chunkStart, chunkSize, sign, fingerprints);
+      column.addValueHashes(chunkStart, chunkSize, sums);
     }
   }
 
@@ -156,6 +160,12 @@ final class RowHasher {
       hashers[i] = hasher;
     }
     return hashers;
+  }
+
+  private static void subtractHashes(long[] sums, long[] hashes) {
+    for (int i = 0; i < sums.length; i++) {
+      sums[i] -= hashes[i];
+    }
   }
 
   /** The complement keeps a row of NULL cells from being excluded under the seed 0. */
