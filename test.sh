@@ -19,7 +19,7 @@ shell_scripts=(fdrepair testkit/run test.sh .ci/run bench/*.sh distribution/src/
 run_checker shfmt --indent 2 --diff "${shell_scripts[@]}"
 run_checker shellcheck "${shell_scripts[@]}"
 
-python_files=(examples/*.py distribution/src/test/python/*.py)
+python_files=(bench/*.py examples/*.py distribution/src/test/python/*.py)
 run_checker black --quiet --check --diff "${python_files[@]}"
 run_checker pyflakes3 "${python_files[@]}"
 run_checker mypy --strict --cache-dir=/dev/null "${python_files[@]}"

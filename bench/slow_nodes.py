@@ -69,7 +69,9 @@ def compare_passes(options: argparse.Namespace) -> None:
     pids = [node["pid"] for node in run_command(launcher, "cluster status")["nodes"]]
     cores = sorted(os.sched_getaffinity(0))
     for index, pid in enumerate(pids):
-        node_cores = ",".join(map(str, cores[CORES_PER_NODE * index :][:CORES_PER_NODE]))
+        node_cores = ",".join(
+            map(str, cores[CORES_PER_NODE * index :][:CORES_PER_NODE])
+        )
         subprocess.check_output(["taskset", "-apc", node_cores, str(pid)])
     run_and_undo_pass(options, "--warmup-passes 1 --tuning balance=true")
     speeds_by_case = {
@@ -82,7 +84,9 @@ def compare_passes(options: argparse.Namespace) -> None:
         for balance in list(seconds) * options.repeats:
             with throttle_nodes(pids, speeds):
                 arguments = f"--skip-load --skip-checks --tuning balance={balance}"
-                seconds[balance].append(run_and_undo_pass(options, arguments)["seconds"])
+                seconds[balance].append(
+                    run_and_undo_pass(options, arguments)["seconds"]
+                )
         for balance, times in seconds.items():
             print(
                 f"{case:12} balance={balance:5} {statistics.median(times):6.2f} s"
@@ -102,7 +106,9 @@ def main() -> None:
     options = parser.parse_args()
     with tempfile.TemporaryDirectory() as directory:
         os.environ["FDREPAIR_CLUSTER"] = f"{directory}/cluster"
-        os.environ["FDREPAIR_NODE_JAVA_OPTS"] = f"-XX:ActiveProcessorCount={CORES_PER_NODE}"
+        os.environ[
+            "FDREPAIR_NODE_JAVA_OPTS"
+        ] = f"-XX:ActiveProcessorCount={CORES_PER_NODE}"
         try:
             command = f"cluster start --nodes {options.nodes} --memory {options.memory}"
             run_command(options.launcher, command)

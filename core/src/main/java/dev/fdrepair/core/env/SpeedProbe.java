@@ -38,11 +38,13 @@ final class SpeedProbe {
           byteCount.add(compressUntil(block, scheduler, startNanos + duration.toNanos()));
           probeCpuNanos.add(threads.getCurrentThreadCpuTime());
         });
-    double elapsedMicros = (scheduler.getNanoTime() - startNanos) / 1e3;
-    double processCpuNanos = (double) (system.getProcessCpuTime() - startCpuNanos);
-    return byteCount.doubleValue()
-        / elapsedMicros
-        * Math.max(1, processCpuNanos / Math.max(1, probeCpuNanos.doubleValue()));
+    double elapsedNanos = (double) (scheduler.getNanoTime() - startNanos);
+    double probeNanos = Math.max(1, probeCpuNanos.doubleValue());
+    // The process's clock is coarse, and it includes cores on which no background task would run.
+    double processNanos =
+        Math.max(probeNanos, (double) (system.getProcessCpuTime() - startCpuNanos));
+    double coreCount = Math.min(scheduler.getParallelism(), processNanos / elapsedNanos);
+    return 1e3 * byteCount.doubleValue() / probeNanos * coreCount;
   }
 
   private static long compressUntil(byte[] block, Scheduler scheduler, long deadlineNanos) {
