@@ -83,6 +83,11 @@ class TransactionsProcessTest {
     sql.execute(upsert);
     sql.connection().commit();
     assertThat(other.selectRows("SELECT * FROM recreated")).containsExactly("1,Boston");
+
+    sql.execute(upsert);
+    other.execute("DROP TABLE recreated");
+    other.execute(creation);
+    sql.assertFailure("40001", "INSERT INTO recreated VALUES (1, 'Salem')");
   }
 
   @Test

@@ -38,6 +38,9 @@ final class PendingWrites {
     if (changes == null) {
       changes = new ChangeSet(table);
     } else if (!writesTo(table)) {
+      if (changes.getTable().getName().equals(table.getName())) {
+        throw table.createReplacementError();
+      }
       throw SqlException.ofUnsupported(
           "a transaction that writes to several tables", ChangeSet.AUTOCOMMIT_ADVICE);
     }
