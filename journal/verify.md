@@ -75,8 +75,42 @@ The aim was a factor of four. What went wrong:
 After a commit, `verify` also competes with the compaction of all of a node's replicas for the disk. Merging
 the patch for the scan takes only 0.7 CPU seconds per shard of 5 million rows.
 
+## Entropy coding and colocation
+
+That version took 117 s on 400 machines. An exact comparison of two remote values needs as many bits as they
+have entropy, and the four rows of a policy are on four machines. By arithmetic, the columns of the keys that
+do not repeat within a node have about 60 bytes of entropy for a coder that sees one column at a time. At 8 to
+27 ns per byte and an estimated 1.6 µs of work per row, the bound is 21 to 32 core-seconds per 10 million rows.
+
+Four changes, which replace each other's code and were measured only together:
+
+- Cells are bit strings: a Huffman-coded dictionary rank, or bytes under an order-2 Huffman model from a
+  broadcast sample. Nothing decodes them, so the code only has to be injective and self-delimiting.
+- A row goes to the owner of the key that most other keys determine, `street, zip`, and not of the root,
+  `policy_no`. Nearly every group of the other keys is then whole within one cache-sized partition.
+- Each partition proves that with 4 bytes per key. Different hashes imply different keys, so a hash only ever
+  decides inequality. Groups with a repeated fingerprint are shipped as bytes.
+- Keys that repeat within a node, such as `agent_id`, `zip` and all of a claim's keys but the member's, are
+  merged over the node's batches first.
+
+Measured on a shared machine with 1% dirty rows, both versions alternating in one JVM, with equal results:
+
+| | Before | After |
+|---|--:|--:|
+| Insurer, 8.3 million rows on 8 workers: shipped bytes per row | 193.5 | 77.0 |
+| Claims, likewise | 98.9 | 43.1 |
+| Claims, likewise: CPU µs per row, warm | 2.25 | 2.20, 2.18 |
+| Insurer, 10 million rows, one worker with two threads and the plan of a cluster: CPU µs per row | 3.72, 3.62 | 4.14, 3.61, 2.91 |
+| ... allocated bytes per row | 1,360 | 440 |
+
+So the bytes fell by 60%, and the CPU time outside the network did not fall. We had estimated 1.5 ns per
+literal byte for the coder. It takes about 5, a quarter of the profile, and decoding the segments' dictionaries
+takes a sixth. Blocks of 16,384 rows instead of 256 were meant to keep a column's model in the cache. They
+gained nothing (3.85 and 4.00 µs against 3.76 and 3.97), because assembling the rows then missed the cache.
+
 ## Not built
 
-- A shared symbol table for the literals would save an estimated 30% of the bytes, for 0.6 µs per row.
+- If the distinct tuples exceed the budget, at an estimated 17 million insurer rows per 3.6 GB of heap, every
+  scope is shipped on its own. Spilling partitions to the scratch space would avoid that.
 - Shipping a 128-bit hash of the dependents would save most bytes, but `verify` would then be
   probabilistic like the screen that it checks.

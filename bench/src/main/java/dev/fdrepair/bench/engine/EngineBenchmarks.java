@@ -6,5 +6,10 @@ import picocli.CommandLine.Command;
 @Command(
     name = "engine",
     description = "Compare settings of the repair algorithm, with all workers in this process.",
-    subcommands = {PassBenchmark.class, ScreenBenchmark.class, IncrementalBenchmark.class})
+    subcommands = {
+      PassBenchmark.class,
+      ScreenBenchmark.class,
+      IncrementalBenchmark.class,
+      VerifyBenchmark.class
+    })
 public final class EngineBenchmarks {}

@@ -1,47 +1,43 @@
 package dev.fdrepair.repair.verify;
 
+import dev.fdrepair.core.Value;
 import dev.fdrepair.core.rules.ColumnPredicate;
 import dev.fdrepair.core.table.ColumnVector;
 import dev.fdrepair.core.table.RowBatch;
+import it.unimi.dsi.fastutil.Hash;
 import it.unimi.dsi.fastutil.ints.IntArrays;
+import it.unimi.dsi.fastutil.longs.Long2IntFunction;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 
 /**
- * Groups the rows of one batch after another on their dictionary codes, in reused arrays. An
- * <em>index</em> is a position in the list of scanned rows, and a group is identified by the index
- * of its first row. One thread at a time uses an instance.
+ * Groups the rows of one batch after another on their dictionary codes, in reused arrays. A key
+ * with several codes can have several groups. One thread at a time uses an instance.
  */
 final class BatchGroups {
-  private static final int ABSENT = -1;
+  /** Reading one row's code costs about as much as reading this many in bulk. */
+  private static final int MIN_ROWS_PER_RANDOM_READ = 8;
 
-  /** With fewer rows than one in this many, their codes are gathered instead of read in bulk. */
-  private static final int MIN_SPARSE_ROW_DISTANCE = 4;
+  private final int[] chunkCodes = new int[ColumnVector.CHUNK_SIZE];
+  private int rowCount;
+  private int[] groupIdsByRow = {};
 
-  private int[] rows = {};
-  private int[] codes = {};
-  private int[] firstIndexes = {};
-  private int[] firstIndexesByCode = {};
+  /** The ids below this include some that no row has. */
+  private int groupIdCount;
 
-  // By the index of a group's first row. A rejected group has a row count of 0.
+  // By group id. A rejected group has a row count of 0.
+  private int[] firstRows = {};
   private int[] rowCounts = {};
-  private int[] differingRowCounts = {};
+  private int[] firstCodes = {};
   private int[] differingDependents = {};
 
-  private int[] groups = {};
-  private final BitSet differingIndexes = new BitSet();
-  private boolean isSparse;
-  private int indexCount;
-  private int groupCount;
-
-  /** Groups all rows but {@code excludedRows}, and compares each with its group's first row. */
-  void groupRows(RowBatch batch, BitSet excludedRows, TupleLayout layout) {
-    selectRows(batch.getRowCount(), excludedRows);
-    BitSet excludedIndexes = isSparse ? new BitSet() : excludedRows;
-    Scope scope = layout.scope();
+  /** Groups the live rows that pass the filters of {@code scope}. */
+  void groupRows(RowBatch batch, Scope scope) {
+    rowCount = batch.getRowCount();
     List<ColumnVector> groupingColumns =
         scope.filters().stream()
 
@@ -52,148 +48,201 @@ final class BatchGroups {
                         filter -> -batch.getColumn(filter.column()).getDictionarySize()))
             .map(filter -> batch.getColumn(filter.column()))
             .toList();
-    groupByColumn(groupingColumns.getFirst(), excludedIndexes);
-    groupingColumns.stream().skip(1).forEach(this::splitGroups);
-    listGroups(excludedIndexes);
-    scope.filters().forEach(filter -> filterGroups(batch.getColumn(filter.column()), filter));
-
-    differingIndexes.clear();
-    int keyCount = scope.getKeyColumns().size();
-    for (int i = 0; keyCount + i < layout.columns().size(); i++) {
-      int dependentBit = i < scope.rules().size() ? 1 << i : 0;
-      markDifferences(batch, layout.columns().get(keyCount + i), dependentBit);
-    }
-    differingIndexes.stream().forEach(index -> differingRowCounts[firstIndexes[index]]++);
-  }
-
-  int getGroupCount() {
-    return groupCount;
-  }
-
-  int getFirstRow(int groupNumber) {
-    return rows[groups[groupNumber]];
-  }
-
-  void copyCounts(int groupNumber, GroupRecord record) {
-    int group = groups[groupNumber];
-    record.rowCount = rowCounts[group];
-    record.matchingRowCount = record.rowCount - differingRowCounts[group];
-    record.differingDependents = differingDependents[group];
-  }
-
-  /** Adds the rows that are in a group and equal its first row in all columns of the layout. */
-  void collectMatchingRows(BitSet matchingRows) {
-    for (int i = 0; i < indexCount; i++) {
-      if (rowCounts[firstIndexes[i]] > 0 && !differingIndexes.get(i)) {
-        matchingRows.set(rows[i]);
+    groupByColumn(groupingColumns.getFirst(), batch.getDeletedRows());
+    for (ColumnVector column : groupingColumns.subList(1, groupingColumns.size())) {
+      if ((long) groupIdCount * column.getDictionarySize() <= rowCount) {
+        multiplyGroups(column);
+      } else {
+        splitGroups(column);
       }
     }
-  }
-
-  private void selectRows(int rowCount, BitSet excludedRows) {
-    int includedCount = rowCount - excludedRows.cardinality();
-    isSparse = includedCount < rowCount / MIN_SPARSE_ROW_DISTANCE;
-    indexCount = isSparse ? includedCount : rowCount;
-    if (indexCount > rows.length) {
-      rows = new int[indexCount];
-      codes = new int[indexCount];
-      firstIndexes = new int[indexCount];
-      rowCounts = new int[indexCount];
-      differingRowCounts = new int[indexCount];
-      differingDependents = new int[indexCount];
-      groups = new int[indexCount];
-    }
-    int row = -1;
-    for (int i = 0; i < indexCount; i++) {
-      row = isSparse ? excludedRows.nextClearBit(row + 1) : i;
-      rows[i] = row;
+    countRows();
+    batch.getDeletedRows().stream().forEach(row -> rowCounts[groupIdsByRow[row]] = 0);
+    for (ColumnPredicate filter : scope.filters()) {
+      filterGroups(batch.getColumn(filter.column()), filter, groupingColumns.size() == 1);
     }
   }
 
-  private void readCodes(ColumnVector column) {
-    if (isSparse) {
-      column.gatherCodes(rows, indexCount, codes);
-    } else {
-      column.readCodes(0, indexCount, codes);
+  /** Compares the dependents of each grouped row with those of its group's first row. */
+  void compareDependents(RowBatch batch, Scope scope) {
+    differingDependents = clearArray(differingDependents, 0);
+    List<Integer> dependents = scope.getDependents();
+    for (int i = 0; i < dependents.size(); i++) {
+      markDifferences(batch, dependents.get(i), 1 << i);
     }
   }
 
-  /** Excluded rows count as NULL, so they share a group only with rows that a filter rejects. */
-  private void groupByColumn(ColumnVector column, BitSet excludedIndexes) {
-    readCodes(column);
-    excludedIndexes.stream().forEach(index -> codes[index] = ColumnVector.NULL_CODE);
-    firstIndexesByCode = IntArrays.ensureCapacity(firstIndexesByCode, column.getDictionarySize());
-    for (int i = indexCount - 1; i >= 0; i--) {
-      firstIndexesByCode[codes[i]] = i;
+  BitSet findFirstRows() {
+    long[] words = new long[Math.ceilDiv(rowCount, Long.SIZE)];
+    for (int id = 0; id < groupIdCount; id++) {
+      if (rowCounts[id] > 0) {
+        words[firstRows[id] / Long.SIZE] |= 1L << firstRows[id];
+      }
     }
-    for (int i = 0; i < indexCount; i++) {
-      firstIndexes[i] = firstIndexesByCode[codes[i]];
+    return BitSet.valueOf(words);
+  }
+
+  /** Returns a histogram of the groups' row counts, in which larger ones count as the maximum. */
+  int[] countGroupsBySize(int maxRowCount) {
+    int[] groupCounts = new int[maxRowCount + 1];
+    for (int id = 0; id < groupIdCount; id++) {
+      groupCounts[Math.min(rowCounts[id], maxRowCount)]++;
     }
+    return groupCounts;
+  }
+
+  /** Returns 0 if {@code row} is in no group. */
+  int getGroupRowCount(int row) {
+    return rowCounts[groupIdsByRow[row]];
+  }
+
+  /** Describes the group of {@code row} in {@code record}, after {@link #compareDependents}. */
+  void copyCounts(int row, GroupRecord record) {
+    record.rowCount = rowCounts[groupIdsByRow[row]];
+    record.differingDependents = differingDependents[groupIdsByRow[row]];
+  }
+
+  /** Deleted rows count as NULL, so they share a group only with rows that a filter rejects. */
+  private void groupByColumn(ColumnVector column, BitSet deletedRows) {
+    groupIdsByRow = IntArrays.ensureCapacity(groupIdsByRow, rowCount, 0);
+    column.readCodes(0, rowCount, groupIdsByRow);
+    deletedRows.stream().forEach(row -> groupIdsByRow[row] = ColumnVector.NULL_CODE);
+    groupIdCount = column.getDictionarySize();
+  }
+
+  /** Gives each pair of a group id and a code of {@code column} an id. */
+  private void multiplyGroups(ColumnVector column) {
+    int[] ids = groupIdsByRow;
+    int codeCount = column.getDictionarySize();
+    for (int start = 0; start < rowCount; start += chunkCodes.length) {
+      int count = readChunk(column, start);
+      for (int i = 0; i < count; i++) {
+        ids[start + i] = ids[start + i] * codeCount + chunkCodes[i];
+      }
+    }
+    groupIdCount *= codeCount;
   }
 
   /** Moves the rows that differ from their group's first row in {@code column} to new groups. */
   private void splitGroups(ColumnVector column) {
-    readCodes(column);
-    var newGroups = new Long2IntOpenHashMap(0, Long2IntOpenHashMap.VERY_FAST_LOAD_FACTOR);
-    newGroups.defaultReturnValue(ABSENT);
-    for (int i = 0; i < indexCount; i++) {
-      if (codes[i] != codes[firstIndexes[i]]) {
-        int group = newGroups.putIfAbsent(((long) firstIndexes[i] << Integer.SIZE) | codes[i], i);
-        firstIndexes[i] = group == ABSENT ? i : group;
-      }
+    var newIds = new Long2IntOpenHashMap(0, Hash.VERY_FAST_LOAD_FACTOR);
+    Long2IntFunction createId = _ -> groupIdCount++;
+    visitDifferences(
+        column,
+        (row, code) -> {
+          long pair = ((long) groupIdsByRow[row] << Integer.SIZE) | code;
+          groupIdsByRow[row] = newIds.computeIfAbsent(pair, createId);
+        });
+  }
+
+  private void countRows() {
+    firstRows = IntArrays.grow(firstRows, groupIdCount, 0);
+    rowCounts = clearArray(rowCounts, 0);
+    for (int row = rowCount - 1; row >= 0; row--) {
+      int id = groupIdsByRow[row];
+      firstRows[id] = row;
+      rowCounts[id]++;
     }
   }
 
-  private void listGroups(BitSet excludedIndexes) {
-    groupCount = 0;
-    for (int i = 0; i < indexCount; i++) {
-      if (firstIndexes[i] == i) {
-        groups[groupCount++] = i;
-        rowCounts[i] = 0;
-        differingRowCounts[i] = 0;
-        differingDependents[i] = 0;
-      }
-      rowCounts[firstIndexes[i]]++;
+  private void filterGroups(ColumnVector column, ColumnPredicate filter, boolean isIdCode) {
+    boolean rejectsOnlyNull = filter.values().isEmpty() && !filter.matchesCell(null);
+    if (rejectsOnlyNull && isIdCode) {
+      rowCounts[ColumnVector.NULL_CODE] = 0;
+      return;
     }
-    excludedIndexes.stream().forEach(index -> rowCounts[index] = 0);
-  }
-
-  private void filterGroups(ColumnVector column, ColumnPredicate filter) {
-    var testedCodes = new BitSet();
     var rejectedCodes = new BitSet();
-    testedCodes.set(ColumnVector.NULL_CODE);
     rejectedCodes.set(ColumnVector.NULL_CODE, !filter.matchesCell(null));
-    boolean acceptsEveryValue = filter.values().isEmpty() && !filter.matchesCell(null);
-    int acceptedCount = 0;
-    for (int i = 0; i < groupCount; i++) {
-      int group = groups[i];
-      int code = column.getCode(rows[group]);
-      if (!acceptsEveryValue && !testedCodes.get(code)) {
-        testedCodes.set(code);
-        rejectedCodes.set(code, !filter.matchesCell(column.decodeValue(code)));
+    if (!rejectsOnlyNull) {
+      column.visitDictionary((code, bytes, offset, length) -> {
+        if (!filter.matchesCell(Value.wrap(Arrays.copyOfRange(bytes, offset, offset + length)))) {
+          rejectedCodes.set(code);
+        }
+      });
+    }
+    if (groupIdCount < rowCount / MIN_ROWS_PER_RANDOM_READ) {
+      for (int id = 0; id < groupIdCount; id++) {
+        if (rowCounts[id] > 0 && rejectedCodes.get(column.getCode(firstRows[id]))) {
+          rowCounts[id] = 0;
+        }
       }
-      if (rejectedCodes.get(code)) {
-        rowCounts[group] = 0;
-      } else if (rowCounts[group] > 0) {
-        groups[acceptedCount++] = group;
+    } else {
+      rejectGroupsOfRows(column, rejectedCodes);
+    }
+  }
+
+  private void rejectGroupsOfRows(ColumnVector column, BitSet rejectedCodes) {
+    int endCode = rejectedCodes.length();
+    for (int start = 0; start < rowCount; start += chunkCodes.length) {
+      int count = readChunk(column, start);
+      for (int i = 0; i < count; i++) {
+        if (chunkCodes[i] < endCode && rejectedCodes.get(chunkCodes[i])) {
+          rowCounts[groupIdsByRow[start + i]] = 0;
+        }
       }
     }
-    groupCount = acceptedCount;
   }
 
   private void markDifferences(RowBatch batch, int columnIndex, int dependentBit) {
     ColumnVector column = batch.getColumn(columnIndex);
     // Only the codes of the base dictionary are known to have distinct values.
     int distinctCodeCount = batch.getBase().getColumn(columnIndex).getDictionarySize();
-    readCodes(column);
-    for (int i = 0; i < indexCount; i++) {
-      int firstCode = codes[firstIndexes[i]];
-      if (codes[i] != firstCode
-          && (Math.max(codes[i], firstCode) < distinctCodeCount
-              || !Objects.equals(column.decodeValue(codes[i]), column.decodeValue(firstCode)))) {
-        differingDependents[firstIndexes[i]] |= dependentBit;
-        differingIndexes.set(i);
+    visitDifferences(
+        column,
+        (row, code) -> {
+          int id = groupIdsByRow[row];
+          if ((differingDependents[id] & dependentBit) == 0
+              && (Math.max(code, firstCodes[id]) < distinctCodeCount
+                  || !Objects.equals(
+                      column.decodeValue(code), column.decodeValue(firstCodes[id])))) {
+            differingDependents[id] |= dependentBit;
+          }
+        });
+  }
+
+  /** Sets {@link #firstCodes}, and visits each row whose code is not its group's first. */
+  private void visitDifferences(ColumnVector column, CodeVisitor visitor) {
+    firstCodes = clearArray(firstCodes, -1);
+    for (int start = 0; start < rowCount; start += chunkCodes.length) {
+      int count = readChunk(column, start);
+      for (int i = findDifference(start, 0, count);
+          i < count;
+          i = findDifference(start, i + 1, count)) {
+        visitor.visitCode(start + i, chunkCodes[i]);
       }
     }
+  }
+
+  /** Returns the next index in the chunk whose code is not its group's first, or {@code count}. */
+  private int findDifference(int chunkStart, int startIndex, int count) {
+    for (int i = startIndex; i < count; i++) {
+      int id = groupIdsByRow[chunkStart + i];
+      int code = chunkCodes[i];
+      // Replaces -1 by the code without a branch, which would be unpredictable.
+      int firstCode = firstCodes[id] & (code | ~(firstCodes[id] >> (Integer.SIZE - 1)));
+      firstCodes[id] = firstCode;
+      if (code != firstCode) {
+        return i;
+      }
+    }
+    return count;
+  }
+
+  private int readChunk(ColumnVector column, int start) {
+    int count = Math.min(chunkCodes.length, rowCount - start);
+    column.readCodes(start, count, chunkCodes);
+    return count;
+  }
+
+  /** Returns {@code array} or a larger one, with {@code value} at every group id. */
+  private int[] clearArray(int[] array, int value) {
+    int[] cleared = IntArrays.grow(array, groupIdCount, 0);
+    Arrays.fill(cleared, 0, groupIdCount, value);
+    return cleared;
+  }
+
+  @FunctionalInterface
+  private interface CodeVisitor {
+    void visitCode(int row, int code);
   }
 }

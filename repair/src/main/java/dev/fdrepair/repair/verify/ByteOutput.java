@@ -4,10 +4,12 @@ import it.unimi.dsi.fastutil.bytes.ByteArrays;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
+import java.util.Arrays;
 
 /**
  * A growing byte array that extends at least two 8-byte words beyond its content, so that short
- * strings can be written and read in whole words. One thread owns an instance.
+ * strings can be written and read in whole words. Only bits can follow an incomplete byte. One
+ * thread owns an instance.
  */
 final class ByteOutput {
   private static final VarHandle WORDS =
@@ -16,6 +18,11 @@ final class ByteOutput {
 
   private byte[] bytes = new byte[COPY_STEP_BYTES];
   private int size;
+
+  /** The bits after the last whole byte, which the array holds too. */
+  private long pendingBits;
+
+  private int pendingBitCount;
 
   static long loadWord(byte[] source, int offset) {
     return (long) WORDS.get(source, offset);
@@ -26,12 +33,46 @@ final class ByteOutput {
     return bytes;
   }
 
+  /** Returns the number of whole bytes. */
   int getSize() {
     return size;
   }
 
+  int getBitCount() {
+    return size * Byte.SIZE + pendingBitCount;
+  }
+
+  byte[] toByteArray() {
+    return Arrays.copyOf(bytes, size);
+  }
+
   void clear() {
+    padToByte();
     size = 0;
+  }
+
+  /** Appends the bits of a {@linkplain Bits chunk}. */
+  void writeChunk(long chunk) {
+    long bits = pendingBits | (Bits.getBits(chunk) << pendingBitCount);
+    int bitCount = pendingBitCount + Bits.getBitCount(chunk);
+    writeWord(bits, bitCount >>> 3);
+    pendingBits = bits >>> (bitCount & -Byte.SIZE);
+    pendingBitCount = bitCount & 7;
+  }
+
+  /** Appends the bits {@code [start, end)} of {@code source}. */
+  void writeBits(byte[] source, int start, int end) {
+    for (int offset = start; offset < end; offset += Bits.MAX_CHUNK_BITS) {
+      int bitCount = Math.min(Bits.MAX_CHUNK_BITS, end - offset);
+      writeChunk(Bits.createChunk(Bits.loadBits(source, offset, bitCount), bitCount));
+    }
+  }
+
+  /** Completes an incomplete byte with zero bits. */
+  void padToByte() {
+    size += (pendingBitCount + 7) >>> 3;
+    pendingBits = 0;
+    pendingBitCount = 0;
   }
 
   /** Writes the low {@code byteCount} bytes of {@code word}, the lowest first. */

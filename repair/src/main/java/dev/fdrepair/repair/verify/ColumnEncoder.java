@@ -1,71 +1,92 @@
 package dev.fdrepair.repair.verify;
 
 import dev.fdrepair.core.table.ColumnVector;
-import java.util.stream.IntStream;
+import dev.fdrepair.core.table.ValueDecoder;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import org.jspecify.annotations.Nullable;
 
 /** Encodes one column of a batch, a block of rows at a time. One thread at a time uses it. */
 final class ColumnEncoder {
   /**
    * A dictionary is encoded once if it is this small, and has fewer entries than cells to encode.
    */
-  private static final int MAX_CACHED_ENTRY_COUNT = 1 << 16;
+  private static final int MAX_CACHED_ENTRY_COUNT = 1 << 18;
+
+  /** A block ends early once its long cells have this many chunks. */
+  private static final int MAX_BLOCK_CHUNK_COUNT = 1 << 17;
 
   private final ColumnVector column;
+  private final ValueDecoder decoder;
   private final CellCodec codec;
-  private final boolean isDictionaryCached;
-
-  /** The cells of the whole dictionary or of the block, between the {@link #offsets}. */
-  private final ByteOutput cells = new ByteOutput();
-
-  private final int[] offsets;
   private final int[] codes;
-  private final int[] starts;
-  private final int[] lengths;
+  private final long[] cells;
+  private final long @Nullable [] cellsByCode;
+  private final LongArrayList overflow = new LongArrayList();
 
   /** Creates an encoder for {@code cellCount} cells, in blocks of up to {@code blockSize}. */
   ColumnEncoder(ColumnVector column, CellCodec codec, int cellCount, int blockSize) {
     this.column = column;
     this.codec = codec;
-    int entryCount = column.getDictionarySize();
-    isDictionaryCached = entryCount <= Math.min(cellCount / 2, MAX_CACHED_ENTRY_COUNT);
-    offsets = new int[(isDictionaryCached ? entryCount : blockSize) + 1];
+    decoder = column.createDecoder();
     codes = new int[blockSize];
-    starts = new int[blockSize];
-    lengths = new int[blockSize];
-    if (isDictionaryCached) {
-      encodeEntries(IntStream.range(0, entryCount).toArray(), entryCount);
-    }
+    cells = new long[blockSize];
+    boolean isCached =
+        column.getDictionarySize() <= Math.min(cellCount / 2, MAX_CACHED_ENTRY_COUNT);
+    cellsByCode = isCached ? encodeDictionary() : null;
   }
 
-  void loadBlock(int[] rows, int rowCount) {
-    column.gatherCodes(rows, rowCount, codes);
-    if (!isDictionaryCached) {
-      encodeEntries(codes, rowCount);
+  /**
+   * Encodes the cells of the first {@code rowCount} of {@code rows}, which ascend, or of fewer if
+   * the cells are long. Returns their number.
+   */
+  int loadBlock(int[] rows, int rowCount) {
+    if (rows[rowCount - 1] - rows[0] == rowCount - 1) {
+      column.readCodes(rows[0], rowCount, codes);
+    } else {
+      column.gatherCodes(rows, rowCount, codes);
+    }
+    if (cellsByCode == null) {
+      overflow.clear();
+      return encodeEntries(rowCount, MAX_BLOCK_CHUNK_COUNT);
     }
     for (int i = 0; i < rowCount; i++) {
-      int entry = isDictionaryCached ? codes[i] : i;
-      starts[i] = offsets[entry];
-      lengths[i] = offsets[entry + 1] - offsets[entry];
+      cells[i] = cellsByCode[codes[i]];
     }
+    return rowCount;
   }
 
   /** Appends the cell of the block's row {@code index} to {@code tuple}. */
   void copyCell(int index, ByteOutput tuple) {
-    tuple.writeBytes(cells.getBytes(), starts[index], lengths[index]);
+    CellCodec.writeCell(cells[index], overflow, tuple);
   }
 
-  private void encodeEntries(int[] entryCodes, int entryCount) {
-    cells.clear();
-    column.visitValues(
-        entryCodes,
-        entryCount,
-        (i, bytes, offset, length) -> {
-          if (entryCodes[i] == ColumnVector.NULL_CODE) {
-            CellCodec.writeNull(cells);
-          } else {
-            codec.writeValue(bytes, offset, length, cells);
-          }
-          offsets[i + 1] = cells.getSize();
-        });
+  private long[] encodeDictionary() {
+    long[] dictionaryCells = new long[column.getDictionarySize()];
+    for (int start = 0; start < dictionaryCells.length; start += codes.length) {
+      int entryCount = Math.min(codes.length, dictionaryCells.length - start);
+      for (int i = 0; i < entryCount; i++) {
+        codes[i] = start + i;
+      }
+      int cellCount = encodeEntries(entryCount, Integer.MAX_VALUE);
+      System.arraycopy(cells, 0, dictionaryCells, start, cellCount);
+    }
+    return dictionaryCells;
+  }
+
+  private int encodeEntries(int entryCount, int maxChunkCount) {
+    int start = 0;
+    while (start < entryCount && overflow.size() < maxChunkCount) {
+      int count = decoder.decodeChunk(codes, start, entryCount);
+      byte[] bytes = decoder.getBytes();
+      int[] offsets = decoder.getOffsets();
+      for (int i = 0; i < count; i++) {
+        cells[start + i] =
+            codes[start + i] == ColumnVector.NULL_CODE
+                ? codec.encodeNull()
+                : codec.encodeValue(bytes, offsets[i], offsets[i + 1], overflow);
+      }
+      start += count;
+    }
+    return start;
   }
 }

@@ -17,15 +17,13 @@ final class GroupRecord {
   long keyHash;
   long rowCount;
 
-  /** The number of rows that equal the tuple in all its cells. */
-  long matchingRowCount;
-
   /** For the scope's rule i, bit i is set if the rows differ in the dependent. */
   int differingDependents;
 
-  /** Points this record at the content of {@code tuple}. */
+  /** Pads {@code tuple} to whole bytes, and points this record at its content. */
   void setTuple(ByteOutput tuple, int tupleKeyLength) {
-    bytes = tuple.getBytes();
+    tuple.padToByte();
+    setBytes(tuple.getBytes());
     offset = 0;
     keyLength = tupleKeyLength;
     tupleLength = tuple.getSize();
@@ -42,36 +40,53 @@ final class GroupRecord {
     return reader.readInt();
   }
 
-  int getFirstCellOffset() {
-    int lastIndexByte = offset;
-    while (bytes[lastIndexByte] < 0) {
-      lastIndexByte++;
+  /** Makes this record equal to {@code source}, with its tuple appended to {@code tuples}. */
+  void copyFrom(GroupRecord source, ByteOutput tuples) {
+    offset = tuples.getSize();
+    tuples.writeBytes(source.bytes, source.offset, source.tupleLength);
+    setBytes(tuples.getBytes());
+    keyLength = source.keyLength;
+    tupleLength = source.tupleLength;
+    keyHash = source.keyHash;
+    rowCount = source.rowCount;
+    differingDependents = source.differingDependents;
+  }
+
+  /** Skips the garbage collector's write barrier if the array is unchanged. */
+  @SuppressWarnings("ReferenceEquality")
+  void setBytes(byte[] array) {
+    if (bytes != array) {
+      bytes = array;
     }
-    return lastIndexByte + 1;
   }
 
   void writeTo(ByteOutput output) {
-    boolean isMixed = matchingRowCount != rowCount;
-    output.writeVarint(keyLength);
-    output.writeVarint(tupleLength);
-    output.writeVarint(2 * rowCount + (isMixed ? 1 : 0));
-    if (isMixed) {
-      output.writeVarint(matchingRowCount);
-      output.writeVarint(Integer.toUnsignedLong(differingDependents));
+    if (keyLength != tupleLength || rowCount != 1) {
+      output.writeVarint(0);
+      output.writeVarint(keyLength);
+      output.writeVarint(2 * rowCount + (differingDependents == 0 ? 0 : 1));
+      if (differingDependents != 0) {
+        output.writeVarint(Integer.toUnsignedLong(differingDependents));
+      }
     }
+    output.writeVarint(tupleLength);
     output.writeBytes(bytes, offset, tupleLength);
   }
 
   /** Points this record at the next one of {@code reader}, which reads {@code message}. */
   void readFrom(MessageReader reader, byte[] message) {
-    keyLength = reader.readInt();
     tupleLength = reader.readInt();
-    long countAndFlag = reader.readVarint();
-    boolean isMixed = (countAndFlag & 1) != 0;
-    rowCount = countAndFlag >>> 1;
-    matchingRowCount = isMixed ? reader.readVarint() : rowCount;
-    differingDependents = isMixed ? (int) reader.readVarint() : 0;
-    bytes = message;
+    keyLength = tupleLength;
+    rowCount = 1;
+    differingDependents = 0;
+    if (tupleLength == 0) {
+      keyLength = reader.readInt();
+      long countAndFlag = reader.readVarint();
+      rowCount = countAndFlag >>> 1;
+      differingDependents = (countAndFlag & 1) == 0 ? 0 : (int) reader.readVarint();
+      tupleLength = reader.readInt();
+    }
+    setBytes(message);
     offset = reader.getPosition();
     reader.skipBytes(tupleLength);
     hashKey();

@@ -1,7 +1,8 @@
 package dev.fdrepair.repair.verify;
 
 import java.util.Arrays;
-import java.util.function.Consumer;
+import java.util.function.IntFunction;
+import java.util.stream.Stream;
 
 /**
  * Merges each record into the first record that has the same key bytes. One thread at a time uses
@@ -11,22 +12,23 @@ import java.util.function.Consumer;
  */
 final class GroupTable {
   private static final int INITIAL_SLOT_COUNT = 4;
+  private static final int BLOCK_RECORD_COUNT = 64;
 
-  private final boolean keepsVariants;
+  private final IntFunction<TupleLayout> layoutOfScope;
   private final RecordPages pages = new RecordPages();
-  private final GroupRecord stored = new GroupRecord();
   private long[] slots = new long[INITIAL_SLOT_COUNT];
   private int groupCount;
 
   /** Consumes the prefetching loads, which the compiler would otherwise remove. */
   private long prefetchSum;
 
-  /**
-   * @param keepsVariants whether a tuple that differs from its key's first is stored too, as a
-   *     record that has only a matching row count
-   */
-  GroupTable(boolean keepsVariants) {
-    this.keepsVariants = keepsVariants;
+  GroupTable(IntFunction<TupleLayout> layoutOfScope) {
+    this.layoutOfScope = layoutOfScope;
+  }
+
+  /** Returns records to fill for {@link #addRecords}. */
+  static GroupRecord[] createBlock() {
+    return Stream.generate(GroupRecord::new).limit(BLOCK_RECORD_COUNT).toArray(GroupRecord[]::new);
   }
 
   int getGroupCount() {
@@ -37,13 +39,12 @@ final class GroupTable {
     return pages.getHeapBytes() + (long) slots.length * Long.BYTES;
   }
 
-  /** Passes each record to {@code action}, in one reused object and without its key hash. */
-  void forEachRecord(Consumer<GroupRecord> action) {
-    pages.forEachRecord(action);
+  RecordPages getPages() {
+    return pages;
   }
 
   /** Grows the table so that it holds {@code count} more groups at a load factor of 2/3. */
-  void reserveGroups(int count) {
+  private void reserveGroups(int count) {
     int slotCount = slots.length;
     while (3L * (groupCount + count) > 2L * slotCount) {
       slotCount *= 2;
@@ -71,14 +72,16 @@ final class GroupTable {
     }
   }
 
-  /** Adds a record for which {@link #reserveGroups} has been called. */
-  void addRecord(GroupRecord record) {
+  private void addRecord(GroupRecord record) {
     int tag = getTag(record);
     int index = findSlot(tag, tag);
     for (; slots[index] != 0; index = findSlot(tag, index + 1)) {
-      pages.readRecord((int) slots[index], stored);
-      if (hasEqualPrefix(record, record.keyLength, stored.keyLength)) {
-        mergeRecord(record);
+      int address = (int) slots[index];
+      if (pages.hasTuple(address, record)) {
+        pages.addCounts(address, record.rowCount, record.differingDependents);
+        return;
+      }
+      if (tryMergeDifferingRecord(address, record)) {
         return;
       }
     }
@@ -100,47 +103,22 @@ final class GroupTable {
     return index;
   }
 
-  private boolean hasEqualPrefix(GroupRecord record, int length, int storedLength) {
-    return Arrays.equals(
+  /** Returns false if the record at {@code address} has another key. */
+  private boolean tryMergeDifferingRecord(int address, GroupRecord record) {
+    var stored = new GroupRecord();
+    pages.readRecord(address, stored);
+    if (!Arrays.equals(
         record.bytes,
         record.offset,
-        record.offset + length,
+        record.offset + record.keyLength,
         stored.bytes,
         stored.offset,
-        stored.offset + storedLength);
-  }
-
-  private void mergeRecord(GroupRecord record) {
-    stored.rowCount += record.rowCount;
-    stored.differingDependents |= record.differingDependents;
-    if (hasEqualPrefix(record, record.tupleLength, stored.tupleLength)) {
-      stored.matchingRowCount += record.matchingRowCount;
-    } else {
-      stored.differingDependents |= findDifferingCells(record);
-      if (keepsVariants) {
-        record.rowCount = 0;
-        record.differingDependents = 0;
-        pages.appendRecord(record);
-      }
+        stored.offset + stored.keyLength)) {
+      return false;
     }
-    RecordPages.updateCounts(stored);
-  }
-
-  /** Compares the first 32 cells after the key, of which the last may be no dependents. */
-  private int findDifferingCells(GroupRecord record) {
-    int differingCells = 0;
-    int start = record.offset + record.keyLength;
-    int storedStart = stored.offset + stored.keyLength;
-    for (int i = 0; i < Integer.SIZE && start < record.offset + record.tupleLength; i++) {
-      int end = CellCodec.skipCell(record.bytes, start);
-      int storedEnd = CellCodec.skipCell(stored.bytes, storedStart);
-      if (!Arrays.equals(record.bytes, start, end, stored.bytes, storedStart, storedEnd)) {
-        differingCells |= 1 << i;
-      }
-      start = end;
-      storedStart = storedEnd;
-    }
-    return differingCells;
+    int mask = layoutOfScope.apply(record.getScopeIndex()).findDifferingDependents(record, stored);
+    pages.addCounts(address, record.rowCount, record.differingDependents | mask);
+    return true;
   }
 
   private void resizeSlots(int slotCount) {

@@ -11,18 +11,20 @@ import java.util.stream.Stream;
  * out of its budget. One task owns an instance.
  */
 final class OwnedGroups {
-  private static final int BLOCK_RECORD_COUNT = 64;
-
   private final int firstPartition;
   private final List<GroupTable> tables = new ArrayList<>();
   private final long maxHeapBytes;
+  private final int extraBytesPerGroup;
 
-  OwnedGroups(PartitionRange range, boolean keepsVariants, long maxHeapBytes) {
+  /**
+   * @param extraBytesPerGroup the heap that a later step needs, which counts as part of the tables
+   */
+  OwnedGroups(
+      PartitionRange range, List<TupleLayout> layouts, long maxHeapBytes, int extraBytesPerGroup) {
     this.maxHeapBytes = maxHeapBytes;
+    this.extraBytesPerGroup = extraBytesPerGroup;
     firstPartition = range.start();
-    Stream.generate(() -> new GroupTable(keepsVariants))
-        .limit(range.getSize())
-        .forEach(tables::add);
+    Stream.generate(() -> new GroupTable(layouts::get)).limit(range.getSize()).forEach(tables::add);
   }
 
   PartitionRange getRange() {
@@ -34,7 +36,11 @@ final class OwnedGroups {
   }
 
   long getHeapBytes() {
-    return tables.stream().mapToLong(GroupTable::getHeapBytes).sum();
+    return tables.stream().mapToLong(this::getTableBytes).sum();
+  }
+
+  private long getTableBytes(GroupTable table) {
+    return table.getHeapBytes() + (long) table.getGroupCount() * extraBytesPerGroup;
   }
 
   /** Returns the longest prefix of the range that fits in the budget, or else one partition. */
@@ -42,7 +48,7 @@ final class OwnedGroups {
     long heapBytes = getHeapBytes();
     int count = tables.size();
     while (count > 1 && heapBytes > maxHeapBytes) {
-      heapBytes -= tables.get(--count).getHeapBytes();
+      heapBytes -= getTableBytes(tables.get(--count));
     }
     return new PartitionRange(firstPartition, firstPartition + count);
   }
@@ -59,15 +65,12 @@ final class OwnedGroups {
   }
 
   private static void addPartition(List<RoundMessage> messages, int partition, GroupTable table) {
-    var block = new GroupRecord[BLOCK_RECORD_COUNT];
+    GroupRecord[] block = GroupTable.createBlock();
     int count = 0;
     for (RoundMessage message : messages) {
       var reader = new MessageReader(message.getBytes());
       reader.skipBytes(message.getPartitionOffset(partition));
       while (reader.getPosition() < message.getPartitionOffset(partition + 1)) {
-        if (block[count] == null) {
-          block[count] = new GroupRecord();
-        }
         block[count++].readFrom(reader, message.getBytes());
         if (count == block.length) {
           table.addRecords(block, count);

@@ -10,7 +10,7 @@ import java.util.Arrays;
  * The records that one thread encodes for one round. A <em>chunk</em> is the records of one owner
  * and partition, and has the index {@code owner * PARTITION_COUNT + partition}.
  */
-final class RecordBuffer {
+final class RecordBuffer implements RecordSource.Sink {
   private final ByteOutput records = new ByteOutput();
   private final IntArrayList endOffsets = new IntArrayList();
   private final IntArrayList chunksOfRecords = new IntArrayList();
@@ -32,7 +32,8 @@ final class RecordBuffer {
     Arrays.fill(chunkSizes, 0);
   }
 
-  void addRecord(GroupRecord record) {
+  @Override
+  public void addRecord(GroupRecord record) {
     int chunk = Hashes.getBucket(record.keyHash, chunkSizes.length);
     if (range.containsPartition(chunk % PARTITION_COUNT)) {
       int start = records.getSize();

@@ -8,6 +8,7 @@ import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
 
@@ -22,11 +23,13 @@ final class RecordPages {
       MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.nativeOrder());
 
   // The offsets of a record's fields after its row count.
-  private static final int MATCHING_ROW_COUNT = 8;
-  private static final int DIFFERING_DEPENDENTS = 16;
-  private static final int KEY_LENGTH = 20;
-  private static final int TUPLE_LENGTH = 24;
-  private static final int TUPLE = 28;
+  private static final int DIFFERING_DEPENDENTS = 8;
+  private static final int KEY_LENGTH = 12;
+  private static final int TUPLE_LENGTH = 16;
+  private static final int TUPLE = 20;
+
+  /** The unused end of a page, which {@link Bits} requires. */
+  private static final int PADDING_BYTES = Long.BYTES;
 
   private static final int OFFSET_BITS = 17;
   private static final int PAGE_BYTES = 1 << OFFSET_BITS;
@@ -42,6 +45,10 @@ final class RecordPages {
     return heapBytes;
   }
 
+  int getPageCount() {
+    return pages.size();
+  }
+
   /** Copies {@code record} and returns its address. */
   @CanIgnoreReturnValue
   int appendRecord(GroupRecord record) {
@@ -51,8 +58,9 @@ final class RecordPages {
     }
     int pageIndex = pages.size() - 1;
     byte[] page = pages.get(pageIndex);
-    int offset = page.length - freeByteCount;
-    writeCounts(record, page, offset);
+    int offset = page.length - PADDING_BYTES - freeByteCount;
+    LONGS.set(page, offset, record.rowCount);
+    INTS.set(page, offset + DIFFERING_DEPENDENTS, record.differingDependents);
     INTS.set(page, offset + KEY_LENGTH, record.keyLength);
     INTS.set(page, offset + TUPLE_LENGTH, record.tupleLength);
     System.arraycopy(record.bytes, record.offset, page, offset + TUPLE, record.tupleLength);
@@ -66,9 +74,25 @@ final class RecordPages {
     readRecord(pages.get(address >>> OFFSET_BITS), address & (PAGE_BYTES - 1), record);
   }
 
-  /** Saves the counts of a record that {@link #readRecord} has set. */
-  static void updateCounts(GroupRecord record) {
-    writeCounts(record, record.bytes, record.offset - TUPLE);
+  /** Returns whether the stored record has the tuple, and therefore the key, of {@code record}. */
+  boolean hasTuple(int address, GroupRecord record) {
+    byte[] page = pages.get(address >>> OFFSET_BITS);
+    int offset = address & (PAGE_BYTES - 1);
+    return Arrays.equals(
+        page,
+        offset + TUPLE,
+        offset + TUPLE + (int) INTS.get(page, offset + TUPLE_LENGTH),
+        record.bytes,
+        record.offset,
+        record.offset + record.tupleLength);
+  }
+
+  void addCounts(int address, long rowCount, int differingDependents) {
+    byte[] page = pages.get(address >>> OFFSET_BITS);
+    int offset = address & (PAGE_BYTES - 1);
+    LONGS.set(page, offset, (long) LONGS.get(page, offset) + rowCount);
+    int maskOffset = offset + DIFFERING_DEPENDENTS;
+    INTS.set(page, maskOffset, (int) INTS.get(page, maskOffset) | differingDependents);
   }
 
   /** Loads the cache lines of a record of about {@code tupleLength}, and returns a checksum. */
@@ -84,13 +108,18 @@ final class RecordPages {
 
   /** Passes each record to {@code action}, in one reused object and without its key hash. */
   void forEachRecord(Consumer<GroupRecord> action) {
-    var record = new GroupRecord();
     for (int pageIndex = 0; pageIndex < pages.size(); pageIndex++) {
-      int end = usedByteCounts.getInt(pageIndex);
-      for (int offset = 0; offset < end; offset = record.offset + record.tupleLength) {
-        readRecord(pages.get(pageIndex), offset, record);
-        action.accept(record);
-      }
+      forEachRecord(pageIndex, action);
+    }
+  }
+
+  /** Does the same for the records of one page. */
+  void forEachRecord(int pageIndex, Consumer<GroupRecord> action) {
+    var record = new GroupRecord();
+    int end = usedByteCounts.getInt(pageIndex);
+    for (int offset = 0; offset < end; offset = record.offset + record.tupleLength) {
+      readRecord(pages.get(pageIndex), offset, record);
+      action.accept(record);
     }
   }
 
@@ -98,23 +127,16 @@ final class RecordPages {
     record.bytes = page;
     record.offset = offset + TUPLE;
     record.rowCount = (long) LONGS.get(page, offset);
-    record.matchingRowCount = (long) LONGS.get(page, offset + MATCHING_ROW_COUNT);
     record.differingDependents = (int) INTS.get(page, offset + DIFFERING_DEPENDENTS);
     record.keyLength = (int) INTS.get(page, offset + KEY_LENGTH);
     record.tupleLength = (int) INTS.get(page, offset + TUPLE_LENGTH);
-  }
-
-  private static void writeCounts(GroupRecord record, byte[] page, int offset) {
-    LONGS.set(page, offset, record.rowCount);
-    LONGS.set(page, offset + MATCHING_ROW_COUNT, record.matchingRowCount);
-    INTS.set(page, offset + DIFFERING_DEPENDENTS, record.differingDependents);
   }
 
   /** Page sizes double up to {@link #PAGE_BYTES}. A larger record fills a page of its own. */
   private void addPage(int recordSize) {
     checkState(pages.size() < MAX_PAGE_COUNT, "a partition exceeds %s pages", MAX_PAGE_COUNT);
     freeByteCount = Math.max(recordSize, (int) Math.min(heapBytes, PAGE_BYTES));
-    pages.add(new byte[freeByteCount]);
+    pages.add(new byte[freeByteCount + PADDING_BYTES]);
     usedByteCounts.add(0);
     heapBytes += freeByteCount;
   }

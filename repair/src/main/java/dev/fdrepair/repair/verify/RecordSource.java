@@ -1,6 +1,6 @@
 package dev.fdrepair.repair.verify;
 
-/** A part of one worker's records of one scope. It can be read any number of times. */
+/** A part of one worker's records. It can be read any number of times. */
 @FunctionalInterface
 interface RecordSource {
   /** Starts a read, which owns {@code workspace} until it ends. */
@@ -9,7 +9,16 @@ interface RecordSource {
   /** One read of a source. One thread at a time uses it. */
   @FunctionalInterface
   interface Cursor {
-    /** Adds the next block of records to {@code output}, and returns whether more remain. */
-    boolean writeBlock(RecordBuffer output);
+    /** The usual size of a block's tuples. */
+    int BLOCK_BYTES = 16 << 10;
+
+    /** Adds the next block, which may be empty, to {@code output}. Returns false after the last. */
+    boolean writeBlock(Sink output);
+  }
+
+  /** Receives records with their key hashes. A record is valid during the call. */
+  @FunctionalInterface
+  interface Sink {
+    void addRecord(GroupRecord record);
   }
 }

@@ -39,6 +39,10 @@ record Scope(int index, List<Rule> rules, List<ColumnPredicate> filters) {
     return scopes;
   }
 
+  static List<Integer> listColumns(List<Scope> scopes) {
+    return scopes.stream().flatMap(Scope::streamColumns).distinct().toList();
+  }
+
   List<Integer> getKeyColumns() {
     return rules.getFirst().determinant();
   }

@@ -5,6 +5,7 @@ import dev.fdrepair.core.rules.Rule;
 import dev.fdrepair.core.table.RowBatch;
 import dev.fdrepair.repair.WorkerContext;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
@@ -12,73 +13,105 @@ import java.util.Set;
 import java.util.stream.IntStream;
 
 /**
- * Decides in which order and from which source the scopes are checked. Its decisions are equal on
- * all workers, and affect only the cost. One task owns an instance.
+ * Decides how each scope's records reach their owners. Its decisions are equal on all workers, and
+ * affect only the cost. Immutable after construction.
  */
 final class ScopePlanner {
-  /** A scope is small if grouping reduces a batch's rows by at least this factor. */
-  private static final int MIN_SMALL_SCOPE_REDUCTION = 4;
+  /** A scope is combined if grouping reduces a batch's rows by at least this factor. */
+  private static final int MIN_BATCH_REDUCTION = 4;
 
-  private final List<Scope> smallScopes = new ArrayList<>();
-  private final List<Scope> pendingScopes = new ArrayList<>();
+  /** A scope is also combined if a worker has at least this many further rows of a row's key. */
+  private static final int MIN_WORKER_REPEAT_COUNT = 2;
+
+  private final List<Scope> combinedScopes = new ArrayList<>();
+  private final List<Scope> bulkScopes = new ArrayList<>();
+  private final List<ColocatedScopes> colocations = new ArrayList<>();
   private final List<Set<Integer>> determinedColumnsByScope;
 
   /** Collective. */
   ScopePlanner(WorkerContext context, List<Scope> scopes) {
-    long[] excessCounts =
-        context
-            .exchange()
-            .sumLongs(
-                scopes.stream()
-                    .mapToLong(scope -> estimateExcessGroups(scope, context.batches()))
-                    .toArray());
-    for (Scope scope : scopes) {
-      (excessCounts[scope.index()] > 0 ? pendingScopes : smallScopes).add(scope);
+    long[] localVotes = new long[scopes.size()];
+    int[] groupCounts = new int[scopes.size()];
+    long rowCount = context.batches().stream().mapToLong(ScopePlanner::countLiveRows).sum();
+    if (rowCount > 0) {
+      RowBatch batch =
+          Collections.max(context.batches(), Comparator.comparingInt(ScopePlanner::countLiveRows));
+      var groups = new BatchGroups();
+      for (Scope scope : scopes) {
+        groups.groupRows(batch, scope);
+        int[] histogram = groups.countGroupsBySize(3);
+        groupCounts[scope.index()] = histogram[1] + histogram[2] + histogram[3];
+        boolean isCombined =
+            groupCounts[scope.index()] <= countLiveRows(batch) / MIN_BATCH_REDUCTION
+                || estimateRepeatCount(histogram) * rowCount / countLiveRows(batch)
+                    >= MIN_WORKER_REPEAT_COUNT;
+        localVotes[scope.index()] = isCombined ? rowCount : -rowCount;
+      }
     }
+    long[] votes = context.exchange().sumLongs(localVotes);
+    scopes.forEach(scope -> (votes[scope.index()] >= 0 ? combinedScopes : bulkScopes).add(scope));
+    combinedScopes.sort(Comparator.comparingLong(scope -> -groupCounts[scope.index()]));
     determinedColumnsByScope =
         scopes.stream().map(scope -> findDeterminedColumns(scope, context)).toList();
+    colocateBulkScopes();
   }
 
-  List<Scope> getSmallScopes() {
-    return smallScopes;
+  /** Returns the scopes whose keys repeat within a worker, with this worker's costliest first. */
+  List<Scope> getCombinedScopes() {
+    return combinedScopes;
   }
 
-  /** Returns the scopes that are neither small nor marked as checked. */
-  List<Scope> getPendingScopes() {
-    return pendingScopes;
+  /** Returns the other scopes, whose cells are shipped for most rows. */
+  List<Scope> getBulkScopes() {
+    return bulkScopes;
   }
 
-  void markChecked(Scope scope) {
-    pendingScopes.remove(scope);
+  /** Returns a partition of the bulk scopes. */
+  List<ColocatedScopes> getColocations() {
+    return colocations;
   }
 
-  /** Returns the pending scopes, with those that determine the most columns first. */
-  List<Scope> listRootCandidates() {
-    return pendingScopes.stream()
-        .sorted(
-            Comparator.comparingInt(scope -> -determinedColumnsByScope.get(scope.index()).size()))
-        .toList();
-  }
-
-  /** Returns the other pending scopes whose columns {@code root} determines. */
-  List<Scope> findDerivedScopes(Scope root) {
-    Set<Integer> columns = determinedColumnsByScope.get(root.index());
-    return pendingScopes.stream()
-        .filter(scope -> !scope.equals(root) && scope.streamColumns().allMatch(columns::contains))
-        .toList();
-  }
-
-  /** Returns a positive number if the batches have too many groups for a small scope. */
-  private static long estimateExcessGroups(Scope scope, List<RowBatch> batches) {
-    long excessCount = 0;
-    for (RowBatch batch : batches) {
-      int groupCount = 0;
-      for (int column : scope.getKeyColumns()) {
-        groupCount = Math.max(groupCount, batch.getColumn(column).getDictionarySize());
-      }
-      excessCount += groupCount - batch.getRowCount() / MIN_SMALL_SCOPE_REDUCTION;
+  /** Joins each root with the scopes whose columns it determines, so that the tuples repeat. */
+  private void colocateBulkScopes() {
+    List<Scope> remainingScopes = new ArrayList<>(bulkScopes);
+    remainingScopes.sort(Comparator.comparingInt(scope -> -getDeterminedColumns(scope).size()));
+    while (!remainingScopes.isEmpty()) {
+      Scope root = remainingScopes.getFirst();
+      Set<Integer> columns = getDeterminedColumns(root);
+      List<Scope> scopes =
+          remainingScopes.stream()
+              .filter(
+                  scope -> scope.equals(root) || scope.streamColumns().allMatch(columns::contains))
+              .toList();
+      // On a clean table, each group of a scope that determines this key is in one partition.
+      Scope partitioningScope =
+          Collections.max(
+              scopes, Comparator.comparingLong(scope -> countDeterminingScopes(scope, scopes)));
+      colocations.add(new ColocatedScopes(partitioningScope, scopes));
+      remainingScopes.removeAll(scopes);
     }
-    return excessCount;
+  }
+
+  private long countDeterminingScopes(Scope determinedScope, List<Scope> scopes) {
+    return scopes.stream()
+        .filter(scope -> getDeterminedColumns(scope).containsAll(determinedScope.getKeyColumns()))
+        .count();
+  }
+
+  private Set<Integer> getDeterminedColumns(Scope scope) {
+    return determinedColumnsByScope.get(scope.index());
+  }
+
+  /**
+   * If a key's row count in the batch has a Poisson distribution, its mean is twice the ratio of
+   * the groups with two rows to those with one. Frequent keys do not distort that estimate.
+   */
+  private static double estimateRepeatCount(int[] groupCountsBySize) {
+    return 2.0 * groupCountsBySize[2] / Math.max(1, groupCountsBySize[1]);
+  }
+
+  private static int countLiveRows(RowBatch batch) {
+    return batch.getRowCount() - batch.getDeletedRows().cardinality();
   }
 
   /** Returns no columns for a key that is unique, because its tuples have no duplicates. */

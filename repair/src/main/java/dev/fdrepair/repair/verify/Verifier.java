@@ -1,12 +1,14 @@
 package dev.fdrepair.repair.verify;
 
+import com.google.common.collect.Lists;
 import dev.fdrepair.core.Progress.Phase;
 import dev.fdrepair.core.exchange.Exchange;
 import dev.fdrepair.core.table.RowBatch;
 import dev.fdrepair.repair.WorkerContext;
 import java.util.ArrayList;
-import java.util.BitSet;
 import java.util.List;
+import java.util.Map;
+import java.util.function.Function;
 import java.util.stream.Stream;
 
 /** Counts every rule's violating groups. Every worker calls it, from one task. */
@@ -19,17 +21,23 @@ public final class Verifier {
   /** The share of the budget for all group tables. */
   private static final double TABLE_BUDGET_SHARE = 0.75;
 
-  /** The share for a root's tables, which stay on the heap beside those of a derived scope. */
-  private static final double ROOT_BUDGET_SHARE = 0.6;
+  /** The part of that share for the distinct tuples of colocated scopes. */
+  private static final double TUPLE_BUDGET_SHARE = 0.65;
+
+  /** The part of that share for the senders' tables of combined scopes. */
+  private static final double COMBINER_BUDGET_SHARE = 0.4;
+
+  /** A combined scope's batches are divided among one task per this many threads. */
+  private static final int THREADS_PER_COMBINER = 4;
 
   private final WorkerContext context;
   private final Exchange exchange;
   private final long budgetBytes;
   private final ScopePlanner planner;
-  private final List<CellCodec> codecs;
+  private final Map<Integer, CellCodec> codecsByColumn;
+  private final List<TupleLayout> layoutsByScope;
   private final RecordSender sender;
   private final ViolationCounts counts;
-  private final List<BitSet> deletedRows;
 
   private Verifier(WorkerContext context) {
     this.context = context;
@@ -37,13 +45,19 @@ public final class Verifier {
     budgetBytes = exchange.reduceLongs(new long[] {context.memoryBudgetBytes()}, Math::min)[0];
     List<Scope> scopes = Scope.createScopes(context.rules());
     planner = new ScopePlanner(context, scopes);
-    List<Integer> largeScopeColumns =
-        planner.getPendingScopes().stream().flatMap(Scope::streamColumns).distinct().toList();
-    codecs = SharedDictionaries.createCodecs(context, largeScopeColumns, budgetBytes);
+    codecsByColumn =
+        SharedCodecs.createCodecs(
+            context,
+            Scope.listColumns(scopes),
+            Scope.listColumns(planner.getBulkScopes()),
+            budgetBytes);
+    layoutsByScope =
+        scopes.stream()
+            .map(scope -> TupleLayout.create(scope, scope.getDependents(), codecsByColumn))
+            .toList();
     long roundBytes = Math.min(MAX_ROUND_BYTES, getBudgetBytes(ROUND_BUDGET_SHARE));
     sender = new RecordSender(context.scheduler(), exchange, roundBytes);
     counts = new ViolationCounts(scopes);
-    deletedRows = context.batches().stream().map(RowBatch::getDeletedRows).toList();
   }
 
   /** Returns one entry per rule, in rule order, equal on all workers. */
@@ -53,92 +67,64 @@ public final class Verifier {
   }
 
   private List<RuleViolations> verifyRules() {
-    checkSmallScopes();
-    checkRoots();
-    for (Scope scope : planner.getPendingScopes()) {
-      TupleLayout layout = TupleLayout.create(scope, List.of(), codecs::get);
-      checkRecords(createBatchSources(layout, deletedRows), getBudgetBytes(TABLE_BUDGET_SHARE));
+    checkCombinedScopes();
+    for (ColocatedScopes colocation : planner.getColocations()) {
+      if (colocation.scopes().size() == 1 || !tryCheckTogether(colocation)) {
+        colocation.scopes().forEach(this::checkScope);
+      }
     }
     return counts.sumCounts(exchange);
   }
 
-  /** They share their rounds. Their cells rarely repeat, so a dictionary would only cost time. */
-  private void checkSmallScopes() {
+  private void checkCombinedScopes() {
+    int parallelism = context.scheduler().getParallelism();
+    long combinerBytes = getBudgetBytes(COMBINER_BUDGET_SHARE) / parallelism;
+    int batchesPerTask =
+        Math.ceilDiv(context.batches().size(), Math.ceilDiv(parallelism, THREADS_PER_COMBINER));
     List<RecordSource> sources = new ArrayList<>();
-    for (Scope scope : planner.getSmallScopes()) {
-      TupleLayout layout = TupleLayout.create(scope, List.of(), _ -> CellCodec.WITHOUT_DICTIONARY);
-      sources.addAll(createBatchSources(layout, deletedRows));
-    }
-    checkRecords(sources, getBudgetBytes(TABLE_BUDGET_SHARE));
-  }
-
-  /** Stops at the first root that does not fit, because each such attempt ships a whole budget. */
-  private void checkRoots() {
-    for (Scope root : planner.listRootCandidates()) {
-      List<Scope> derivedScopes = planner.findDerivedScopes(root);
-      if (planner.getPendingScopes().contains(root) && !derivedScopes.isEmpty()) {
-        if (!tryCheckTogether(root, derivedScopes)) {
-          return;
-        }
-        planner.markChecked(root);
-        derivedScopes.forEach(planner::markChecked);
+    for (Scope scope : planner.getCombinedScopes()) {
+      TupleLayout layout = layoutsByScope.get(scope.index());
+      for (List<RowBatch> batches :
+          Lists.partition(context.batches(), Math.max(1, batchesPerTask))) {
+        sources.add(workspace -> new CombiningCursor(batches, layout, workspace, combinerBytes));
       }
     }
+    checkRecords(sources, getBudgetBytes(TABLE_BUDGET_SHARE - COMBINER_BUDGET_SHARE));
   }
 
-  /** Returns false, and counts nothing, if the root's distinct tuples exceed a worker's budget. */
-  private boolean tryCheckTogether(Scope root, List<Scope> derivedScopes) {
-    TupleLayout rootLayout = TupleLayout.create(root, derivedScopes, codecs::get);
-    List<BitSet> skippedRows = deletedRows.stream().map(rows -> (BitSet) rows.clone()).toList();
-    sender.setSources(createRootSources(rootLayout, skippedRows));
-    var rootGroups = new OwnedGroups(PartitionRange.ALL, true, getBudgetBytes(ROOT_BUDGET_SHARE));
+  private void checkScope(Scope scope) {
+    TupleLayout layout = layoutsByScope.get(scope.index());
+    checkRecords(
+        createBatchSources(batch -> workspace -> new BatchCursor(batch, layout, workspace)),
+        getBudgetBytes(TABLE_BUDGET_SHARE));
+  }
+
+  /** Returns false, and counts nothing, if the distinct tuples exceed a worker's budget. */
+  private boolean tryCheckTogether(ColocatedScopes colocation) {
+    TupleLayout layout = colocation.createLayout(codecsByColumn);
+    sender.setSources(
+        createBatchSources(batch -> workspace -> new RowCursor(batch, layout, workspace)));
+    long maxTupleBytes = getBudgetBytes(TUPLE_BUDGET_SHARE);
+    var tuples =
+        new OwnedGroups(
+            PartitionRange.ALL,
+            layoutsByScope,
+            maxTupleBytes,
+            colocation.estimateBytesPerTuple(context.scheduler().getParallelism()));
     for (boolean hasMore = true; hasMore; ) {
-      hasMore = exchangeRecords(rootGroups);
-      if (!rootGroups.getRange().equals(PartitionRange.ALL)) {
+      hasMore = exchangeRecords(tuples);
+      if (!tuples.getRange().equals(PartitionRange.ALL)) {
         return false;
       }
     }
-    countViolations(rootGroups);
-    long rootBytes = Math.min(rootGroups.getHeapBytes(), getBudgetBytes(ROOT_BUDGET_SHARE));
-    for (Scope scope : derivedScopes) {
-      TupleLayout layout = TupleLayout.create(scope, List.of(), codecs::get);
-      List<RecordSource> sources = createBatchSources(layout, skippedRows);
-      for (GroupTable table : rootGroups.getTables()) {
-        if (table.getGroupCount() > 0) {
-          sources.add(_ -> new ProjectionCursor(table, rootLayout, layout));
-        }
-      }
-      checkRecords(sources, getBudgetBytes(TABLE_BUDGET_SHARE) - rootBytes);
-    }
+    checkRecords(
+        colocation.createGroupSources(context, layout, tuples.getTables()),
+        getBudgetBytes(TABLE_BUDGET_SHARE) - Math.min(tuples.getHeapBytes(), maxTupleBytes));
     return true;
   }
 
-  /** Returns a mutable list with one source per batch. */
-  private List<RecordSource> createBatchSources(TupleLayout layout, List<BitSet> excludedRows) {
-    List<RecordSource> sources = new ArrayList<>();
-    for (int i = 0; i < excludedRows.size(); i++) {
-      RowBatch batch = context.batches().get(i);
-      BitSet rows = excludedRows.get(i);
-      sources.add(groups -> {
-        groups.groupRows(batch, rows, layout);
-        return new BatchCursor(batch, layout, groups);
-      });
-    }
-    return sources;
-  }
-
-  /** Each source adds the rows that its tuples represent to its batch's {@code skippedRows}. */
-  private List<RecordSource> createRootSources(TupleLayout layout, List<BitSet> skippedRows) {
-    List<RecordSource> sources = new ArrayList<>();
-    for (RecordSource batchSource : createBatchSources(layout, deletedRows)) {
-      BitSet rows = skippedRows.get(sources.size());
-      sources.add(groups -> {
-        RecordSource.Cursor cursor = batchSource.openCursor(groups);
-        groups.collectMatchingRows(rows);
-        return cursor;
-      });
-    }
-    return sources;
+  private List<RecordSource> createBatchSources(Function<RowBatch, RecordSource> sourceOfBatch) {
+    return context.batches().stream().map(sourceOfBatch).toList();
   }
 
   /** Reads {@code sources} once for each range of partitions that fits in {@code maxHeapBytes}. */
@@ -146,7 +132,7 @@ public final class Verifier {
     PartitionRange range = PartitionRange.ALL;
     while (range.getSize() > 0) {
       sender.setSources(sources);
-      var groups = new OwnedGroups(range, false, maxHeapBytes);
+      var groups = new OwnedGroups(range, layoutsByScope, maxHeapBytes, 0);
       for (boolean hasMore = true; hasMore; ) {
         hasMore = exchangeRecords(groups);
       }

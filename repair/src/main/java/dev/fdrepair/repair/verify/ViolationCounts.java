@@ -23,11 +23,13 @@ final class ViolationCounts {
   /** Adds a table that has all records of its groups. */
   void addTable(GroupTable table) {
     long[] tableCounts = new long[counts.length];
-    table.forEachRecord(group -> {
-      if (group.differingDependents != 0) {
-        countGroup(group, tableCounts);
-      }
-    });
+    table
+        .getPages()
+        .forEachRecord(group -> {
+          if (group.differingDependents != 0) {
+            countGroup(group, tableCounts);
+          }
+        });
     synchronized (this) {
       Arrays.setAll(counts, i -> counts[i] + tableCounts[i]);
     }

@@ -26,6 +26,7 @@ import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 
 /** Compares the verifier with a naive count, on tables whose keys determine each other. */
@@ -46,6 +47,8 @@ class VerifierTest {
           address, kind -> customer
           customer -> zone where kind = 'K1'
           zone -> kind
+          customer -> kind where zone is null
+          email -> zone where kind != 'K0'
           ignore address = 'A00000000'
           """,
           SCHEMA);
@@ -54,35 +57,23 @@ class VerifierTest {
   private final List<Value[]> liveRows = new ArrayList<>();
   private final IdentityHashMap<Value[], Integer> markedColumnsByRow = new IdentityHashMap<>();
   private boolean hasExceptions;
+  private int orderCount;
 
   @Test
   void countsEqualThoseOfANaiveScanUnderAnyMemoryBudget() {
     try (Scheduler scheduler = Environment.createReal().scheduler()) {
-      for (int seed = 0; seed < 24; seed++) {
+      for (int seed = 0; seed < 48; seed++) {
         var random = new SplittableRandom(seed);
         int workerCount = 1 + seed % 3;
         long budgetBytes = 1L << (16 + seed % 8);
         double errorRate = random.nextBoolean() ? 0.002 : 0.1;
         liveRows.clear();
+        orderCount = 300 << random.nextInt(6);
         hasExceptions = seed % 4 < 2;
         List<List<RowBatch>> batches =
             Stream.generate(() -> createBatches(random, errorRate)).limit(workerCount).toList();
 
-        List<List<RuleViolations>> results =
-            new InMemoryCluster(scheduler, workerCount)
-                .runJob(exchange ->
-                    Verifier.verifyTable(
-                        new WorkerContext(
-                            SCHEMA,
-                            RULES,
-                            batches.get(exchange.getWorkerIndex()),
-                            exchange,
-                            scheduler,
-                            budgetBytes,
-                            ScratchSpace.HEAP,
-                            _ -> {})));
-
-        assertThat(results)
+        assertThat(verifyBatches(scheduler, batches, budgetBytes))
             .as("seed %d", seed)
             .containsOnly(RULES.rules().stream().map(this::countViolations).toList());
       }
@@ -97,14 +88,77 @@ class VerifierTest {
             .boxed()
             .flatMap(length -> Stream.of("", "1", ":", "@").map(end -> "0".repeat(length) + end))
             .map(Value::of);
-    var codec = new CellCodec(dictionary);
+    List<@Nullable Value> values = new ArrayList<>(literals.toList());
+    values.add(null);
+    List<@Nullable Value> sample = new ArrayList<>(values.subList(40, 120));
+    sample.addAll(dictionary);
+    values.addAll(dictionary);
+    for (int i = 0; i < 1 << 16; i++) {
+      values.add(Value.wrap(new byte[] {'x', (byte) i, (byte) (i >> Byte.SIZE)}));
+    }
 
-    List<byte[]> cells =
-        Stream.concat(dictionary.stream(), literals).map(codec::encodeValue).toList();
+    for (CellCodec codec :
+        List.of(
+            new CellCodec(dictionary, sample),
+            new CellCodec(List.of(), sample),
+            new CellCodec(List.of(), List.of()))) {
+      List<ByteOutput> cells = values.stream().map(codec::encodeCell).toList();
 
-    assertThat(cells.stream().map(Value::wrap).distinct()).hasSameSizeAs(cells);
-    assertThat(cells)
-        .allMatch(cell -> CellCodec.skipCell(cell, 0) == cell.length && !CellCodec.isNull(cell, 0));
+      assertThat(cells).allMatch(cell -> codec.skipCell(cell.getBytes(), 0) == cell.getBitCount());
+      cells.forEach(ByteOutput::padToByte);
+      assertThat(cells.stream().map(cell -> Value.wrap(cell.toByteArray())).distinct())
+          .hasSameSizeAs(cells);
+    }
+  }
+
+  @Test
+  void longCellsEndBlocksEarlyAndLoseNoRow() {
+    var random = new SplittableRandom(1);
+    orderCount = 20_000;
+    for (int i = 0; i < 2_000; i++) {
+      Value[] row = createRow(random, 0.02);
+      row[SCHEMA.getColumnIndex("email")] =
+          Value.of(row[SCHEMA.getColumnIndex("email")] + "x".repeat(10_000));
+      liveRows.add(row);
+    }
+
+    try (Scheduler scheduler = Environment.createReal().scheduler()) {
+      RowBatch batch = HeapRowBatch.of(SCHEMA.getColumnCount(), liveRows);
+      assertThat(verifyBatches(scheduler, List.of(List.of(batch)), 1 << 28))
+          .containsOnly(RULES.rules().stream().map(this::countViolations).toList());
+    }
+  }
+
+  @Test
+  void codesOfSkewedCountsArePrefixFreeAndWithinTheLengthLimit() {
+    int[] counts = IntStream.range(0, 28).map(i -> 1 << i).toArray();
+
+    int[] codes = HuffmanCodes.buildCodes(counts, 6);
+
+    for (int bits = 0; bits < 1 << 6; bits++) {
+      int input = bits;
+      assertThat(
+              IntStream.of(codes)
+                  .filter(code -> input % (1 << Bits.getBitCount(code)) == Bits.getBits(code)))
+          .hasSize(1);
+    }
+    assertThat(IntStream.of(codes).map(Bits::getBitCount)).allMatch(bitCount -> bitCount <= 6);
+  }
+
+  private static List<List<RuleViolations>> verifyBatches(
+      Scheduler scheduler, List<List<RowBatch>> batchesByWorker, long budgetBytes) {
+    return new InMemoryCluster(scheduler, batchesByWorker.size())
+        .runJob(exchange ->
+            Verifier.verifyTable(
+                new WorkerContext(
+                    SCHEMA,
+                    RULES,
+                    batchesByWorker.get(exchange.getWorkerIndex()),
+                    exchange,
+                    scheduler,
+                    budgetBytes,
+                    ScratchSpace.HEAP,
+                    _ -> {})));
   }
 
   private List<RowBatch> createBatches(SplittableRandom random, double errorRate) {
@@ -146,7 +200,7 @@ class VerifierTest {
   }
 
   /** A wrong cell is NULL or another row's. */
-  private static Value[] createRow(SplittableRandom random, double errorRate) {
+  private Value[] createRow(SplittableRandom random, double errorRate) {
     Value[] row = createCleanRow(random);
     for (int column = 1; column < row.length; column++) {
       if (random.nextDouble() < errorRate) {
@@ -156,10 +210,10 @@ class VerifierTest {
     return row;
   }
 
-  private static Value[] createCleanRow(SplittableRandom random) {
-    int order = random.nextInt(600);
+  private Value[] createCleanRow(SplittableRandom random) {
+    int order = random.nextInt(orderCount);
     int customer = order / 2;
-    int address = order / 4;
+    int address = order < orderCount / 5 ? order / 4 % 2 : order / 4;
     return Stream.of(
             "I" + random.nextLong(),
             "O" + order,
