@@ -3,7 +3,7 @@ package dev.fdrepair.repair.count;
 import dev.fdrepair.core.Value;
 import dev.fdrepair.core.table.CellHasher;
 import dev.fdrepair.core.table.RowHashes;
-import dev.fdrepair.repair.local.HeapRowBatch;
+import dev.fdrepair.testkit.local.HeapRowBatch;
 import java.util.BitSet;
 import java.util.concurrent.atomic.AtomicInteger;
 

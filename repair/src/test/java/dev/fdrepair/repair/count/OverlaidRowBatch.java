@@ -6,7 +6,7 @@ import dev.fdrepair.core.table.ColumnVector;
 import dev.fdrepair.core.table.RowBatch;
 import dev.fdrepair.core.table.RowHistory;
 import dev.fdrepair.core.table.ValueDecoder;
-import dev.fdrepair.repair.local.HeapRowBatch;
+import dev.fdrepair.testkit.local.HeapRowBatch;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;

@@ -12,7 +12,7 @@ import dev.fdrepair.core.table.Explanation;
 import dev.fdrepair.core.table.Rewrite;
 import dev.fdrepair.core.table.RewriteReason;
 import dev.fdrepair.repair.RepairResult;
-import dev.fdrepair.repair.local.InMemoryCluster;
+import dev.fdrepair.testkit.local.InMemoryCluster;
 import java.util.List;
 import java.util.OptionalInt;
 import java.util.stream.IntStream;

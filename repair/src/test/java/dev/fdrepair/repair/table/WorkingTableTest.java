@@ -10,7 +10,7 @@ import dev.fdrepair.core.table.Decision;
 import dev.fdrepair.core.table.Explanation;
 import dev.fdrepair.core.table.Rewrite;
 import dev.fdrepair.core.table.RewriteReason;
-import dev.fdrepair.repair.local.HeapRowBatch;
+import dev.fdrepair.testkit.local.HeapRowBatch;
 import java.util.Arrays;
 import java.util.List;
 import org.junit.jupiter.api.Test;

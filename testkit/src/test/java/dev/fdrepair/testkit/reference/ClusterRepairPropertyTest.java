@@ -13,7 +13,7 @@ import dev.fdrepair.client.load.RowSource;
 import dev.fdrepair.core.env.Environment;
 import dev.fdrepair.core.env.Scheduler;
 import dev.fdrepair.repair.RepairPolicy;
-import dev.fdrepair.repair.local.HeapRowBatch;
+import dev.fdrepair.testkit.local.HeapRowBatch;
 import dev.fdrepair.testkit.scenario.SimulatedCluster;
 import dev.fdrepair.testkit.sim.Simulation;
 import java.util.List;

@@ -9,7 +9,7 @@ import dev.fdrepair.core.exchange.WeightedExchange;
 import dev.fdrepair.core.rules.RuleSet;
 import dev.fdrepair.core.table.RowBatch;
 import dev.fdrepair.repair.WorkerContext;
-import dev.fdrepair.repair.local.InMemoryCluster;
+import dev.fdrepair.testkit.local.InMemoryCluster;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;

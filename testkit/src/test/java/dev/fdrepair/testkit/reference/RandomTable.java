@@ -11,7 +11,7 @@ import dev.fdrepair.core.table.RowBatch;
 import dev.fdrepair.repair.RepairOptions;
 import dev.fdrepair.repair.RepairPass;
 import dev.fdrepair.repair.RepairPolicy;
-import dev.fdrepair.repair.local.HeapRowBatch;
+import dev.fdrepair.testkit.local.HeapRowBatch;
 import dev.fdrepair.workload.Workload;
 import java.util.ArrayList;
 import java.util.Collections;

@@ -222,7 +222,7 @@ final class IndexRounds {
   private StreamRound runRound(String name, List<Partition> batch, Step<StreamRound.Streams> step) {
     List<StreamRound.Streams> streams = mapPartitions(batch, step);
     timer.finishStep(name);
-    var round = new StreamRound(context.exchange(), streams);
+    var round = new StreamRound(context, streams);
     timer.finishStep(name + " round");
     return round;
   }

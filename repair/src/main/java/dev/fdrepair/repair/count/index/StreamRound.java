@@ -1,6 +1,5 @@
 package dev.fdrepair.repair.count.index;
 
-import dev.fdrepair.core.exchange.Exchange;
 import dev.fdrepair.repair.count.codec.BitReader;
 import dev.fdrepair.repair.count.codec.BitWriter;
 import dev.fdrepair.repair.wire.MessageReader;
@@ -37,13 +36,20 @@ final class StreamRound {
   }
 
   /** Runs the round. All workers pass the same partitions in the same order. */
-  StreamRound(Exchange exchange, List<Streams> streamsByPartition) {
-    var outgoing = new byte[exchange.getWorkerCount()][];
-    Arrays.setAll(outgoing, worker -> buildMessage(streamsByPartition, worker));
-    int partitionCount = streamsByPartition.size();
-    messages = exchange.exchangeAll(outgoing);
-    offsets = new int[messages.length][];
-    Arrays.setAll(offsets, sender -> findOffsets(messages[sender], partitionCount));
+  StreamRound(CountContext context, List<Streams> streamsByPartition) {
+    var outgoing = new byte[context.getWorkerCount()][];
+    context
+        .scheduler()
+        .runInParallel(
+            outgoing.length, worker -> outgoing[worker] = buildMessage(streamsByPartition, worker));
+    byte[][] incoming = context.exchange().exchangeAll(outgoing);
+    messages = incoming;
+    offsets =
+        context
+            .scheduler()
+            .mapInParallel(
+                Arrays.asList(incoming), message -> findOffsets(message, streamsByPartition.size()))
+            .toArray(int[][]::new);
   }
 
   /** Returns a new reader of the stream of each sender. */

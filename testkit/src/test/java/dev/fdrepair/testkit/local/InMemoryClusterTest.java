@@ -1,4 +1,4 @@
-package dev.fdrepair.repair.local;
+package dev.fdrepair.testkit.local;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;

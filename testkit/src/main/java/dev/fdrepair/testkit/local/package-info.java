@@ -1,2 +1,2 @@
 /** Runs the distributed repair code inside one process, for tests and benchmarks. */
-package dev.fdrepair.repair.local;
+package dev.fdrepair.testkit.local;

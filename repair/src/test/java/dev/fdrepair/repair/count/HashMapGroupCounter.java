@@ -1,21 +1,10 @@
-package dev.fdrepair.repair.local;
+package dev.fdrepair.repair.count;
 
 import com.google.common.collect.Iterables;
 import dev.fdrepair.core.ErrorCode;
 import dev.fdrepair.core.FdRepairException;
 import dev.fdrepair.core.Value;
 import dev.fdrepair.core.rules.Rule;
-import dev.fdrepair.repair.count.ColumnSummary;
-import dev.fdrepair.repair.count.Determinant;
-import dev.fdrepair.repair.count.GroupCounter;
-import dev.fdrepair.repair.count.GroupKey;
-import dev.fdrepair.repair.count.GroupRows;
-import dev.fdrepair.repair.count.GroupSummary;
-import dev.fdrepair.repair.count.Grouping;
-import dev.fdrepair.repair.count.PreferredValue;
-import dev.fdrepair.repair.count.RowSelection;
-import dev.fdrepair.repair.count.ValueTally;
-import dev.fdrepair.repair.count.Violations;
 import dev.fdrepair.repair.table.Recency;
 import dev.fdrepair.repair.table.RowCells;
 import dev.fdrepair.repair.table.Snapshot;
@@ -36,7 +25,7 @@ import org.jspecify.annotations.Nullable;
  * The executable specification of {@link GroupCounter}, for a single worker. It recounts the table
  * in hash maps after every change, and shares no counting code with the distributed counter.
  */
-public final class HashMapGroupCounter implements GroupCounter {
+final class HashMapGroupCounter implements GroupCounter {
   private final WorkingTable table;
   private final Snapshot snapshot;
   private final List<Determinant> determinants;

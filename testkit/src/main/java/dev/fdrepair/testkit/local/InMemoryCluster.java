@@ -1,4 +1,4 @@
-package dev.fdrepair.repair.local;
+package dev.fdrepair.testkit.local;
 
 import dev.fdrepair.core.FdRepairException;
 import dev.fdrepair.core.env.Scheduler;

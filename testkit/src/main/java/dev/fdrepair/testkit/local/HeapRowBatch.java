@@ -1,4 +1,4 @@
-package dev.fdrepair.repair.local;
+package dev.fdrepair.testkit.local;
 
 import dev.fdrepair.core.Value;
 import dev.fdrepair.core.table.CellChange;
