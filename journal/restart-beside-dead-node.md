@@ -117,6 +117,11 @@ that fence, and at a clean stop also fenced C, with B as the holder. Its next ru
 asked B, and committed with C. The run after that, from an old disk, used the second fence and lost a write.
 6,600 random seeds had passed. Seed 26 found it as soon as the test also isolated the witness.
 
+## A slow link is not silence
+
+Pings timed out after 0.8 s, so replicas fenced a node behind a slower link for as long as the link was slow,
+although Raft could use it. A response within 5 s now counts.
+
 ## What still waits
 
 - Two members of a group are silent, which only a five-member controller survives, and a third restarts.

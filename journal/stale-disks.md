@@ -52,9 +52,20 @@ Random runs with several moves in quick succession lost writes in 2 of over 2,90
 node 1 while node 2 was cut off. The placement then moved back to node 1, and node 0 got an old disk. Neither
 the placement nor any reported log named node 3, so nodes 0 and 2 elected a leader without it.
 
-A new replica starts only after all voters have stored its placement. They now keep the replicas of earlier
-placements, and the guard also waits for those that are newer than every reported member. The price is a wait if
-a substitute is dead and a voter restarts in the seconds between its removal and its successor's joining.
+| Option | Result |
+|---|---|
+| Remember the replicas of earlier placements, and wait for those that are newer than every reported member | Built, then removed. It still lost the writes if node 2 knew node 3 as a learner. It also waited for ever for a dead substitute that had never joined. |
+| Wait for learners too | Not built. A dead learner and a restart would stop a group of two voters for ever. |
+| A node that deletes a replica keeps the leader's member list, and reports it | Chosen. The cause was that the deletion made node 1 forget, like a second old disk. |
+
+Reading the argument again, without any failing seed, gave two more ways for an old disk to hide a voter. Scripted
+tests lost writes in both:
+
+- Raft commits a promotion under the new list, so with two voters the leader and the learner commit it alone. The
+  leader now sends the learner that entry only after the other voter has stored it. The price is that a group
+  whose second voter dies just before the promotion waits, as it would have a moment earlier.
+- The guard read voters only from the reports with the newest snapshot. A log with an older snapshot can have a
+  later list, so the last list of the most recent log now counts too.
 
 In the other seed, three replicas that had yet to join campaigned, which made their nodes recreate the initial
 voters, empty. A replica now campaigns only if its log names it as a voter.

@@ -1,5 +1,6 @@
 package dev.fdrepair.server.raft;
 
+import java.util.concurrent.CompletableFuture;
 import com.google.protobuf.Empty;
 import dev.fdrepair.core.env.Futures;
 import dev.fdrepair.core.env.Scheduler;
@@ -14,6 +15,10 @@ import java.util.concurrent.ConcurrentHashMap;
  */
 final class FailureDetector {
   private static final Duration PING_TIMEOUT = Duration.ofMillis(800);
+
+  /** A response after {@link #PING_TIMEOUT} still shows that the node is slow, and not silent. */
+  private static final Duration LATE_RESPONSE_TIMEOUT = Duration.ofSeconds(5);
+
   private static final int FAILED_PINGS_UNTIL_SILENT = 2;
 
   private final Scheduler scheduler;
@@ -43,17 +48,7 @@ final class FailureDetector {
     var pinged = new Contact(nowNanos, contact.isResponsive(), contact.failedPingCount());
     if (contact.lastNanos() - idleSinceNanos <= 0
         && contactsByNode.replace(node, contact, pinged)) {
-      Futures.onCompletion(
-          transport.call(node, RaftMethods.PING, Empty.getDefaultInstance(), PING_TIMEOUT),
-          (_, failure) -> {
-            if (failure == null) {
-              recordMessage(node);
-            } else {
-              contactsByNode.computeIfPresent(
-                  node,
-                  (_, last) -> new Contact(last.lastNanos(), false, last.failedPingCount() + 1));
-            }
-          });
+      pingNode(node);
     }
   }
 
@@ -66,5 +61,20 @@ final class FailureDetector {
   boolean isSilent(int node) {
     Contact contact = contactsByNode.get(node);
     return contact != null && contact.failedPingCount() >= FAILED_PINGS_UNTIL_SILENT;
+  }
+
+  private void pingNode(int node) {
+    CompletableFuture<Void> response =
+        transport
+            .call(node, RaftMethods.PING, Empty.getDefaultInstance(), LATE_RESPONSE_TIMEOUT)
+            .thenRun(() -> recordMessage(node));
+    Futures.onCompletion(
+        scheduler.withTimeout(response, PING_TIMEOUT, "the ping"),
+        (_, failure) -> {
+          if (failure != null) {
+            contactsByNode.computeIfPresent(
+                node, (_, last) -> new Contact(last.lastNanos(), false, last.failedPingCount() + 1));
+          }
+        });
   }
 }

@@ -131,8 +131,7 @@ final class GroupHost<R> {
     if (replica == null) {
       openPlacedReplica();
     }
-    return report
-        .addAllAddedReplicas(peers.getAddedReplicas())
+    return peers.mergeRemovalReport(report)
         .addAllPlacement(peers.getPlacement().toMessages())
         .build();
   }
@@ -170,7 +169,7 @@ final class GroupHost<R> {
 
   private void recreateVoter(ReplicaId id) {
     Replica<R> current = replica;
-    if (current != null && !(canReplace(current, id) && deleteReplica(current))) {
+    if (current != null && !(canReplace(current, id) && deleteReplica(current, Report.getDefaultInstance()))) {
       return;
     }
     LOGGER.warn("Recreating a lost replica of {}, whose vote is needed", context.group());
@@ -236,25 +235,28 @@ final class GroupHost<R> {
     }
   }
 
+  /** Waits for the leader's snapshot, so that the recorded member list follows the removal. */
   private void deleteIfRemoved(Replica<R> target, Report report) {
     ReplicaId id = target.getReplicaId();
     boolean isRemoved =
         report.getIsLeader()
             && isReplaced(target, Placement.fromMessages(report.getPlacementList()))
-            && !report.getCurrentMembersList().contains(id.toMessage());
+            && !report.getCurrentMembersList().contains(id.toMessage())
+            && !report.getPossibleMembersList().contains(id.toMessage());
     if (isRemoved && isCurrent(target)) {
       LOGGER.info("Deleting the replica of {}, which has been replaced", context.group());
-      if (deleteReplica(target)) {
+      if (deleteReplica(target, report)) {
         openPlacedReplica();
       }
     }
   }
 
   /** Returns false if the directory remains, for example because a task still writes into it. */
-  private boolean deleteReplica(Replica<R> target) {
+  private boolean deleteReplica(Replica<R> target, Report leaderReport) {
     target.getLifecycle().close();
     fileService.removeStore(target.getFiles());
     try {
+      peers.recordRemoval(leaderReport);
       context.disk().deleteRecursively(getReplicaDirectory(target.getReplicaId()));
       context.disk().syncDirectory(directory);
       return true;

@@ -118,26 +118,29 @@ final class LogStore implements RaftStore, AutoCloseable {
    * omitted: no commit depends on it, and no candidate might be able to reach it.
    */
   Report.Builder createReport(ReplicaId owner) {
-    List<Member> voters = collectMembers(MemberList::getVotersList);
+    List<MemberList> lists = getMemberLists();
+    List<Member> voters = collectMembers(lists, MemberList::getVotersList);
     Report.Builder report =
         Report.newBuilder()
             .setTerm(metadata.getTerm())
             .setMemberListPosition(getSnapshot().getMemberList().getPosition())
-            .addAllPossibleMembers(collectMembers(MemberList::getMembersList))
+            .setLastMemberList(lists.getLast())
+.addAllPossibleMembers(collectMembers(lists, MemberList::getMembersList))
             .addAllVoterNodes(voters.stream().map(Member::getNode).toList());
     return voters.contains(owner.toMessage()) ? report.setLogEnd(getLogEnd()) : report;
   }
 
-  /** Returns the {@code selection} of the snapshot's member list and of all later ones. */
-  private List<Member> collectMembers(Function<MemberList, List<Member>> selection) {
+  /** Returns the snapshot's member list and all later ones. */
+  private List<MemberList> getMemberLists() {
     Stream<MemberList> laterLists =
         getEntries().stream()
             .filter(Entry::hasMemberChange)
             .map(entry -> entry.getMemberChange().getNewList());
-    return Stream.concat(Stream.of(getSnapshot().getMemberList()), laterLists)
-        .flatMap(list -> selection.apply(list).stream())
-        .distinct()
-        .toList();
+    return Stream.concat(Stream.of(getSnapshot().getMemberList()), laterLists).toList();
+  }
+
+  private static List<Member> collectMembers(List<MemberList> lists, Function<MemberList, List<Member>> selection) {
+    return lists.stream().flatMap(list -> selection.apply(list).stream()).distinct().toList();
   }
 
   /** Returns the files that a restart or a lagging follower can need. */

@@ -1,5 +1,6 @@
 package dev.fdrepair.server.raft;
 
+import io.microraft.model.message.AppendEntriesRequest;
 import dev.fdrepair.server.raft.proto.Report;
 import io.microraft.MembershipChangeMode;
 import io.microraft.RaftEndpoint;
@@ -68,6 +69,27 @@ final class MembershipReconciler {
       takeNextStep(placed);
     }
     catchUpPosition = node.state().commitIndex();
+  }
+
+  /**
+   * Whether {@code request} would give {@code follower} its own promotion before any other follower
+   * has it. Beside two voters, it and the leader could commit that entry alone, and after the leader
+   * got an old disk no {@link StaleDiskGuard} would know of the new voter.
+   */
+  boolean isPrematurePromotion(RaftEndpoint follower, AppendEntriesRequest request) {
+    if (!isChangeUncommitted()) {
+      return false;
+    }
+    long changePosition = node.getEffectiveMembers().getLogIndex();
+    Collection<RaftEndpoint> oldVoters = node.getCommittedMembers().getVotingMembers();
+    long holderCount =
+        oldVoters.stream()
+            .filter(voter -> isLocalOr(voter, state -> state.matchIndex() >= changePosition))
+            .count();
+    return node.state().isVotingMember(follower)
+        && !oldVoters.contains(follower)
+        && holderCount < Math.min(2, oldVoters.size())
+        && request.getLogEntries().stream().anyMatch(entry -> entry.getIndex() == changePosition);
   }
 
   private void recordReport(Report report) {

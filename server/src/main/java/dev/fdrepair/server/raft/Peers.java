@@ -23,7 +23,8 @@ import org.slf4j.LoggerFactory;
  * A group's newest known placement, and the probes through which it spreads.
  *
  * <p>The placement is durable, and stays on a node that has lost its replica. That node therefore
- * never starts the initial replica again, and can direct others to the current members.
+ * never starts the initial replica again, and can direct others to the current members. So does the
+ * member list at the replica's deletion, which may name voters that no later placement has.
  */
 final class Peers {
   private static final Logger LOGGER = LoggerFactory.getLogger(Peers.class);
@@ -34,7 +35,7 @@ final class Peers {
   private final Path groupDirectory;
   private final FrameFile placementFile;
   private volatile Placement placement;
-  private List<Member> addedReplicas;
+  private Report removalReport;
 
   Peers(GroupContext context, Path groupDirectory) {
     this.context = context;
@@ -46,9 +47,7 @@ final class Peers {
         stored
             .map(message -> Placement.fromMessages(message.getPlacementList()))
             .orElse(context.initialPlacement());
-    this.addedReplicas =
-        mergeAddedReplicas(
-            stored.map(StoredPlacement::getAddedReplicasList).orElse(List.of()), placement);
+    this.removalReport = stored.orElse(StoredPlacement.getDefaultInstance()).getRemovalReport();
   }
 
   /** Thread-safe. */
@@ -56,9 +55,24 @@ final class Peers {
     return placement;
   }
 
-  /** Returns each node's newest replica in the adopted placements, except the initial replicas. */
-  List<Member> getAddedReplicas() {
-    return addedReplicas;
+  /** Durably keeps the members in {@code leaderReport}, before the local replica is deleted. */
+  void recordRemoval(Report leaderReport) {
+    if (leaderReport.getMemberListPosition() > removalReport.getMemberListPosition()) {
+      writeState(
+          placement,
+          Report.newBuilder()
+              .setMemberListPosition(leaderReport.getMemberListPosition())
+              .addAllVoterNodes(leaderReport.getVoterNodesList())
+              .addAllPossibleMembers(leaderReport.getPossibleMembersList())
+              .build());
+    }
+  }
+
+  /** Returns {@code report} with the members of {@link #recordRemoval}, if those are newer. */
+  Report.Builder mergeRemovalReport(Report.Builder report) {
+    return removalReport.getMemberListPosition() > report.getLastMemberList().getPosition()
+        ? report.clearVoterNodes().clearPossibleMembers().mergeFrom(removalReport)
+        : report;
   }
 
   /** Returns the placement's nodes, except the local one. */
@@ -69,15 +83,7 @@ final class Peers {
   /** Durably replaces the placement if {@code candidate} is newer. */
   void adoptPlacement(Placement candidate) {
     if (candidate.getGeneration() > placement.getGeneration()) {
-      context.disk().createDirectories(groupDirectory);
-      List<Member> newAddedReplicas = mergeAddedReplicas(addedReplicas, candidate);
-      placementFile.writeMessage(
-          StoredPlacement.newBuilder()
-              .addAllPlacement(candidate.toMessages())
-              .addAllAddedReplicas(newAddedReplicas)
-              .build());
-      addedReplicas = newAddedReplicas;
-      placement = candidate;
+      writeState(candidate, removalReport);
       LOGGER.info("{} is now placed on nodes {}", context.group(), candidate.getNodes());
     }
   }
@@ -143,11 +149,14 @@ final class Peers {
         .addAllPlacement(offeredPlacement.toMessages());
   }
 
-  private static List<Member> mergeAddedReplicas(List<Member> earlier, Placement newer) {
-    Map<Integer, Member> replicasByNode = new TreeMap<>();
-    Stream.concat(earlier.stream(), newer.toMessages().stream())
-        .filter(replica -> replica.getGeneration() > 0)
-        .forEach(replica -> replicasByNode.put(replica.getNode(), replica));
-    return List.copyOf(replicasByNode.values());
+  private void writeState(Placement newPlacement, Report newRemovalReport) {
+    context.disk().createDirectories(groupDirectory);
+    placementFile.writeMessage(
+        StoredPlacement.newBuilder()
+            .addAllPlacement(newPlacement.toMessages())
+            .setRemovalReport(newRemovalReport)
+            .build());
+    placement = newPlacement;
+    removalReport = newRemovalReport;
   }
 }

@@ -1,5 +1,8 @@
 package dev.fdrepair.server.raft;
 
+import dev.fdrepair.server.raft.proto.MemberList;
+import java.util.Comparator;
+import java.util.Collections;
 import dev.fdrepair.server.raft.proto.EntryId;
 import dev.fdrepair.server.raft.proto.Fence;
 import dev.fdrepair.server.raft.proto.Member;
@@ -41,7 +44,7 @@ final class StaleDiskGuard {
     // An empty log is no evidence, and two of them could elect a leader that has lost everything.
     this.mayTrustDisk = context.options().trustDisk() && localReport.getLogEnd().getPosition() > 0;
     this.startNanos = context.getNanoTime();
-    reportsByNode.put(context.localNode(), localReport);
+    reportsByNode.put(context.localNode(), peers.mergeRemovalReport(localReport.toBuilder()).build());
   }
 
   /** Requests the report of {@code node}, and runs {@code listener} once it is recorded. */
@@ -130,29 +133,15 @@ final class StaleDiskGuard {
         nodes.addAll(report.getVoterNodesList());
       }
     }
-    nodes.addAll(getUnlistedNodes());
+    // The most recent log can have a later list although its snapshot has an earlier one.
+    MemberList lastList =
+        Collections.max(reportsByNode.values(), Comparator.comparing(Report::getLogEnd, EntryIds.ORDER))
+            .getLastMemberList();
+    if (lastList.getPosition() > newestListPosition) {
+      lastList.getVotersList().forEach(voter -> nodes.add(voter.getNode()));
+    }
     nodes.removeAll(reportsByNode.keySet());
     return nodes;
-  }
-
-  /**
-   * Returns the nodes of earlier placements whose replicas are newer than every reported member.
-   * Such a replica may have become a voter by entries that only the lost data and removed replicas
-   * had.
-   */
-  private List<Integer> getUnlistedNodes() {
-    int listedGeneration =
-        reportsByNode.values().stream()
-            .flatMap(report -> report.getPossibleMembersList().stream())
-            .mapToInt(Member::getGeneration)
-            .reduce(owner.generation(), Math::max);
-    return Stream.concat(
-            peers.getAddedReplicas().stream(),
-            reportsByNode.values().stream()
-                .flatMap(report -> report.getAddedReplicasList().stream()))
-        .filter(replica -> replica.getGeneration() > listedGeneration)
-        .map(Member::getNode)
-        .toList();
   }
 
   /** Whether the replica may start to exchange Raft messages. */

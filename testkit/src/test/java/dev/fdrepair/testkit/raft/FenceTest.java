@@ -100,6 +100,20 @@ class FenceTest {
   }
 
   @Test
+  void nodeWithASlowLinkIsNotFenced() {
+    startCluster(4, 3);
+    cluster
+        .simulation
+        .getNetwork()
+        .setRequestDelays(method -> Duration.ofMillis(method.equals("raft.ping") ? 1200 : 0));
+    cluster.runForSeconds(10);
+
+    List.of(0, 3).forEach(node -> cluster.processes[node].kill());
+
+    assertRecovery();
+  }
+
+  @Test
   void threeNodesRecoverFromCleanRestartsBesideADeadNode() {
     startCluster(3, 3);
     SimulatedDisk oldDisk = cluster.disks[0].copy();

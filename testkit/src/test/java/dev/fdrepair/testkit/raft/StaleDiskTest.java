@@ -11,6 +11,7 @@ import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import java.time.Duration;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -110,8 +111,9 @@ class StaleDiskTest {
     assertThat(cluster.replicas[cluster.awaitLeader()].commands).hasSize(10);
   }
 
-  @Test
-  void oldDiskWaitsForAVoterThatOnlyAnEarlierPlacementNames() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void oldDiskWaitsForAVoterThatOnlyAnEarlierPlacementNames(boolean isKnownAsLearner) {
     try (var group = new RaftCluster(1, 4)) {
       group.assertConvergence();
       SimulatedDisk oldDisk = group.disks[0].copy();
@@ -119,6 +121,10 @@ class StaleDiskTest {
       var _ = group.announcePlacement(3, moved);
       group.waitUntil(() ->
           group.replicas[3] != null && group.getStatus(3).state() == ReplicaState.CATCHING_UP);
+      if (isKnownAsLearner) {
+        group.waitUntil(() -> group.getStatus(3).leader().isPresent());
+        group.simulation.runFor(Duration.ofMillis(10));
+      }
       group.simulation.getNetwork().isolateEndpoint(2);
       group.waitUntil(() -> group.getStatus(1).state() == ReplicaState.CLOSED);
       group.commitCommands(10);
@@ -136,6 +142,63 @@ class StaleDiskTest {
       assertThat(group.streamLeaders()).isEmpty();
       group.startNode(3);
       group.assertConvergence(returned);
+    }
+  }
+
+  /** Node 1 misses the promotion, or stores it and crashes before it takes a snapshot. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void oldDiskLosesNothingThatItCommittedWithTheLearnerThatItPromoted(boolean isPromotionStored) {
+    try (var group = new RaftCluster(1, 5)) {
+      group.assertConvergence();
+      group.commitCommands(1);
+      group.processes[2].kill();
+      Placement moved = group.initialPlacement.replaceReplica(2, 3);
+      var _ = group.announcePlacement(3, moved);
+      group.waitUntil(() -> group.replicas[3] != null && !group.replicas[3].commands.isEmpty());
+      group.simulation.getNetwork().isolateEndpoint(0);
+      group.runForSeconds(1);
+      SimulatedDisk oldDisk = group.disks[0].copy();
+      group.simulation.getNetwork().isolateEndpoint(1);
+      group.waitUntil(() -> group.getStatus(0).voters().contains(3));
+      if (isPromotionStored) {
+        group.simulation.getNetwork().healPartition();
+        group.waitUntil(() -> group.getStatus(1).voters().contains(3));
+      }
+      group.processes[1].kill();
+      for (int second = 0; second < 10; second++) {
+        var _ = group.proposeCommand(0);
+        group.runForSeconds(1);
+      }
+
+      group.processes[3].kill();
+      group.processes[0].kill();
+      group.simulation.getNetwork().healPartition();
+      group.disks[0] = oldDisk;
+      List.of(0, 1).forEach(group::startNode);
+      Placement movedAgain = moved.replaceReplica(2, 4);
+      var _ = group.announcePlacement(4, movedAgain);
+      group.runForSeconds(30);
+      group.startNode(3);
+
+      group.assertConvergence(movedAgain);
+    }
+  }
+
+  @Test
+  void restartDoesNotWaitForADeadSubstituteThatNeverJoined() {
+    try (var group = new RaftCluster(1, 5)) {
+      group.assertConvergence();
+      group.commitCommands(10);
+      List.of(2, 3).forEach(node -> group.processes[node].kill());
+      Placement moved = group.initialPlacement.replaceReplica(2, 3);
+      var _ = group.announcePlacement(0, moved);
+      group.runForSeconds(10);
+
+      List.of(0, 1).forEach(node -> group.processes[node].losePower());
+      List.of(0, 1).forEach(group::startNode);
+
+      group.assertConvergence(moved.replaceReplica(2, 4));
     }
   }
 
