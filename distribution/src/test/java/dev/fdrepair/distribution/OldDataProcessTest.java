@@ -61,11 +61,12 @@ class OldDataProcessTest {
 
         runPassesOnNewRows(client);
         assertThat(passes.getPass(TABLE, 1).getSnapshotRetained()).isFalse();
+        String editedCity = readCities(table).getFirst();
         Pass undo = passes.awaitPass(TABLE, passes.startUndo(TABLE, 1), _ -> {});
 
         assertThat(undo.getStatistics().getRewrites()).isEqualTo(11);
         assertThat(undo.getStatistics().getCellsSkipped()).isEqualTo(1);
-        assertThat(readCities(table).getLast()).isEqualTo("wrong");
+        assertThat(readCities(table)).containsExactly(editedCity, "wrong").doesNotHaveDuplicates();
       }
     }
   }

@@ -43,7 +43,7 @@ public record Catalog(CatalogState state) {
               base,
               command.getStartPass().getTable(),
               command.getReferencedPass(),
-              catalog -> PassTransitions.startPass(catalog, command.getStartPass()));
+              catalog -> PassTransitions.startPass(catalog, command));
       case START_SCHEDULED_PASS ->
           PassTransitions.startScheduledPass(base, command.getStartScheduledPass());
       case DELETE_PASSES ->

@@ -1,5 +1,6 @@
 package dev.fdrepair.server.controller;
 
+import dev.fdrepair.server.controller.proto.CatalogCommand;
 import com.google.common.collect.Iterables;
 import dev.fdrepair.client.admin.proto.Pass;
 import dev.fdrepair.client.admin.proto.PassOptions;
@@ -53,12 +54,17 @@ final class PassTransitions {
             .build());
   }
 
-  static Catalog startPass(Catalog catalog, StartPassRequest request) {
+  static Catalog startPass(Catalog catalog, CatalogCommand command) {
+    StartPassRequest request = command.getStartPass();
     if (catalog.findOperationByRequest(request.getRequestId()).isPresent()) {
       return catalog;
     }
     TableRecord table = catalog.getTable(request.getTable());
     catalog.checkUnlocked(table);
+    if (request.hasUndoPass() && !command.hasReferencedPass()) {
+      // Release 0.2.0 rejected such a command without a snapshot, so its replay must too.
+      var _ = new PassHistory(table).getRetainedPass(request.getUndoPass());
+    }
     return switch (request.getActionCase()) {
       case REPAIR -> startRepair(catalog, request, Pass.newBuilder());
       case APPLY_PASS -> startApply(catalog, table, request);

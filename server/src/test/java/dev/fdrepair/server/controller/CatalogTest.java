@@ -128,16 +128,18 @@ class CatalogTest {
   }
 
   @Test
-  void passCanBeUndoneAfterItsSnapshotIsReleased() {
+  void undoNeedsNoSnapshotExceptInTheReplayOfAnOldCommand() {
     fixture.createTableWithRules();
     for (int count = 0; count < 6; count++) {
       fixture.endOperation(fixture.startRepair(), Outcome.COMMITTED);
     }
 
     assertThat(fixture.getHistory().listRetainedOperationIds()).hasSize(5);
-    assertThatThrownBy(() -> fixture.getHistory().getRetainedPass(1))
+    var request = StartPassRequest.newBuilder().setRequestId(-1).setTable(TABLE).setUndoPass(1);
+    CatalogCommand.Builder command = CatalogCommand.newBuilder().setStartPass(request);
+    assertThatThrownBy(() -> fixture.applyCommand(command))
         .hasMessageContaining("pass 1 has no snapshot");
-    long undo = fixture.startPass(StartPassRequest.newBuilder().setUndoPass(1));
+    long undo = fixture.applyCommand(command.setReferencedPass(fixture.getHistory().getPass(1)));
     assertThat(fixture.getCatalog().getOperation(undo).getSourceOperationId())
         .isEqualTo(fixture.getHistory().getPass(1).getOperationId());
   }
