@@ -1,5 +1,6 @@
 package dev.fdrepair.server.time;
 
+import dev.fdrepair.core.FdRepairException;
 import dev.fdrepair.client.controller.ShardMap;
 import dev.fdrepair.core.env.Disk;
 import dev.fdrepair.core.env.Environment;
@@ -152,12 +153,15 @@ public final class ClockService {
     if (!disk.exists(file)) {
       return 0;
     }
-    ByteBuffer content = ByteBuffer.wrap(disk.readFile(file));
-    if (content.remaining() != 2 * Long.BYTES
-        || content.getLong(0) != ~content.getLong(Long.BYTES)) {
+    try {
+      ByteBuffer content = ByteBuffer.wrap(disk.readFile(file));
+      if (content.remaining() == 2 * Long.BYTES && content.getLong(0) == ~content.getLong(Long.BYTES)) {
+        return content.getLong(0);
+      }
       LOGGER.warn("Ignoring the damaged file {}", file);
-      return 0;
+    } catch (FdRepairException failure) {
+      LOGGER.warn("Ignoring the saved logical time: {}", failure.getMessage());
     }
-    return content.getLong(0);
+    return 0;
   }
 }

@@ -1,5 +1,6 @@
 package dev.fdrepair.testkit.scenario;
 
+import dev.fdrepair.testkit.sim.SimulatedDisk;
 import static dev.fdrepair.testkit.scenario.ClusterFixture.TABLE;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -74,6 +75,21 @@ class EditOrderTest {
         .forEach(nodeId -> fixture.cluster.getProcess(nodeId).losePower());
     IntStream.range(0, NODE_COUNT).forEach(fixture.cluster::startNode);
     skewClocks(Duration.ofHours(-1));
+
+    assertLaterEditsWin();
+  }
+
+  @Test
+  void nodeWithAnUnreadableSavedTimeStartsAndKeepsEditsOrdered() {
+    fixture.simulation.runFor(Duration.ofSeconds(70));
+    editRows(0, "Oak St");
+    fixture.cluster.getProcess(0).losePower();
+    SimulatedDisk disk = fixture.cluster.getDisk(0);
+    disk.markUnreadable(
+        disk.listFiles().stream().filter(file -> file.endsWith("logical-time")).findAny().orElseThrow());
+
+    fixture.cluster.startNode(0);
+    fixture.cluster.awaitReady();
 
     assertLaterEditsWin();
   }
