@@ -42,19 +42,33 @@ record AdminCalls(Environment environment, ControllerClient controller) {
     return retryWhileLocked(() -> controller.changeState(method, request));
   }
 
+  /** The wait for a lock outlasts an ambiguous attempt, but its failure is then ambiguous too. */
   private <R> R retryWhileLocked(Supplier<CompletableFuture<R>> call) {
     Scheduler scheduler = environment.scheduler();
     long deadlineNanos = scheduler.getNanoTime() + LOCK_TIMEOUT.toNanos();
+    boolean mayHaveExecuted = false;
     while (true) {
       try {
         return scheduler.await(call.get());
       } catch (FdRepairException failure) {
-        if (failure.getCode() != ErrorCode.TABLE_LOCKED
-            || scheduler.getNanoTime() - deadlineNanos > 0) {
-          throw failure;
+        boolean isAmbiguous = failure.getCode() == ErrorCode.OUTCOME_UNKNOWN;
+        ErrorCode lastCode =
+            isAmbiguous && failure.getCause() instanceof FdRepairException cause
+                ? cause.getCode()
+                : failure.getCode();
+        if (lastCode != ErrorCode.TABLE_LOCKED || scheduler.getNanoTime() - deadlineNanos > 0) {
+          throw mayHaveExecuted && !isAmbiguous ? createUnknownOutcomeError(failure) : failure;
         }
+        mayHaveExecuted |= isAmbiguous;
       }
     }
+  }
+
+  private static FdRepairException createUnknownOutcomeError(FdRepairException cause) {
+    return new FdRepairException(
+        ErrorCode.OUTCOME_UNKNOWN,
+        "the change may or may not commit: " + cause.getMessage(),
+        cause);
   }
 
   /** Repeats a long poll until a response satisfies {@code isFinal}, and returns that response. */
@@ -77,10 +91,7 @@ record AdminCalls(Environment environment, ControllerClient controller) {
     try {
       status = pollUntil(AdminMethods.AWAIT_OPERATION, operation, OperationStatus::hasDecision);
     } catch (FdRepairException failure) {
-      throw new FdRepairException(
-          ErrorCode.OUTCOME_UNKNOWN,
-          "the change may or may not commit: " + failure.getMessage(),
-          failure);
+      throw createUnknownOutcomeError(failure);
     }
     if (status.getDecision().getOutcome() != Outcome.COMMITTED) {
       throw new FdRepairException(ErrorCode.ABORTED, status.getAbortReason());

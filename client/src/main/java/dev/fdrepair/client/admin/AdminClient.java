@@ -119,14 +119,14 @@ public final class AdminClient {
    * the background. The columns of rules are indexed without this.
    */
   public void createIndex(String table, String column, String name) {
-    calls.callLeader(
+    calls.changeState(
         AdminMethods.SET_INDEX,
         IndexRequest.newBuilder().setTable(table).setName(name).setColumn(column).build());
   }
 
   /** Removes the index, if it exists. {@link #getTable} lists a table's indexes. */
   public void dropIndex(String table, String name) {
-    calls.callLeader(
+    calls.changeState(
         AdminMethods.SET_INDEX, IndexRequest.newBuilder().setTable(table).setName(name).build());
   }
 

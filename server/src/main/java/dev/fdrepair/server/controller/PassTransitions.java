@@ -1,6 +1,5 @@
 package dev.fdrepair.server.controller;
 
-import dev.fdrepair.server.controller.proto.CatalogCommand;
 import com.google.common.collect.Iterables;
 import dev.fdrepair.client.admin.proto.Pass;
 import dev.fdrepair.client.admin.proto.PassOptions;
@@ -12,6 +11,7 @@ import dev.fdrepair.core.ErrorCode;
 import dev.fdrepair.core.FdRepairException;
 import dev.fdrepair.repair.RepairOptions;
 import dev.fdrepair.server.controller.proto.ArchivePasses;
+import dev.fdrepair.server.controller.proto.CatalogCommand;
 import dev.fdrepair.server.controller.proto.OperationRecord;
 import dev.fdrepair.server.controller.proto.TableRecord;
 import java.time.Duration;

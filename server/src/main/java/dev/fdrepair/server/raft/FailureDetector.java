@@ -1,12 +1,12 @@
 package dev.fdrepair.server.raft;
 
-import java.util.concurrent.CompletableFuture;
 import com.google.protobuf.Empty;
 import dev.fdrepair.core.env.Futures;
 import dev.fdrepair.core.env.Scheduler;
 import dev.fdrepair.rpc.Transport;
 import java.time.Duration;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 
 /**
@@ -73,7 +73,8 @@ final class FailureDetector {
         (_, failure) -> {
           if (failure != null) {
             contactsByNode.computeIfPresent(
-                node, (_, last) -> new Contact(last.lastNanos(), false, last.failedPingCount() + 1));
+                node,
+                (_, last) -> new Contact(last.lastNanos(), false, last.failedPingCount() + 1));
           }
         });
   }

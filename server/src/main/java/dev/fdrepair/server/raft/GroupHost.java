@@ -131,7 +131,8 @@ final class GroupHost<R> {
     if (replica == null) {
       openPlacedReplica();
     }
-    return peers.mergeRemovalReport(report)
+    return peers
+        .mergeRemovalReport(report)
         .addAllPlacement(peers.getPlacement().toMessages())
         .build();
   }
@@ -169,7 +170,8 @@ final class GroupHost<R> {
 
   private void recreateVoter(ReplicaId id) {
     Replica<R> current = replica;
-    if (current != null && !(canReplace(current, id) && deleteReplica(current, Report.getDefaultInstance()))) {
+    if (current != null
+        && !(canReplace(current, id) && deleteReplica(current, Report.getDefaultInstance()))) {
       return;
     }
     LOGGER.warn("Recreating a lost replica of {}, whose vote is needed", context.group());

@@ -125,7 +125,7 @@ final class LogStore implements RaftStore, AutoCloseable {
             .setTerm(metadata.getTerm())
             .setMemberListPosition(getSnapshot().getMemberList().getPosition())
             .setLastMemberList(lists.getLast())
-.addAllPossibleMembers(collectMembers(lists, MemberList::getMembersList))
+            .addAllPossibleMembers(collectMembers(lists, MemberList::getMembersList))
             .addAllVoterNodes(voters.stream().map(Member::getNode).toList());
     return voters.contains(owner.toMessage()) ? report.setLogEnd(getLogEnd()) : report;
   }
@@ -139,7 +139,8 @@ final class LogStore implements RaftStore, AutoCloseable {
     return Stream.concat(Stream.of(getSnapshot().getMemberList()), laterLists).toList();
   }
 
-  private static List<Member> collectMembers(List<MemberList> lists, Function<MemberList, List<Member>> selection) {
+  private static List<Member> collectMembers(
+      List<MemberList> lists, Function<MemberList, List<Member>> selection) {
     return lists.stream().flatMap(list -> selection.apply(list).stream()).distinct().toList();
   }
 

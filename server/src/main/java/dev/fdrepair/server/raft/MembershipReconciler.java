@@ -1,12 +1,12 @@
 package dev.fdrepair.server.raft;
 
-import io.microraft.model.message.AppendEntriesRequest;
 import dev.fdrepair.server.raft.proto.Report;
 import io.microraft.MembershipChangeMode;
 import io.microraft.RaftEndpoint;
 import io.microraft.impl.RaftNodeImpl;
 import io.microraft.impl.state.FollowerState;
 import io.microraft.impl.state.RaftState;
+import io.microraft.model.message.AppendEntriesRequest;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.HashSet;
@@ -73,8 +73,8 @@ final class MembershipReconciler {
 
   /**
    * Whether {@code request} would give {@code follower} its own promotion before any other follower
-   * has it. Beside two voters, it and the leader could commit that entry alone, and after the leader
-   * got an old disk no {@link StaleDiskGuard} would know of the new voter.
+   * has it. Beside two voters, it and the leader could commit that entry alone, and after the
+   * leader got an old disk no {@link StaleDiskGuard} would know of the new voter.
    */
   boolean isPrematurePromotion(RaftEndpoint follower, AppendEntriesRequest request) {
     if (!isChangeUncommitted()) {

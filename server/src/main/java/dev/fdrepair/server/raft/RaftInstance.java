@@ -130,7 +130,9 @@ final class RaftInstance<R> implements MessageSender.Owner {
   @Override
   public boolean admitMessage(RaftEndpoint target, RaftMessage message) {
     return switch (message) {
-      case AppendEntriesRequest request -> !reconciler.isPrematurePromotion(target, request) && throttle.admitAppend(target, request);
+      case AppendEntriesRequest request ->
+          !reconciler.isPrematurePromotion(target, request)
+              && throttle.admitAppend(target, request);
       case PreVoteRequest _ -> canCampaign();
       default -> true;
     };

@@ -1,20 +1,19 @@
 package dev.fdrepair.server.raft;
 
-import dev.fdrepair.server.raft.proto.MemberList;
-import java.util.Comparator;
-import java.util.Collections;
 import dev.fdrepair.server.raft.proto.EntryId;
 import dev.fdrepair.server.raft.proto.Fence;
 import dev.fdrepair.server.raft.proto.Member;
+import dev.fdrepair.server.raft.proto.MemberList;
 import dev.fdrepair.server.raft.proto.Report;
 import java.time.Duration;
 import java.util.Collection;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
-import java.util.stream.Stream;
 
 /**
  * Bounds what a starting replica may have forgotten, because its disk can be old or empty.
@@ -44,7 +43,8 @@ final class StaleDiskGuard {
     // An empty log is no evidence, and two of them could elect a leader that has lost everything.
     this.mayTrustDisk = context.options().trustDisk() && localReport.getLogEnd().getPosition() > 0;
     this.startNanos = context.getNanoTime();
-    reportsByNode.put(context.localNode(), peers.mergeRemovalReport(localReport.toBuilder()).build());
+    reportsByNode.put(
+        context.localNode(), peers.mergeRemovalReport(localReport.toBuilder()).build());
   }
 
   /** Requests the report of {@code node}, and runs {@code listener} once it is recorded. */
@@ -135,7 +135,8 @@ final class StaleDiskGuard {
     }
     // The most recent log can have a later list although its snapshot has an earlier one.
     MemberList lastList =
-        Collections.max(reportsByNode.values(), Comparator.comparing(Report::getLogEnd, EntryIds.ORDER))
+        Collections.max(
+                reportsByNode.values(), Comparator.comparing(Report::getLogEnd, EntryIds.ORDER))
             .getLastMemberList();
     if (lastList.getPosition() > newestListPosition) {
       lastList.getVotersList().forEach(voter -> nodes.add(voter.getNode()));

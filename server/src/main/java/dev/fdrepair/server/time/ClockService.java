@@ -1,7 +1,7 @@
 package dev.fdrepair.server.time;
 
-import dev.fdrepair.core.FdRepairException;
 import dev.fdrepair.client.controller.ShardMap;
+import dev.fdrepair.core.FdRepairException;
 import dev.fdrepair.core.env.Disk;
 import dev.fdrepair.core.env.Environment;
 import dev.fdrepair.core.env.Futures;
@@ -155,7 +155,8 @@ public final class ClockService {
     }
     try {
       ByteBuffer content = ByteBuffer.wrap(disk.readFile(file));
-      if (content.remaining() == 2 * Long.BYTES && content.getLong(0) == ~content.getLong(Long.BYTES)) {
+      if (content.remaining() == 2 * Long.BYTES
+          && content.getLong(0) == ~content.getLong(Long.BYTES)) {
         return content.getLong(0);
       }
       LOGGER.warn("Ignoring the damaged file {}", file);

@@ -4,12 +4,34 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.fdrepair.client.admin.AdminMethods;
+import dev.fdrepair.client.admin.proto.PassOptions;
 import dev.fdrepair.core.ErrorCode;
 import dev.fdrepair.core.FdRepairException;
+import java.time.Duration;
 import org.junit.jupiter.api.Test;
 
 class AdminOutcomeTest {
   private static final int NODE_COUNT = 3;
+
+  @Test
+  void waitForALockOutlastsAControllerFailover() {
+    try (var fixture = new ClusterFixture(1, NODE_COUNT)) {
+      fixture.loadDirtyTable(20);
+      int leader = fixture.cluster.getStatus().getControllerLeader();
+      fixture
+          .simulation
+          .getNetwork()
+          .setRequestDelays(
+              method -> Duration.ofMillis(method.equals("exchange.deliver") ? 500 : 0));
+      var _ = fixture.passes.startRepair(ClusterFixture.TABLE, PassOptions.getDefaultInstance());
+      fixture.simulation.schedule(
+          Duration.ofMillis(200), fixture.cluster.getProcess(leader)::losePower);
+
+      fixture.admin.setRules(ClusterFixture.TABLE, "city -> zip");
+
+      assertThat(fixture.admin.getRules(ClusterFixture.TABLE).getText()).isEqualTo("city -> zip");
+    }
+  }
 
   @Test
   void changeWhoseResponsesAreLostHasAnUnknownOutcome() {

@@ -1,6 +1,5 @@
 package dev.fdrepair.testkit.scenario;
 
-import dev.fdrepair.testkit.sim.SimulatedDisk;
 import static dev.fdrepair.testkit.scenario.ClusterFixture.TABLE;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -8,6 +7,7 @@ import dev.fdrepair.client.admin.proto.PassOptions;
 import dev.fdrepair.client.table.Key;
 import dev.fdrepair.client.table.Scan;
 import dev.fdrepair.client.table.Table;
+import dev.fdrepair.testkit.sim.SimulatedDisk;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -86,7 +86,10 @@ class EditOrderTest {
     fixture.cluster.getProcess(0).losePower();
     SimulatedDisk disk = fixture.cluster.getDisk(0);
     disk.markUnreadable(
-        disk.listFiles().stream().filter(file -> file.endsWith("logical-time")).findAny().orElseThrow());
+        disk.listFiles().stream()
+            .filter(file -> file.endsWith("logical-time"))
+            .findAny()
+            .orElseThrow());
 
     fixture.cluster.startNode(0);
     fixture.cluster.awaitReady();
