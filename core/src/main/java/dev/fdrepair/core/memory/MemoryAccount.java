@@ -1,13 +1,22 @@
 package dev.fdrepair.core.memory;
 
 import dev.fdrepair.core.FdRepairException;
+import java.time.Duration;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The bytes that one consumer has reserved from a {@link MemoryBudget}. A consumer reserves before
  * it allocates, per array, message or batch of objects. Thread-safe.
+ *
+ * <p>Consumers that grow together would all be refused halfway. So the first of them to find its
+ * pool full gets <em>priority</em>, and may overdraw the pool until it has finished. Small
+ * consumers may overdraw it too, so that large ones do not starve them.
  */
 public final class MemoryAccount implements AutoCloseable {
+  private static final long MAX_SMALL_CONSUMER_BYTES = 64 << 10;
+  private static final Duration POLL_INTERVAL = Duration.ofMillis(20);
+
   private final MemoryBudget budget;
   private final MemoryPool pool;
   private final @Nullable MemoryAccount parent;
@@ -39,9 +48,35 @@ public final class MemoryAccount implements AutoCloseable {
    */
   public void reserveBytes(long byteCount) {
     checkNotRevoked();
-    if (!tryReserveBytes(byteCount)) {
+    if (!tryReserveBytes(byteCount) && !tryOverdrawPool(byteCount)) {
+      releasePriority();
       throw budget.createRefusal(pool, byteCount, getReservedBytes() + byteCount);
     }
+  }
+
+  /**
+   * Waits until {@code byteCount} fits, and reserves it. Throws if it never can. The calling task
+   * must hold nothing else in this pool.
+   *
+   * @param sleeper blocks for a duration, and may throw to end the wait
+   */
+  public void awaitBytes(long byteCount, Consumer<Duration> sleeper) {
+    if (byteCount > getLimitBytes()) {
+      throw budget.createRefusal(pool, byteCount, byteCount);
+    }
+    while (!tryReserveBytes(byteCount)) {
+      sleeper.accept(POLL_INTERVAL);
+    }
+  }
+
+  /** Ends this consumer's priority, which otherwise lasts until it has released all bytes. */
+  public void releasePriority() {
+    budget.releasePriority(pool, getRoot());
+  }
+
+  /** Returns what could be reserved on an otherwise idle node. */
+  public long getLimitBytes() {
+    return budget.getLimitBytes(pool);
   }
 
   /** Reserves {@code byteCount} if it fits, for a consumer that can spill, split or wait. */
@@ -106,6 +141,27 @@ public final class MemoryAccount implements AutoCloseable {
     isClosed = true;
   }
 
+  private boolean tryOverdrawPool(long byteCount) {
+    if (pool == MemoryPool.JOBS || byteCount > budget.getOverdraftBytes(pool)) {
+      return false;
+    }
+    MemoryAccount consumer = getRoot();
+    long heldBytes = consumer.getReservedBytes();
+    boolean mayOverdraw =
+        heldBytes + byteCount <= MAX_SMALL_CONSUMER_BYTES
+            || (heldBytes > 0
+                && heldBytes + byteCount <= getLimitBytes()
+                && budget.tryAcquirePriority(pool, consumer));
+    if (mayOverdraw) {
+      forceReserveBytes(byteCount);
+    }
+    return mayOverdraw;
+  }
+
+  private MemoryAccount getRoot() {
+    return parent == null ? this : parent.getRoot();
+  }
+
   private void checkNotRevoked() {
     FdRepairException reason = revocationReason;
     if (reason != null) {
@@ -122,6 +178,9 @@ public final class MemoryAccount implements AutoCloseable {
     }
     reservedBytes += byteCount;
     peakBytes = Math.max(peakBytes, reservedBytes);
+    if (parent == null && reservedBytes == 0) {
+      releasePriority();
+    }
     return parent == null ? budget.addBytes(pool, byteCount) : parent.addBytes(byteCount);
   }
 }

@@ -5,21 +5,36 @@ import dev.fdrepair.core.FdRepairException;
 import java.util.EnumMap;
 import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 
-/** The heap of one node, divided between the {@link MemoryPool}s. Thread-safe and lock-free. */
+/** The heap of one node, divided between the {@link MemoryPool}s. Thread-safe. */
 public final class MemoryBudget {
-  /** The rest of the heap is for guaranteed shares, fixed structures and the garbage collector. */
-  private static final double SHARED_HEAP_SHARE = 0.65;
+  // The rest of the heap is for guaranteed shares, fixed structures and the garbage collector.
+  private static final double MIN_SHARED_HEAP_SHARE = 0.65;
+  private static final double MAX_SHARED_HEAP_SHARE = 0.8;
+  private static final long FIXED_BYTES = 150 << 20;
+
+  /** No pool's limit includes this part of the shared bytes. */
+  private static final double HEADROOM_HEAP_SHARE = 0.05;
+
+  /** An overdraft multiplies the shares of a pool, but not the bytes that all pools share. */
+  private static final int OVERDRAFT_FACTOR = 2;
 
   private static final String JOB_FAILURE_PREFIX = "the job exceeds the memory budget: ";
 
   private final long heapBytes;
+  private final long sharedBytes;
   private final AtomicLong totalBytes = new AtomicLong();
   private final Map<MemoryPool, AtomicLong> bytesByPool = new EnumMap<>(MemoryPool.class);
+  private final Map<MemoryPool, MemoryAccount> priorityAccounts = new ConcurrentHashMap<>();
 
   public MemoryBudget(long heapBytes) {
     this.heapBytes = heapBytes;
+    sharedBytes =
+        (long)
+            Math.max(
+                MIN_SHARED_HEAP_SHARE * heapBytes, MAX_SHARED_HEAP_SHARE * heapBytes - FIXED_BYTES);
     for (MemoryPool pool : MemoryPool.values()) {
       bytesByPool.put(pool, new AtomicLong());
     }
@@ -45,12 +60,32 @@ public final class MemoryBudget {
 
   /** Returns what {@code pool} can reserve on an otherwise idle node. */
   public long getLimitBytes(MemoryPool pool) {
-    return (long) (pool.maxHeapShare * heapBytes);
+    return (long)
+        Math.min(pool.maxHeapShare * heapBytes, sharedBytes - HEADROOM_HEAP_SHARE * heapBytes);
+  }
+
+  /** Returns what {@code pool} can reserve whatever the other pools hold. */
+  public long getGuaranteedBytes(MemoryPool pool) {
+    return (long) (pool.guaranteedHeapShare * heapBytes);
   }
 
   /** Returns what {@code pool} can still reserve. It is negative after forced reservations. */
   public long getAvailableBytes(MemoryPool pool) {
-    return computeAvailableBytes(pool, getReservedBytes(pool), totalBytes.get());
+    return computeAvailableBytes(pool, getReservedBytes(pool), totalBytes.get(), 1);
+  }
+
+  /** Like {@link #getAvailableBytes}, for an account that may overdraw {@code pool}. */
+  long getOverdraftBytes(MemoryPool pool) {
+    return computeAvailableBytes(pool, getReservedBytes(pool), totalBytes.get(), OVERDRAFT_FACTOR);
+  }
+
+  /** Returns whether {@code account} now is the one account of {@code pool} that has priority. */
+  boolean tryAcquirePriority(MemoryPool pool, MemoryAccount account) {
+    return account.equals(priorityAccounts.computeIfAbsent(pool, _ -> account));
+  }
+
+  void releasePriority(MemoryPool pool, MemoryAccount account) {
+    priorityAccounts.remove(pool, account);
   }
 
   /** Returns the error for a reservation of {@code byteCount} that does not fit. */
@@ -88,13 +123,13 @@ public final class MemoryBudget {
   /** Adds {@code byteCount}, which may be negative, and returns whether the pool is in budget. */
   boolean addBytes(MemoryPool pool, long byteCount) {
     long poolBytes = getCounter(pool).addAndGet(byteCount);
-    return computeAvailableBytes(pool, poolBytes, totalBytes.addAndGet(byteCount)) >= 0;
+    return computeAvailableBytes(pool, poolBytes, totalBytes.addAndGet(byteCount), 1) >= 0;
   }
 
-  private long computeAvailableBytes(MemoryPool pool, long poolBytes, long allBytes) {
-    long sharedBytes = (long) (SHARED_HEAP_SHARE * heapBytes) - allBytes;
-    long guaranteedBytes = (long) (pool.guaranteedHeapShare * heapBytes) - poolBytes;
-    return Math.max(guaranteedBytes, Math.min(sharedBytes, getLimitBytes(pool) - poolBytes));
+  private long computeAvailableBytes(MemoryPool pool, long poolBytes, long allBytes, int factor) {
+    return Math.max(
+        factor * getGuaranteedBytes(pool) - poolBytes,
+        Math.min(sharedBytes - allBytes, factor * getLimitBytes(pool) - poolBytes));
   }
 
   private AtomicLong getCounter(MemoryPool pool) {

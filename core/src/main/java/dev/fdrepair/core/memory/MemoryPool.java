@@ -14,8 +14,12 @@ public enum MemoryPool {
   /** Memtables and Raft logs. Replicated entries are never refused; new writes are. */
   REPLICATION("memtables and Raft logs", 0.15, 0.25),
   LOADS("loads", 0.05, 0.40),
+  /** The buffers of compactions, which wait for their turn. */
+  COMPACTION("compactions", 0.04, 0.10),
+  /** The readers and writers of a user's files on a node, which wait for their turn. */
+  FILES("file readers and writers", 0, 0.35),
   /** Passes, checks and verifications. */
-  JOBS("jobs", 0.10, 0.60);
+  JOBS("jobs", 0.10, 0.75);
 
   final String description;
   final double guaranteedHeapShare;
