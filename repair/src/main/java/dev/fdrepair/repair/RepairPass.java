@@ -2,6 +2,7 @@ package dev.fdrepair.repair;
 
 import dev.fdrepair.core.Progress.Phase;
 import dev.fdrepair.core.exchange.Exchange;
+import dev.fdrepair.core.memory.MemoryAccount;
 import dev.fdrepair.core.rules.Rule;
 import dev.fdrepair.core.table.Rewrite;
 import dev.fdrepair.repair.check.ConflictLimit;
@@ -24,13 +25,14 @@ import org.jspecify.annotations.Nullable;
  * may contain primary keys, so it must not reach a server log.
  */
 public final class RepairPass {
-  /** The least that a violating group needs, with its summary, its rows and their rewrites. */
+  /** What the conflict limit needs for a violating group: its summary, its key and its rows. */
   private static final long HEAP_BYTES_PER_GROUP = 600;
 
   private final WorkerContext context;
   private final RepairOptions options;
   private final WorkingTable table;
   private final GroupCounter counter;
+  private final ReservingCounter policyCounter;
   private final Exchange exchange;
 
   private RepairPass(
@@ -40,6 +42,7 @@ public final class RepairPass {
     table = new WorkingTable(context.schema(), context.rules(), context.batches(), touchedCells);
     counter = context.createCounter(table, options.countOptions());
     exchange = context.exchange();
+    policyCounter = new ReservingCounter(counter, table, options.policy(), exchange.getMemory());
   }
 
   /** Repairs the snapshot and returns this worker's rewrites. */
@@ -59,13 +62,11 @@ public final class RepairPass {
     counter.screenSnapshot();
     context.phaseListener().accept(Phase.COUNT);
     Violations violations = findViolations(RowSelection.DISSENTING_OR_DISPERSED);
-    exchange.getMemory().reserveBytes(HEAP_BYTES_PER_GROUP * violations.localGroups().size());
-    List<String> earlyBreaches =
-        ConflictLimit.mayBeExceeded(options, violations, counter.getTableRowCount())
-            ? ConflictLimit.checkConflicts(context, options, table, violations)
-            : List.of();
-    new ProtectedConflicts(table, counter, exchange).checkRepairExists();
+    List<String> earlyBreaches = checkConflictLimit(violations);
+    new ProtectedConflicts(table, policyCounter, exchange).checkRepairExists();
+    policyCounter.reserveViolations(violations);
     DecisionEngine.Result result = repairViolations(violations);
+    policyCounter.releaseResults();
     context.phaseListener().accept(Phase.RECHECK);
     counter.recheckTable();
     List<List<Rewrite>> rewritesByBatch = table.getRewrites();
@@ -83,12 +84,22 @@ public final class RepairPass {
         result.sourceColumn());
   }
 
+  private List<String> checkConflictLimit(Violations violations) {
+    if (!ConflictLimit.mayBeExceeded(options, violations, counter.getTableRowCount())) {
+      return List.of();
+    }
+    try (MemoryAccount memory = exchange.getMemory().openChild()) {
+      memory.reserveBytes(HEAP_BYTES_PER_GROUP * violations.localGroups().size());
+      return ConflictLimit.checkConflicts(context, options, table, violations);
+    }
+  }
+
   private DecisionEngine.Result repairViolations(Violations violations) {
     if (options.policy() == RepairPolicy.GUARDED) {
       context.phaseListener().accept(Phase.INFERENCE);
       return DecisionEngine.repairTable(
           table,
-          counter,
+          policyCounter,
           exchange,
           context.scheduler(),
           context.memoryBudgetBytes(),
@@ -97,7 +108,7 @@ public final class RepairPass {
     }
     context.phaseListener().accept(Phase.CLASSES);
     if (!violations.isTableConsistent()) {
-      new MergeRepair(table, counter, exchange).repairTable();
+      new MergeRepair(table, policyCounter, exchange).repairTable();
     }
     return DecisionEngine.Result.EMPTY;
   }

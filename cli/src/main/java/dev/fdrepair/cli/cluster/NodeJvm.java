@@ -129,6 +129,8 @@ public final class NodeJvm {
     options.add("-Xmx" + (heapBytes >> 20) + "m");
     options.add("-XX:+UseCompactObjectHeaders");
     options.add("-XX:+ExitOnOutOfMemoryError");
+    // A full collection leaves no garbage, so that its result can abort a job.
+    options.add("-XX:MarkSweepDeadRatio=0");
     // A collection would otherwise write to a mapped statistics file, and stall on a busy disk.
     options.add("-XX:+PerfDisableSharedMem");
     if (heapBytes < MIN_G1_HEAP_BYTES) {

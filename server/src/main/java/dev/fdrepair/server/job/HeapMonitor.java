@@ -8,7 +8,9 @@ import java.lang.management.MemoryPoolMXBean;
 import java.lang.management.MemoryType;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import javax.management.ListenerNotFoundException;
 import javax.management.Notification;
 import javax.management.NotificationEmitter;
@@ -16,8 +18,9 @@ import javax.management.NotificationListener;
 import javax.management.openmbean.CompositeData;
 
 /**
- * Aborts a node's jobs when the measured heap is nearly full. Reservations are estimates, and a job
- * is the only consumer whose error grows with the table. It runs on the JVM's notification thread.
+ * Reports a heap that is nearly full of live objects, in case a job's reservations are far too low.
+ * It only observes the full collections that the JVM has chosen to run, so it causes no pause and
+ * counts no garbage. It runs on the JVM's notification thread.
  */
 public final class HeapMonitor implements NotificationListener, AutoCloseable {
   private static final String FULL_COLLECTION_ACTION = "end of major GC";
@@ -26,37 +29,40 @@ public final class HeapMonitor implements NotificationListener, AutoCloseable {
   /** The serial collector's old generation, which must hold the live objects, is smaller. */
   private static final double MAX_OLD_GENERATION_SHARE = 0.95;
 
-  /** Above this share after a partial collection, a full one determines how much of it is live. */
-  private static final double MAX_USED_SHARE = 0.88;
-
-  private final WorkerService workers;
+  private final Consumer<FdRepairException> listener;
   private final long heapBytes = Runtime.getRuntime().maxMemory();
   private final List<NotificationEmitter> collectors =
       ManagementFactory.getGarbageCollectorMXBeans().stream()
           .map(NotificationEmitter.class::cast)
           .toList();
   private final Set<String> heapPoolNames =
-      ManagementFactory.getMemoryPoolMXBeans().stream()
-          .filter(pool -> pool.getType() == MemoryType.HEAP)
-          .map(MemoryPoolMXBean::getName)
-          .collect(Collectors.toSet());
+      streamHeapPools().map(MemoryPoolMXBean::getName).collect(Collectors.toSet());
 
-  private final double maxLiveBytes;
+  private final long maxLiveBytes;
 
-  private HeapMonitor(WorkerService workers) {
-    long oldGenerationBytes =
-        ManagementFactory.getMemoryPoolMXBeans().stream()
-            .filter(pool -> heapPoolNames.contains(pool.getName()))
-            .mapToLong(pool -> pool.getUsage().getMax())
-            .max()
-            .orElseThrow();
-    this.maxLiveBytes =
-        Math.min(MAX_LIVE_SHARE * heapBytes, MAX_OLD_GENERATION_SHARE * oldGenerationBytes);
-    this.workers = workers;
+  private HeapMonitor(long maxLiveBytes, Consumer<FdRepairException> listener) {
+    this.maxLiveBytes = maxLiveBytes;
+    this.listener = listener;
   }
 
+  /** Starts a monitor that aborts the running {@code workers}. */
   public static HeapMonitor start(WorkerService workers) {
-    var monitor = new HeapMonitor(workers);
+    long oldGenerationBytes =
+        streamHeapPools().mapToLong(pool -> pool.getUsage().getMax()).max().orElseThrow();
+    return start(
+        (long)
+            Math.min(
+                MAX_LIVE_SHARE * Runtime.getRuntime().maxMemory(),
+                MAX_OLD_GENERATION_SHARE * oldGenerationBytes),
+        failure -> {
+          if (workers.hasRunningWorker()) {
+            workers.abortWorkers(failure);
+          }
+        });
+  }
+
+  static HeapMonitor start(long maxLiveBytes, Consumer<FdRepairException> listener) {
+    var monitor = new HeapMonitor(maxLiveBytes, listener);
     monitor.collectors.forEach(collector -> collector.addNotificationListener(monitor, null, null));
     return monitor;
   }
@@ -65,23 +71,19 @@ public final class HeapMonitor implements NotificationListener, AutoCloseable {
   public void handleNotification(Notification notification, Object handback) {
     var collection =
         GarbageCollectionNotificationInfo.from((CompositeData) notification.getUserData());
+    if (!collection.getGcAction().equals(FULL_COLLECTION_ACTION)) {
+      return;
+    }
     long usedBytes =
         collection.getGcInfo().getMemoryUsageAfterGc().entrySet().stream()
             .filter(pool -> heapPoolNames.contains(pool.getKey()))
             .mapToLong(pool -> pool.getValue().getUsed())
             .sum();
-    if (usedBytes <= maxLiveBytes || !workers.hasRunningWorker()) {
-      return;
-    }
-    Runtime runtime = Runtime.getRuntime();
-    if (collection.getGcAction().equals(FULL_COLLECTION_ACTION)) {
-      workers.abortWorkers(
+    if (usedBytes > maxLiveBytes) {
+      listener.accept(
           MemoryBudget.createJobFailure(
               "%d MiB of a node's heap of %d MiB are in use"
                   .formatted(usedBytes >> 20, heapBytes >> 20)));
-    } else if (Math.min(usedBytes, runtime.totalMemory() - runtime.freeMemory())
-        > MAX_USED_SHARE * heapBytes) {
-      System.gc();
     }
   }
 
@@ -94,5 +96,10 @@ public final class HeapMonitor implements NotificationListener, AutoCloseable {
     } catch (ListenerNotFoundException failure) {
       throw FdRepairException.from(failure);
     }
+  }
+
+  private static Stream<MemoryPoolMXBean> streamHeapPools() {
+    return ManagementFactory.getMemoryPoolMXBeans().stream()
+        .filter(pool -> pool.getType() == MemoryType.HEAP);
   }
 }

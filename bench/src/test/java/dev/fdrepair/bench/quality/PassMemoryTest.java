@@ -1,0 +1,126 @@
+package dev.fdrepair.bench.quality;
+
+import org.junit.jupiter.api.Test;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.fdrepair.bench.local.WorkloadTable;
+import dev.fdrepair.core.env.Environment;
+import dev.fdrepair.core.exchange.Exchange;
+import dev.fdrepair.core.memory.MemoryAccount;
+import dev.fdrepair.core.memory.MemoryBudget;
+import dev.fdrepair.core.memory.MemoryPool;
+import dev.fdrepair.repair.RepairOptions;
+import dev.fdrepair.repair.RepairPass;
+import dev.fdrepair.repair.RepairPolicy;
+import dev.fdrepair.repair.WorkerContext;
+import dev.fdrepair.workload.Workloads;
+import java.lang.management.ManagementFactory;
+import java.util.Map;
+import java.util.function.BinaryOperator;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** Compares the reservations of a pass over a very dirty table with the heap that it keeps live. */
+class PassMemoryTest {
+  @AutoClose private final Environment environment = Environment.createReal();
+
+  @Test
+  void reservationsApproximateLiveHeap() {
+    var exchange = new MeasuringExchange(1L << 30);
+
+    runPass(RepairPolicy.GUARDED, exchange);
+
+    assertThat((double) exchange.memory.getPeakBytes() / exchange.peakLiveBytes)
+        .as("the estimates of ReservingCounter, relative to %d live bytes", exchange.peakLiveBytes)
+        .isBetween(0.8, 2.0);
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void passAbortsBeforeLiveHeapExceedsBudget(RepairPolicy policy) {
+    long heapBytes = 64 << 20;
+    var exchange = new MeasuringExchange(heapBytes);
+
+    assertThatThrownBy(() -> runPass(policy, exchange))
+        .hasMessageContaining("exceeds the memory budget");
+    assertThat(exchange.peakLiveBytes).isPositive().isLessThan(heapBytes);
+  }
+
+  private void runPass(RepairPolicy policy, MeasuringExchange exchange) {
+    var workload = Workloads.createWorkload("insurer", 60_000, 1, Map.of("error-rate", "0.3"));
+    var _ =
+        new WorkloadTable(workload, 1, environment.scheduler())
+            .runJob(context -> {
+              exchange.initialLiveBytes = measureLiveBytes();
+              return RepairPass.runFullPass(
+                  new WorkerContext(
+                      context.schema(),
+                      context.rules(),
+                      context.batches(),
+                      exchange,
+                      context.scheduler(),
+                      context.memoryBudgetBytes(),
+                      context.scratchSpace(),
+                      context.phaseListener()),
+                  new RepairOptions(policy, 1, 1));
+            });
+  }
+
+  private static long measureLiveBytes() {
+    System.gc();
+    return ManagementFactory.getMemoryMXBean().getHeapMemoryUsage().getUsed();
+  }
+
+  /** The exchange of a single worker, which measures the live heap in every tenth round. */
+  private static final class MeasuringExchange implements Exchange {
+    final MemoryAccount memory;
+    long initialLiveBytes;
+    long peakLiveBytes;
+
+    private int roundCount;
+
+    MeasuringExchange(long heapBytes) {
+      memory = new MemoryBudget(heapBytes).openAccount(MemoryPool.JOBS);
+    }
+
+    @Override
+    public int getWorkerIndex() {
+      return 0;
+    }
+
+    @Override
+    public int getWorkerCount() {
+      return 1;
+    }
+
+    @Override
+    public byte[][] exchangeAll(byte[][] outgoing) {
+      recordRound();
+      return outgoing;
+    }
+
+    @Override
+    public byte[] reduceAll(byte[] contribution, BinaryOperator<byte[]> combiner) {
+      recordRound();
+      return contribution;
+    }
+
+    @Override
+    public int getRoundCount() {
+      return roundCount;
+    }
+
+    @Override
+    public MemoryAccount getMemory() {
+      return memory;
+    }
+
+    private void recordRound() {
+      if (++roundCount % 10 == 0) {
+        peakLiveBytes = Math.max(peakLiveBytes, measureLiveBytes() - initialLiveBytes);
+      }
+    }
+  }
+}
