@@ -11,6 +11,7 @@ import dev.fdrepair.server.sql.type.SqlState;
 import dev.fdrepair.server.sql.type.TextDecoding;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
@@ -18,7 +19,12 @@ import java.util.regex.Pattern;
 final class Lexer {
   private static final int MAX_TOKENS = 100_000;
   private static final int MAX_NAME_LENGTH = 1_000;
-  private static final int TOKENS_PER_RESERVATION = 32;
+
+  /** The tokens of a longer text are counted first, so that it is admitted whole or not at all. */
+  private static final int MAX_UNCOUNTED_LENGTH = 4_096;
+
+  /** COMMIT, ROLLBACK and CLOSE release memory, so they must be parsed when there is none. */
+  private static final int MAX_UNRESERVED_TOKENS = 8;
 
   /** A token, its syntax tree node, and the argument, key and filter that it becomes. */
   private static final long HEAP_BYTES_PER_TOKEN = 300;
@@ -51,23 +57,44 @@ final class Lexer {
 
   /** Returns the tokens of each statement that is not empty. */
   static List<List<Token>> splitStatements(String sql, MemoryAccount memory) {
-    var lexer = new Lexer(sql);
+    boolean isCountedFirst = sql.length() > MAX_UNCOUNTED_LENGTH;
+    if (isCountedFirst) {
+      reserveTokens(readTokens(sql, _ -> {}), memory);
+    }
     List<List<Token>> statements = new ArrayList<>();
     statements.add(new ArrayList<>());
-    for (int tokenCount = 1; lexer.advanceToToken(); tokenCount++) {
-      RowLimits.checkLimit("the number of tokens in the query", tokenCount, MAX_TOKENS);
-      if (tokenCount % TOKENS_PER_RESERVATION == 0) {
-        memory.reserveBytes(TOKENS_PER_RESERVATION * HEAP_BYTES_PER_TOKEN);
-      }
-      Token token = lexer.readToken();
-      if (token.matches(";")) {
-        statements.add(new ArrayList<>());
-      } else {
-        statements.getLast().add(token);
-      }
+    int tokenCount =
+        readTokens(
+            sql,
+            token -> {
+              if (token.matches(";")) {
+                statements.add(new ArrayList<>());
+              } else {
+                statements.getLast().add(token);
+              }
+            });
+    if (!isCountedFirst) {
+      reserveTokens(tokenCount, memory);
     }
     statements.removeIf(List::isEmpty);
     return statements;
+  }
+
+  /** Passes each token to {@code consumer}, and returns their number. */
+  private static int readTokens(String sql, Consumer<Token> consumer) {
+    var lexer = new Lexer(sql);
+    int tokenCount = 0;
+    while (lexer.advanceToToken()) {
+      RowLimits.checkLimit("the number of tokens in the query", ++tokenCount, MAX_TOKENS);
+      consumer.accept(lexer.readToken());
+    }
+    return tokenCount;
+  }
+
+  private static void reserveTokens(int tokenCount, MemoryAccount memory) {
+    if (tokenCount > MAX_UNRESERVED_TOKENS) {
+      memory.reserveBytes(tokenCount * HEAP_BYTES_PER_TOKEN);
+    }
   }
 
   private boolean advanceToToken() {

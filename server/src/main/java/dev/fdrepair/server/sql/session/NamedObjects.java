@@ -15,6 +15,12 @@ public final class NamedObjects<T> {
 
   private static final int MAX_PORTALS = 16;
 
+  /** Covers a statement whose message was too short to need admission. */
+  private static final long OBJECT_OVERHEAD_BYTES = 1 << 10;
+
+  /** A driver prepares its COMMIT and ROLLBACK, which must not be refused. */
+  private static final int MAX_UNRESERVED_COUNT = 16;
+
   private final Kind kind;
   private final SessionMemory memory;
   private final Consumer<T> closeAction;
@@ -64,6 +70,9 @@ public final class NamedObjects<T> {
           "a session can have %d %ss",
           kind.maxCount(),
           kind.label());
+    }
+    if (objects.size() >= MAX_UNRESERVED_COUNT) {
+      memory.getMessageAccount().reserveBytes(OBJECT_OVERHEAD_BYTES);
     }
     objects.put(name, new SizedObject<>(object, memory.detachMessageAccount()));
   }

@@ -67,7 +67,7 @@ public final class Session implements AutoCloseable {
 
   /** Releases what only the current message needed. */
   public void endMessage() {
-    memory.endMessage(transaction.getWrites().estimateHeapBytes());
+    memory.endMessage(transaction.estimateHeapBytes());
   }
 
   public Role getRole() {
@@ -150,12 +150,12 @@ public final class Session implements AutoCloseable {
   }
 
   public void commit() {
-    portals.clear();
+    closePortals();
     transaction.commit();
   }
 
   public void rollBack() {
-    portals.clear();
+    closePortals();
     transaction.rollBack();
   }
 
@@ -185,7 +185,15 @@ public final class Session implements AutoCloseable {
   }
 
   Result executeStatement(Statement statement, List<Datum> arguments) {
+    if (transaction.estimateHeapBytes() > 0 && !statement.isAllowedInFailedTransaction()) {
+      memory.admitTransactionGrowth();
+    }
     return retryIfTableIsStale(() -> statement.execute(this, arguments));
+  }
+
+  private void closePortals() {
+    portals.clear();
+    memory.getMessageAccount().releasePriority();
   }
 
   /**

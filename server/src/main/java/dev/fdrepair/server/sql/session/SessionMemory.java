@@ -7,6 +7,8 @@ import dev.fdrepair.core.memory.MemoryAccount;
  * statement or a portal has taken it over. Only the session's thread uses an instance.
  */
 public final class SessionMemory {
+  private static final long MIN_TRANSACTION_GROWTH_BYTES = 1 << 10;
+
   private final MemoryAccount connectionAccount;
   private final MemoryAccount pendingWriteAccount;
   private MemoryAccount messageAccount;
@@ -27,6 +29,11 @@ public final class SessionMemory {
     MemoryAccount account = messageAccount;
     messageAccount = connectionAccount.openChild();
     return account;
+  }
+
+  /** Throws unless the transaction may grow, even by a message too short to need admission. */
+  void admitTransactionGrowth() {
+    messageAccount.reserveBytes(MIN_TRANSACTION_GROWTH_BYTES);
   }
 
   /** The pending writes need no admission, because the messages that made them were admitted. */

@@ -19,6 +19,7 @@ import java.util.List;
  */
 public final class Transaction {
   private static final int MAX_SAVEPOINTS = 10_000;
+  private static final long SAVEPOINT_OVERHEAD_BYTES = 128;
 
   /** The states that ReadyForQuery reports. */
   public enum State {
@@ -29,7 +30,9 @@ public final class Transaction {
     FAILED
   }
 
-  private record Savepoint(String name, int writeCount, Settings settings, boolean isReadOnly) {}
+  /** {@code totalBytes} is the heap of this savepoint and all earlier ones. */
+  private record Savepoint(
+      String name, int writeCount, Settings settings, boolean isReadOnly, long totalBytes) {}
 
   private final Cancellation cancellation;
   private final PinnedVersions versions;
@@ -91,7 +94,13 @@ public final class Transaction {
   public void addSavepoint(String name) {
     checkExplicit("SAVEPOINT");
     RowLimits.checkLimit("the number of savepoints", savepoints.size() + 1L, MAX_SAVEPOINTS);
-    savepoints.add(new Savepoint(name, writes.size(), settings, isReadOnly));
+    savepoints.add(
+        new Savepoint(
+            name,
+            writes.size(),
+            settings,
+            isReadOnly,
+            getSavepointBytes() + SAVEPOINT_OVERHEAD_BYTES + 2L * name.length()));
   }
 
   public void releaseSavepoint(String name) {
@@ -123,6 +132,10 @@ public final class Transaction {
         && (isAtEndOfBatch || !settings.isEnabled(Setting.ATOMIC_BATCHES))
         && writes.size() == 0
         && versions.isEmpty();
+  }
+
+  long estimateHeapBytes() {
+    return writes.estimateHeapBytes() + getSavepointBytes();
   }
 
   PendingWrites getWrites() {
@@ -188,6 +201,10 @@ public final class Transaction {
           "the table \"%s\" was dropped or replaced; nothing was written",
           table.getName());
     }
+  }
+
+  private long getSavepointBytes() {
+    return savepoints.isEmpty() ? 0 : savepoints.getLast().totalBytes();
   }
 
   private int findSavepoint(String name) {
