@@ -28,8 +28,14 @@ final class ScanService {
   /** A cursor's row set and buffers, and its share of the snapshot that it keeps on the heap. */
   private static final long CURSOR_OVERHEAD_BYTES = 256 << 10;
 
+  /** Pages double from this size, so a cursor whose client reads little holds little. */
+  private static final int FIRST_PAGE_BYTES = 16 << 10;
+
   /** Cursors leave the rest of their pool to requests. */
   private static final double MAX_POOL_SHARE = 0.5;
+
+  /** How far admitted cursors can exceed their share when they reach larger rows. */
+  private static final double MAX_GROWTH_FACTOR = 1.5;
 
   /** After this time without a request, a cursor is closed if a new one needs its memory. */
   private static final Duration EVICTION_TIMEOUT = Duration.ofSeconds(5);
@@ -39,6 +45,7 @@ final class ScanService {
   private final Environment environment;
   private final int nodeId;
   private final MemoryAccount cursorMemory;
+  private final long maxCursorBytes;
   private final IntFunction<ShardReplica> replicas;
 
   /** By id, from the least to the most recently used. Guarded by this service. */
@@ -48,6 +55,7 @@ final class ScanService {
     this.environment = environment;
     this.nodeId = nodeId;
     this.cursorMemory = environment.memory().openAccount(MemoryPool.REQUESTS);
+    this.maxCursorBytes = (long) (MAX_POOL_SHARE * cursorMemory.getLimitBytes());
     this.replicas = replicas;
   }
 
@@ -83,6 +91,7 @@ final class ScanService {
 
   private ScanPage readFirstPage(Cursor cursor, ScanRequest request) {
     ScanPage page = cursor.readPage(0);
+    cursor.retainedPageBytes = page.getSerializedSize();
     if (page.hasNextPage()) {
       admitCursor(
           cursor,
@@ -95,8 +104,8 @@ final class ScanService {
 
   /** Evicts idle cursors until {@code byteCount} fits, so abandoned scans block nobody. */
   private synchronized void admitCursor(Cursor cursor, long byteCount) {
-    double maxBytes = MAX_POOL_SHARE * environment.memory().getLimitBytes(MemoryPool.REQUESTS);
-    while (!cursors.isEmpty() && cursorMemory.getReservedBytes() + byteCount > maxBytes) {
+
+    while (!cursors.isEmpty() && cursorMemory.getReservedBytes() + byteCount > maxCursorBytes) {
       Cursor oldest = cursors.sequencedValues().getFirst();
       if (environment.scheduler().getNanoTime() - oldest.lastUseNanos
           < EVICTION_TIMEOUT.toNanos()) {
@@ -109,6 +118,20 @@ final class ScanService {
     }
     cursor.memory.forceReserveBytes(byteCount);
     retainCursor(cursor);
+  }
+
+  /**
+   * Charges {@code page} in place of the cursor's previous page. It has been computed, so the least
+   * recently used cursors make room, and their clients resume.
+   */
+  private synchronized ScanPage retainPage(Cursor cursor, ScanPage page) {
+    cursor.memory.forceReserveBytes(page.getSerializedSize() - cursor.retainedPageBytes);
+    cursor.retainedPageBytes = page.getSerializedSize();
+    while (cursors.size() > 1
+        && cursorMemory.getReservedBytes() > MAX_GROWTH_FACTOR * maxCursorBytes) {
+      removeCursor(cursors.firstEntry().getKey());
+    }
+    return page;
   }
 
   /** Restarts the cursor's idle timeout. */
@@ -149,6 +172,8 @@ final class ScanService {
     private final long multiRowWriteCount;
     private Scheduler.Timer idleTimer = () -> {};
     private long lastUseNanos;
+    private long retainedPageBytes;
+    private int pageBytes = FIRST_PAGE_BYTES;
     private int latestPageIndex;
     private @Nullable CompletableFuture<ScanPage> latestPage;
 
@@ -169,12 +194,15 @@ final class ScanService {
                 .formatted(pageIndex, latestPageIndex));
       }
       latestPageIndex = pageIndex;
-      latestPage = replica.startReadTask(() -> readPage(pageIndex));
+      latestPage = replica.startReadTask(() -> retainPage(this, readPage(pageIndex)));
       return latestPage;
     }
 
     ScanPage readPage(int pageIndex) {
-      ScanPage.Builder page = scanner.readPage().setMultiRowWriteCount(multiRowWriteCount);
+      if (pageIndex > 0 && cursorMemory.getReservedBytes() + pageBytes < maxCursorBytes) {
+        pageBytes = Math.min(2 * pageBytes, SnapshotScanner.MAX_PAGE_BYTES);
+      }
+      ScanPage.Builder page = scanner.readPage(pageBytes).setMultiRowWriteCount(multiRowWriteCount);
       if (scanner.advanceToRow()) {
         page.setNextPage(
             PageToken.newBuilder().setNodeId(nodeId).setCursorId(id).setPageIndex(pageIndex + 1));

@@ -19,11 +19,13 @@ import org.jspecify.annotations.Nullable;
  * task uses it at a time.
  */
 final class SnapshotScanner {
-  private static final int PAGE_BYTES = 512 << 10;
+  static final int MAX_PAGE_BYTES = 512 << 10;
+
+  private static final int INITIAL_CHUNK_ROWS = 32;
   private static final int MAX_CHUNK_ROWS = 1_024;
 
   /** A larger chunk of several rows is encoded again with fewer rows. */
-  private static final int MAX_CHUNK_BYTES = 2 * PAGE_BYTES;
+  private static final int MAX_CHUNK_BYTES = 2 * MAX_PAGE_BYTES;
 
   private final Iterator<RowBatch> batches;
   private final RowFilter filter;
@@ -40,7 +42,7 @@ final class SnapshotScanner {
   /** Positive while the columns of one large row are spread over several pages. */
   private int nextColumn;
 
-  private int chunkRowLimit = MAX_CHUNK_ROWS;
+  private int chunkRowLimit = INITIAL_CHUNK_ROWS;
   private long remainingLimit;
 
   SnapshotScanner(List<RowBatch> batches, Schema schema, ScanRequest request) {
@@ -52,12 +54,15 @@ final class SnapshotScanner {
     this.remainingLimit = request.getLimit();
   }
 
-  /** Returns the next rows. A scan without columns is a count, which has a single page. */
-  ScanPage.Builder readPage() {
+  /**
+   * Returns about {@code pageBytes} of rows. A scan without columns is a count, which has a single
+   * page.
+   */
+  ScanPage.Builder readPage(int pageBytes) {
     ScanPage.Builder page = ScanPage.newBuilder();
     int byteCount = 0;
-    while (byteCount < PAGE_BYTES && advanceToRow()) {
-      RowChunk chunk = columns.isEmpty() ? countBatch() : readChunk();
+    while (byteCount < pageBytes && advanceToRow()) {
+      RowChunk chunk = columns.isEmpty() ? countBatch() : readChunk(pageBytes);
       page.addChunks(chunk);
       remainingLimit -= chunk.getIsIncomplete() ? 0 : chunk.getRowCount();
       byteCount += chunk.getColumnsList().stream().mapToInt(ColumnChunk::getSerializedSize).sum();
@@ -85,7 +90,7 @@ final class SnapshotScanner {
         .build();
   }
 
-  private RowChunk readChunk() {
+  private RowChunk readChunk(int pageBytes) {
     RowChunk chunk = encodeChunk(selectChunkRows());
     while (chunk == null) {
       chunkRowLimit = Math.ceilDiv(chunkRowLimit, 2);
@@ -96,7 +101,7 @@ final class SnapshotScanner {
       chunkRowLimit = 1;
       return chunk;
     }
-    if (chunk.getSerializedSize() < MAX_CHUNK_BYTES / 4) {
+    if (chunk.getSerializedSize() < pageBytes / 2) {
       chunkRowLimit = Math.min(2 * chunkRowLimit, MAX_CHUNK_ROWS);
     }
     nextRow = matchingRows.nextSetBit(chunkRows[chunk.getRowCount() - 1] + 1);
