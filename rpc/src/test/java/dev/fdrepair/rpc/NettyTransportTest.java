@@ -7,7 +7,9 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.BytesValue;
 import dev.fdrepair.core.ErrorCode;
 import dev.fdrepair.core.FdRepairException;
+import dev.fdrepair.core.memory.MemoryAccount;
 import dev.fdrepair.core.memory.MemoryBudget;
+import dev.fdrepair.core.memory.MemoryPool;
 import dev.fdrepair.rpc.netty.NettyTransport;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -66,6 +68,21 @@ class NettyTransportTest {
         .isGreaterThan(bytes.length)
         .isEqualTo(client.getTrafficCount(TrafficClass.BULK).sentBytes());
     assertThat(node.getTrafficCount(TrafficClass.INTERACTIVE).receivedBytes()).isZero();
+  }
+
+  @Test
+  void frameOverTheBudgetIsRefusedAndTheConnectionStaysUsable() throws IOException {
+    startCluster("127.0.0.1");
+    BytesValue largeRequest = BytesValue.of(ByteString.copyFrom(new byte[5 << 20]));
+    Transport client = cluster.connectClient(Role.WRITER);
+
+    try (MemoryAccount others = cluster.memory.openAccount(MemoryPool.REQUESTS)) {
+      others.reserveBytes(others.getLimitBytes());
+      CompletableFuture<BytesValue> refusedCall = client.call(0, ECHO, largeRequest, TIMEOUT);
+      assertThat(client.call(0, ECHO, REQUEST, TIMEOUT).join()).isEqualTo(REQUEST);
+      assertFailure(refusedCall, ErrorCode.OVERLOADED);
+    }
+    assertThat(client.call(0, ECHO, largeRequest, TIMEOUT).join()).isEqualTo(largeRequest);
   }
 
   @Test

@@ -1,5 +1,7 @@
 package dev.fdrepair.storage;
 
+import dev.fdrepair.core.memory.MemoryAccount;
+import dev.fdrepair.core.memory.MemoryPool;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
@@ -32,9 +34,17 @@ record CompactionStep(TableFiles files, StoreHost host, TableState state)
     if (beginPosition == 0) {
       return;
     }
-    List<TableSegment> segments = Compactor.compactLayers(files, input, newFileNames);
-    if (updatesIndexes) {
-      segments = IndexUpdater.updateIndexes(files, segments, indexedColumns, newFileNames);
+    List<TableSegment> segments;
+    try (MemoryAccount memory = files.getMemory().openAccount(MemoryPool.COMPACTION)) {
+      // The guaranteed share holds one segment builder for each of the two shards that a node
+      // leads.
+      memory.awaitBytes(
+          files.getMemory().getGuaranteedBytes(MemoryPool.COMPACTION) / 2,
+          files.getScheduler()::sleep);
+      segments = Compactor.compactLayers(files, input, newFileNames);
+      if (updatesIndexes) {
+        segments = IndexUpdater.updateIndexes(files, segments, indexedColumns, newFileNames);
+      }
     }
     SegmentList base = SegmentList.EMPTY;
     if (!segments.isEmpty()) {

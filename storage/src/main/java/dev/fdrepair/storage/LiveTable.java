@@ -43,6 +43,7 @@ final class LiveTable {
   private List<Integer> indexedColumns = List.of();
   private boolean needsIndexUpdate;
   private boolean isPassComputing;
+  private boolean isCompactionRequested;
 
   LiveTable(TableFiles files, LayerStack layers, OpenCompaction compaction) {
     this.files = files;
@@ -118,6 +119,7 @@ final class LiveTable {
 
   /** Replaces the compaction's input with the equivalent {@code base}. */
   void finishCompaction(SegmentList base) {
+    isCompactionRequested = false;
     layers.merges().forEach(LazyMerge::releaseResult);
     setLayers(layers.withMergedBase(base, compaction.getOverlayCount()));
     compaction = OpenCompaction.getDefaultInstance();
@@ -152,10 +154,15 @@ final class LiveTable {
     return needsIndexUpdate && !isPassComputing;
   }
 
+  void requestCompaction() {
+    isCompactionRequested = true;
+  }
+
   boolean needsCompaction() {
     StorageLimits limits = files.getLimits();
     return (!isPassComputing
             && overlayKeyCount + memtable.estimateKeyCount() >= limits.compactionRowCount())
+        || isCompactionRequested
         || estimateHeapBytes() >= limits.compactionHeapBytes()
         || layers.overlays().size() >= COMPACTION_OVERLAY_COUNT;
   }
@@ -168,7 +175,7 @@ final class LiveTable {
     return memtable.estimateHeapBytes();
   }
 
-  private long estimateHeapBytes() {
+  long estimateHeapBytes() {
     return sealedHeapBytes + memtable.estimateHeapBytes();
   }
 

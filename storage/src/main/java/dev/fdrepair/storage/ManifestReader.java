@@ -22,6 +22,8 @@ final class ManifestReader {
   private final Map<String, Overlay> layersByName = new HashMap<>();
   private final SegmentListReader lists;
 
+  private boolean hasReadLiveLayers;
+
   private ManifestReader(TableFiles files) {
     this.files = files;
     this.lists = new SegmentListReader(files);
@@ -32,6 +34,7 @@ final class ManifestReader {
     var reader = new ManifestReader(files);
     var live =
         new LiveTable(files, reader.readLayers(manifest.getLive()), manifest.getCompaction());
+    reader.hasReadLiveLayers = true;
     live.setIndexedColumns(manifest.getIndexedColumnsList());
     var state = new TableState(live, manifest.getTableVersion());
     for (StoredVersion version : manifest.getRetainedVersionsList()) {
@@ -100,7 +103,11 @@ final class ManifestReader {
   private Overlay readOverlay(StoredLayer layer) {
     String fileName = layer.getFileName();
     if (FileKind.MEMTABLE.matchesName(fileName)) {
-      return Memtable.readFile(files, fileName);
+      Memtable memtable = Memtable.readFile(files, fileName);
+      if (hasReadLiveLayers) {
+        memtable.unloadWrites();
+      }
+      return memtable;
     }
     if (FileKind.PATCH.matchesName(fileName)) {
       return new CommittedPatch(Patch.open(files, fileName), decodeStamp(layer));

@@ -1,5 +1,7 @@
 package dev.fdrepair.storage;
 
+import static com.google.common.base.Preconditions.checkState;
+
 import dev.fdrepair.core.Schema;
 import dev.fdrepair.storage.file.FileKind;
 import dev.fdrepair.storage.file.FramedFile;
@@ -8,12 +10,15 @@ import dev.fdrepair.storage.proto.MemtableMetadata;
 import dev.fdrepair.storage.proto.StoredCellWrite;
 import dev.fdrepair.storage.proto.StoredRowDelta;
 import dev.fdrepair.storage.segment.PrimaryKey;
+import java.lang.ref.SoftReference;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,18 +26,24 @@ import org.jspecify.annotations.Nullable;
  * follower applies it without touching its segments.
  *
  * <p>The store's lock guards the newest memtable. Once sealed into a layer stack a memtable never
- * changes, and any thread may read it.
+ * changes, and any thread may read it. One that only snapshots retain is unloaded, and read from
+ * its file on demand.
  */
 final class Memtable implements Overlay {
   private static final int ROW_OVERHEAD_BYTES = 192;
 
   private final Schema schema;
   private final String fileName;
-  private final Map<PrimaryKey, RowWrites> writesByKey = new LinkedHashMap<>();
+
+  /** Null once the memtable is unloaded. */
+  private volatile @Nullable Map<PrimaryKey, RowWrites> loadedWrites = new LinkedHashMap<>();
+
+  private Supplier<@Nullable Map<PrimaryKey, RowWrites>> reloadedWrites = () -> null;
+  private int keyCount;
   private long heapBytes;
 
   /** Written by the store's flush executor. */
-  private volatile boolean isFlushed;
+  private volatile @Nullable FramedFile flushedFile;
 
   Memtable(Schema schema, String fileName) {
     this.schema = schema;
@@ -40,9 +51,11 @@ final class Memtable implements Overlay {
   }
 
   static Memtable readFile(TableFiles files, String fileName) {
-    Schema schema = files.getSchema();
-    FramedFile file = files.openFile(fileName, FileKind.MEMTABLE);
-    var memtable = new Memtable(schema, fileName);
+    return decodeFile(files.getSchema(), files.openFile(fileName, FileKind.MEMTABLE));
+  }
+
+  private static Memtable decodeFile(Schema schema, FramedFile file) {
+    var memtable = new Memtable(schema, file.getName());
     for (StoredRowDelta row : file.parseMetadata(MemtableMetadata.parser()).getRowsList()) {
       file.checkFormat(row.getKeyCount() == schema.keyColumns().size(), "invalid key length");
       for (StoredCellWrite cell : row.getCellsList()) {
@@ -52,29 +65,38 @@ final class Memtable implements Overlay {
       PrimaryKey key = PrimaryKey.of(row.getKeyList().stream().map(Messages::decodeValue).toList());
       memtable.setWrites(key, RowWrites.decodeWrites(row));
     }
-    memtable.isFlushed = true;
+    memtable.flushedFile = file;
     return memtable;
   }
 
   /** Writes and fsyncs the file of this sealed memtable, unless that has been done. */
   void flushToFile(TableFiles files) {
-    if (isFlushed) {
+    if (isFlushed()) {
       return;
     }
     MemtableMetadata.Builder metadata = MemtableMetadata.newBuilder();
-    writesByKey.forEach((key, writes) -> metadata.addRows(writes.encodeWrites(key)));
+    getWrites().forEach((key, writes) -> metadata.addRows(writes.encodeWrites(key)));
     try (FramedFile.Writer writer = files.createFile(fileName, FileKind.MEMTABLE)) {
-      writer.finishDurably(metadata.build());
+      flushedFile = writer.finishDurably(metadata.build());
     }
-    isFlushed = true;
   }
 
   boolean isFlushed() {
-    return isFlushed;
+    return flushedFile != null;
+  }
+
+  /** Frees the heap of this flushed memtable. */
+  void unloadWrites() {
+    checkState(isFlushed(), "memtable %s has no file", fileName);
+    loadedWrites = null;
+  }
+
+  boolean isLoaded() {
+    return loadedWrites != null;
   }
 
   void putRow(PrimaryKey key, List<Cell> cells, WriteStamp stamp) {
-    setWrites(key, writesByKey.getOrDefault(key, RowWrites.UNCHANGED).withPut(cells, stamp));
+    setWrites(key, getWrites().getOrDefault(key, RowWrites.UNCHANGED).withPut(cells, stamp));
   }
 
   void deleteRow(PrimaryKey key) {
@@ -84,16 +106,17 @@ final class Memtable implements Overlay {
   /** Returns a copy for readers, which later writes do not affect and which is never flushed. */
   Memtable createCopy() {
     var copy = new Memtable(schema, fileName);
-    copy.writesByKey.putAll(writesByKey);
+    copy.getWrites().putAll(getWrites());
+    copy.keyCount = keyCount;
     return copy;
   }
 
   boolean isEmpty() {
-    return writesByKey.isEmpty();
+    return keyCount == 0;
   }
 
   long estimateHeapBytes() {
-    return heapBytes;
+    return isLoaded() ? heapBytes : 0;
   }
 
   @Override
@@ -108,17 +131,17 @@ final class Memtable implements Overlay {
 
   @Override
   public long estimateKeyCount() {
-    return writesByKey.size();
+    return keyCount;
   }
 
   @Override
   public void forEachKey(Consumer<PrimaryKey> action) {
-    writesByKey.keySet().forEach(action);
+    getWrites().keySet().forEach(action);
   }
 
   @Override
   public @Nullable MergedRow applyChanges(PrimaryKey key, @Nullable MergedRow row) {
-    RowWrites writes = writesByKey.get(key);
+    RowWrites writes = getWrites().get(key);
     return writes == null ? row : writes.applyWrites(schema, key, row);
   }
 
@@ -127,7 +150,7 @@ final class Memtable implements Overlay {
     SegmentList below = merger.getSegments();
     record StoredKey(PrimaryKey key, RowLocation location) {}
     Map<BaseSegment, List<StoredKey>> keysBySegment = new LinkedHashMap<>();
-    for (PrimaryKey key : writesByKey.keySet()) {
+    for (PrimaryKey key : getWrites().keySet()) {
       RowLocation location = below.findRow(key);
       if (location == null) {
         mergeRow(merger, key, null);
@@ -145,11 +168,25 @@ final class Memtable implements Overlay {
 
   /** Returns the greatest time of a cell's first write. */
   long findLatestFirstWriteTime() {
-    return writesByKey.values().stream()
+    return getWrites().values().stream()
         .flatMap(row -> row.cells().stream())
         .mapToLong(cell -> cell.firstStamp().time())
         .max()
         .orElse(0);
+  }
+
+  private Map<PrimaryKey, RowWrites> getWrites() {
+    Map<PrimaryKey, RowWrites> writes = loadedWrites;
+    return writes == null ? reloadWrites() : writes;
+  }
+
+  private synchronized Map<PrimaryKey, RowWrites> reloadWrites() {
+    Map<PrimaryKey, RowWrites> writes = reloadedWrites.get();
+    if (writes == null) {
+      writes = decodeFile(schema, Objects.requireNonNull(flushedFile)).getWrites();
+      reloadedWrites = new SoftReference<>(writes)::get;
+    }
+    return writes;
   }
 
   private void mergeRow(LayerMerger merger, PrimaryKey key, @Nullable RowLocation location) {
@@ -163,9 +200,10 @@ final class Memtable implements Overlay {
   }
 
   private void setWrites(PrimaryKey key, RowWrites writes) {
-    RowWrites previous = writesByKey.put(key, writes);
+    RowWrites previous = getWrites().put(key, writes);
     heapBytes += writes.estimateHeapBytes();
     if (previous == null) {
+      keyCount++;
       heapBytes += ROW_OVERHEAD_BYTES;
       key.values().forEach(value -> heapBytes += value.getLength());
     } else {

@@ -7,6 +7,7 @@ import dev.fdrepair.core.Schema;
 import dev.fdrepair.core.env.Disk;
 import dev.fdrepair.core.env.Environment;
 import dev.fdrepair.core.env.Scheduler;
+import dev.fdrepair.core.memory.MemoryBudget;
 import dev.fdrepair.storage.file.CorruptFileException;
 import dev.fdrepair.storage.file.FileKind;
 import dev.fdrepair.storage.file.FramedFile;
@@ -73,6 +74,10 @@ public final class TableFiles {
 
   Scheduler getScheduler() {
     return environment.scheduler();
+  }
+
+  MemoryBudget getMemory() {
+    return environment.memory();
   }
 
   StorageLimits getLimits() {

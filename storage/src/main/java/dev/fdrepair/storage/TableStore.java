@@ -3,6 +3,7 @@ package dev.fdrepair.storage;
 import static com.google.common.base.Preconditions.checkArgument;
 import static com.google.common.base.Preconditions.checkState;
 
+import com.google.common.collect.Iterables;
 import com.google.common.collect.Iterators;
 import com.google.common.primitives.Longs;
 import com.google.protobuf.ByteString;
@@ -10,6 +11,7 @@ import dev.fdrepair.core.ErrorCode;
 import dev.fdrepair.core.FdRepairException;
 import dev.fdrepair.core.Schema;
 import dev.fdrepair.core.Value;
+import dev.fdrepair.core.env.Futures;
 import dev.fdrepair.storage.history.WriteStamp;
 import dev.fdrepair.storage.proto.OpenCompaction;
 import dev.fdrepair.storage.proto.RepairMarker;
@@ -19,8 +21,10 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
@@ -36,6 +40,9 @@ import org.jspecify.annotations.Nullable;
  * <p>Thread-safe. A method that reads a damaged file throws a {@code CorruptFileException}.
  */
 public final class TableStore implements AutoCloseable {
+  /** The memtables of all tables of a shard may be as large as those of this many tables. */
+  private static final int MAX_FULL_MEMTABLE_COUNT = 4;
+
   private final TableFiles files;
   private final StoreHost host;
   private final TableState state;
@@ -74,6 +81,10 @@ public final class TableStore implements AutoCloseable {
   /** Returns the state of a {@link TableCheckpoint} of any replica, whose files must be present. */
   public static TableStore restore(TableFiles files, StoreHost host, ByteString manifest) {
     return new TableStore(files, host, ManifestReader.readState(files, manifest));
+  }
+
+  public TableFiles getFiles() {
+    return files;
   }
 
   public long getVersion() {
@@ -126,6 +137,17 @@ public final class TableStore implements AutoCloseable {
               .distinct()
               .mapToLong(Memtable::estimateHeapBytes)
               .sum();
+    }
+  }
+
+  /** Bounds the memtables of a shard with many {@code stores}, by compacting the larger ones. */
+  public static void limitMemtables(List<TableStore> stores) {
+    long totalBytes = stores.stream().mapToLong(TableStore::getLiveMemtableBytes).sum();
+    for (TableStore store : stores) {
+      if (totalBytes > MAX_FULL_MEMTABLE_COUNT * store.files.getLimits().compactionHeapBytes()
+          && store.getLiveMemtableBytes() * stores.size() >= totalBytes) {
+        store.requestCompaction();
+      }
     }
   }
 
@@ -254,7 +276,9 @@ public final class TableStore implements AutoCloseable {
             ? SegmentList.EMPTY
             : reader.readList(baseFileName, WriteStamp.NONE).rows();
     synchronized (state) {
+      List<Memtable> replaced = state.live.getCompactionInput().streamMemtables().toList();
       state.live.finishCompaction(base);
+      unloadIfRetained(replaced);
     }
   }
 
@@ -438,6 +462,38 @@ public final class TableStore implements AutoCloseable {
   public void close() {
     synchronized (state) {
       jobs.forEach(BackgroundJob::close);
+    }
+  }
+
+  private long getLiveMemtableBytes() {
+    synchronized (state) {
+      return state.live.estimateHeapBytes();
+    }
+  }
+
+  private void requestCompaction() {
+    synchronized (state) {
+      state.live.requestCompaction();
+      startDueWork();
+    }
+  }
+
+  /** Snapshots last for many passes, so their memtables would leave no memory for new writes. */
+  private void unloadIfRetained(List<Memtable> memtables) {
+    Set<Memtable> retained =
+        state.getLayerStacks().stream()
+            .flatMap(LayerStack::streamMemtables)
+            .collect(Collectors.toSet());
+    for (Memtable memtable : Iterables.filter(memtables, retained::contains)) {
+      Runnable unloading =
+          () -> {
+            if (!memtable.isFlushed()) {
+              flushMemtable(memtable);
+            }
+            memtable.unloadWrites();
+          };
+      Futures.logFailure(
+          "Unloading a memtable", CompletableFuture.runAsync(unloading, flushExecutor));
     }
   }
 

@@ -77,6 +77,34 @@ class TableStoreTest {
   }
 
   @Test
+  void retainedSnapshotKeepsItsRowsButNoMemtableOnTheHeap() {
+    fixture.putCell("1", CITY, "at the marker");
+    long passId = fixture.addMarker();
+    fixture.putCell("1", CITY, "x".repeat(20_000));
+    fixture.scheduler.runTasks();
+
+    for (int restartCount = 0; restartCount < 2; restartCount++) {
+      assertThat(fixture.store.getMemtableBytes()).isZero();
+      assertThat(fixture.scanRows(fixture.store.openBeforePatch(passId)))
+          .containsExactly(createRow("1", "10001", "at the marker"));
+      fixture.restoreStore(fixture.takeCheckpoint());
+    }
+  }
+
+  @Test
+  void manySmallMemtablesOfOneShardAreCompacted() {
+    List<StoreFixture> tables = IntStream.range(0, 10).mapToObj(_ -> new StoreFixture()).toList();
+    tables.forEach(table -> table.putCell("1", CITY, "x".repeat(10_000)));
+    List<TableStore> stores = tables.stream().map(table -> table.store).toList();
+
+    TableStore.limitMemtables(stores.subList(0, 2));
+    assertThat(stores).noneMatch(TableStore::isCompacting);
+    TableStore.limitMemtables(stores);
+    tables.forEach(table -> table.scheduler.runTasks());
+    assertThat(stores).allMatch(store -> store.getMemtableBytes() == 0 && !store.isCompacting());
+  }
+
+  @Test
   void releasedSnapshotsAndVersionsExpire() {
     long passId = fixture.runPass(CITY, "New York");
     fixture.store.releaseSnapshot(passId);

@@ -4,6 +4,7 @@ import dev.fdrepair.cli.file.FileFormat;
 import dev.fdrepair.cli.file.RowWriter;
 import dev.fdrepair.cli.file.StagedOutput;
 import dev.fdrepair.core.env.Scheduler;
+import dev.fdrepair.core.memory.MemoryAccount;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Locale;
@@ -13,6 +14,9 @@ import java.util.function.LongConsumer;
 /** Writes {@link ShardedRows} on all cores, to one file or to one file per shard. */
 public final class Exporter {
   private static final int PROGRESS_ROW_COUNT = 4096;
+
+  /** A Parquet row group with its dictionaries, and the pages of the scan. */
+  private static final long WRITER_BYTES = 64 << 20;
 
   private final Scheduler scheduler;
   private final ShardedRows rows;
@@ -51,13 +55,16 @@ public final class Exporter {
   }
 
   /** Adds the files of {@code shards} to a directory in which other nodes may write theirs. */
-  void writeShards(Path directory, List<Integer> shards) {
+  void writeShards(Path directory, List<Integer> shards, MemoryAccount memory) {
     scheduler.runInParallel(
         shards.size(),
         index -> {
           int shard = shards.get(index);
-          try (StagedOutput output =
-              StagedOutput.createFile(directory.resolve(getPartName(shard)))) {
+          try (MemoryAccount writerMemory = memory.openChild();
+              StagedOutput output =
+                  StagedOutput.createFile(directory.resolve(getPartName(shard)))) {
+            writerMemory.awaitBytes(
+                Math.min(WRITER_BYTES, memory.getLimitBytes()), scheduler::sleep);
             writeShard(shard, output.getPath());
             output.commit();
           }

@@ -13,6 +13,7 @@ import dev.fdrepair.cli.file.StagedOutput;
 import dev.fdrepair.client.FdRepairClient;
 import dev.fdrepair.client.table.Table;
 import dev.fdrepair.core.env.Scheduler;
+import dev.fdrepair.core.memory.MemoryPool;
 import dev.fdrepair.rpc.Dispatcher;
 import dev.fdrepair.rpc.Method;
 import dev.fdrepair.rpc.Role;
@@ -88,7 +89,10 @@ public final class NodeExportService {
         scheduler.startBackgroundTask(
             "export",
             () -> {
-              exporter.writeShards(Path.of(request.getDirectory()), request.getShardsList());
+              exporter.writeShards(
+                  Path.of(request.getDirectory()),
+                  request.getShardsList(),
+                  client.getEnvironment().memory().openAccount(MemoryPool.FILES));
               return createResponse(exporter, true);
             }));
   }

@@ -101,6 +101,11 @@ public final class InputFiles implements RowSource {
   }
 
   @Override
+  public long estimateHeapBytes(int split) {
+    return files.get(getFileIndex(split)).estimateHeapBytes(splits.get(split).splitInFile());
+  }
+
+  @Override
   public String describePosition(int split, long position) {
     return files
         .get(getFileIndex(split))

@@ -26,6 +26,9 @@ import org.apache.parquet.schema.Type;
  * number, from 1.
  */
 final class ParquetFile implements TableFile {
+  /** A column's dictionary and one page, both uncompressed. */
+  private static final long COLUMN_BUFFER_BYTES = 2 << 20;
+
   private final Path path;
   private final ParquetMetadata footer;
   private final MessageType schema;
@@ -100,6 +103,16 @@ final class ParquetFile implements TableFile {
           describePosition(split, rowNumber) + ": " + failure.getMessage(),
           failure);
     }
+  }
+
+  @Override
+  public long estimateHeapBytes(int split) {
+    if (footer.getBlocks().isEmpty()) {
+      return 0;
+    }
+    BlockMetaData group = footer.getBlocks().get(split);
+    return group.getCompressedSize()
+        + Math.min(group.getTotalByteSize(), COLUMN_BUFFER_BYTES * codecs.size());
   }
 
   @Override

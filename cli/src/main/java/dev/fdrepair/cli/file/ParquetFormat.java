@@ -74,6 +74,9 @@ record ParquetFormat(
           new WriterBuilder(file, createSchema(columnNames))
               .withCompressionCodec(CompressionCodecName.SNAPPY)
               .withRowGroupSize(ROW_GROUP_BYTES)
+              // By default, 100 to 10,000 rows of any size are buffered between two checks.
+              .withMinRowCountForPageSizeCheck(1)
+              .withMaxRowCountForPageSizeCheck(100)
               .build());
     } catch (IOException failure) {
       throw FileErrors.createAccessError(file, failure);

@@ -3,6 +3,7 @@ package dev.fdrepair.client.load;
 import dev.fdrepair.client.load.proto.FinishShardRequest;
 import dev.fdrepair.client.load.proto.LoadPlan;
 import dev.fdrepair.client.load.proto.SourceDescription;
+import dev.fdrepair.core.memory.MemoryAccount;
 import java.util.Map;
 import java.util.function.IntFunction;
 import java.util.function.LongConsumer;
@@ -27,7 +28,8 @@ record ClientInput(NodeCalls calls, int shardCount, RowSource source) implements
   public IntFunction<FinishShardRequest.Builder> sendRows(
       LoadPlan plan, Map<Integer, Integer> nodeByShard, LongConsumer progressListener) {
     long[] rowCounts =
-        new PartSender(calls, plan, shardCount, nodeByShard).sendRows(source, 0, progressListener);
+        new PartSender(calls, plan, shardCount, nodeByShard)
+            .sendRows(source, 0, MemoryAccount.createUnlimited(), progressListener);
     return shard -> FinishShardRequest.newBuilder().setExpectedRowCount(rowCounts[shard]);
   }
 }

@@ -7,6 +7,7 @@ import dev.fdrepair.client.load.proto.AttemptId;
 import dev.fdrepair.client.load.proto.LoadPlan;
 import dev.fdrepair.core.ErrorCode;
 import dev.fdrepair.core.FdRepairException;
+import dev.fdrepair.core.memory.MemoryAccount;
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.List;
@@ -54,9 +55,11 @@ public final class PartSender {
    * Blocks until every row is acknowledged, and returns the number of rows of each shard. A failure
    * stops only the later splits, so the error names the first bad row of the source.
    *
+   * @param memory limits the number of splits that are read at the same time
    * @param progressListener receives, on any thread, the number of rows read since its last call
    */
-  public long[] sendRows(RowSource source, int part, LongConsumer progressListener) {
+  public long[] sendRows(
+      RowSource source, int part, MemoryAccount memory, LongConsumer progressListener) {
     long[] rowCounts = new long[partitioner.getShardCount()];
 
     calls
@@ -64,8 +67,9 @@ public final class PartSender {
         .runInParallel(
             source.getSplitCount(),
             split -> {
-              try {
+              try (MemoryAccount splitMemory = memory.openChild()) {
                 var sender = new SplitSender(source, part, split, progressListener);
+                sender.awaitMemory(splitMemory);
                 sender.sendSplit();
                 synchronized (rowCounts) {
                   Arrays.setAll(rowCounts, shard -> rowCounts[shard] + sender.rowCounts[shard]);
@@ -114,6 +118,17 @@ public final class PartSender {
       this.part = part;
       this.split = split;
       this.progressListener = progressListener;
+    }
+
+    void awaitMemory(MemoryAccount memory) {
+      memory.awaitBytes(
+          source.estimateHeapBytes(split)
+              + (long) blockBytes * openBlocks.length
+              + MAX_UNACKNOWLEDGED_BYTES,
+          delay -> {
+            reportProgress();
+            calls.scheduler().sleep(delay);
+          });
     }
 
     void sendSplit() {

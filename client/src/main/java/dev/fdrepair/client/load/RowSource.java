@@ -15,6 +15,11 @@ public interface RowSource {
   /** Passes every row of {@code split} to {@code sink}, which blocks to apply backpressure. */
   void readSplit(int split, RowSink sink);
 
+  /** Returns the heap that {@link #readSplit} needs, if that is more than a few rows. */
+  default long estimateHeapBytes(int split) {
+    return 0;
+  }
+
   /** Names a row in an error message, for example {@code feed.csv:17}. */
   default String describePosition(int split, long position) {
     return "split " + split + ", row " + position;

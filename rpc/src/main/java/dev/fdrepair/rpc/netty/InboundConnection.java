@@ -37,6 +37,9 @@ final class InboundConnection extends SimpleChannelInboundHandler<Frame> {
   private @Nullable Future<?> handshakeTimer;
   private @Nullable Role role;
 
+  /** False for the traffic between nodes that a window bounds and that serves no client. */
+  private boolean chargesResponses;
+
   InboundConnection(
       ChannelResources resources,
       Authenticator authenticator,
@@ -99,7 +102,7 @@ final class InboundConnection extends SimpleChannelInboundHandler<Frame> {
   }
 
   private void sendResponse(ChannelHandlerContext context, ByteBuf response) {
-    int byteCount = role == Role.NODE ? 0 : response.readableBytes();
+    int byteCount = chargesResponses ? response.readableBytes() : 0;
     memory.forceReserveBytes(byteCount);
     context.writeAndFlush(response).addListener(_ -> memory.releaseBytes(byteCount));
   }
@@ -108,6 +111,7 @@ final class InboundConnection extends SimpleChannelInboundHandler<Frame> {
     ByteBuf acceptance = Frame.encodeHandshake(authenticator.acceptHello(challenge, hello));
     TrafficClass trafficClass = TrafficClass.valueOf(hello.getTrafficClass());
     role = Role.valueOf(hello.getRole());
+    chargesResponses = role != Role.NODE || trafficClass == TrafficClass.INTERACTIVE;
     Objects.requireNonNull(handshakeTimer).cancel(false);
     channel.pipeline().get(FrameDecoder.class).allowLargeFrames();
     if (role != Role.NODE) {
@@ -123,7 +127,7 @@ final class InboundConnection extends SimpleChannelInboundHandler<Frame> {
                 .getGroup(trafficClass)
                 .register(channel)
                 .addListener(_ -> {
-                  if (role != Role.NODE) {
+                  if (chargesResponses) {
                     channel.pipeline().addFirst(new IdleClientHandler(memory, () -> true));
                   }
                   channel.writeAndFlush(acceptance);

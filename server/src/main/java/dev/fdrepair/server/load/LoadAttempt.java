@@ -4,6 +4,7 @@ import dev.fdrepair.client.load.PartSender;
 import dev.fdrepair.client.load.proto.AttemptId;
 import dev.fdrepair.client.load.proto.SendPartRequest;
 import dev.fdrepair.client.load.proto.SendPartResponse;
+import dev.fdrepair.core.memory.MemoryPool;
 import java.util.Arrays;
 import java.util.Map;
 import java.util.Optional;
@@ -71,7 +72,11 @@ final class LoadAttempt {
             request.getSource(),
             source -> {
               long[] rowCounts =
-                  sender.sendRows(source, request.getSource().getPart(), sentRowCount::add);
+                  sender.sendRows(
+                      source,
+                      request.getSource().getPart(),
+                      context.memory().openAccount(MemoryPool.FILES),
+                      sentRowCount::add);
               return createProgress()
                   .setDone(true)
                   .addAllShardRowCounts(Arrays.stream(rowCounts).boxed().toList())

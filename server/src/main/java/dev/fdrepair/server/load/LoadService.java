@@ -102,11 +102,11 @@ public final class LoadService {
           if (isDecided) {
             throw new FdRepairException(ErrorCode.ABORTED, "the controller has aborted the load");
           }
-          return shard.getTableFiles(id.getTableId());
+          return shard.getTableStore(id.getTableId());
         })
-        .thenApply(files -> {
+        .thenApply(store -> {
           joinAttempt(request.getPlan())
-              .openShard(request.getShard(), () -> new ShardLoad(context, request, shard, files));
+              .openShard(request.getShard(), () -> new ShardLoad(context, request, shard, store));
           return OpenShardResponse.newBuilder().setNodeId(context.nodeId()).build();
         });
   }

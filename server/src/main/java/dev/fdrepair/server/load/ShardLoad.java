@@ -13,22 +13,26 @@ import dev.fdrepair.client.load.proto.FinishShardResponse;
 import dev.fdrepair.client.load.proto.LoadPlan;
 import dev.fdrepair.client.load.proto.OpenShardRequest;
 import dev.fdrepair.client.load.proto.SourcePart;
+import dev.fdrepair.client.table.wire.RowLimits;
 import dev.fdrepair.core.ErrorCode;
 import dev.fdrepair.core.FdRepairException;
+import dev.fdrepair.core.Schema;
 import dev.fdrepair.core.Value;
 import dev.fdrepair.core.env.Futures;
 import dev.fdrepair.core.memory.MemoryAccount;
 import dev.fdrepair.core.memory.MemoryPool;
 import dev.fdrepair.server.shard.LocalShard;
+import dev.fdrepair.server.shard.RowSizeLimit;
 import dev.fdrepair.storage.DuplicateKeyException;
 import dev.fdrepair.storage.DuplicatePolicy;
 import dev.fdrepair.storage.LoadOptions;
 import dev.fdrepair.storage.LoadWriter;
 import dev.fdrepair.storage.StagedLoad;
-import dev.fdrepair.storage.TableFiles;
+import dev.fdrepair.storage.TableStore;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.OptionalInt;
 import java.util.concurrent.CompletableFuture;
@@ -36,6 +40,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -54,10 +59,17 @@ final class ShardLoad {
   private static final int ROW_OVERHEAD_BYTES = 32;
   private static final int CELL_OVERHEAD_BYTES = 8;
 
+  /**
+   * A compaction holds several copies of a row, so a load may grow one to this part of the heap.
+   */
+  private static final int ROW_HEAP_DIVISOR = 32;
+
   private final LoadContext context;
   private final LoadPlan plan;
   private final int shardNumber;
   private final LocalShard shard;
+  private final TableStore store;
+  private final long maxRowBytes;
   private final RowPartitioner partitioner;
   private final Executor executor;
   private final CompletableFuture<FinishShardResponse> outcome = new CompletableFuture<>();
@@ -74,16 +86,19 @@ final class ShardLoad {
   /** The estimated size of the rows since the last early flush. */
   private long segmentBytes;
 
-  ShardLoad(LoadContext context, OpenShardRequest request, LocalShard shard, TableFiles files) {
+  ShardLoad(LoadContext context, OpenShardRequest request, LocalShard shard, TableStore store) {
     this.context = context;
     this.queueMemory = context.memory().openAccount(MemoryPool.LOADS);
     this.writerMemory = context.memory().openAccount(MemoryPool.LOADS);
     this.plan = request.getPlan();
     this.shardNumber = request.getShard();
     this.shard = shard;
+    this.store = store;
+    this.maxRowBytes =
+        Math.max(RowLimits.MAX_ROW_BYTES, context.memory().getHeapBytes() / ROW_HEAP_DIVISOR);
     this.partitioner = new RowPartitioner(plan, context.getShardCount());
     this.executor = context.getScheduler().createSerialExecutor("load-shard-" + shardNumber);
-    this.writer = new LoadWriter(files, createOptions(plan), this::replicateSegment);
+    this.writer = new LoadWriter(store.getFiles(), createOptions(plan), this::replicateSegment);
   }
 
   /** Completes once the block's rows have been encoded, which gives the sender backpressure. */
@@ -161,8 +176,32 @@ final class ShardLoad {
         throw new FdRepairException(
             ErrorCode.INVALID_INPUT, "a row of another shard was passed to shard " + shardNumber);
       }
+      checkRowSize(buffer, offsets, lengths);
       rowCount.incrementAndGet();
     };
+  }
+
+  private void checkRowSize(byte[] buffer, int[] offsets, int[] lengths) {
+    Schema schema = store.getFiles().getSchema();
+    if (lengths.length == schema.getColumnCount()) {
+      return;
+    }
+    List<Integer> columns = plan.getColumnsList();
+    Supplier<List<Value>> key =
+        () ->
+            schema.keyColumns().stream()
+                .map(columns::indexOf)
+                .map(cell ->
+                    Value.wrap(
+                        Arrays.copyOfRange(buffer, offsets[cell], offsets[cell] + lengths[cell])))
+                .toList();
+    if (RowSizeLimit.isExceededByLoad(
+        store, schema.getColumnCount(), key, columns, lengths, maxRowBytes)) {
+      throw new FdRepairException(
+          ErrorCode.LIMIT_EXCEEDED,
+          "the load would grow the row with the key %s beyond the limit of %d bytes"
+              .formatted(key.get(), maxRowBytes));
+    }
   }
 
   /** Grows the writer's reservation, or ends its segment early if the budget has no room. */

@@ -10,8 +10,8 @@ import dev.fdrepair.server.shard.proto.StagedFile;
 import dev.fdrepair.storage.PatchWriter;
 import dev.fdrepair.storage.RewriteLog;
 import dev.fdrepair.storage.StagedLoad;
-import dev.fdrepair.storage.TableFiles;
 import dev.fdrepair.storage.TableSnapshot;
+import dev.fdrepair.storage.TableStore;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
@@ -40,9 +40,9 @@ public final class LocalShard {
     return replica.getGroup().getFiles();
   }
 
-  /** Yields the handle with which a {@code PatchWriter} or a {@code LoadWriter} is created. */
-  public CompletableFuture<TableFiles> getTableFiles(long tableId) {
-    return replica.readLiveTable(tableId, ShardTable::files);
+  /** Yields the store, for its files and for reads of its current rows. */
+  public CompletableFuture<TableStore> getTableStore(long tableId) {
+    return replica.readLiveTable(tableId, ShardTable::store);
   }
 
   /** Yields the shard's rows in {@code view}. */

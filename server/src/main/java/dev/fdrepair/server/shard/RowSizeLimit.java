@@ -1,19 +1,21 @@
 package dev.fdrepair.server.shard;
 
-import dev.fdrepair.client.table.wire.RowLimits;
+import com.google.common.primitives.Ints;
 import dev.fdrepair.core.Value;
 import dev.fdrepair.storage.Cell;
+import dev.fdrepair.storage.TableStore;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Finds writes that grow a row beyond {@link RowLimits#MAX_ROW_BYTES}. Only a cell above its
- * column's equal share of that limit costs a read. The other cells can add at most the limit again.
+ * Finds writes and loads that grow a row beyond a limit. Only a cell above its column's equal share
+ * of that limit costs a read. The other cells can add at most the limit again.
  */
-final class RowSizeLimit {
+public final class RowSizeLimit {
   private RowSizeLimit() {}
 
   static boolean isExceeded(ShardTable table, List<DecodedMutation> mutations, long maxRowBytes) {
@@ -21,7 +23,8 @@ final class RowSizeLimit {
     Map<List<Value>, int[]> cellLengthsByKey = new HashMap<>();
     for (DecodedMutation mutation : mutations) {
       if (hasCellAbove(mutation, maxRowBytes / columnCount)) {
-        cellLengthsByKey.computeIfAbsent(mutation.key(), key -> readCellLengths(table, key));
+        cellLengthsByKey.computeIfAbsent(
+            mutation.key(), key -> readCellLengths(table.store(), columnCount, key));
       }
     }
     if (cellLengthsByKey.isEmpty()) {
@@ -32,15 +35,38 @@ final class RowSizeLimit {
       if (lengths == null) {
         continue;
       }
-      long oldRowBytes = IntStream.of(lengths).asLongStream().sum();
+      long oldRowBytes = sumLengths(lengths);
       mutation.cells().forEach(cell -> lengths[cell.column()] = getLength(cell.value()));
       if (mutation.isDelete()) {
         cellLengthsByKey.put(mutation.key(), new int[columnCount]);
-      } else if (IntStream.of(lengths).asLongStream().sum() > Math.max(oldRowBytes, maxRowBytes)) {
+      } else if (sumLengths(lengths) > Math.max(oldRowBytes, maxRowBytes)) {
         return true;
       }
     }
     return false;
+  }
+
+  /** Whether a load's cells of {@code newLengths} in {@code columns} grow the row too much. */
+  public static boolean isExceededByLoad(
+      TableStore store,
+      int columnCount,
+      Supplier<List<Value>> key,
+      List<Integer> columns,
+      int[] newLengths,
+      long maxRowBytes) {
+    if ((long) Ints.max(newLengths) * columnCount <= maxRowBytes) {
+      return false;
+    }
+    int[] lengths = readCellLengths(store, columnCount, key.get());
+    long oldRowBytes = sumLengths(lengths);
+    for (int cell = 0; cell < newLengths.length; cell++) {
+      lengths[columns.get(cell)] = Math.max(0, newLengths[cell]);
+    }
+    return sumLengths(lengths) > Math.max(oldRowBytes, maxRowBytes);
+  }
+
+  private static long sumLengths(int[] cellLengths) {
+    return IntStream.of(cellLengths).asLongStream().sum();
   }
 
   private static boolean hasCellAbove(DecodedMutation mutation, long maxCellBytes) {
@@ -53,10 +79,10 @@ final class RowSizeLimit {
   }
 
   /** Reads one cell at a time, because the row may be oversized already. */
-  private static int[] readCellLengths(ShardTable table, List<Value> key) {
-    int[] lengths = new int[table.getSchema().getColumnCount()];
+  private static int[] readCellLengths(TableStore store, int columnCount, List<Value> key) {
+    int[] lengths = new int[columnCount];
     for (int column = 0; column < lengths.length; column++) {
-      List<@Nullable Value> cells = table.store().getRow(key, List.of(column));
+      List<@Nullable Value> cells = store.getRow(key, List.of(column));
       if (cells == null) {
         break;
       }

@@ -19,6 +19,7 @@ import dev.fdrepair.server.shard.proto.ShardManifest;
 import dev.fdrepair.server.shard.proto.StoredTable;
 import dev.fdrepair.server.shard.proto.WriteCommand;
 import dev.fdrepair.storage.TableCheckpoint;
+import dev.fdrepair.storage.TableStore;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.NavigableMap;
@@ -118,6 +119,10 @@ final class ShardState implements AutoCloseable {
 
   boolean isAnyOperationOpen() {
     return Iterables.any(tables.values(), table -> table.participant().isOperationOpen());
+  }
+
+  void limitMemtables() {
+    TableStore.limitMemtables(tables.values().stream().map(ShardTable::store).toList());
   }
 
   long getMemtableBytes() {

@@ -121,7 +121,7 @@ final class ShardStateMachine implements StateMachine<CommandResult> {
   @Override
   public Collection<String> getLiveFiles() {
     // This periodic call releases what has been compacted since the last write.
-    memtableMemory.forceResizeTo(state.getMemtableBytes());
+    measureMemtables();
     return state.getLiveFiles();
   }
 
@@ -167,11 +167,16 @@ final class ShardStateMachine implements StateMachine<CommandResult> {
     unmeasuredBytes += byteCount;
     if (unmeasuredBytes >= MEASUREMENT_INTERVAL_BYTES) {
       unmeasuredBytes = 0;
-      memtableMemory.forceResizeTo(state.getMemtableBytes());
+      measureMemtables();
       if (isMemoryExhausted() && state.isCompactionBehind()) {
         environment.scheduler().sleep(WRITE_STALL_DELAY);
       }
     }
+  }
+
+  private void measureMemtables() {
+    state.limitMemtables();
+    memtableMemory.forceResizeTo(state.getMemtableBytes());
   }
 
   private ShardTable openTable(StoredTable stored) {

@@ -1,6 +1,7 @@
 package dev.fdrepair.testkit.sim;
 
 import dev.fdrepair.core.env.Environment;
+import dev.fdrepair.core.memory.MemoryBudget;
 import dev.fdrepair.rpc.Dispatcher;
 
 /** One run of a node or a client, from its start until it is killed. */
@@ -21,7 +22,10 @@ public final class SimulatedProcess {
         new SimulatedTransport(simulation.getNetwork(), endpointId, scheduler, dispatcher);
     this.environment =
         new Environment(
-            scheduler, new MountedDisk(disk, this::checkDiskWrite), simulation.splitRandom());
+            scheduler,
+            new MountedDisk(disk, this::checkDiskWrite),
+            simulation.splitRandom(),
+            new MemoryBudget(simulation.getHeapBytes()));
   }
 
   public int getEndpointId() {

@@ -26,6 +26,7 @@ public final class Simulation implements AutoCloseable {
   private long eventCount;
   private long traceHash;
   private boolean isRunning;
+  private long heapBytes = 2L << 30;
 
   private record Event(long nanoTime, long sequence, Runnable action) implements Comparable<Event> {
     @Override
@@ -62,6 +63,15 @@ public final class Simulation implements AutoCloseable {
     network.attachProcess(process);
     processes.add(process);
     return process;
+  }
+
+  /** Sets the memory budget of the processes that start from now on. */
+  public void setHeapBytes(long newHeapBytes) {
+    heapBytes = newHeapBytes;
+  }
+
+  long getHeapBytes() {
+    return heapBytes;
   }
 
   public long getNanoTime() {

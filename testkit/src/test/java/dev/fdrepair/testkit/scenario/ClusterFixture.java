@@ -29,7 +29,11 @@ final class ClusterFixture implements AutoCloseable {
   }
 
   ClusterFixture(long seed, int nodeCount, int snapshotInterval, int recentPassCount) {
-    simulation = new Simulation(seed);
+    this(new Simulation(seed), nodeCount, snapshotInterval, recentPassCount);
+  }
+
+  ClusterFixture(Simulation simulation, int nodeCount, int snapshotInterval, int recentPassCount) {
+    this.simulation = simulation;
     cluster = new SimulatedCluster(simulation, nodeCount, snapshotInterval, recentPassCount);
     cluster.awaitReady();
     client = cluster.connectClient(cluster.startClientProcess());

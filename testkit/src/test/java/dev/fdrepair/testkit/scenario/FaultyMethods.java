@@ -72,7 +72,8 @@ public final class FaultyMethods {
       return shard.stagePatch(operation, fileName);
     }
     return shard
-        .getTableFiles(operation.getTableId())
+        .getTableStore(operation.getTableId())
+        .thenApply(TableStore::getFiles)
         .thenCompose(files -> shard.stagePatch(operation, new PatchWriter(files).finish()));
   }
 

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.fdrepair.client.admin.proto.Pass;
 import dev.fdrepair.client.admin.proto.PassOptions;
 import dev.fdrepair.client.table.Key;
+import dev.fdrepair.client.table.RowCursor;
 import dev.fdrepair.client.table.Scan;
 import dev.fdrepair.client.table.Table;
 import dev.fdrepair.core.ErrorCode;
@@ -14,11 +15,14 @@ import dev.fdrepair.core.Schema;
 import dev.fdrepair.core.memory.MemoryAccount;
 import dev.fdrepair.core.memory.MemoryBudget;
 import dev.fdrepair.core.memory.MemoryPool;
+import dev.fdrepair.server.NodeOptions;
+import dev.fdrepair.testkit.sim.Simulation;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -28,10 +32,12 @@ import org.junit.jupiter.params.provider.ValueSource;
 class MemoryBudgetTest {
   private static final int NODE_COUNT = 4;
   private static final int WORKER_ONLY_NODE = 3;
+  private static final long SMALL_HEAP_BYTES = 128 << 20;
+  private static final String LARGE_CELL = "x".repeat(1 << 20);
   private static final Key KEY = Key.of("0");
   private static final PassOptions DEFAULTS = PassOptions.getDefaultInstance();
 
-  private final ClusterFixture fixture = new ClusterFixture(1, NODE_COUNT);
+  private ClusterFixture fixture = new ClusterFixture(1, NODE_COUNT);
 
   @AfterEach
   void stopCluster() {
@@ -89,24 +95,103 @@ class MemoryBudgetTest {
 
   @Test
   void rowThatLoadsHaveGrownIsReadableAndCanOnlyShrink() {
+    Table table = createTableWithLargeRow(10);
+
+    assertThat(table.scan(Scan.ALL).toList())
+        .extracting(row -> row.getText("c10"))
+        .containsExactlyInAnyOrder(LARGE_CELL, "c10");
+    assertThatThrownBy(() -> table.put(KEY, Map.of("c11", LARGE_CELL)))
+        .hasFieldOrPropertyWithValue("code", ErrorCode.LIMIT_EXCEEDED);
+    table.put(KEY, Map.of("c1", LARGE_CELL.substring(1)));
+    assertThat(table.get(KEY).orElseThrow().getText("c1")).hasSize(LARGE_CELL.length() - 1);
+    assertPoolIsEmpty(MemoryPool.REQUESTS);
+  }
+
+  @Test
+  void loadCannotGrowARowBeyondWhatCompactionHolds() {
+    replaceCluster(SMALL_HEAP_BYTES);
+    Table table = createTableWithLargeRow(7);
+
+    assertThatThrownBy(() -> loadLargeCell("c8"))
+        .hasFieldOrPropertyWithValue("code", ErrorCode.LIMIT_EXCEEDED)
+        .hasMessageContaining("the key [0]");
+    assertThat(table.get(Key.of("1")).orElseThrow().getText("c8")).isNull();
+    loadLargeCell("c7");
+    assertPoolIsEmpty(MemoryPool.LOADS);
+  }
+
+  @Test
+  void getFallsBackToAScanIfItsResponseExceedsThePool() {
+    replaceCluster(96 << 20);
+    Table table = createTableWithLargeRow(7);
+
+    assertThatThrownBy(() -> table.getAll(List.of(KEY)))
+        .hasFieldOrPropertyWithValue("code", ErrorCode.LIMIT_EXCEEDED);
+    assertThat(table.get(KEY).orElseThrow().getText("c7")).isEqualTo(LARGE_CELL);
+    assertPoolIsEmpty(MemoryPool.REQUESTS);
+  }
+
+  @Test
+  void raftLogsStayBoundedInBytesBetweenCountedSnapshots() {
+    replaceCluster(SMALL_HEAP_BYTES);
+    Table table = createTableWithLargeRow(0).withTimeout(Duration.ofSeconds(1));
+
+    // 50 MB in all, which exceeds the pool and is far below the snapshot interval.
+    for (int index = 0; index < 500; index++) {
+      table.put(KEY, Map.of("c1", index + "x".repeat(100_000)));
+      for (int node = 0; node < NODE_COUNT; node++) {
+        assertThat(getBudget(node).getReservedBytes(MemoryPool.REPLICATION))
+            .isLessThan(SMALL_HEAP_BYTES / 10);
+      }
+    }
+  }
+
+  @Test
+  void idleCursorsAreEvictedAndTheirScansResume() {
+    replaceCluster(SMALL_HEAP_BYTES);
+    int rowCount = 2_000;
+    fixture.loadRows(
+        List.of("id", "note"),
+        IntStream.range(0, rowCount)
+            .mapToObj(row -> List.of(Integer.toString(row), row + "x".repeat(1_000)))
+            .toList());
+    Table table = fixture.client.openTable(TABLE);
+
+    // Without eviction, these cursors would need twice their share of the pool.
+    List<RowCursor> cursors = Stream.generate(() -> table.scan(Scan.ALL)).limit(50).toList();
+    cursors.forEach(cursor -> assertThat(cursor.iterator()).hasNext());
+
+    assertThat(getBudget(0).getReservedBytes(MemoryPool.REQUESTS))
+        .isBetween(1L, SMALL_HEAP_BYTES / 8);
+    assertThat(cursors.getFirst().toList())
+        .extracting(row -> row.getText("id"))
+        .hasSize(rowCount)
+        .doesNotHaveDuplicates();
+    cursors.forEach(RowCursor::close);
+    assertPoolIsEmpty(MemoryPool.REQUESTS);
+  }
+
+  private void replaceCluster(long heapBytes) {
+    fixture.close();
+    var simulation = new Simulation(1);
+    simulation.setHeapBytes(heapBytes);
+    fixture =
+        new ClusterFixture(simulation, NODE_COUNT, 10_000, NodeOptions.DEFAULT_RECENT_PASS_COUNT);
+  }
+
+  private Table createTableWithLargeRow(int largeCellCount) {
     List<String> columns =
         IntStream.range(0, 12).mapToObj(index -> index == 0 ? "id" : "c" + index).toList();
     Table table =
         fixture.client.openTable(
             fixture.admin.createTable(TABLE, Schema.of(columns, List.of("id"), List.of())));
-    String cell = "x".repeat(1 << 20);
-    for (String column : columns.subList(1, 11)) {
-      fixture.loadRows(List.of("id", column), List.of(List.of("0", cell), List.of("1", column)));
-    }
+    columns.subList(1, 1 + largeCellCount).forEach(this::loadLargeCell);
+    return table;
+  }
 
-    assertThat(table.scan(Scan.ALL).toList())
-        .extracting(row -> row.getText("c10"))
-        .containsExactlyInAnyOrder(cell, "c10");
-    assertThatThrownBy(() -> table.put(KEY, Map.of("c11", cell)))
-        .hasFieldOrPropertyWithValue("code", ErrorCode.LIMIT_EXCEEDED);
-    table.put(KEY, Map.of("c1", cell.substring(1)));
-    assertThat(table.get(KEY).orElseThrow().getText("c1")).hasSize(cell.length() - 1);
-    assertPoolIsEmpty(MemoryPool.REQUESTS);
+  private void loadLargeCell(String column) {
+    fixture.loadRows(
+        List.of("id", column), List.of(List.of("0", LARGE_CELL), List.of("1", column)));
   }
 
   private MemoryBudget getBudget(int node) {
@@ -115,7 +200,8 @@ class MemoryBudgetTest {
 
   private MemoryAccount fillPool(int node, MemoryPool pool) {
     MemoryAccount account = getBudget(node).openAccount(pool);
-    account.forceReserveBytes(getBudget(node).getLimitBytes(pool));
+    // Twice the limit also exhausts the overdraft.
+    account.forceReserveBytes(2 * getBudget(node).getLimitBytes(pool));
     return account;
   }
 
