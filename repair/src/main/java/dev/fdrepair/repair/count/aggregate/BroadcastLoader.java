@@ -1,5 +1,6 @@
 package dev.fdrepair.repair.count.aggregate;
 
+import com.google.common.primitives.Ints;
 import dev.fdrepair.core.table.RowBatch;
 import dev.fdrepair.repair.count.ExceptedCells;
 import dev.fdrepair.repair.count.Grouping;
@@ -16,6 +17,7 @@ import dev.fdrepair.repair.table.WorkingTable;
 import dev.fdrepair.repair.wire.ByteSlice;
 import dev.fdrepair.repair.wire.MessageReader;
 import dev.fdrepair.repair.wire.MessageWriter;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrays;
@@ -45,6 +47,7 @@ final class BroadcastLoader implements GroupLoader {
   private final LongSet announcedKeys = new LongOpenHashSet();
 
   private KeyFilter pendingKeys;
+  private KeyFilter lastLoadedKeys;
   private long snapshotChecksum;
 
   /**
@@ -68,6 +71,7 @@ final class BroadcastLoader implements GroupLoader {
     usesSegmentTuples = tally.length == 1;
     cellHashes = new int[channel.getGrouping().getKeyColumns().size()];
     pendingKeys = new KeyFilter(channel.getGrouping());
+    lastLoadedKeys = pendingKeys;
   }
 
   @Override
@@ -102,6 +106,7 @@ final class BroadcastLoader implements GroupLoader {
       return false;
     }
     pendingKeys = new KeyFilter(channel.getGrouping());
+    lastLoadedKeys = keys;
     announcedKeys.addAll(keys.getProbeHashes());
     List<Integer> batchIndexes =
         IntStream.range(0, context.getSnapshot().getBatchCount()).boxed().toList();
@@ -125,6 +130,40 @@ final class BroadcastLoader implements GroupLoader {
   public boolean isLoaded(ByteSlice key) {
     KeyFilter.hashCells(key, cellHashes);
     return announcedKeys.contains(KeyFilter.computeProbeHash(cellHashes));
+  }
+
+  /**
+   * Returns those of the ascending {@code rows} that have had, or may have now, a key of the last
+   * load.
+   */
+  int[] filterChangedRows(int[] rows) {
+    Snapshot snapshot = context.getSnapshot();
+    var matches = new IntArrayList();
+    for (int start = 0; start < rows.length; ) {
+      int batchIndex = snapshot.findBatchIndex(rows[start]);
+      int firstRow = snapshot.getFirstRow(batchIndex);
+      var batchRows = new IntArrayList();
+      for (; start < rows.length && rows[start] < snapshot.getFirstRow(batchIndex + 1); start++) {
+        batchRows.add(rows[start] - firstRow);
+      }
+      for (int row :
+          lastLoadedKeys.filterRows(snapshot.getBatch(batchIndex), batchRows.toIntArray())) {
+        matches.add(firstRow + row);
+      }
+    }
+    ChangeLog log = context.table().getChangeLog();
+    int[] latestChanges = log.findLatestChanges(rows);
+    int[] keyColumns = Ints.toArray(channel.getGrouping().getKeyColumns());
+    for (int i = 0; i < rows.length; i++) {
+      for (int position = 0; position < keyColumns.length; position++) {
+        int change = log.findCellChange(latestChanges[i], keyColumns[position]);
+        if (change != ChangeLog.NO_CHANGE
+            && lastLoadedKeys.acceptsCell(position, log.getValue(change))) {
+          matches.add(rows[i]);
+        }
+      }
+    }
+    return matches.intStream().sorted().distinct().toArray();
   }
 
   private Matches searchBatch(KeyFilter keys, int batchIndex) {

@@ -87,6 +87,7 @@ final class GroupingCounter {
    */
   void sendRewrites(int oldVersion) {
     moveRows(
+        findChangedRows(oldVersion),
         oldVersion,
         key -> {
           loader.announceKey(key);
@@ -94,9 +95,11 @@ final class GroupingCounter {
         });
   }
 
-  /** Sends all rewrites, but only to the groups that are already being loaded. */
+  /** Sends all rewrites, but only to the groups that a counter without an index has just loaded. */
   void sendRewritesOfLoadedGroups() {
-    moveRows(ChangeLog.SNAPSHOT_VERSION, loader::isLoaded);
+    int[] rows =
+        ((BroadcastLoader) loader).filterChangedRows(findChangedRows(ChangeLog.SNAPSHOT_VERSION));
+    moveRows(rows, ChangeLog.SNAPSHOT_VERSION, loader::isLoaded);
   }
 
   void sendLookups(List<GroupKey> keys) {
@@ -183,6 +186,10 @@ final class GroupingCounter {
     }
   }
 
+  private int[] findChangedRows(int oldVersion) {
+    return table.getChangeLog().findChangedRows(getGrouping().listColumns(), oldVersion);
+  }
+
   private void applyChanges(MessageReader reader, int source) {
     ByteSlice key = reader.readSlice();
     int oldGroupCount = resolver.getStore().getGroupCount();
@@ -197,9 +204,9 @@ final class GroupingCounter {
    * Moves each changed row from its old variant to its new one, where the key passes {@code
    * filter}.
    */
-  private void moveRows(int oldVersion, Predicate<ByteSlice> filter) {
+  private void moveRows(int[] rows, int oldVersion, Predicate<ByteSlice> filter) {
     ChangeLog log = table.getChangeLog();
-    int[] rows = log.findChangedRows(getGrouping().listColumns(), oldVersion);
+
     int[] latestChanges = log.findLatestChanges(rows);
     TallyFormat format = channel.getTallyFormat();
     long[] tally = new long[format.getWidth()];

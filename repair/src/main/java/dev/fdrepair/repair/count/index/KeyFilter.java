@@ -1,6 +1,7 @@
 package dev.fdrepair.repair.count.index;
 
 import dev.fdrepair.core.Hashes;
+import dev.fdrepair.core.Value;
 import dev.fdrepair.core.table.ColumnIndex;
 import dev.fdrepair.core.table.ColumnVector;
 import dev.fdrepair.core.table.RowBatch;
@@ -16,6 +17,7 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Some keys of one grouping, each known only by the {@linkplain ColumnIndex#hashValue index hashes}
@@ -62,6 +64,11 @@ public final class KeyFilter {
     for (int position = 0; position < hashes.length; position++) {
       cellHashes.get(position).add(hashes[position]);
     }
+  }
+
+  /** Whether a key may have {@code cell} in the key column at {@code position}. */
+  public boolean acceptsCell(int position, @Nullable Value cell) {
+    return cell != null && cellHashes.get(position).contains(ColumnIndex.hashValue(cell));
   }
 
   /** The caller must not modify the set. */
@@ -113,29 +120,33 @@ public final class KeyFilter {
     return sums;
   }
 
-  /** Probes the most selective index, or else scans the column with the smallest dictionary. */
+  /** Probes the most selective index, or else scans the cheapest column. */
   private IntArrayList findCandidateRows(RowBatch batch) {
     List<Integer> positions = sortByDictionarySize(batch);
+    int scannedPosition =
+        Collections.min(
+            positions, Comparator.comparingDouble(position -> estimateScanCost(batch, position)));
     for (int position : positions.reversed()) {
       ColumnIndex index = batch.findIndex(keyColumns.get(position));
       IntOpenHashSet hashes = cellHashes.get(position);
-      if (index != null && hashes.size() <= batch.getRowCount() / ROWS_PER_PROBE) {
+      if (index != null && hashes.size() <= estimateScanCost(batch, scannedPosition)) {
         var rows = new IntArrayList();
         index.visitCandidateRows(hashes.toIntArray(), hashes.size(), (_, row) -> rows.add(row));
         sortDistinct(rows);
         return rows;
       }
     }
-    return scanColumn(
-        batch,
-        Collections.min(
-            positions, Comparator.comparingDouble(position -> estimateScanCost(batch, position))));
+    return scanColumn(batch, scannedPosition);
   }
 
-  /** Returns the dictionary entries to hash, plus the rows that are expected to pass. */
+  /**
+   * Returns the cost in probes: to hash the dictionary, to read the codes, and to test the rows
+   * that pass.
+   */
   private double estimateScanCost(RowBatch batch, int position) {
     double dictionarySize = getDictionarySize(batch, position);
     return dictionarySize
+        + (double) batch.getRowCount() / ROWS_PER_PROBE
         + batch.getRowCount() * Math.min(1, cellHashes.get(position).size() / dictionarySize);
   }
 
