@@ -1,4 +1,5 @@
 package dev.fdrepair.repair.decision;
+import dev.fdrepair.repair.decision.model.RewriteStates;
 
 import com.google.common.primitives.Ints;
 import dev.fdrepair.core.Value;
@@ -144,7 +145,9 @@ record CandidateGenerator(RuleIndex rules, InferenceParameters parameters, Error
   }
 
   private boolean canAdopt(Candidate base, Conflict conflict) {
-    return !conflict.isPropagation() && canChange(base, conflict.column());
+    // A detached cell stays NULL unless the row enters another group.
+RewriteStates.State rewrite = base.getRow().getTimeline().findRewrite(conflict.column());
+return !conflict.isPropagation() && (conflict.dispute() == null || rewrite == null || !rewrite.isPinned()) && canChange(base, conflict.column());
   }
 
   /** A candidate changes a cell once, and does not leave a group whose values it has taken. */

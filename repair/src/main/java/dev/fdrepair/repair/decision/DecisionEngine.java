@@ -242,20 +242,9 @@ public final class DecisionEngine {
       new SharedValues(rules, parameters, sample, counter).markNewValues(disputes.getDisputes());
     }
     for (Dispute dispute : disputes.getDisputes()) {
-      Group group = dispute.getGroup();
-      Dispute.Side nulls = dispute.findSide(null);
-      if (nulls == null || !nulls.support().isDetached() || dispute.isPrescribed()) {
-        continue;
-      }
-      if (dispute.getRule().isApproximate()
-          || !cut.spreadsNull(group, dispute.getColumn(), nulls.support().rowCount())) {
-        dispute.prescribeValue(
-            group.getSummary().getColumn(dispute.getColumn()).topValues().getFirst().value());
-      } else {
-        dispute.prescribeValue(null);
-        if (dispute.hasUnreadMajority()) {
-          contestedGroups.add(group.getKey());
-        }
+      cut.prescribeValue(dispute);
+      if (dispute.hasUnreadMajority() && dispute.isLostBy(dispute.getGroup().getPluralityValue(dispute.getColumn()))) {
+        contestedGroups.add(dispute.getGroup().getKey());
       }
     }
   }
@@ -263,12 +252,7 @@ public final class DecisionEngine {
   /** Prices, votes and rewrites. Returns whether a row waits for the next iteration. */
   private boolean decideDisputes(int iteration) {
     // The first iteration takes the clear cases, from which the others then learn.
-    double minMargin =
-        switch (iteration) {
-          case 0 -> parameters.get(Parameter.FIRST_ITERATION_MARGIN);
-          case 1 -> parameters.get(Parameter.SECOND_ITERATION_MARGIN);
-          default -> 0;
-        };
+    double minMargin = iteration == 0 ? parameters.get(Parameter.FIRST_ITERATION_MARGIN) : 0;
     List<RowAssessment> assessments =
         disputes.getRows().stream()
             .map(row -> new RowAssessment(rules, parameters, costs, row))
@@ -281,7 +265,7 @@ public final class DecisionEngine {
             minMargin,
             2 * iteration < parameters.get(Parameter.MAX_ITERATIONS));
     searches.runInParallel(
-        assessments, assessment -> assessment.chooseRepair(minMargin, iteration == 0));
+        assessments, assessment -> assessment.chooseRepair(minMargin));
     for (Dispute dispute : disputes.getDisputes()) {
       if (dispute.getVerdict() == null) {
         contestedGroups.add(dispute.getGroup().getKey());

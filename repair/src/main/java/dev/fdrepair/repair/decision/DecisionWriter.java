@@ -65,6 +65,11 @@ record DecisionWriter(
                   rules.getTable().hashPrimaryKey(row), repair.column(), repair.newValue());
       Explanation explanation =
           createExplanation(choosePhrase(repair, decision), rule, conflict.group().getSummary());
+      RewriteCause previous = rules.getTable().getCause(row, repair.column());
+      // A NULL spreads through one group, and further only where no row can leave.
+      boolean isPinned = repair.isDetach()
+          || (reason == RewriteReason.DETACH ? rules.listDetachableInputs(conflict.group().getDeterminant()).isEmpty()
+              : previous != null && previous.reason() == RewriteReason.DETACH && conflict.dispute() != null);
       rules
           .getTable()
           .replaceValue(
@@ -85,8 +90,7 @@ record DecisionWriter(
           new RewriteStates.State(
               iteration,
               repair.time(),
-              repair.isStale(),
-              writesDetachedNull(repair),
+              repair.isStale(), isPinned,
               isSubstitution(repair) ? conflict.group().getDeterminant() : RuleIndex.NONE));
     }
   }
@@ -136,7 +140,7 @@ record DecisionWriter(
 
   private static boolean writesDetachedNull(CellRepair repair) {
     return repair.isDetach()
-        || (repair.newValue() == null && repair.conflict().rival().support().isDetached());
+        || (repair.newValue() == null && repair.conflict().rival().support().isPinned());
   }
 
   private boolean isSubstitution(CellRepair repair) {

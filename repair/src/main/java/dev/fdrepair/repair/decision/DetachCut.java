@@ -1,23 +1,34 @@
 package dev.fdrepair.repair.decision;
+import dev.fdrepair.repair.decision.model.Dispute;
+import com.google.common.collect.Iterables;
 
 import dev.fdrepair.repair.decision.cost.HarmModel;
 import dev.fdrepair.repair.decision.model.Group;
 import dev.fdrepair.repair.decision.model.RuleIndex;
 import java.util.Comparator;
-import java.util.stream.IntStream;
 
 /**
  * Bounds a detach. A detached NULL violates each upstream group in which the cell is the dependent.
  * Either the whole group becomes NULL in that column, or the detached rows leave that group too,
- * whichever destroys less.
+ * whichever destroys less. A NULL that has spread does not spread again, so a detach affects at most the groups of its own row.
  */
 record DetachCut(RuleIndex rules, HarmModel harms) {
-  /** Whether the NULL of {@code detachedRowCount} rows should spread to the rest of their group. */
-  boolean spreadsNull(Group group, int column, long detachedRowCount) {
+private static final int NULLS_PER_DETERMINANT = 3;
+
+  /** Decides {@code dispute} if one of its sides is a detached NULL. */
+  void prescribeValue(Dispute dispute) {
+    Dispute.Side nulls = dispute.findSide(null);
+    if (nulls == null || !nulls.support().isPinned() || dispute.isPrescribed()) {
+      return;
+    }
+    Group group = dispute.getGroup();
+    int column = dispute.getColumn();
     int input = chooseInput(group.getDeterminant());
     long valueCount = group.getRowCount() - group.countRows(column, null);
-    return input == RuleIndex.NONE
-        || harms.getWeight(column) * valueCount <= computeCutWeight(input) * detachedRowCount;
+    boolean spreadsNull = !dispute.getRule().isApproximate() && (input == RuleIndex.NONE
+        || (harms.getWeight(column) * valueCount <= computeCutWeight(input) * nulls.support().rowCount()
+            && !Iterables.any(dispute.getSides(), side -> side.value() != null && side.support().isPinned())));
+    dispute.prescribeValue(spreadsNull ? null : group.getSummary().getColumn(column).topValues().getFirst().value());
   }
 
   /**
@@ -30,15 +41,8 @@ record DetachCut(RuleIndex rules, HarmModel harms) {
         .orElse(RuleIndex.NONE);
   }
 
-  /**
-   * A NULL in a key disconnects the row from every column downstream, so a cut prefers the end of a
-   * chain.
-   */
+  /** A NULL in a dependent causes further ones, in this row or in others, for each of its determinants. */
   private double computeCutWeight(int column) {
-    return harms.getWeight(column)
-        * (1 + rules.getDeterminantsOf(column).length)
-        * IntStream.range(0, rules.getColumnCount())
-            .filter(other -> rules.hasPath(column, other))
-            .count();
+    return harms.getWeight(column) * (1 + NULLS_PER_DETERMINANT * rules.getDeterminantsOf(column).length);
   }
 }

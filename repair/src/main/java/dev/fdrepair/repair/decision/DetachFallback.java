@@ -50,7 +50,7 @@ record DetachFallback(
             rigidRules.stream().allMatch(rule -> groupCountsByRule[rule.index()] == 0));
     rulesByColumn.forEach((column, rigidRules) ->
         new ColumnMerger(rules.getTable(), counter, exchange, rigidRules)
-            .mergeClasses(row -> rewrites.isDetached(row, column)));
+            .mergeClasses(row -> isDetached(row, column)));
     return !rulesByColumn.isEmpty();
   }
 
@@ -110,6 +110,8 @@ record DetachFallback(
             decision,
             0));
     rewrites.setState(
-        row, column, new RewriteStates.State(iteration, Recency.NONE, false, true, RuleIndex.NONE));
+        row, column, new RewriteStates.State(iteration, Recency.NONE, false, column != dispute.getColumn(), RuleIndex.NONE));
   }
+
+private boolean isDetached(int row, int column) { RewriteCause cause = rules.getTable().getCause(row, column); return cause != null && cause.reason() == RewriteReason.DETACH; }
 }

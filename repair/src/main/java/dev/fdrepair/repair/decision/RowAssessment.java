@@ -38,7 +38,9 @@ final class RowAssessment {
     }
   }
 
-  private final RuleIndex rules;
+  private static final double CLOSE_MARGIN = 1;
+
+private final RuleIndex rules;
   private final InferenceParameters parameters;
   private final CostFunction costs;
   private final DisputedRow row;
@@ -100,15 +102,15 @@ final class RowAssessment {
     var search = new RowSearch(rules, parameters, costs, row, conflicts);
     if (lookupBatchCount++ < parameters.get(Parameter.MAX_LOOKUP_BATCHES)) {
       List<Group> groups = search.listUnknownGroups();
-      if (groups.isEmpty()) {
-        groups = search.listReverseLookups();
-        lacksReverseLookup = !groups.isEmpty() && !allowsReverseLookups;
+      if (allowsReverseLookups && (groups.isEmpty() || lookupBatchCount > 1)) {
+        groups.addAll(search.listReverseLookups());
       }
-      if (!groups.isEmpty() && !lacksReverseLookup) {
+      if (!groups.isEmpty()) {
         return groups;
       }
     }
-    Arrays.setAll(leads, index -> search.computeLead(conflicts.get(index)));
+    lacksReverseLookup = !allowsReverseLookups && !search.listReverseLookups().isEmpty();
+Arrays.setAll(leads, index -> search.computeLead(conflicts.get(index)));
     proposal = search.createProposal();
 
     return List.of();
@@ -120,19 +122,20 @@ final class RowAssessment {
    * @param minGap the row waits for the next iteration unless its repair is so much cheaper than
    *     any other
    */
-  void chooseRepair(double minGap, boolean isFirstIteration) {
-    Choice best = findChoice(listConflicts(dispute -> dispute.getVerdict() != null));
+  void chooseRepair(double minGap) {
+    // A close dispute waits for the row's clear ones, whose repair may settle it.
+    double maxMargin = 0;
+    for (Conflict conflict : listConflicts(dispute -> dispute.getVerdict() != null)) {
+      maxMargin = Math.max(maxMargin, rules.getRule(conflict).isApproximate() ? 0 : computeMargin(conflict.getDispute()));
+    }
+    double minMargin = maxMargin >= parameters.get(Parameter.DECISIVE_MARGIN) ? CLOSE_MARGIN : Double.NEGATIVE_INFINITY;
+    Predicate<Dispute> isClear = dispute -> dispute.getVerdict() != null && computeMargin(dispute) >= minMargin;
+    Choice best = findChoice(listConflicts(isClear));
     if (best == null) {
       return;
     }
-    isWaiting =
-        lacksReverseLookup
-            || (isFirstIteration && mayBeUnreadMajority(best.proposal().getCause()))
-            || (minGap > 0
-                && (best.proposal().gap() < minGap
-                    || Iterables.any(
-                        conflicts, conflict -> conflict.getDispute().getVerdict() == null)));
-    if (isWaiting) {
+    isWaiting = minGap > 0 && !isClear(best.proposal(), minGap);
+if (isWaiting) {
       return;
     }
     if (Iterables.any(
@@ -142,14 +145,20 @@ final class RowAssessment {
       choice =
           findChoice(
               listConflicts(
-                  dispute -> dispute.getVerdict() != null && !dispute.getRule().isApproximate()));
+                  isClear.and(dispute -> !dispute.getRule().isApproximate())));
       withheldChoice = choice == null ? best : null;
     } else {
       choice = best;
     }
   }
 
-  /**
+  private boolean isClear(Proposal best, double minGap) {
+    return best.gap() >= minGap && !lacksReverseLookup && !mayBeUnreadMajority(best.getCause())
+        && !Iterables.any(best.repairs(), CellRepair::isDetach)
+        && Iterables.all(conflicts, conflict -> conflict.getDispute().getVerdict() != null);
+  }
+
+/**
    * Correlated rows may owe their conflict to a wrong key that they hold as the majority of an
    * upstream group.
    */
@@ -175,9 +184,7 @@ final class RowAssessment {
     for (CellRepair repair : best.repairs()) {
       Dispute dispute = repair.conflict().dispute();
       if (dispute != null) {
-        int index = Iterables.indexOf(conflicts, conflict -> conflict.dispute() == dispute);
-        margin =
-            Math.min(margin, VoteAggregator.computeMargin(dispute, index < 0 ? 0 : leads[index]));
+        margin = Math.min(margin, computeMargin(dispute));
       }
       if (repair.overrulesEdit() && repair.getNewSupport().time() == Recency.NONE) {
         odds = Math.max(odds, parameters.get(Parameter.OVERRULED_EDIT_DOUBT));
@@ -198,7 +205,13 @@ final class RowAssessment {
     return new Choice(row, best, margin, 1 - 1 / (1 + odds));
   }
 
-  private List<Conflict> listConflicts(Predicate<Dispute> filter) {
+  private double computeMargin(Dispute dispute) {
+    int index = 0;
+    while (index < conflicts.size() && conflicts.get(index).dispute() != dispute) { index++; }
+    return VoteAggregator.computeMargin(dispute, index < leads.length ? leads[index] : 0);
+  }
+
+private List<Conflict> listConflicts(Predicate<Dispute> filter) {
     List<Conflict> result = new ArrayList<>(row.getDisputes().size());
     for (Dispute dispute : row.getDisputes()) {
       int column = dispute.getColumn();

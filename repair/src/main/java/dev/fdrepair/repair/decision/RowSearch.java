@@ -203,7 +203,8 @@ final class RowSearch {
     for (Conflict conflict : conflicts) {
       double maxCost = findYieldingCost(conflict) + parameters.get(Parameter.PRUNING_MARGIN);
       for (CostFunction.Evaluation evaluation : evaluations) {
-        if (evaluation.getErrorCost() <= maxCost
+        // The values of an unknown group may resolve the remaining conflicts.
+if ((evaluation.candidate().hasUnknownTarget() ? evaluation.ownCost() : evaluation.getErrorCost()) <= maxCost
             && evaluation.candidate().resolvesConflict(conflict)
             && !candidates.contains(evaluation.candidate())) {
           candidates.add(evaluation.candidate());

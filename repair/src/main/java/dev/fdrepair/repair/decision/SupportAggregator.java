@@ -94,7 +94,7 @@ final class SupportAggregator {
         .subList(rules.prefersNewest(column) ? 0 : 1, sides.size())
         .sort(
             realFirst
-                .thenComparing(side -> !side.support().isDetached())
+                .thenComparing(side -> !side.support().isPinned())
                 .thenComparingLong(side -> ~side.support().time()));
     return sides.subList(0, Math.min(MAX_SIDE_COUNT, sides.size()));
   }

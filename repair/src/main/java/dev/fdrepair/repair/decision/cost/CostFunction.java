@@ -1,4 +1,6 @@
 package dev.fdrepair.repair.decision.cost;
+import java.util.Arrays;
+import dev.fdrepair.core.table.RewriteReason;
 
 import com.google.common.collect.Iterables;
 import dev.fdrepair.repair.decision.model.Candidate;
@@ -201,7 +203,7 @@ public final class CostFunction {
     CellRepair repair = Objects.requireNonNull(candidate.findRepair(conflict.column()));
     // One row's move makes no other row stale, but news does, and so does a detach that it causes.
     boolean isStale = repair.isStale() && (repair.time() != Recency.NONE || repair.isDetach());
-    double cost = witnesses.computeCost(conflict.rival().support(), conflict, isStale);
+    double cost = witnesses.computeCost(isStale ? conflict.rival().support() : estimateClass(candidate, repair, conflict), conflict, isStale);
     if (repair.isStale() && !isStale) {
       return cost + errors.getErrorCost(conflict.column(), 0);
     }
@@ -216,7 +218,26 @@ public final class CostFunction {
         + (isStale ? 0 : parameters.get(Parameter.PROPAGATION_COST));
   }
 
-  private boolean isPrescribed(Conflict conflict) {
+  /**
+   * Estimates the cells to which a repair propagates. Two independent keys link groups into a class
+   * of unknown size, which the number of rows with the old value bounds if that is a key.
+   */
+  private Support estimateClass(Candidate candidate, CellRepair repair, Conflict conflict) {
+    Support rivals = conflict.rival().support();
+    int causeKey = rules.getKeyColumns(repair.conflict().group().getDeterminant())[0];
+    int otherKey = rules.getKeyColumns(conflict.group().getDeterminant())[0];
+    if (repair.reason() == RewriteReason.VOTE && !rules.hasPath(causeKey, otherKey) && !rules.hasPath(otherKey, causeKey)) {
+      for (Candidate.Move move : candidate.getMoves()) {
+        if (move.source() != null && Arrays.equals(rules.getKeyColumns(move.determinant()), new int[] {repair.column()})) {
+          long rowCount = Math.max(rivals.rowCount(), move.source().getRowCount());
+          return Support.ofUnreadRows(rowCount, rowCount, rivals.time());
+        }
+      }
+    }
+    return rivals;
+  }
+
+private boolean isPrescribed(Conflict conflict) {
     return conflict.dispute() != null
         ? conflict.dispute().isPrescribed()
         : rules.findReferenceValue(conflict.group(), conflict.column()) != null;

@@ -87,7 +87,10 @@ public final class Candidate implements RowCells {
     return unknownGroups;
   }
 
-  /** Returns the number of rows, this one included, that would make the same repair. */
+  /** Whether the row enters a group whose values are unknown. */
+public boolean hasUnknownTarget() { return Iterables.any(moves, move -> move.target() != null && !move.target().isKnown()); }
+
+/** Returns the number of rows, this one included, that would make the same repair. */
   public long getCorrelatedRowCount() {
     return correlatedRowCount;
   }

@@ -105,13 +105,7 @@ public final class DisputedRow implements RowCells {
     return timeline.getHistory(column).exception() != null;
   }
 
-  /** Whether a repair may change the cell. A detached cell stays NULL for the rest of the pass. */
-  public boolean isRewritable(int column) {
-    RewriteStates.State rewrite = timeline.findRewrite(column);
-    return rules.isRewritable(column)
-        && !hasException(column)
-        && (rewrite == null || !rewrite.isDetached());
-  }
+  public boolean isRewritable(int column) { return rules.isRewritable(column) && !hasException(column); }
 
   /** Returns the group of {@code determinant} that {@code version} of this row is in, if any. */
   public @Nullable Group findGroup(int determinant, RowCells version) {
@@ -158,7 +152,7 @@ public final class DisputedRow implements RowCells {
         isOwnEdit ? RowTimeline.createEditMask(entityMask, editTime) : 0,
         hasMoved ? Recency.NONE : timeline.getNewsTime(determinant, column),
         rewrite != null,
-        rewrite != null && rewrite.isDetached(),
+        rewrite != null && rewrite.isPinned(),
         0);
   }
 

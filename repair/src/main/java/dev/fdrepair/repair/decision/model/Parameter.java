@@ -138,10 +138,9 @@ public enum Parameter {
   FIRST_ITERATION_MARGIN(3.5),
   /** The cost gap that decides a column although another row wins the group's clearest column. */
   MIXED_RECORD_MARGIN(3.5),
-  /** The cost gap that decides a dispute in the second iteration. Later ones need none. */
-  SECOND_ITERATION_MARGIN(1),
+  
   /** The iterations after which the fallback removes the remaining violations. */
-  MAX_ITERATIONS(12),
+  MAX_ITERATIONS(8),
   /** The batches of lookups that one row may request in one iteration. */
   MAX_LOOKUP_BATCHES(10),
   /** The candidates whose remaining conflicts one row's search resolves in turn. */

@@ -12,11 +12,12 @@ public final class RewriteStates {
    *
    * @param iteration the iteration that rewrote it
    * @param time see {@link CellRepair#time}
-   * @param substitutingDeterminant the determinant under which it lost a close vote to a dissimilar
+   * @param isPinned whether a detach has fixed the value, so that no vote changes it: the NULL that takes a row out of a group, or a value that has stopped such a NULL from spreading
+* @param substitutingDeterminant the determinant under which it lost a close vote to a dissimilar
    *     value, or {@link RuleIndex#NONE}
    */
   public record State(
-      int iteration, long time, boolean isStale, boolean isDetached, int substitutingDeterminant) {}
+      int iteration, long time, boolean isStale, boolean isPinned, int substitutingDeterminant) {}
 
   private final Long2ObjectMap<State> statesByCell = new Long2ObjectOpenHashMap<>();
   private final IntOpenHashSet rows = new IntOpenHashSet();
@@ -34,10 +35,7 @@ public final class RewriteStates {
     return statesByCell.get(packCell(row, column));
   }
 
-  public boolean isDetached(int row, int column) {
-    State state = findState(row, column);
-    return state != null && state.isDetached();
-  }
+  
 
   private static long packCell(int row, int column) {
     return ((long) row << Integer.SIZE) | column;

@@ -19,7 +19,7 @@ import dev.fdrepair.repair.wire.MessageWriter;
  * @param editMask the independent ones among those edits
  * @param time the {@link Recency} of the newest edit or timestamp that makes the value news
  * @param isRewritten whether this pass gave the value to one of the rows
- * @param isDetached whether the value is a NULL that this pass wrote to take a row out of a group
+ * @param isPinned whether one of the cells is {@linkplain RewriteStates.State#isPinned pinned}
  * @param sharingEvidence the evidence that a new value is another entity's; negative if no other
  *     has it
  */
@@ -35,7 +35,7 @@ public record Support(
     long editMask,
     long time,
     boolean isRewritten,
-    boolean isDetached,
+    boolean isPinned,
     double sharingEvidence) {
 
   /** Returns the support of rows that were counted but not read. */
@@ -67,7 +67,7 @@ public record Support(
         editMask | other.editMask,
         Math.max(time, other.time),
         isRewritten || other.isRewritten,
-        isDetached || other.isDetached,
+        isPinned || other.isPinned,
         0);
   }
 
@@ -87,7 +87,7 @@ public record Support(
         cell.editMask,
         cell.time,
         cell.isRewritten,
-        cell.isDetached,
+        cell.isPinned,
         0);
   }
 
@@ -104,7 +104,7 @@ public record Support(
         editMask,
         time,
         isRewritten,
-        isDetached,
+        isPinned,
         evidence);
   }
 
@@ -148,7 +148,7 @@ public record Support(
     writeMask(editMask, writer);
     writer.writeVarint(time - Recency.NONE);
     writer.writeBoolean(isRewritten);
-    writer.writeBoolean(isDetached);
+    writer.writeBoolean(isPinned);
   }
 
   /** Most masks have one bit, which takes two bytes without its trailing zeros. */
