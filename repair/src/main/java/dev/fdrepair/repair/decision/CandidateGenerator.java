@@ -1,6 +1,6 @@
 package dev.fdrepair.repair.decision;
-import dev.fdrepair.repair.decision.model.RewriteStates;
 
+import com.google.common.collect.Iterables;
 import com.google.common.primitives.Ints;
 import dev.fdrepair.core.Value;
 import dev.fdrepair.core.table.RewriteReason;
@@ -14,12 +14,14 @@ import dev.fdrepair.repair.decision.model.Group;
 import dev.fdrepair.repair.decision.model.InferenceParameters;
 import dev.fdrepair.repair.decision.model.NullMarkers;
 import dev.fdrepair.repair.decision.model.Parameter;
+import dev.fdrepair.repair.decision.model.RewriteStates;
 import dev.fdrepair.repair.decision.model.RuleIndex;
 import dev.fdrepair.repair.decision.model.Support;
 import dev.fdrepair.repair.decision.statistics.ErrorModel;
 import dev.fdrepair.repair.table.Recency;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
@@ -28,6 +30,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Proposes the ways in which a row can resolve its conflicts with one group. Thread-safe. */
 record CandidateGenerator(RuleIndex rules, InferenceParameters parameters, ErrorModel errors) {
+  /** Of more conflicts with one group, a single one is proposed without its consequences. */
+  private static final int MAX_SEPARATELY_FOLLOWED_COLUMNS = 3;
+
   private static final int MAX_MATCHED_DEPENDENTS = 3;
 
   /** The columns of a reverse lookup may have this much less entropy than the key. */
@@ -53,7 +58,11 @@ record CandidateGenerator(RuleIndex rules, InferenceParameters parameters, Error
       for (CellRepair vote : votes) {
         // Where the rivals vote too, either side may be right in only some of the columns.
         if (votes.size() > 1 && vote.conflict().rival().support().readRowCount() > 0) {
-          adoptValues(base, List.of(vote), consumer);
+          if (votes.size() <= MAX_SEPARATELY_FOLLOWED_COLUMNS) {
+            adoptValues(base, List.of(vote), consumer);
+          } else {
+            consumer.accept(base.withRepairs(List.of(vote)));
+          }
         }
       }
     }
@@ -95,18 +104,49 @@ record CandidateGenerator(RuleIndex rules, InferenceParameters parameters, Error
     return key == null ? null : row.getGroup(RuleIndex.NONE, grouping, key);
   }
 
+  /**
+   * Returns {@code base} with the values of its most upstream group and their consequences. Returns
+   * null if another key for that group might resolve all conflicts too.
+   */
+  @Nullable Candidate adoptUpstreamValues(Candidate base) {
+    Group first =
+        Collections.max(
+                base.getConflicts(),
+                Comparator.comparingInt(
+                    conflict -> rules.getDescendantCount(conflict.group().getDeterminant())))
+            .group();
+    List<CellRepair> repairs = listVotes(base, first);
+    int[] inputs = rules.getInputs(first.getDeterminant());
+    boolean hasIndependentConflict =
+        Iterables.any(
+            base.getConflicts(),
+            conflict ->
+                !Ints.contains(inputs, conflict.column())
+                    && Arrays.stream(rules.getInputs(conflict.group().getDeterminant()))
+                        .noneMatch(input ->
+                            Ints.contains(inputs, input) || rules.hasPath(input, inputs[0])));
+    return repairs.isEmpty() || !hasIndependentConflict
+        ? null
+        : addConsequences(base.withRepairs(repairs));
+  }
+
+  private Candidate addConsequences(Candidate direct) {
+    Candidate result = direct;
+    for (List<CellRepair> next = listConsequences(result);
+        !next.isEmpty();
+        next = listConsequences(result)) {
+      result = result.withRepairs(next);
+    }
+    return result;
+  }
+
   /** Proposes the repairs by themselves, and with every repair that follows from them. */
   private void adoptValues(Candidate base, List<CellRepair> repairs, Consumer<Candidate> consumer) {
     if (repairs.isEmpty()) {
       return;
     }
     Candidate direct = base.withRepairs(repairs);
-    Candidate closure = direct;
-    for (List<CellRepair> next = listConsequences(closure);
-        !next.isEmpty();
-        next = listConsequences(closure)) {
-      closure = closure.withRepairs(next);
-    }
+    Candidate closure = addConsequences(direct);
     consumer.accept(closure);
     if (closure != direct) {
       consumer.accept(direct);
@@ -146,8 +186,10 @@ record CandidateGenerator(RuleIndex rules, InferenceParameters parameters, Error
 
   private boolean canAdopt(Candidate base, Conflict conflict) {
     // A detached cell stays NULL unless the row enters another group.
-RewriteStates.State rewrite = base.getRow().getTimeline().findRewrite(conflict.column());
-return !conflict.isPropagation() && (conflict.dispute() == null || rewrite == null || !rewrite.isPinned()) && canChange(base, conflict.column());
+    RewriteStates.State rewrite = base.getRow().getTimeline().findRewrite(conflict.column());
+    return !conflict.isPropagation()
+        && (conflict.dispute() == null || rewrite == null || !rewrite.isPinned())
+        && canChange(base, conflict.column());
   }
 
   /** A candidate changes a cell once, and does not leave a group whose values it has taken. */

@@ -5,6 +5,7 @@ import dev.fdrepair.core.ErrorCode;
 import dev.fdrepair.core.FdRepairException;
 import dev.fdrepair.core.env.Scheduler;
 import dev.fdrepair.core.exchange.Exchange;
+import dev.fdrepair.core.memory.MemoryAccount;
 import dev.fdrepair.core.rules.Condition;
 import dev.fdrepair.core.rules.Rule;
 import dev.fdrepair.core.table.Decision;
@@ -16,7 +17,6 @@ import dev.fdrepair.repair.count.Violations;
 import dev.fdrepair.repair.decision.cost.CostFunction;
 import dev.fdrepair.repair.decision.cost.HarmModel;
 import dev.fdrepair.repair.decision.model.Dispute;
-import dev.fdrepair.repair.decision.model.DisputedRow;
 import dev.fdrepair.repair.decision.model.Group;
 import dev.fdrepair.repair.decision.model.InferenceParameters;
 import dev.fdrepair.repair.decision.model.Parameter;
@@ -24,12 +24,12 @@ import dev.fdrepair.repair.decision.model.RewriteStates;
 import dev.fdrepair.repair.decision.model.RuleIndex;
 import dev.fdrepair.repair.decision.statistics.ErrorCounts;
 import dev.fdrepair.repair.decision.statistics.ErrorModel;
-import dev.fdrepair.repair.decision.statistics.Sources;
+import dev.fdrepair.repair.decision.statistics.MinorityCells;
 import dev.fdrepair.repair.decision.statistics.TableSample;
 import dev.fdrepair.repair.table.WorkingTable;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
-import java.util.Collection;
 import java.util.Collections;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -68,18 +68,15 @@ public final class DecisionEngine {
   private final TableSample sample;
   private final HarmModel harms;
   private final List<Condition> placeholders;
-  private final Sources sources;
-  private final ErrorCounts minorityCounts;
+  private final DecisionWriter writer;
+  private final CostFunction costs;
 
   /** The groups whose rows the next count selects completely. */
   private final Set<GroupKey> contestedGroups = new LinkedHashSet<>();
 
   private final List<Decision> withheldDecisions = new ArrayList<>();
-  private Violations violations;
-  private DisputeSet disputes;
-  private CostFunction costs;
 
-  /** Learns the table's statistics, and clears the placeholders. */
+  /** Learns the table's statistics, repairs the clear cases and clears the placeholders. */
   private DecisionEngine(
       WorkingTable table,
       SearchRunner searches,
@@ -92,46 +89,37 @@ public final class DecisionEngine {
     exchange = searches.exchange();
     rules = new RuleIndex(table, counter.getDeterminants());
     references = new ReferenceViolations(table, counter);
-    violations = initialViolations;
-    List<GroupRows> groups = references.addViolations(violations.localGroups());
-    var dispersed = new Placeholders(table, groups);
-    var others = new DisputeSet(rules, rewrites, dispersed.getOtherGroups());
+    var dispersed = new Placeholders(table, initialViolations.localGroups());
+    var cells = new MinorityCells(rules, dispersed.getOtherGroups(), searches.scheduler());
     sample =
         TableSample.drawSample(
             table,
             exchange,
             counter.getTableRowCount(),
-            violations.countGroups(),
+            initialViolations.countGroups(),
             row -> {
-              BitSet columns = others.findMinorityColumns(row);
+              BitSet columns = cells.findColumns(row);
               dispersed.markKeyColumns(row, columns);
               return columns;
             });
+    MinorityCells minorities =
+        dispersed.rejectNoisyKeys(sample)
+            ? new MinorityCells(rules, dispersed.getOtherGroups(), searches.scheduler())
+            : cells;
     harms = new HarmModel(rules, parameters, sample);
-    placeholders = dispersed.clearKeys(sample, harms, exchange);
-    if (!placeholders.isEmpty()) {
-      violations = countViolations(table, counter, List.of());
-      groups = references.addViolations(violations.localGroups());
-    }
-    disputes =
-        placeholders.isEmpty() && groups.size() == dispersed.getOtherGroups().size()
-            ? others
-            : new DisputeSet(rules, rewrites, groups);
-    List<DisputedRow> loadedRows =
-        disputes.getRows().stream().filter(row -> !row.getTimeline().hasNewEdit()).toList();
-    sources = Sources.findSources(rules, sample, loadedRows, exchange);
-    var counts = new ErrorCounts();
-    for (DisputedRow row : loadedRows) {
-      row.setSourceMask(sources.findMask(row));
-      counts.addErrors(row, row.findMinorityColumns());
-    }
-    minorityCounts = counts.sumOverWorkers(exchange);
+    writer = new DecisionWriter(rules, rewrites, harms, sample);
+    ErrorModel errors = ErrorModel.estimateModel(rules, parameters, sample, minorities, exchange);
+    ErrorCounts repairCounts =
+        new ClearRepairs(
+                rules, parameters, new CostFunction(rules, parameters, errors, harms), writer)
+            .repairRows(minorities, dispersed::containsRow, searches, contestedGroups);
     costs =
         new CostFunction(
             rules,
             parameters,
-            new ErrorModel(rules, parameters, sample, sources, minorityCounts, null),
+            errors.withRepairCounts(repairCounts.sumOverWorkers(exchange)),
             harms);
+    placeholders = dispersed.clearKeys(harms, exchange);
   }
 
   /**
@@ -158,24 +146,39 @@ public final class DecisionEngine {
             new SearchRunner(counter, exchange, scheduler, memoryBudgetBytes),
             parameters,
             violations);
-    engine.runIterations();
+    try (MemoryAccount memory = exchange.getMemory().openChild()) {
+      engine.runIterations(memory);
+    }
+    int sourceColumn = engine.costs.getErrorModel().getSources().column();
     return new Result(
         engine.placeholders,
         engine.withheldDecisions,
-        engine.sources.column() == RuleIndex.NONE
-            ? OptionalInt.empty()
-            : OptionalInt.of(engine.sources.column()));
+        sourceColumn == RuleIndex.NONE ? OptionalInt.empty() : OptionalInt.of(sourceColumn));
   }
 
-  private void runIterations() {
+  private void runIterations(MemoryAccount memory) {
+    List<Integer> dependents =
+        table.getRuleSet().rules().stream().map(Rule::dependent).distinct().toList();
     var fallback =
         new DetachFallback(rules, rewrites, new DetachCut(rules, harms), counter, exchange);
     boolean hasProgress = true;
     boolean isFallback = false;
-    for (int iteration = 0;
-        !violations.isTableConsistent() || !table.getRuleSet().referenceValues().isEmpty();
-        iteration++) {
-      long[] status = shareStatus(hasProgress);
+    for (int iteration = 0; ; iteration++) {
+      Violations violations =
+          counter.findViolations(dependents, RowSelection.DISSENTING, contestedGroups);
+      if (violations.isTableConsistent() && table.getRuleSet().referenceValues().isEmpty()) {
+        return;
+      }
+      contestedGroups.clear();
+      List<GroupRows> groups = references.addViolations(violations.localGroups());
+      memory.resizeTo(
+          groups.stream()
+                  .flatMapToInt(group -> Arrays.stream(group.rows()))
+                  .collect(BitSet::new, BitSet::set, BitSet::or)
+                  .cardinality()
+              * (long) SearchRunner.BYTES_PER_ROW);
+      var disputes = new DisputeSet(rules, rewrites, groups);
+      long[] status = shareStatus(disputes, hasProgress);
       boolean isStalled = status[HAS_PROGRESS] == 0;
       if (isFallback && isStalled && status[HAS_EXACT_DISPUTE] != 0) {
         throw new FdRepairException(
@@ -188,33 +191,21 @@ public final class DecisionEngine {
       }
 
       int previousVersion = table.getChangeLog().getVersion();
-      shareSupport(status, fallback.cut());
-      hasProgress = false;
+      shareSupport(disputes, status, fallback.cut());
       if (!isFallback) {
-        hasProgress = decideDisputes(iteration);
+        decideDisputes(disputes, iteration);
       } else if (!fallback.mergeRigidClasses(violations.groupCountsByRule())) {
         fallback.detachMinorities(disputes, iteration);
       }
-      hasProgress |=
+      hasProgress =
           table.getChangeLog().getVersion() > previousVersion || !contestedGroups.isEmpty();
-      violations = countViolations(table, counter, contestedGroups);
-      contestedGroups.clear();
-      disputes =
-          new DisputeSet(rules, rewrites, references.addViolations(violations.localGroups()));
     }
-  }
-
-  private static Violations countViolations(
-      WorkingTable table, GroupCounter counter, Collection<GroupKey> completeGroups) {
-    List<Integer> dependents =
-        table.getRuleSet().rules().stream().map(Rule::dependent).distinct().toList();
-    return counter.findViolations(dependents, RowSelection.DISSENTING, completeGroups);
   }
 
   /**
    * Returns the filter of the disputed edits and the flags, each as the maximum over all workers.
    */
-  private long[] shareStatus(boolean hasProgress) {
+  private long[] shareStatus(DisputeSet disputes, boolean hasProgress) {
     long[] status = new long[HAS_NEW_VALUE + 1];
     status[HAS_NEW_VALUE] =
         Iterables.any(disputes.getRows(), row -> row.getTimeline().hasNewChange()) ? 1 : 0;
@@ -228,8 +219,10 @@ public final class DecisionEngine {
   }
 
   /** Gives each dispute its sides, and decides those in which one side is a detached NULL. */
-  private void shareSupport(long[] status, DetachCut cut) {
-    searches.runInParallel(disputes.getRows(), row -> row.setSourceMask(sources.findMask(row)));
+  private void shareSupport(DisputeSet disputes, long[] status, DetachCut cut) {
+    searches.runInParallel(
+        disputes.getRows(),
+        row -> row.setSourceMask(costs.getErrorModel().getSources().findMask(row)));
     var aggregator = new SupportAggregator(rules);
     OverruledEdits.emitEdits(
         rules,
@@ -237,62 +230,39 @@ public final class DecisionEngine {
         status,
         (long) parameters.get(Parameter.OVERRULED_EDIT_RETENTION_MILLIS),
         aggregator::addSide);
-    aggregator.shareSupport(disputes, exchange);
+    aggregator.shareSupport(disputes, parameters, exchange);
     if (status[HAS_NEW_VALUE] != 0) {
       new SharedValues(rules, parameters, sample, counter).markNewValues(disputes.getDisputes());
     }
     for (Dispute dispute : disputes.getDisputes()) {
       cut.prescribeValue(dispute);
-      if (dispute.hasUnreadMajority() && dispute.isLostBy(dispute.getGroup().getPluralityValue(dispute.getColumn()))) {
+      if (dispute.hasUnreadMajority()
+          && dispute.isLostBy(dispute.getGroup().getPluralityValue(dispute.getColumn()))) {
         contestedGroups.add(dispute.getGroup().getKey());
       }
     }
   }
 
-  /** Prices, votes and rewrites. Returns whether a row waits for the next iteration. */
-  private boolean decideDisputes(int iteration) {
-    // The first iteration takes the clear cases, from which the others then learn.
-    double minMargin = iteration == 0 ? parameters.get(Parameter.FIRST_ITERATION_MARGIN) : 0;
+  /** Prices the repairs, votes and rewrites. */
+  private void decideDisputes(DisputeSet disputes, int iteration) {
     List<RowAssessment> assessments =
         disputes.getRows().stream()
-            .map(row -> new RowAssessment(rules, parameters, costs, row))
+            .map(row -> new RowAssessment(rules, parameters, costs, row, true))
             .toList();
-    searches.completeSearches(assessments, iteration > 0);
+    searches.completeSearches(assessments.size(), assessments::get, (_, _) -> {});
     new VoteAggregator(rules, parameters, exchange)
         .decideDisputes(
-            disputes,
-            assessments,
-            minMargin,
-            2 * iteration < parameters.get(Parameter.MAX_ITERATIONS));
-    searches.runInParallel(
-        assessments, assessment -> assessment.chooseRepair(minMargin));
+            disputes, assessments, 2 * iteration < parameters.get(Parameter.MAX_ITERATIONS));
+    searches.runInParallel(assessments, RowAssessment::chooseRepair);
     for (Dispute dispute : disputes.getDisputes()) {
       if (dispute.getVerdict() == null) {
         contestedGroups.add(dispute.getGroup().getKey());
       }
     }
-    ErrorCounts counts = applyChoices(assessments, iteration);
-    if (iteration == 0) {
-      costs =
-          new CostFunction(
-              rules,
-              parameters,
-              new ErrorModel(
-                  rules,
-                  parameters,
-                  sample,
-                  sources,
-                  minorityCounts,
-                  counts.sumOverWorkers(exchange)),
-              harms);
-    }
-    return Iterables.any(assessments, RowAssessment::isWaiting);
+    applyChoices(assessments, iteration);
   }
 
-  /** Returns the errors that the rewrites correct. */
-  private ErrorCounts applyChoices(List<RowAssessment> assessments, int iteration) {
-    var writer = new DecisionWriter(rules, rewrites, harms, sample);
-    var counts = new ErrorCounts();
+  private void applyChoices(List<RowAssessment> assessments, int iteration) {
     withheldDecisions.clear();
     for (RowAssessment assessment : assessments) {
       RowAssessment.Choice withheld = assessment.getWithheldChoice();
@@ -303,12 +273,7 @@ public final class DecisionEngine {
       }
       RowAssessment.Choice choice = assessment.getChoice();
       if (choice != null) {
-        var columns = new BitSet();
-        choice
-            .proposal()
-            .repairs()
-            .forEach(repair -> columns.set(repair.column(), !repair.isStale()));
-        counts.addErrors(choice.row(), columns);
+
         writer.applyChoice(choice, iteration);
         for (Group group : choice.proposal().affectedGroups()) {
           if (group.getRowCount() <= MAX_PREFETCHED_ROW_COUNT) {
@@ -317,6 +282,5 @@ public final class DecisionEngine {
         }
       }
     }
-    return counts;
   }
 }

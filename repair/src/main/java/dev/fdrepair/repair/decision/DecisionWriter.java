@@ -20,9 +20,12 @@ import dev.fdrepair.repair.decision.statistics.TableSample;
 import dev.fdrepair.repair.table.ClassIds;
 import dev.fdrepair.repair.table.Recency;
 import dev.fdrepair.repair.table.RewriteCause;
+import dev.fdrepair.repair.table.WorkingTable;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Turns the repairs that rows have chosen into rewrites with their decisions. The pass task owns
@@ -39,6 +42,27 @@ record DecisionWriter(
   /** A smaller margin is reported as a tie. */
   private static final double TIE_MARGIN = 0.05;
 
+  record CellRewrite(
+      int column, @Nullable Value oldValue, @Nullable Value newValue, RewriteCause cause) {}
+
+  /** The rewrites of one row, without references to its search. */
+  record RowRewrites(int row, long sourceMask, List<CellRewrite> cells) {
+    void applyTo(WorkingTable table) {
+      cells.forEach(cell ->
+          table.replaceValue(row, cell.column(), cell.oldValue(), cell.newValue(), cell.cause()));
+    }
+
+    BitSet getColumns() {
+      var columns = new BitSet();
+      cells.forEach(cell -> columns.set(cell.column()));
+      return columns;
+    }
+
+    @Nullable Value getOldValue(int column) {
+      return Iterables.find(cells, cell -> cell.column() == column).oldValue();
+    }
+  }
+
   /** Describes the counts of the dependent of {@code rule} in one of its groups. */
   static Explanation createExplanation(String phrase, Rule rule, GroupSummary summary) {
     ColumnSummary counts = summary.getColumn(rule.dependent());
@@ -51,48 +75,64 @@ record DecisionWriter(
     return new Explanation(phrase, List.of(rule.index()), summary.rowCount(), List.copyOf(values));
   }
 
+  /** Makes the rewrites of {@code choice}, and records their states for later iterations. */
   void applyChoice(RowAssessment.Choice choice, int iteration) {
     int row = choice.row().getIndex();
-    Decision decision = createDecision(choice);
     for (CellRepair repair : choice.proposal().repairs()) {
-      Conflict conflict = repair.conflict();
-      Rule rule = rules.getRule(conflict);
-      RewriteReason reason = writesDetachedNull(repair) ? RewriteReason.DETACH : repair.reason();
-      long classId =
-          repair.reason() == RewriteReason.VOTE
-              ? ClassIds.forGroup(rule, conflict.group().getKey().values(), repair.newValue())
-              : ClassIds.forRow(
-                  rules.getTable().hashPrimaryKey(row), repair.column(), repair.newValue());
-      Explanation explanation =
-          createExplanation(choosePhrase(repair, decision), rule, conflict.group().getSummary());
-      RewriteCause previous = rules.getTable().getCause(row, repair.column());
-      // A NULL spreads through one group, and further only where no row can leave.
-      boolean isPinned = repair.isDetach()
-          || (reason == RewriteReason.DETACH ? rules.listDetachableInputs(conflict.group().getDeterminant()).isEmpty()
-              : previous != null && previous.reason() == RewriteReason.DETACH && conflict.dispute() != null);
-      rules
-          .getTable()
-          .replaceValue(
-              row,
-              repair.column(),
-              repair.oldValue(),
-              repair.newValue(),
-              new RewriteCause(
-                  classId,
-                  rule.index(),
-                  reason,
-                  explanation,
-                  decision,
-                  Recency.toEditTime(repair.time())));
       rewrites.setState(
           row,
           repair.column(),
           new RewriteStates.State(
               iteration,
               repair.time(),
-              repair.isStale(), isPinned,
-              isSubstitution(repair) ? conflict.group().getDeterminant() : RuleIndex.NONE));
+              repair.isStale(),
+              isPinned(row, repair),
+              isSubstitution(repair)
+                  ? repair.conflict().group().getDeterminant()
+                  : RuleIndex.NONE));
     }
+    createRewrites(choice).applyTo(rules.getTable());
+  }
+
+  /** Any thread may call this. */
+  RowRewrites createRewrites(RowAssessment.Choice choice) {
+    int row = choice.row().getIndex();
+    Decision decision = createDecision(choice);
+    List<CellRewrite> cells = new ArrayList<>();
+    for (CellRepair repair : choice.proposal().repairs()) {
+      Group group = repair.conflict().group();
+      Rule rule = rules.getRule(repair.conflict());
+      long classId =
+          repair.reason() == RewriteReason.VOTE
+              ? ClassIds.forGroup(rule, group.getKey().values(), repair.newValue())
+              : ClassIds.forRow(
+                  rules.getTable().hashPrimaryKey(row), repair.column(), repair.newValue());
+      cells.add(
+          new CellRewrite(
+              repair.column(),
+              repair.oldValue(),
+              repair.newValue(),
+              new RewriteCause(
+                  classId,
+                  rule.index(),
+                  writesDetachedNull(repair) ? RewriteReason.DETACH : repair.reason(),
+                  createExplanation(choosePhrase(repair, decision), rule, group.getSummary()),
+                  decision,
+                  Recency.toEditTime(repair.time()))));
+    }
+    return new RowRewrites(row, choice.row().getSourceMask(), List.copyOf(cells));
+  }
+
+  /** A NULL spreads through one group, and further only where no row can leave. */
+  private boolean isPinned(int row, CellRepair repair) {
+    if (writesDetachedNull(repair)) {
+      return repair.isDetach()
+          || rules.listDetachableInputs(repair.conflict().group().getDeterminant()).isEmpty();
+    }
+    RewriteCause previous = rules.getTable().getCause(row, repair.column());
+    return previous != null
+        && previous.reason() == RewriteReason.DETACH
+        && repair.conflict().dispute() != null;
   }
 
   /** The rows that give up the same value of the same group in the same way share a decision id. */

@@ -1,8 +1,8 @@
 package dev.fdrepair.repair.decision;
-import dev.fdrepair.repair.decision.model.Dispute;
-import com.google.common.collect.Iterables;
 
+import com.google.common.collect.Iterables;
 import dev.fdrepair.repair.decision.cost.HarmModel;
+import dev.fdrepair.repair.decision.model.Dispute;
 import dev.fdrepair.repair.decision.model.Group;
 import dev.fdrepair.repair.decision.model.RuleIndex;
 import java.util.Comparator;
@@ -10,10 +10,11 @@ import java.util.Comparator;
 /**
  * Bounds a detach. A detached NULL violates each upstream group in which the cell is the dependent.
  * Either the whole group becomes NULL in that column, or the detached rows leave that group too,
- * whichever destroys less. A NULL that has spread does not spread again, so a detach affects at most the groups of its own row.
+ * whichever destroys less. A NULL that has spread does not spread again, so a detach affects at
+ * most the groups of its own row.
  */
 record DetachCut(RuleIndex rules, HarmModel harms) {
-private static final int NULLS_PER_DETERMINANT = 3;
+  private static final int NULLS_PER_DETERMINANT = 3;
 
   /** Decides {@code dispute} if one of its sides is a detached NULL. */
   void prescribeValue(Dispute dispute) {
@@ -25,10 +26,16 @@ private static final int NULLS_PER_DETERMINANT = 3;
     int column = dispute.getColumn();
     int input = chooseInput(group.getDeterminant());
     long valueCount = group.getRowCount() - group.countRows(column, null);
-    boolean spreadsNull = !dispute.getRule().isApproximate() && (input == RuleIndex.NONE
-        || (harms.getWeight(column) * valueCount <= computeCutWeight(input) * nulls.support().rowCount()
-            && !Iterables.any(dispute.getSides(), side -> side.value() != null && side.support().isPinned())));
-    dispute.prescribeValue(spreadsNull ? null : group.getSummary().getColumn(column).topValues().getFirst().value());
+    boolean spreadsNull =
+        !dispute.getRule().isApproximate()
+            && (input == RuleIndex.NONE
+                || (harms.getWeight(column) * valueCount
+                        <= computeCutWeight(input) * nulls.support().rowCount()
+                    && !Iterables.any(
+                        dispute.getSides(),
+                        side -> side.value() != null && side.support().isPinned())));
+    dispute.prescribeValue(
+        spreadsNull ? null : group.getSummary().getColumn(column).topValues().getFirst().value());
   }
 
   /**
@@ -41,8 +48,12 @@ private static final int NULLS_PER_DETERMINANT = 3;
         .orElse(RuleIndex.NONE);
   }
 
-  /** A NULL in a dependent causes further ones, in this row or in others, for each of its determinants. */
+  /**
+   * A NULL in a dependent causes further ones, in this row or in others, for each of its
+   * determinants.
+   */
   private double computeCutWeight(int column) {
-    return harms.getWeight(column) * (1 + NULLS_PER_DETERMINANT * rules.getDeterminantsOf(column).length);
+    return harms.getWeight(column)
+        * (1 + NULLS_PER_DETERMINANT * rules.getDeterminantsOf(column).length);
   }
 }

@@ -110,8 +110,14 @@ record DetachFallback(
             decision,
             0));
     rewrites.setState(
-        row, column, new RewriteStates.State(iteration, Recency.NONE, false, column != dispute.getColumn(), RuleIndex.NONE));
+        row,
+        column,
+        new RewriteStates.State(
+            iteration, Recency.NONE, false, column != dispute.getColumn(), RuleIndex.NONE));
   }
 
-private boolean isDetached(int row, int column) { RewriteCause cause = rules.getTable().getCause(row, column); return cause != null && cause.reason() == RewriteReason.DETACH; }
+  private boolean isDetached(int row, int column) {
+    RewriteCause cause = rules.getTable().getCause(row, column);
+    return cause != null && cause.reason() == RewriteReason.DETACH;
+  }
 }

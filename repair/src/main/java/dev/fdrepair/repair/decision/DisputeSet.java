@@ -10,7 +10,6 @@ import dev.fdrepair.repair.decision.model.RewriteStates;
 import dev.fdrepair.repair.decision.model.RuleIndex;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.ArrayList;
-import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
 
@@ -42,12 +41,6 @@ final class DisputeSet {
     return rows;
   }
 
-  /** Returns the columns in which any row of the table lacks the undisputed value of a group. */
-  BitSet findMinorityColumns(int rowIndex) {
-    DisputedRow row = rowsByIndex.get(rowIndex);
-    return row == null ? new BitSet() : row.findMinorityColumns();
-  }
-
   private void addGroup(GroupRows groupRows) {
     int determinant = groupRows.determinant().index();
     var group = new Group(determinant, groupRows.key(), groupRows.summary());
@@ -71,7 +64,8 @@ final class DisputeSet {
         rowsByIndex.put(index, row);
         rows.add(row);
       }
-      row.addGroup(group, disputes);
+      row.addGroup(group);
+      disputes.forEach(row::addDispute);
     }
   }
 }

@@ -12,6 +12,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BiFunction;
 
 /** Aggregates lists of records by key, where the result needs all of a key's records at once. */
 final class KeyedAggregation {
@@ -31,7 +32,7 @@ final class KeyedAggregation {
       Exchange exchange,
       RecordCodec<List<T>> codec,
       Map<Value, List<T>> recordsByKey,
-      java.util.function.BiFunction<Value, List<T>, List<T>> aggregator) {
+      BiFunction<Value, List<T>, List<T>> aggregator) {
     var outbox = new Outbox(exchange);
     recordsByKey.forEach((key, records) -> {
       MessageWriter writer = outbox.getWriter(Reduction.getOwner(key, exchange));

@@ -1,5 +1,6 @@
 package dev.fdrepair.repair.decision;
 
+import com.google.common.collect.Iterables;
 import dev.fdrepair.core.Value;
 import dev.fdrepair.core.exchange.Exchange;
 import dev.fdrepair.core.rules.Condition;
@@ -77,7 +78,12 @@ final class Placeholders {
 
   /** Returns the groups whose key cannot be a placeholder. */
   List<GroupRows> getOtherGroups() {
-    return otherGroups;
+    return List.copyOf(otherGroups);
+  }
+
+  /** Whether one of the keys of {@code row} may be a placeholder. */
+  boolean containsRow(int row) {
+    return Iterables.any(rowsByKeyColumn.values(), rows -> rows.get(row));
   }
 
   /** Adds to {@code columns} those in which {@code row} may hold a placeholder. */
@@ -86,24 +92,41 @@ final class Placeholders {
         (column, rows) -> columns.set(column, columns.get(column) || rows.get(row)));
   }
 
+  /**
+   * Moves the groups of false and noisy rules to the other groups, and returns whether there were
+   * any.
+   */
+  boolean rejectNoisyKeys(TableSample sample) {
+    List<GroupRows> rejected =
+        dispersedGroups.stream().filter(group -> isNoisy(group, sample)).toList();
+    dispersedGroups.removeIf(group -> isNoisy(group, sample));
+    if (!otherGroups.addAll(rejected)) {
+      return false;
+    }
+    otherGroups.sort(Comparator.comparingInt(group -> group.determinant().index()));
+    return true;
+  }
+
   /** Sets the placeholders to NULL, and returns the first ones of all workers. Collective. */
-  List<Condition> clearKeys(TableSample sample, HarmModel harms, Exchange exchange) {
+  List<Condition> clearKeys(HarmModel harms, Exchange exchange) {
     List<Condition> keys = new ArrayList<>();
     for (GroupRows group : dispersedGroups) {
       Rule rule = Objects.requireNonNull(findDispersedRule(group));
       var key = new Condition(rule.determinant().getFirst(), group.key().values().getFirst());
-      ValueModel keyValues = sample.getModel(key.column());
-      if (Math.min(keyValues.getMinorityCellShare(), keyValues.getMinorityValueShare())
-              < MAX_MINORITY_SHARE
-          && sample.getModel(rule.dependent()).getMinorityCellShare() < MAX_MINORITY_SHARE) {
-        keys.add(key);
-        RewriteCause cause = createCause(group, rule, harms.getWeight(key.column()));
-        Arrays.stream(group.rows())
-            .forEach(row -> table.replaceValue(row, key.column(), key.value(), null, cause));
-      }
+      keys.add(key);
+      RewriteCause cause = createCause(group, rule, harms.getWeight(key.column()));
+      Arrays.stream(group.rows())
+          .forEach(row -> table.replaceValue(row, key.column(), key.value(), null, cause));
     }
     return new Reduction<>(CODEC.toListCodec(), Placeholders::mergeLists)
         .reduceAll(exchange, mergeLists(keys, List.of()));
+  }
+
+  private static boolean isNoisy(GroupRows group, TableSample sample) {
+    Rule rule = Objects.requireNonNull(findDispersedRule(group));
+    ValueModel keys = sample.getModel(rule.determinant().getFirst());
+    return Math.min(keys.getMinorityCellShare(), keys.getMinorityValueShare()) >= MAX_MINORITY_SHARE
+        || sample.getModel(rule.dependent()).getMinorityCellShare() >= MAX_MINORITY_SHARE;
   }
 
   private static @Nullable Rule findDispersedRule(GroupRows group) {

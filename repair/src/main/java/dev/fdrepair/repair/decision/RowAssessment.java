@@ -3,6 +3,7 @@ package dev.fdrepair.repair.decision;
 import com.google.common.collect.Iterables;
 import dev.fdrepair.core.Value;
 import dev.fdrepair.core.rules.Rule;
+import dev.fdrepair.repair.count.GroupKey;
 import dev.fdrepair.repair.decision.cost.CostFunction;
 import dev.fdrepair.repair.decision.model.CellRepair;
 import dev.fdrepair.repair.decision.model.Conflict;
@@ -40,21 +41,26 @@ final class RowAssessment {
 
   private static final double CLOSE_MARGIN = 1;
 
-private final RuleIndex rules;
+  private final RuleIndex rules;
   private final InferenceParameters parameters;
   private final CostFunction costs;
   private final DisputedRow row;
   private final List<Conflict> conflicts;
   private final double[] leads;
+  private final boolean allowsReverseLookups;
   private int lookupBatchCount;
   private boolean lacksReverseLookup;
   private @Nullable Proposal proposal;
   private @Nullable Choice choice;
   private @Nullable Choice withheldChoice;
-  private boolean isWaiting;
 
   RowAssessment(
-      RuleIndex rules, InferenceParameters parameters, CostFunction costs, DisputedRow row) {
+      RuleIndex rules,
+      InferenceParameters parameters,
+      CostFunction costs,
+      DisputedRow row,
+      boolean allowsReverseLookups) {
+    this.allowsReverseLookups = allowsReverseLookups;
     this.rules = rules;
     this.parameters = parameters;
     this.costs = costs;
@@ -86,21 +92,67 @@ private final RuleIndex rules;
     return withheldChoice;
   }
 
-  /** Whether the row has left its repair to the next iteration. */
-  boolean isWaiting() {
-    return isWaiting;
+  /**
+   * Whether the conflict with {@code index} is too close to decide without the rows of its
+   * majority.
+   */
+  boolean challengesMajority(int index) {
+    Conflict conflict = conflicts.get(index);
+    // In a noisy column, the unread rows often come from unreliable sources.
+    double noise =
+        Math.max(
+            0,
+            parameters.get(Parameter.DECISIVE_MARGIN)
+                - costs.getErrorModel().getErrorCost(conflict.column(), 0));
+    return leads[index] > -parameters.get(Parameter.DECISIVE_MARGIN) - 2 * noise
+        || row.getTimeline().wasConsistent(conflict.group().getDeterminant(), conflict.column());
+  }
+
+  List<GroupKey> listChallengedGroups() {
+    List<GroupKey> keys = new ArrayList<>(0);
+    for (int index = 0; index < leads.length; index++) {
+      if (challengesMajority(index)) {
+        keys.add(conflicts.get(index).group().getKey());
+      }
+    }
+    return List.copyOf(keys);
+  }
+
+  /**
+   * Returns the row's repair if it is so clear that no vote and no reverse lookup would change it.
+   */
+  @Nullable Choice findClearChoice() {
+    if (proposal == null
+        || proposal.gap() < parameters.get(Parameter.CLEAR_REPAIR_GAP)
+        || lacksReverseLookup
+        || !proposal.affectedGroups().isEmpty()
+        || mayBeUnreadMajority(proposal.getCause())
+        || Iterables.any(proposal.repairs(), repair -> repair.isDetach() || repair.isStale())) {
+      return null;
+    }
+    for (int index = 0; index < leads.length; index++) {
+      Conflict conflict = conflicts.get(index);
+      if (challengesMajority(index)
+          || row.getTimeline().needsVote(conflict.group().getDeterminant(), conflict.column())) {
+        return null;
+      }
+      conflict.getDispute().setVerdict(new Dispute.Verdict(conflict.rival().value(), 0));
+    }
+    Choice best = createChoice(proposal);
+    return isWithheld(best) ? null : best;
   }
 
   /**
    * Searches with the groups known so far, and returns those to look up. With none, the leads are
    * final.
    */
-  List<Group> advanceSearch(boolean allowsReverseLookups) {
+  List<Group> advanceSearch() {
     if (conflicts.isEmpty()) {
       return List.of();
     }
-    var search = new RowSearch(rules, parameters, costs, row, conflicts);
-    if (lookupBatchCount++ < parameters.get(Parameter.MAX_LOOKUP_BATCHES)) {
+    boolean canLookUp = lookupBatchCount++ < parameters.get(Parameter.MAX_LOOKUP_BATCHES);
+    var search = new RowSearch(rules, parameters, costs, row, conflicts, canLookUp);
+    if (canLookUp) {
       List<Group> groups = search.listUnknownGroups();
       if (allowsReverseLookups && (groups.isEmpty() || lookupBatchCount > 1)) {
         groups.addAll(search.listReverseLookups());
@@ -110,55 +162,49 @@ private final RuleIndex rules;
       }
     }
     lacksReverseLookup = !allowsReverseLookups && !search.listReverseLookups().isEmpty();
-Arrays.setAll(leads, index -> search.computeLead(conflicts.get(index)));
+    Arrays.setAll(leads, index -> search.computeLead(conflicts.get(index)));
     proposal = search.createProposal();
 
     return List.of();
   }
 
-  /**
-   * Chooses the repair of the disputes that the row has lost.
-   *
-   * @param minGap the row waits for the next iteration unless its repair is so much cheaper than
-   *     any other
-   */
-  void chooseRepair(double minGap) {
+  /** Chooses the repair of the disputes that the row has lost. */
+  void chooseRepair() {
     // A close dispute waits for the row's clear ones, whose repair may settle it.
     double maxMargin = 0;
     for (Conflict conflict : listConflicts(dispute -> dispute.getVerdict() != null)) {
-      maxMargin = Math.max(maxMargin, rules.getRule(conflict).isApproximate() ? 0 : computeMargin(conflict.getDispute()));
+      maxMargin =
+          Math.max(
+              maxMargin,
+              rules.getRule(conflict).isApproximate() ? 0 : computeMargin(conflict.getDispute()));
     }
-    double minMargin = maxMargin >= parameters.get(Parameter.DECISIVE_MARGIN) ? CLOSE_MARGIN : Double.NEGATIVE_INFINITY;
-    Predicate<Dispute> isClear = dispute -> dispute.getVerdict() != null && computeMargin(dispute) >= minMargin;
+    double minMargin =
+        maxMargin >= parameters.get(Parameter.DECISIVE_MARGIN)
+            ? CLOSE_MARGIN
+            : Double.NEGATIVE_INFINITY;
+    Predicate<Dispute> isClear =
+        dispute -> dispute.getVerdict() != null && computeMargin(dispute) >= minMargin;
     Choice best = findChoice(listConflicts(isClear));
     if (best == null) {
       return;
     }
-    isWaiting = minGap > 0 && !isClear(best.proposal(), minGap);
-if (isWaiting) {
-      return;
-    }
-    if (Iterables.any(
-            best.proposal().repairs(), repair -> rules.getRule(repair.conflict()).isApproximate())
-        && (best.getConfidence() < Rule.MIN_APPROXIMATE_CONFIDENCE
-            || Iterables.any(best.proposal().repairs(), CellRepair::isDetach))) {
+    if (isWithheld(best)) {
       choice =
-          findChoice(
-              listConflicts(
-                  isClear.and(dispute -> !dispute.getRule().isApproximate())));
+          findChoice(listConflicts(isClear.and(dispute -> !dispute.getRule().isApproximate())));
       withheldChoice = choice == null ? best : null;
     } else {
       choice = best;
     }
   }
 
-  private boolean isClear(Proposal best, double minGap) {
-    return best.gap() >= minGap && !lacksReverseLookup && !mayBeUnreadMajority(best.getCause())
-        && !Iterables.any(best.repairs(), CellRepair::isDetach)
-        && Iterables.all(conflicts, conflict -> conflict.getDispute().getVerdict() != null);
+  private boolean isWithheld(Choice best) {
+    return Iterables.any(
+            best.proposal().repairs(), repair -> rules.getRule(repair.conflict()).isApproximate())
+        && (best.getConfidence() < Rule.MIN_APPROXIMATE_CONFIDENCE
+            || Iterables.any(best.proposal().repairs(), CellRepair::isDetach));
   }
 
-/**
+  /**
    * Correlated rows may owe their conflict to a wrong key that they hold as the majority of an
    * upstream group.
    */
@@ -175,10 +221,11 @@ if (isWaiting) {
     Proposal best =
         lostConflicts.equals(conflicts)
             ? proposal
-            : new RowSearch(rules, parameters, costs, row, lostConflicts).createProposal();
-    if (best == null) {
-      return null;
-    }
+            : new RowSearch(rules, parameters, costs, row, lostConflicts, false).createProposal();
+    return best == null ? null : createChoice(best);
+  }
+
+  private Choice createChoice(Proposal best) {
     double margin = Double.POSITIVE_INFINITY;
     double odds = 0;
     for (CellRepair repair : best.repairs()) {
@@ -207,11 +254,13 @@ if (isWaiting) {
 
   private double computeMargin(Dispute dispute) {
     int index = 0;
-    while (index < conflicts.size() && conflicts.get(index).dispute() != dispute) { index++; }
+    while (index < conflicts.size() && conflicts.get(index).dispute() != dispute) {
+      index++;
+    }
     return VoteAggregator.computeMargin(dispute, index < leads.length ? leads[index] : 0);
   }
 
-private List<Conflict> listConflicts(Predicate<Dispute> filter) {
+  private List<Conflict> listConflicts(Predicate<Dispute> filter) {
     List<Conflict> result = new ArrayList<>(row.getDisputes().size());
     for (Dispute dispute : row.getDisputes()) {
       int column = dispute.getColumn();

@@ -1,6 +1,6 @@
 package dev.fdrepair.repair.decision;
 
-import com.google.common.collect.Lists;
+import com.google.common.collect.Iterables;
 import dev.fdrepair.repair.decision.cost.CostFunction;
 import dev.fdrepair.repair.decision.model.Candidate;
 import dev.fdrepair.repair.decision.model.CellRepair;
@@ -13,6 +13,7 @@ import dev.fdrepair.repair.decision.model.RuleIndex;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.LinkedHashSet;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -31,6 +32,8 @@ final class RowSearch {
   private final List<Conflict> conflicts;
   private final List<CostFunction.Evaluation> evaluations = new ArrayList<>();
   private final List<CostFunction.Evaluation> frontier = new ArrayList<>();
+  private final boolean canLookUp;
+  private List<Group> pendingGroups = List.of();
   private double minCompleteCost = Double.POSITIVE_INFINITY;
 
   /** Searches for the repairs of {@code conflicts}, which are those of disputes of {@code row}. */
@@ -39,20 +42,30 @@ final class RowSearch {
       InferenceParameters parameters,
       CostFunction costs,
       DisputedRow row,
-      List<Conflict> conflicts) {
+      List<Conflict> conflicts,
+      boolean canLookUp) {
 
     this.parameters = parameters;
     this.costs = costs;
     this.row = row;
     this.conflicts = conflicts;
     generator = new CandidateGenerator(rules, parameters, costs.getErrorModel());
-    addCandidate(new Candidate(rules, row, conflicts, List.of()));
+    this.canLookUp = canLookUp;
+    var unchanged = new Candidate(rules, row, conflicts, List.of());
+    boolean isSettled = addDominantCandidate(unchanged);
+    if (pendingGroups.isEmpty()) {
+      addCandidate(unchanged);
+    }
+    if (isSettled) {
+      return;
+    }
     for (int count = 0;
         count < parameters.get(Parameter.MAX_EXPANSIONS) && !frontier.isEmpty();
         count++) {
       CostFunction.Evaluation next =
           Collections.min(frontier, Comparator.comparingDouble(RowSearch::estimateCompleteCost));
-      if (next.ownCost() > minCompleteCost + parameters.get(Parameter.PRUNING_MARGIN)) {
+      if (next.ownCost() + EXPECTED_REPAIR_COST
+          > minCompleteCost + parameters.get(Parameter.PRUNING_MARGIN)) {
         break;
       }
       frontier.removeIf(evaluation -> evaluation.candidate() == next.candidate());
@@ -62,7 +75,8 @@ final class RowSearch {
 
   /** Returns the log odds that the row's value in {@code conflict} is right. */
   double computeLead(Conflict conflict) {
-    CostFunction.Evaluation keeping = evaluations.getFirst();
+    CostFunction.Evaluation keeping =
+        Iterables.find(evaluations, evaluation -> evaluation.candidate().getRepairs().isEmpty());
     for (CostFunction.Evaluation evaluation : evaluations) {
       if (evaluation.getErrorCost() < keeping.getErrorCost()
           && evaluation.candidate().keepsValue(conflict)) {
@@ -79,6 +93,9 @@ final class RowSearch {
 
   /** Returns the unknown groups of the candidates that are not pruned. */
   List<Group> listUnknownGroups() {
+    if (!pendingGroups.isEmpty()) {
+      return new ArrayList<>(new LinkedHashSet<>(pendingGroups));
+    }
     List<Group> groups = new ArrayList<>();
     for (Candidate candidate : listPlausibleCandidates()) {
       for (Group group : candidate.getUnknownGroups()) {
@@ -149,7 +166,33 @@ final class RowSearch {
         1 / oddsSum,
         best.getErrorCost()
             - findExceptionCost(best.candidate().getRepairs().getFirst().conflict()),
-        List.copyOf(Lists.transform(best.candidate().getConflicts(), Conflict::group)));
+        best.candidate().listViolatedGroups());
+  }
+
+  /**
+   * Tries only the values of the most upstream group, with their consequences. Returns whether the
+   * search must first look up their groups, or can end: they resolve the conflicts with several
+   * groups for less than the cost of the further error that any other repair has to claim.
+   */
+  private boolean addDominantCandidate(Candidate unchanged) {
+    if (conflicts.size() < 2
+        || parameters.get(Parameter.MAX_DOMINANT_COST) == Double.NEGATIVE_INFINITY
+        || !Iterables.all(conflicts, conflict -> conflict.getDispute().hasUnreadMajority())) {
+      return false;
+    }
+    Candidate candidate = generator.adoptUpstreamValues(unchanged);
+    if (candidate == null) {
+      return false;
+    }
+    if (canLookUp && !candidate.getUnknownGroups().isEmpty()) {
+      pendingGroups = candidate.getUnknownGroups();
+      return true;
+    }
+    CostFunction.Evaluation evaluation =
+        costs.evaluateCandidate(candidate, costs.computeOwnCost(candidate));
+    return candidate.getConflicts().isEmpty()
+        && evaluation.ownCost() < parameters.get(Parameter.MAX_DOMINANT_COST)
+        && evaluations.add(evaluation);
   }
 
   private void addCandidate(Candidate candidate) {
@@ -158,7 +201,12 @@ final class RowSearch {
         return;
       }
     }
-    CostFunction.Evaluation evaluation = costs.evaluateCandidate(candidate);
+    double ownCost = costs.computeOwnCost(candidate);
+    if (!candidate.getRepairs().isEmpty()
+        && ownCost > minCompleteCost + parameters.get(Parameter.PRUNING_MARGIN)) {
+      return;
+    }
+    CostFunction.Evaluation evaluation = costs.evaluateCandidate(candidate, ownCost);
     evaluations.add(evaluation);
     if (candidate.getConflicts().isEmpty()) {
       minCompleteCost = Math.min(minCompleteCost, evaluation.getErrorCost());
@@ -204,7 +252,10 @@ final class RowSearch {
       double maxCost = findYieldingCost(conflict) + parameters.get(Parameter.PRUNING_MARGIN);
       for (CostFunction.Evaluation evaluation : evaluations) {
         // The values of an unknown group may resolve the remaining conflicts.
-if ((evaluation.candidate().hasUnknownTarget() ? evaluation.ownCost() : evaluation.getErrorCost()) <= maxCost
+        if ((evaluation.candidate().hasUnknownTarget()
+                    ? evaluation.ownCost()
+                    : evaluation.getErrorCost())
+                <= maxCost
             && evaluation.candidate().resolvesConflict(conflict)
             && !candidates.contains(evaluation.candidate())) {
           candidates.add(evaluation.candidate());

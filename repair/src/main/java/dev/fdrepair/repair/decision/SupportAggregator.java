@@ -5,6 +5,7 @@ import dev.fdrepair.core.exchange.Exchange;
 import dev.fdrepair.repair.collective.RecordCodec;
 import dev.fdrepair.repair.decision.model.Dispute;
 import dev.fdrepair.repair.decision.model.DisputedRow;
+import dev.fdrepair.repair.decision.model.InferenceParameters;
 import dev.fdrepair.repair.decision.model.NullMarkers;
 import dev.fdrepair.repair.decision.model.RuleIndex;
 import dev.fdrepair.repair.decision.model.Support;
@@ -49,7 +50,7 @@ final class SupportAggregator {
   }
 
   /** Gives every dispute its sides, in two rounds. Collective. */
-  void shareSupport(DisputeSet disputes, Exchange exchange) {
+  void shareSupport(DisputeSet disputes, InferenceParameters parameters, Exchange exchange) {
     for (Dispute dispute : disputes.getDisputes()) {
       sidesByDispute.computeIfAbsent(dispute.getId(), _ -> new ArrayList<>(1));
     }
@@ -65,7 +66,7 @@ final class SupportAggregator {
     sidesByDispute.replaceAll((_, sides) -> mergeEqualValues(sides));
     KeyedAggregation.aggregateByKey(exchange, CODEC, sidesByDispute, this::rankSides);
     for (Dispute dispute : disputes.getDisputes()) {
-      dispute.setSides(Objects.requireNonNull(sidesByDispute.get(dispute.getId())));
+      dispute.setSides(Objects.requireNonNull(sidesByDispute.get(dispute.getId())), parameters);
     }
   }
 

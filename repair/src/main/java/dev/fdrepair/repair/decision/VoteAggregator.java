@@ -61,14 +61,10 @@ record VoteAggregator(RuleIndex rules, InferenceParameters parameters, Exchange 
   /**
    * Sets the verdict of each dispute that is clear enough, in two rounds. Collective.
    *
-   * @param minMargin the margin that decides a dispute whose rows have all voted
    * @param defersColumns whether a group's close columns wait for its clearest one
    */
-  void decideDisputes(
-      DisputeSet disputes,
-      List<RowAssessment> assessments,
-      double minMargin,
-      boolean defersColumns) {
+  void decideDisputes(DisputeSet disputes, List<RowAssessment> assessments, boolean defersColumns) {
+
     Map<Value, List<Vote>> votesByDispute = new LinkedHashMap<>();
     for (Dispute dispute : disputes.getDisputes()) {
       votesByDispute.put(dispute.getId(), List.of());
@@ -95,7 +91,7 @@ record VoteAggregator(RuleIndex rules, InferenceParameters parameters, Exchange 
           contested.add(dispute);
         }
       }
-      decideColumns(contested, votes, minMargin, defersColumns);
+      decideColumns(contested, votes, defersColumns);
     }
   }
 
@@ -104,20 +100,17 @@ record VoteAggregator(RuleIndex rules, InferenceParameters parameters, Exchange 
    * that lose the clearest column then no longer vote, so that the values come from one record.
    */
   private void decideColumns(
-      List<Dispute> contested,
-      Function<Dispute, List<Vote>> votes,
-      double minMargin,
-      boolean defersColumns) {
+      List<Dispute> contested, Function<Dispute, List<Vote>> votes, boolean defersColumns) {
+
     contested.sort(Comparator.comparingDouble(dispute -> -computeTopMargin(votes.apply(dispute))));
     for (Dispute dispute : contested) {
       Vote winner = votes.apply(dispute).getFirst();
       boolean mayMixRecords =
           defersColumns
               && winner.rowHash() != votes.apply(contested.getFirst()).getFirst().rowHash();
-      if (computeTopMargin(votes.apply(dispute))
-          >= (mayMixRecords
-              ? Math.max(minMargin, parameters.get(Parameter.MIXED_RECORD_MARGIN))
-              : minMargin)) {
+      if (!mayMixRecords
+          || computeTopMargin(votes.apply(dispute))
+              >= parameters.get(Parameter.MIXED_RECORD_MARGIN)) {
         dispute.setVerdict(new Dispute.Verdict(winner.value(), winner.getLead()));
       }
     }
@@ -129,10 +122,7 @@ record VoteAggregator(RuleIndex rules, InferenceParameters parameters, Exchange 
       Conflict conflict = assessment.getConflicts().get(index);
       Dispute dispute = conflict.getDispute();
       double lead = assessment.getLead(index);
-      if (!dispute.hasUnreadMajority()
-          || lead > -parameters.get(Parameter.DECISIVE_MARGIN)
-          || row.getTimeline()
-              .wasConsistent(conflict.group().getDeterminant(), conflict.column())) {
+      if (!dispute.hasUnreadMajority() || assessment.challengesMajority(index)) {
         var vote =
             new Vote(
                 conflict.own().value(),

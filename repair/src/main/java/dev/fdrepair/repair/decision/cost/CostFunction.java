@@ -1,8 +1,7 @@
 package dev.fdrepair.repair.decision.cost;
-import java.util.Arrays;
-import dev.fdrepair.core.table.RewriteReason;
 
 import com.google.common.collect.Iterables;
+import dev.fdrepair.core.table.RewriteReason;
 import dev.fdrepair.repair.decision.model.Candidate;
 import dev.fdrepair.repair.decision.model.CellRepair;
 import dev.fdrepair.repair.decision.model.Conflict;
@@ -14,6 +13,7 @@ import dev.fdrepair.repair.decision.model.Support;
 import dev.fdrepair.repair.decision.statistics.ErrorModel;
 import dev.fdrepair.repair.table.Recency;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 
@@ -67,11 +67,13 @@ public final class CostFunction {
     return errors;
   }
 
-  public Evaluation evaluateCandidate(Candidate candidate) {
-    double ownCost =
-        candidate.getRepairs().isEmpty()
-            ? 0
-            : sumTerms(new Claim(candidate, candidate.getRepairs(), true));
+  public double computeOwnCost(Candidate candidate) {
+    return candidate.getRepairs().isEmpty()
+        ? 0
+        : sumTerms(new Claim(candidate, candidate.getRepairs(), true));
+  }
+
+  public Evaluation evaluateCandidate(Candidate candidate, double ownCost) {
     double harm = harms.computeHarm(candidate.getRepairs());
     double rivalCost = 0;
     double propagationCost = 0;
@@ -203,7 +205,11 @@ public final class CostFunction {
     CellRepair repair = Objects.requireNonNull(candidate.findRepair(conflict.column()));
     // One row's move makes no other row stale, but news does, and so does a detach that it causes.
     boolean isStale = repair.isStale() && (repair.time() != Recency.NONE || repair.isDetach());
-    double cost = witnesses.computeCost(isStale ? conflict.rival().support() : estimateClass(candidate, repair, conflict), conflict, isStale);
+    double cost =
+        witnesses.computeCost(
+            isStale ? conflict.rival().support() : estimateClass(candidate, repair, conflict),
+            conflict,
+            isStale);
     if (repair.isStale() && !isStale) {
       return cost + errors.getErrorCost(conflict.column(), 0);
     }
@@ -226,9 +232,13 @@ public final class CostFunction {
     Support rivals = conflict.rival().support();
     int causeKey = rules.getKeyColumns(repair.conflict().group().getDeterminant())[0];
     int otherKey = rules.getKeyColumns(conflict.group().getDeterminant())[0];
-    if (repair.reason() == RewriteReason.VOTE && !rules.hasPath(causeKey, otherKey) && !rules.hasPath(otherKey, causeKey)) {
+    if (repair.reason() == RewriteReason.VOTE
+        && !rules.hasPath(causeKey, otherKey)
+        && !rules.hasPath(otherKey, causeKey)) {
       for (Candidate.Move move : candidate.getMoves()) {
-        if (move.source() != null && Arrays.equals(rules.getKeyColumns(move.determinant()), new int[] {repair.column()})) {
+        if (move.source() != null
+            && Arrays.equals(
+                rules.getKeyColumns(move.determinant()), new int[] {repair.column()})) {
           long rowCount = Math.max(rivals.rowCount(), move.source().getRowCount());
           return Support.ofUnreadRows(rowCount, rowCount, rivals.time());
         }
@@ -237,7 +247,7 @@ public final class CostFunction {
     return rivals;
   }
 
-private boolean isPrescribed(Conflict conflict) {
+  private boolean isPrescribed(Conflict conflict) {
     return conflict.dispute() != null
         ? conflict.dispute().isPrescribed()
         : rules.findReferenceValue(conflict.group(), conflict.column()) != null;

@@ -57,7 +57,7 @@ record ErrorRateTerm(RuleIndex rules, InferenceParameters parameters, ErrorModel
       }
       // The more cells of a block are wrong, the less the next one surprises.
       blockSize = isInBlock ? blockSize + 1 : 0;
-cost += cellCost / Math.max(1, blockSize);
+      cost += cellCost / Math.max(1, blockSize);
     }
     return cost;
   }

@@ -9,6 +9,7 @@ import dev.fdrepair.repair.decision.model.Parameter;
 import dev.fdrepair.repair.decision.model.RuleIndex;
 import dev.fdrepair.repair.decision.statistics.ErrorModel;
 import dev.fdrepair.repair.decision.statistics.ValueModel;
+import dev.fdrepair.repair.decision.statistics.ValueSimilarity;
 import java.util.List;
 import java.util.Objects;
 
@@ -19,6 +20,9 @@ import java.util.Objects;
  */
 record ValueTerm(RuleIndex rules, InferenceParameters parameters, ErrorModel errors)
     implements CostTerm {
+  /** The form of a value that more rows of one group hold is not examined. */
+  private static final int MAX_REPEATED_ERROR_COUNT = 100;
+
   @Override
   public double computeCost(Claim claim) {
     double cost = 0;
@@ -60,25 +64,29 @@ record ValueTerm(RuleIndex rules, InferenceParameters parameters, ErrorModel err
         || NullMarkers.isDefaultNumber(oldValue)) {
       return parameters.get(Parameter.MAX_SIMILARITY);
     }
-    if (repair.support().getTrust()
-        > Math.min(
-            repair.conflict().own().support().getTrust(),
-            repair.conflict().rival().support().getTrust())) {
+    if (repair.support().rowCount() > MAX_REPEATED_ERROR_COUNT
+        || repair.support().getTrust()
+            > Math.min(
+                repair.conflict().own().support().getTrust(),
+                repair.conflict().rival().support().getTrust())) {
       return 0;
     }
     // A key that the rival rows have too is well-formed.
     double anomalyCost =
         repair.reason() != RewriteReason.VOTE
             ? 0
-            : values.getAnomalyCost(
-                oldValue, repair.overrulesEdit() && repair.support().sharingEvidence() < 0);
+            : repair.overrulesEdit() && repair.support().sharingEvidence() < 0
+                ? values.getAnomalyCost(oldValue, true)
+                : values.getAnomalyCost(oldValue);
+    boolean replacesRival = repair.overrulesEdit() && !isBetweenEdits(repair);
     double formatEvidence =
         errors.getFormatEvidence(repair.column(), oldValue)
             + errors.getDefaultValueEvidence(
                 repair.column(), oldValue, repair.support().rowCount());
-    // An edit often resembles the value that it replaces.
+    // A real change often differs from the value that it replaces only in digits.
     double similarity =
-        newValue == null || (repair.overrulesEdit() && !isBetweenEdits(repair))
+        newValue == null
+                || (replacesRival && ValueSimilarity.differsOnlyInDigits(oldValue, newValue))
             ? 0
             : values.getSimilarityCost(oldValue, newValue);
     if (newValue == null || similarity == 0) {
@@ -88,6 +96,11 @@ record ValueTerm(RuleIndex rules, InferenceParameters parameters, ErrorModel err
     }
     double rarity =
         values.compareRarity(oldValue, newValue) + anomalyCost - values.getAnomalyCost(newValue);
+    if (replacesRival) {
+      // The edit may be a typo, or the correction of one.
+      return Math.max(
+          0, Math.min(similarity, parameters.get(Parameter.MAX_EDIT_SIMILARITY)) + rarity);
+    }
     return Math.min(similarity, parameters.get(Parameter.MAX_SIMILARITY))
         + (rarity <= 0 ? formatEvidence : Math.max(formatEvidence, rarity));
   }

@@ -37,10 +37,8 @@ record WitnessTerm(RuleIndex rules, InferenceParameters parameters, ErrorModel e
     if (support.rowCount() <= 1 && support.weight() <= 1 && support.editCount() <= 1) {
       return 0;
     }
-    double coincidences =
-        parameters.get(Parameter.COINCIDENCE_SHARE)
-            * Math.max(0, conflict.group().getRowCount() - 2 * support.rowCount());
-    double rowCount = Math.max(1, support.rowCount() - support.movedRowCount() - coincidences);
+
+    double rowCount = (double) Math.max(1, support.rowCount() - support.movedRowCount());
     boolean isRead = support.readRowCount() == support.rowCount();
     double entityCount =
         rules.getParent(conflict.group().getDeterminant()) == RuleIndex.NONE

@@ -1,6 +1,7 @@
 package dev.fdrepair.repair.decision.model;
 
 import com.google.common.collect.Iterables;
+import com.google.common.collect.Lists;
 import com.google.common.primitives.Ints;
 import dev.fdrepair.core.Value;
 import dev.fdrepair.core.rules.Rule;
@@ -28,6 +29,9 @@ public final class Candidate implements RowCells {
   private final List<Group> unknownGroups = new ArrayList<>();
   private final long correlatedRowCount;
 
+  /** Has bit {@code column % 64} for each repaired column. */
+  private final long columnFilter;
+
   /**
    * Creates the candidate that makes {@code repairs} to a row that has {@code initialConflicts}.
    */
@@ -37,6 +41,11 @@ public final class Candidate implements RowCells {
     this.row = row;
     this.initialConflicts = initialConflicts;
     this.repairs = repairs;
+    long filter = 0;
+    for (CellRepair repair : repairs) {
+      filter |= 1L << repair.column();
+    }
+    columnFilter = filter;
     long rowCount = 1;
     for (CellRepair repair : repairs) {
       rowCount = Math.max(rowCount, repair.support().rowCount());
@@ -87,10 +96,28 @@ public final class Candidate implements RowCells {
     return unknownGroups;
   }
 
-  /** Whether the row enters a group whose values are unknown. */
-public boolean hasUnknownTarget() { return Iterables.any(moves, move -> move.target() != null && !move.target().isKnown()); }
+  /**
+   * Returns the groups of the conflicts, and those of the possible placeholders that fill a gap.
+   */
+  public List<Group> listViolatedGroups() {
+    List<Group> groups = new ArrayList<>(Lists.transform(conflicts, Conflict::group));
+    for (Move move : moves) {
+      if (move.source() == null
+          && move.target() != null
+          && move.target().isKnown()
+          && move.target().getSummary().hasDispersedColumn()) {
+        groups.add(move.target());
+      }
+    }
+    return List.copyOf(groups);
+  }
 
-/** Returns the number of rows, this one included, that would make the same repair. */
+  /** Whether the row enters a group whose values are unknown. */
+  public boolean hasUnknownTarget() {
+    return Iterables.any(moves, move -> move.target() != null && !move.target().isKnown());
+  }
+
+  /** Returns the number of rows, this one included, that would make the same repair. */
   public long getCorrelatedRowCount() {
     return correlatedRowCount;
   }
@@ -102,7 +129,7 @@ public boolean hasUnknownTarget() { return Iterables.any(moves, move -> move.tar
   }
 
   public @Nullable CellRepair findRepair(int column) {
-    for (int i = 0; i < repairs.size(); i++) {
+    for (int i = 0; (columnFilter & (1L << column)) != 0 && i < repairs.size(); i++) {
       if (repairs.get(i).column() == column) {
         return repairs.get(i);
       }

@@ -27,7 +27,7 @@ public final class Dispute {
   private final RuleIndex rules;
   private final Group group;
   private final int column;
-  private final Value id;
+  private @Nullable Value id;
 
   /** In descending order of their claim to win. */
   private List<Side> sides = List.of();
@@ -40,7 +40,6 @@ public final class Dispute {
     this.rules = rules;
     this.group = group;
     this.column = column;
-    id = GroupIds.encodeGroup(getRule().index(), group.getKey().values());
   }
 
   public Group getGroup() {
@@ -57,6 +56,9 @@ public final class Dispute {
 
   /** Returns the bytes that identify this dispute on all workers. */
   public Value getId() {
+    if (id == null) {
+      id = GroupIds.encodeGroup(getRule().index(), group.getKey().values());
+    }
     return id;
   }
 
@@ -64,7 +66,7 @@ public final class Dispute {
    * Takes the sides of the rows that all workers have read, and adds the majority that they have
    * not.
    */
-  public void setSides(List<Side> readSides) {
+  public void setSides(List<Side> readSides, InferenceParameters parameters) {
     sides = new ArrayList<>(readSides);
     Value plurality = group.getPluralityValue(column);
     Support counted = group.getCountedSupport(column, plurality);
@@ -76,6 +78,15 @@ public final class Dispute {
       sides.remove(read);
     }
     sides.removeIf(side -> side.support().rowCount() == 0);
+    // In a large group, unrelated errors have the same value by coincidence.
+    sides.replaceAll(side ->
+        new Side(
+            side.value(),
+            side.support()
+                .withoutRows(
+                    (long)
+                        (parameters.get(Parameter.COINCIDENCE_SHARE)
+                            * (group.getRowCount() - 2 * side.support().rowCount())))));
     if (hasUnreadMajority) {
       sides.add(isMarker(plurality) ? sides.size() : 0, new Side(plurality, counted));
     }

@@ -28,6 +28,10 @@ public final class DisputedRow implements RowCells {
   private final BitSet readColumns = new BitSet();
   private final List<Dispute> disputes = new ArrayList<>(2);
   private final List<Group> groups = new ArrayList<>(2);
+
+  /** The elements of {@link #groups} that the unchanged row is in. */
+  private final List<Group> ownGroups = new ArrayList<>(2);
+
   private long sourceMask;
   private boolean hasReverseLookup;
 
@@ -65,18 +69,26 @@ public final class DisputedRow implements RowCells {
   }
 
   /** Adds a violating group of this row. */
-  public void addGroup(Group group, List<Dispute> groupDisputes) {
+  public void addGroup(Group group) {
+    ownGroups.add(group);
     groups.add(group);
     int[] keyColumns = rules.getKeyColumns(group.getDeterminant());
     for (int i = 0; i < keyColumns.length; i++) {
-      readColumns.set(keyColumns[i]);
-      cells[keyColumns[i]] = group.getKey().values().get(i);
+      cacheValue(keyColumns[i], group.getKey().values().get(i));
     }
-    for (Dispute dispute : groupDisputes) {
-      if (!hasException(dispute.getColumn())) {
-        disputes.add(dispute);
-      }
+  }
+
+  /** Adds a dispute of one of those groups. */
+  public void addDispute(Dispute dispute) {
+    if (!hasException(dispute.getColumn())) {
+      disputes.add(dispute);
     }
+  }
+
+  /** Saves reading a cell whose value the caller knows. */
+  public void cacheValue(int column, @Nullable Value value) {
+    readColumns.set(column);
+    cells[column] = value;
   }
 
   /**
@@ -86,33 +98,30 @@ public final class DisputedRow implements RowCells {
     return disputes;
   }
 
-  /** Returns the columns in which the row lacks the undisputed value of one of its groups. */
-  public BitSet findMinorityColumns() {
-    var columns = new BitSet();
-    for (Dispute dispute : disputes) {
-      if (dispute
-          .getGroup()
-          .getSummary()
-          .isDissenting(dispute.getColumn(), getValue(dispute.getColumn()))) {
-        columns.set(dispute.getColumn());
-      }
-    }
-    return columns;
-  }
-
   /** Whether a user has exempted the cell from the rules. */
   public boolean hasException(int column) {
     return timeline.getHistory(column).exception() != null;
   }
 
-  public boolean isRewritable(int column) { return rules.isRewritable(column) && !hasException(column); }
+  public boolean isRewritable(int column) {
+    return rules.isRewritable(column) && !hasException(column);
+  }
 
   /** Returns the group of {@code determinant} that {@code version} of this row is in, if any. */
   public @Nullable Group findGroup(int determinant, RowCells version) {
+    for (int i = 0; version == this && i < ownGroups.size(); i++) {
+      if (ownGroups.get(i).getDeterminant() == determinant) {
+        return ownGroups.get(i);
+      }
+    }
     Grouping grouping = rules.getDeterminant(determinant).grouping();
     List<Value> key =
         rules.getTable().getKey(version, grouping.getKeyColumns(), grouping.getConditions());
-    return key == null ? null : getGroup(determinant, grouping, key);
+    Group group = key == null ? null : getGroup(determinant, grouping, key);
+    if (group != null && version == this) {
+      ownGroups.add(group);
+    }
+    return group;
   }
 
   /** Returns the row's only instance of a group, which may be unknown. */

@@ -33,9 +33,11 @@ public enum Parameter {
    * The evidence against a value that is disregarded if it is part of a block, because a block is
    * copied and not mistyped.
    */
-  BLOCK_VALUE_DISCOUNT(7),
+  BLOCK_VALUE_DISCOUNT(9),
   /** The most evidence that the similarity of two values gives for a typo. */
   MAX_SIMILARITY(9),
+  /** The same for an edit and the value that it replaces. */
+  MAX_EDIT_SIMILARITY(4.5),
   /** The cost of an error that produces a malformed value, relative to a substitution. */
   MALFORMED_VALUE_COST(1.2),
   /** The least amount by which a NULL is cheaper to overwrite than a value. */
@@ -57,7 +59,7 @@ public enum Parameter {
   /** Scales the information of a key's agreeing dependents, which are not independent. */
   CONFIRMATION_FACTOR(0.8),
   /** The most evidence that one group gives for a key. */
-  MAX_CONFIRMATION(10),
+  MAX_CONFIRMATION(8),
   /** The most evidence that a group gives for a key that was found by searching for agreement. */
   MAX_RECOVERY_CONFIRMATION(2),
   /** A key that n other rows have is more probable by this multiple of ln n. */
@@ -134,11 +136,11 @@ public enum Parameter {
 
   /** The cost gap that decides a dispute without reading the rows of its majority. */
   DECISIVE_MARGIN(3.5),
-  /** The cost gap that decides a dispute, and a repair, in the first iteration. */
-  FIRST_ITERATION_MARGIN(3.5),
+  /** A repair that is so much cheaper than any other is made before the first vote. */
+  CLEAR_REPAIR_GAP(3.5),
   /** The cost gap that decides a column although another row wins the group's clearest column. */
   MIXED_RECORD_MARGIN(3.5),
-  
+
   /** The iterations after which the fallback removes the remaining violations. */
   MAX_ITERATIONS(8),
   /** The batches of lookups that one row may request in one iteration. */
@@ -147,8 +149,10 @@ public enum Parameter {
   MAX_EXPANSIONS(6),
   /** A candidate that costs this much more than the best one gets no lookups and no expansion. */
   PRUNING_MARGIN(7),
+  /** A repair that resolves independent conflicts ends the search if it costs less than this. */
+  MAX_DOMINANT_COST(10),
   /** The share of the rows with the same dependents that a recovered key must have. */
-  MIN_RECOVERY_SHARE(0.6);
+  MIN_RECOVERY_SHARE(0.5);
 
   private final double defaultValue;
 

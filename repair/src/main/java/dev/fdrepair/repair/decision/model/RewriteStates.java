@@ -12,8 +12,9 @@ public final class RewriteStates {
    *
    * @param iteration the iteration that rewrote it
    * @param time see {@link CellRepair#time}
-   * @param isPinned whether a detach has fixed the value, so that no vote changes it: the NULL that takes a row out of a group, or a value that has stopped such a NULL from spreading
-* @param substitutingDeterminant the determinant under which it lost a close vote to a dissimilar
+   * @param isPinned whether a detach has fixed the value, so that no vote changes it: the NULL that
+   *     takes a row out of a group, or a value that has stopped such a NULL from spreading
+   * @param substitutingDeterminant the determinant under which it lost a close vote to a dissimilar
    *     value, or {@link RuleIndex#NONE}
    */
   public record State(
@@ -34,8 +35,6 @@ public final class RewriteStates {
   public @Nullable State findState(int row, int column) {
     return statesByCell.get(packCell(row, column));
   }
-
-  
 
   private static long packCell(int row, int column) {
     return ((long) row << Integer.SIZE) | column;

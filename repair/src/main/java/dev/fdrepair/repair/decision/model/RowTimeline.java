@@ -19,6 +19,7 @@ public final class RowTimeline {
   private final RuleIndex rules;
   private final int row;
   private final RowHistory history;
+  private final boolean hasChangedCells;
 
   /** Null if this pass has not rewritten the row. */
   private final @Nullable RewriteStates rewrites;
@@ -28,6 +29,7 @@ public final class RowTimeline {
     this.row = row;
     this.rewrites = rewrites.containsRow(row) ? rewrites : null;
     history = rules.getTable().getSnapshot().getHistory(row);
+    hasChangedCells = !history.cellsByColumn().isEmpty();
   }
 
   /**
@@ -38,7 +40,7 @@ public final class RowTimeline {
   }
 
   public CellHistory getHistory(int column) {
-    return history.getCell(column);
+    return hasChangedCells ? history.getCell(column) : history.unchangedCell();
   }
 
   public RewriteStates.@Nullable State findRewrite(int column) {
@@ -47,7 +49,7 @@ public final class RowTimeline {
 
   /** Returns the logical time of the edit whose value the cell holds, or 0 if it holds none. */
   public long getEditTime(int column) {
-    CellHistory cell = history.getCell(column);
+    CellHistory cell = getHistory(column);
     return cell.getOrigin().isEditOrSpreadEdit()
             && findRewrite(column) == null
             && !(rules.getPreference(column) instanceof RuleSet.PreferMajority)
@@ -76,8 +78,7 @@ public final class RowTimeline {
           : cell == null
               && isNewEdit(input)
               && getEditTime(input)
-                  >= history.getCell(column).getWriteTime()
-                      + (rules.prefersNewest(column) ? 1 : 0)) {
+                  >= getHistory(column).getWriteTime() + (rules.prefersNewest(column) ? 1 : 0)) {
         return true;
       }
     }
@@ -94,9 +95,12 @@ public final class RowTimeline {
    * Whether the last pass left the cell in this group with this value, so that it was unanimous.
    */
   public boolean wasConsistent(int determinant, int column) {
-    return !history.getCell(column).isNew()
-        && Arrays.stream(rules.getInputs(determinant))
-            .noneMatch(input -> history.getCell(input).isNew());
+    for (int input : rules.getInputs(determinant)) {
+      if (getHistory(input).isNew()) {
+        return false;
+      }
+    }
+    return !getHistory(column).isNew();
   }
 
   /**
@@ -104,7 +108,7 @@ public final class RowTimeline {
    * its group.
    */
   public boolean hasNewLoadedValue(int determinant, int column) {
-    CellHistory cell = history.getCell(column);
+    CellHistory cell = getHistory(column);
     return !cell.changes().isEmpty()
         && cell.isNew()
         && cell.getOrigin() == CellOrigin.LOAD
@@ -114,7 +118,7 @@ public final class RowTimeline {
             .noneMatch(
                 change -> Objects.equals(change.oldValue(), cell.changes().getFirst().newValue()))
         && Arrays.stream(rules.getInputs(determinant))
-            .noneMatch(input -> history.getCell(input).isNew());
+            .noneMatch(input -> getHistory(input).isNew());
   }
 
   /** Whether a client or a load has changed a cell since the last pass. */
@@ -124,13 +128,22 @@ public final class RowTimeline {
 
   /** Returns the value that a write since the last pass has replaced, or null. */
   public @Nullable Value findPreviousValue(int column) {
-    CellHistory cell = history.getCell(column);
+    CellHistory cell = getHistory(column);
     return cell.isNew() && !cell.changes().isEmpty() ? cell.changes().getFirst().oldValue() : null;
+  }
+
+  /** Whether the cell's history may outweigh the counts of its group. */
+  public boolean needsVote(int determinant, int column) {
+    return wasConsistent(determinant, column)
+        || (!isUnchanged()
+            && (hasNewEdit()
+                || getEditTime(column) != 0
+                || hasNewLoadedValue(determinant, column)));
   }
 
   /** Whether a client has edited the row since the last pass. */
   public boolean hasNewEdit() {
-    return Iterables.any(history.cellsByColumn().keySet(), this::isNewEdit);
+    return hasChangedCells && Iterables.any(history.cellsByColumn().keySet(), this::isNewEdit);
   }
 
   /** Whether the cell has changed because the row moved under another determinant than this one. */
@@ -158,7 +171,7 @@ public final class RowTimeline {
   }
 
   boolean isNewEdit(int column) {
-    return getEditTime(column) != 0 && history.getCell(column).isNew();
+    return getEditTime(column) != 0 && getHistory(column).isNew();
   }
 
   long getRecency(int column) {
@@ -174,6 +187,6 @@ public final class RowTimeline {
   }
 
   private boolean isUnchanged() {
-    return rewrites == null && history.cellsByColumn().isEmpty();
+    return rewrites == null && !hasChangedCells;
   }
 }

@@ -108,6 +108,37 @@ public record Support(
         evidence);
   }
 
+  /** Returns this support for at least one row, of which one has the source {@code mask}. */
+  public Support withSource(long mask) {
+    return new Support(
+        Math.max(1, rowCount), Math.max(1, weight), 0, 0, mask, 0, 0, 0, 0, time, false, false, 0);
+  }
+
+  /**
+   * Disregards up to {@code count} rows, but not the last one, and none that a write or a detach
+   * explains.
+   */
+  public Support withoutRows(long count) {
+    if (count <= 0 || rowCount == 1 || movedRowCount > 0 || isPinned) {
+      return this;
+    }
+    long rest = Math.max(1, rowCount - count);
+    return new Support(
+        rest,
+        Math.round(rest * getTrust()),
+        Math.min(rest, readRowCount),
+        0,
+        sourceMask,
+        entityMask,
+        loadedRowCount,
+        editCount,
+        editMask,
+        time,
+        isRewritten,
+        false,
+        0);
+  }
+
   /** Returns the mean trust weight of the rows. */
   public double getTrust() {
     return rowCount == 0 ? 1 : (double) weight / rowCount;

@@ -5,7 +5,7 @@ import dev.fdrepair.core.Value;
 import dev.fdrepair.core.exchange.Exchange;
 import dev.fdrepair.repair.collective.RecordCodec;
 import dev.fdrepair.repair.collective.Reduction;
-import dev.fdrepair.repair.decision.model.DisputedRow;
+import dev.fdrepair.repair.table.RowCells;
 import dev.fdrepair.repair.wire.MessageReader;
 import dev.fdrepair.repair.wire.MessageWriter;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
@@ -37,7 +37,7 @@ public final class ErrorCounts {
   private final Long2LongOpenHashMap counts = new Long2LongOpenHashMap();
 
   /** Counts the wrong cells {@code columns} of {@code row}. */
-  public void addErrors(DisputedRow row, BitSet columns) {
+  public void addErrors(RowCells row, BitSet columns, long sourceMask) {
     for (int column = columns.nextSetBit(0); column >= 0; column = columns.nextSetBit(column + 1)) {
       for (int other = column; other >= 0; other = columns.nextSetBit(other + 1)) {
         counts.addTo(packKey(ERRORS_WITH_OTHER_COLUMN, column, other), 1);
@@ -47,10 +47,9 @@ public final class ErrorCounts {
         counts.addTo(packShapeKey(column, ValueFeature.hashShape(value.getBytes())), 1);
         counts.addTo(packValueKey(column, value), 1);
       }
-      if (row.getSourceMask() != 0) {
+      if (sourceMask != 0) {
         counts.addTo(
-            packKey(ERRORS_FROM_SOURCE, column, Long.numberOfTrailingZeros(row.getSourceMask())),
-            1);
+            packKey(ERRORS_FROM_SOURCE, column, Long.numberOfTrailingZeros(sourceMask)), 1);
       }
     }
   }

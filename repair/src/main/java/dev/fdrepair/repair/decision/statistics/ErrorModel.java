@@ -1,8 +1,11 @@
 package dev.fdrepair.repair.decision.statistics;
 
 import dev.fdrepair.core.Value;
+import dev.fdrepair.core.exchange.Exchange;
 import dev.fdrepair.repair.decision.model.InferenceParameters;
 import dev.fdrepair.repair.decision.model.Parameter;
+import dev.fdrepair.repair.decision.model.RewriteStates;
+import dev.fdrepair.repair.decision.model.RowTimeline;
 import dev.fdrepair.repair.decision.model.RuleIndex;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -18,11 +21,16 @@ public final class ErrorModel {
   /** So many errors may have one value by coincidence. */
   private static final double PRIOR_VALUE_ERROR_COUNT = 2.5;
 
+  /** A default is at least so many times as frequent in minority cells as in others. */
+  private static final double DEFAULT_VALUE_ENRICHMENT = 20;
+
   private static final double DEFAULT_VALUE_FACTOR = 3;
 
   /** Noisy dependents do not show that their key is noisy too. */
   private static final double MAX_KEY_ERROR_RATE = 0.002;
 
+  private final RuleIndex rules;
+  private final InferenceParameters parameters;
   private final TableSample sample;
   private final Sources sources;
   private final ErrorCounts counts;
@@ -37,17 +45,19 @@ public final class ErrorModel {
   /**
    * Builds the model from the counts of all workers.
    *
-   * @param repairCounts the cells that the first iteration has repaired, or null before it.
-   *     Minority cells do not show which errors occur together, because a wrong key puts all its
-   *     dependents into the minority.
+   * @param repairCounts the cells of the clear repairs, or null before those. Minority cells do not
+   *     show which errors occur together, because a wrong key puts all its dependents into the
+   *     minority.
    */
-  public ErrorModel(
+  private ErrorModel(
       RuleIndex rules,
       InferenceParameters parameters,
       TableSample sample,
       Sources sources,
       ErrorCounts minorityCounts,
       @Nullable ErrorCounts repairCounts) {
+    this.rules = rules;
+    this.parameters = parameters;
     this.sample = sample;
     this.sources = sources;
     this.minorityCounts = minorityCounts;
@@ -78,6 +88,40 @@ public final class ErrorModel {
     for (int source = 0; source < sources.values().size(); source++) {
       estimateSourceCosts(source, errorCount, parameters.get(Parameter.NOISY_SOURCE_FACTOR));
     }
+  }
+
+  /**
+   * Estimates the model from the minority cells of the rows that no client has edited, in two
+   * rounds. Collective.
+   */
+  public static ErrorModel estimateModel(
+      RuleIndex rules,
+      InferenceParameters parameters,
+      TableSample sample,
+      MinorityCells minorities,
+      Exchange exchange) {
+    var noRewrites = new RewriteStates();
+    int[] positions =
+        IntStream.range(0, minorities.getRowCount())
+            .filter(position ->
+                !new RowTimeline(rules, noRewrites, minorities.getRow(position)).hasNewEdit())
+            .toArray();
+    Sources sources = Sources.findSources(rules, sample, minorities, positions, exchange);
+    var counts = new ErrorCounts();
+    for (int position : positions) {
+      counts.addErrors(
+          minorities.getCells(position),
+          minorities.getColumns(position),
+          sources.findMask(
+              column -> rules.getTable().getValue(minorities.getRow(position), column)));
+    }
+    return new ErrorModel(
+        rules, parameters, sample, sources, counts.sumOverWorkers(exchange), null);
+  }
+
+  /** Returns the model that also knows the errors which all workers have repaired. */
+  public ErrorModel withRepairCounts(ErrorCounts repairCounts) {
+    return new ErrorModel(rules, parameters, sample, sources, minorityCounts, repairCounts);
   }
 
   public ValueModel getValueModel(int column) {
@@ -131,7 +175,8 @@ public final class ErrorModel {
   public double getDefaultValueEvidence(int column, Value value, long ownRowCount) {
     double expectedCount =
         minorityCounts.countErrors(column)
-            * (StrictMath.exp(-sample.getModel(column).getFrequencyCost(value))
+            * (DEFAULT_VALUE_ENRICHMENT
+                    * StrictMath.exp(-sample.getModel(column).getFrequencyCost(value))
                 + 1.0 / ErrorCounts.BUCKET_COUNT);
     double ratio =
         (minorityCounts.countErrorsWithValue(column, value) - ownRowCount)

@@ -3,10 +3,10 @@ package dev.fdrepair.repair.decision.statistics;
 import com.google.common.collect.Multiset;
 import dev.fdrepair.core.Value;
 import dev.fdrepair.core.exchange.Exchange;
-import dev.fdrepair.repair.decision.model.DisputedRow;
 import dev.fdrepair.repair.decision.model.RuleIndex;
 import dev.fdrepair.repair.table.CellBatch;
 import dev.fdrepair.repair.table.RowCells;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Collections;
 import java.util.Comparator;
@@ -36,9 +36,16 @@ public record Sources(int column, List<Value> values, List<Double> rowShares) {
   /** The smallest significant chi-square statistic, in standard deviations above its mean. */
   private static final double MIN_SIGNIFICANCE = 5;
 
-  /** Finds the source column from this worker's minority cells, in one round. Collective. */
+  /**
+   * Finds the source column from the rows at {@code positions} of {@code minorities}, in one round.
+   * Collective.
+   */
   public static Sources findSources(
-      RuleIndex rules, TableSample sample, List<DisputedRow> rows, Exchange exchange) {
+      RuleIndex rules,
+      TableSample sample,
+      MinorityCells minorities,
+      int[] positions,
+      Exchange exchange) {
     List<Sources> candidates =
         IntStream.range(0, rules.getColumnCount())
             .filter(column -> rules.getDeterminantsOf(column).length == 0)
@@ -46,8 +53,7 @@ public record Sources(int column, List<Value> values, List<Double> rowShares) {
             .filter(candidate -> candidate.values.size() > 1)
             .toList();
     var localCounts = new ErrorCounts();
-    int[] rowIndexes = rows.stream().mapToInt(DisputedRow::getIndex).toArray();
-    List<BitSet> minorityColumns = rows.stream().map(DisputedRow::findMinorityColumns).toList();
+    int[] rowIndexes = Arrays.stream(positions).map(minorities::getRow).toArray();
     int[] sampledRows =
         TableSample.selectRows(
             rules.getTable(), sample.getTableRowCount(), SAMPLE_SIZE_FACTOR * sample.getSize());
@@ -62,7 +68,7 @@ public record Sources(int column, List<Value> values, List<Double> rowShares) {
         localCounts.addMinorityCells(
             candidate.column,
             Long.numberOfTrailingZeros(candidate.getMask(cells[i])),
-            candidate.countCells(rules, minorityColumns.get(i)));
+            candidate.countCells(rules, minorities.getColumns(positions[i])));
       }
     }
     ErrorCounts counts = localCounts.sumOverWorkers(exchange);

@@ -11,6 +11,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
+import java.util.function.DoubleSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -51,6 +52,16 @@ public final class ValueModel {
       return count;
     }
   }
+
+  private static final int CACHE_SIZE = 256;
+
+  private record CachedCost(Value left, Value right, double cost) {}
+
+  /**
+   * A search prices the same values many times. The elements are immutable, so a race only repeats
+   * the work.
+   */
+  private final @Nullable CachedCost[] cachedCosts = new CachedCost[CACHE_SIZE];
 
   private final Multiset<Value> values;
   private final Multiset<Value> allValues;
@@ -131,7 +142,7 @@ public final class ValueModel {
 
   /** Returns the additional cost of a rare value with a trait that no other sampled value has. */
   public double getAnomalyCost(Value value) {
-    return getAnomalyCost(value, false);
+    return computeCached(value, value, () -> getAnomalyCost(value, false));
   }
 
   /**
@@ -165,10 +176,27 @@ public final class ValueModel {
 
   /** Returns the cost of two unrelated values of this column being as similar as these, or 0. */
   public double getSimilarityCost(Value left, Value right) {
-    double information = ValueSimilarity.measureSharedInformation(left, right);
-    return information == 0
-        ? 0
-        : Math.max(0, -StrictMath.log(similarPairShare.get() + StrictMath.exp(-information)));
+    boolean isOrdered = left.hashCode() <= right.hashCode();
+    return computeCached(
+        isOrdered ? left : right,
+        isOrdered ? right : left,
+        () -> {
+          double information = ValueSimilarity.measureSharedInformation(left, right);
+          return information == 0
+              ? 0
+              : Math.max(0, -StrictMath.log(similarPairShare.get() + StrictMath.exp(-information)));
+        });
+  }
+
+  /** Returns the anomaly cost of one value, or the similarity cost of two different ones. */
+  private double computeCached(Value left, Value right, DoubleSupplier function) {
+    int slot = (left.hashCode() * 31 + (right.hashCode() >>> 7)) & (CACHE_SIZE - 1);
+    CachedCost cached = cachedCosts[slot];
+    if (cached == null || !cached.left().equals(left) || !cached.right().equals(right)) {
+      cached = new CachedCost(left, right, function.getAsDouble());
+      cachedCosts[slot] = cached;
+    }
+    return cached.cost();
   }
 
   private double getCountCost(int count) {

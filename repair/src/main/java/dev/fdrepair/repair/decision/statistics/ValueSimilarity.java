@@ -1,11 +1,12 @@
 package dev.fdrepair.repair.decision.statistics;
 
+import com.google.common.base.CharMatcher;
 import dev.fdrepair.core.EditDistance;
 import dev.fdrepair.core.Value;
 import java.util.Arrays;
 
 /** Recognizes two spellings of one value: a typo, another format or an abbreviation. */
-final class ValueSimilarity {
+public final class ValueSimilarity {
   private static final int BYTES_PER_EXTRA_EDIT = 8;
   private static final int MAX_EDIT_COUNT = 16;
   private static final int MAX_COMPARED_LENGTH = 1024;
@@ -13,6 +14,8 @@ final class ValueSimilarity {
 
   /** The information of one character that both values have, as a cost. */
   private static final double CHARACTER_INFORMATION = 1.7;
+
+  private static final CharMatcher DIGITS = CharMatcher.inRange('0', '9');
 
   private ValueSimilarity() {}
 
@@ -27,6 +30,10 @@ final class ValueSimilarity {
           compareNormalized(normalizeBytes(left.getBytes()), normalizeBytes(right.getBytes()));
     }
     return CHARACTER_INFORMATION * Math.max(0, sharedLength - 0.5);
+  }
+
+  public static boolean differsOnlyInDigits(Value left, Value right) {
+    return DIGITS.removeFrom(left.toString()).equals(DIGITS.removeFrom(right.toString()));
   }
 
   private static int compareNormalized(byte[] left, byte[] right) {

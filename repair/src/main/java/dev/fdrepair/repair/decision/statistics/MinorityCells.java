@@ -1,0 +1,151 @@
+package dev.fdrepair.repair.decision.statistics;
+
+import dev.fdrepair.core.Value;
+import dev.fdrepair.core.env.Scheduler;
+import dev.fdrepair.repair.count.GroupRows;
+import dev.fdrepair.repair.count.GroupSummary;
+import dev.fdrepair.repair.decision.model.RuleIndex;
+import dev.fdrepair.repair.table.RowCells;
+import dev.fdrepair.repair.table.RowOrder;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * This worker's cells that lack the undisputed value of one of their groups, in flat arrays. An
+ * <em>entry</em> is one cell under one rule; a row's entries are adjacent. Immutable.
+ */
+public final class MinorityCells {
+  private static final int GROUPS_PER_TASK = 1024;
+
+  private final List<GroupRows> groups;
+  private final int[] groupIndexes;
+  private final int[] columns;
+  private final @Nullable Value[] values;
+
+  /** The distinct rows, ascending, and the first entry of each. */
+  private final IntArrayList rows = new IntArrayList();
+
+  private final IntArrayList firstEntries = new IntArrayList();
+
+  /** The cells that one task has found, in the order of their groups. */
+  private record Chunk(
+      IntArrayList rows,
+      IntArrayList groupIndexes,
+      IntArrayList columns,
+      List<@Nullable Value> values) {
+    Chunk() {
+      this(new IntArrayList(), new IntArrayList(), new IntArrayList(), new ArrayList<>());
+    }
+  }
+
+  /** Reads the violated columns of the selected rows of {@code groups}. */
+  public MinorityCells(RuleIndex rules, List<GroupRows> groups, Scheduler scheduler) {
+    this.groups = groups;
+    var all = new Chunk();
+    List<Integer> starts =
+        IntStream.range(0, Math.ceilDiv(groups.size(), GROUPS_PER_TASK))
+            .mapToObj(task -> task * GROUPS_PER_TASK)
+            .toList();
+    for (Chunk chunk : scheduler.mapInParallel(starts, start -> readChunk(rules, groups, start))) {
+      all.rows.addAll(chunk.rows);
+      all.groupIndexes.addAll(chunk.groupIndexes);
+      all.columns.addAll(chunk.columns);
+      all.values.addAll(chunk.values);
+    }
+    RowOrder order = RowOrder.sortRows(all.rows.toIntArray());
+    groupIndexes = new int[all.rows.size()];
+    columns = new int[groupIndexes.length];
+    values = new Value[groupIndexes.length];
+    for (int entry = 0; entry < groupIndexes.length; entry++) {
+      int index = order.originalIndexes()[entry];
+      groupIndexes[entry] = all.groupIndexes.getInt(index);
+      columns[entry] = all.columns.getInt(index);
+      values[entry] = all.values.get(index);
+      if (rows.isEmpty() || rows.topInt() != order.rows()[entry]) {
+        rows.add(order.rows()[entry]);
+        firstEntries.add(entry);
+      }
+    }
+    firstEntries.add(groupIndexes.length);
+  }
+
+  public int getRowCount() {
+    return rows.size();
+  }
+
+  /** Returns the working table's index of the row at {@code position}. */
+  public int getRow(int position) {
+    return rows.getInt(position);
+  }
+
+  /**
+   * Returns the first entry of the row at {@code position}; for the row count, the number of
+   * entries.
+   */
+  public int getFirstEntry(int position) {
+    return firstEntries.getInt(position);
+  }
+
+  public GroupRows getGroup(int entry) {
+    return groups.get(groupIndexes[entry]);
+  }
+
+  public int getColumn(int entry) {
+    return columns[entry];
+  }
+
+  public @Nullable Value getValue(int entry) {
+    return values[entry];
+  }
+
+  /** Returns the minority columns of the row at {@code position}. */
+  public BitSet getColumns(int position) {
+    var result = new BitSet();
+    for (int entry = getFirstEntry(position); entry < getFirstEntry(position + 1); entry++) {
+      result.set(columns[entry]);
+    }
+    return result;
+  }
+
+  /** Returns the minority columns of any row of the working table. */
+  public BitSet findColumns(int row) {
+    int position = Arrays.binarySearch(rows.elements(), 0, rows.size(), row);
+    return position < 0 ? new BitSet() : getColumns(position);
+  }
+
+  /** Returns the row at {@code position}, of which only the minority cells may be read. */
+  public RowCells getCells(int position) {
+    return column -> {
+      int entry = getFirstEntry(position);
+      while (columns[entry] != column) {
+        entry++;
+      }
+      return values[entry];
+    };
+  }
+
+  private static Chunk readChunk(RuleIndex rules, List<GroupRows> groups, int start) {
+    var chunk = new Chunk();
+    for (int index = start; index < Math.min(groups.size(), start + GROUPS_PER_TASK); index++) {
+      GroupRows group = groups.get(index);
+      GroupSummary summary = group.summary();
+      for (int column : rules.getDependents(group.determinant().index())) {
+        for (int i = 0; summary.isViolated(column) && i < group.rows().length; i++) {
+          Value value = rules.getTable().getValue(group.rows()[i], column);
+          if (summary.isDissenting(column, value)) {
+            chunk.rows.add(group.rows()[i]);
+            chunk.groupIndexes.add(index);
+            chunk.columns.add(column);
+            chunk.values.add(value);
+          }
+        }
+      }
+    }
+    return chunk;
+  }
+}
