@@ -98,7 +98,7 @@ class LogArchiveTest {
   }
 
   @Test
-  void largeLogKeepsItsOwnFiles() {
+  void largeLogKeepsItsOwnChecksummedFiles() {
     fixture.loadRows(
         IntStream.range(1, 1_000)
             .mapToObj(id -> createRow(Integer.toString(id), "", id + "x".repeat(2_000)))
@@ -116,6 +116,16 @@ class LogArchiveTest {
     assertThat(listFiles(FileKind.PATCH)).contains(patchName);
     assertThat(listFiles(FileKind.SUPERSEDED)).hasSize(1);
     assertThat(fixture.readLog(passId)).isEqualTo(expectedLogs.get(passId));
+
+    String flagsName = listFiles(FileKind.SUPERSEDED).getFirst();
+    byte[] content = fixture.disk.contents.get(flagsName);
+    for (int offset = 0; offset < content.length; offset++) {
+      content[offset] ^= 1;
+      assertThatThrownBy(() -> fixture.readLog(passId))
+          .isInstanceOf(CorruptFileException.class)
+          .hasMessageContaining(flagsName);
+      content[offset] ^= 1;
+    }
   }
 
   @Test
