@@ -184,8 +184,7 @@ final class StorageBenchmark implements StoreHost {
     for (String name : List.of("policy_no", "email")) {
       int column = workload.getSchema().getColumnIndex(name);
       List<ColumnVector> vectors = batches.stream().map(batch -> batch.getColumn(column)).toList();
-      int[] codes =
-          IntStream.range(0, rowCount / 4 + 1).map(i -> 4 * i + random.nextInt(4)).toArray();
+      int[] codes = IntStream.range(0, rowCount / 2).map(i -> 4 * i + random.nextInt(4)).toArray();
       int[] lengths = new int[codes.length];
       measureTime(
           "visitValues of every 4th " + name + ", per value",

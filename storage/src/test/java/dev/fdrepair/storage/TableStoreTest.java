@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
 import dev.fdrepair.core.ErrorCode;
+import dev.fdrepair.core.table.CellHistory;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
@@ -217,6 +218,34 @@ class TableStoreTest {
     fixture.store.finishCompaction(formerPosition, "");
 
     assertThat(fixture.scanLiveRows()).containsExactly(createRow("2", "60601", null));
+  }
+
+  @Test
+  void compactionWaitsUntilAPassHasStagedItsPatch() {
+    long passId = fixture.addMarker();
+    IntStream.range(0, 20).forEach(id -> fixture.putCell(Integer.toString(id), ZIP, "60601"));
+    assertThat(fixture.store.isCompacting()).isFalse();
+
+    fixture.stagePatch(passId, CITY, "New York");
+
+    assertThat(fixture.store.isCompacting()).isTrue();
+  }
+
+  @Test
+  void editIsNewAgainWhenTheRepairThatSawItIsUndone() {
+    fixture.putCell("1", ZIP, "10002");
+    long passId = stageCityPatch();
+    fixture.store.recordRepair(passId);
+    fixture.commitOperation(passId);
+    assertThat(readZipHistory().isNew()).isFalse();
+
+    fixture.store.recordUndo(passId);
+
+    assertThat(readZipHistory().isNew()).isTrue();
+  }
+
+  private CellHistory readZipHistory() {
+    return fixture.store.openLive().getBatches().getFirst().getHistory(0).getCell(ZIP);
   }
 
   private long stageCityPatch() {

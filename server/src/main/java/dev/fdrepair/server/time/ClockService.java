@@ -75,7 +75,9 @@ public final class ClockService {
     this.shardMaps = shardMaps;
     this.file = dataDirectory.resolve("logical-time");
     this.saveExecutor = environment.scheduler().createSerialExecutor("logical-time");
-    this.clock = new LogicalClock(environment.scheduler(), readSavedTime(environment.disk(), file));
+    this.clock =
+        new LogicalClock(
+            environment.scheduler()::getNanoTime, readSavedTime(environment.disk(), file));
     this.lastSavedTime = clock.getTime();
   }
 

@@ -1,10 +1,10 @@
 package dev.fdrepair.server.time;
 
 import com.google.errorprone.annotations.concurrent.GuardedBy;
-import dev.fdrepair.core.env.Scheduler;
 import dev.fdrepair.server.time.proto.ClockReading;
 import java.time.Duration;
 import java.util.concurrent.TimeUnit;
+import java.util.function.LongSupplier;
 
 /**
  * One node's estimate of the cluster's logical time. It advances with the monotonic clock, and
@@ -20,7 +20,7 @@ public final class LogicalClock {
   /** How often the time must be saved. */
   static final Duration SAVE_INTERVAL = Duration.ofMinutes(1);
 
-  private final Scheduler scheduler;
+  private final LongSupplier nanoClock;
   private final long savedTime;
   private final long restartTime;
 
@@ -35,8 +35,8 @@ public final class LogicalClock {
   private boolean isProvisional = true;
 
   /** Continues after {@code savedTime}, which is 0 on a node that has saved none. */
-  LogicalClock(Scheduler scheduler, long savedTime) {
-    this.scheduler = scheduler;
+  LogicalClock(LongSupplier nanoClock, long savedTime) {
+    this.nanoClock = nanoClock;
     this.savedTime = savedTime;
     restartTime = savedTime == 0 ? 1 : savedTime + 2 * SAVE_INTERVAL.toMillis();
     observedOffset = savedTime - getMonotonicMillis();
@@ -79,6 +79,6 @@ public final class LogicalClock {
   }
 
   private long getMonotonicMillis() {
-    return Math.floorDiv(scheduler.getNanoTime(), TimeUnit.MILLISECONDS.toNanos(1));
+    return Math.floorDiv(nanoClock.getAsLong(), TimeUnit.MILLISECONDS.toNanos(1));
   }
 }
