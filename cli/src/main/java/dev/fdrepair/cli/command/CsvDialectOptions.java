@@ -4,9 +4,9 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.base.Preconditions;
 import dev.fdrepair.cli.file.CsvOptions;
+import dev.fdrepair.core.ErrorCode;
+import dev.fdrepair.core.FdRepairException;
 import java.nio.charset.Charset;
-import java.util.Optional;
-import java.util.OptionalInt;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.ITypeConverter;
 import picocli.CommandLine.Option;
@@ -14,6 +14,8 @@ import picocli.CommandLine.TypeConversionException;
 
 /** The options that describe CSV input or output. */
 class CsvDialectOptions {
+  private static final String PUNCTUATION = "[\\p{Punct}&&[^#,;|]]";
+
   @Option(
       names = "--delimiter",
       paramLabel = "CHAR",
@@ -38,16 +40,34 @@ class CsvDialectOptions {
       description = "The CSV quote character, or 'none' if fields are never quoted. Default: \".")
   @Nullable Character quote;
 
-  CsvOptions toCsvOptions() {
-    return new CsvOptions(
-        Optional.ofNullable(delimiter),
-        encoding,
-        getSkippedLineCount(),
-        Optional.ofNullable(quote));
-  }
+  @Option(
+      names = "--escape",
+      paramLabel = "CHAR",
+      order = 51,
+      converter = EscapeConverter.class,
+      description =
+          "The CSV character that makes the next quote or delimiter literal. Default: quotes are doubled.")
+  @Nullable Character escape;
 
-  OptionalInt getSkippedLineCount() {
-    return OptionalInt.empty();
+  @Option(
+      names = "--null-value",
+      paramLabel = "TEXT",
+      order = 51,
+      description = "The CSV field that is NULL, such as NA or \"\". Default: an empty field.")
+  @Nullable String nullValue;
+
+  CsvOptions toCsvOptions() {
+    if (delimiter != null && (delimiter.equals(quote) || delimiter.equals(escape))) {
+      throw new FdRepairException(
+          ErrorCode.INVALID_INPUT,
+          "expected --quote and --escape to differ from --delimiter '" + delimiter + "'");
+    }
+    return CsvOptions.DEFAULT
+        .withOption(CsvOptions.DELIMITER, delimiter)
+        .withOption(CsvOptions.ENCODING, encoding)
+        .withOption(CsvOptions.QUOTE, quote)
+        .withOption(CsvOptions.ESCAPE, escape)
+        .withOption(CsvOptions.NULL_VALUE, nullValue);
   }
 
   static final class DelimiterConverter implements ITypeConverter<Character> {
@@ -70,9 +90,20 @@ class CsvDialectOptions {
       if (text.equalsIgnoreCase("none")) {
         return CsvOptions.NO_QUOTE;
       }
-      if (!text.matches("[\\p{Punct}&&[^#,;|]]")) {
+      if (!text.matches(PUNCTUATION)) {
         throw new TypeConversionException(
             "expected 'none' or one punctuation character other than #,;| but got '" + text + "'");
+      }
+      return text.charAt(0);
+    }
+  }
+
+  static final class EscapeConverter implements ITypeConverter<Character> {
+    @Override
+    public Character convert(String text) {
+      if (!text.matches(PUNCTUATION)) {
+        throw new TypeConversionException(
+            "expected one punctuation character other than #,;| but got '" + text + "'");
       }
       return text.charAt(0);
     }

@@ -120,7 +120,7 @@ final class ExportCommand extends TableCommand {
             .setView(view.getSelector())
             .setDirectory(output.toAbsolutePath().toString())
             .setParquet(format == Format.PARQUET || FileFormats.hasParquetExtension(output))
-            .putAllCsvOptions(csv.toCsvOptions().toArguments());
+            .putAllCsvOptions(csv.toCsvOptions().arguments());
     return new NodeExporter(client, this::printProgress).exportShards(request.build());
   }
 

@@ -1,6 +1,7 @@
 package dev.fdrepair.cli.command;
 
 import dev.fdrepair.cli.ExitCodes;
+import dev.fdrepair.cli.file.CsvOptions;
 import dev.fdrepair.cli.file.CsvRecords;
 import dev.fdrepair.cli.file.NodeFilesProvider;
 import dev.fdrepair.cli.terminal.Terminal;
@@ -111,15 +112,35 @@ final class LoadCommand extends TableCommand {
             Objects.requireNonNullElse(
                 onDuplicate, ifNewerColumn == null ? OnDuplicate.ERROR : OnDuplicate.NEWEST),
             Optional.ofNullable(ifNewerColumn));
+    CsvOptions options =
+        csv.toCsvOptions().withOption(CsvOptions.OMIT_ROW_INDEX, !storesRowIndex(client));
     BulkLoader loader = client.getLoader();
     if (isOnNodes) {
       NodeSource source =
           NodeFilesProvider.createSource(
-              paths, csv.toCsvOptions(), client.getControllerClient().getShardMap());
+              paths, options, client.getControllerClient().getShardMap());
       return loader.loadRows(request, source, createProgressListener(terminal));
     }
     return loader.loadRows(
-        request, csv.openFiles(paths, terminal), createProgressListener(terminal));
+        request,
+        CsvInputOptions.openFiles(paths, options, terminal),
+        createProgressListener(terminal));
+  }
+
+  /** Whether the existing table, or else the key of the new one, has the row index column. */
+  private boolean storesRowIndex(FdRepairClient client) {
+    try {
+      return client
+          .openTable(table)
+          .getSchema()
+          .columnNames()
+          .contains(CsvOptions.ROW_INDEX_COLUMN);
+    } catch (FdRepairException failure) {
+      if (failure.getCode() != ErrorCode.TABLE_NOT_FOUND) {
+        throw failure;
+      }
+      return CsvRecords.parseColumnNames(keyColumns).contains(CsvOptions.ROW_INDEX_COLUMN);
+    }
   }
 
   private static String formatResult(LoadJson load) {

@@ -6,6 +6,7 @@ import com.google.common.collect.Iterables;
 import dev.fdrepair.cli.cluster.Clients;
 import dev.fdrepair.cli.cluster.LocalCluster;
 import dev.fdrepair.cli.cluster.NodeOptions;
+import dev.fdrepair.cli.file.CsvOptions;
 import dev.fdrepair.cli.file.CsvRecords;
 import dev.fdrepair.cli.file.TemporaryDirectory;
 import dev.fdrepair.cli.run.KeyedInput;
@@ -62,7 +63,8 @@ final class TemporaryTableOptions {
 
   KeyedInput openInput(Path path, Terminal terminal) {
     return KeyedInput.of(
-        csv.openFiles(List.of(path), terminal), CsvRecords.parseColumnNames(keyColumns));
+        CsvInputOptions.openFiles(List.of(path), csv.toCsvOptions(), terminal),
+        CsvRecords.parseColumnNames(keyColumns));
   }
 
   /**
@@ -109,7 +111,10 @@ final class TemporaryTableOptions {
             "the rules need reference table \"%s\"; pass --reference %s=PATH"
                 .formatted(table, table));
       }
-      references.add(KeyedInput.ofReference(table, csv.openFiles(List.of(path), terminal)));
+      CsvOptions options = csv.toCsvOptions().withOption(CsvOptions.COLUMNS, null);
+      references.add(
+          KeyedInput.ofReference(
+              table, CsvInputOptions.openFiles(List.of(path), options, terminal)));
     }
     return references;
   }

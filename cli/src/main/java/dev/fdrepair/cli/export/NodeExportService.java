@@ -77,7 +77,7 @@ public final class NodeExportService {
     FileFormat format =
         request.getParquet()
             ? FileFormats.PARQUET
-            : CsvOptions.fromArguments(request.getCsvOptionsMap()).getOutputFormat();
+            : new CsvOptions(request.getCsvOptionsMap()).getOutputFormat();
     var exporter =
         new Exporter(
             scheduler,

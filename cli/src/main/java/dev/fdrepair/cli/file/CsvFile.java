@@ -3,29 +3,39 @@ package dev.fdrepair.cli.file;
 import de.siegmar.fastcsv.reader.CsvParseException;
 import dev.fdrepair.client.load.RowSink;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.SequencedMap;
 
 /** A CSV input file. A row's position is the line on which it starts. Blank rows are skipped. */
 final class CsvFile implements TableFile {
   static final long DEFAULT_SPLIT_BYTES = 32 << 20;
   static final String QUOTE_HINT =
       "; if quotes are ordinary characters in this file, pass --quote none";
+  static final String ESCAPE_HINT = ", and if a backslash escapes them, --escape '\\'";
 
   private final CsvInput input;
   private final CsvSplitter splitter;
   private final CsvFormat format;
   private final CsvHeader header;
+  private final int firstFieldIndex;
   private final List<String> columnNames;
 
   CsvFile(Path path, CsvOptions options, long splitBytes) {
-    input = new CsvInput(path, options);
-    boolean hasByteOrderMark = input.hasByteOrderMark();
+    input = CsvInput.openInput(path, options);
     header = CsvHeader.readHeader(input);
-    format =
-        new CsvFormat(
-            header.delimiter(), options.getQuoteCharacter(), options.encoding(), hasByteOrderMark);
-    columnNames = header.getColumnNames();
-    splitter = new CsvSplitter(input, format, splitBytes);
+    CsvDialect dialect = options.createDialect(header.delimiter());
+    SequencedMap<String, String> fieldsByName = header.nameColumns();
+    var headerFormat =
+        new CsvFormat.HeaderFormat(
+            input.hasByteOrderMark(),
+            input.declaredDelimiter().isPresent(),
+            header.isInFile(),
+            fieldsByName);
+    format = new CsvFormat(dialect, input.encoding(), headerFormat, input.isGzip());
+    firstFieldIndex = options.omitsRowIndex() && header.hasRowIndex() ? 1 : 0;
+    columnNames = fieldsByName.keySet().stream().skip(firstFieldIndex).toList();
+    splitter = new CsvSplitter(input, dialect, splitBytes);
   }
 
   @Override
@@ -53,7 +63,9 @@ final class CsvFile implements TableFile {
     CsvRange range = splitter.findRange(split);
     var handler =
         new CsvRowHandler(
+            firstFieldIndex,
             columnNames.size(),
+            format.dialect(),
             range.precedingLineCount(),
             isQuotingUncertain()
                 ? new UnquotedLines(header.delimiter(), header.fields().size())
@@ -74,7 +86,8 @@ final class CsvFile implements TableFile {
       // The parser counts lines from the start of the range.
       String cause = String.valueOf(failure.getMessage()).replaceFirst(" \\(record starting.*", "");
       throw FileErrors.createError(
-          input.describeLine(handler.getLine()), "malformed quotes: " + cause + QUOTE_HINT);
+          input.describeLine(handler.getLine()),
+          "malformed quotes: " + cause + QUOTE_HINT + ESCAPE_HINT);
     }
   }
 
@@ -85,17 +98,30 @@ final class CsvFile implements TableFile {
 
   @Override
   public String describeHeader() {
-    return input.describeLine(header.line());
+    return header.isInFile() ? input.describeLine(header.line()) : input.path() + ", --columns";
   }
 
   @Override
   public List<String> getNotices() {
-    return header.notices().stream().map(notice -> describeHeader() + ": " + notice).toList();
+    List<String> notices = new ArrayList<>(header.notices());
+    if (firstFieldIndex > 0) {
+      notices.add(
+          "the unnamed first column is skipped as a row index; to load it, name it or use it as --key "
+              + CsvOptions.ROW_INDEX_COLUMN);
+    }
+    List<String> generatedNames =
+        columnNames.stream().filter(name -> !header.fields().contains(name)).toList();
+    if (!generatedNames.isEmpty()) {
+      notices.add(
+          "reading the unnamed or repeated columns as " + String.join(", ", generatedNames));
+    }
+    return notices.stream().map(notice -> describeHeader() + ": " + notice).toList();
   }
 
   /** Files with tabs or bars are often written without quoting. */
   private boolean isQuotingUncertain() {
-    return input.options().quote().isEmpty()
+    return !input.options().hasOption(CsvOptions.QUOTE)
+        && !format.dialect().hasEscape()
         && header.delimiter() != ','
         && header.delimiter() != ';';
   }
@@ -109,9 +135,10 @@ final class CsvFile implements TableFile {
               + ", and otherwise --quote '\"'");
     }
     int fieldCount = row.getFieldCount();
+    int minFieldCount = firstFieldIndex + columnNames.size();
     String cause;
-    if (fieldCount < columnNames.size() || fieldCount > header.fields().size()) {
-      cause = "expected %d fields, but got %d".formatted(columnNames.size(), fieldCount);
+    if (fieldCount < minFieldCount || fieldCount > header.fields().size()) {
+      cause = "expected %d fields, but got %d".formatted(minFieldCount, fieldCount);
     } else if (row.hasExtraValue()) {
       cause = "a value follows the last named column, \"" + columnNames.getLast() + "\"";
     } else {

@@ -1,20 +1,17 @@
 package dev.fdrepair.cli.file;
 
-import static java.util.Objects.requireNonNull;
+import static java.nio.charset.StandardCharsets.UTF_16;
+import static java.nio.charset.StandardCharsets.UTF_16BE;
 
-import com.google.common.base.CharMatcher;
-import de.siegmar.fastcsv.writer.CsvWriter;
-import de.siegmar.fastcsv.writer.LineDelimiter;
-import de.siegmar.fastcsv.writer.QuoteStrategies;
-import de.siegmar.fastcsv.writer.QuoteStrategy;
 import dev.fdrepair.core.ErrorCode;
 import dev.fdrepair.core.FdRepairException;
 import dev.fdrepair.core.Value;
+import java.io.BufferedOutputStream;
+import java.io.BufferedWriter;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.io.OutputStreamWriter;
-import java.io.UncheckedIOException;
 import java.io.Writer;
 import java.nio.channels.FileChannel;
 import java.nio.charset.CharacterCodingException;
@@ -23,29 +20,74 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.List;
+import java.util.Map;
+import java.util.zip.GZIPOutputStream;
 import org.jspecify.annotations.Nullable;
 
-/** Writes CSV with LF line ends. NULL is an empty field, and the empty string is quoted. */
-record CsvFormat(char delimiter, char quote, Charset encoding, boolean hasByteOrderMark)
+/**
+ * Writes CSV with LF line ends. With gzip, the header and the rows are separate members, so that
+ * parts are merged without decompression.
+ */
+record CsvFormat(CsvDialect dialect, Charset encoding, HeaderFormat header, boolean isGzip)
     implements FileFormat {
-  static CsvFormat of(CsvOptions options) {
-    return new CsvFormat(
-        options.delimiter().orElse(','), options.getQuoteCharacter(), options.encoding(), false);
+  private static final int BUFFER_BYTES = 64 << 10;
+
+  /**
+   * What precedes the rows.
+   *
+   * @param declaresDelimiter whether the first line is {@code sep=} and the delimiter
+   * @param originalNames the header field by column name, which is generated if the field is empty
+   *     or repeated
+   */
+  record HeaderFormat(
+      boolean hasByteOrderMark,
+      boolean declaresDelimiter,
+      boolean hasColumnNames,
+      Map<String, String> originalNames) {}
+
+  CsvFormat {
+    dialect.checkNullValue();
+    if (encoding.equals(UTF_16)) {
+      // This encoder would write a byte order mark before the rows of each part.
+      encoding = UTF_16BE;
+      header =
+          new HeaderFormat(
+              true, header.declaresDelimiter, header.hasColumnNames, header.originalNames);
+    }
   }
 
-  CsvFormat withDelimiter(char newDelimiter) {
-    return new CsvFormat(newDelimiter, quote, encoding, hasByteOrderMark);
+  static CsvFormat of(CsvOptions options) {
+    return new CsvFormat(
+        options.createDialect(options.getDelimiter().orElse(',')),
+        options.getEncoding(),
+        new HeaderFormat(false, false, true, Map.of()),
+        false);
+  }
+
+  CsvFormat withDelimiter(char delimiter) {
+    return new CsvFormat(
+        new CsvDialect(delimiter, dialect.quote(), dialect.escape(), dialect.nullValue()),
+        encoding,
+        header,
+        isGzip);
+  }
+
+  CsvFormat withGzip(boolean isEnabled) {
+    return new CsvFormat(dialect, encoding, header, isEnabled);
   }
 
   @Override
   public String getExtension() {
-    return ".csv";
+    return isGzip ? ".csv.gz" : ".csv";
   }
 
   @Override
   public RowWriter createWriter(Path file, List<String> columnNames) {
     try {
-      return new CsvRowWriter(startFile(Files.newOutputStream(file), columnNames), this);
+      byte[] headerBytes = encodeHeader(columnNames);
+      var output = new BufferedOutputStream(Files.newOutputStream(file), BUFFER_BYTES);
+      output.write(headerBytes);
+      return new CsvRowWriter(createEncoder(output), dialect, encoding, new StringBuilder());
     } catch (IOException failure) {
       throw FileErrors.createAccessError(file, failure);
     }
@@ -54,14 +96,13 @@ record CsvFormat(char delimiter, char quote, Charset encoding, boolean hasByteOr
   @Override
   public void mergeFiles(List<Path> parts, Path target, List<String> columnNames)
       throws IOException {
-    var header = new ByteArrayOutputStream();
-    startFile(header, columnNames).close();
+    int headerLength = encodeHeader(columnNames).length;
     Files.move(parts.getFirst(), target);
     try (FileChannel output = FileChannel.open(target, StandardOpenOption.WRITE)) {
       output.position(output.size());
       for (Path part : parts.subList(1, parts.size())) {
         try (FileChannel input = FileChannel.open(part, StandardOpenOption.DELETE_ON_CLOSE)) {
-          long position = header.size();
+          long position = headerLength;
           while (position < input.size()) {
             position += input.transferTo(position, input.size() - position, output);
           }
@@ -70,55 +111,58 @@ record CsvFormat(char delimiter, char quote, Charset encoding, boolean hasByteOr
     }
   }
 
-  private String toField(Value cell) {
-    String text = cell.toString();
-    if (quote == CsvOptions.NO_QUOTE && CharMatcher.anyOf(delimiter + "\r\n").matchesAnyOf(text)) {
-      throw new FdRepairException(
-          ErrorCode.INVALID_INPUT,
-          "a cell contains the delimiter or a line break, which --quote none cannot write");
-    }
-    return text;
+  private Writer createEncoder(OutputStream output) throws IOException {
+    return new BufferedWriter(
+        new OutputStreamWriter(
+            isGzip ? new GZIPOutputStream(output, BUFFER_BYTES) : output, encoding.newEncoder()));
   }
 
-  private CsvWriter startFile(OutputStream output, List<String> columnNames) throws IOException {
-    Writer writer = new OutputStreamWriter(output, encoding.newEncoder());
-    if (hasByteOrderMark) {
-      writer.write(TextFiles.BYTE_ORDER_MARK);
+  private byte[] encodeHeader(List<String> columnNames) throws IOException {
+    var bytes = new ByteArrayOutputStream();
+    try (Writer text = createEncoder(bytes)) {
+      if (header.hasByteOrderMark) {
+        text.write(TextFiles.BYTE_ORDER_MARK);
+      }
+      if (header.declaresDelimiter) {
+        text.write("sep=" + dialect.delimiter() + "\n");
+      }
+      if (header.hasColumnNames) {
+        var line = new StringBuilder();
+        for (String name : columnNames) {
+          String field = header.originalNames.getOrDefault(name, name);
+          if (!field.isEmpty()) {
+            dialect.appendField(field, line);
+          }
+          line.append(dialect.delimiter());
+        }
+        text.append(line, 0, line.length() - 1).append('\n');
+      }
     }
-    return CsvWriter.builder()
-        .fieldSeparator(delimiter)
-        .quoteCharacter(quote)
-        .lineDelimiter(LineDelimiter.LF)
-        .quoteStrategy(
-            quote == CsvOptions.NO_QUOTE ? QuoteStrategies.REQUIRED : new BlankFieldQuoting())
-        .build(writer)
-        .writeRecord(columnNames);
+    return bytes.toByteArray();
   }
 
-  /** Quotes the empty string, and white space, which {@link CsvFile} could take for a blank row. */
-  private static final class BlankFieldQuoting implements QuoteStrategy {
-    @Override
-    public boolean quoteEmpty(int line, int fieldIndex) {
-      return true;
-    }
-
-    @Override
-    public boolean quoteValue(int line, int fieldIndex, String value) {
-      return CharMatcher.whitespace().matchesAllOf(value);
-    }
-  }
-
-  private record CsvRowWriter(CsvWriter writer, CsvFormat format) implements RowWriter {
+  private record CsvRowWriter(
+      Writer writer, CsvDialect dialect, Charset encoding, StringBuilder line)
+      implements RowWriter {
     @Override
     public void writeRow(List<@Nullable Value> cells) {
+      line.setLength(0);
+      for (Value cell : cells) {
+        dialect.appendField(cell == null ? null : cell.toString(), line);
+        line.append(dialect.delimiter());
+      }
+      if (line.length() == cells.size()
+          && cells.getFirst() != null
+          && !dialect.isNullQuoted()
+          && dialect.quote() != CsvOptions.NO_QUOTE) {
+        // Without quotes, this row of empty strings would be skipped as blank.
+        line.insert(0, "" + dialect.quote() + dialect.quote());
+      }
+      line.setCharAt(line.length() - 1, '\n');
       try {
-        CsvWriter.CsvWriterRecord fields = writer.writeRecord();
-        for (Value cell : cells) {
-          fields.writeField(cell == null ? null : format.toField(cell));
-        }
-        fields.endRecord();
-      } catch (UncheckedIOException failure) {
-        throw createWriteError(requireNonNull(failure.getCause()));
+        writer.append(line);
+      } catch (IOException failure) {
+        throw createWriteError(failure);
       }
     }
 
@@ -135,9 +179,7 @@ record CsvFormat(char delimiter, char quote, Charset encoding, boolean hasByteOr
       return failure instanceof CharacterCodingException
           ? new FdRepairException(
               ErrorCode.INVALID_INPUT,
-              "a cell has a character that "
-                  + format.encoding
-                  + " cannot encode; pass --encoding utf-8")
+              "a cell has a character that " + encoding + " cannot encode; pass --encoding utf-8")
           : FdRepairException.from(failure);
     }
   }

@@ -7,8 +7,10 @@ import de.siegmar.fastcsv.reader.FieldModifier;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Optional;
+import java.util.SequencedMap;
 import java.util.Set;
 import java.util.stream.IntStream;
 
@@ -17,23 +19,36 @@ import java.util.stream.IntStream;
  * title. The delimiter is the one that splits this record and the following ones equally. A file
  * that is valid as one comma-separated column is read that way, whatever its cells contain.
  *
+ * @param line 0 if the file has no header and the names are those of {@code --columns}
  * @param fields the header's fields without surrounding spaces; the last ones may be empty
  * @param notices the properties of the file whose effect the user may not expect
- * @param isConsistent whether the records that follow have as many fields as the header
+ * @param sampleRows the first records that follow
  */
 record CsvHeader(
-    char delimiter, long line, List<String> fields, List<String> notices, boolean isConsistent) {
+    char delimiter,
+    long line,
+    List<String> fields,
+    List<String> notices,
+    List<CsvRecord> sampleRows) {
+  static final String UNNAMED_COLUMN_PREFIX = "column_";
 
   private static final List<Character> USUAL_DELIMITERS = List.of(',', ';', '\t', '|');
+  private static final List<String> USUAL_NULL_VALUES = List.of("\\N", "NULL", "NA");
   private static final int MAX_TITLE_RECORDS = 5;
   private static final int SAMPLE_RECORDS = 20;
   private static final Comparator<CsvHeader> BEST_FIRST =
       Comparator.comparingLong(CsvHeader::line)
           .thenComparing(CsvHeader::hasOneField)
-          .thenComparing(header -> !header.isConsistent);
+          .thenComparing(header -> !header.isConsistent());
 
   static CsvHeader readHeader(CsvInput input) {
-    List<Character> delimiters = input.options().delimiter().map(List::of).orElse(USUAL_DELIMITERS);
+    List<Character> delimiters =
+        input
+            .options()
+            .getDelimiter()
+            .or(input::declaredDelimiter)
+            .map(List::of)
+            .orElse(USUAL_DELIMITERS);
     List<CsvHeader> candidates =
         delimiters.stream()
             .flatMap(delimiter -> findHeader(input, delimiter).stream())
@@ -42,28 +57,64 @@ record CsvHeader(
             .toList();
     if (candidates.isEmpty()) {
       throw FileErrors.createError(
-          input.describeLine(input.options().skippedLineCount().orElse(0) + 1L),
+          input.describeLine(input.getSkippedLineCount() + 1L),
           "expected a header with the column names, but the file is empty or its quotes are unbalanced"
-              + CsvFile.QUOTE_HINT);
+              + CsvFile.QUOTE_HINT
+              + CsvFile.ESCAPE_HINT);
     }
     CsvHeader header = candidates.getFirst();
     if (candidates.size() > 1 && header.isAmbiguousWith(candidates.get(1))) {
       throw FileErrors.createError(
-          input.describeLine(header.line),
+          input.describeLine(Math.max(1, header.line)),
           "both '%c' and '%c' can be the delimiter; pass --delimiter"
               .formatted(header.delimiter, candidates.get(1).delimiter));
     }
-    header.checkNames(input.describeLine(header.line));
+    if (header.fields.stream().anyMatch(name -> name.indexOf(0) >= 0)) {
+      throw FileErrors.createError(
+          input.describeLine(header.line),
+          "a column name contains NUL; pass the file's encoding, such as --encoding utf-16le");
+    }
+    if (header.fields.stream().allMatch(String::isEmpty)) {
+      throw FileErrors.createError("--columns", "expected at least one column name");
+    }
     return header;
   }
 
-  /** Returns the fields up to the last non-empty one. Spreadsheets append empty columns. */
-  List<String> getColumnNames() {
-    return fields.reversed().stream().dropWhile(String::isEmpty).toList().reversed();
+  /**
+   * Returns the field of each column by a unique name. The empty fields at the end, which
+   * spreadsheets append, are not columns.
+   */
+  SequencedMap<String, String> nameColumns() {
+    SequencedMap<String, String> fieldsByName = new LinkedHashMap<>();
+    for (String field : fields.reversed().stream().dropWhile(String::isEmpty).toList().reversed()) {
+      String baseName = field.isEmpty() ? UNNAMED_COLUMN_PREFIX + (fieldsByName.size() + 1) : field;
+      String name = baseName;
+      for (int suffix = 2;
+          fieldsByName.containsKey(name) || (!name.equals(field) && fields.contains(name));
+          suffix++) {
+        name = baseName + "_" + suffix;
+      }
+      fieldsByName.put(name, field);
+    }
+    return fieldsByName;
+  }
+
+  boolean isInFile() {
+    return line > 0;
+  }
+
+  /** Whether the first column is unnamed and has integers, like the row index of pandas and R. */
+  boolean hasRowIndex() {
+    return fields.getFirst().isEmpty()
+        && sampleRows.stream().allMatch(row -> row.getField(0).matches("\\d+"));
   }
 
   /** Returns the end of a message about a failure that a wrongly chosen header would explain. */
   String getLayoutHint() {
+    if (!isInFile()) {
+      return "; --columns must name every field, and if '%c' is not the delimiter, pass --delimiter"
+          .formatted(delimiter);
+    }
     return "; if line %d is not the header, pass --skip-lines, and if '%c' is not the delimiter, pass --delimiter"
         .formatted(line, delimiter);
   }
@@ -73,56 +124,62 @@ record CsvHeader(
   }
 
   private boolean isAmbiguousWith(CsvHeader other) {
-    return isConsistent && !hasOneField() && BEST_FIRST.compare(this, other) == 0;
+    return isConsistent()
+        && !hasOneField()
+        && (isInFile() || !sampleRows.isEmpty())
+        && BEST_FIRST.compare(this, other) == 0;
   }
 
-  private void checkNames(String location) {
-    Set<String> distinctNames = new HashSet<>();
-    for (String name : getColumnNames()) {
-      if (name.isEmpty()) {
-        throw FileErrors.createError(
-            location, "column " + (distinctNames.size() + 1) + " has no name" + getLayoutHint());
-      }
-      if (name.indexOf(0) >= 0) {
-        throw FileErrors.createError(
-            location,
-            "a column name contains NUL; pass the file's encoding, such as --encoding utf-16le");
-      }
-      if (!distinctNames.add(name)) {
-        throw FileErrors.createError(
-            location, "the header has the column \"" + name + "\" more than once");
-      }
-    }
+  private boolean isConsistent() {
+    return sampleRows.stream().allMatch(row -> row.getFieldCount() == fields.size());
   }
 
   private static Optional<CsvHeader> findHeader(CsvInput input, char delimiter) {
     var quoting = new QuotingObserver();
     List<CsvRecord> sample = readSample(input, delimiter, quoting);
+    List<String> notices = new ArrayList<>();
+    if (!input.options().hasOption(CsvOptions.NULL_VALUE) && !sample.isEmpty()) {
+      quoting
+          .findNullValue()
+          .ifPresent(text ->
+              notices.add(
+                  "the field %s is %s and not NULL; to read it as NULL, pass --null-value '%s'"
+                      .formatted(text, text.equals("\"\"") ? "the empty string" : "text", text)));
+    }
+    if (input.options().hasOption(CsvOptions.COLUMNS)) {
+      List<String> names = input.options().getColumnNames();
+      if (!sample.isEmpty() && sample.getFirst().getFields().equals(names)) {
+        notices.add("the first row equals the names; if it is a header, omit --columns");
+      }
+      return Optional.of(new CsvHeader(delimiter, 0, names, notices, sample));
+    }
     if (sample.isEmpty()) {
       return Optional.empty();
     }
     int maxIndex =
-        input.options().skippedLineCount().isPresent()
+        input.options().hasOption(CsvOptions.SKIP_LINES)
             ? 0
             : Math.min(MAX_TITLE_RECORDS, sample.size() - 1);
     int headerIndex =
         IntStream.rangeClosed(0, maxIndex)
-            .filter(index -> countValues(sample.get(index)) > 1)
+            .filter(index -> !isTitle(sample.get(index)))
             .findFirst()
             .orElse(0);
     CsvRecord header = sample.get(headerIndex);
-    boolean isConsistent =
-        sample.stream()
-            .skip(headerIndex)
-            .allMatch(row -> row.getFieldCount() == header.getFieldCount());
     List<String> fields = header.getFields().stream().map(String::strip).toList();
-    List<String> notices = listNotices(header, headerIndex > 0, quoting.hasUnquotedField);
+    notices.addAll(listNotices(header, headerIndex > 0));
+    long line = input.getSkippedLineCount() + header.getStartingLineNumber();
     return Optional.of(
-        new CsvHeader(delimiter, header.getStartingLineNumber(), fields, notices, isConsistent));
+        new CsvHeader(
+            delimiter, line, fields, notices, sample.subList(headerIndex + 1, sample.size())));
   }
 
-  private static List<String> listNotices(
-      CsvRecord header, boolean hasTitle, boolean hasUnquotedField) {
+  /** A title has one value. So has the header of a row index and one column. */
+  private static boolean isTitle(CsvRecord row) {
+    return countValues(row) == 1 && !(row.getFieldCount() == 2 && row.getField(0).isEmpty());
+  }
+
+  private static List<String> listNotices(CsvRecord header, boolean hasTitle) {
     List<String> notices = new ArrayList<>();
     if (hasTitle) {
       notices.add("reading this line as the header and the lines above it as a title");
@@ -132,9 +189,6 @@ record CsvHeader(
     }
     if (header.getFields().stream().anyMatch(field -> !field.equals(field.strip()))) {
       notices.add("the spaces around column names are removed, but those around cells are kept");
-    }
-    if (!hasUnquotedField) {
-      notices.add("every field is quoted, so an empty one is the empty string and not NULL");
     }
     return notices;
   }
@@ -165,11 +219,26 @@ record CsvHeader(
   }
 
   private static final class QuotingObserver implements FieldModifier {
-    private boolean hasUnquotedField;
+    private final Set<String> unquotedFields = new HashSet<>();
+    private boolean hasQuotedEmptyField;
+
+    /** Returns the field that probably stands for NULL but is not read that way. */
+    Optional<String> findNullValue() {
+      if (unquotedFields.contains("")) {
+        return Optional.of("\\N").filter(unquotedFields::contains);
+      }
+      return hasQuotedEmptyField || unquotedFields.isEmpty()
+          ? Optional.of("\"\"")
+          : USUAL_NULL_VALUES.stream().filter(unquotedFields::contains).findFirst();
+    }
 
     @Override
     public String modify(long line, int index, boolean isQuoted, String field) {
-      hasUnquotedField |= !isQuoted;
+      if (isQuoted) {
+        hasQuotedEmptyField |= field.isEmpty() && line > 1;
+      } else {
+        unquotedFields.add(field);
+      }
       return field;
     }
   }

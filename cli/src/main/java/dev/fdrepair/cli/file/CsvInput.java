@@ -12,13 +12,52 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.InputStreamReader;
 import java.io.UncheckedIOException;
-import java.nio.file.Files;
+import java.nio.charset.Charset;
 import java.nio.file.Path;
 import java.util.Iterator;
+import java.util.Optional;
 import java.util.function.Predicate;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.zip.GZIPInputStream;
 
-/** The text of a CSV file, after its byte order mark and the lines that the options skip. */
-record CsvInput(Path path, CsvOptions options) {
+/**
+ * The text of a CSV file, after its byte order mark, its {@code sep=} line and the lines that the
+ * options skip.
+ *
+ * @param encoding that of the byte order mark, or else that of the options
+ * @param declaredDelimiter the delimiter in a first line such as {@code sep=;}
+ */
+record CsvInput(
+    Path path,
+    CsvOptions options,
+    boolean isGzip,
+    Charset encoding,
+    boolean hasByteOrderMark,
+    Optional<Character> declaredDelimiter) {
+  private static final int PREFIX_BYTES = 64;
+  private static final Pattern DELIMITER_DECLARATION =
+      Pattern.compile("\uFEFF?(\"?)(?i:sep)=([\\p{Punct} \t&&[^\"#]])\\1[\r\n]");
+
+  /** Reads what the first bytes of {@code path} declare. */
+  static CsvInput openInput(Path path, CsvOptions options) {
+    try (InputStream bytes = TextFiles.openStream(path)) {
+      byte[] prefix = bytes.readNBytes(PREFIX_BYTES);
+      Optional<Charset> declaredEncoding = TextFiles.findDeclaredEncoding(prefix);
+      Charset encoding = declaredEncoding.orElse(options.getEncoding());
+      Matcher declaration = DELIMITER_DECLARATION.matcher(new String(prefix, encoding));
+      return new CsvInput(
+          path,
+          options,
+          bytes instanceof GZIPInputStream,
+          encoding,
+          declaredEncoding.isPresent(),
+          declaration.lookingAt() ? Optional.of(declaration.group(2).charAt(0)) : Optional.empty());
+    } catch (IOException failure) {
+      throw FileErrors.createAccessError(path, failure);
+    }
+  }
+
   /** Returns a parser that rejects malformed quoting and leaves field counts to its handler. */
   static CsvReader.CsvReaderBuilder createParser(char delimiter) {
     return CsvReader.builder()
@@ -28,22 +67,30 @@ record CsvInput(Path path, CsvOptions options) {
         .missingFieldStrategy(FieldMismatchStrategy.IGNORE);
   }
 
-  /** Parses the records of {@code range} for as long as {@code visitor} returns true. */
+  /**
+   * Parses the records of {@code range} for as long as {@code visitor} returns true. The parser
+   * does not count skipped lines.
+   */
   <T> void parseRecords(
       CsvRange range, char delimiter, CsvCallbackHandler<T> handler, Predicate<T> visitor) {
-    try (InputStream bytes = Files.newInputStream(path)) {
+    try (InputStream bytes = TextFiles.openStream(path)) {
       bytes.skipNBytes(range.start());
       var text =
           new BufferedReader(
               new InputStreamReader(
-                  ByteStreams.limit(bytes, range.end() - range.start()),
-                  options.encoding().newDecoder()));
-      CsvReader<T> reader =
-          createParser(delimiter).quoteCharacter(options.getQuoteCharacter()).build(handler, text);
+                  ByteStreams.limit(bytes, range.end() - range.start()), encoding.newDecoder()));
       if (range.start() == 0) {
         skipByteOrderMark(text);
-        reader.skipLines(options.skippedLineCount().orElse(0));
+        int remainingLineCount = getSkippedLineCount();
+        while (remainingLineCount > 0 && text.readLine() != null) {
+          remainingLineCount--;
+        }
       }
+      CsvDialect dialect = options.createDialect(delimiter);
+      CsvReader<T> reader =
+          createParser(delimiter)
+              .quoteCharacter(dialect.quote())
+              .build(handler, dialect.hasEscape() ? new CsvEscapeReader(text, dialect) : text);
       Iterator<T> records = reader.iterator();
       while (hasNextRecord(records)) {
         if (!visitor.test(records.next())) {
@@ -55,12 +102,8 @@ record CsvInput(Path path, CsvOptions options) {
     }
   }
 
-  boolean hasByteOrderMark() {
-    try (BufferedReader text = Files.newBufferedReader(path, options.encoding())) {
-      return text.read() == TextFiles.BYTE_ORDER_MARK;
-    } catch (IOException failure) {
-      throw createReadError(failure);
-    }
+  int getSkippedLineCount() {
+    return Math.max(options.getSkippedLineCount(), declaredDelimiter.isPresent() ? 1 : 0);
   }
 
   String describeLine(long line) {
@@ -69,7 +112,14 @@ record CsvInput(Path path, CsvOptions options) {
 
   private FdRepairException createReadError(IOException failure) {
     return TextFiles.createReadError(
-        path, options.encoding(), failure, TextFiles.getEncodingHint("--encoding"));
+        path, encoding, failure, TextFiles.getEncodingHint("--encoding"));
+  }
+
+  private static void skipByteOrderMark(BufferedReader text) throws IOException {
+    text.mark(1);
+    if (text.read() != TextFiles.BYTE_ORDER_MARK) {
+      text.reset();
+    }
   }
 
   /** Unwraps the parser's I/O failures, to distinguish them from those of the visitor. */
@@ -78,13 +128,6 @@ record CsvInput(Path path, CsvOptions options) {
       return records.hasNext();
     } catch (UncheckedIOException failure) {
       throw requireNonNull(failure.getCause());
-    }
-  }
-
-  private static void skipByteOrderMark(BufferedReader text) throws IOException {
-    text.mark(1);
-    if (text.read() != TextFiles.BYTE_ORDER_MARK) {
-      text.reset();
     }
   }
 }

@@ -3,64 +3,87 @@ package dev.fdrepair.cli.file;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.nio.charset.Charset;
+import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.OptionalInt;
-import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What the user has stated about CSV files.
  *
- * @param delimiter the field delimiter, or empty to take it from the header
- * @param skippedLineCount the number of lines above the header, or empty to skip a title
- * @param quote the quote character or {@link #NO_QUOTE}, or empty if the user has stated none
+ * @param arguments the text of each stated option by its name, as it is sent to the nodes
  */
-public record CsvOptions(
-    Optional<Character> delimiter,
-    Charset encoding,
-    OptionalInt skippedLineCount,
-    Optional<Character> quote) {
+public record CsvOptions(Map<String, String> arguments) {
+  public static final CsvOptions DEFAULT = new CsvOptions(Map.of());
+
+  public static final String DELIMITER = "delimiter";
+  public static final String ENCODING = "encoding";
+  public static final String SKIP_LINES = "skip-lines";
+  public static final String QUOTE = "quote";
+  public static final String ESCAPE = "escape";
+  public static final String NULL_VALUE = "null-value";
+  public static final String COLUMNS = "columns";
+
+  /** If true, an unnamed first column of integers, which pandas and R write, is not read. */
+  public static final String OMIT_ROW_INDEX = "omit-row-index";
+
+  /** The name of an unnamed first column. */
+  public static final String ROW_INDEX_COLUMN = CsvHeader.UNNAMED_COLUMN_PREFIX + 1;
+
   /** The quote of a file without quoting: a Unicode noncharacter. */
   public static final char NO_QUOTE = '\uFFFF';
 
-  static final char DEFAULT_QUOTE = '"';
-
-  public static final CsvOptions DEFAULT =
-      new CsvOptions(Optional.empty(), UTF_8, OptionalInt.empty(), Optional.empty());
-
-  private static final String DELIMITER = "delimiter";
-  private static final String ENCODING = "encoding";
-  private static final String SKIP_LINES = "skip-lines";
-  private static final String QUOTE = "quote";
-
-  /** Reads the options that {@link #toArguments} has written. */
-  public static CsvOptions fromArguments(Map<String, String> arguments) {
-    String skippedLineCount = arguments.get(SKIP_LINES);
-    return new CsvOptions(
-        Optional.ofNullable(arguments.get(DELIMITER)).map(text -> text.charAt(0)),
-        Charset.forName(arguments.getOrDefault(ENCODING, UTF_8.name())),
-        skippedLineCount == null
-            ? OptionalInt.empty()
-            : OptionalInt.of(Integer.parseInt(skippedLineCount)),
-        Optional.ofNullable(arguments.get(QUOTE)).map(text -> text.charAt(0)));
+  public CsvOptions {
+    arguments = Map.copyOf(arguments);
   }
 
-  /** Returns a mutable map that carries these options to the nodes. */
-  public Map<String, String> toArguments() {
-    Map<String, String> arguments = new TreeMap<>();
-    delimiter.ifPresent(character -> arguments.put(DELIMITER, character.toString()));
-    arguments.put(ENCODING, encoding.name());
-    skippedLineCount.ifPresent(count -> arguments.put(SKIP_LINES, Integer.toString(count)));
-    quote.ifPresent(character -> arguments.put(QUOTE, character.toString()));
-    return arguments;
-  }
-
-  char getQuoteCharacter() {
-    return quote.orElse(DEFAULT_QUOTE);
+  /** Returns these options with {@code name} set to {@code value}, or unset if that is null. */
+  public CsvOptions withOption(String name, @Nullable Object value) {
+    Map<String, String> newArguments = new HashMap<>(arguments);
+    newArguments.compute(name, (_, _) -> value == null ? null : value.toString());
+    return new CsvOptions(newArguments);
   }
 
   /** Returns the format of files that are written with these options. */
   public FileFormat getOutputFormat() {
     return CsvFormat.of(this);
+  }
+
+  CsvDialect createDialect(char delimiter) {
+    return new CsvDialect(
+        delimiter,
+        getCharacter(QUOTE).orElse('"'),
+        getCharacter(ESCAPE).or(() -> getCharacter(QUOTE)).orElse('"'),
+        arguments.getOrDefault(NULL_VALUE, ""));
+  }
+
+  boolean hasOption(String name) {
+    return arguments.containsKey(name);
+  }
+
+  Optional<Character> getDelimiter() {
+    return getCharacter(DELIMITER);
+  }
+
+  Charset getEncoding() {
+    return Charset.forName(arguments.getOrDefault(ENCODING, UTF_8.name()));
+  }
+
+  int getSkippedLineCount() {
+    return Integer.parseInt(arguments.getOrDefault(SKIP_LINES, "0"));
+  }
+
+  /** Returns the column names of files without a header, or else an empty list. */
+  List<String> getColumnNames() {
+    return CsvRecords.parseColumnNames(arguments.get(COLUMNS));
+  }
+
+  boolean omitsRowIndex() {
+    return Boolean.parseBoolean(arguments.get(OMIT_ROW_INDEX));
+  }
+
+  private Optional<Character> getCharacter(String name) {
+    return Optional.ofNullable(arguments.get(name)).map(text -> text.charAt(0));
   }
 }

@@ -4,18 +4,30 @@ import com.google.common.base.CharMatcher;
 import de.siegmar.fastcsv.reader.AbstractBaseCsvCallbackHandler;
 import dev.fdrepair.client.load.RowBuilder;
 import java.nio.CharBuffer;
+import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /** Copies the parser's current record into a {@link RowBuilder} without creating strings. */
 final class CsvRowHandler extends AbstractBaseCsvCallbackHandler<RowBuilder> {
+  private final int firstFieldIndex;
   private final int columnCount;
+  private final char[] nullValue;
+  private final boolean isNullQuoted;
   private final long precedingLineCount;
   private final RowBuilder row;
   private final @Nullable UnquotedLines unquotedLines;
   private boolean isBlank;
   private boolean hasExtraValue;
 
-  CsvRowHandler(int columnCount, long precedingLineCount, @Nullable UnquotedLines unquotedLines) {
+  CsvRowHandler(
+      int firstFieldIndex,
+      int columnCount,
+      CsvDialect dialect,
+      long precedingLineCount,
+      @Nullable UnquotedLines unquotedLines) {
+    this.firstFieldIndex = firstFieldIndex;
+    this.nullValue = dialect.getNullText().toCharArray();
+    this.isNullQuoted = dialect.isNullQuoted();
     this.unquotedLines = unquotedLines;
     this.precedingLineCount = precedingLineCount;
     this.columnCount = columnCount;
@@ -67,9 +79,14 @@ final class CsvRowHandler extends AbstractBaseCsvCallbackHandler<RowBuilder> {
           !isQuoted
               && CharMatcher.whitespace().matchesAllOf(CharBuffer.wrap(buffer, offset, length));
     }
-    if (index >= columnCount) {
+    if (index < firstFieldIndex) {
+      return;
+    }
+    if (index >= firstFieldIndex + columnCount) {
       hasExtraValue |= length > 0;
-    } else if (length == 0 && !isQuoted) {
+    } else if (length == nullValue.length
+        && isQuoted == isNullQuoted
+        && Arrays.equals(buffer, offset, offset + length, nullValue, 0, length)) {
       row.addCell(null);
     } else {
       row.addCell(buffer, offset, length);

@@ -12,9 +12,9 @@ import java.util.List;
 /**
  * Divides a UTF-8 CSV file at line feeds outside quotes, so that all cores can parse it.
  *
- * <p>The scan looks only at quotes and line ends, and advances only as far as the ranges requested
- * so far, so it overlaps with parsing. A range that ended inside quotes would fail to parse, so a
- * wrong boundary cannot produce wrong rows. Thread-safe.
+ * <p>The scan looks only at quotes, escapes and line ends, and advances only as far as the ranges
+ * requested so far, so it overlaps with parsing. A range that ended inside quotes would fail to
+ * parse, so a wrong boundary cannot produce wrong rows. Thread-safe.
  */
 final class CsvSplitter {
   private static final int BUFFER_BYTES = 256 << 10;
@@ -23,6 +23,7 @@ final class CsvSplitter {
   private final CsvInput input;
   private final char delimiter;
   private final char quote;
+  private final char escape;
   private final long splitBytes;
   private final int splitCount;
   private final List<CsvRange> ranges = new ArrayList<>();
@@ -31,19 +32,21 @@ final class CsvSplitter {
   private byte previousByte = '\n';
   private boolean isInQuotes;
   private long offsetAfterClosingQuote = -1;
+  private long escapedOffset = Long.MIN_VALUE;
 
-  CsvSplitter(CsvInput input, CsvFormat format, long splitBytes) {
+  CsvSplitter(CsvInput input, CsvDialect dialect, long splitBytes) {
     this.input = input;
-    this.delimiter = format.delimiter();
-    this.quote = format.quote();
+    this.delimiter = dialect.delimiter();
+    this.quote = dialect.quote();
+    this.escape = dialect.escape();
     this.splitBytes = splitBytes;
     boolean isSplittable =
-        format.encoding().equals(UTF_8) && CharMatcher.ascii().matches(delimiter);
+        !input.isGzip() && input.encoding().equals(UTF_8) && CharMatcher.ascii().matches(delimiter);
     this.splitCount =
         isSplittable
-            ? Math.toIntExact(Math.ceilDiv(input.path().toFile().length(), splitBytes))
+            ? Math.max(1, Math.toIntExact(Math.ceilDiv(input.path().toFile().length(), splitBytes)))
             : 1;
-    this.offset = format.hasByteOrderMark() ? BYTE_ORDER_MARK_BYTES : 0;
+    this.offset = input.hasByteOrderMark() ? BYTE_ORDER_MARK_BYTES : 0;
   }
 
   int getSplitCount() {
@@ -54,7 +57,7 @@ final class CsvSplitter {
   synchronized CsvRange findRange(int split) {
     while (ranges.size() <= split) {
       long start = ranges.isEmpty() ? 0 : offset;
-      long precedingLineCount = lineCount;
+      long precedingLineCount = ranges.isEmpty() ? input.getSkippedLineCount() : lineCount;
       boolean isLast = ranges.size() == splitCount - 1;
       ranges.add(
           new CsvRange(
@@ -87,12 +90,19 @@ final class CsvSplitter {
         index = findSpecialByte(buffer, index + 1, length)) {
       byte current = buffer[index];
       byte previous = index == 0 ? previousByte : buffer[index - 1];
-      if (current == quote) {
+      boolean isEscaped = offset + index == escapedOffset;
+      if (current == '\r' || current == '\n') {
+        lineCount += current == '\n' && previous == '\r' ? 0 : 1;
+      } else if (current == quote && !isEscaped) {
         scanQuote(previous, offset + index);
-      } else if (current == '\r' || previous != '\r') {
-        lineCount++;
+      } else if (!isEscaped && lineCount >= input.getSkippedLineCount()) {
+        escapedOffset = offset + index + 1;
       }
-      if (current == '\n' && !isInQuotes && offset + index + 1 >= minOffset) {
+      if (current == '\n'
+          && !isInQuotes
+          && !isEscaped
+          && offset + index + 1 >= minOffset
+          && lineCount >= input.getSkippedLineCount()) {
         advanceOffset(buffer, index + 1);
         return true;
       }
@@ -106,7 +116,7 @@ final class CsvSplitter {
     if (isInQuotes) {
       isInQuotes = false;
       offsetAfterClosingQuote = quoteOffset + 1;
-    } else if (lineCount >= input.options().skippedLineCount().orElse(0)) {
+    } else if (lineCount >= input.getSkippedLineCount() && quoteOffset - 1 != escapedOffset) {
       isInQuotes =
           previous == delimiter
               || previous == '\n'
@@ -123,7 +133,7 @@ final class CsvSplitter {
   private int findSpecialByte(byte[] buffer, int start, int end) {
     for (int index = start; index < end; index++) {
       byte current = buffer[index];
-      if (current == quote || current == '\n' || current == '\r') {
+      if (current == quote || current == escape || current == '\n' || current == '\r') {
         return index;
       }
     }

@@ -2,6 +2,7 @@ package dev.fdrepair.cli.file;
 
 import dev.fdrepair.core.ErrorCode;
 import dev.fdrepair.core.FdRepairException;
+import java.io.EOFException;
 import java.io.IOException;
 import java.nio.file.AccessDeniedException;
 import java.nio.file.FileAlreadyExistsException;
@@ -22,6 +23,7 @@ public final class FileErrors {
         path,
         switch (failure) {
           case NoSuchFileException _ -> "no such file or directory";
+          case EOFException _ -> "the file is truncated";
           case AccessDeniedException _ -> "permission denied";
           case FileAlreadyExistsException existing -> existing.getFile() + " is not a directory";
           default -> String.valueOf(failure.getMessage());

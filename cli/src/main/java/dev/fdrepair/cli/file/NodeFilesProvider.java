@@ -15,6 +15,7 @@ import java.nio.file.Path;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.stream.IntStream;
 
 /**
@@ -35,7 +36,7 @@ public final class NodeFilesProvider implements RowSourceProvider {
       throw new FdRepairException(
           ErrorCode.INVALID_INPUT, "expected " + NODE_ID_VARIABLE + " in every PATH or in none");
     }
-    Map<String, String> arguments = options.toArguments();
+    Map<String, String> arguments = new TreeMap<>(options.arguments());
     arguments.put(
         PATHS,
         paths.stream().map(path -> path.toAbsolutePath().toString()).collect(joining(SEPARATOR)));
@@ -66,7 +67,7 @@ public final class NodeFilesProvider implements RowSourceProvider {
                 .splitToStream(paths)
                 .map(path -> resolvePath(path, part))
                 .toList(),
-            CsvOptions.fromArguments(arguments));
+            new CsvOptions(arguments));
     if (paths.contains(NODE_ID_VARIABLE)) {
       return files;
     }

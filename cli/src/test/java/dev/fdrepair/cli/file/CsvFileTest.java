@@ -12,8 +12,6 @@ import java.nio.charset.Charset;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.Optional;
-import java.util.OptionalInt;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -120,8 +118,9 @@ class CsvFileTest {
         "id,a/1,\"x\"y/ => input.csv:2: malformed quotes",
         "Export, March/id,a,b/1,x,y/ => if line 1 is not the header, pass --skip-lines",
         "id,a;b/1,x;y/ => pass --delimiter",
-        "id,a,a/1,x,y/ => input.csv:1: the header has the column \"a\" more than once",
-        ",a,b/1,x,y/ => input.csv:1: column 1 has no name",
+        "id,a/1,\"x\\\"y\"/ => --escape",
+        "sep=;/id;a/1/ => input.csv:3: expected 2 fields",
+        "PK\3\4x => the format is ZIP or Excel",
         "// => input.csv:1: expected a header"
       })
   void rejectsMalformedInputWithItsLine(String lines, String expectedMessage) throws IOException {
@@ -138,6 +137,9 @@ class CsvFileTest {
       value = {
         "Contacts/id;a/1;x/ => input.csv:1: reading the file as one column",
         "Contacts/id,a/1,x/ => input.csv:2: reading this line as the header",
+        "id,a/1,\\N/ => pass --null-value '\\N'",
+        "id,a/1,\"\"/ => pass --null-value '\"\"'",
+        ",a,a,a_2/x,1,2,3/ => columns as column_1, a_3",
         "id, a/1, x/ => those around cells are kept",
         "\"id\",\"a\"/\"1\",\"\"/ => the empty string and not NULL"
       })
@@ -152,9 +154,7 @@ class CsvFileTest {
   void skipsStatedLinesAndStillCountsThem() throws IOException {
     Path file = writeFile("Export, March\nid,a,b\n1,x,y\n2\n");
     var input =
-        new InputFiles(
-            List.of(file),
-            new CsvOptions(Optional.empty(), UTF_8, OptionalInt.of(1), Optional.empty()));
+        new InputFiles(List.of(file), CsvOptions.DEFAULT.withOption(CsvOptions.SKIP_LINES, 1));
 
     assertThat(input.getColumnNames()).containsExactly("id", "a", "b");
     assertThatThrownBy(() -> readRows(input)).hasMessageContaining("input.csv:4:");
@@ -174,15 +174,14 @@ class CsvFileTest {
             readRows(
                 new InputFiles(
                     List.of(file),
-                    new CsvOptions(
-                        Optional.empty(), WINDOWS_1252, OptionalInt.empty(), Optional.empty()))))
+                    CsvOptions.DEFAULT.withOption(CsvOptions.ENCODING, WINDOWS_1252))))
         .last()
         .isEqualTo(createRow("2", "Köln"));
   }
 
   @Test
   void refusesToWriteACharacterThatTheEncodingLacks() {
-    var format = new CsvFormat(',', '"', WINDOWS_1252, false);
+    var format = CsvOptions.DEFAULT.withOption(CsvOptions.ENCODING, WINDOWS_1252).getOutputFormat();
 
     assertThatThrownBy(() ->
             FileRows.writeRows(
@@ -213,7 +212,7 @@ class CsvFileTest {
   }
 
   private static CsvOptions createOptions(char quote) {
-    return new CsvOptions(Optional.empty(), UTF_8, OptionalInt.empty(), Optional.of(quote));
+    return CsvOptions.DEFAULT.withOption(CsvOptions.QUOTE, quote);
   }
 
   private Path writeFile(String text) throws IOException {

@@ -11,8 +11,6 @@ import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Optional;
-import java.util.OptionalInt;
 import jdk.jfr.consumer.RecordingStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -26,7 +24,7 @@ class StagedOutputTest {
   @CsvSource({"rows.csv,utf-8", "rows.csv,utf-16", "rows.parquet,utf-8"})
   void mergesPartsInOrderWithOneHeader(String name, Charset encoding) {
     Path target = directory.resolve(name);
-    var options = new CsvOptions(Optional.empty(), encoding, OptionalInt.empty(), Optional.empty());
+    var options = CsvOptions.DEFAULT.withOption(CsvOptions.ENCODING, encoding);
     FileFormat format = FileFormats.chooseFormat(target, options);
     List<String> header = createRow("id", "city");
 

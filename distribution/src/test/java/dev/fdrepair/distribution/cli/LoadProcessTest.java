@@ -86,6 +86,28 @@ class LoadProcessTest {
   }
 
   @Test
+  void loadsTheRowIndexOfPandasOnlyIfTheTableHasIt() throws IOException {
+    CLUSTER.writeFile("pandas.csv", ",id,city\n0,7,Bonn\n");
+
+    CLUSTER.runJson("load unindexed DIR/pandas.csv --key id");
+    CLUSTER.runJson("load indexed DIR/pandas.csv --key column_1");
+    CLUSTER.runJson("load indexed DIR/pandas.csv");
+
+    assertThat(CLUSTER.readOutput("export unindexed")).containsExactly("7,Bonn");
+    assertThat(CLUSTER.readOutput("export indexed")).containsExactly("0,7,Bonn");
+  }
+
+  @Test
+  void passesTheDialectToTheNodes() throws IOException {
+    CLUSTER.writeFile("dump.csv", "1,NA\n2,\"a^\"b\"\n");
+
+    CLUSTER.runJson(
+        "load dump DIR/dump.csv --key id --on-nodes --columns id,note --null-value NA --escape ^");
+
+    assertThat(CLUSTER.readOutput("export dump")).containsExactly("1,", "2,\"a\"\"b\"");
+  }
+
+  @Test
   void loadsAndExportsOnTheNodes() throws IOException {
     CLUSTER.writeFile("feed-0.csv", "id,city\n1,Bonn\n2,\n");
     CLUSTER.writeFile("feed-1.csv", "CITY,ID\nUlm,3\n");

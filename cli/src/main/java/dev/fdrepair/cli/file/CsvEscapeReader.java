@@ -1,0 +1,109 @@
+package dev.fdrepair.cli.file;
+
+import java.io.IOException;
+import java.io.Reader;
+
+/**
+ * Translates CSV with an escape character to CSV with doubled quotes, which the CSV library parses.
+ * An unquoted field with an escape sequence becomes quoted. Before a character that is not special,
+ * the escape character is literal. Line numbers are unchanged.
+ */
+final class CsvEscapeReader extends Reader {
+  private enum State {
+    FIELD_START,
+    UNQUOTED,
+    QUOTED,
+    AFTER_QUOTE
+  }
+
+  private final Reader input;
+  private final CsvDialect dialect;
+  private final StringBuilder output = new StringBuilder();
+  private final StringBuilder unquotedField = new StringBuilder();
+  private State state = State.FIELD_START;
+  private boolean followsEscape;
+  private boolean needsQuotes;
+  private boolean isAtEnd;
+
+  CsvEscapeReader(Reader input, CsvDialect dialect) {
+    this.input = input;
+    this.dialect = dialect;
+  }
+
+  @Override
+  public int read(char[] buffer, int offset, int length) throws IOException {
+    while (output.isEmpty() && !isAtEnd && length > 0) {
+      int readCount = input.read(buffer, offset, length);
+      for (int index = 0; index < readCount; index++) {
+        translateCharacter(buffer[offset + index]);
+      }
+      if (readCount < 0) {
+        isAtEnd = true;
+        appendPendingEscape();
+        endField();
+      }
+    }
+    int count = Math.min(length, output.length());
+    output.getChars(0, count, buffer, offset);
+    output.delete(0, count);
+    return count == 0 && length > 0 ? -1 : count;
+  }
+
+  @Override
+  public void close() throws IOException {
+    input.close();
+  }
+
+  private void translateCharacter(char character) {
+    if (!dialect.isSpecial(character)) {
+      appendPendingEscape();
+      appendLiteral(character);
+    } else if (followsEscape) {
+      followsEscape = false;
+      appendLiteral(character);
+      needsQuotes = state == State.UNQUOTED;
+    } else if (character == dialect.escape()) {
+      followsEscape = true;
+    } else if (character == dialect.quote() && state != State.UNQUOTED) {
+      state = state == State.QUOTED ? State.AFTER_QUOTE : State.QUOTED;
+      output.append(character);
+    } else if (character == dialect.quote() || state == State.QUOTED) {
+      appendLiteral(character);
+    } else {
+      endField();
+      output.append(character);
+    }
+  }
+
+  private void appendPendingEscape() {
+    if (followsEscape) {
+      followsEscape = false;
+      appendLiteral(dialect.escape());
+    }
+  }
+
+  private void appendLiteral(char character) {
+    switch (state) {
+      case FIELD_START, UNQUOTED -> {
+        state = State.UNQUOTED;
+        unquotedField.append(character);
+      }
+      case QUOTED -> output.repeat(character, character == dialect.quote() ? 2 : 1);
+      // The parser rejects any text after a closing quote.
+      case AFTER_QUOTE ->
+          output.append(dialect.isSpecial(character) ? dialect.escape() : character);
+    }
+  }
+
+  private void endField() {
+    if (needsQuotes) {
+      String quote = String.valueOf(dialect.quote());
+      output.append(quote + unquotedField.toString().replace(quote, quote + quote) + quote);
+    } else {
+      output.append(unquotedField);
+    }
+    unquotedField.setLength(0);
+    needsQuotes = false;
+    state = State.FIELD_START;
+  }
+}
