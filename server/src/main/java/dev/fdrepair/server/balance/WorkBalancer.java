@@ -3,8 +3,11 @@ package dev.fdrepair.server.balance;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import dev.fdrepair.client.table.proto.ViewSelector;
+import dev.fdrepair.core.ErrorCode;
+import dev.fdrepair.core.FdRepairException;
 import dev.fdrepair.core.env.Scheduler;
 import dev.fdrepair.core.exchange.WeightedExchange;
+import dev.fdrepair.core.memory.MemoryBudget;
 import dev.fdrepair.rpc.exchange.NetworkExchange;
 import dev.fdrepair.server.balance.WorkerShare.Part;
 import dev.fdrepair.server.job.JobContext;
@@ -17,11 +20,12 @@ import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Opens a worker's share of the snapshot at an operation's marker. Thread-safe. */
+/** Reads a worker's share of the snapshot at an operation's marker. Thread-safe. */
 public final class WorkBalancer {
   private static final Logger LOGGER = LoggerFactory.getLogger(WorkBalancer.class);
 
@@ -43,12 +47,16 @@ public final class WorkBalancer {
   }
 
   /**
-   * Returns nothing if this worker has left the job. Every worker calls it.
+   * Calls {@code reader}, unless this worker leaves the job. Every worker calls it. One that runs
+   * out of memory after receiving rows throws OVERLOADED, because equal shares may fit.
    *
    * @param isWorthBalancing tests the shards that the coordinator has assigned to this worker
    */
-  public Optional<WorkerShare> openShare(
-      JobContext job, ViewSelector view, Predicate<List<Part>> isWorthBalancing) {
+  public <R> Optional<R> readShare(
+      JobContext job,
+      ViewSelector view,
+      Predicate<List<Part>> isWorthBalancing,
+      Function<WorkerShare, R> reader) {
     List<Part> assignedParts =
         job.cancellation()
             .awaitAll(
@@ -71,25 +79,33 @@ public final class WorkBalancer {
         new WorkerReport(speed, rowCounts, Lists.transform(otherParts, Part::shardNumber))
             .gatherReports(job.exchange());
     if (reports.stream().allMatch(report -> report.speed() == 0)) {
-      return Optional.of(new WorkerShare(job.exchange(), assignedParts, false));
+      return Optional.of(reader.apply(new WorkerShare(job.exchange(), assignedParts, false)));
     }
     var plan = new WorkPlan(reports);
-    double weight = plan.getWeight(job.exchange().getWorkerIndex());
-    Optional<WorkerShare> share =
-        weight == 0
-            ? Optional.empty()
-            : Optional.of(
-                applyPlan(plan, job.exchange(), Iterables.concat(assignedParts, otherParts)));
+    int worker = job.exchange().getWorkerIndex();
+    if (plan.getWeight(worker) == 0) {
+      LOGGER.info(
+          "Operation {}: this node has speed {} and reads no rows",
+          view.getBeforeOperationId(),
+          Math.round(speed));
+      return Optional.empty();
+    }
+    WorkerShare share =
+        applyPlan(plan, job.exchange(), Iterables.concat(assignedParts, otherParts));
     LOGGER.info(
         "Operation {}: this node has speed {} and weight {}%, and reads {} rows",
         view.getBeforeOperationId(),
         Math.round(speed),
-        Math.round(100 * weight),
-        share.stream()
-            .flatMap(present -> present.parts().stream())
-            .mapToLong(part -> part.snapshot().getRowCount())
-            .sum());
-    return share;
+        Math.round(100 * plan.getWeight(worker)),
+        share.parts().stream().mapToLong(part -> part.snapshot().getRowCount()).sum());
+    try {
+      return Optional.of(reader.apply(share));
+    } catch (FdRepairException failure) {
+      if (MemoryBudget.isJobFailure(failure) && plan.receivesRows(worker)) {
+        throw new FdRepairException(ErrorCode.OVERLOADED, failure.getMessage(), failure);
+      }
+      throw failure;
+    }
   }
 
   private WorkerShare applyPlan(

@@ -114,6 +114,11 @@ final class WorkPlan {
     return (double) tasks.count(worker) / tasks.size();
   }
 
+  /** Whether {@code worker} reads rows of a shard that the coordinator assigned to another one. */
+  boolean receivesRows(int worker) {
+    return receivedTaskCounts[worker] > 0;
+  }
+
   boolean hasSecondaries() {
     return shardsByNumber.keySet().stream()
         .anyMatch(shard -> getRowShare(shard, getWorkers(shard).getFirst()) < 1);

@@ -32,6 +32,10 @@ final class EngineOptions {
     return removeChoice(new TreeMap<>(options.getTuningMap()), BALANCE_KEY, List.of(true, false));
   }
 
+  static PassOptions disableBalancing(PassOptions options) {
+    return options.toBuilder().putTuning(BALANCE_KEY, "false").build();
+  }
+
   /** Throws INVALID_INPUT if {@code options} has an unknown tuning key or value. */
   static void validateOptions(PassOptions options) {
     var _ = createOptions(options, 0, CountOptions.DEFAULT_MEMORY_BUDGET_BYTES);

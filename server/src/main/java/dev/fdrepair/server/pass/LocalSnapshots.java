@@ -89,7 +89,7 @@ public final class LocalSnapshots {
     });
   }
 
-  /** Calls {@code reader} on the result of {@link WorkBalancer#openShare}, if there is one. */
+  /** Calls {@code reader} through {@link WorkBalancer#readShare}. */
   <R> Optional<R> readBalancedShare(
       JobContext job,
       TableInput input,
@@ -97,8 +97,11 @@ public final class LocalSnapshots {
       Function<WorkerInput, R> reader) {
     return reportReadFailures(() ->
         new WorkBalancer(scheduler, host)
-            .openShare(job, input.getView(), isWorthBalancing)
-            .map(share -> reader.apply(openInput(job, input, share))));
+            .readShare(
+                job,
+                input.getView(),
+                isWorthBalancing,
+                share -> reader.apply(openInput(job, input, share))));
   }
 
   /** A corrupt file that {@code reader} encounters is replaced. */

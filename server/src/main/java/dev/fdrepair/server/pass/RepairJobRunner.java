@@ -1,12 +1,16 @@
 package dev.fdrepair.server.pass;
 
+import com.google.common.collect.EvictingQueue;
 import com.google.common.collect.Iterables;
+import com.google.common.collect.Queues;
 import dev.fdrepair.client.admin.proto.Pass;
 import dev.fdrepair.client.admin.proto.PassOptions;
 import dev.fdrepair.client.admin.proto.PassStatistics;
 import dev.fdrepair.client.controller.proto.Outcome;
 import dev.fdrepair.client.controller.proto.TableDescriptor;
 import dev.fdrepair.client.table.proto.ViewSelector;
+import dev.fdrepair.core.ErrorCode;
+import dev.fdrepair.core.FdRepairException;
 import dev.fdrepair.server.controller.PassHistory;
 import dev.fdrepair.server.controller.proto.OperationRecord;
 import dev.fdrepair.server.job.JobAttempt;
@@ -20,6 +24,7 @@ import dev.fdrepair.server.pass.proto.TableInput;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.Queue;
 import java.util.random.RandomGenerator;
 
 /** The coordinator's side of a repair attempt: runs the job and sums its workers' statistics. */
@@ -27,8 +32,16 @@ public final class RepairJobRunner implements Stager {
   /** Every pass withholds much the same decisions, so a frequent schedule must not store them. */
   private static final Duration MIN_WITHHELD_LISTING_INTERVAL = Duration.ofHours(1);
 
+  private static final int MAX_UNBALANCED_OPERATIONS = 100;
+
   private final RandomGenerator random;
   private final JobCoordinator jobs;
+
+  /**
+   * The operations whose attempts use equal shares, because a larger share did not fit in memory.
+   */
+  private final Queue<Long> unbalancedOperationIds =
+      Queues.synchronizedQueue(EvictingQueue.create(MAX_UNBALANCED_OPERATIONS));
 
   public RepairJobRunner(RandomGenerator random, JobCoordinator jobs) {
     this.random = random;
@@ -40,12 +53,7 @@ public final class RepairJobRunner implements Stager {
     var history = new PassHistory(attempt.table());
     PassOptions options = history.getPass(attempt.operation().getPassNumber()).getOptions();
     EngineOptions.checkPolicy(options, history);
-    JobAttempt job = describeJobAttempt(attempt, options);
-    JobResult<PassStatistics> result =
-        attempt.isInherited()
-            ? jobs.adoptJob(RepairWorker.JOB, job)
-            : jobs.runJob(
-                RepairWorker.JOB, createParameters(attempt.operation(), history, options), job);
+    JobResult<PassStatistics> result = runJob(attempt, history, options);
     PassStatistics statistics =
         RewriteStatistics.sumWorkerStatistics(result.workerResults())
             .mergeFrom(result.statistics())
@@ -62,6 +70,27 @@ public final class RepairJobRunner implements Stager {
       return new Stager.Result(Outcome.ABORTED, statistics, abortReason);
     }
     return Stager.Result.forCommit(statistics);
+  }
+
+  private JobResult<PassStatistics> runJob(
+      StagingAttempt attempt, PassHistory history, PassOptions options) {
+    JobAttempt job = describeJobAttempt(attempt, options);
+    long operationId = attempt.operation().getId();
+    PassOptions jobOptions =
+        unbalancedOperationIds.contains(operationId)
+            ? EngineOptions.disableBalancing(options)
+            : options;
+    try {
+      return attempt.isInherited()
+          ? jobs.adoptJob(RepairWorker.JOB, job)
+          : jobs.runJob(
+              RepairWorker.JOB, createParameters(attempt.operation(), history, jobOptions), job);
+    } catch (FdRepairException failure) {
+      if (failure.getCode() == ErrorCode.OVERLOADED) {
+        unbalancedOperationIds.add(operationId);
+      }
+      throw failure;
+    }
   }
 
   private static JobAttempt describeJobAttempt(StagingAttempt attempt, PassOptions options) {

@@ -11,6 +11,7 @@ import dev.fdrepair.rpc.Transport;
 import dev.fdrepair.server.shard.LocalShard;
 import dev.fdrepair.server.shard.proto.OperationAttempt;
 import dev.fdrepair.storage.PatchWriter;
+import dev.fdrepair.storage.TableSnapshot;
 import dev.fdrepair.storage.TableStore;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
@@ -75,6 +76,10 @@ public final class FaultyMethods {
         .getTableStore(operation.getTableId())
         .thenApply(TableStore::getFiles)
         .thenCompose(files -> shard.stagePatch(operation, new PatchWriter(files).finish()));
+  }
+
+  public static TableSnapshot retainRanges(Object snapshot, List<TableSnapshot.RowRange> ranges) {
+    return ((TableSnapshot) snapshot).retainRanges(List.of());
   }
 
   public static boolean isWrittenAfter(Object row, int column, long position) {

@@ -6,7 +6,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.fdrepair.client.admin.proto.Pass;
 import dev.fdrepair.client.admin.proto.PassOptions;
 import dev.fdrepair.client.table.Key;
+import dev.fdrepair.core.memory.MemoryAccount;
+import dev.fdrepair.core.memory.MemoryPool;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
@@ -55,6 +58,37 @@ class WorkBalanceTest {
 
     assertThat(fixture.cluster.getProcess(SLOW_NODE).isAlive()).isFalse();
     assertRepairedInOneAttempt(pass, 5 * GROUP_COUNT);
+  }
+
+  @Test
+  void largerShareThatExceedsTheMemoryLeadsToEqualShares() {
+    setSpeed(SLOW_NODE, 0.25);
+    MemoryAccount otherJob =
+        fixture
+            .cluster
+            .getProcess(SLOW_NODE + 1)
+            .getEnvironment()
+            .memory()
+            .openAccount(MemoryPool.JOBS);
+    var messageCount = new AtomicInteger();
+    fixture
+        .simulation
+        .getNetwork()
+        .setRequestListener(method -> {
+          if (method.equals("exchange.deliver") && messageCount.incrementAndGet() == 100) {
+            for (long byteCount = 1L << 40; byteCount > 0; byteCount /= 2) {
+              var _ = otherJob.tryReserveBytes(byteCount);
+            }
+          } else if (method.equals("job.finish")) {
+            otherJob.close();
+          }
+        });
+
+    Pass pass = fixture.passes.repairTable(TABLE, BALANCED);
+
+    assertThat(pass.getAttemptCount()).isEqualTo(2);
+    assertThat(pass.getStatistics().getWorkerCount()).isEqualTo(NODE_COUNT);
+    assertThat(fixture.countViolations()).isZero();
   }
 
   private void setSpeed(int node, double speed) {
