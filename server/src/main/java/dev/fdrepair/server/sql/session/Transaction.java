@@ -196,10 +196,7 @@ public final class Transaction {
       if (failure.getCode() != ErrorCode.TABLE_NOT_FOUND) {
         throw failure;
       }
-      throw new SqlException(
-          SqlState.SERIALIZATION_FAILURE,
-          "the table \"%s\" was dropped or replaced; nothing was written",
-          table.getName());
+      throw table.createReplacementError();
     }
   }
 
