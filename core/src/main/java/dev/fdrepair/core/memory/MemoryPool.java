@@ -16,8 +16,11 @@ public enum MemoryPool {
   LOADS("loads", 0.05, 0.40),
   /** The buffers of compactions, which wait for their turn. */
   COMPACTION("compactions", 0.04, 0.10),
-  /** The readers and writers of a user's files on a node, which wait for their turn. */
-  FILES("file readers and writers", 0, 0.35),
+  /**
+   * The readers and writers of a user's files on a node, which wait for their turn. They fit beside
+   * full loads, which wait for them.
+   */
+  FILES("file readers and writers", 0, 0.25),
   /** Passes, checks and verifications. */
   JOBS("jobs", 0.10, 0.75);
 

@@ -99,6 +99,7 @@ final class ShardLoad {
     this.partitioner = new RowPartitioner(plan, context.getShardCount());
     this.executor = context.getScheduler().createSerialExecutor("load-shard-" + shardNumber);
     this.writer = new LoadWriter(store.getFiles(), createOptions(plan), this::replicateSegment);
+    writerMemory.reserveBytes(WRITER_RESERVATION_BYTES);
   }
 
   /** Completes once the block's rows have been encoded, which gives the sender backpressure. */
@@ -141,7 +142,16 @@ final class ShardLoad {
             stageFiles(openWriter.finish());
           }));
     }
-    return LongPoll.awaitResult(context.getScheduler(), outcome, () -> createProgress().build());
+    return LongPoll.awaitResult(context.getScheduler(), outcome, () -> createProgress().build())
+        .exceptionally(ShardLoad::throwFinalFailure);
+  }
+
+  /** After OVERLOADED the client would poll this failed attempt forever. */
+  private static FinishShardResponse throwFinalFailure(Throwable cause) {
+    FdRepairException failure = FdRepairException.from(cause);
+    throw failure.getCode() == ErrorCode.OVERLOADED
+        ? new FdRepairException(ErrorCode.UNAVAILABLE, failure.getMessage(), failure)
+        : failure;
   }
 
   void cancel() {
@@ -216,9 +226,10 @@ final class ShardLoad {
     segmentBytes += rowBytes;
     long missingBytes = segmentBytes - writerMemory.getReservedBytes();
     long growthBytes = Math.max(missingBytes, WRITER_RESERVATION_BYTES);
-    if (missingBytes == segmentBytes) {
-      writerMemory.reserveBytes(growthBytes);
-    } else if (missingBytes > 0 && !writerMemory.tryReserveBytes(growthBytes)) {
+    // Growing writers leave room for the first reservations of other loads.
+    if (missingBytes > 0
+        && segmentBytes > rowBytes
+        && (writerMemory.isPoolNearlyFull() || !writerMemory.tryReserveBytes(growthBytes))) {
       openWriter.flushSegment();
       segmentBytes = rowBytes;
     }
