@@ -14,6 +14,7 @@ import dev.fdrepair.client.table.proto.ExceptionsRequest;
 import dev.fdrepair.client.table.wire.ReviewMessages;
 import dev.fdrepair.core.ErrorCode;
 import dev.fdrepair.core.FdRepairException;
+import dev.fdrepair.core.memory.MemoryAccount;
 import java.util.Collection;
 import java.util.Iterator;
 import java.util.List;
@@ -30,6 +31,9 @@ public final class ReviewReader {
    * The decisions that one iteration requests from all shards together, which bounds its memory.
    */
   private static final int BUFFERED_DECISION_COUNT = 16_384;
+
+  /** The current and the next page, and the many small messages that they become. */
+  private static final long PAGE_COPY_COUNT = 12;
 
   private final TableContext table;
 
@@ -118,6 +122,7 @@ public final class ReviewReader {
   /** Iterates over one shard's pages, and fetches one page ahead. */
   private final class PageIterator extends AbstractIterator<Iterator<DecisionRecord>> {
     private final DecisionsRequest.Builder request;
+    private final MemoryAccount memory = table.resultMemory().get().openChild();
     private @Nullable CompletableFuture<DecisionPage> nextPage;
 
     PageIterator(Pass pass, int shard, DecisionsRequest filter) {
@@ -133,6 +138,7 @@ public final class ReviewReader {
     @Override
     protected @Nullable Iterator<DecisionRecord> computeNext() {
       if (nextPage == null) {
+        memory.close();
         return endOfData();
       }
       DecisionPage page = table.await(nextPage);
@@ -147,7 +153,8 @@ public final class ReviewReader {
               request.getShard(),
               ReviewMessages.READ_DECISIONS,
               request.setFirstBlock(firstBlock).build(),
-              table.getPageTimeout());
+              table.getPageTimeout())
+          .thenApply(page -> TableContext.reservePage(memory, page, PAGE_COPY_COUNT));
     }
   }
 }

@@ -16,6 +16,7 @@ import dev.fdrepair.client.table.wire.CellWriter;
 import dev.fdrepair.client.table.wire.RowMethods;
 import dev.fdrepair.core.ErrorCode;
 import dev.fdrepair.core.FdRepairException;
+import dev.fdrepair.core.memory.MemoryAccount;
 import dev.fdrepair.rpc.Method;
 import java.util.Collection;
 import java.util.Iterator;
@@ -29,6 +30,9 @@ import org.jspecify.annotations.Nullable;
  * the new leader after a failover. Thread-safe.
  */
 public final class RewriteLogReader {
+  /** A page's bytes and the many small messages that they become. */
+  private static final long PAGE_COPY_COUNT = 6;
+
   private final TableContext table;
 
   /** The rewrites of one row by one pass. */
@@ -132,6 +136,7 @@ public final class RewriteLogReader {
   private final class PageIterator extends AbstractIterator<Iterator<RewriteEntry>> {
     private final Pass pass;
     private final RewriteLogRequest.Builder request;
+    private final MemoryAccount memory = table.resultMemory().get().openChild();
     private boolean hasMore = true;
 
     PageIterator(Pass pass, int shard, Collection<Long> decisionIds) {
@@ -147,10 +152,14 @@ public final class RewriteLogReader {
     @Override
     protected @Nullable Iterator<RewriteEntry> computeNext() {
       if (!hasMore) {
+        memory.close();
         return endOfData();
       }
       RewritePage page =
-          fetchPage(request.getShard(), RowMethods.READ_REWRITE_LOG, request.build());
+          TableContext.reservePage(
+              memory,
+              fetchPage(request.getShard(), RowMethods.READ_REWRITE_LOG, request.build()),
+              PAGE_COPY_COUNT);
       hasMore = page.getHasMore();
       request.setFirstIndex(page.getNextIndex());
       return decodeEntries(pass, page.getRewritesList()).iterator();

@@ -68,11 +68,8 @@ final class ShardScan {
         .build();
   }
 
-  /** The reservation never shrinks, so a scan that has been admitted is rarely refused later. */
   private ScanPage reservePage(ScanPage page) {
-    memory.resizeTo(
-        Math.max(memory.getReservedBytes(), PAGE_COPY_COUNT * page.getSerializedSize()));
-    return page;
+    return TableContext.reservePage(memory, page, PAGE_COPY_COUNT);
   }
 
   private @Nullable ScanPage receivePage() {

@@ -1,6 +1,7 @@
 package dev.fdrepair.client.table;
 
 import com.google.common.collect.Lists;
+import com.google.protobuf.MessageLite;
 import dev.fdrepair.client.controller.proto.TableDescriptor;
 import dev.fdrepair.client.routing.LeaderRouter;
 import dev.fdrepair.client.routing.Partitioner;
@@ -40,6 +41,15 @@ record TableContext(
 
   TableContext withResultMemory(Supplier<MemoryAccount> newResultMemory) {
     return new TableContext(client, descriptor, schema, partitioner, timeout, newResultMemory);
+  }
+
+  /**
+   * Grows {@code memory} to {@code copyCount} times the size of {@code page}. It never shrinks, so
+   * a reader that has been admitted is rarely refused later.
+   */
+  static <P extends MessageLite> P reservePage(MemoryAccount memory, P page, long copyCount) {
+    memory.resizeTo(Math.max(memory.getReservedBytes(), copyCount * page.getSerializedSize()));
+    return page;
   }
 
   long getTableId() {

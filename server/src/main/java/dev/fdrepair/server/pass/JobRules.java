@@ -7,6 +7,7 @@ import dev.fdrepair.core.Hashes;
 import dev.fdrepair.core.Schema;
 import dev.fdrepair.core.Value;
 import dev.fdrepair.core.exchange.Exchange;
+import dev.fdrepair.core.memory.MemoryAccount;
 import dev.fdrepair.core.rules.RuleSet;
 import dev.fdrepair.core.rules.RulesParser;
 import dev.fdrepair.repair.wire.MessageReader;
@@ -42,7 +43,10 @@ record JobRules(RuleSet rules, long referenceFingerprint) {
               }));
     }
     JobRules current =
-        decodeValues(rules, exchange.reduceAll(writer.toByteArray(), (first, _) -> first));
+        decodeValues(
+            rules,
+            exchange.reduceAll(writer.toByteArray(), (first, _) -> first),
+            exchange.getMemory());
     boolean isOutdated =
         input.hasReferenceFingerprint()
             && input.getReferenceFingerprint() != current.referenceFingerprint();
@@ -62,7 +66,7 @@ record JobRules(RuleSet rules, long referenceFingerprint) {
     }
   }
 
-  private static JobRules decodeValues(RuleSet rules, byte[] message) {
+  private static JobRules decodeValues(RuleSet rules, byte[] message, MemoryAccount memory) {
     Map<Integer, Map<List<Value>, Value>> valuesByRule = new HashMap<>();
     long fingerprint = 0;
     for (var reader = new MessageReader(message); reader.hasRemaining(); ) {
@@ -70,6 +74,7 @@ record JobRules(RuleSet rules, long referenceFingerprint) {
       valuesByRule
           .computeIfAbsent(reader.readInt(), _ -> new HashMap<>())
           .put(List.copyOf(reader.readList(reader::readNonNullValue)), reader.readNonNullValue());
+      memory.reserveBytes(ReferenceReader.estimateHeapBytes(reader.getPosition() - start));
       fingerprint += Hashes.hashStable(message, start, reader.getPosition() - start);
     }
     return new JobRules(rules.withReferenceValues(valuesByRule), fingerprint);

@@ -10,6 +10,8 @@ import dev.fdrepair.client.table.Scan;
 import dev.fdrepair.client.table.Table;
 import dev.fdrepair.core.Schema;
 import dev.fdrepair.core.Value;
+import dev.fdrepair.core.memory.MemoryAccount;
+import dev.fdrepair.core.memory.MemoryPool;
 import dev.fdrepair.core.rules.ReferenceColumns;
 import dev.fdrepair.core.rules.Rule;
 import dev.fdrepair.core.rules.RuleSet;
@@ -25,19 +27,27 @@ import org.jspecify.annotations.Nullable;
 
 /** Scans the reference tables of one job. One task uses an instance. */
 final class ReferenceReader {
-  /** Every node holds the values during a job, at about 150 bytes each. */
+  /** Every node holds the values during a job. */
   static final int MAX_VALUE_COUNT = 500_000;
 
   static final int MAX_BYTE_COUNT = 16 << 20;
 
+  private static final long VALUE_OVERHEAD_BYTES = 150;
+
+  /** A cell is in a map, in a growing message and in a copy of it. */
+  private static final long CELL_COPY_COUNT = 4;
+
   private final FdRepairClient client;
+  private final MemoryAccount memory;
   private final Schema schema;
   private final RuleSet rules;
   private final Map<Integer, Map<List<Value>, Value>> valuesByRule = new TreeMap<>();
   private int valueCount;
   private long byteCount;
 
-  private ReferenceReader(FdRepairClient client, Schema schema, RuleSet rules) {
+  private ReferenceReader(
+      FdRepairClient client, Schema schema, RuleSet rules, MemoryAccount memory) {
+    this.memory = memory;
     this.client = client;
     this.schema = schema;
     this.rules = rules;
@@ -48,9 +58,16 @@ final class ReferenceReader {
    */
   static Map<Integer, Map<List<Value>, Value>> readValues(
       FdRepairClient client, Schema schema, RuleSet rules) {
-    var reader = new ReferenceReader(client, schema, rules);
-    rules.listReferenceTables().forEach(reader::readTable);
-    return reader.valuesByRule;
+    try (MemoryAccount memory = client.getEnvironment().memory().openAccount(MemoryPool.JOBS)) {
+      var reader = new ReferenceReader(client, schema, rules, memory);
+      rules.listReferenceTables().forEach(reader::readTable);
+      return reader.valuesByRule;
+    }
+  }
+
+  /** Returns the heap of one value, which has {@code cellBytes} together with its key. */
+  static long estimateHeapBytes(long cellBytes) {
+    return VALUE_OVERHEAD_BYTES + CELL_COPY_COUNT * cellBytes;
   }
 
   private void readTable(String name) {
@@ -106,7 +123,9 @@ final class ReferenceReader {
 
   private void checkLimits(Rule rule, List<Value> key, Value value) {
     valueCount++;
-    byteCount += value.getLength() + key.stream().mapToLong(Value::getLength).sum();
+    long cellBytes = value.getLength() + key.stream().mapToLong(Value::getLength).sum();
+    byteCount += cellBytes;
+    memory.reserveBytes(estimateHeapBytes(cellBytes));
     if (valueCount > MAX_VALUE_COUNT || byteCount > MAX_BYTE_COUNT) {
       throw ReferenceColumns.createError(
           rule,

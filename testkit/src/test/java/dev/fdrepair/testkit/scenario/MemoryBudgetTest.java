@@ -3,9 +3,11 @@ package dev.fdrepair.testkit.scenario;
 import static dev.fdrepair.testkit.scenario.ClusterFixture.TABLE;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.fail;
 
 import dev.fdrepair.client.admin.proto.Pass;
 import dev.fdrepair.client.admin.proto.PassOptions;
+import dev.fdrepair.client.admin.proto.ViolationReport;
 import dev.fdrepair.client.table.Key;
 import dev.fdrepair.client.table.RowCursor;
 import dev.fdrepair.client.table.Scan;
@@ -169,6 +171,48 @@ class MemoryBudgetTest {
         .doesNotHaveDuplicates();
     cursors.forEach(RowCursor::close);
     assertPoolIsEmpty(MemoryPool.REQUESTS);
+  }
+
+  @Test
+  void loadWaitsUntilItsPoolHasRoom() {
+    MemoryAccount otherLoads = fillPool(0, MemoryPool.LOADS);
+    fixture.simulation.schedule(Duration.ofSeconds(5), otherLoads::close);
+    fixture.simulation.schedule(Duration.ofMinutes(1), () -> fail("the load has not ended"));
+
+    fixture.loadDirtyTable(20);
+
+    assertThat(otherLoads.getReservedBytes()).isZero();
+    assertThat(fixture.countViolations()).isEqualTo(20);
+    assertPoolIsEmpty(MemoryPool.LOADS);
+  }
+
+  @Test
+  void checkOverItsBudgetKeepsExactCountsWithoutSamples() {
+    int groupCount = 40_000;
+    fixture.loadDirtyTable(groupCount);
+    MemoryAccount otherJobs = getBudget(WORKER_ONLY_NODE).openAccount(MemoryPool.JOBS);
+    otherJobs.reserveBytes(otherJobs.getLimitBytes() - (5 << 20));
+
+    ViolationReport report = fixture.passes.checkTable(TABLE, _ -> {});
+
+    assertThat(report.getOmitsSamples()).isTrue();
+    assertThat(report.getViolations()).isEqualTo(groupCount);
+  }
+
+  @Test
+  void logAndDecisionPagesAreReservedWhileTheyAreRead() {
+    fixture.loadDirtyTable(20);
+    Pass pass = fixture.passes.repairTable(TABLE, DEFAULTS);
+    MemoryAccount logMemory = MemoryAccount.createUnlimited();
+    MemoryAccount decisionMemory = MemoryAccount.createUnlimited();
+    Table table = fixture.client.openTable(TABLE);
+
+    assertThat(table.withResultMemory(() -> logMemory).getRewriteLog().readPass(1)).hasSize(20);
+    assertThat(
+            table.withResultMemory(() -> decisionMemory).getReviewReader().readDecisions(pass, 1))
+        .hasSize(20);
+    assertThat(List.of(logMemory, decisionMemory))
+        .allMatch(memory -> memory.getPeakBytes() > 0 && memory.getReservedBytes() == 0);
   }
 
   private void replaceCluster(long heapBytes) {

@@ -5,6 +5,7 @@ import dev.fdrepair.client.FdRepairClient;
 import dev.fdrepair.client.controller.Schemas;
 import dev.fdrepair.client.controller.proto.TableDescriptor;
 import dev.fdrepair.core.Value;
+import dev.fdrepair.core.memory.MemoryAccount;
 import dev.fdrepair.rpc.Role;
 import dev.fdrepair.server.sql.relation.Columns;
 import dev.fdrepair.server.sql.relation.RelationName;
@@ -32,7 +33,7 @@ record CatalogEntry(long oid, RelationName name, List<Field> fields, List<String
           new CatalogEntry(
               entries.size() + 1L,
               view.getName(),
-              view.openRelation(client).getColumns().getFields(),
+              view.openRelation(client, MemoryAccount.createUnlimited()).getColumns().getFields(),
               List.of()));
     }
     for (TableDescriptor table : client.getAdminClient().listTables()) {

@@ -10,6 +10,7 @@ import dev.fdrepair.client.controller.proto.TableDescriptor;
 import dev.fdrepair.client.table.Filter;
 import dev.fdrepair.client.table.Table;
 import dev.fdrepair.core.Value;
+import dev.fdrepair.core.memory.MemoryAccount;
 import dev.fdrepair.server.sql.type.Field;
 import dev.fdrepair.server.sql.type.SqlType;
 import java.util.List;
@@ -37,8 +38,11 @@ final class DecisionsView extends PerTableView {
               new Field("edits_spread", SqlType.BIGINT),
               new Field("tie", SqlType.BOOLEAN)));
 
-  DecisionsView(FdRepairClient client) {
+  private final MemoryAccount memory;
+
+  DecisionsView(FdRepairClient client, MemoryAccount memory) {
     super(client);
+    this.memory = memory;
   }
 
   @Override
@@ -48,7 +52,7 @@ final class DecisionsView extends PerTableView {
 
   @Override
   Iterable<List<@Nullable Value>> listRows(TableDescriptor descriptor, Filter filter) {
-    Table table = client.openTable(descriptor);
+    Table table = client.openTable(descriptor).withResultMemory(() -> memory);
     return listPasses(descriptor, filter)
         .filter(DecisionsView::hasDecisions)
         .transform(pass -> PassLog.openLog(client, table, pass.getNumber()))

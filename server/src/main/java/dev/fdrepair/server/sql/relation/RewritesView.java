@@ -18,6 +18,7 @@ import dev.fdrepair.client.table.RewriteEntry;
 import dev.fdrepair.client.table.RewriteLogReader;
 import dev.fdrepair.client.table.Table;
 import dev.fdrepair.core.Value;
+import dev.fdrepair.core.memory.MemoryAccount;
 import dev.fdrepair.server.sql.type.Field;
 import dev.fdrepair.server.sql.type.SqlType;
 import java.io.StringWriter;
@@ -47,8 +48,11 @@ final class RewritesView extends PerTableView {
               Field.ofText("decision_id"),
               new Field("confidence", SqlType.DOUBLE)));
 
-  RewritesView(FdRepairClient client) {
+  private final MemoryAccount memory;
+
+  RewritesView(FdRepairClient client, MemoryAccount memory) {
     super(client);
+    this.memory = memory;
   }
 
   @Override
@@ -58,7 +62,7 @@ final class RewritesView extends PerTableView {
 
   @Override
   Iterable<List<@Nullable Value>> listRows(TableDescriptor descriptor, Filter filter) {
-    Table table = client.openTable(descriptor);
+    Table table = client.openTable(descriptor).withResultMemory(() -> memory);
     Function<Pass, PassLog> logOpener = PassLog.createOpener(client, table);
     Optional<List<Key>> keys =
         filter

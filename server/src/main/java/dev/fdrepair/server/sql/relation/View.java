@@ -2,6 +2,7 @@ package dev.fdrepair.server.sql.relation;
 
 import com.google.common.base.Ascii;
 import dev.fdrepair.client.FdRepairClient;
+import dev.fdrepair.core.memory.MemoryAccount;
 import java.util.Optional;
 import java.util.stream.Stream;
 
@@ -21,11 +22,12 @@ public enum View {
     return new RelationName(RelationName.VIEW_SCHEMA, Ascii.toLowerCase(name()));
   }
 
-  public Relation openRelation(FdRepairClient client) {
+  /** Returns the view, which reserves the pages that it reads from {@code memory}. */
+  public Relation openRelation(FdRepairClient client, MemoryAccount memory) {
     return switch (this) {
       case PASSES -> new PassesView(client);
-      case REWRITES -> new RewritesView(client);
-      case DECISIONS -> new DecisionsView(client);
+      case REWRITES -> new RewritesView(client, memory);
+      case DECISIONS -> new DecisionsView(client, memory);
     };
   }
 }

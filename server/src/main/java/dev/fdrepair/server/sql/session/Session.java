@@ -128,7 +128,7 @@ public final class Session implements AutoCloseable {
 
   public Relation openRelation(RelationName name) {
     return View.findView(name)
-        .map(view -> view.openRelation(client))
+        .map(view -> view.openRelation(client, memory.getMessageAccount()))
         .orElseGet(() -> new TableReader(transaction, openTable(name)));
   }
 
