@@ -46,11 +46,12 @@ On a cluster the fixed costs weigh more. Four nodes of two cores with a million 
 | | Before | After |
 |---|---|---|
 | Whole rows: loads and compaction | 7.8, 8.8, 9.2 | 4.5, 5.5, 5.3 |
+| The full dry run after those, which is the first pass | 25.5, 29.0, 30.2 | 44.9, 52.7, 52.9 |
 | 28 columns: loads and compaction | 17.1, 16.6, 14.9 | 4.8, 5.4, 5.0 |
 | The full dry run after those | 16.5, 14.1, 12.6 | 16.6, 18.9, 17.5 |
 
-So the total with the pass was 0.64 to 0.82 of the old one, not the half that we aimed for. The pass's inference
-had become three times slower. Compilation is 2 to 5 s of each load figure.
+So the total with the second pass was 0.64 to 0.82 of the old one, and with the first 1.5 times it, not the half
+that we aimed for. The pass's inference had become three times slower. Compilation is 2 to 5 s of each load figure.
 
 **Roofline of the merge.** A sparse upsert needs about 2.5 cache misses in each of 47 columns on average. With
 ten misses in flight at 300 ns, that is 3.5 µs, against 12. In the profile, comparing is 47%, applying changes
