@@ -1,5 +1,7 @@
 package dev.fdrepair.distribution.cli;
 
+import org.junit.jupiter.params.provider.ValueSource;
+
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -69,6 +71,19 @@ class LoadProcessTest {
         .contains("local-date.csv:2: expected an ISO 8601 time");
     assertThat(CLUSTER.readOutput("export upserts"))
         .containsExactly("1,Ana,Jena,2026-06-01", "2,Tom,Ulm,2026-05-01", "3,,Hof,2026-04-01");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"", " --on-duplicate newest", " --on-duplicate last"})
+  void ifNewerKeepsTheNewerOfTwoFilesRows(String option) throws IOException {
+    CLUSTER.writeFile("late/a.csv", "id,city,updated\n1,Bonn,2026-06-01\n");
+    CLUSTER.writeFile("late/b.csv", "id,city,updated\n1,Ulm,2026-05-01\n");
+    assertThat(CLUSTER.runCommand(2, "load late DIR/late --key id --on-duplicate newest").stderr()).contains("needs --if-newer");
+
+    CLUSTER.runJson("load late DIR/late --key id --if-newer updated" + option);
+
+    assertThat(CLUSTER.readOutput("export late")).containsExactly("1,Bonn,2026-06-01");
+    CLUSTER.runJson("drop late --yes");
   }
 
   @Test
