@@ -37,12 +37,10 @@ record CellWrites(
         new Cell(
             stored.getColumn(), stored.hasValue() ? Messages.decodeValue(stored.getValue()) : null);
     List<CellChange> edits = new ArrayList<>();
-    Value oldValue =
-        stored.hasReplacedValue() ? Messages.decodeValue(stored.getReplacedValue()) : null;
     for (StoredEdit edit : stored.getLaterEditsList()) {
+      Value oldValue = edit.hasOldValue() ? Messages.decodeValue(edit.getOldValue()) : null;
       Value newValue = edit.hasValue() ? Messages.decodeValue(edit.getValue()) : null;
       edits.add(new CellChange(CellOrigin.EDIT, edit.getTime(), oldValue, newValue));
-      oldValue = newValue;
     }
     return new CellWrites(
         first,
@@ -61,11 +59,10 @@ record CellWrites(
             .setLastEditPosition(lastEditPosition)
             .setLastPosition(lastPosition);
     encodeUnlessNull(first.value(), stored::setValue);
-    if (!laterEdits.isEmpty()) {
-      encodeUnlessNull(laterEdits.getFirst().oldValue(), stored::setReplacedValue);
-    }
+
     for (CellChange edit : laterEdits) {
       StoredEdit.Builder storedEdit = StoredEdit.newBuilder().setTime(edit.time());
+      encodeUnlessNull(edit.oldValue(), storedEdit::setOldValue);
       encodeUnlessNull(edit.newValue(), storedEdit::setValue);
       stored.addLaterEdits(storedEdit);
     }

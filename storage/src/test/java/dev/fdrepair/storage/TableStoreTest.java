@@ -244,6 +244,18 @@ class TableStoreTest {
     assertThat(readZipHistory().isNew()).isTrue();
   }
 
+  @Test
+  void editsAfterALongValueKeepTheirHistoryAcrossARestart() {
+    List.of("x".repeat(600), "a", "b", "c", "d", "e")
+        .forEach(value -> fixture.putCell("1", ZIP, value));
+
+    fixture.restoreStore(fixture.takeCheckpoint());
+
+    assertThat(readZipHistory().changes())
+        .map(change -> change.oldValue() + ">" + change.newValue())
+        .containsExactly("d>e", "c>d", "b>c");
+  }
+
   private CellHistory readZipHistory() {
     return fixture.store.openLive().getBatches().getFirst().getHistory(0).getCell(ZIP);
   }

@@ -1,7 +1,5 @@
 package dev.fdrepair.distribution.cli;
 
-import org.junit.jupiter.params.provider.ValueSource;
-
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -10,6 +8,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 @Timeout(120)
 class LoadProcessTest {
@@ -78,7 +77,8 @@ class LoadProcessTest {
   void ifNewerKeepsTheNewerOfTwoFilesRows(String option) throws IOException {
     CLUSTER.writeFile("late/a.csv", "id,city,updated\n1,Bonn,2026-06-01\n");
     CLUSTER.writeFile("late/b.csv", "id,city,updated\n1,Ulm,2026-05-01\n");
-    assertThat(CLUSTER.runCommand(2, "load late DIR/late --key id --on-duplicate newest").stderr()).contains("needs --if-newer");
+    assertThat(CLUSTER.runCommand(2, "load late DIR/late --key id --on-duplicate newest").stderr())
+        .contains("needs --if-newer");
 
     CLUSTER.runJson("load late DIR/late --key id --if-newer updated" + option);
 
