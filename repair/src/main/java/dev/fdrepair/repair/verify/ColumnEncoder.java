@@ -12,7 +12,9 @@ final class ColumnEncoder {
    */
   private static final int MAX_CACHED_ENTRY_COUNT = 1 << 18;
 
-  /** A block ends early once its long cells have this many chunks. */
+  private static final int MAX_CACHED_CHUNK_COUNT = 1 << 19;
+
+/** A block ends early once its long cells have this many chunks. */
   private static final int MAX_BLOCK_CHUNK_COUNT = 1 << 17;
 
   private final ColumnVector column;
@@ -60,15 +62,16 @@ final class ColumnEncoder {
     CellCodec.writeCell(cells[index], overflow, tuple);
   }
 
-  private long[] encodeDictionary() {
+  /** Returns null if the entries are too long. */
+private long @Nullable [] encodeDictionary() {
     long[] dictionaryCells = new long[column.getDictionarySize()];
     for (int start = 0; start < dictionaryCells.length; start += codes.length) {
       int entryCount = Math.min(codes.length, dictionaryCells.length - start);
       for (int i = 0; i < entryCount; i++) {
         codes[i] = start + i;
       }
-      int cellCount = encodeEntries(entryCount, Integer.MAX_VALUE);
-      System.arraycopy(cells, 0, dictionaryCells, start, cellCount);
+      if (encodeEntries(entryCount, MAX_CACHED_CHUNK_COUNT) < entryCount) { return null; }
+      System.arraycopy(cells, 0, dictionaryCells, start, entryCount);
     }
     return dictionaryCells;
   }

@@ -1,5 +1,6 @@
 package dev.fdrepair.repair.verify;
 
+import dev.fdrepair.core.memory.MemoryAccount;
 import dev.fdrepair.core.table.RowBatch;
 import java.util.Iterator;
 import java.util.List;
@@ -14,6 +15,7 @@ final class CombiningCursor implements RecordSource.Cursor {
   private final TupleLayout layout;
   private final BatchGroups workspace;
   private final long maxHeapBytes;
+ private final MemoryAccount memory;
   private final ByteOutput blockTuples = new ByteOutput();
   private final GroupRecord[] block = GroupTable.createBlock();
   private int blockRecordCount;
@@ -22,7 +24,8 @@ final class CombiningCursor implements RecordSource.Cursor {
   private int flushedPageCount;
 
   CombiningCursor(
-      List<RowBatch> batches, TupleLayout layout, BatchGroups workspace, long maxHeapBytes) {
+      List<RowBatch> batches, TupleLayout layout, BatchGroups workspace, long maxHeapBytes, MemoryAccount memory) {
+ this.memory = memory;
     this.batches = batches.iterator();
     this.layout = layout;
     this.workspace = workspace;
@@ -32,7 +35,8 @@ final class CombiningCursor implements RecordSource.Cursor {
 
   @Override
   public boolean writeBlock(RecordSource.Sink output) {
-    boolean hasInput = batchCursor != null || batches.hasNext();
+    memory.resizeTo(table.getGroupCount() == 0 ? 0 : table.getHeapBytes());
+ boolean hasInput = batchCursor != null || batches.hasNext();
     if (table.getGroupCount() > 0 && (!hasInput || table.getHeapBytes() > maxHeapBytes)) {
       flushPage(output);
       return true;

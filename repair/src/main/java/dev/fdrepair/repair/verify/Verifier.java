@@ -1,5 +1,6 @@
 package dev.fdrepair.repair.verify;
 
+import dev.fdrepair.core.memory.MemoryAccount;
 import com.google.common.collect.Lists;
 import dev.fdrepair.core.Progress.Phase;
 import dev.fdrepair.core.exchange.Exchange;
@@ -18,7 +19,9 @@ public final class Verifier {
   /** A round is on the heap in growing buffers, and as next, sent and received messages. */
   private static final double ROUND_BUDGET_SHARE = 0.04;
 
-  /** The share of the budget for all group tables. */
+  private static final int ROUND_COPY_COUNT = 5;
+
+/** The share of the budget for all group tables. */
   private static final double TABLE_BUDGET_SHARE = 0.75;
 
   /** The part of that share for the distinct tuples of colocated scopes. */
@@ -31,6 +34,7 @@ public final class Verifier {
   private static final int THREADS_PER_COMBINER = 4;
 
   private final WorkerContext context;
+ private final MemoryAccount memory;
   private final Exchange exchange;
   private final long budgetBytes;
   private final ScopePlanner planner;
@@ -39,10 +43,12 @@ public final class Verifier {
   private final RecordSender sender;
   private final ViolationCounts counts;
 
-  private Verifier(WorkerContext context) {
+  private Verifier(WorkerContext context, MemoryAccount memory) {
+ this.memory = memory;
     this.context = context;
     exchange = context.exchange();
-    budgetBytes = exchange.reduceLongs(new long[] {context.memoryBudgetBytes()}, Math::min)[0];
+    long localBudgetBytes = Math.min(context.memoryBudgetBytes(), memory.getAvailableBytes());
+ budgetBytes = exchange.reduceLongs(new long[] {localBudgetBytes}, Math::min)[0];
     List<Scope> scopes = Scope.createScopes(context.rules());
     planner = new ScopePlanner(context, scopes);
     codecsByColumn =
@@ -63,7 +69,9 @@ public final class Verifier {
   /** Returns one entry per rule, in rule order, equal on all workers. */
   public static List<RuleViolations> verifyTable(WorkerContext context) {
     context.phaseListener().accept(Phase.VERIFY);
-    return new Verifier(ExceptionColumns.replaceMarks(context)).verifyRules();
+    try (MemoryAccount memory = context.exchange().getMemory().openChild()) {
+ return new Verifier(ExceptionColumns.replaceMarks(context), memory).verifyRules();
+}
   }
 
   private List<RuleViolations> verifyRules() {
@@ -86,7 +94,7 @@ public final class Verifier {
       TupleLayout layout = layoutsByScope.get(scope.index());
       for (List<RowBatch> batches :
           Lists.partition(context.batches(), Math.max(1, batchesPerTask))) {
-        sources.add(workspace -> new CombiningCursor(batches, layout, workspace, combinerBytes));
+        sources.add(workspace -> new CombiningCursor(batches, layout, workspace, combinerBytes, memory.openChild()));
       }
     }
     checkRecords(sources, getBudgetBytes(TABLE_BUDGET_SHARE - COMBINER_BUDGET_SHARE));
@@ -111,8 +119,9 @@ public final class Verifier {
             layoutsByScope,
             maxTupleBytes,
             colocation.estimateBytesPerTuple(context.scheduler().getParallelism()));
+    try (MemoryAccount tupleMemory = memory.openChild()) {
     for (boolean hasMore = true; hasMore; ) {
-      hasMore = exchangeRecords(tuples);
+      hasMore = exchangeRecords(tuples, tupleMemory);
       if (!tuples.getRange().equals(PartitionRange.ALL)) {
         return false;
       }
@@ -121,7 +130,7 @@ public final class Verifier {
         colocation.createGroupSources(context, layout, tuples.getTables()),
         getBudgetBytes(TABLE_BUDGET_SHARE) - Math.min(tuples.getHeapBytes(), maxTupleBytes));
     return true;
-  }
+  }}
 
   private List<RecordSource> createBatchSources(Function<RowBatch, RecordSource> sourceOfBatch) {
     return context.batches().stream().map(sourceOfBatch).toList();
@@ -133,18 +142,17 @@ public final class Verifier {
     while (range.getSize() > 0) {
       sender.setSources(sources);
       var groups = new OwnedGroups(range, layoutsByScope, maxHeapBytes, 0);
-      for (boolean hasMore = true; hasMore; ) {
-        hasMore = exchangeRecords(groups);
-      }
-      countViolations(groups);
+      try (MemoryAccount groupMemory = memory.openChild()) { for (boolean hasMore = true; hasMore; ) { hasMore = exchangeRecords(groups, groupMemory); } countViolations(groups); }
       range = groups.getRange().getNextRange();
     }
   }
 
   /** Runs one round, and returns whether any worker has more records. */
-  private boolean exchangeRecords(OwnedGroups groups) {
+  private boolean exchangeRecords(OwnedGroups groups, MemoryAccount groupMemory) {
     List<RoundMessage> messages =
         Stream.of(sender.exchangeRound(groups.findFittingRange())).map(RoundMessage::new).toList();
+    long receivedBytes = messages.stream().mapToLong(message -> message.getBytes().length).sum();
+    groupMemory.resizeTo(groups.getHeapBytes() + ROUND_COPY_COUNT * receivedBytes);
     groups.addMessages(messages, context.scheduler());
     return messages.stream().anyMatch(message -> message.getStatus().hasMore());
   }
