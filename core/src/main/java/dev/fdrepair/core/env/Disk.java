@@ -106,6 +106,12 @@ public interface Disk {
     /** Appends all remaining bytes of {@code buffer}. */
     void append(ByteBuffer buffer);
 
+    /**
+     * May write zeros after the appended bytes. Later appends overwrite them, so that their fsyncs
+     * need not update the file's metadata.
+     */
+    default void preallocateBytes(int byteCount) {}
+
     /** Makes every append that has returned durable. */
     void sync();
 

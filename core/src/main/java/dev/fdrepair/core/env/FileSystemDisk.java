@@ -198,6 +198,11 @@ public final class FileSystemDisk implements Disk {
     }
 
     @Override
+    public void preallocateBytes(int byteCount) {
+      runUnchecked(() -> channel.write(ByteBuffer.allocate(byteCount), channel.position()));
+    }
+
+    @Override
     public void sync() {
       runUnchecked(() -> channel.force(false));
     }

@@ -24,7 +24,10 @@ final class LogFile implements AutoCloseable {
   /** Bounds the heap that {@link #rewriteFile} needs for encoding. */
   private static final int REWRITE_FRAME_BYTES = 1 << 20;
 
-  private final Disk disk;
+  /** An fsync of overwritten blocks is 40% faster; see journal/request-cost.md. */
+ private static final int PREALLOCATION_BYTES = 64 << 10;
+
+ private final Disk disk;
   private final Path path;
   private final FrameFile frames;
   private final Snapshot snapshot;
@@ -35,6 +38,7 @@ final class LogFile implements AutoCloseable {
 
   private int flushedEntryCount;
   private long writtenBytes;
+ private long allocatedBytes;
   private boolean isClosed;
 
   private LogFile(Disk disk, Path path, List<LogBatch> batches) {
@@ -105,6 +109,17 @@ final class LogFile implements AutoCloseable {
     flushedEntryCount = entries.size();
   }
 
+  /** Flushes and closes the file, and durably removes the preallocated zeros. */
+  void finishFile() {
+    flush();
+    close();
+    if (allocatedBytes > writtenBytes) {
+      try (Disk.OutputFile truncated = disk.openForAppend(path, writtenBytes)) {
+        truncated.sync();
+      }
+    }
+  }
+
   @Override
   public void close() {
     isClosed = true;
@@ -139,6 +154,11 @@ final class LogFile implements AutoCloseable {
     byte[] frame = frames.encodeFrame(batch);
     try {
       target.append(ByteBuffer.wrap(frame));
+      long endOffset = writtenBytes + frame.length;
+      if ( writtenBytes > 0 && endOffset > allocatedBytes && frame.length < PREALLOCATION_BYTES / 4) {
+        target.preallocateBytes(PREALLOCATION_BYTES);
+        allocatedBytes = endOffset + PREALLOCATION_BYTES;
+      }
       target.sync();
       writtenBytes += frame.length;
     } catch (RuntimeException failure) {

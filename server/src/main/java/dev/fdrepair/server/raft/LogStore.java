@@ -209,8 +209,7 @@ final class LogStore implements RaftStore, AutoCloseable {
 
   /** Seals the active file, and durably replaces it with {@code snapshot} and the later entries. */
   void startLogFile(Snapshot snapshot, List<Entry> laterEntries) {
-    log.flush();
-    log.close();
+    log.finishFile();
     log = createLogFile(snapshot, laterEntries);
     sealPreviousFile();
     sealedName = createSealedName();

@@ -52,7 +52,7 @@ class LogFileTest {
     try (LogFile log = LogFile.open(disk, path)) {
       log.truncateFrom(12);
       log.appendEntry(createEntry(12, 2));
-      log.flush();
+ log.finishFile();
     }
 
     assertThat(LogFile.readSealedEntries(disk, path))
@@ -68,11 +68,36 @@ class LogFileTest {
       assertCorrupt(() -> LogFile.readSealedEntries(disk, path));
       try (LogFile log = LogFile.open(disk, path)) {
         log.appendEntry(createEntry(12, 2));
-        log.flush();
+ log.finishFile();
       }
 
       assertThat(LogFile.readSealedEntries(disk, path))
           .containsExactly(createEntry(11, 1), createEntry(12, 2));
+    }
+  }
+
+  @Test
+  void partlyOverwrittenZerosAreATornTail() throws IOException {
+    int intactLength;
+    try (LogFile log = LogFile.create(disk, path, SNAPSHOT, List.of())) {
+      log.appendEntry(createEntry(11, 1));
+      log.flush();
+      intactLength = (int) log.getWrittenBytes();
+      long fileSize = disk.getFileSize(path);
+      log.appendEntry(createEntry(12, 1));
+      log.flush();
+      assertThat(disk.getFileSize(path)).isEqualTo(fileSize);
+    }
+    byte[] content = disk.readFile(path);
+
+    for (int lostOffset : List.of(intactLength, intactLength + 20)) {
+      byte[] torn = content.clone();
+      Arrays.fill(torn, lostOffset, lostOffset + 20, (byte) 0);
+      Files.write(path, torn);
+      try (LogFile log = LogFile.open(disk, path)) {
+        log.finishFile();
+      }
+      assertThat(LogFile.readSealedEntries(disk, path)).containsExactly(createEntry(11, 1));
     }
   }
 
@@ -113,10 +138,9 @@ class LogFileTest {
     try (LogFile log = LogFile.create(disk, path, SNAPSHOT, List.of())) {
       for (int i = 1; i <= entryCount; i++) {
         log.appendEntry(createEntry(SNAPSHOT.getPosition() + i, 1));
-        log.flush();
-      }
-    }
-    return disk.readFile(path);
+        log.flush(); }
+ log.finishFile(); }
+ return disk.readFile(path);
   }
 
   private void assertCorrupt(Runnable read) {

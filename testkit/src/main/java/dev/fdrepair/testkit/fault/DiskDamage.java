@@ -34,11 +34,12 @@ final class DiskDamage {
   /** Replaces the last bytes of each replica's active log file by fewer random bytes. */
   static void tearLogTails(Path dataDirectory, RandomGenerator random) throws IOException {
     for (Path log : findFiles(dataDirectory, ".activelog")) {
-      try (var file = new RandomAccessFile(log.toFile(), "rw")) {
+      int contentLength = getContentLength(log);
+ try (var file = new RandomAccessFile(log.toFile(), "rw")) {
         int removedByteCount = 1 + random.nextInt(MAX_TORN_BYTES);
         byte[] garbage = new byte[random.nextInt(removedByteCount)];
         random.nextBytes(garbage);
-        file.setLength(Math.max(0, file.length() - removedByteCount));
+        file.setLength(Math.max(0, contentLength - removedByteCount));
         file.seek(file.length());
         file.write(garbage);
       }
@@ -50,12 +51,23 @@ final class DiskDamage {
       throws IOException {
     for (Path file : findFiles(directory, suffix)) {
       byte[] bytes = Files.readAllBytes(file);
-      if (bytes.length > 0) {
-        int offset = random.nextInt(bytes.length);
+      int contentLength = getContentLength(file);
+ if (contentLength > 0) { int offset = random.nextInt(contentLength);
         bytes[offset] = (byte) ~bytes[offset];
         Files.write(file, bytes);
       }
     }
+  }
+
+  /** Excludes the preallocated zeros of an active log, in which damage would be harmless. */
+  private static int getContentLength(Path file) throws IOException {
+    byte[] bytes = Files.readAllBytes(file);
+    int length = bytes.length;
+    boolean isActiveLog = file.toString().endsWith(".activelog");
+    while (isActiveLog && length > 0 && bytes[length - 1] == 0) {
+      length--;
+    }
+    return length;
   }
 
   /** Returns the matching files, and throws if there is none. */
