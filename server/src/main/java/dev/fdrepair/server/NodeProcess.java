@@ -1,7 +1,10 @@
 package dev.fdrepair.server;
 
+import dev.fdrepair.client.admin.AdminMethods;
+import java.util.concurrent.CompletableFuture;
 import static java.util.Objects.requireNonNull;
 
+import com.google.protobuf.DoubleValue;
 import com.google.common.io.Closer;
 import dev.fdrepair.client.FdRepairClient;
 import dev.fdrepair.core.ErrorCode;
@@ -111,9 +114,14 @@ public final class NodeProcess implements AutoCloseable {
     resources.register(listeners::close);
     var metrics = new Metrics(client, node::getStatus);
     metrics.observeRowRequests(dispatcher);
+ dispatcher.register(AdminMethods.GET_CPU_SECONDS, _ -> CompletableFuture.completedFuture(readCpuSeconds()));
     HttpEndpoint.start(listeners, cluster, metrics);
     SqlServer.start(
         new SqlServer.Context(listeners, cluster, client, options.dataDirectory(), metrics));
+  }
+
+  private static DoubleValue readCpuSeconds() {
+    return DoubleValue.of(ProcessHandle.current().info().totalCpuDuration().orElseThrow().toNanos() / 1e9);
   }
 
   /** The operating system releases the lock when the process ends, however it ends. */

@@ -27,6 +27,7 @@ import picocli.CommandLine.Option;
       AgeingCommand.class,
       AuditCommand.class,
       ClientCommand.class,
+      ContinuousCommand.class,
       LookupCommand.class,
       QualityCommand.class,
       TimelineCommand.class,

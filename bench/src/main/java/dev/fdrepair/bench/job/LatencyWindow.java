@@ -15,7 +15,11 @@ final class LatencyWindow {
 
   /** Percentiles in milliseconds. A failed request counts with the time until its failure. */
   record Summary(
-      long requests, long failures, double p50Ms, double p99Ms, double p999Ms, double maxMs) {}
+      long requests, long failures, double p50Ms, double p99Ms, double p999Ms, double maxMs) {
+    String formatSummary(String label) {
+      return "%d %s, %d failed: p50 %.1f ms, p99 %.1f ms, max %.1f ms".formatted(requests, label, failures, p50Ms, p99Ms, maxMs);
+    }
+  }
 
   /** A window in the form in which it travels between processes. */
   record Encoded(String base64Histogram, long failureCount) {}

@@ -1,8 +1,20 @@
 package dev.fdrepair.bench.job;
 
+import com.google.common.collect.Multiset;
+import com.google.common.collect.Sets;
+import dev.fdrepair.client.FdRepairClient;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Verify;
+import com.google.common.collect.HashMultimap;
+import com.google.common.collect.SetMultimap;
+import com.google.common.collect.LinkedHashMultiset;
+import dev.fdrepair.client.table.RowCursor;
 import dev.fdrepair.cli.ExitCodes;
 import dev.fdrepair.cli.command.ClusterOption;
 import dev.fdrepair.cli.terminal.Terminal;
@@ -24,14 +36,14 @@ import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 /**
- * {@code fdrepair bench lookup}. A lookup that misses its sampled row, or returns a wrong one,
- * fails.
+ * {@code fdrepair bench lookup}. A lookup fails unless it returns the rows that a full scan has found.
  */
 @Command(name = "lookup", description = "Time lookups of whole rows by the value of one column.")
 final class LookupCommand implements Callable<Integer> {
   private static final int SAMPLE_ROW_COUNT = 50_000;
 
-  /** A placeholder can have millions of rows. */
+  private static final int MAX_SAMPLE_FREQUENCY = 16;
+ private static final int VALUE_COUNT = 5_000;
   private static final int MAX_RESULT_ROW_COUNT = 100;
 
   @Mixin Terminal terminal = new Terminal();
@@ -56,67 +68,76 @@ final class LookupCommand implements Callable<Integer> {
           "How long the lookups are measured, after running as long unmeasured. Default: 10s.")
   Duration duration = Duration.ofSeconds(10);
 
+  @Option(names = "--sql", description = "Use pgjdbc instead of the Java client.")
+  boolean usesSql;
+
+  record Report(LatencyWindow.Summary lookups, CpuMeter.Usage cpu) {}
+
+  private interface RowFinder {
+    List<Row> findRows(String value) throws SQLException;
+  }
+
   @Override
-  public Integer call() {
+  public Integer call() throws SQLException {
     try (var client = cluster.connect()) {
+      if (usesSql) {
+        try (var pool = new SqlLookupPool(cluster.getDirectory(), tableName, column, MAX_RESULT_ROW_COUNT)) {
+          return measureLookups(client, pool::findRows);
+        }
+      }
       Table table = client.openTable(tableName);
-      List<Row> samples = readSamples(table);
-      Scheduler scheduler = client.getEnvironment().scheduler();
-      var driver =
-          new OpenLoopDriver(
-              scheduler,
-              rate,
-              () ->
-                  scheduler.startTask(
-                      "lookup", Executors.callable(() -> lookUpSample(table, samples))));
-      scheduler.sleep(duration);
-      LatencyWindow window = driver.startWindow();
-      scheduler.sleep(duration);
-      driver.stopAndDrain();
-      LatencyWindow.Summary summary = window.getSummary();
-      terminal.printResult(
-          summary,
-          "%d lookups by %s, %d failed: p50 %.1f ms, p99 %.1f ms, max %.1f ms"
-              .formatted(
-                  summary.requests(),
-                  column,
-                  summary.failures(),
-                  summary.p50Ms(),
-                  summary.p99Ms(),
-                  summary.maxMs()));
-      return summary.failures() == 0 ? ExitCodes.SUCCESS : ExitCodes.VIOLATIONS_FOUND;
+      return measureLookups(client, value -> table.scan(new Scan(List.of(), Filter.equalTo(column, value), MAX_RESULT_ROW_COUNT)).toList());
     }
   }
 
-  private List<Row> readSamples(Table table) {
-    List<String> columns =
-        Stream.concat(table.getSchema().getKeyNames().stream(), Stream.of(column))
-            .distinct()
-            .toList();
-    List<Row> samples =
-        table.scan(new Scan(columns, Filter.isNotNull(column), SAMPLE_ROW_COUNT)).toList();
-    if (samples.isEmpty()) {
-      throw new FdRepairException(
-          ErrorCode.INVALID_INPUT, "--column " + column + " has no value to look up");
-    }
-    return samples;
+  private int measureLookups(FdRepairClient client, RowFinder finder) {
+    Table table = client.openTable(tableName);
+    List<String> values = sampleValues(table);
+    SetMultimap<String, List<@Nullable String>> expectedKeys = scanKeys(table, values);
+    Callable<Boolean> lookup = () -> {
+      // A value's probability is about 1 / rank (Zipf).
+      String value = values.get((int) Math.pow(values.size(), ThreadLocalRandom.current().nextDouble()) - 1);
+      List<Row> rows = finder.findRows(value);
+      Set<List<@Nullable String>> expected = expectedKeys.get(value);
+      long correctCount = rows.stream().filter(row -> value.equals(row.getText(column))).map(row -> getKey(table, row)).distinct().filter(expected::contains).count();
+      Verify.verify(correctCount == rows.size() && correctCount == Math.min(expected.size(), MAX_RESULT_ROW_COUNT), "a lookup returned wrong rows");
+      return true;
+    };
+    Scheduler scheduler = client.getEnvironment().scheduler();
+    var driver = new OpenLoopDriver(scheduler, rate, () -> scheduler.startTask("lookup", lookup));
+    scheduler.sleep(duration);
+    var cpuMeter = new CpuMeter(client);
+    LatencyWindow window = driver.startWindow();
+    scheduler.sleep(duration);
+    driver.stopAndDrain();
+    var report = new Report(window.getSummary(), cpuMeter.measureUsage());
+    terminal.printResult(report, report.lookups().formatSummary("lookups by " + column) + "\n" + report.cpu().formatSummary());
+    return report.lookups().failures() == 0 ? ExitCodes.SUCCESS : ExitCodes.VIOLATIONS_FOUND;
   }
 
-  /** Draws a sample with a probability of about 1 / rank (Zipf). */
-  private void lookUpSample(Table table, List<Row> samples) {
-    Row sample =
-        samples.get((int) Math.pow(samples.size(), ThreadLocalRandom.current().nextDouble()) - 1);
-    String value = requireNonNull(sample.getText(column));
-    List<Row> rows =
-        table
-            .scan(new Scan(List.of(), Filter.equalTo(column, value), MAX_RESULT_ROW_COUNT))
-            .toList();
-    Verify.verify(
-        rows.stream().allMatch(row -> value.equals(row.getText(column))), "a row does not match");
-    Verify.verify(
-        rows.size() == MAX_RESULT_ROW_COUNT
-            || rows.stream()
-                .anyMatch(row -> row.toMap().entrySet().containsAll(sample.toMap().entrySet())),
-        "the sampled row is missing");
+  /** Omits the values that are frequent in the sample, such as a placeholder. */
+  private List<String> sampleValues(Table table) {
+    Multiset<String> sample = LinkedHashMultiset.create();
+    table.scan(new Scan(List.of(column), Filter.isNotNull(column), SAMPLE_ROW_COUNT)).toList().forEach(row -> sample.add(requireNonNull(row.getText(0))));
+    List<String> values = new ArrayList<>(Sets.filter(sample.elementSet(), value -> sample.count(value) <= MAX_SAMPLE_FREQUENCY));
+    if (values.isEmpty()) {
+      throw new FdRepairException(ErrorCode.INVALID_INPUT, "--column " + column + " has no rare value to look up");
+    }
+    Collections.shuffle(values);
+    return values.subList(0, Math.min(values.size(), VALUE_COUNT));
+  }
+
+  /** Adds a term that no index serves and no row matches, so that the shards scan the column. */
+  private SetMultimap<String, List<@Nullable String>> scanKeys(Table table, List<String> values) {
+    Filter filter = Filter.anyOf(List.of(Filter.in(column, values), Filter.lessThan(column, "")));
+    SetMultimap<String, List<@Nullable String>> keys = HashMultimap.create();
+    try (RowCursor rows = table.scan(Scan.ALL.withFilter(filter))) {
+      rows.forEach(row -> keys.put(requireNonNull(row.getText(column)), getKey(table, row)));
+    }
+    return keys;
+  }
+
+  private static List<@Nullable String> getKey(Table table, Row row) {
+    return table.getSchema().getKeyNames().stream().<@Nullable String>map(row::getText).toList();
   }
 }

@@ -38,7 +38,7 @@ public final class ClusterOption {
     return LocalCluster.open(getDirectory().path()).isStopped();
   }
 
-  ClusterDirectory getDirectory() {
+  public ClusterDirectory getDirectory() {
     Path directory = resolvePath();
     if (Files.isRegularFile(directory)) {
       throw FileErrors.createError(directory, "expected a cluster directory, but got a file");

@@ -1,5 +1,6 @@
 package dev.fdrepair.client.admin;
 
+import com.google.protobuf.DoubleValue;
 import com.google.protobuf.BoolValue;
 import com.google.protobuf.Empty;
 import dev.fdrepair.client.admin.proto.AbortLoadRequest;
@@ -111,6 +112,10 @@ public final class AdminMethods {
   public static final Method<InspectRequest, InspectResponse> INSPECT_TABLE =
       Method.of(
           "admin.inspectTable", Role.READER, InspectRequest.parser(), InspectResponse.parser());
+
+  /** The CPU time of the called node's process. */
+  public static final Method<Empty, DoubleValue> GET_CPU_SECONDS =
+      Method.of("admin.getCpuSeconds", Role.READER, Empty.parser(), DoubleValue.parser());
 
   private AdminMethods() {}
 }
