@@ -1,12 +1,11 @@
 package dev.fdrepair.server;
 
-import dev.fdrepair.client.admin.AdminMethods;
-import java.util.concurrent.CompletableFuture;
 import static java.util.Objects.requireNonNull;
 
-import com.google.protobuf.DoubleValue;
 import com.google.common.io.Closer;
+import com.google.protobuf.DoubleValue;
 import dev.fdrepair.client.FdRepairClient;
+import dev.fdrepair.client.admin.AdminMethods;
 import dev.fdrepair.core.ErrorCode;
 import dev.fdrepair.core.FdRepairException;
 import dev.fdrepair.core.env.Environment;
@@ -28,6 +27,7 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -114,14 +114,16 @@ public final class NodeProcess implements AutoCloseable {
     resources.register(listeners::close);
     var metrics = new Metrics(client, node::getStatus);
     metrics.observeRowRequests(dispatcher);
- dispatcher.register(AdminMethods.GET_CPU_SECONDS, _ -> CompletableFuture.completedFuture(readCpuSeconds()));
+    dispatcher.register(
+        AdminMethods.GET_CPU_SECONDS, _ -> CompletableFuture.completedFuture(readCpuSeconds()));
     HttpEndpoint.start(listeners, cluster, metrics);
     SqlServer.start(
         new SqlServer.Context(listeners, cluster, client, options.dataDirectory(), metrics));
   }
 
   private static DoubleValue readCpuSeconds() {
-    return DoubleValue.of(ProcessHandle.current().info().totalCpuDuration().orElseThrow().toNanos() / 1e9);
+    return DoubleValue.of(
+        ProcessHandle.current().info().totalCpuDuration().orElseThrow().toNanos() / 1e9);
   }
 
   /** The operating system releases the lock when the process ends, however it ends. */

@@ -38,7 +38,10 @@ import java.util.stream.Stream;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
-/** {@code fdrepair bench continuous}. It fails if a write fails or is lost, or a violation stays. */
+
+/**
+ * {@code fdrepair bench continuous}. It fails if a write fails or is lost, or a violation stays.
+ */
 @Command(
     name = "continuous",
     description = "Time scheduled repairs of new violations, in a table that bench has repaired.")
@@ -52,7 +55,10 @@ final class ContinuousCommand implements Callable<Integer> {
   @Mixin Terminal terminal = new Terminal();
   @Mixin ClusterOption cluster = new ClusterOption();
 
-  @Option(names = "--write-rate", paramLabel = "N", description = "Writes per second, of which 1%% violate a rule. Default: 800.")
+  @Option(
+      names = "--write-rate",
+      paramLabel = "N",
+      description = "Writes per second, of which 1%% violate a rule. Default: 800.")
   int writeRate = 800;
 
   @Option(names = "--every", paramLabel = "D", description = "The schedule. Default: 1s.")
@@ -84,7 +90,8 @@ final class ContinuousCommand implements Callable<Integer> {
   @Override
   public Integer call() {
     if (writeRate <= 0 || !passInterval.isPositive()) {
-      throw new FdRepairException(ErrorCode.INVALID_INPUT, "--write-rate and --every must be positive");
+      throw new FdRepairException(
+          ErrorCode.INVALID_INPUT, "--write-rate and --every must be positive");
     }
     try (var client = cluster.connect()) {
       String tableName = workloadOptions.getTableName();
@@ -93,12 +100,15 @@ final class ContinuousCommand implements Callable<Integer> {
       List<PlannedViolation> violations = planViolations(table, workload);
       PassClient passes = client.getPassClient();
       // The baseline of the first incremental pass.
-      int firstPass = passes.repairTable(tableName, PassOptions.getDefaultInstance()).getNumber() + 1;
+      int firstPass =
+          passes.repairTable(tableName, PassOptions.getDefaultInstance()).getNumber() + 1;
       passes.setSchedule(tableName, passInterval);
       try {
-        Report report = measureRepairs(client, new LiveTraffic(table, workload), violations, firstPass);
+        Report report =
+            measureRepairs(client, new LiveTraffic(table, workload), violations, firstPass);
         terminal.printResult(report, report.formatSummary());
-        long failureCount = report.violations().failures() + report.writes().failures() + report.lostWrites();
+        long failureCount =
+            report.violations().failures() + report.writes().failures() + report.lostWrites();
         return failureCount == 0 ? ExitCodes.SUCCESS : ExitCodes.VIOLATIONS_FOUND;
       } finally {
         passes.setSchedule(tableName, Duration.ZERO);
@@ -107,20 +117,30 @@ final class ContinuousCommand implements Callable<Integer> {
   }
 
   private List<PlannedViolation> planViolations(Table table, Workload workload) {
-    List<Rule> rules = workload.parseRules().rules().stream().filter(rule -> rule.conditions().isEmpty()).toList();
-    Supplier<Optional<PlannedViolation>> draw = () -> {
-      RandomGenerator random = ThreadLocalRandom.current();
-      Key key = Key.of(Long.toString(random.nextLong(workload.getRowCount())));
-      return PlannedViolation.tryCreate(table, key, rules.get(random.nextInt(rules.size())));
-    };
+    List<Rule> rules =
+        workload.parseRules().rules().stream().filter(rule -> rule.conditions().isEmpty()).toList();
+    Supplier<Optional<PlannedViolation>> draw =
+        () -> {
+          RandomGenerator random = ThreadLocalRandom.current();
+          Key key = Key.of(Long.toString(random.nextLong(workload.getRowCount())));
+          return PlannedViolation.tryCreate(table, key, rules.get(random.nextInt(rules.size())));
+        };
     return LongStream.range(0, writeRate * duration.toSeconds() / WRITES_PER_VIOLATION)
         .parallel()
-        .mapToObj(_ -> Stream.generate(draw).limit(MAX_DRAWS_PER_VIOLATION).flatMap(Optional::stream).findFirst().orElseThrow())
+        .mapToObj(_ ->
+            Stream.generate(draw)
+                .limit(MAX_DRAWS_PER_VIOLATION)
+                .flatMap(Optional::stream)
+                .findFirst()
+                .orElseThrow())
         .toList();
   }
 
   private Report measureRepairs(
-      FdRepairClient client, LiveTraffic traffic, List<PlannedViolation> violations, int firstPass) {
+      FdRepairClient client,
+      LiveTraffic traffic,
+      List<PlannedViolation> violations,
+      int firstPass) {
     Scheduler scheduler = client.getEnvironment().scheduler();
     Table table = client.openTable(workloadOptions.getTableName());
     var cpuMeter = new CpuMeter(client);
@@ -130,15 +150,23 @@ final class ContinuousCommand implements Callable<Integer> {
     CpuMeter.Usage cpu = cpuMeter.measureUsage();
     driver.stopAndDrain();
     pollViolations(scheduler, table, REPAIR_TIMEOUT, sendNanosByOpenViolation::isEmpty);
-    sendNanosByOpenViolation.values().forEach(sendNanos -> lifetimes.recordRequest(System.nanoTime() - sendNanos, true));
+    sendNanosByOpenViolation
+        .values()
+        .forEach(sendNanos -> lifetimes.recordRequest(System.nanoTime() - sendNanos, true));
 
     var passTimes = new LatencyWindow();
     for (Pass pass : client.getPassClient().readAllPasses(workloadOptions.getTableName())) {
       if (pass.getNumber() >= firstPass && pass.getState() != Pass.State.RUNNING) {
-        passTimes.recordRequest((long) (pass.getSeconds() * 1e9), pass.getState() != Pass.State.COMMITTED);
+        passTimes.recordRequest(
+            (long) (pass.getSeconds() * 1e9), pass.getState() != Pass.State.COMMITTED);
       }
     }
-    return new Report(lifetimes.getSummary(), passTimes.getSummary(), writes.getSummary(), traffic.countLostWrites(), cpu);
+    return new Report(
+        lifetimes.getSummary(),
+        passTimes.getSummary(),
+        writes.getSummary(),
+        traffic.countLostWrites(),
+        cpu);
   }
 
   /** The other writes avoid the rows of violations, so that only a pass can remove one. */
@@ -148,16 +176,20 @@ final class ContinuousCommand implements Callable<Integer> {
     Queue<PlannedViolation> unsentViolations = new ConcurrentLinkedQueue<>(violations);
     var writeCount = new AtomicLong();
     return () -> {
-      PlannedViolation violation = writeCount.incrementAndGet() % WRITES_PER_VIOLATION == 0 ? unsentViolations.poll() : null;
+      PlannedViolation violation =
+          writeCount.incrementAndGet() % WRITES_PER_VIOLATION == 0 ? unsentViolations.poll() : null;
       if (violation == null) {
         return traffic.sendWrite(rowId -> !reservedKeys.contains(Key.of(Long.toString(rowId))));
       }
       long sendNanos = System.nanoTime();
-      return table.writeAsync(violation.mutation()).thenRun(() -> sendNanosByOpenViolation.put(violation, sendNanos));
+      return table
+          .writeAsync(violation.mutation())
+          .thenRun(() -> sendNanosByOpenViolation.put(violation, sendNanos));
     };
   }
 
-  private void pollViolations(Scheduler scheduler, Table table, Duration timeout, BooleanSupplier isDone) {
+  private void pollViolations(
+      Scheduler scheduler, Table table, Duration timeout, BooleanSupplier isDone) {
     long startNanos = System.nanoTime();
     while (System.nanoTime() - startNanos < timeout.toNanos() && !isDone.getAsBoolean()) {
       scheduler.sleep(POLL_INTERVAL);
@@ -173,6 +205,9 @@ final class ContinuousCommand implements Callable<Integer> {
   }
 
   private static List<Key> listKeys(Collection<PlannedViolation> violations) {
-    return violations.stream().flatMap(violation -> Stream.of(violation.key(), violation.witnessKey())).distinct().toList();
+    return violations.stream()
+        .flatMap(violation -> Stream.of(violation.key(), violation.witnessKey()))
+        .distinct()
+        .toList();
   }
 }

@@ -1,15 +1,15 @@
 package dev.fdrepair.bench.job;
 
+import com.google.protobuf.DoubleValue;
 import com.google.protobuf.Empty;
 import dev.fdrepair.client.FdRepairClient;
 import dev.fdrepair.client.admin.AdminMethods;
 import dev.fdrepair.core.env.Futures;
 import java.time.Duration;
+import java.util.DoubleSummaryStatistics;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
-import com.google.protobuf.DoubleValue;
-import java.util.DoubleSummaryStatistics;
 
 /** Measures the CPU use of all node processes from its construction on. No node may restart. */
 final class CpuMeter {
@@ -39,7 +39,8 @@ final class CpuMeter {
     double elapsedSeconds = (System.nanoTime() - startNanos) / 1e9;
     DoubleSummaryStatistics seconds =
         IntStream.range(0, nodeCount)
-            .mapToDouble(node -> endSeconds.get(node).getValue() - startSeconds.get(node).getValue())
+            .mapToDouble(
+                node -> endSeconds.get(node).getValue() - startSeconds.get(node).getValue())
             .summaryStatistics();
     return new Usage(seconds.getAverage() / elapsedSeconds, seconds.getMax() / elapsedSeconds);
   }
@@ -47,7 +48,10 @@ final class CpuMeter {
   private List<DoubleValue> readCpuSeconds() {
     List<CompletableFuture<DoubleValue>> responses =
         IntStream.range(0, nodeCount)
-            .mapToObj(node -> client.getTransport().call(node, AdminMethods.GET_CPU_SECONDS, Empty.getDefaultInstance(), TIMEOUT))
+            .mapToObj(node ->
+                client
+                    .getTransport()
+                    .call(node, AdminMethods.GET_CPU_SECONDS, Empty.getDefaultInstance(), TIMEOUT))
             .toList();
     return client.getEnvironment().scheduler().await(Futures.collectResults(responses));
   }

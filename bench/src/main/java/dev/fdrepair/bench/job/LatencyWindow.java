@@ -17,7 +17,8 @@ final class LatencyWindow {
   record Summary(
       long requests, long failures, double p50Ms, double p99Ms, double p999Ms, double maxMs) {
     String formatSummary(String label) {
-      return "%d %s, %d failed: p50 %.1f ms, p99 %.1f ms, max %.1f ms".formatted(requests, label, failures, p50Ms, p99Ms, maxMs);
+      return "%d %s, %d failed: p50 %.1f ms, p99 %.1f ms, max %.1f ms"
+          .formatted(requests, label, failures, p50Ms, p99Ms, maxMs);
     }
   }
 

@@ -1,49 +1,48 @@
 package dev.fdrepair.bench.job;
 
-import com.google.common.collect.Multiset;
-import com.google.common.collect.Sets;
-import dev.fdrepair.client.FdRepairClient;
-import java.sql.SQLException;
-import java.util.ArrayList;
-import java.util.Collections;
-import java.util.Set;
-import org.jspecify.annotations.Nullable;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Verify;
 import com.google.common.collect.HashMultimap;
-import com.google.common.collect.SetMultimap;
 import com.google.common.collect.LinkedHashMultiset;
-import dev.fdrepair.client.table.RowCursor;
+import com.google.common.collect.Multiset;
+import com.google.common.collect.SetMultimap;
+import com.google.common.collect.Sets;
 import dev.fdrepair.cli.ExitCodes;
 import dev.fdrepair.cli.command.ClusterOption;
 import dev.fdrepair.cli.terminal.Terminal;
+import dev.fdrepair.client.FdRepairClient;
 import dev.fdrepair.client.table.Filter;
 import dev.fdrepair.client.table.Row;
+import dev.fdrepair.client.table.RowCursor;
 import dev.fdrepair.client.table.Scan;
 import dev.fdrepair.client.table.Table;
 import dev.fdrepair.core.ErrorCode;
 import dev.fdrepair.core.FdRepairException;
 import dev.fdrepair.core.env.Scheduler;
+import java.sql.SQLException;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.Callable;
-import java.util.concurrent.Executors;
 import java.util.concurrent.ThreadLocalRandom;
-import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 /**
- * {@code fdrepair bench lookup}. A lookup fails unless it returns the rows that a full scan has found.
+ * {@code fdrepair bench lookup}. A lookup fails unless it returns the rows that a full scan has
+ * found.
  */
 @Command(name = "lookup", description = "Time lookups of whole rows by the value of one column.")
 final class LookupCommand implements Callable<Integer> {
   private static final int SAMPLE_ROW_COUNT = 50_000;
 
   private static final int MAX_SAMPLE_FREQUENCY = 16;
- private static final int VALUE_COUNT = 5_000;
+  private static final int VALUE_COUNT = 5_000;
   private static final int MAX_RESULT_ROW_COUNT = 100;
 
   @Mixin Terminal terminal = new Terminal();
@@ -81,12 +80,18 @@ final class LookupCommand implements Callable<Integer> {
   public Integer call() throws SQLException {
     try (var client = cluster.connect()) {
       if (usesSql) {
-        try (var pool = new SqlLookupPool(cluster.getDirectory(), tableName, column, MAX_RESULT_ROW_COUNT)) {
+        try (var pool =
+            new SqlLookupPool(cluster.getDirectory(), tableName, column, MAX_RESULT_ROW_COUNT)) {
           return measureLookups(client, pool::findRows);
         }
       }
       Table table = client.openTable(tableName);
-      return measureLookups(client, value -> table.scan(new Scan(List.of(), Filter.equalTo(column, value), MAX_RESULT_ROW_COUNT)).toList());
+      return measureLookups(
+          client,
+          value ->
+              table
+                  .scan(new Scan(List.of(), Filter.equalTo(column, value), MAX_RESULT_ROW_COUNT))
+                  .toList());
     }
   }
 
@@ -94,15 +99,27 @@ final class LookupCommand implements Callable<Integer> {
     Table table = client.openTable(tableName);
     List<String> values = sampleValues(table);
     SetMultimap<String, List<@Nullable String>> expectedKeys = scanKeys(table, values);
-    Callable<Boolean> lookup = () -> {
-      // A value's probability is about 1 / rank (Zipf).
-      String value = values.get((int) Math.pow(values.size(), ThreadLocalRandom.current().nextDouble()) - 1);
-      List<Row> rows = finder.findRows(value);
-      Set<List<@Nullable String>> expected = expectedKeys.get(value);
-      long correctCount = rows.stream().filter(row -> value.equals(row.getText(column))).map(row -> getKey(table, row)).distinct().filter(expected::contains).count();
-      Verify.verify(correctCount == rows.size() && correctCount == Math.min(expected.size(), MAX_RESULT_ROW_COUNT), "a lookup returned wrong rows");
-      return true;
-    };
+    Callable<Boolean> lookup =
+        () -> {
+          // A value's probability is about 1 / rank (Zipf).
+          String value =
+              values.get(
+                  (int) Math.pow(values.size(), ThreadLocalRandom.current().nextDouble()) - 1);
+          List<Row> rows = finder.findRows(value);
+          Set<List<@Nullable String>> expected = expectedKeys.get(value);
+          long correctCount =
+              rows.stream()
+                  .filter(row -> value.equals(row.getText(column)))
+                  .map(row -> getKey(table, row))
+                  .distinct()
+                  .filter(expected::contains)
+                  .count();
+          Verify.verify(
+              correctCount == rows.size()
+                  && correctCount == Math.min(expected.size(), MAX_RESULT_ROW_COUNT),
+              "a lookup returned wrong rows");
+          return true;
+        };
     Scheduler scheduler = client.getEnvironment().scheduler();
     var driver = new OpenLoopDriver(scheduler, rate, () -> scheduler.startTask("lookup", lookup));
     scheduler.sleep(duration);
@@ -111,17 +128,27 @@ final class LookupCommand implements Callable<Integer> {
     scheduler.sleep(duration);
     driver.stopAndDrain();
     var report = new Report(window.getSummary(), cpuMeter.measureUsage());
-    terminal.printResult(report, report.lookups().formatSummary("lookups by " + column) + "\n" + report.cpu().formatSummary());
+    terminal.printResult(
+        report,
+        report.lookups().formatSummary("lookups by " + column)
+            + "\n"
+            + report.cpu().formatSummary());
     return report.lookups().failures() == 0 ? ExitCodes.SUCCESS : ExitCodes.VIOLATIONS_FOUND;
   }
 
   /** Omits the values that are frequent in the sample, such as a placeholder. */
   private List<String> sampleValues(Table table) {
     Multiset<String> sample = LinkedHashMultiset.create();
-    table.scan(new Scan(List.of(column), Filter.isNotNull(column), SAMPLE_ROW_COUNT)).toList().forEach(row -> sample.add(requireNonNull(row.getText(0))));
-    List<String> values = new ArrayList<>(Sets.filter(sample.elementSet(), value -> sample.count(value) <= MAX_SAMPLE_FREQUENCY));
+    table
+        .scan(new Scan(List.of(column), Filter.isNotNull(column), SAMPLE_ROW_COUNT))
+        .toList()
+        .forEach(row -> sample.add(requireNonNull(row.getText(0))));
+    List<String> values =
+        new ArrayList<>(
+            Sets.filter(sample.elementSet(), value -> sample.count(value) <= MAX_SAMPLE_FREQUENCY));
     if (values.isEmpty()) {
-      throw new FdRepairException(ErrorCode.INVALID_INPUT, "--column " + column + " has no rare value to look up");
+      throw new FdRepairException(
+          ErrorCode.INVALID_INPUT, "--column " + column + " has no rare value to look up");
     }
     Collections.shuffle(values);
     return values.subList(0, Math.min(values.size(), VALUE_COUNT));

@@ -1,5 +1,7 @@
 package dev.fdrepair.bench.job;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.fdrepair.client.table.Filter;
 import dev.fdrepair.client.table.Key;
 import dev.fdrepair.client.table.Mutation;
@@ -10,15 +12,13 @@ import dev.fdrepair.core.ErrorCode;
 import dev.fdrepair.core.FdRepairException;
 import dev.fdrepair.core.Schema;
 import dev.fdrepair.core.rules.Rule;
+import dev.fdrepair.workload.TextErrors;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Predicate;
-import static java.util.Objects.requireNonNull;
-
-import dev.fdrepair.workload.TextErrors;
 
 /**
  * A write that violates {@code rule}, because it gives one of two rows with the same determinant
@@ -28,7 +28,12 @@ record PlannedViolation(Rule rule, Key key, Key witnessKey, Mutation mutation) {
   /** Plans a typo in a dependent of the row with {@code key}, if its group has a second row. */
   static Optional<PlannedViolation> tryCreate(Table table, Key key, Rule rule) {
     Schema schema = table.getSchema();
-    Row row = table.get(key).orElseThrow(() -> new FdRepairException(ErrorCode.INVALID_INPUT, "the table has no row " + key + "; check --rows"));
+    Row row =
+        table
+            .get(key)
+            .orElseThrow(() ->
+                new FdRepairException(
+                    ErrorCode.INVALID_INPUT, "the table has no row " + key + "; check --rows"));
     if (rule.listColumns().stream().anyMatch(column -> row.getText(column) == null)) {
       return Optional.empty();
     }
@@ -37,7 +42,9 @@ record PlannedViolation(Rule rule, Key key, Key witnessKey, Mutation mutation) {
     Filter groupFilter =
         Filter.allOf(
             rule.determinant().stream()
-                .map(column -> Filter.equalTo(schema.getColumnName(column), requireNonNull(row.getText(column))))
+                .map(column ->
+                    Filter.equalTo(
+                        schema.getColumnName(column), requireNonNull(row.getText(column))))
                 .toList());
     Mutation mutation = Mutation.update(key).set(schema.getColumnName(rule.dependent()), newText);
     return table.scan(new Scan(schema.getKeyNames(), groupFilter, 2)).toList().stream()
@@ -51,7 +58,8 @@ record PlannedViolation(Rule rule, Key key, Key witnessKey, Mutation mutation) {
   boolean isPresentIn(Map<Key, Row> rows) {
     Row row = requireNonNull(rows.get(key));
     Row witness = requireNonNull(rows.get(witnessKey));
-    Predicate<Integer> isEqual = column -> Objects.equals(row.getText(column), witness.getText(column));
+    Predicate<Integer> isEqual =
+        column -> Objects.equals(row.getText(column), witness.getText(column));
     return rule.determinant().stream().allMatch(isEqual.and(column -> row.getText(column) != null))
         && !isEqual.test(rule.dependent());
   }

@@ -6,29 +6,34 @@ import dev.fdrepair.core.Value;
 import dev.fdrepair.rpc.ClusterDirectory;
 import dev.fdrepair.rpc.Role;
 import dev.fdrepair.testkit.history.JdbcConnections;
+import java.sql.PreparedStatement;
 import java.sql.ResultSet;
+import java.sql.ResultSetMetaData;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
 import org.jspecify.annotations.Nullable;
-import java.sql.PreparedStatement;
-import java.sql.ResultSetMetaData;
 
-/** Looks up rows by one column, on pgjdbc connections that are spread over the nodes. Thread-safe. */
+/**
+ * Looks up rows by one column, on pgjdbc connections that are spread over the nodes. Thread-safe.
+ */
 final class SqlLookupPool implements AutoCloseable {
   private static final int CONNECTION_COUNT = 48;
 
   private final BlockingQueue<PreparedStatement> idleStatements = new LinkedBlockingQueue<>();
 
-  SqlLookupPool(ClusterDirectory cluster, String table, String column, int maxRowCount) throws SQLException {
+  SqlLookupPool(ClusterDirectory cluster, String table, String column, int maxRowCount)
+      throws SQLException {
     int nodeCount = cluster.readConfig().getNodeCount();
-    String query = "SELECT * FROM \"%s\" WHERE \"%s\" = ? LIMIT %d".formatted(table, column, maxRowCount);
+    String query =
+        "SELECT * FROM \"%s\" WHERE \"%s\" = ? LIMIT %d".formatted(table, column, maxRowCount);
     for (int i = 0; i < CONNECTION_COUNT; i++) {
       // sslmode=allow uses TLS only where the node requires it, as the Java client does.
       String url = JdbcConnections.getUrl(cluster, i % nodeCount) + "?sslmode=allow";
-      idleStatements.add(JdbcConnections.connect(cluster, url, Role.READER).prepareStatement(query));
+      idleStatements.add(
+          JdbcConnections.connect(cluster, url, Role.READER).prepareStatement(query));
     }
   }
 

@@ -1,7 +1,7 @@
 package dev.fdrepair.client.admin;
 
-import com.google.protobuf.DoubleValue;
 import com.google.protobuf.BoolValue;
+import com.google.protobuf.DoubleValue;
 import com.google.protobuf.Empty;
 import dev.fdrepair.client.admin.proto.AbortLoadRequest;
 import dev.fdrepair.client.admin.proto.BeginLoadRequest;

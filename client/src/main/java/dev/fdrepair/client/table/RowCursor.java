@@ -52,6 +52,13 @@ public final class RowCursor implements Iterable<Row>, AutoCloseable {
     this.remainingLimit = limit;
   }
 
+  /** Returns a cursor over rows that have already been read. */
+  static RowCursor ofRows(TableContext table, Projection projection, List<Row> rows) {
+    var cursor = new RowCursor(table, projection, List.of(), rows.size());
+    cursor.pageRows = rows.iterator();
+    return cursor;
+  }
+
   @Override
   public Iterator<Row> iterator() {
     return rows;

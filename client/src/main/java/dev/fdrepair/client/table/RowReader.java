@@ -40,6 +40,11 @@ final class RowReader {
     this.view = view;
   }
 
+  static long estimateHeapBytes(int encodedBytes, int rowCount, Projection projection) {
+    return CELL_COPY_COUNT * encodedBytes
+        + CELL_OVERHEAD_BYTES * rowCount * projection.columns().size();
+  }
+
   CompletableFuture<Optional<Row>> getRow(Key key, List<String> columns) {
     MemoryAccount memory = table.resultMemory().get();
     return TableContext.startOperation(() ->
@@ -103,10 +108,10 @@ final class RowReader {
         .callLeader(shard, RowMethods.GET_ROWS, request.build(), table.timeout())
         .thenApply(response -> {
           memory.reserveBytes(
-              CELL_COPY_COUNT * response.getCells().size()
-                  + CELL_OVERHEAD_BYTES
-                      * Collections.frequency(response.getFoundList(), true)
-                      * projection.columns().size());
+              estimateHeapBytes(
+                  response.getCells().size(),
+                  Collections.frequency(response.getFoundList(), true),
+                  projection));
           return decodeRows(keys, projection, response);
         });
   }

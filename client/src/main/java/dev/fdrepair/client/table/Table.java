@@ -131,6 +131,11 @@ public final class Table {
    * Streams the matching rows of the current version, which stays pinned until the cursor closes.
    */
   public RowCursor scan(Scan scan) {
+    Optional<List<Row>> rows = tryIndexLookup(scan);
+    if (rows.isPresent()) {
+      return RowCursor.ofRows(
+          table, Projection.resolve(table.schema(), scan.columns()), rows.get());
+    }
     TableView view = pinVersion();
     try {
       RowCursor cursor = view.scan(scan);
@@ -140,6 +145,14 @@ public final class Table {
       view.close();
       throw failure;
     }
+  }
+
+  /**
+   * Returns the result of {@link #scan} if indexes supply it in one round trip, and otherwise
+   * nothing.
+   */
+  public Optional<List<Row>> tryIndexLookup(Scan scan) {
+    return table.await(IndexLookup.findRows(table, scan));
   }
 
   /** Returns the number of matching rows in the current version. */

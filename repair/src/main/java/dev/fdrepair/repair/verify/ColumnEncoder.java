@@ -14,7 +14,7 @@ final class ColumnEncoder {
 
   private static final int MAX_CACHED_CHUNK_COUNT = 1 << 19;
 
-/** A block ends early once its long cells have this many chunks. */
+  /** A block ends early once its long cells have this many chunks. */
   private static final int MAX_BLOCK_CHUNK_COUNT = 1 << 17;
 
   private final ColumnVector column;
@@ -63,14 +63,16 @@ final class ColumnEncoder {
   }
 
   /** Returns null if the entries are too long. */
-private long @Nullable [] encodeDictionary() {
+  private long @Nullable [] encodeDictionary() {
     long[] dictionaryCells = new long[column.getDictionarySize()];
     for (int start = 0; start < dictionaryCells.length; start += codes.length) {
       int entryCount = Math.min(codes.length, dictionaryCells.length - start);
       for (int i = 0; i < entryCount; i++) {
         codes[i] = start + i;
       }
-      if (encodeEntries(entryCount, MAX_CACHED_CHUNK_COUNT) < entryCount) { return null; }
+      if (encodeEntries(entryCount, MAX_CACHED_CHUNK_COUNT) < entryCount) {
+        return null;
+      }
       System.arraycopy(cells, 0, dictionaryCells, start, entryCount);
     }
     return dictionaryCells;

@@ -15,7 +15,7 @@ final class CombiningCursor implements RecordSource.Cursor {
   private final TupleLayout layout;
   private final BatchGroups workspace;
   private final long maxHeapBytes;
- private final MemoryAccount memory;
+  private final MemoryAccount memory;
   private final ByteOutput blockTuples = new ByteOutput();
   private final GroupRecord[] block = GroupTable.createBlock();
   private int blockRecordCount;
@@ -24,8 +24,12 @@ final class CombiningCursor implements RecordSource.Cursor {
   private int flushedPageCount;
 
   CombiningCursor(
-      List<RowBatch> batches, TupleLayout layout, BatchGroups workspace, long maxHeapBytes, MemoryAccount memory) {
- this.memory = memory;
+      List<RowBatch> batches,
+      TupleLayout layout,
+      BatchGroups workspace,
+      long maxHeapBytes,
+      MemoryAccount memory) {
+    this.memory = memory;
     this.batches = batches.iterator();
     this.layout = layout;
     this.workspace = workspace;
@@ -36,7 +40,7 @@ final class CombiningCursor implements RecordSource.Cursor {
   @Override
   public boolean writeBlock(RecordSource.Sink output) {
     memory.resizeTo(table.getGroupCount() == 0 ? 0 : table.getHeapBytes());
- boolean hasInput = batchCursor != null || batches.hasNext();
+    boolean hasInput = batchCursor != null || batches.hasNext();
     if (table.getGroupCount() > 0 && (!hasInput || table.getHeapBytes() > maxHeapBytes)) {
       flushPage(output);
       return true;

@@ -1,9 +1,9 @@
 package dev.fdrepair.repair.verify;
 
-import dev.fdrepair.core.memory.MemoryAccount;
 import com.google.common.collect.Lists;
 import dev.fdrepair.core.Progress.Phase;
 import dev.fdrepair.core.exchange.Exchange;
+import dev.fdrepair.core.memory.MemoryAccount;
 import dev.fdrepair.core.table.RowBatch;
 import dev.fdrepair.repair.WorkerContext;
 import java.util.ArrayList;
@@ -21,7 +21,7 @@ public final class Verifier {
 
   private static final int ROUND_COPY_COUNT = 5;
 
-/** The share of the budget for all group tables. */
+  /** The share of the budget for all group tables. */
   private static final double TABLE_BUDGET_SHARE = 0.75;
 
   /** The part of that share for the distinct tuples of colocated scopes. */
@@ -34,7 +34,7 @@ public final class Verifier {
   private static final int THREADS_PER_COMBINER = 4;
 
   private final WorkerContext context;
- private final MemoryAccount memory;
+  private final MemoryAccount memory;
   private final Exchange exchange;
   private final long budgetBytes;
   private final ScopePlanner planner;
@@ -44,11 +44,11 @@ public final class Verifier {
   private final ViolationCounts counts;
 
   private Verifier(WorkerContext context, MemoryAccount memory) {
- this.memory = memory;
+    this.memory = memory;
     this.context = context;
     exchange = context.exchange();
     long localBudgetBytes = Math.min(context.memoryBudgetBytes(), memory.getAvailableBytes());
- budgetBytes = exchange.reduceLongs(new long[] {localBudgetBytes}, Math::min)[0];
+    budgetBytes = exchange.reduceLongs(new long[] {localBudgetBytes}, Math::min)[0];
     List<Scope> scopes = Scope.createScopes(context.rules());
     planner = new ScopePlanner(context, scopes);
     codecsByColumn =
@@ -70,8 +70,8 @@ public final class Verifier {
   public static List<RuleViolations> verifyTable(WorkerContext context) {
     context.phaseListener().accept(Phase.VERIFY);
     try (MemoryAccount memory = context.exchange().getMemory().openChild()) {
- return new Verifier(ExceptionColumns.replaceMarks(context), memory).verifyRules();
-}
+      return new Verifier(ExceptionColumns.replaceMarks(context), memory).verifyRules();
+    }
   }
 
   private List<RuleViolations> verifyRules() {
@@ -94,7 +94,8 @@ public final class Verifier {
       TupleLayout layout = layoutsByScope.get(scope.index());
       for (List<RowBatch> batches :
           Lists.partition(context.batches(), Math.max(1, batchesPerTask))) {
-        sources.add(workspace -> new CombiningCursor(batches, layout, workspace, combinerBytes, memory.openChild()));
+        sources.add(workspace ->
+            new CombiningCursor(batches, layout, workspace, combinerBytes, memory.openChild()));
       }
     }
     checkRecords(sources, getBudgetBytes(TABLE_BUDGET_SHARE - COMBINER_BUDGET_SHARE));
@@ -120,17 +121,18 @@ public final class Verifier {
             maxTupleBytes,
             colocation.estimateBytesPerTuple(context.scheduler().getParallelism()));
     try (MemoryAccount tupleMemory = memory.openChild()) {
-    for (boolean hasMore = true; hasMore; ) {
-      hasMore = exchangeRecords(tuples, tupleMemory);
-      if (!tuples.getRange().equals(PartitionRange.ALL)) {
-        return false;
+      for (boolean hasMore = true; hasMore; ) {
+        hasMore = exchangeRecords(tuples, tupleMemory);
+        if (!tuples.getRange().equals(PartitionRange.ALL)) {
+          return false;
+        }
       }
+      checkRecords(
+          colocation.createGroupSources(context, layout, tuples.getTables()),
+          getBudgetBytes(TABLE_BUDGET_SHARE) - Math.min(tuples.getHeapBytes(), maxTupleBytes));
+      return true;
     }
-    checkRecords(
-        colocation.createGroupSources(context, layout, tuples.getTables()),
-        getBudgetBytes(TABLE_BUDGET_SHARE) - Math.min(tuples.getHeapBytes(), maxTupleBytes));
-    return true;
-  }}
+  }
 
   private List<RecordSource> createBatchSources(Function<RowBatch, RecordSource> sourceOfBatch) {
     return context.batches().stream().map(sourceOfBatch).toList();
@@ -142,7 +144,12 @@ public final class Verifier {
     while (range.getSize() > 0) {
       sender.setSources(sources);
       var groups = new OwnedGroups(range, layoutsByScope, maxHeapBytes, 0);
-      try (MemoryAccount groupMemory = memory.openChild()) { for (boolean hasMore = true; hasMore; ) { hasMore = exchangeRecords(groups, groupMemory); } countViolations(groups); }
+      try (MemoryAccount groupMemory = memory.openChild()) {
+        for (boolean hasMore = true; hasMore; ) {
+          hasMore = exchangeRecords(groups, groupMemory);
+        }
+        countViolations(groups);
+      }
       range = groups.getRange().getNextRange();
     }
   }

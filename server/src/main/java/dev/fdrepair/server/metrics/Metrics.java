@@ -40,6 +40,7 @@ public final class Metrics implements RequestObserver {
   public void observeRowRequests(Dispatcher dispatcher) {
     Stream.of(
             RowMethods.GET_ROWS,
+            RowMethods.LOOK_UP_ROWS,
             RowMethods.WRITE_ROWS,
             RowMethods.START_SCAN,
             RowMethods.CONTINUE_SCAN)

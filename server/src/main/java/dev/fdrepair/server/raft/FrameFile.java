@@ -110,7 +110,8 @@ public final class FrameFile {
 
   private boolean isValidFrame(ByteBuffer file, int offset) {
     int availableBytes = file.limit() - offset - HEADER_BYTES;
-    return availableBytes >= 0 && file.getInt(offset) != 0
+    return availableBytes >= 0
+        && file.getInt(offset) != 0
         && file.getInt(offset + HEADER_CHECKSUM_OFFSET) == computeHeaderChecksum(file, offset)
         && Integer.compareUnsigned(file.getInt(offset + LENGTH_OFFSET), availableBytes) <= 0
         && file.getInt(offset + PAYLOAD_CHECKSUM_OFFSET)

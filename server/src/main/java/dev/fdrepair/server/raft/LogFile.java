@@ -25,9 +25,9 @@ final class LogFile implements AutoCloseable {
   private static final int REWRITE_FRAME_BYTES = 1 << 20;
 
   /** An fsync of overwritten blocks is 40% faster; see journal/request-cost.md. */
- private static final int PREALLOCATION_BYTES = 64 << 10;
+  private static final int PREALLOCATION_BYTES = 64 << 10;
 
- private final Disk disk;
+  private final Disk disk;
   private final Path path;
   private final FrameFile frames;
   private final Snapshot snapshot;
@@ -38,7 +38,7 @@ final class LogFile implements AutoCloseable {
 
   private int flushedEntryCount;
   private long writtenBytes;
- private long allocatedBytes;
+  private long allocatedBytes;
   private boolean isClosed;
 
   private LogFile(Disk disk, Path path, List<LogBatch> batches) {
@@ -155,7 +155,9 @@ final class LogFile implements AutoCloseable {
     try {
       target.append(ByteBuffer.wrap(frame));
       long endOffset = writtenBytes + frame.length;
-      if ( writtenBytes > 0 && endOffset > allocatedBytes && frame.length < PREALLOCATION_BYTES / 4) {
+      if (writtenBytes > 0
+          && endOffset > allocatedBytes
+          && frame.length < PREALLOCATION_BYTES / 4) {
         target.preallocateBytes(PREALLOCATION_BYTES);
         allocatedBytes = endOffset + PREALLOCATION_BYTES;
       }

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The local replica of a Raft group. All methods are thread-safe and none blocks.
@@ -50,6 +51,16 @@ public interface RaftGroup<R> {
    * round trip.
    */
   <T> CompletableFuture<T> readLinearizably(Supplier<T> reader);
+
+  /**
+   * Like {@link #readLinearizably(Supplier)}, but first calls {@code concurrentReader} on the
+   * network thread that confirms the leadership, where no fsync delays it. Unless a command was
+   * applied meanwhile, its result completes the future there.
+   *
+   * @param concurrentReader has no effects, and returns null to leave the read to {@code reader}
+   */
+  <T> CompletableFuture<T> readLinearizably(
+      Supplier<@Nullable T> concurrentReader, Supplier<T> reader);
 
   /**
    * On the leader, sends the log and the commit index to all followers now. They otherwise lag by

@@ -26,7 +26,9 @@ import java.util.List;
 import java.util.OptionalInt;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** One run of a MicroRaft node, from the stale-disk guard's approval to a failure or a shutdown. */
 final class RaftInstance<R> implements MessageSender.Owner {
@@ -191,6 +193,11 @@ final class RaftInstance<R> implements MessageSender.Owner {
   /** Thread-safe. */
   boolean confirmsLiveness(LivenessCheck check) {
     return liveness.confirmsCheck(check) && !executor.isStopped();
+  }
+
+  /** Thread-safe. */
+  <T> @Nullable T readOptimistically(Supplier<@Nullable T> reader) {
+    return adapter.readOptimistically(reader);
   }
 
   GroupStatus getStatus() {

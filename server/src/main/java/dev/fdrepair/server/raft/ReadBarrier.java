@@ -1,15 +1,20 @@
 package dev.fdrepair.server.raft;
 
 import dev.fdrepair.core.FdRepairException;
+import dev.fdrepair.core.UnreadablePageException;
+import dev.fdrepair.core.env.Futures;
 import dev.fdrepair.server.files.Quorums;
 import dev.fdrepair.server.raft.proto.TermCheck;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.IntFunction;
+import java.util.function.IntPredicate;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Confirms leadership for linearizable reads, without the log and without clocks. Thread-safe.
@@ -21,23 +26,53 @@ import java.util.function.Supplier;
 final class ReadBarrier {
   private static final Duration CHECK_TIMEOUT = Duration.ofSeconds(1);
 
+  /** A longer concurrent read has probably waited for the disk, and stalled the network thread. */
+  private static final Duration MAX_CONCURRENT_READ_TIME = Duration.ofMillis(1);
+
+  /** After such a stall, reads use the executor for this many times its length. */
+  private static final int STALL_BACKOFF_FACTOR = 50;
+
   private final GroupContext context;
+  private final IntPredicate acceptsTerm;
   private final Supplier<GroupStatus> statusSupplier;
   private final HedgeTimer hedgeTimer;
   private final PreferredQuorum<Integer> quorum = new PreferredQuorum<>();
 
-  ReadBarrier(GroupContext context, Supplier<GroupStatus> statusSupplier) {
+  private volatile long stallBackoffEndNanos;
+
+  /** The arguments and the result of {@link RaftGroup#readLinearizably(Supplier, Supplier)}. */
+  record Read<T>(
+      Supplier<@Nullable T> concurrentReader, Supplier<T> reader, CompletableFuture<T> result) {}
+
+  /** {@code acceptsTerm} tests whether the local replica runs and has seen no later term. */
+  ReadBarrier(
+      GroupContext context, Supplier<GroupStatus> statusSupplier, IntPredicate acceptsTerm) {
+    this.acceptsTerm = acceptsTerm;
+    this.stallBackoffEndNanos = context.getNanoTime();
     this.context = context;
     this.statusSupplier = statusSupplier;
     this.hedgeTimer = new HedgeTimer(context.environment().scheduler());
   }
 
   /** Starts one round trip for all of {@code reads}, and returns its future. */
-  CompletableFuture<?> confirmLeadership(List<CompletableFuture<Void>> reads) {
+  CompletableFuture<?> confirmLeadership(List<Read<?>> reads) {
     GroupStatus status = statusSupplier.get();
     CompletableFuture<Void> confirmation = checkTerm(status);
-    context.onCompletion(
-        confirmation, (_, failure) -> completeReads(reads, status.term(), failure == null));
+    Futures.onCompletion(
+        confirmation,
+        (_, failure) -> {
+          List<Read<?>> remainingReads = new ArrayList<>();
+          for (Read<?> read : reads) {
+            if (failure != null || !tryReadConcurrently(read, status.term())) {
+              remainingReads.add(read);
+            }
+          }
+          if (!remainingReads.isEmpty()) {
+            context
+                .executor()
+                .execute(() -> completeReads(remainingReads, status.term(), failure == null));
+          }
+        });
     return confirmation;
   }
 
@@ -69,13 +104,38 @@ final class ReadBarrier {
   }
 
   /** The local replica counts towards the majority, so it too must still be in {@code term}. */
-  private void completeReads(List<CompletableFuture<Void>> reads, int term, boolean isConfirmed) {
-    GroupStatus status = statusSupplier.get();
-    if (isConfirmed && status.isLeader() && status.term() == term) {
-      reads.forEach(read -> read.complete(null));
+  private void completeReads(List<Read<?>> reads, int term, boolean isConfirmed) {
+    if (isConfirmed && isLeaderInTerm(term)) {
+      reads.forEach(ReadBarrier::runReader);
     } else {
       FdRepairException failure = context.createNotLeaderError();
-      reads.forEach(read -> read.completeExceptionally(failure));
+      reads.forEach(read -> read.result().completeExceptionally(failure));
     }
+  }
+
+  /** The second check rejects the older state that a restart of the replica has restored. */
+  private <T> boolean tryReadConcurrently(Read<T> read, int term) {
+    long startNanos = context.getNanoTime();
+    if (startNanos - stallBackoffEndNanos < 0 || !isLeaderInTerm(term)) {
+      return false;
+    }
+    T value = read.concurrentReader().get();
+    long elapsedNanos = context.getNanoTime() - startNanos;
+    if (elapsedNanos > MAX_CONCURRENT_READ_TIME.toNanos()) {
+      stallBackoffEndNanos = startNanos + STALL_BACKOFF_FACTOR * elapsedNanos;
+    }
+    return value != null && isLeaderInTerm(term) && read.result().complete(value);
+  }
+
+  private boolean isLeaderInTerm(int term) {
+    GroupStatus status = statusSupplier.get();
+    return status.isLeader() && status.term() == term && acceptsTerm.test(term);
+  }
+
+  private static <T> void runReader(Read<T> read) {
+    var _ =
+        read.result()
+            .completeAsync(
+                () -> UnreadablePageException.checkResult(read.reader().get()), Runnable::run);
   }
 }

@@ -3,7 +3,6 @@ package dev.fdrepair.server.raft;
 import com.google.protobuf.ByteString;
 import dev.fdrepair.core.ErrorCode;
 import dev.fdrepair.core.FdRepairException;
-import dev.fdrepair.core.UnreadablePageException;
 import dev.fdrepair.core.env.Futures;
 import dev.fdrepair.core.env.Scheduler;
 import dev.fdrepair.server.files.FileOwner;
@@ -17,6 +16,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -28,7 +28,7 @@ final class Replica<R> implements RaftGroup<R>, FileOwner {
   private final GroupContext context;
   private final ReplicaId id;
   private final FileStore files;
-  private final RequestBatcher<CompletableFuture<Void>> reads;
+  private final RequestBatcher<ReadBarrier.Read<?>> reads;
   private final RequestBatcher<Proposal<R>> proposals;
 
   private final AtomicBoolean isVerifyingFiles = new AtomicBoolean();
@@ -47,7 +47,9 @@ final class Replica<R> implements RaftGroup<R>, FileOwner {
     var isBusy = new AtomicBoolean();
     this.reads =
         new RequestBatcher<>(
-            scheduler, isBusy::get, new ReadBarrier(context, this::getStatus)::confirmLeadership);
+            scheduler,
+            isBusy::get,
+            new ReadBarrier(context, this::getStatus, this::acceptsTerm)::confirmLeadership);
     this.proposals = new RequestBatcher<>(scheduler, isBusy::get, this::proposeBatch);
     this.files =
         fileService.createStore(
@@ -108,11 +110,19 @@ final class Replica<R> implements RaftGroup<R>, FileOwner {
 
   @Override
   public <T> CompletableFuture<T> readLinearizably(Supplier<T> reader) {
-    var barrier = new CompletableFuture<Void>();
-    // Chained first, so that the reader runs in the executor action that completes the barrier.
-    CompletableFuture<T> result =
-        barrier.thenApply(_ -> UnreadablePageException.checkResult(reader.get()));
-    reads.addRequest(barrier);
+    return readLinearizably(() -> null, reader);
+  }
+
+  @Override
+  public <T> CompletableFuture<T> readLinearizably(
+      Supplier<@Nullable T> concurrentReader, Supplier<T> reader) {
+    var result = new CompletableFuture<T>();
+    Supplier<@Nullable T> isolatedReader =
+        () -> {
+          RaftInstance<R> instance = lifecycle.findInstance().orElse(null);
+          return instance == null ? null : instance.readOptimistically(concurrentReader);
+        };
+    reads.addRequest(new ReadBarrier.Read<>(isolatedReader, reader, result));
     return result;
   }
 
@@ -186,6 +196,10 @@ final class Replica<R> implements RaftGroup<R>, FileOwner {
             submitProposal(command, result);
           }
         });
+  }
+
+  private boolean acceptsTerm(int term) {
+    return lifecycle.findInstance().filter(instance -> instance.acceptsTerm(term)).isPresent();
   }
 
   private CompletableFuture<?> proposeBatch(List<Proposal<R>> batch) {

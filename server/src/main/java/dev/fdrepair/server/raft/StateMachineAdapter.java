@@ -11,6 +11,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Presents a {@link StateMachine} to MicroRaft. A snapshot needs no I/O from the state machine,
@@ -21,6 +22,9 @@ final class StateMachineAdapter<R> implements io.microraft.statemachine.StateMac
   private final LogStore log;
   private final InstanceExecutor executor;
   private final Runnable termStartListener;
+
+  /** A sequence lock, which is odd while a command is applied. */
+  private volatile long applySequence;
 
   StateMachineAdapter(
       ReplicaParts<R> parts, LogStore log, InstanceExecutor executor, Runnable termStartListener) {
@@ -81,8 +85,17 @@ final class StateMachineAdapter<R> implements io.microraft.statemachine.StateMac
     }
   }
 
+  /** Returns the result of {@code reader}, or null if it overlaps with a command. Thread-safe. */
+  <T> @Nullable T readOptimistically(Supplier<@Nullable T> reader) {
+    long startSequence = applySequence;
+    T result = startSequence % 2 == 0 ? reader.get() : null;
+    return applySequence == startSequence ? result : null;
+  }
+
   private R applyCommand(long position, Command command) {
+    applySequence = 2 * position - 1;
     R result = parts.stateMachine().apply(position, command.payload());
+    applySequence = 2 * position;
     publishBusyFlag();
     return result;
   }

@@ -47,8 +47,8 @@
  * fields.
  *
  * <p>A log file's frames are LogBatch messages, and each appended one has its own fsync, so only
- * the last can be torn. An invalid frame that a valid one follows is corruption. Zeros may follow the frames of the active file. The first frame
- * holds a snapshot. The next snapshot starts a new file, and seals the old one, which then travels
- * like any immutable file.
+ * the last can be torn. An invalid frame that a valid one follows is corruption. Zeros may follow
+ * the frames of the active file. The first frame holds a snapshot. The next snapshot starts a new
+ * file, and seals the old one, which then travels like any immutable file.
  */
 package dev.fdrepair.server.raft;

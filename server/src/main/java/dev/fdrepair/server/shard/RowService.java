@@ -18,6 +18,7 @@ import dev.fdrepair.server.time.LogicalClock;
 import dev.fdrepair.storage.TableSnapshot;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -38,6 +39,8 @@ final class RowService {
   }
 
   void registerHandlers(Dispatcher dispatcher, RequestMemory memory) {
+    dispatcher.register(
+        RowMethods.LOOK_UP_ROWS, memory.wrapHandler(new LookupService(replicas)::lookUpRows));
     dispatcher.register(RowMethods.GET_ROWS, memory.wrapHandler(this::getRows));
     dispatcher.register(
         RowMethods.WRITE_ROWS, memory.wrapHandler((request, _) -> writeRows(request)));
@@ -48,9 +51,16 @@ final class RowService {
         "the number of keys in the request",
         request.getKeysCount(),
         RowLimits.MAX_KEYS_PER_REQUEST);
-    return replicas
-        .apply(request.getShard())
-        .readTable(request.getView(), table -> readRows(table, request, memory));
+    ShardReplica replica = replicas.apply(request.getShard());
+    MemoryAccount responseMemory = memory.openChild();
+    Function<ShardTable, GetResponse> reader =
+        table -> {
+          responseMemory.resizeTo(0);
+          return readRows(table, request, responseMemory);
+        };
+    return request.getKeysCount() == 1
+        ? replica.readTableConcurrently(request.getView(), reader)
+        : replica.readTable(request.getView(), reader);
   }
 
   private CompletableFuture<WriteResponse> writeRows(WriteRequest request) {

@@ -25,6 +25,7 @@ import java.util.Optional;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Linearizable reads and writes on the local replica of a shard, which must be the leader.
@@ -79,6 +80,23 @@ final class ShardReplica {
             .thenCompose(operationId -> readAfterBarrier(view, reader, operationId)));
   }
 
+  /**
+   * Like {@link #readTable}, for a short {@code reader} that uses only the thread-safe parts of the
+   * table. It may be called on any thread, and more than once.
+   */
+  @SuppressWarnings("FutureReturnValueIgnored") // The nested future is unwrapped.
+  <T> CompletableFuture<T> readTableConcurrently(
+      ViewSelector view, Function<ShardTable, T> reader) {
+    return reportCorruption(
+        resolveKnownOperation(view)
+            .thenCompose(operationId ->
+                group
+                    .readLinearizably(
+                        () -> tryRead(view, reader, operationId),
+                        () -> readOrResolve(view, reader, operationId))
+                    .thenCompose(Function.identity())));
+  }
+
   /** Like {@link #readTable}, for the live table. */
   <T> CompletableFuture<T> readLiveTable(long tableId, Function<ShardTable, T> reader) {
     return readTable(selectLiveTable(tableId), reader);
@@ -118,6 +136,16 @@ final class ShardReplica {
   <T> CompletableFuture<T> readInTask(
       ViewSelector view, Function<ShardTable, Callable<T>> taskFactory) {
     return readTable(view, taskFactory).thenCompose(this::startReadTask);
+  }
+
+  /**
+   * Like {@link #readInTask}, for a short task that must not wait for a pass's threads. {@code
+   * taskFactory} is a reader of {@link #readTableConcurrently}.
+   */
+  <T> CompletableFuture<T> readInForegroundTask(
+      ViewSelector view, Function<ShardTable, Callable<T>> taskFactory) {
+    return readTableConcurrently(view, taskFactory)
+        .thenCompose(task -> reportCorruption(scheduler.startTask("shard-lookup", task)));
   }
 
   /** Runs {@code task}, which reads this replica's files, in the background. */
@@ -178,6 +206,21 @@ final class ShardReplica {
     return group
         .readLinearizably(() -> readOrResolve(view, reader, undecidedOperationId))
         .thenCompose(Function.identity());
+  }
+
+  /** Returns null for everything but a plain success, so that the executor repeats the read. */
+  private <T> @Nullable CompletableFuture<T> tryRead(
+      ViewSelector view, Function<ShardTable, T> reader, long undecidedOperationId) {
+    CompletableFuture<T> result =
+        stateMachine
+            .getState()
+            .findTable(view.getTableId())
+            .filter(table -> table.findInDoubtOperation(view, undecidedOperationId).isEmpty())
+            .map(table ->
+                CompletableFuture.completedFuture(table)
+                    .thenApply(reader.andThen(UnreadablePageException::checkResult)))
+            .orElse(null);
+    return result == null || result.isCompletedExceptionally() ? null : result;
   }
 
   private <T> CompletableFuture<T> readOrResolve(

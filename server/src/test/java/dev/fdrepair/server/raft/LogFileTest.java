@@ -52,7 +52,7 @@ class LogFileTest {
     try (LogFile log = LogFile.open(disk, path)) {
       log.truncateFrom(12);
       log.appendEntry(createEntry(12, 2));
- log.finishFile();
+      log.finishFile();
     }
 
     assertThat(LogFile.readSealedEntries(disk, path))
@@ -68,7 +68,7 @@ class LogFileTest {
       assertCorrupt(() -> LogFile.readSealedEntries(disk, path));
       try (LogFile log = LogFile.open(disk, path)) {
         log.appendEntry(createEntry(12, 2));
- log.finishFile();
+        log.finishFile();
       }
 
       assertThat(LogFile.readSealedEntries(disk, path))
@@ -138,9 +138,11 @@ class LogFileTest {
     try (LogFile log = LogFile.create(disk, path, SNAPSHOT, List.of())) {
       for (int i = 1; i <= entryCount; i++) {
         log.appendEntry(createEntry(SNAPSHOT.getPosition() + i, 1));
-        log.flush(); }
- log.finishFile(); }
- return disk.readFile(path);
+        log.flush();
+      }
+      log.finishFile();
+    }
+    return disk.readFile(path);
   }
 
   private void assertCorrupt(Runnable read) {

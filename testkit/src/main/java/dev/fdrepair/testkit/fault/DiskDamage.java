@@ -35,7 +35,7 @@ final class DiskDamage {
   static void tearLogTails(Path dataDirectory, RandomGenerator random) throws IOException {
     for (Path log : findFiles(dataDirectory, ".activelog")) {
       int contentLength = getContentLength(log);
- try (var file = new RandomAccessFile(log.toFile(), "rw")) {
+      try (var file = new RandomAccessFile(log.toFile(), "rw")) {
         int removedByteCount = 1 + random.nextInt(MAX_TORN_BYTES);
         byte[] garbage = new byte[random.nextInt(removedByteCount)];
         random.nextBytes(garbage);
@@ -52,7 +52,8 @@ final class DiskDamage {
     for (Path file : findFiles(directory, suffix)) {
       byte[] bytes = Files.readAllBytes(file);
       int contentLength = getContentLength(file);
- if (contentLength > 0) { int offset = random.nextInt(contentLength);
+      if (contentLength > 0) {
+        int offset = random.nextInt(contentLength);
         bytes[offset] = (byte) ~bytes[offset];
         Files.write(file, bytes);
       }

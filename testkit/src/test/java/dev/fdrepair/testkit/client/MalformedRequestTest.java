@@ -9,6 +9,7 @@ import dev.fdrepair.client.table.Key;
 import dev.fdrepair.client.table.Table;
 import dev.fdrepair.client.table.proto.FilterExpression;
 import dev.fdrepair.client.table.proto.GetRequest;
+import dev.fdrepair.client.table.proto.LookupRequest;
 import dev.fdrepair.client.table.proto.RowMutation;
 import dev.fdrepair.client.table.proto.ScanRequest;
 import dev.fdrepair.client.table.proto.ViewSelector;
@@ -93,6 +94,19 @@ class MalformedRequestTest {
                 .setView(view)
                 .addKeys(CELLS)
                 .addColumns(1)
+                .build());
+    sendDamagedRequests(
+        RowMethods.LOOK_UP_ROWS,
+        _ ->
+            LookupRequest.newBuilder()
+                .setScan(
+                    ScanRequest.newBuilder()
+                        .setShard(shard)
+                        .setView(view)
+                        .addColumns(1)
+                        .setFilter(FILTER)
+                        .setLimit(9))
+                .addOtherShards(shard)
                 .build());
     sendDamagedRequests(
         RowMethods.START_SCAN,

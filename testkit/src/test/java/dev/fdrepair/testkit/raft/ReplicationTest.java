@@ -129,6 +129,18 @@ class ReplicationTest {
   }
 
   @Test
+  void onlyAConfirmedLeaderUsesTheConcurrentReader() {
+    cluster.assertConvergence();
+    RaftGroup<Integer> group = cluster.replicas[0].group;
+
+    assertThat(cluster.awaitResult(group.readLinearizably(() -> 1, () -> 2))).isEqualTo(1);
+    assertThat(cluster.awaitResult(group.readLinearizably(() -> null, () -> 2))).isEqualTo(2);
+    cluster.simulation.getNetwork().isolateEndpoint(0);
+    assertThat(cluster.awaitFailure(group.readLinearizably(() -> 1, () -> 2)))
+        .isEqualTo(ErrorCode.NOT_LEADER);
+  }
+
+  @Test
   void followerRefusesProposalsAndReads() {
     cluster.assertConvergence();
 

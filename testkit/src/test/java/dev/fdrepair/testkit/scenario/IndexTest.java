@@ -5,12 +5,20 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.fdrepair.client.table.Filter;
 import dev.fdrepair.client.table.Key;
+import dev.fdrepair.client.table.Row;
 import dev.fdrepair.client.table.Scan;
 import dev.fdrepair.client.table.Table;
+import dev.fdrepair.core.env.Futures;
+import dev.fdrepair.core.env.Scheduler;
 import dev.fdrepair.storage.file.FileKind;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executors;
+import java.util.function.IntConsumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -50,8 +58,54 @@ class IndexTest {
       assertThat(table.count(Filter.equalTo("policy", "P3").or(Filter.equalTo("city", "city0"))))
           .isEqualTo(ROW_COUNT / 3 + 1);
 
+      assertThat(table.tryIndexLookup(Scan.ALL.withFilter(Filter.equalTo("policy", "P3"))))
+          .hasValueSatisfying(rows -> assertThat(rows).hasSize(1));
+      Scan frequentValueScan = Scan.ALL.withFilter(Filter.equalTo("city", "city0"));
+      assertThat(table.tryIndexLookup(frequentValueScan)).isEmpty();
+      assertThat(table.scan(frequentValueScan).toList()).hasSize(ROW_COUNT / 3);
+
       fixture.admin.dropIndex(TABLE, name);
       assertThat(countIndexFiles(fixture, Duration.ofMinutes(3))).isEqualTo(2);
+    }
+  }
+
+  @Test
+  void lookupSendsOneRequestPerNodeAndSeesEachLoadWholeOrNotAtAll() {
+    try (var fixture = new ClusterFixture(1, 3)) {
+      IntConsumer load =
+          version ->
+              fixture.loadRows(
+                  List.of("id", "phone", "version"),
+                  IntStream.range(0, 30)
+                      .mapToObj(row -> List.of("id" + row, "phone", Integer.toString(version)))
+                      .toList());
+      load.accept(0);
+      Table table = fixture.client.openTable(TABLE);
+      Scan scan = Scan.ALL.withFilter(Filter.equalTo("phone", "phone"));
+      List<String> methodNames = new ArrayList<>();
+      fixture.simulation.getNetwork().setRequestListener(methodNames::add);
+      assertThat(table.scan(scan).toList()).hasSize(30);
+      assertThat(methodNames)
+          .filteredOn(name -> name.startsWith("rows.") || name.contains("pinVersion"))
+          .containsExactly("rows.lookUp", "rows.lookUp", "rows.lookUp");
+
+      Scheduler scheduler = fixture.client.getEnvironment().scheduler();
+      CompletableFuture<?> loads =
+          scheduler.startTask(
+              "loads", Executors.callable(() -> IntStream.range(1, 10).forEach(load)));
+      List<CompletableFuture<Optional<List<Row>>>> lookups = new ArrayList<>();
+      while (!loads.isDone()) {
+        lookups.add(scheduler.startTask("lookup", () -> table.tryIndexLookup(scan)));
+        fixture.simulation.runFor(Duration.ofMillis(1));
+      }
+
+      List<Optional<List<Row>>> results = scheduler.await(Futures.collectResults(lookups));
+      assertThat(loads).isCompleted();
+      assertThat(results).as("lookups that span a commit").contains(Optional.empty());
+      assertThat(results.stream().flatMap(Optional::stream))
+          .allMatch(rows ->
+              rows.size() == 30
+                  && rows.stream().map(row -> row.getText("version")).distinct().count() == 1);
     }
   }
 

@@ -3,6 +3,8 @@ package dev.fdrepair.client.table.wire;
 import com.google.protobuf.Empty;
 import dev.fdrepair.client.table.proto.GetRequest;
 import dev.fdrepair.client.table.proto.GetResponse;
+import dev.fdrepair.client.table.proto.LookupRequest;
+import dev.fdrepair.client.table.proto.LookupResponse;
 import dev.fdrepair.client.table.proto.PageToken;
 import dev.fdrepair.client.table.proto.RewriteLogRequest;
 import dev.fdrepair.client.table.proto.RewritePage;
@@ -21,6 +23,9 @@ public final class RowMethods {
       Method.of("rows.get", Role.READER, GetRequest.parser(), GetResponse.parser());
   public static final Method<WriteRequest, WriteResponse> WRITE_ROWS =
       Method.of("rows.write", Role.WRITER, WriteRequest.parser(), WriteResponse.parser());
+  public static final Method<LookupRequest, LookupResponse> LOOK_UP_ROWS =
+      Method.of("rows.lookUp", Role.READER, LookupRequest.parser(), LookupResponse.parser());
+
   public static final Method<ScanRequest, ScanPage> START_SCAN =
       Method.of("rows.startScan", Role.READER, ScanRequest.parser(), ScanPage.parser())
           .withTrafficClass(TrafficClass.BULK);

@@ -57,9 +57,14 @@ record TableReader(Transaction transaction, OpenTable table) implements Relation
   }
 
   private RowStream scanRows(Filter filter, List<Integer> columns, long limit) {
-    RowCursor cursor =
-        pinVersion()
-            .scan(new Scan(getColumns().getNames(columns), excludeChangedRows(filter), limit));
+    var scan = new Scan(getColumns().getNames(columns), excludeChangedRows(filter), limit);
+    if (transaction.isSingleStatement()) {
+      Optional<List<Row>> rows = table.table().tryIndexLookup(scan);
+      if (rows.isPresent()) {
+        return RowStream.of(Iterators.transform(rows.get().iterator(), Row::values));
+      }
+    }
+    RowCursor cursor = pinVersion().scan(scan);
     Iterator<List<@Nullable Value>> storedRows =
         Iterators.transform(cursor.iterator(), Row::values);
     if (getChangedKeys().isEmpty()) {

@@ -8,6 +8,8 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;
 import java.nio.ByteBuffer;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
@@ -29,6 +31,10 @@ final class MessageQueue extends SimpleChannelInboundHandler<Message> {
   private final MemoryAccount memory;
   private final BlockingQueue<Message> messages = new LinkedBlockingQueue<>();
   private final AtomicInteger queuedBytes = new AtomicInteger();
+
+  /** Held back until the end of the socket read, so that the session's thread wakes up once. */
+  private final List<Message> receivedMessages = new ArrayList<>();
+
   private volatile @Nullable SqlException inputError;
   private @Nullable Message peekedMessage;
   private Duration timeout;
@@ -78,20 +84,28 @@ final class MessageQueue extends SimpleChannelInboundHandler<Message> {
   protected void channelRead0(ChannelHandlerContext context, Message message) {
     queuedBytes.addAndGet(getWeight(message));
     memory.forceReserveBytes(getWeight(message));
-    messages.add(message);
+    receivedMessages.add(message);
     updateAutoRead();
   }
 
   @Override
+  public void channelReadComplete(ChannelHandlerContext context) {
+    messages.addAll(receivedMessages);
+    receivedMessages.clear();
+  }
+
+  @Override
   public void channelInactive(ChannelHandlerContext context) {
-    messages.add(createTerminate());
+    receivedMessages.add(createTerminate());
+    channelReadComplete(context);
   }
 
   @Override
   public void exceptionCaught(ChannelHandlerContext context, Throwable failure) {
     if (failure instanceof SqlException error) {
       inputError = error;
-      messages.add(createTerminate());
+      receivedMessages.add(createTerminate());
+      channelReadComplete(context);
     } else {
       var _ = context.close();
     }
