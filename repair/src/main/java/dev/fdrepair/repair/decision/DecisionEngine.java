@@ -1,4 +1,5 @@
 package dev.fdrepair.repair.decision;
+import dev.fdrepair.core.Timestamps;
 
 import com.google.common.collect.Iterables;
 import dev.fdrepair.core.ErrorCode;
@@ -220,9 +221,12 @@ public final class DecisionEngine {
 
   /** Gives each dispute its sides, and decides those in which one side is a detached NULL. */
   private void shareSupport(DisputeSet disputes, long[] status, DetachCut cut) {
-    searches.runInParallel(
+    ErrorModel errors = costs.getErrorModel();
+searches.runInParallel(
         disputes.getRows(),
-        row -> row.setSourceMask(costs.getErrorModel().getSources().findMask(row)));
+        row -> {
+row.setSourceMask(errors.getSources().findMask(row));
+if (errors.getTimestampColumn() != RuleIndex.NONE) { row.setRowTime(Timestamps.parseTimestamp(row.getValue(errors.getTimestampColumn()))); }});
     var aggregator = new SupportAggregator(rules);
     OverruledEdits.emitEdits(
         rules,
@@ -231,8 +235,8 @@ public final class DecisionEngine {
         (long) parameters.get(Parameter.OVERRULED_EDIT_RETENTION_MILLIS),
         aggregator::addSide);
     aggregator.shareSupport(disputes, parameters, exchange);
-    if (status[HAS_NEW_VALUE] != 0) {
-      new SharedValues(rules, parameters, sample, counter).markNewValues(disputes.getDisputes());
+    if (status[HAS_NEW_VALUE] != 0 || errors.getTimestampColumn() != RuleIndex.NONE) {
+      new SharedValues(rules, parameters, sample, counter).markNewValues(disputes.getDisputesByGroup());
     }
     for (Dispute dispute : disputes.getDisputes()) {
       cut.prescribeValue(dispute);

@@ -1,4 +1,6 @@
 package dev.fdrepair.repair.decision;
+import dev.fdrepair.repair.decision.model.NullMarkers;
+import dev.fdrepair.core.table.RewriteReason;
 
 import com.google.common.collect.Iterables;
 import dev.fdrepair.core.Value;
@@ -104,7 +106,9 @@ final class RowAssessment {
             0,
             parameters.get(Parameter.DECISIVE_MARGIN)
                 - costs.getErrorModel().getErrorCost(conflict.column(), 0));
-    return leads[index] > -parameters.get(Parameter.DECISIVE_MARGIN) - 2 * noise
+    // Several differing cells may be a real change, which only the majority's timestamps rule out.
+    double novelty = conflicts.size() > 1 && costs.getErrorModel().getTimestampColumn() != RuleIndex.NONE ? parameters.get(Parameter.MAX_NOVEL_VALUE_EVIDENCE) : 0;
+    return leads[index] > -parameters.get(Parameter.DECISIVE_MARGIN) - 2 * noise - novelty
         || row.getTimeline().wasConsistent(conflict.group().getDeterminant(), conflict.column());
   }
 
@@ -232,6 +236,10 @@ final class RowAssessment {
       Dispute dispute = repair.conflict().dispute();
       if (dispute != null) {
         margin = Math.min(margin, computeMargin(dispute));
+      }
+      if (repair.reason() == RewriteReason.VOTE && repair.newValue() == null && !repair.isStale() && NullMarkers.isRealValue(rules.getTable(), repair.column(), repair.oldValue())) {
+        // Omissions are seldom independent, so a few NULLs say little against a value.
+        odds = Math.max(odds, 1.0 / Math.max(1, repair.getNewSupport().rowCount()));
       }
       if (repair.overrulesEdit() && repair.getNewSupport().time() == Recency.NONE) {
         odds = Math.max(odds, parameters.get(Parameter.OVERRULED_EDIT_DOUBT));

@@ -23,7 +23,7 @@ final class RowSearch {
   private static final double EXPECTED_REPAIR_COST = 4;
 
   /** The cost of a value that no candidate gives up. */
-  private static final double MAX_YIELDING_COST = 1e7;
+  private static final double MAX_YIELDING_COST = 1e9;
 
   private final InferenceParameters parameters;
   private final CostFunction costs;
@@ -84,7 +84,8 @@ final class RowSearch {
       }
     }
     double yieldingCost = Math.min(findYieldingCost(conflict), MAX_YIELDING_COST);
-    if (yieldingCost < parameters.get(Parameter.DIRECTIVE_COST) * 0.8) {
+    // However poor the candidates are, a row that may give up its value is at worst wrong as a whole.
+    if (Iterables.any(evaluations, evaluation -> evaluation.ownCost() < parameters.get(Parameter.DIRECTIVE_COST) / 2 && evaluation.candidate().resolvesConflict(conflict))) {
       yieldingCost =
           Math.min(yieldingCost, keeping.ownCost() + costs.computeRowErrorCost(conflict));
     }

@@ -1,4 +1,5 @@
 package dev.fdrepair.repair.decision.model;
+import dev.fdrepair.core.Timestamps;
 
 import dev.fdrepair.core.Hashes;
 import dev.fdrepair.core.Value;
@@ -32,7 +33,7 @@ public final class DisputedRow implements RowCells {
   /** The elements of {@link #groups} that the unchanged row is in. */
   private final List<Group> ownGroups = new ArrayList<>(2);
 
-  private long sourceMask;
+  private long sourceMask;private long rowTime = Timestamps.NONE;
   private boolean hasReverseLookup;
 
   public DisputedRow(RuleIndex rules, RewriteStates rewrites, int index) {
@@ -68,7 +69,9 @@ public final class DisputedRow implements RowCells {
     this.sourceMask = sourceMask;
   }
 
-  /** Adds a violating group of this row. */
+  public void setRowTime(long rowTime) { this.rowTime = rowTime; }
+
+/** Adds a violating group of this row. */
   public void addGroup(Group group) {
     ownGroups.add(group);
     groups.add(group);
@@ -162,7 +165,7 @@ public final class DisputedRow implements RowCells {
         hasMoved ? Recency.NONE : timeline.getNewsTime(determinant, column),
         rewrite != null,
         rewrite != null && rewrite.isPinned(),
-        0);
+        0, rowTime);
   }
 
   /** Returns the support of a cell as a key, outside any vote. */
@@ -180,7 +183,7 @@ public final class DisputedRow implements RowCells {
         rules.prefersNewest(column) ? timeline.getRecency(column) : Recency.NONE,
         timeline.findRewrite(column) != null,
         false,
-        0);
+        0, rowTime);
   }
 
   /** Whether the row has prepared a reverse lookup. */

@@ -27,7 +27,7 @@ public enum Parameter {
   REVISION_COST(4),
 
   /** The most that it costs to claim that one row is wrong in any number of cells. */
-  MAX_ROW_ERROR_COST(18),
+  MAX_ROW_ERROR_COST(15),
 
   /**
    * The evidence against a value that is disregarded if it is part of a block, because a block is
@@ -41,7 +41,7 @@ public enum Parameter {
   /** The cost of an error that produces a malformed value, relative to a substitution. */
   MALFORMED_VALUE_COST(1.2),
   /** The least amount by which a NULL is cheaper to overwrite than a value. */
-  MIN_NULL_DISCOUNT(1),
+  MIN_NULL_DISCOUNT(2.5),
 
   /** The cost of one error in n rows grows by this multiple of ln n. */
   ROW_WITNESS_COST(1.5),
@@ -114,7 +114,7 @@ public enum Parameter {
   /** How long an overruled edit supports a later edit to the same value: 7 days. */
   OVERRULED_EDIT_RETENTION_MILLIS(7 * 86_400_000),
   /** The cost of acting against a directive, which exceeds every sum of evidence in practice. */
-  DIRECTIVE_COST(1000),
+  DIRECTIVE_COST(1e7),
 
   /** The harm of destroying a cell of the column with the most information; the least is 1. */
   IDENTIFIER_HARM(20),
@@ -125,7 +125,8 @@ public enum Parameter {
 
   /** The most that it costs to claim an exception to an exact rule, beyond one wrong cell. */
   MAX_EXCEPTION_COST(8),
-  /** The same for an approximate rule. */
+
+  /** What it costs under an approximate rule. */
   APPROXIMATE_EXCEPTION_COST(-1),
   /** The cost of the same exception in each further group. */
   FURTHER_EXCEPTION_COST(3),

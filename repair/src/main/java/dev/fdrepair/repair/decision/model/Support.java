@@ -1,4 +1,5 @@
 package dev.fdrepair.repair.decision.model;
+import dev.fdrepair.core.Timestamps;
 
 import dev.fdrepair.core.Hashes;
 import dev.fdrepair.repair.table.Recency;
@@ -22,6 +23,7 @@ import dev.fdrepair.repair.wire.MessageWriter;
  * @param isPinned whether one of the cells is {@linkplain RewriteStates.State#isPinned pinned}
  * @param sharingEvidence the evidence that a new value is another entity's; negative if no other
  *     has it
+ * @param rowTime the newest of the rows' own {@link Timestamps}, if the table has such a column
  */
 public record Support(
     long rowCount,
@@ -36,16 +38,16 @@ public record Support(
     long time,
     boolean isRewritten,
     boolean isPinned,
-    double sharingEvidence) {
+    double sharingEvidence, long rowTime) {
 
   /** Returns the support of rows that were counted but not read. */
   public static Support ofUnreadRows(long rowCount, long weight, long time) {
-    return new Support(rowCount, weight, 0, 0, 0, 0, 0, 0, 0, time, false, false, 0);
+    return new Support(rowCount, weight, 0, 0, 0, 0, 0, 0, 0, time, false, false, 0, Timestamps.NONE);
   }
 
   /** Returns the support of an edit whose value no longer is in its cell. */
   public static Support ofOverruledEdit(long editMask) {
-    return new Support(0, 0, 0, 0, 0, 0, 0, 1, editMask, Recency.NONE, false, false, 0);
+    return new Support(0, 0, 0, 0, 0, 0, 0, 1, editMask, Recency.NONE, false, false, 0, Timestamps.NONE);
   }
 
   /** Returns the mask of one element. */
@@ -68,7 +70,7 @@ public record Support(
         Math.max(time, other.time),
         isRewritten || other.isRewritten,
         isPinned || other.isPinned,
-        0);
+        0, Math.max(rowTime, other.rowTime));
   }
 
   /**
@@ -88,7 +90,7 @@ public record Support(
         cell.time,
         cell.isRewritten,
         cell.isPinned,
-        0);
+        0, rowTime);
   }
 
   public Support withSharingEvidence(double evidence) {
@@ -105,13 +107,13 @@ public record Support(
         time,
         isRewritten,
         isPinned,
-        evidence);
+        evidence, rowTime);
   }
 
   /** Returns this support for at least one row, of which one has the source {@code mask}. */
   public Support withSource(long mask) {
     return new Support(
-        Math.max(1, rowCount), Math.max(1, weight), 0, 0, mask, 0, 0, 0, 0, time, false, false, 0);
+        Math.max(1, rowCount), Math.max(1, weight), 0, 0, mask, 0, 0, 0, 0, time, false, false, 0, Timestamps.NONE);
   }
 
   /**
@@ -136,10 +138,13 @@ public record Support(
         time,
         isRewritten,
         false,
-        0);
+        0, rowTime);
   }
 
-  /** Returns the mean trust weight of the rows. */
+  /** Returns this support as that of a value which the last load has brought to all its rows. */
+public Support asLoadedChange() { return new Support(rowCount, weight, readRowCount, movedRowCount, sourceMask, entityMask, rowCount, editCount, editMask, time, isRewritten, isPinned, sharingEvidence, rowTime); }
+
+/** Returns the mean trust weight of the rows. */
   public double getTrust() {
     return rowCount == 0 ? 1 : (double) weight / rowCount;
   }
@@ -164,7 +169,7 @@ public record Support(
         reader.readVarint() + Recency.NONE,
         reader.readBoolean(),
         reader.readBoolean(),
-        0);
+        0, reader.readVarint() + Timestamps.NONE);
   }
 
   /** Writes a support all of whose rows were read. */
@@ -179,7 +184,7 @@ public record Support(
     writeMask(editMask, writer);
     writer.writeVarint(time - Recency.NONE);
     writer.writeBoolean(isRewritten);
-    writer.writeBoolean(isPinned);
+    writer.writeBoolean(isPinned);writer.writeVarint(rowTime - Timestamps.NONE);
   }
 
   /** Most masks have one bit, which takes two bytes without its trailing zeros. */

@@ -32,7 +32,7 @@ public final class ErrorModel {
   private final RuleIndex rules;
   private final InferenceParameters parameters;
   private final TableSample sample;
-  private final Sources sources;
+  private final Sources sources;private final int timestampColumn;
   private final ErrorCounts counts;
   private final ErrorCounts minorityCounts;
   private final boolean hasJointErrors;
@@ -59,7 +59,7 @@ public final class ErrorModel {
     this.rules = rules;
     this.parameters = parameters;
     this.sample = sample;
-    this.sources = sources;
+    this.sources = sources;timestampColumn = sample.findTimestampColumn(rules);
     this.minorityCounts = minorityCounts;
     counts = repairCounts != null ? repairCounts : minorityCounts;
     hasJointErrors = repairCounts != null;
@@ -128,7 +128,10 @@ public final class ErrorModel {
     return sample.getModel(column);
   }
 
-  public Sources getSources() {
+  /** Returns the column that tells when a row was last updated, or {@link RuleIndex#NONE}. */
+public int getTimestampColumn() { return timestampColumn; }
+
+public Sources getSources() {
     return sources;
   }
 

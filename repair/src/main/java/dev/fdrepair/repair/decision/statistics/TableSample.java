@@ -1,4 +1,9 @@
 package dev.fdrepair.repair.decision.statistics;
+import java.util.stream.IntStream;
+import com.google.common.collect.Iterables;
+import dev.fdrepair.repair.decision.model.RuleIndex;
+import java.util.Set;
+import dev.fdrepair.core.Timestamps;
 
 import com.google.common.base.Suppliers;
 import com.google.common.collect.HashMultiset;
@@ -86,7 +91,19 @@ public final class TableSample {
     return size;
   }
 
-  /** Returns the model of {@code column}, which is built when it is first needed. */
+  /** Returns the only column outside the rules whose values are all ISO 8601 times, or {@link RuleIndex#NONE}. */
+  int findTimestampColumn(RuleIndex rules) {
+    int[] columns = IntStream.range(0, models.size())
+        .filter(column -> rules.getDeterminantsOf(column).length + rules.getDeterminantsWithInput(column).length == 0)
+        .filter(column -> isTimestampColumn(getModel(column).getSampledValues().elementSet())).toArray();
+    return columns.length == 1 ? columns[0] : RuleIndex.NONE;
+  }
+
+  private static boolean isTimestampColumn(Set<Value> values) {
+    return values.size() > 1 && Iterables.all(values, value -> value.toString().indexOf('-') > 0 && Timestamps.parseTimestamp(value) != Timestamps.NONE);
+  }
+
+/** Returns the model of {@code column}, which is built when it is first needed. */
   public ValueModel getModel(int column) {
     return models.get(column).get();
   }
