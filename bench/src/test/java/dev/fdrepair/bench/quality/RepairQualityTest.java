@@ -3,17 +3,24 @@ package dev.fdrepair.bench.quality;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
+import dev.fdrepair.bench.local.WorkloadTable;
 import dev.fdrepair.core.env.Environment;
 import dev.fdrepair.core.env.Scheduler;
+import dev.fdrepair.repair.RepairOptions;
+import dev.fdrepair.repair.RepairPass;
 import dev.fdrepair.repair.RepairPolicy;
+import dev.fdrepair.repair.decision.model.InferenceParameters;
+import dev.fdrepair.repair.decision.model.Parameter;
 import dev.fdrepair.workload.Workload;
 import dev.fdrepair.workload.Workloads;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class RepairQualityTest {
   private static final Path DATASET_DIRECTORY = Path.of("../../shared/datasets");
@@ -47,6 +54,56 @@ class RepairQualityTest {
     assumeTrue(Files.isDirectory(DATASET_DIRECTORY));
     assertThat(evaluatePass(new DatasetWorkload(DATASET_DIRECTORY.resolve(name)), 2).getF1())
         .isGreaterThanOrEqualTo(minF1);
+  }
+
+  /** Each directory's README describes its errors. A NULL for a wrong key corrects no cell. */
+  @ParameterizedTest
+  @CsvSource({
+    "detach-erases-identifiers, 10",
+    "equivalent-keys-counted-twice, 6",
+    "majority-contradicted-downstream, 12",
+    "minority-in-connected-groups, 9",
+    "shared-key-overwrites-confirmed-values, 8",
+    "source-format-wins-vote, 38",
+    "transposed-columns, 32",
+    "wrong-key-rewrites-chain, 0"
+  })
+  void scenarioDamagesNoCell(String name, long expectedCorrectionCount) throws IOException {
+    QualityScore score =
+        evaluatePass(new DatasetWorkload(Path.of("src/test/resources/scenarios", name)), 2);
+
+    assertThat(score.damagedCells()).isZero();
+    assertThat(score.correctedCells()).isEqualTo(expectedCorrectionCount);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"insurer", "claims", "logistics"})
+  void fastPathsGiveTheResultOfTheFullSearch(String name) {
+    InferenceParameters exhaustive =
+        InferenceParameters.DEFAULT.withValue(
+            Parameter.MAX_DOMINANT_COST, Double.NEGATIVE_INFINITY);
+    try (Scheduler scheduler = Environment.createReal().scheduler()) {
+      var table =
+          new WorkloadTable(Workloads.createWorkload(name, 30_000, 2, Map.of()), 1, scheduler);
+
+      assertThat(listRewrites(table, InferenceParameters.DEFAULT))
+          .isNotEmpty()
+          .isEqualTo(listRewrites(table, exhaustive));
+    }
+  }
+
+  private static List<String> listRewrites(WorkloadTable table, InferenceParameters parameters) {
+    RepairOptions options =
+        new RepairOptions(RepairPolicy.GUARDED, 1, 1).withParameters(parameters);
+    return table
+        .runJob(context -> RepairPass.runFullPass(context, options))
+        .results()
+        .getFirst()
+        .rewritesByBatch()
+        .stream()
+        .flatMap(List::stream)
+        .map(rewrite -> rewrite.row() + " " + rewrite.column() + " " + rewrite.newValue())
+        .toList();
   }
 
   private static QualityScore evaluatePass(Workload workload, int workerCount) {

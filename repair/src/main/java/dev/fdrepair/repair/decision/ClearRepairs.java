@@ -1,5 +1,7 @@
 package dev.fdrepair.repair.decision;
 
+import com.google.common.collect.Iterables;
+import com.google.common.primitives.Ints;
 import dev.fdrepair.core.Value;
 import dev.fdrepair.repair.count.GroupKey;
 import dev.fdrepair.repair.count.GroupRows;
@@ -16,7 +18,6 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Set;
-import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -32,21 +33,21 @@ record ClearRepairs(
    * @param contestedGroups receives the groups whose majority a row has challenged
    */
   ErrorCounts repairRows(
-      MinorityCells cells,
-      IntPredicate isExcluded,
-      SearchRunner searches,
-      Set<GroupKey> contestedGroups) {
+      MinorityCells cells, SearchRunner searches, Set<GroupKey> contestedGroups) {
+
     List<List<GroupKey>> challenges =
         new ArrayList<>(Collections.nCopies(cells.getRowCount(), List.of()));
     var results = new DecisionWriter.@Nullable RowRewrites[cells.getRowCount()];
     searches.completeSearches(
         cells.getRowCount(),
-        position ->
-            isExcluded.test(cells.getRow(position)) ? null : createAssessment(cells, position),
+        position -> createAssessment(cells, position),
         (assessment, position) -> {
           challenges.set(position, assessment.listChallengedGroups());
           RowAssessment.Choice choice = assessment.findClearChoice();
-          results[position] = choice == null ? null : writer.createRewrites(choice);
+          results[position] =
+              choice == null || !leavesTiedGroups(choice, cells, position)
+                  ? null
+                  : writer.createRewrites(choice);
         });
     challenges.forEach(contestedGroups::addAll);
     var counts = new ErrorCounts();
@@ -59,7 +60,9 @@ record ClearRepairs(
     return counts;
   }
 
-  /** Returns null if the row needs a vote, because of a tie or a reference table. */
+  /**
+   * Returns null if the row needs a vote, because it has only ties or a reference table applies.
+   */
   private @Nullable RowAssessment createAssessment(MinorityCells cells, int position) {
     var row = new DisputedRow(rules, writer.rewrites(), cells.getRow(position));
     row.setSourceMask(costs.getErrorModel().getSources().findMask(row));
@@ -86,11 +89,39 @@ record ClearRepairs(
                       ? row.createSupport(determinant, column)
                       : own.withSource(row.getSourceMask()))),
           parameters);
-      if (!dispute.hasUnreadMajority() || dispute.getRule().referenceTable() != null) {
+      if (dispute.getRule().referenceTable() != null) {
         return null;
       }
-      row.addDispute(dispute);
+      if (dispute.hasUnreadMajority()) {
+        row.addDispute(dispute);
+      }
     }
-    return new RowAssessment(rules, parameters, costs, row, false);
+    return row.getDisputes().isEmpty()
+        ? null
+        : new RowAssessment(rules, parameters, costs, row, false);
+  }
+
+  /**
+   * In a large table, unrelated rows have the same mistyped key. Their ties end when they get the
+   * right ones.
+   */
+  private boolean leavesTiedGroups(RowAssessment.Choice choice, MinorityCells cells, int position) {
+    for (int entry = cells.getFirstEntry(position);
+        entry < cells.getFirstEntry(position + 1);
+        entry++) {
+      int determinant = cells.getGroup(entry).determinant().index();
+      int column = cells.getColumn(entry);
+      if (!Iterables.any(
+              choice.row().getDisputes(),
+              dispute ->
+                  dispute.getGroup().getDeterminant() == determinant
+                      && dispute.getColumn() == column)
+          && !Iterables.any(
+              choice.proposal().repairs(),
+              repair -> Ints.contains(rules.getInputs(determinant), repair.column()))) {
+        return false;
+      }
+    }
+    return true;
   }
 }

@@ -1,9 +1,9 @@
 package dev.fdrepair.repair.decision;
-import dev.fdrepair.core.Timestamps;
 
 import com.google.common.collect.Iterables;
 import dev.fdrepair.core.ErrorCode;
 import dev.fdrepair.core.FdRepairException;
+import dev.fdrepair.core.Timestamps;
 import dev.fdrepair.core.env.Scheduler;
 import dev.fdrepair.core.exchange.Exchange;
 import dev.fdrepair.core.memory.MemoryAccount;
@@ -113,7 +113,7 @@ public final class DecisionEngine {
     ErrorCounts repairCounts =
         new ClearRepairs(
                 rules, parameters, new CostFunction(rules, parameters, errors, harms), writer)
-            .repairRows(minorities, dispersed::containsRow, searches, contestedGroups);
+            .repairRows(minorities, searches, contestedGroups);
     costs =
         new CostFunction(
             rules,
@@ -222,11 +222,14 @@ public final class DecisionEngine {
   /** Gives each dispute its sides, and decides those in which one side is a detached NULL. */
   private void shareSupport(DisputeSet disputes, long[] status, DetachCut cut) {
     ErrorModel errors = costs.getErrorModel();
-searches.runInParallel(
+    searches.runInParallel(
         disputes.getRows(),
         row -> {
-row.setSourceMask(errors.getSources().findMask(row));
-if (errors.getTimestampColumn() != RuleIndex.NONE) { row.setRowTime(Timestamps.parseTimestamp(row.getValue(errors.getTimestampColumn()))); }});
+          row.setSourceMask(errors.getSources().findMask(row));
+          if (errors.getTimestampColumn() != RuleIndex.NONE) {
+            row.setRowTime(Timestamps.parseTimestamp(row.getValue(errors.getTimestampColumn())));
+          }
+        });
     var aggregator = new SupportAggregator(rules);
     OverruledEdits.emitEdits(
         rules,
@@ -236,7 +239,8 @@ if (errors.getTimestampColumn() != RuleIndex.NONE) { row.setRowTime(Timestamps.p
         aggregator::addSide);
     aggregator.shareSupport(disputes, parameters, exchange);
     if (status[HAS_NEW_VALUE] != 0 || errors.getTimestampColumn() != RuleIndex.NONE) {
-      new SharedValues(rules, parameters, sample, counter).markNewValues(disputes.getDisputesByGroup());
+      new SharedValues(rules, parameters, sample, counter)
+          .markNewValues(disputes.getDisputesByGroup());
     }
     for (Dispute dispute : disputes.getDisputes()) {
       cut.prescribeValue(dispute);

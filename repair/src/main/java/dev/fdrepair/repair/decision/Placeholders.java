@@ -1,6 +1,5 @@
 package dev.fdrepair.repair.decision;
 
-import com.google.common.collect.Iterables;
 import dev.fdrepair.core.Value;
 import dev.fdrepair.core.exchange.Exchange;
 import dev.fdrepair.core.rules.Condition;
@@ -81,11 +80,6 @@ final class Placeholders {
     return List.copyOf(otherGroups);
   }
 
-  /** Whether one of the keys of {@code row} may be a placeholder. */
-  boolean containsRow(int row) {
-    return Iterables.any(rowsByKeyColumn.values(), rows -> rows.get(row));
-  }
-
   /** Adds to {@code columns} those in which {@code row} may hold a placeholder. */
   void markKeyColumns(int row, BitSet columns) {
     rowsByKeyColumn.forEach(
@@ -116,6 +110,7 @@ final class Placeholders {
       keys.add(key);
       RewriteCause cause = createCause(group, rule, harms.getWeight(key.column()));
       Arrays.stream(group.rows())
+          .filter(row -> table.getCause(row, key.column()) == null)
           .forEach(row -> table.replaceValue(row, key.column(), key.value(), null, cause));
     }
     return new Reduction<>(CODEC.toListCodec(), Placeholders::mergeLists)

@@ -1,10 +1,9 @@
 package dev.fdrepair.repair.decision;
-import dev.fdrepair.repair.decision.model.NullMarkers;
-import dev.fdrepair.core.table.RewriteReason;
 
 import com.google.common.collect.Iterables;
 import dev.fdrepair.core.Value;
 import dev.fdrepair.core.rules.Rule;
+import dev.fdrepair.core.table.RewriteReason;
 import dev.fdrepair.repair.count.GroupKey;
 import dev.fdrepair.repair.decision.cost.CostFunction;
 import dev.fdrepair.repair.decision.model.CellRepair;
@@ -13,6 +12,7 @@ import dev.fdrepair.repair.decision.model.Dispute;
 import dev.fdrepair.repair.decision.model.DisputedRow;
 import dev.fdrepair.repair.decision.model.Group;
 import dev.fdrepair.repair.decision.model.InferenceParameters;
+import dev.fdrepair.repair.decision.model.NullMarkers;
 import dev.fdrepair.repair.decision.model.Parameter;
 import dev.fdrepair.repair.decision.model.RuleIndex;
 import dev.fdrepair.repair.table.Recency;
@@ -107,7 +107,10 @@ final class RowAssessment {
             parameters.get(Parameter.DECISIVE_MARGIN)
                 - costs.getErrorModel().getErrorCost(conflict.column(), 0));
     // Several differing cells may be a real change, which only the majority's timestamps rule out.
-    double novelty = conflicts.size() > 1 && costs.getErrorModel().getTimestampColumn() != RuleIndex.NONE ? parameters.get(Parameter.MAX_NOVEL_VALUE_EVIDENCE) : 0;
+    double novelty =
+        conflicts.size() > 1 && costs.getErrorModel().getTimestampColumn() != RuleIndex.NONE
+            ? parameters.get(Parameter.MAX_NOVEL_VALUE_EVIDENCE)
+            : 0;
     return leads[index] > -parameters.get(Parameter.DECISIVE_MARGIN) - 2 * noise - novelty
         || row.getTimeline().wasConsistent(conflict.group().getDeterminant(), conflict.column());
   }
@@ -237,7 +240,10 @@ final class RowAssessment {
       if (dispute != null) {
         margin = Math.min(margin, computeMargin(dispute));
       }
-      if (repair.reason() == RewriteReason.VOTE && repair.newValue() == null && !repair.isStale() && NullMarkers.isRealValue(rules.getTable(), repair.column(), repair.oldValue())) {
+      if (repair.reason() == RewriteReason.VOTE
+          && repair.newValue() == null
+          && !repair.isStale()
+          && NullMarkers.isRealValue(rules.getTable(), repair.column(), repair.oldValue())) {
         // Omissions are seldom independent, so a few NULLs say little against a value.
         odds = Math.max(odds, 1.0 / Math.max(1, repair.getNewSupport().rowCount()));
       }

@@ -84,8 +84,13 @@ final class RowSearch {
       }
     }
     double yieldingCost = Math.min(findYieldingCost(conflict), MAX_YIELDING_COST);
-    // However poor the candidates are, a row that may give up its value is at worst wrong as a whole.
-    if (Iterables.any(evaluations, evaluation -> evaluation.ownCost() < parameters.get(Parameter.DIRECTIVE_COST) / 2 && evaluation.candidate().resolvesConflict(conflict))) {
+    // However poor the candidates are, a row that may give up its value is at worst wrong as a
+    // whole.
+    if (Iterables.any(
+        evaluations,
+        evaluation ->
+            evaluation.ownCost() < parameters.get(Parameter.DIRECTIVE_COST) / 2
+                && evaluation.candidate().resolvesConflict(conflict))) {
       yieldingCost =
           Math.min(yieldingCost, keeping.ownCost() + costs.computeRowErrorCost(conflict));
     }
@@ -177,6 +182,7 @@ final class RowSearch {
    */
   private boolean addDominantCandidate(Candidate unchanged) {
     if (conflicts.size() < 2
+        || row.getTimeline().hasNewEdit()
         || parameters.get(Parameter.MAX_DOMINANT_COST) == Double.NEGATIVE_INFINITY
         || !Iterables.all(conflicts, conflict -> conflict.getDispute().hasUnreadMajority())) {
       return false;

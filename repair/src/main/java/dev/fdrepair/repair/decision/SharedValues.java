@@ -1,6 +1,6 @@
 package dev.fdrepair.repair.decision;
-import com.google.common.collect.Iterables;
 
+import com.google.common.collect.Iterables;
 import dev.fdrepair.core.Value;
 import dev.fdrepair.repair.count.GroupCounter;
 import dev.fdrepair.repair.count.GroupKey;
@@ -29,7 +29,7 @@ import org.jspecify.annotations.Nullable;
 record SharedValues(
     RuleIndex rules, InferenceParameters parameters, TableSample sample, GroupCounter counter) {
   private static final int PROBE_COUNT = 64;
-private static final double MIN_NOVELTY = 2;
+  private static final double MIN_NOVELTY = 2;
 
   /** A column that has this much less entropy than the key is not probed. */
   private static final double MAX_MISSING_ENTROPY = 0.7;
@@ -39,50 +39,67 @@ private static final double MIN_NOVELTY = 2;
     Map<GroupKey, Group> lookups = new LinkedHashMap<>();
     Map<Grouping, List<Group>> probesByGrouping = new HashMap<>();
     List<Runnable> updates = new ArrayList<>();
-    for (List<Dispute> disputes : disputesByGroup) { for (Dispute dispute : disputes) {
-      for (Dispute.Side side : dispute.getSides()) {
-        Grouping grouping =
-            side.support().editCount() + side.support().loadedRowCount() == 0 && !(disputes.size() > 1 && side.equals(findNewestSide(dispute)))
-                ? null
-                : findGrouping(dispute);
-        if (grouping != null && side.value() != null) {
-          Group holders = addLookup(grouping, side.value(), lookups);
-          List<Group> probes =
-              probesByGrouping.computeIfAbsent(
-                  grouping,
-                  _ ->
-                      sample.getModel(dispute.getColumn()).listDistinctValues().stream()
-                          .limit(PROBE_COUNT)
-                          .map(value -> addLookup(grouping, value, lookups))
-                          .toList());
-          updates.add(() ->
-              dispute.replaceSupport(
-                  side,
-                  side.support().withSharingEvidence(computeEvidence(dispute, holders, probes))));
+    for (List<Dispute> disputes : disputesByGroup) {
+      for (Dispute dispute : disputes) {
+        for (Dispute.Side side : dispute.getSides()) {
+          Grouping grouping =
+              side.support().editCount() + side.support().loadedRowCount() == 0
+                      && !(disputes.size() > 1 && side.equals(findNewestSide(dispute)))
+                  ? null
+                  : findGrouping(dispute);
+          if (grouping != null && side.value() != null) {
+            Group holders = addLookup(grouping, side.value(), lookups);
+            List<Group> probes =
+                probesByGrouping.computeIfAbsent(
+                    grouping,
+                    _ ->
+                        sample.getModel(dispute.getColumn()).listDistinctValues().stream()
+                            .limit(PROBE_COUNT)
+                            .map(value -> addLookup(grouping, value, lookups))
+                            .toList());
+            updates.add(() ->
+                dispute.replaceSupport(
+                    side,
+                    side.support().withSharingEvidence(computeEvidence(dispute, holders, probes))));
+          }
         }
       }
     }
-    }
-Iterator<GroupSummary> summaries =
+    Iterator<GroupSummary> summaries =
         counter.lookUpGroups(List.copyOf(lookups.keySet())).iterator();
     lookups.values().forEach(group -> group.setSummary(summaries.next()));
     updates.forEach(Runnable::run);
     disputesByGroup.forEach(SharedValues::markTimestampedChange);
   }
 
-  /** A group's newest rows have a real change if they differ in several columns, one with a novel value. */
+  /**
+   * A group's newest rows have a real change if they differ in several columns, one with a novel
+   * value.
+   */
   private static void markTimestampedChange(List<Dispute> disputes) {
     Map<Dispute, Dispute.Side> newestSides = new LinkedHashMap<>();
-    for (Dispute dispute : disputes) { Dispute.Side side = findNewestSide(dispute); if (side != null) { newestSides.put(dispute, side); } }
-    if (newestSides.size() > 1 && Iterables.any(newestSides.values(), side -> side.support().sharingEvidence() < -MIN_NOVELTY)) {
-      newestSides.forEach((dispute, side) -> dispute.replaceSupport(side, side.support().asLoadedChange()));
+    for (Dispute dispute : disputes) {
+      Dispute.Side side = findNewestSide(dispute);
+      if (side != null) {
+        newestSides.put(dispute, side);
+      }
+    }
+    if (newestSides.size() > 1
+        && Iterables.any(
+            newestSides.values(), side -> side.support().sharingEvidence() < -MIN_NOVELTY)) {
+      newestSides.forEach(
+          (dispute, side) -> dispute.replaceSupport(side, side.support().asLoadedChange()));
     }
   }
 
   /** Returns the smaller of two sides if it has the later timestamp. */
   private static Dispute.@Nullable Side findNewestSide(Dispute dispute) {
     List<Dispute.Side> sides = dispute.getSides();
-    return sides.size() == 2 && !dispute.hasUnreadMajority() && sides.getLast().support().rowTime() > sides.getFirst().support().rowTime() ? sides.getLast() : null;
+    return sides.size() == 2
+            && !dispute.hasUnreadMajority()
+            && sides.getLast().support().rowTime() > sides.getFirst().support().rowTime()
+        ? sides.getLast()
+        : null;
   }
 
   private static Group addLookup(Grouping grouping, Value value, Map<GroupKey, Group> lookups) {

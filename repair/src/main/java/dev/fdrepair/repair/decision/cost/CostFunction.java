@@ -137,11 +137,24 @@ public final class CostFunction {
         (double) Math.max(1, conflict.rival().support().rowCount())
             / Math.max(1, conflict.own().support().rowCount());
     // The more rows contradict a rule, the more probably it has exceptions.
-    double ruleCost = rules.getRule(conflict).isApproximate() ? parameters.get(Parameter.APPROXIMATE_EXCEPTION_COST) : Math.min(errorCost , parameters.get(Parameter.MAX_EXCEPTION_COST));
+    double ruleCost =
+        rules.getRule(conflict).isApproximate()
+            ? parameters.get(Parameter.APPROXIMATE_EXCEPTION_COST)
+            : Math.min(errorCost, parameters.get(Parameter.MAX_EXCEPTION_COST));
     // So has a group with many values, under a rule that the user expects to have some.
-    double sharingEvidence = rules.getRule(conflict).isApproximate() && conflict.group().getRowCount() > 0
-        ? parameters.get(Parameter.MAX_SIMILARITY) * (1 - (double) (conflict.rival().support().rowCount() + conflict.own().support().rowCount()) / conflict.group().getRowCount()) : 0;
-    return errorCost + parameters.get(Parameter.EXCEPTION_SHARE_FACTOR) * Math.abs(StrictMath.log(rowRatio)) + ruleCost - sharingEvidence;
+    double sharingEvidence =
+        rules.getRule(conflict).isApproximate() && conflict.group().getRowCount() > 0
+            ? parameters.get(Parameter.MAX_SIMILARITY)
+                * (1
+                    - (double)
+                            (conflict.rival().support().rowCount()
+                                + conflict.own().support().rowCount())
+                        / conflict.group().getRowCount())
+            : 0;
+    return errorCost
+        + parameters.get(Parameter.EXCEPTION_SHARE_FACTOR) * Math.abs(StrictMath.log(rowRatio))
+        + ruleCost
+        - sharingEvidence;
   }
 
   private double sumTerms(Claim claim) {

@@ -3,6 +3,8 @@ package dev.fdrepair.repair.decision.cost;
 import dev.fdrepair.core.table.RewriteReason;
 import dev.fdrepair.repair.decision.model.CellRepair;
 import dev.fdrepair.repair.decision.model.Conflict;
+import dev.fdrepair.repair.decision.model.Dispute;
+import dev.fdrepair.repair.decision.model.DisputedRow;
 import dev.fdrepair.repair.decision.model.Group;
 import dev.fdrepair.repair.decision.model.InferenceParameters;
 import dev.fdrepair.repair.decision.model.Parameter;
@@ -29,7 +31,7 @@ record ErrorRateTerm(RuleIndex rules, InferenceParameters parameters, ErrorModel
       cost +=
           (repair.isDetach()
                   ? parameters.get(Parameter.UNKNOWN_KEY_COST)
-                      - computeSharingEvidence(repair.conflict())
+                      - computeSharingEvidence(repair.conflict(), claim.candidate().getRow())
                   : 0)
               - StrictMath.log(repair.share());
       if (repair.overrulesEdit()) {
@@ -77,13 +79,22 @@ record ErrorRateTerm(RuleIndex rules, InferenceParameters parameters, ErrorModel
   }
 
   /** One key that several entities share explains all of their values at once. */
-  private double computeSharingEvidence(Conflict conflict) {
+  private double computeSharingEvidence(Conflict conflict, DisputedRow row) {
     Group group = conflict.group();
     if (group.getRowCount() == 0) {
       return 0;
     }
     long minorityValueCount =
         Math.max(1, group.getSummary().getColumn(conflict.column()).distinctCount() - 1);
+    for (Dispute dispute : row.getDisputes()) {
+      if (dispute.getGroup() == group) {
+        minorityValueCount =
+            Math.clamp(
+                group.getSummary().getColumn(dispute.getColumn()).distinctCount() - 1,
+                1,
+                minorityValueCount);
+      }
+    }
     double minorityShare =
         1
             - (double)

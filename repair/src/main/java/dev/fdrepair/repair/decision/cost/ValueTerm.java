@@ -89,8 +89,13 @@ record ValueTerm(RuleIndex rules, InferenceParameters parameters, ErrorModel err
                 || (replacesRival && ValueSimilarity.differsOnlyInDigits(oldValue, newValue))
             ? 0
             : values.getSimilarityCost(oldValue, newValue);
-    if (newValue == null && repair.reason() == RewriteReason.VOTE) { return Math.max(0, anomalyCost - malformedCost); }
-if (newValue == null || similarity == 0) {
+    if (newValue == null && repair.reason() == RewriteReason.VOTE) {
+      // NULL never wins a tie.
+      return repair.getNewSupport().weight() > repair.support().weight()
+          ? Math.max(0, anomalyCost - malformedCost)
+          : 0;
+    }
+    if (newValue == null || similarity == 0) {
       return anomalyCost == 0
           ? formatEvidence
           : Math.max(formatEvidence, anomalyCost - malformedCost);

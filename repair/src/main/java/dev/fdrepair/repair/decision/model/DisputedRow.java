@@ -1,8 +1,9 @@
 package dev.fdrepair.repair.decision.model;
-import dev.fdrepair.core.Timestamps;
 
 import dev.fdrepair.core.Hashes;
+import dev.fdrepair.core.Timestamps;
 import dev.fdrepair.core.Value;
+import dev.fdrepair.core.rules.RuleSet;
 import dev.fdrepair.core.table.CellOrigin;
 import dev.fdrepair.repair.count.GroupKey;
 import dev.fdrepair.repair.count.Grouping;
@@ -33,7 +34,8 @@ public final class DisputedRow implements RowCells {
   /** The elements of {@link #groups} that the unchanged row is in. */
   private final List<Group> ownGroups = new ArrayList<>(2);
 
-  private long sourceMask;private long rowTime = Timestamps.NONE;
+  private long sourceMask;
+  private long rowTime = Timestamps.NONE;
   private boolean hasReverseLookup;
 
   public DisputedRow(RuleIndex rules, RewriteStates rewrites, int index) {
@@ -69,9 +71,11 @@ public final class DisputedRow implements RowCells {
     this.sourceMask = sourceMask;
   }
 
-  public void setRowTime(long rowTime) { this.rowTime = rowTime; }
+  public void setRowTime(long rowTime) {
+    this.rowTime = rowTime;
+  }
 
-/** Adds a violating group of this row. */
+  /** Adds a violating group of this row. */
   public void addGroup(Group group) {
     ownGroups.add(group);
     groups.add(group);
@@ -162,10 +166,11 @@ public final class DisputedRow implements RowCells {
         timeline.hasNewLoadedValue(determinant, column) ? 1 : 0,
         isOwnEdit ? 1 : 0,
         isOwnEdit ? RowTimeline.createEditMask(entityMask, editTime) : 0,
-        hasMoved ? Recency.NONE : timeline.getNewsTime(determinant, column),
+        hasMoved ? Recency.NONE : getNewsTime(determinant, column),
         rewrite != null,
         rewrite != null && rewrite.isPinned(),
-        0, rowTime);
+        0,
+        rowTime);
   }
 
   /** Returns the support of a cell as a key, outside any vote. */
@@ -183,7 +188,8 @@ public final class DisputedRow implements RowCells {
         rules.prefersNewest(column) ? timeline.getRecency(column) : Recency.NONE,
         timeline.findRewrite(column) != null,
         false,
-        0, rowTime);
+        0,
+        rowTime);
   }
 
   /** Whether the row has prepared a reverse lookup. */
@@ -202,5 +208,25 @@ public final class DisputedRow implements RowCells {
       hash = Hashes.combineHashes(hash, Objects.hashCode(getValue(column)));
     }
     return Support.createMask(hash);
+  }
+
+  /**
+   * Under {@code prefer latest} a NULL is a gap, unless it is part of a record that wins another
+   * column.
+   */
+  private long getNewsTime(int determinant, int column) {
+    if (rules.getPreference(column) instanceof RuleSet.PreferLatest && getValue(column) == null) {
+      for (Dispute dispute : disputes) {
+        Value value = getValue(dispute.getColumn());
+        if (dispute.getGroup().getDeterminant() == determinant
+            && rules.getPreference(dispute.getColumn()) instanceof RuleSet.PreferLatest
+            && value != null
+            && value.equals(dispute.getGroup().getPluralityValue(dispute.getColumn()))
+            && dispute.getGroup().getSummary().getColumn(dispute.getColumn()).distinctCount() > 1) {
+          return timeline.getNewsTime(determinant, dispute.getColumn());
+        }
+      }
+    }
+    return timeline.getNewsTime(determinant, column);
   }
 }

@@ -135,6 +135,7 @@ public final class RowTimeline {
   /** Whether the cell's history may outweigh the counts of its group. */
   public boolean needsVote(int determinant, int column) {
     return wasConsistent(determinant, column)
+        || rules.prefersNewest(column)
         || (!isUnchanged()
             && (hasNewEdit()
                 || getEditTime(column) != 0

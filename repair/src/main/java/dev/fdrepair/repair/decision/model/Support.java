@@ -1,7 +1,7 @@
 package dev.fdrepair.repair.decision.model;
-import dev.fdrepair.core.Timestamps;
 
 import dev.fdrepair.core.Hashes;
+import dev.fdrepair.core.Timestamps;
 import dev.fdrepair.repair.table.Recency;
 import dev.fdrepair.repair.wire.MessageReader;
 import dev.fdrepair.repair.wire.MessageWriter;
@@ -38,16 +38,19 @@ public record Support(
     long time,
     boolean isRewritten,
     boolean isPinned,
-    double sharingEvidence, long rowTime) {
+    double sharingEvidence,
+    long rowTime) {
 
   /** Returns the support of rows that were counted but not read. */
   public static Support ofUnreadRows(long rowCount, long weight, long time) {
-    return new Support(rowCount, weight, 0, 0, 0, 0, 0, 0, 0, time, false, false, 0, Timestamps.NONE);
+    return new Support(
+        rowCount, weight, 0, 0, 0, 0, 0, 0, 0, time, false, false, 0, Timestamps.NONE);
   }
 
   /** Returns the support of an edit whose value no longer is in its cell. */
   public static Support ofOverruledEdit(long editMask) {
-    return new Support(0, 0, 0, 0, 0, 0, 0, 1, editMask, Recency.NONE, false, false, 0, Timestamps.NONE);
+    return new Support(
+        0, 0, 0, 0, 0, 0, 0, 1, editMask, Recency.NONE, false, false, 0, Timestamps.NONE);
   }
 
   /** Returns the mask of one element. */
@@ -70,7 +73,8 @@ public record Support(
         Math.max(time, other.time),
         isRewritten || other.isRewritten,
         isPinned || other.isPinned,
-        0, Math.max(rowTime, other.rowTime));
+        0,
+        Math.max(rowTime, other.rowTime));
   }
 
   /**
@@ -90,7 +94,8 @@ public record Support(
         cell.time,
         cell.isRewritten,
         cell.isPinned,
-        0, rowTime);
+        0,
+        rowTime);
   }
 
   public Support withSharingEvidence(double evidence) {
@@ -107,13 +112,27 @@ public record Support(
         time,
         isRewritten,
         isPinned,
-        evidence, rowTime);
+        evidence,
+        rowTime);
   }
 
   /** Returns this support for at least one row, of which one has the source {@code mask}. */
   public Support withSource(long mask) {
     return new Support(
-        Math.max(1, rowCount), Math.max(1, weight), 0, 0, mask, 0, 0, 0, 0, time, false, false, 0, Timestamps.NONE);
+        Math.max(1, rowCount),
+        Math.max(1, weight),
+        0,
+        0,
+        mask,
+        0,
+        0,
+        0,
+        0,
+        time,
+        false,
+        false,
+        0,
+        Timestamps.NONE);
   }
 
   /**
@@ -138,13 +157,30 @@ public record Support(
         time,
         isRewritten,
         false,
-        0, rowTime);
+        0,
+        rowTime);
   }
 
   /** Returns this support as that of a value which the last load has brought to all its rows. */
-public Support asLoadedChange() { return new Support(rowCount, weight, readRowCount, movedRowCount, sourceMask, entityMask, rowCount, editCount, editMask, time, isRewritten, isPinned, sharingEvidence, rowTime); }
+  public Support asLoadedChange() {
+    return new Support(
+        rowCount,
+        weight,
+        readRowCount,
+        movedRowCount,
+        sourceMask,
+        entityMask,
+        rowCount,
+        editCount,
+        editMask,
+        time,
+        isRewritten,
+        isPinned,
+        sharingEvidence,
+        rowTime);
+  }
 
-/** Returns the mean trust weight of the rows. */
+  /** Returns the mean trust weight of the rows. */
   public double getTrust() {
     return rowCount == 0 ? 1 : (double) weight / rowCount;
   }
@@ -169,7 +205,8 @@ public Support asLoadedChange() { return new Support(rowCount, weight, readRowCo
         reader.readVarint() + Recency.NONE,
         reader.readBoolean(),
         reader.readBoolean(),
-        0, reader.readVarint() + Timestamps.NONE);
+        0,
+        reader.readVarint() + Timestamps.NONE);
   }
 
   /** Writes a support all of whose rows were read. */
@@ -184,7 +221,8 @@ public Support asLoadedChange() { return new Support(rowCount, weight, readRowCo
     writeMask(editMask, writer);
     writer.writeVarint(time - Recency.NONE);
     writer.writeBoolean(isRewritten);
-    writer.writeBoolean(isPinned);writer.writeVarint(rowTime - Timestamps.NONE);
+    writer.writeBoolean(isPinned);
+    writer.writeVarint(rowTime - Timestamps.NONE);
   }
 
   /** Most masks have one bit, which takes two bytes without its trailing zeros. */

@@ -32,7 +32,8 @@ public final class ErrorModel {
   private final RuleIndex rules;
   private final InferenceParameters parameters;
   private final TableSample sample;
-  private final Sources sources;private final int timestampColumn;
+  private final Sources sources;
+  private final int timestampColumn;
   private final ErrorCounts counts;
   private final ErrorCounts minorityCounts;
   private final boolean hasJointErrors;
@@ -59,7 +60,8 @@ public final class ErrorModel {
     this.rules = rules;
     this.parameters = parameters;
     this.sample = sample;
-    this.sources = sources;timestampColumn = sample.findTimestampColumn(rules);
+    this.sources = sources;
+    timestampColumn = sample.findTimestampColumn(rules);
     this.minorityCounts = minorityCounts;
     counts = repairCounts != null ? repairCounts : minorityCounts;
     hasJointErrors = repairCounts != null;
@@ -129,9 +131,11 @@ public final class ErrorModel {
   }
 
   /** Returns the column that tells when a row was last updated, or {@link RuleIndex#NONE}. */
-public int getTimestampColumn() { return timestampColumn; }
+  public int getTimestampColumn() {
+    return timestampColumn;
+  }
 
-public Sources getSources() {
+  public Sources getSources() {
     return sources;
   }
 

@@ -1,18 +1,16 @@
 package dev.fdrepair.repair.decision.statistics;
-import java.util.stream.IntStream;
-import com.google.common.collect.Iterables;
-import dev.fdrepair.repair.decision.model.RuleIndex;
-import java.util.Set;
-import dev.fdrepair.core.Timestamps;
 
 import com.google.common.base.Suppliers;
 import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Iterables;
 import com.google.common.collect.Multiset;
 import dev.fdrepair.core.Hashes;
+import dev.fdrepair.core.Timestamps;
 import dev.fdrepair.core.Value;
 import dev.fdrepair.core.exchange.Exchange;
 import dev.fdrepair.core.table.RowBatch;
 import dev.fdrepair.repair.collective.ReductionBatch;
+import dev.fdrepair.repair.decision.model.RuleIndex;
 import dev.fdrepair.repair.table.CellBatch;
 import dev.fdrepair.repair.table.Snapshot;
 import dev.fdrepair.repair.table.WorkingTable;
@@ -26,8 +24,10 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.IntFunction;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -91,19 +91,32 @@ public final class TableSample {
     return size;
   }
 
-  /** Returns the only column outside the rules whose values are all ISO 8601 times, or {@link RuleIndex#NONE}. */
+  /**
+   * Returns the only column outside the rules whose values are all ISO 8601 times, or {@link
+   * RuleIndex#NONE}.
+   */
   int findTimestampColumn(RuleIndex rules) {
-    int[] columns = IntStream.range(0, models.size())
-        .filter(column -> rules.getDeterminantsOf(column).length + rules.getDeterminantsWithInput(column).length == 0)
-        .filter(column -> isTimestampColumn(getModel(column).getSampledValues().elementSet())).toArray();
+    int[] columns =
+        IntStream.range(0, models.size())
+            .filter(column ->
+                rules.getDeterminantsOf(column).length
+                        + rules.getDeterminantsWithInput(column).length
+                    == 0)
+            .filter(column -> isTimestampColumn(getModel(column).getSampledValues().elementSet()))
+            .toArray();
     return columns.length == 1 ? columns[0] : RuleIndex.NONE;
   }
 
   private static boolean isTimestampColumn(Set<Value> values) {
-    return values.size() > 1 && Iterables.all(values, value -> value.toString().indexOf('-') > 0 && Timestamps.parseTimestamp(value) != Timestamps.NONE);
+    return values.size() > 1
+        && Iterables.all(
+            values,
+            value ->
+                value.toString().indexOf('-') > 0
+                    && Timestamps.parseTimestamp(value) != Timestamps.NONE);
   }
 
-/** Returns the model of {@code column}, which is built when it is first needed. */
+  /** Returns the model of {@code column}, which is built when it is first needed. */
   public ValueModel getModel(int column) {
     return models.get(column).get();
   }

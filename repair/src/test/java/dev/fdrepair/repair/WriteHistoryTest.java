@@ -1,15 +1,16 @@
-package dev.fdrepair.repair.decision;
-import java.util.ArrayList;
-import java.util.Collections;
-import org.junit.jupiter.params.provider.CsvSource;
-import java.util.stream.IntStream;
-import java.util.List;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
+package dev.fdrepair.repair;
 
 import static dev.fdrepair.core.table.CellOrigin.EDIT;
 import static dev.fdrepair.core.table.CellOrigin.LOAD;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class WriteHistoryTest {
   @Test
@@ -26,7 +27,11 @@ class WriteHistoryTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"'', street=ElmStreat", "'', street=N/A", "prefer majority for street, street=NewRoad"})
+  @CsvSource({
+    "'', street=ElmStreat",
+    "'', street=N/A",
+    "prefer majority for street, street=NewRoad"
+  })
   void editIsReverted(String directive, String assignment) {
     VersionedTable table = createCustomer(directive);
     table.writeCells(EDIT, 0, assignment);
@@ -38,7 +43,9 @@ class WriteHistoryTest {
 
   @Test
   void oneEditDoesNotRenameACity() {
-    var table = new VersionedTable("phone zip city", "phone -> zip", "zip -> city").addRows(200, i -> i / 2 + " 02134 Boston");
+    var table =
+        new VersionedTable("phone zip city", "phone -> zip", "zip -> city")
+            .addRows(200, i -> i / 2 + " 02134 Boston");
     table.writeCells(EDIT, 0, "city=Austin");
 
     assertThat(table.runPass()).singleElement().matches(decision -> decision.confidence() < 0.9);
@@ -48,7 +55,9 @@ class WriteHistoryTest {
   @ParameterizedTest
   @CsvSource({"0, 1001", "8, 960"})
   void overruledEditsAddUpForAWeek(int intervalDays, String expectedPremium) {
-    var table = new VersionedTable("policy plan premium", "policy -> plan", "plan -> premium").addRows(300, i -> i + " A 960");
+    var table =
+        new VersionedTable("policy plan premium", "policy -> plan", "plan -> premium")
+            .addRows(300, i -> i + " A 960");
     for (int row = 0; row < 8; row++) {
       table.advanceTime(intervalDays * 86_400_000L);
       table.writeCells(EDIT, row, "premium=1001");
@@ -60,7 +69,9 @@ class WriteHistoryTest {
 
   @Test
   void editWithAnotherEntitysValueIsReverted() {
-    var table = new VersionedTable("customer phone", "customer -> phone").addRows(300, i -> "C" + i / 3 + " " + (1_000_003 + i / 3 * 89_017));
+    var table =
+        new VersionedTable("customer phone", "customer -> phone")
+            .addRows(300, i -> "C" + i / 3 + " " + (1_000_003 + i / 3 * 89_017));
     List<String> expected = table.getRows();
     table.writeCells(EDIT, 3, "phone=1000003");
 
@@ -71,24 +82,45 @@ class WriteHistoryTest {
 
   @Test
   void householdMemberKeepsTheNewStreetAndEveryCustomerId() {
-    var table = new VersionedTable("customer phone street", "phone -> street", "customer -> street").addRows(5, i -> (i < 2 ? "C1" : "C2") + " 555 ElmStreet");
+    var table =
+        new VersionedTable("customer phone street", "phone -> street", "customer -> street")
+            .addRows(5, i -> (i < 2 ? "C1" : "C2") + " 555 ElmStreet");
     table.writeCells(EDIT, 0, "street=NewRoad");
     table.writeCells(EDIT, 1, "street=NewRoad");
 
     table.runPass();
 
-    assertThat(table.getRows()).allMatch(row -> row.startsWith("C2") || (row.startsWith("C1") && row.endsWith("NewRoad")));
+    assertThat(table.getRows())
+        .allMatch(row -> row.startsWith("C2") || (row.startsWith("C1") && row.endsWith("NewRoad")));
   }
 
   @ParameterizedTest
-  @CsvSource({"'', street=New zip=78701 state=TX", "'', street=New zip=78701",
-      "'prefer edits for street, zip', street=New zip=78701", "'prefer edits for street, zip, state', street=New zip=78701 state=TX"})
+  @CsvSource({
+    "'', street=New zip=78701 state=TX",
+    "'', street=New zip=78701",
+    "'prefer edits for street, zip', street=New zip=78701",
+    "'prefer edits for street, zip, state', street=New zip=78701 state=TX"
+  })
   void customerWhoMovesLosesOnlyTheAreaCode(String directive, String assignments) {
-    List<String> policies = List.of("617 Elm 02134 Suffolk MA", "617 Oak 02134 Suffolk MA", "857 Ash 02135 Suffolk MA", "857 Fir 02139 Middlesex MA",
-        "617 Yew 02139 Middlesex MA", "857 Bay 02139 Middlesex MA", "512 Main 78701 Travis TX");
-    var table = new VersionedTable("policy phone area street zip county state", "policy -> phone", "phone -> street, zip, area",
-            "zip -> county, state", "county -> state", "area -> state", directive)
-        .addRows(14, i -> "P" + i / 2 + " T" + i / 2 + " " + policies.get(i / 2));
+    List<String> policies =
+        List.of(
+            "617 Elm 02134 Suffolk MA",
+            "617 Oak 02134 Suffolk MA",
+            "857 Ash 02135 Suffolk MA",
+            "857 Fir 02139 Middlesex MA",
+            "617 Yew 02139 Middlesex MA",
+            "857 Bay 02139 Middlesex MA",
+            "512 Main 78701 Travis TX");
+    var table =
+        new VersionedTable(
+                "policy phone area street zip county state",
+                "policy -> phone",
+                "phone -> street, zip, area",
+                "zip -> county, state",
+                "county -> state",
+                "area -> state",
+                directive)
+            .addRows(14, i -> "P" + i / 2 + " T" + i / 2 + " " + policies.get(i / 2));
     table.runPass();
     List<String> expected = new ArrayList<>(table.getRows());
     Collections.fill(expected.subList(0, 2), "P0 T0 - New 78701 Travis TX");
@@ -100,6 +132,7 @@ class WriteHistoryTest {
   }
 
   private static VersionedTable createCustomer(String directive) {
-    return new VersionedTable("phone street", "phone -> street", directive).addRows(5, _ -> "555 ElmStreet");
+    return new VersionedTable("phone street", "phone -> street", directive)
+        .addRows(5, _ -> "555 ElmStreet");
   }
 }

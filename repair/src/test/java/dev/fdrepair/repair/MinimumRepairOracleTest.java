@@ -1,12 +1,14 @@
-package dev.fdrepair.repair.decision;
+package dev.fdrepair.repair;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.primitives.Ints;
 import java.util.Arrays;
 import java.util.HashSet;
-import com.google.common.primitives.Ints;
 import java.util.List;
 import java.util.Set;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
 
 /**
  * Compares the engine with an exhaustive search that shares no code with it. The values carry no
@@ -31,7 +33,12 @@ class MinimumRepairOracleTest {
         enumerateRepairs(cells, 0, rewriteCount, repairs);
       }
       if (repairs.size() == 1) {
-        var table = new VersionedTable("c0 c1 c2 c3", Arrays.stream(RULES).map(rule -> "c" + rule[0] + " -> c" + rule[1]).toArray(String[]::new));
+        var table =
+            new VersionedTable(
+                "c0 c1 c2 c3",
+                Arrays.stream(RULES)
+                    .map(rule -> "c" + rule[0] + " -> c" + rule[1])
+                    .toArray(String[]::new));
         table.addRows(formatRows(cells).toArray(String[]::new)).runPass();
         assertThat(repairs).as("seed %d", seed).containsExactly(table.getRows());
         comparedCount++;
@@ -50,7 +57,8 @@ class MinimumRepairOracleTest {
     return cells;
   }
 
-  private static void enumerateRepairs(int[][] cells, int firstCell, int rewriteCount, Set<List<String>> repairs) {
+  private static void enumerateRepairs(
+      int[][] cells, int firstCell, int rewriteCount, Set<List<String>> repairs) {
     if (rewriteCount == 0) {
       if (satisfiesRules(cells)) {
         repairs.add(formatRows(cells));
@@ -82,5 +90,7 @@ class MinimumRepairOracleTest {
     return true;
   }
 
-  private static List<String> formatRows(int[][] cells) { return Arrays.stream(cells).map(row -> Ints.join(" ", row)).toList(); }
+  private static List<String> formatRows(int[][] cells) {
+    return Arrays.stream(cells).map(row -> Ints.join(" ", row)).toList();
+  }
 }

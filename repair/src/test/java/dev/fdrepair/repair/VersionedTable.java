@@ -1,0 +1,160 @@
+package dev.fdrepair.repair;
+
+import com.google.common.base.Splitter;
+import com.google.common.collect.Lists;
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import dev.fdrepair.core.Schema;
+import dev.fdrepair.core.Value;
+import dev.fdrepair.core.env.Environment;
+import dev.fdrepair.core.env.Scheduler;
+import dev.fdrepair.core.env.ScratchSpace;
+import dev.fdrepair.core.rules.RuleSet;
+import dev.fdrepair.core.rules.RulesParser;
+import dev.fdrepair.core.table.CellChange;
+import dev.fdrepair.core.table.CellOrigin;
+import dev.fdrepair.core.table.Decision;
+import dev.fdrepair.core.table.Rewrite;
+import dev.fdrepair.core.table.RowBatch;
+import dev.fdrepair.core.table.RowHistory;
+import dev.fdrepair.testkit.local.HeapRowBatch;
+import dev.fdrepair.testkit.local.InMemoryCluster;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.IntFunction;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+
+/**
+ * A table with write history, on which tests interleave edits, loads and passes. A row is a line of
+ * cells separated by spaces, in which "-" is NULL. The primary key {@code id} is the row's index.
+ */
+final class VersionedTable {
+  private static final int WORKER_COUNT = 3;
+  private static final long WRITE_INTERVAL_MILLIS = 5000;
+
+  private final Schema schema;
+  private final List<Value[]> rows = new ArrayList<>();
+  private final List<RowHistory> histories = new ArrayList<>();
+  private RuleSet rules;
+  private long time;
+
+  VersionedTable(String header, String... ruleLines) {
+    schema = Schema.of(Splitter.on(' ').splitToList("id " + header), List.of("id"), List.of());
+    rules = RulesParser.parseRules("rules", String.join("\n", ruleLines), schema);
+  }
+
+  @CanIgnoreReturnValue
+  VersionedTable addRows(String... lines) {
+    for (String line : lines) {
+      rows.add(
+          Splitter.on(' ')
+              .splitToStream(rows.size() + " " + line)
+              .map(VersionedTable::parseCell)
+              .toArray(Value[]::new));
+      histories.add(RowHistory.LOADED);
+    }
+    return this;
+  }
+
+  @CanIgnoreReturnValue
+  VersionedTable addRows(int count, IntFunction<String> lineFunction) {
+    return addRows(IntStream.range(0, count).mapToObj(lineFunction).toArray(String[]::new));
+  }
+
+  void setReferenceValue(int ruleIndex, String key, String value) {
+    rules =
+        rules.withReferenceValues(
+            Map.of(ruleIndex, Map.of(List.of(Value.of(key)), Value.of(value))));
+  }
+
+  void advanceTime(long millis) {
+    time += millis;
+  }
+
+  /** Writes {@code assignments}, such as "zip=10001 city=Oslo", to one row. */
+  void writeCells(CellOrigin origin, int row, String assignments) {
+    time += WRITE_INTERVAL_MILLIS;
+    Splitter.on(' ')
+        .withKeyValueSeparator('=')
+        .split(assignments)
+        .forEach((column, cell) ->
+            changeCell(row, schema.columnNames().indexOf(column), parseCell(cell), origin, time));
+  }
+
+  /** Returns the cells of {@code row}, without its id. */
+  String getRow(int row) {
+    return Arrays.stream(rows.get(row))
+        .skip(1)
+        .map(cell -> Objects.toString(cell, "-"))
+        .collect(Collectors.joining(" "));
+  }
+
+  List<String> getRows() {
+    return IntStream.range(0, rows.size()).mapToObj(this::getRow).toList();
+  }
+
+  /** Runs and commits a pass. Returns the decision of each rewrite, and those that it withheld. */
+  @CanIgnoreReturnValue
+  List<Decision> runPass() {
+    List<Decision> decisions = new ArrayList<>();
+    List<RepairResult> results = runWorkers();
+    for (int worker = 0; worker < WORKER_COUNT; worker++) {
+      decisions.addAll(results.get(worker).withheldDecisions());
+      for (Rewrite rewrite : results.get(worker).rewritesByBatch().getFirst()) {
+        boolean isSpread = rewrite.spreadEditTime() != 0;
+        changeCell(
+            rewrite.row() * WORKER_COUNT + worker,
+            rewrite.column(),
+            rewrite.newValue(),
+            isSpread ? CellOrigin.SPREAD_EDIT : CellOrigin.REWRITE,
+            isSpread ? rewrite.spreadEditTime() : time + 1);
+        decisions.add(rewrite.decision());
+      }
+    }
+    histories.replaceAll(RowHistory::withCommittedRepair);
+    return decisions;
+  }
+
+  private List<RepairResult> runWorkers() {
+    try (Scheduler scheduler = Environment.createReal().scheduler()) {
+      return new InMemoryCluster(scheduler, WORKER_COUNT)
+          .runJob(exchange -> {
+            List<Integer> ids =
+                IntStream.range(0, rows.size())
+                    .filter(id -> id % WORKER_COUNT == exchange.getWorkerIndex())
+                    .boxed()
+                    .toList();
+            RowBatch batch =
+                HeapRowBatch.of(schema.getColumnCount(), Lists.transform(ids, rows::get))
+                    .withHistories(row -> histories.get(ids.get(row)));
+            return RepairPass.runFullPass(
+                new WorkerContext(
+                    schema,
+                    rules,
+                    List.of(batch),
+                    exchange,
+                    scheduler,
+                    1 << 24,
+                    ScratchSpace.HEAP,
+                    _ -> {}),
+                new RepairOptions(RepairPolicy.GUARDED, 1, 1));
+          });
+    }
+  }
+
+  private void changeCell(int row, int column, Value value, CellOrigin origin, long changeTime) {
+    histories.set(
+        row,
+        histories
+            .get(row)
+            .withChange(column, new CellChange(origin, changeTime, rows.get(row)[column], value)));
+    rows.get(row)[column] = value;
+  }
+
+  private static Value parseCell(String cell) {
+    return cell.equals("-") ? null : Value.of(cell);
+  }
+}
