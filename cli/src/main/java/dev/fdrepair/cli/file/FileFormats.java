@@ -13,7 +13,7 @@ import java.util.Objects;
 /** Chooses a file's format from its name or its magic number. */
 public final class FileFormats {
   /** Parquet in which every column is a string. */
-  public static final FileFormat PARQUET = ParquetFormat.ALL_STRINGS;
+  public static final FileFormat PARQUET = new ParquetFormat();
 
   private static final List<String> TSV_EXTENSIONS = List.of(".tsv", ".tsv.gz");
   private static final List<String> CSV_EXTENSIONS = List.of(".csv", ".csv.gz", ".tsv", ".tsv.gz");
@@ -46,7 +46,7 @@ public final class FileFormats {
       }
     });
     return hasParquetExtension(path) || hasMagicNumber(path, PARQUET_MAGIC_NUMBER)
-        ? new ParquetFile(path)
+        ? ParquetFile.openFile(path)
         : new CsvFile(path, options, CsvFile.DEFAULT_SPLIT_BYTES);
   }
 
@@ -75,7 +75,7 @@ public final class FileFormats {
   public static FileFormat chooseFormat(
       Path output, FileFormat preferredFormat, CsvOptions options) {
     if (hasParquetExtension(output)) {
-      return preferredFormat instanceof ParquetFormat ? preferredFormat : PARQUET;
+      return PARQUET;
     }
     if (!hasExtension(output, CSV_EXTENSIONS) && !(preferredFormat instanceof CsvFormat)) {
       return preferredFormat;

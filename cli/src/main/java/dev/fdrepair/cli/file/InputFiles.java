@@ -1,9 +1,14 @@
 package dev.fdrepair.cli.file;
 
+import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.ListMultimap;
 import dev.fdrepair.client.load.ColumnNames;
 import dev.fdrepair.client.load.ReorderingSink;
+import dev.fdrepair.client.load.RowBuilder;
 import dev.fdrepair.client.load.RowSink;
 import dev.fdrepair.client.load.RowSource;
+import dev.fdrepair.core.ColumnMatcher;
+import dev.fdrepair.core.Value;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -11,15 +16,24 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
-import java.util.function.Consumer;
+import java.util.Map;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.apache.parquet.schema.Type;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The files that a list of paths names, as one row source. All files have the same columns in any
- * order and letter case. Rows have the first file's column order.
+ * order and letter case. Rows have the first file's column order, followed by its Hive partition
+ * columns.
  */
 public final class InputFiles implements RowSource {
   private final List<TableFile> files = new ArrayList<>();
+  private final List<InputPath> inputPaths = new ArrayList<>();
+
+  /** For each file, the values of the partition columns that it does not store. */
+  private final List<Map<String, @Nullable String>> partitionValues = new ArrayList<>();
+
   private final List<FileSplit> splits = new ArrayList<>();
   private final List<String> notices = new ArrayList<>();
 
@@ -31,8 +45,15 @@ public final class InputFiles implements RowSource {
   /** Reads the header of each file in {@code paths}, and of the table files in each directory. */
   public InputFiles(List<Path> paths, CsvOptions options) {
     for (Path path : paths) {
-      for (Path file : listFiles(path, notices::add)) {
-        files.add(FileFormats.openFile(file, options));
+      for (InputPath inputPath : InputPath.listFiles(path, notices::add)) {
+        inputPaths.add(inputPath);
+        files.add(FileFormats.openFile(inputPath.path(), options));
+        var storedColumns = new ColumnMatcher(files.getLast().getColumnNames());
+        partitionValues.add(inputPath.parsePartitionValues());
+        partitionValues
+            .getLast()
+            .keySet()
+            .removeIf(name -> !storedColumns.findMatches(name).isEmpty());
         notices.addAll(files.getLast().getNotices());
         for (int split = 0; split < files.getLast().getSplitCount(); split++) {
           splits.add(new FileSplit(files.size() - 1, split));
@@ -40,11 +61,12 @@ public final class InputFiles implements RowSource {
       }
     }
     columnMappings =
-        files.stream()
-            .map(file ->
+        IntStream.range(0, files.size())
+            .mapToObj(index ->
                 ColumnNames.resolvePermutation(
-                    getColumnNames(), file.getColumnNames(), file.describeHeader()))
+                    getColumnNames(), listColumnNames(index), files.get(index).describeHeader()))
             .toList();
+    unifyParquetTypes();
     modificationTimes = files.stream().map(InputFiles::readModificationTime).toList();
   }
 
@@ -76,14 +98,30 @@ public final class InputFiles implements RowSource {
     return splits.get(split).fileIndex();
   }
 
-  /** Returns the index in {@link #getColumnNames} of each column of a file. */
+  /**
+   * Returns the index in {@link #getColumnNames} of each stored and then partition column of a
+   * file.
+   */
   public List<Integer> getColumnMapping(int fileIndex) {
     return columnMappings.get(fileIndex);
   }
 
+  /** Returns the name of a file, after its partition directories. */
+  public Path getRelativePath(int fileIndex) {
+    return inputPaths.get(fileIndex).relativePath();
+  }
+
+  /** Returns the indexes of the columns that the directories of a file name. */
+  public List<Integer> getPartitionColumns(int fileIndex) {
+    return ColumnNames.resolveColumns(
+        getColumnNames(),
+        List.copyOf(inputPaths.get(fileIndex).parsePartitionValues().keySet()),
+        files.get(fileIndex).describeHeader());
+  }
+
   @Override
   public List<String> getColumnNames() {
-    return files.getFirst().getColumnNames();
+    return listColumnNames(0);
   }
 
   @Override
@@ -94,10 +132,11 @@ public final class InputFiles implements RowSource {
   @Override
   public void readSplit(int split, RowSink sink) {
     int fileIndex = getFileIndex(split);
+    var reorderingSink = new ReorderingSink(getColumnMapping(fileIndex), sink);
     files
         .get(fileIndex)
         .readSplit(
-            splits.get(split).splitInFile(), new ReorderingSink(getColumnMapping(fileIndex), sink));
+            splits.get(split).splitInFile(), appendPartitionValues(fileIndex, reorderingSink));
   }
 
   @Override
@@ -125,37 +164,50 @@ public final class InputFiles implements RowSource {
     }
   }
 
-  private static List<Path> listFiles(Path path, Consumer<String> noticeListener) {
-    if (Files.isRegularFile(path)) {
-      return List.of(path);
-    }
-    if (Files.exists(path) && !Files.isDirectory(path)) {
-      throw FileErrors.createError(
-          path, "expected a regular file, because input is read more than once");
-    }
-    List<Path> tableFiles = new ArrayList<>();
-    for (Path entry : listVisibleEntries(path)) {
-      if (Files.isRegularFile(entry) && FileFormats.hasTableExtension(entry)) {
-        tableFiles.add(entry);
-      } else {
-        noticeListener.accept(entry + ": skipped, because it is not a .csv, .tsv or .parquet file");
-      }
-    }
-    if (tableFiles.isEmpty()) {
-      throw FileErrors.createError(path, "the directory has no .csv, .tsv or .parquet file");
-    }
-    return tableFiles;
+  private List<String> listColumnNames(int fileIndex) {
+    return Stream.concat(
+            files.get(fileIndex).getColumnNames().stream(),
+            partitionValues.get(fileIndex).keySet().stream())
+        .toList();
   }
 
-  /** Omits hidden files, and the marker files such as _SUCCESS that data tools write. */
-  private static List<Path> listVisibleEntries(Path directory) {
-    try (Stream<Path> entries = Files.list(directory)) {
-      return entries
-          .filter(entry -> !FileFormats.getFileName(entry).matches("\\..*|_[A-Z]+"))
-          .sorted()
-          .toList();
-    } catch (IOException failure) {
-      throw FileErrors.createAccessError(directory, failure);
+  private RowSink appendPartitionValues(int fileIndex, RowSink sink) {
+    List<@Nullable Value> values = new ArrayList<>();
+    partitionValues.get(fileIndex).forEach((_, text) -> values.add(Value.ofNullable(text)));
+    if (values.isEmpty()) {
+      return sink;
+    }
+    var row = new RowBuilder(getColumnMapping(fileIndex).size());
+    return (buffer, offsets, lengths, position) -> {
+      for (int cell = 0; cell < lengths.length; cell++) {
+        row.addCell(buffer, offsets[cell], lengths[cell]);
+      }
+      for (Value value : values) {
+        row.addCell(value);
+      }
+      row.emitRow(sink, position);
+    };
+  }
+
+  private void unifyParquetTypes() {
+    ListMultimap<Integer, Type> typesByColumn = ArrayListMultimap.create();
+    for (int index = 0; index < files.size(); index++) {
+      if (files.get(index) instanceof ParquetFile file) {
+        for (int field = 0; field < file.getColumnNames().size(); field++) {
+          typesByColumn.put(getColumnMapping(index).get(field), file.getType(field));
+        }
+      }
+    }
+    List<ParquetColumnTypes> columnTypes =
+        getColumnMapping(0).stream()
+            .map(column -> ParquetColumnTypes.of(typesByColumn.get(column)))
+            .toList();
+    for (int index = 0; index < files.size(); index++) {
+      if (files.get(index) instanceof ParquetFile file) {
+        files.set(
+            index,
+            file.withColumnTypes(getColumnMapping(index).stream().map(columnTypes::get).toList()));
+      }
     }
   }
 

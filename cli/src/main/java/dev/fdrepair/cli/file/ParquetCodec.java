@@ -2,6 +2,7 @@ package dev.fdrepair.cli.file;
 
 import com.google.common.base.Strings;
 import com.google.common.base.Utf8;
+import com.google.common.primitives.Shorts;
 import dev.fdrepair.core.Value;
 import java.math.BigDecimal;
 import java.math.BigInteger;
@@ -19,6 +20,7 @@ import java.time.temporal.JulianFields;
 import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.UUID;
+import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
 import java.util.function.LongFunction;
@@ -29,6 +31,7 @@ import org.apache.parquet.io.api.RecordConsumer;
 import org.apache.parquet.schema.LogicalTypeAnnotation.DateLogicalTypeAnnotation;
 import org.apache.parquet.schema.LogicalTypeAnnotation.DecimalLogicalTypeAnnotation;
 import org.apache.parquet.schema.LogicalTypeAnnotation.EnumLogicalTypeAnnotation;
+import org.apache.parquet.schema.LogicalTypeAnnotation.Float16LogicalTypeAnnotation;
 import org.apache.parquet.schema.LogicalTypeAnnotation.IntLogicalTypeAnnotation;
 import org.apache.parquet.schema.LogicalTypeAnnotation.JsonLogicalTypeAnnotation;
 import org.apache.parquet.schema.LogicalTypeAnnotation.StringLogicalTypeAnnotation;
@@ -66,6 +69,14 @@ record ParquetCodec(
       case TimeLogicalTypeAnnotation time ->
           createTimeCodec(type, ChronoUnit.valueOf(time.getUnit().name()));
       case TimestampLogicalTypeAnnotation timestamp -> createTimestampCodec(type, timestamp);
+      case Float16LogicalTypeAnnotation _ ->
+          createBinaryCodec(
+              bytes ->
+                  Float.toString(
+                      Float.float16ToFloat(Short.reverseBytes(Shorts.fromByteArray(bytes)))),
+              text ->
+                  Shorts.toByteArray(
+                      Short.reverseBytes(Float.floatToFloat16(Float.parseFloat(text)))));
       case UUIDLogicalTypeAnnotation _ ->
           createBinaryCodec(
               ParquetCodec::formatUuid, text -> HexFormat.of().parseHex(text.replace("-", "")));
@@ -86,7 +97,7 @@ record ParquetCodec(
       case DOUBLE ->
           createTextCodec(
               input -> Double.toString(input.getDouble()),
-              (output, text) -> output.addDouble(Double.parseDouble(text)));
+              (output, text) -> output.addDouble(parseDoubleExactly(text)));
       case INT32, INT64 -> createIntegerCodec(type, Long::toString, Long::parseLong);
       case INT96 -> createBinaryCodec(ParquetCodec::formatInt96, ParquetCodec::parseInt96);
       case BINARY, FIXED_LEN_BYTE_ARRAY ->
@@ -176,6 +187,16 @@ record ParquetCodec(
         (output, cell) -> writer.accept(output, cell.toString()));
   }
 
+  /** Refuses an integer or decimal of another file that a double would round. */
+  private static double parseDoubleExactly(String text) {
+    double number = Double.parseDouble(text);
+    if (Double.isFinite(number)
+        && BigDecimal.valueOf(number).compareTo(new BigDecimal(text)) != 0) {
+      throw new ArithmeticException("rounding is necessary");
+    }
+    return number;
+  }
+
   private static boolean isInt32(PrimitiveType type) {
     return type.getPrimitiveTypeName() == PrimitiveTypeName.INT32;
   }
@@ -207,9 +228,16 @@ record ParquetCodec(
   /** INT96 is the legacy timestamp: little-endian nanosecond of the day, then the Julian day. */
   private static String formatInt96(byte[] bytes) {
     ByteBuffer buffer = ByteBuffer.wrap(bytes).order(ByteOrder.LITTLE_ENDIAN);
-    LocalTime time = LocalTime.ofNanoOfDay(buffer.getLong());
+    long nanos = buffer.getLong();
+    LocalDate date = LocalDate.EPOCH.with(JulianFields.JULIAN_DAY, buffer.getInt());
+    if (nanos >= 0 || date.getLong(JulianFields.JULIAN_DAY) >= 0) {
+      return DateTimeFormatter.ISO_LOCAL_DATE_TIME.format(date.atStartOfDay().plusNanos(nanos));
+    }
+    // Spark's microsecond count overflows in its latest years, and the same overflow restores it.
+    long micros =
+        date.toEpochDay() * TimeUnit.DAYS.toMicros(1) + TimeUnit.NANOSECONDS.toMicros(nanos);
     return DateTimeFormatter.ISO_LOCAL_DATE_TIME.format(
-        LocalDate.EPOCH.with(JulianFields.JULIAN_DAY, buffer.getInt()).atTime(time));
+        LocalDate.EPOCH.atStartOfDay().plus(micros, ChronoUnit.MICROS));
   }
 
   private static byte[] parseInt96(String text) {

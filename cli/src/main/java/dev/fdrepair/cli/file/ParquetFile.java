@@ -6,11 +6,16 @@ import dev.fdrepair.core.ErrorCode;
 import dev.fdrepair.core.FdRepairException;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import org.apache.parquet.ParquetReadOptions;
+import org.apache.parquet.column.ColumnDescriptor;
 import org.apache.parquet.column.ColumnReader;
 import org.apache.parquet.column.impl.ColumnReadStoreImpl;
+import org.apache.parquet.column.page.DataPage;
+import org.apache.parquet.column.page.DictionaryPage;
 import org.apache.parquet.column.page.PageReadStore;
+import org.apache.parquet.column.page.PageReader;
 import org.apache.parquet.conf.PlainParquetConfiguration;
 import org.apache.parquet.example.DummyRecordConverter;
 import org.apache.parquet.hadoop.ParquetFileReader;
@@ -20,11 +25,9 @@ import org.apache.parquet.hadoop.metadata.ParquetMetadata;
 import org.apache.parquet.io.LocalInputFile;
 import org.apache.parquet.schema.MessageType;
 import org.apache.parquet.schema.Type;
+import org.jspecify.annotations.Nullable;
 
-/**
- * A Parquet input file with flat columns and one split per row group. A row's position is its
- * number, from 1.
- */
+/** A Parquet input file with one split per row group. A row's position is its number, from 1. */
 final class ParquetFile implements TableFile {
   /** A column's dictionary and one page, both uncompressed. */
   private static final long COLUMN_BUFFER_BYTES = 2 << 20;
@@ -32,31 +35,41 @@ final class ParquetFile implements TableFile {
   private final Path path;
   private final ParquetMetadata footer;
   private final MessageType schema;
-  private final List<ParquetCodec> codecs;
-  private final ParquetFormat format;
+  private final List<ParquetColumnTypes> columnTypes;
 
-  ParquetFile(Path path) {
+  private ParquetFile(Path path, ParquetMetadata footer, List<ParquetColumnTypes> columnTypes) {
     this.path = path;
+    this.footer = footer;
+    this.schema = footer.getFileMetaData().getSchema();
+    this.columnTypes = columnTypes;
+  }
+
+  static ParquetFile openFile(Path path) {
     try (ParquetFileReader reader =
         ParquetFileReader.open(new LocalInputFile(path), createOptions())) {
-      footer = reader.getFooter();
-      schema = reader.getFileMetaData().getSchema();
+      return new ParquetFile(
+          path,
+          reader.getFooter(),
+          reader.getFileMetaData().getSchema().getFields().stream()
+              .map(type -> ParquetColumnTypes.of(List.of(type)))
+              .toList());
     } catch (IOException | RuntimeException failure) {
       throw new FdRepairException(
           ErrorCode.INVALID_INPUT, path + ": not a complete Parquet file", failure);
     }
-    for (Type field : schema.getFields()) {
-      if (!field.isPrimitive() || field.isRepetition(Type.Repetition.REPEATED)) {
-        throw FileErrors.createError(
-            path,
-            "column \""
-                + field.getName()
-                + "\" is a list, map or struct; only flat columns are supported");
-      }
-    }
-    codecs =
-        schema.getFields().stream().map(field -> ParquetCodec.of(field.asPrimitiveType())).toList();
-    format = ParquetFormat.of(path, footer.getFileMetaData());
+  }
+
+  /** Returns this file as one of several, in which its columns have {@code inputTypes}. */
+  ParquetFile withColumnTypes(List<ParquetColumnTypes> inputTypes) {
+    return new ParquetFile(path, footer, inputTypes);
+  }
+
+  Type getType(int column) {
+    return schema.getType(column);
+  }
+
+  ParquetColumnTypes getColumnTypes(int column) {
+    return columnTypes.get(column);
   }
 
   @Override
@@ -71,7 +84,7 @@ final class ParquetFile implements TableFile {
 
   @Override
   public FileFormat getFormat() {
-    return format;
+    return FileFormats.PARQUET;
   }
 
   @Override
@@ -85,14 +98,16 @@ final class ParquetFile implements TableFile {
     if (groups.isEmpty() || groups.get(split).getRowCount() == 0) {
       return;
     }
-    var row = new RowBuilder(codecs.size());
+    var row = new RowBuilder(schema.getFieldCount());
     var file = new LocalInputFile(path);
     long rowNumber = 1 + groups.stream().limit(split).mapToLong(BlockMetaData::getRowCount).sum();
     try (var reader = new ParquetFileReader(file, footer, createOptions(), file.newStream());
         PageReadStore group = reader.readRowGroup(split)) {
-      List<ColumnReader> columns = openColumns(group, footer.getFileMetaData());
+      List<FieldReader> columns = openColumns(group, footer.getFileMetaData());
       for (long end = rowNumber + group.getRowCount(); rowNumber < end; rowNumber++) {
-        readCells(columns, row);
+        for (FieldReader column : columns) {
+          row.addCell(column.field.readCell(column.leaves));
+        }
         row.emitRow(sink, rowNumber);
       }
     } catch (FdRepairException sinkFailure) {
@@ -112,7 +127,7 @@ final class ParquetFile implements TableFile {
     }
     BlockMetaData group = footer.getBlocks().get(split);
     return group.getCompressedSize()
-        + Math.min(group.getTotalByteSize(), COLUMN_BUFFER_BYTES * codecs.size());
+        + Math.min(group.getTotalByteSize(), COLUMN_BUFFER_BYTES * schema.getFieldCount());
   }
 
   @Override
@@ -132,23 +147,59 @@ final class ParquetFile implements TableFile {
         .build();
   }
 
-  private List<ColumnReader> openColumns(PageReadStore group, FileMetaData metadata) {
+  private List<FieldReader> openColumns(PageReadStore group, FileMetaData metadata) {
     var store =
         new ColumnReadStoreImpl(
-            group,
+            new NonEmptyPageStore(group),
             new DummyRecordConverter(schema).getRootConverter(),
             schema,
             metadata.getCreatedBy());
-    return schema.getColumns().stream().map(store::getColumnReader).toList();
+    List<ColumnReader> leaves = schema.getColumns().stream().map(store::getColumnReader).toList();
+    List<FieldReader> columns = new ArrayList<>();
+    int leafIndex = 0;
+    for (int column = 0; column < schema.getFieldCount(); column++) {
+      var field = new ParquetField(getType(column), columnTypes.get(column)::createCodec);
+      columns.add(
+          new FieldReader(
+              field, List.copyOf(leaves.subList(leafIndex, leafIndex + field.getLeafCount()))));
+      leafIndex += field.getLeafCount();
+    }
+    return columns;
   }
 
-  private void readCells(List<ColumnReader> columns, RowBuilder row) {
-    for (int index = 0; index < columns.size(); index++) {
-      ColumnReader column = columns.get(index);
-      boolean isNull =
-          column.getCurrentDefinitionLevel() < column.getDescriptor().getMaxDefinitionLevel();
-      row.addCell(isNull ? null : codecs.get(index).reader().apply(column));
-      column.consume();
+  private record FieldReader(ParquetField field, List<ColumnReader> leaves) {}
+
+  /** Skips the pages without values, from which the library would try to read one. */
+  private record NonEmptyPageStore(PageReadStore group) implements PageReadStore {
+    @Override
+    public PageReader getPageReader(ColumnDescriptor column) {
+      return new NonEmptyPageReader(group.getPageReader(column));
+    }
+
+    @Override
+    public long getRowCount() {
+      return group.getRowCount();
+    }
+  }
+
+  private record NonEmptyPageReader(PageReader pages) implements PageReader {
+    @Override
+    public DictionaryPage readDictionaryPage() {
+      return pages.readDictionaryPage();
+    }
+
+    @Override
+    public long getTotalValueCount() {
+      return pages.getTotalValueCount();
+    }
+
+    @Override
+    public @Nullable DataPage readPage() {
+      DataPage page = pages.readPage();
+      while (page != null && page.getValueCount() == 0) {
+        page = pages.readPage();
+      }
+      return page;
     }
   }
 }

@@ -1,17 +1,27 @@
 package dev.fdrepair.cli.file;
 
+import static java.util.Objects.requireNonNull;
+
 import java.io.BufferedInputStream;
 import java.io.ByteArrayOutputStream;
+import java.io.EOFException;
 import java.io.IOException;
 import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;
-import java.nio.file.StandardOpenOption;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
-import java.util.Objects;
+import java.util.function.Predicate;
 import org.apache.parquet.bytes.BytesUtils;
+import org.apache.parquet.format.ColumnChunk;
+import org.apache.parquet.format.ColumnMetaData;
+import org.apache.parquet.format.ColumnOrder;
 import org.apache.parquet.format.FileMetaData;
+import org.apache.parquet.format.LogicalType;
+import org.apache.parquet.format.RowGroup;
 import org.apache.parquet.format.SchemaElement;
+import org.apache.parquet.format.TypeDefinedOrder;
 import org.apache.parquet.format.Util;
 import org.apache.parquet.hadoop.ParquetFileWriter;
 
@@ -19,36 +29,139 @@ import org.apache.parquet.hadoop.ParquetFileWriter;
  * A Parquet file's footer as it is stored. The library's own model of it loses the type annotations
  * that the library does not support, such as INTERVAL.
  *
- * @param offset the position of the footer in its file
+ * @param fields the schema elements of each top-level field, in depth-first order
  */
-record ParquetFooter(FileMetaData metadata, long offset) {
+record ParquetFooter(Path file, FileMetaData metadata, List<List<SchemaElement>> fields) {
   private static final int TRAILER_BYTES = Integer.BYTES + ParquetFileWriter.MAGIC.length;
+  private static final ColumnOrder TYPE_ORDER = ColumnOrder.TYPE_ORDER(new TypeDefinedOrder());
 
-  static ParquetFooter readFooter(Path file) throws IOException {
+  static ParquetFooter readFooter(Path file) {
     try (FileChannel channel = FileChannel.open(file)) {
       long end = channel.size() - TRAILER_BYTES;
       long offset =
           end - BytesUtils.readIntLittleEndian(Channels.newInputStream(channel.position(end)));
-      return new ParquetFooter(
+      FileMetaData metadata =
           Util.readFileMetaData(
-              new BufferedInputStream(Channels.newInputStream(channel.position(offset)))),
-          offset);
+              new BufferedInputStream(Channels.newInputStream(channel.position(offset))));
+      return new ParquetFooter(file, metadata, splitFields(requireNonNull(metadata.getSchema())));
+    } catch (IOException failure) {
+      throw FileErrors.createAccessError(file, failure);
     }
   }
 
-  /** Returns the mutable list of the root element and the columns. */
-  List<SchemaElement> getSchemaElements() {
-    return Objects.requireNonNull(metadata.getSchema());
+  List<SchemaElement> getSchemaElements(int field) {
+    return fields.get(field);
   }
 
-  /** Replaces the footer of {@code file}, from which this one was read. */
-  void writeFooter(Path file) throws IOException {
+  List<RowGroup> getRowGroups() {
+    return requireNonNull(metadata.getRow_groups());
+  }
+
+  /** Returns a footer with this one's metadata, {@code newFields} and no row groups. */
+  ParquetFooter createEmptyCopy(List<List<SchemaElement>> newFields) {
+    List<SchemaElement> schema = new ArrayList<>();
+    schema.add(
+        requireNonNull(metadata.getSchema())
+            .getFirst()
+            .deepCopy()
+            .setNum_children(newFields.size()));
+    newFields.forEach(schema::addAll);
+    FileMetaData copy =
+        new FileMetaData(metadata.getVersion(), schema, 0, new ArrayList<>())
+            .setCreated_by(metadata.getCreated_by())
+            .setKey_value_metadata(metadata.getKey_value_metadata())
+            .setColumn_orders(Collections.nCopies(countLeaves(newFields), TYPE_ORDER));
+    return new ParquetFooter(file, copy, newFields);
+  }
+
+  void removeKeyValues(Predicate<String> keyFilter) {
+    if (metadata.getKey_value_metadata() != null) {
+      metadata.setKey_value_metadata(
+          metadata.getKey_value_metadata().stream()
+              .filter(entry -> !keyFilter.test(requireNonNull(entry.getKey())))
+              .toList());
+    }
+  }
+
+  void addRowGroup(RowGroup group) {
+    metadata.setNum_rows(metadata.getNum_rows() + group.getNum_rows()).addToRow_groups(group);
+  }
+
+  /**
+   * Appends the chunks of a field in a row group to {@code output}, and returns their new metadata.
+   * Page indexes, Bloom filters and statistics in another order than that of the type are omitted.
+   */
+  List<ColumnChunk> copyChunks(int rowGroup, int field, FileChannel output) throws IOException {
+    List<ColumnChunk> chunks = requireNonNull(getRowGroups().get(rowGroup).getColumns());
+    List<ColumnOrder> orders = metadata.getColumn_orders();
+    List<ColumnChunk> copies = new ArrayList<>();
+    int endLeaf = countLeaves(fields.subList(0, field + 1));
+    for (int leaf = countLeaves(fields.subList(0, field)); leaf < endLeaf; leaf++) {
+      ColumnMetaData chunk = requireNonNull(chunks.get(leaf).getMeta_data()).deepCopy();
+      copyPages(chunk, output);
+      chunk.unsetIndex_page_offset();
+      chunk.unsetBloom_filter_offset();
+      chunk.unsetBloom_filter_length();
+      if (orders == null || !orders.get(leaf).isSetTYPE_ORDER()) {
+        chunk.unsetStatistics();
+      }
+      copies.add(new ColumnChunk(0).setMeta_data(chunk));
+    }
+    return copies;
+  }
+
+  void writeFooter(FileChannel output) throws IOException {
     var bytes = new ByteArrayOutputStream();
     Util.writeFileMetaData(metadata, bytes);
     BytesUtils.writeIntLittleEndian(bytes, bytes.size());
     bytes.write(ParquetFileWriter.MAGIC);
-    try (FileChannel channel = FileChannel.open(file, StandardOpenOption.WRITE)) {
-      bytes.writeTo(Channels.newOutputStream(channel.truncate(offset).position(offset)));
+    bytes.writeTo(Channels.newOutputStream(output));
+  }
+
+  /** Appends the pages of {@code chunk} to {@code output}, and updates its offsets. */
+  private void copyPages(ColumnMetaData chunk, FileChannel output) throws IOException {
+    long dataOffset = chunk.getData_page_offset();
+    long dictionaryOffset = chunk.getDictionary_page_offset();
+    long start = dictionaryOffset > 0 ? Math.min(dictionaryOffset, dataOffset) : dataOffset;
+    chunk.setData_page_offset(output.position() + dataOffset - start);
+    chunk
+        .setDictionary_page_offset(output.position())
+        .setDictionary_page_offsetIsSet(start < dataOffset);
+    try (FileChannel input = FileChannel.open(file)) {
+      long end = start + chunk.getTotal_compressed_size();
+      while (start < end) {
+        if (end > input.size()) {
+          throw FileErrors.createAccessError(file, new EOFException());
+        }
+        start += input.transferTo(start, end - start, output);
+      }
     }
+  }
+
+  private static List<List<SchemaElement>> splitFields(List<SchemaElement> schema) {
+    List<List<SchemaElement>> fields = new ArrayList<>();
+    int remainingCount = 0;
+    for (SchemaElement element : schema.subList(1, schema.size())) {
+      if (remainingCount == 0) {
+        fields.add(new ArrayList<>());
+        remainingCount = 1;
+      }
+      LogicalType annotation = element.getLogicalType();
+      if (annotation != null && !annotation.isSet()) {
+        // Thrift has skipped an annotation that is newer than the library.
+        element.unsetLogicalType();
+      }
+      fields.getLast().add(element);
+      remainingCount += element.getNum_children() - 1;
+    }
+    return fields;
+  }
+
+  private static int countLeaves(List<List<SchemaElement>> fields) {
+    return (int)
+        fields.stream()
+            .flatMap(List::stream)
+            .filter(element -> element.getNum_children() == 0)
+            .count();
   }
 }

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import dev.fdrepair.core.ErrorCode;
 import dev.fdrepair.core.FdRepairException;
 import dev.fdrepair.core.Value;
+import java.io.IOException;
 import java.time.DateTimeException;
 import java.util.List;
 import java.util.Map;
@@ -17,13 +18,15 @@ import org.jspecify.annotations.Nullable;
 /** Converts rows of text to the typed records that the Parquet library writes. */
 final class ParquetWriteSupport extends WriteSupport<List<@Nullable Value>> {
   private final MessageType schema;
-  private final List<ParquetCodec> codecs;
+  private final List<ParquetField> fields;
   private @Nullable RecordConsumer recordConsumer;
 
   ParquetWriteSupport(MessageType schema) {
     this.schema = schema;
-    this.codecs =
-        schema.getFields().stream().map(field -> ParquetCodec.of(field.asPrimitiveType())).toList();
+    this.fields =
+        schema.getFields().stream()
+            .map(field -> new ParquetField(field, ParquetCodec::of))
+            .toList();
   }
 
   @Override
@@ -51,17 +54,17 @@ final class ParquetWriteSupport extends WriteSupport<List<@Nullable Value>> {
   }
 
   private void writeCell(RecordConsumer output, int column, Value cell) {
-    String name = schema.getFieldName(column);
-    output.startField(name, column);
     try {
-      codecs.get(column).writer().accept(output, cell);
-    } catch (IllegalArgumentException | ArithmeticException | DateTimeException failure) {
+      fields.get(column).writeCell(cell, column, output);
+    } catch (IOException
+        | IllegalArgumentException
+        | ArithmeticException
+        | DateTimeException failure) {
       throw new FdRepairException(
           ErrorCode.INVALID_INPUT,
           "the value '%s' does not fit the Parquet column \"%s\"; write CSV instead"
               .formatted(cell, schema.getType(column)),
           failure);
     }
-    output.endField(name, column);
   }
 }

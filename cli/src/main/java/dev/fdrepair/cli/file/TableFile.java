@@ -8,7 +8,7 @@ import java.util.List;
 public interface TableFile extends RowSource {
   Path getPath();
 
-  /** Returns the format that writes rows the way this file stores them. */
+  /** Returns the format of this file type, with the dialect of a CSV file. */
   FileFormat getFormat();
 
   /** Returns what was inferred about the file that the user should know. */

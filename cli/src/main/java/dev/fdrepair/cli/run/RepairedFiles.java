@@ -4,8 +4,8 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Lists;
 import dev.fdrepair.cli.file.FileFormat;
-import dev.fdrepair.cli.file.FileFormats;
 import dev.fdrepair.cli.file.InputFiles;
+import dev.fdrepair.cli.file.ParquetRewrite;
 import dev.fdrepair.cli.file.RowWriter;
 import dev.fdrepair.cli.file.StagedOutput;
 import dev.fdrepair.cli.file.TableFile;
@@ -20,14 +20,17 @@ import dev.fdrepair.core.Value;
 import dev.fdrepair.core.env.Scheduler;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.IntConsumer;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -38,6 +41,7 @@ public final class RepairedFiles {
   private final PassLog log;
   private final List<Integer> keyColumns;
   private final Map<Key, List<RewriteEntry>> rewritesByKey = new ConcurrentHashMap<>();
+  private final Set<Integer> rewrittenColumns;
   private final LongAdder writtenRowCount = new LongAdder();
   private final LongAdder appliedRewriteCount = new LongAdder();
 
@@ -53,37 +57,60 @@ public final class RepairedFiles {
             log.readShard(shard)
                 .forEach(entry ->
                     rewritesByKey.computeIfAbsent(entry.key(), _ -> new ArrayList<>()).add(entry)));
+    rewrittenColumns =
+        rewritesByKey.values().stream()
+            .flatMap(List::stream)
+            .map(RewriteEntry::column)
+            .collect(Collectors.toSet());
   }
 
   /** Writes all rows to one file, in the first input file's column order. */
-  public void writeFile(Path file, FileFormat format) {
+  public void writeFile(Path file, FileFormat requestedFormat) {
     List<String> columnNames = input.files().getColumnNames();
+    List<Integer> fileIndexes =
+        IntStream.range(0, input.files().getFiles().size()).boxed().toList();
+    FileFormat format =
+        ParquetRewrite.chooseFormat(
+            requestedFormat, input.files(), fileIndexes, columnNames, rewrittenColumns);
     try (StagedOutput output = StagedOutput.createFile(file)) {
       List<Path> parts = output.getPartFiles(input.files().getSplitCount());
       writeSplits(split ->
           writeSplit(
               split,
               format.createWriter(parts.get(split), columnNames),
-              input.files().getColumnMapping(0)));
+              input.files().getColumnMapping(0),
+              List.of()));
       output.commitParts(parts, format, columnNames);
     }
   }
 
-  /** Writes one file per input file, with the same name, format and column order. */
+  /** Writes one file per input file, with the same relative path, format and column order. */
   public void writeDirectory(Path directory) {
     try (StagedOutput output = StagedOutput.createDirectory(directory)) {
       InputFiles files = input.files();
       List<Path> parts = output.getPartFiles(files.getSplitCount());
+      List<FileFormat> formats = new ArrayList<>();
+      for (TableFile file : files.getFiles()) {
+        formats.add(
+            ParquetRewrite.chooseFormat(
+                file.getFormat(),
+                files,
+                List.of(formats.size()),
+                file.getColumnNames(),
+                rewrittenColumns));
+      }
       writeSplits(split -> {
         int fileIndex = files.getFileIndex(split);
         TableFile file = files.getFiles().get(fileIndex);
         writeSplit(
             split,
-            file.getFormat().createWriter(parts.get(split), file.getColumnNames()),
-            files.getColumnMapping(fileIndex));
+            formats.get(fileIndex).createWriter(parts.get(split), file.getColumnNames()),
+            files.getColumnMapping(fileIndex).subList(0, file.getColumnNames().size()),
+            files.getPartitionColumns(fileIndex));
       });
       scheduler.runInParallel(
-          files.getFiles().size(), fileIndex -> mergeParts(fileIndex, parts, output.getPath()));
+          files.getFiles().size(),
+          fileIndex -> mergeParts(fileIndex, formats.get(fileIndex), parts, output.getPath()));
       output.commit();
     }
   }
@@ -101,7 +128,7 @@ public final class RepairedFiles {
     }
   }
 
-  private void mergeParts(int fileIndex, List<Path> allParts, Path directory) {
+  private void mergeParts(int fileIndex, FileFormat format, List<Path> allParts, Path directory) {
     TableFile file = input.files().getFiles().get(fileIndex);
     List<Path> parts =
         IntStream.range(0, allParts.size())
@@ -109,11 +136,9 @@ public final class RepairedFiles {
             .mapToObj(allParts::get)
             .toList();
     try {
-      file.getFormat()
-          .mergeFiles(
-              parts,
-              directory.resolve(FileFormats.getFileName(file.getPath())),
-              file.getColumnNames());
+      Path target = directory.resolve(input.files().getRelativePath(fileIndex));
+      Files.createDirectories(requireNonNull(target.getParent()));
+      format.mergeFiles(parts, target, file.getColumnNames());
     } catch (IOException failure) {
       throw new UncheckedIOException(failure);
     }
@@ -129,8 +154,12 @@ public final class RepairedFiles {
     }
   }
 
-  /** Writes the {@code columns} of the split's repaired rows, and closes {@code writer}. */
-  private void writeSplit(int split, RowWriter writer, List<Integer> columns) {
+  /**
+   * Writes the {@code columns} of the split's repaired rows, and closes {@code writer}. A rewrite
+   * in {@code partitionColumns}, whose values are in the output's path, is an error.
+   */
+  private void writeSplit(
+      int split, RowWriter writer, List<Integer> columns, List<Integer> partitionColumns) {
     try (writer) {
       input
           .rows()
@@ -138,16 +167,22 @@ public final class RepairedFiles {
               split,
               (buffer, offsets, lengths, _) -> {
                 List<@Nullable Value> cells = RowBuilder.copyCells(buffer, offsets, lengths);
-                applyRewrites(cells);
+                applyRewrites(cells, partitionColumns);
                 writer.writeRow(Lists.<Integer, @Nullable Value>transform(columns, cells::get));
                 writtenRowCount.increment();
               });
     }
   }
 
-  private void applyRewrites(List<@Nullable Value> cells) {
+  private void applyRewrites(List<@Nullable Value> cells, List<Integer> partitionColumns) {
     var key = new Key(Lists.transform(keyColumns, column -> requireNonNull(cells.get(column))));
     for (RewriteEntry entry : rewritesByKey.getOrDefault(key, List.of())) {
+      if (partitionColumns.contains(entry.column())) {
+        throw new FdRepairException(
+            ErrorCode.INVALID_INPUT,
+            "the repair changes the partition column \"%s\"; pass one file as --output"
+                .formatted(input.files().getColumnNames().get(entry.column())));
+      }
       if (Objects.equals(cells.set(entry.column(), entry.newValue()), entry.oldValue())) {
         appliedRewriteCount.increment();
       }

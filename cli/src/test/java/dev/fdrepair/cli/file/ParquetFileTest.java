@@ -5,6 +5,7 @@ import static dev.fdrepair.cli.file.FileRows.readRows;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.fdrepair.client.load.RowBuilder;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -15,9 +16,22 @@ import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HexFormat;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import java.util.stream.IntStream;
+import org.apache.parquet.bytes.BytesInput;
+import org.apache.parquet.column.Encoding;
+import org.apache.parquet.column.ParquetProperties;
+import org.apache.parquet.column.statistics.Statistics;
+import org.apache.parquet.compression.CompressionCodecFactory;
 import org.apache.parquet.format.KeyValue;
+import org.apache.parquet.hadoop.ParquetFileWriter;
+import org.apache.parquet.hadoop.metadata.CompressionCodecName;
+import org.apache.parquet.io.LocalOutputFile;
+import org.apache.parquet.schema.MessageType;
+import org.apache.parquet.schema.MessageTypeParser;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -70,14 +84,14 @@ class ParquetFileTest {
         "UUID|f81d4fae-7dec-11d0-a765-00a0c91e6bf6",
         "BLOB|\\xff"
       })
-  void convertsATypeToTextAndBack(String type, String text) throws SQLException {
+  void convertsATypeToTextAndBack(String type, String text) throws SQLException, IOException {
     Path input =
         writeWithDuckDb(
             "SELECT unnest(['%s'::%s, NULL]) AS \"the value\"".formatted(text, type), "snappy");
     Path output = directory.resolve("output.parquet");
 
     List<List<String>> rows = readRows(input);
-    FileRows.writeRows(output, new ParquetFile(input).getFormat(), rows);
+    rewriteFiles(input, output, Set.of(0));
 
     assertThat(rows)
         .containsExactly(createRow("the value"), createRow(text), createRow((String) null));
@@ -85,7 +99,7 @@ class ParquetFileTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"uncompressed", "snappy", "gzip", "zstd", "lz4_raw"})
+  @ValueSource(strings = {"uncompressed", "snappy", "gzip", "zstd", "lz4_raw", "brotli"})
   void readsSeveralCompressedRowGroups(String codec) throws SQLException {
     List<List<String>> rows =
         readRows(
@@ -98,16 +112,15 @@ class ParquetFileTest {
                 .toList());
   }
 
-  @Test
-  void mergedOutputKeepsAnIntervalAndTheKeyValueMetadata() throws SQLException, IOException {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void mergedOutputKeepsAnIntervalAndTheKeyValueMetadata(boolean isRewritten)
+      throws SQLException, IOException {
     Path input =
         writeWithDuckDb("SELECT INTERVAL 14 MONTHS AS term", "snappy, KV_METADATA {pandas: '{}'}");
-    Path part = directory.resolve("part");
     Path output = directory.resolve("output.parquet");
-    FileFormat format = new ParquetFile(input).getFormat();
 
-    FileRows.writeRows(part, format, readRows(input));
-    format.mergeFiles(List.of(part), output, List.of("term"));
+    rewriteFiles(input, output, isRewritten ? Set.of(0) : Set.of());
 
     assertThat(readWithDuckDb(output)).containsExactly("INTERVAL 1 year 2 months");
     assertThat(ParquetFooter.readFooter(output).metadata().getKey_value_metadata())
@@ -126,18 +139,151 @@ class ParquetFileTest {
     assertThat(readWithDuckDb(output)).containsExactly("VARCHAR 01907", "VARCHAR ", "VARCHAR null");
   }
 
-  @Test
-  void rejectsNestedColumnsByName() throws SQLException {
-    Path input = writeWithDuckDb("SELECT 1 AS id, [1, 2] AS phones", "snappy");
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      value = {
+        "[1, NULL]|[1,null]",
+        "[['a\"'], [], NULL, ['b', 'c']]|[[\"a\\\"\"],[],null,[\"b\",\"c\"]]",
+        "{x: 'NaN'::DOUBLE, y: [{z: true}, NULL], d: NULL::DATE}|{\"x\":\"NaN\",\"y\":[{\"z\":true},null],\"d\":null}",
+        "MAP {'k': 1.50}|[{\"key\":\"k\",\"value\":1.50}]"
+      })
+  void convertsANestedValueToJsonAndBack(String expression, String json)
+      throws SQLException, IOException {
+    Path input =
+        writeWithDuckDb(
+            "SELECT if(i = 1, NULL, %s) AS v FROM range(5000) t(i)".formatted(expression), "zstd");
+    Path encoded = directory.resolve("encoded.parquet");
+    Path copied = directory.resolve("copied.parquet");
 
-    assertThatThrownBy(() -> readRows(input)).hasMessageContaining("\"phones\" is a list");
+    rewriteFiles(input, encoded, Set.of(0));
+    rewriteFiles(input, copied, Set.of());
+
+    assertThat(readRows(input))
+        .startsWith(createRow("v"), createRow(json), createRow((String) null), createRow(json));
+    assertThat(readWithDuckDb(input))
+        .isEqualTo(readWithDuckDb(encoded))
+        .isEqualTo(readWithDuckDb(copied));
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      value = {
+        "7::INTEGER|5000000000|7|5000000000|BIGINT",
+        "7::BIGINT|7::DOUBLE|7|7|DOUBLE",
+        "1.5::DECIMAL(9,2)|1.5::DECIMAL(9,4)|1.5|1.5|DECIMAL(11,4)",
+        "'a'::BLOB|'a'|a|a|VARCHAR",
+        "7|'007'|7|007|VARCHAR",
+        "'2026-01-02'::TIMESTAMP_MS|'2026-01-02 00:00:00.000001'::TIMESTAMP|2026-01-02T00:00:00|2026-01-02T00:00:00.000001|TIMESTAMP"
+      })
+  void unifiesTheTypesOfParts(
+      String first, String second, String firstText, String secondText, String expectedType)
+      throws SQLException, IOException {
+    Path input = Files.createDirectory(directory.resolve("parts"));
+    Files.move(
+        writeWithDuckDb("SELECT " + first + " AS v, 1 AS id", "snappy"),
+        input.resolve("a.parquet"));
+    Files.move(
+        writeWithDuckDb("SELECT 2 AS id, " + second + " AS v", "gzip"), input.resolve("b.parquet"));
+    Path output = directory.resolve("output.parquet");
+
+    rewriteFiles(input, output, Set.of());
+
+    assertThat(readRows(input))
+        .containsExactly(
+            createRow("v", "id"), createRow(firstText, "1"), createRow(secondText, "2"));
+    assertThat(readWithDuckDb(output))
+        .isEqualTo(
+            readWithDuckDb(
+                writeWithDuckDb(
+                    "VALUES (%s::%3$s), (%s::%3$s)".formatted(first, second, expectedType),
+                    "snappy")));
+    assertThat(readRows(output)).map(List::getLast).containsExactly("id", "1", "2");
   }
 
   @Test
-  void rejectsAnUnsupportedCompressionByName() throws SQLException {
-    Path input = writeWithDuckDb("SELECT 1 AS id", "brotli");
+  void readsHivePartitionsAsColumns() throws SQLException, IOException {
+    Path input = directory.resolve("table");
+    for (String partition :
+        List.of("year=2025/city=a%2Fb+c", "year=2026/city=__HIVE_DEFAULT_PARTITION__")) {
+      Files.move(
+          writeWithDuckDb("SELECT 1 AS id", "snappy"),
+          Files.createDirectories(input.resolve(partition)).resolve("part.parquet"));
+    }
+    Path output = directory.resolve("output.parquet");
 
-    assertThatThrownBy(() -> readRows(input)).hasMessageContaining("but got BROTLI");
+    rewriteFiles(input, output, Set.of());
+
+    assertThat(readRows(input))
+        .containsExactly(
+            createRow("id", "year", "city"),
+            createRow("1", "2025", "a/b+c"),
+            createRow("1", "2026", null))
+        .isEqualTo(readRows(output));
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "30616263",
+        "000000030000000430616263",
+        "000000010000000210610000000200000003206263"
+      })
+  void decompressesEachFramingOfLegacyLz4(String hexDigits) throws IOException {
+    CompressionCodecFactory codecs = new ParquetCompression();
+    BytesInput page = BytesInput.from(HexFormat.of().parseHex(hexDigits));
+
+    assertThat(codecs.getDecompressor(CompressionCodecName.LZ4).decompress(page, 3).toInputStream())
+        .hasContent("abc");
+  }
+
+  @Test
+  void refusesToRoundAnIntegerToTheDoubleOfAnotherPart() throws SQLException, IOException {
+    Files.move(
+        writeWithDuckDb("SELECT 9007199254740993 AS v", "snappy"), directory.resolve("a.parquet"));
+    writeWithDuckDb("SELECT 1::DOUBLE AS v", "snappy");
+
+    assertThatThrownBy(() -> rewriteFiles(directory, directory.resolve("output"), Set.of()))
+        .hasMessageContaining("'9007199254740993' does not fit");
+  }
+
+  @Test
+  void skipsAnEmptyPage() throws IOException {
+    Path file = directory.resolve("part-0");
+    MessageType schema = MessageTypeParser.parseMessageType("message m { required int32 id; }");
+    try (var writer =
+        new ParquetFileWriter(
+            new LocalOutputFile(file),
+            schema,
+            ParquetFileWriter.Mode.CREATE,
+            1024,
+            0,
+            null,
+            ParquetProperties.builder().build())) {
+      writer.start();
+      writer.startBlock(1);
+      writer.startColumn(schema.getColumns().getFirst(), 1, CompressionCodecName.UNCOMPRESSED);
+      for (byte[] page : List.of(new byte[0], new byte[] {7, 0, 0, 0})) {
+        int valueCount = page.length / Integer.BYTES;
+        writer.writeDataPage(
+            valueCount,
+            page.length,
+            BytesInput.from(page),
+            Statistics.createStats(schema.getType(0)),
+            valueCount,
+            Encoding.RLE,
+            Encoding.RLE,
+            Encoding.PLAIN);
+      }
+      writer.endColumn();
+      writer.endBlock();
+      writer.end(Map.of());
+    }
+
+    assertThat(readRows(file)).containsExactly(createRow("id"), createRow("7"));
   }
 
   @Test
@@ -146,6 +292,28 @@ class ParquetFileTest {
     Files.write(input, Arrays.copyOf(Files.readAllBytes(input), 50));
 
     assertThatThrownBy(() -> readRows(input)).hasMessageContaining("not a complete Parquet file");
+  }
+
+  /** Writes the unchanged rows as {@code run} does. */
+  private static void rewriteFiles(Path path, Path target, Set<Integer> rewrittenColumns)
+      throws IOException {
+    var input = new InputFiles(List.of(path), CsvOptions.DEFAULT);
+    List<String> names = input.getColumnNames();
+    List<Integer> fileIndexes = IntStream.range(0, input.getFiles().size()).boxed().toList();
+    FileFormat format =
+        ParquetRewrite.chooseFormat(
+            FileFormats.PARQUET, input, fileIndexes, names, rewrittenColumns);
+    List<Path> parts = new ArrayList<>();
+    for (int split = 0; split < input.getSplitCount(); split++) {
+      parts.add(target.resolveSibling("part-" + split));
+      try (RowWriter writer = format.createWriter(parts.getLast(), names)) {
+        input.readSplit(
+            split,
+            (buffer, offsets, lengths, _) ->
+                writer.writeRow(RowBuilder.copyCells(buffer, offsets, lengths)));
+      }
+    }
+    format.mergeFiles(parts, target, names);
   }
 
   private Path writeWithDuckDb(String query, String codec) throws SQLException {

@@ -97,6 +97,25 @@ class RunProcessTest {
   }
 
   @Test
+  void keepsHivePartitionsAndTheCsvDialect() throws IOException {
+    Path first = Files.createDirectories(directory.resolve("in/year=2025")).resolve("a.csv");
+    Path second = Files.createDirectories(directory.resolve("in/year=2026")).resolve("a.csv");
+    Files.writeString(first, ",zip,city\n0,1,Salem\n1,1,Salem\n");
+    Files.writeString(second, "sep=;\n;zip;city\nNA;1;Salm\n");
+    String arguments = "--input DIR/in --rules DIR/rules.fd --nodes 1 --null-value NA --output ";
+
+    Files.writeString(directory.resolve("rules.fd"), "zip -> city");
+    runRepair(arguments + "DIR/out");
+    Files.writeString(directory.resolve("rules.fd"), "zip -> year");
+    CommandResult refused = CommandResult.runCommand(directory, "run " + arguments + "DIR/moved");
+
+    assertThat(directory.resolve("out/year=2025/a.csv")).hasSameBinaryContentAs(first);
+    assertThat(directory.resolve("out/year=2026/a.csv")).hasContent("sep=;\n;zip;city\nNA;1;Salem");
+    assertThat(refused.assertExitCode(2).stderr()).contains("partition column \"year\"");
+    assertThat(directory.resolve("moved")).doesNotExist();
+  }
+
+  @Test
   void repairsHospitalIdenticallyOnThreeAndSevenNodes() throws IOException {
     Path dataset = DATASETS.resolve("hospital");
     List<String> repaired = repairDataset(dataset, 3);

@@ -1,0 +1,168 @@
+package dev.fdrepair.cli.file;
+
+import static org.apache.parquet.schema.PrimitiveType.PrimitiveTypeName.BINARY;
+import static org.apache.parquet.schema.PrimitiveType.PrimitiveTypeName.DOUBLE;
+import static org.apache.parquet.schema.PrimitiveType.PrimitiveTypeName.FIXED_LEN_BYTE_ARRAY;
+import static org.apache.parquet.schema.PrimitiveType.PrimitiveTypeName.FLOAT;
+import static org.apache.parquet.schema.PrimitiveType.PrimitiveTypeName.INT32;
+import static org.apache.parquet.schema.PrimitiveType.PrimitiveTypeName.INT64;
+
+import dev.fdrepair.core.Value;
+import java.math.BigDecimal;
+import java.math.BigInteger;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import org.apache.parquet.schema.LogicalTypeAnnotation;
+import org.apache.parquet.schema.LogicalTypeAnnotation.DecimalLogicalTypeAnnotation;
+import org.apache.parquet.schema.LogicalTypeAnnotation.IntLogicalTypeAnnotation;
+import org.apache.parquet.schema.LogicalTypeAnnotation.TimestampLogicalTypeAnnotation;
+import org.apache.parquet.schema.LogicalTypeAnnotation.UnknownLogicalTypeAnnotation;
+import org.apache.parquet.schema.PrimitiveType;
+import org.apache.parquet.schema.PrimitiveType.PrimitiveTypeName;
+import org.apache.parquet.schema.Type;
+import org.apache.parquet.schema.Type.Repetition;
+import org.apache.parquet.schema.Types;
+
+/**
+ * The types that one column has in the Parquet files of an input. For example, pandas writes
+ * integers as doubles in a part that has a NULL, and gives no type to a part that has only NULLs.
+ *
+ * @param types the distinct types, nullable and with one name
+ */
+record ParquetColumnTypes(List<Type> types) {
+  private static final String NAME = "column";
+  private static final int INT64_DIGITS = 20;
+  private static final Type STRING = createStringType(NAME);
+  private static final Type UNANNOTATED_BINARY = Types.optional(BINARY).named(NAME);
+
+  static ParquetColumnTypes of(List<Type> fileTypes) {
+    List<Type> valueTypes =
+        fileTypes.stream()
+            .filter(
+                type -> !(type.getLogicalTypeAnnotation() instanceof UnknownLogicalTypeAnnotation))
+            .toList();
+    return new ParquetColumnTypes(
+        (valueTypes.isEmpty() ? fileTypes : valueTypes)
+            .stream().map(type -> toNullable(type, NAME)).distinct().toList());
+  }
+
+  static Type createStringType(String name) {
+    return Types.optional(BINARY).as(LogicalTypeAnnotation.stringType()).named(name);
+  }
+
+  static Type toNullable(Type type, String name) {
+    Repetition repetition =
+        type.isRepetition(Repetition.REPEATED) ? Repetition.REPEATED : Repetition.OPTIONAL;
+    if (type instanceof PrimitiveType primitive) {
+      return Types.primitive(primitive.getPrimitiveTypeName(), repetition)
+          .length(hasPhysicalType(type, FIXED_LEN_BYTE_ARRAY) ? primitive.getTypeLength() : 0)
+          .as(type.getLogicalTypeAnnotation())
+          .named(name);
+    }
+    return Types.buildGroup(repetition)
+        .as(type.getLogicalTypeAnnotation())
+        .addFields(type.asGroupType().getFields().toArray(Type[]::new))
+        .named(name);
+  }
+
+  static boolean isNumber(Type type) {
+    return isInteger(type)
+        || isFloatingPoint(type)
+        || type.getLogicalTypeAnnotation() instanceof DecimalLogicalTypeAnnotation;
+  }
+
+  static boolean isFinite(String number) {
+    return Character.isDigit(number.charAt(number.length() - 1));
+  }
+
+  /** Returns a codec for one of the types, with which equal values have one text in all files. */
+  ParquetCodec createCodec(PrimitiveType type) {
+    if (types.contains(STRING) && toNullable(type, NAME).equals(UNANNOTATED_BINARY)) {
+      return ParquetCodec.of(STRING.asPrimitiveType());
+    }
+    ParquetCodec codec = ParquetCodec.of(type);
+    return isNumber(type) && types.stream().filter(ParquetColumnTypes::isNumber).count() > 1
+        ? new ParquetCodec(
+            codec.reader().andThen(ParquetColumnTypes::normalizeNumber), codec.writer())
+        : codec;
+  }
+
+  /** Returns a type for the values of all files, or a string if the types are unrelated. */
+  Type getCommonType(String name) {
+    if (types.size() == 1) {
+      return toNullable(types.getFirst(), name);
+    }
+    if (types.stream().allMatch(ParquetColumnTypes::isNumber)) {
+      return getCommonNumberType(name);
+    }
+    List<TimestampLogicalTypeAnnotation> timestamps =
+        listAnnotations(TimestampLogicalTypeAnnotation.class);
+    if (timestamps.size() == types.size()
+        && timestamps.stream()
+                .map(TimestampLogicalTypeAnnotation::isAdjustedToUTC)
+                .distinct()
+                .count()
+            == 1) {
+      return Types.optional(INT64)
+          .as(
+              Collections.max(
+                  timestamps, Comparator.comparing(TimestampLogicalTypeAnnotation::getUnit)))
+          .named(name);
+    }
+    return createStringType(name);
+  }
+
+  private Type getCommonNumberType(String name) {
+    if (types.stream().anyMatch(ParquetColumnTypes::isFloatingPoint)) {
+      return Types.optional(DOUBLE).named(name);
+    }
+    List<DecimalLogicalTypeAnnotation> decimals =
+        listAnnotations(DecimalLogicalTypeAnnotation.class);
+    if (decimals.isEmpty()
+        && !listAnnotations(IntLogicalTypeAnnotation.class)
+            .contains(LogicalTypeAnnotation.intType(Long.SIZE, false))) {
+      return Types.optional(INT64).named(name);
+    }
+    int integerDigits = decimals.size() < types.size() ? INT64_DIGITS : 0;
+    int scale = 0;
+    for (DecimalLogicalTypeAnnotation decimal : decimals) {
+      integerDigits = Math.max(integerDigits, decimal.getPrecision() - decimal.getScale());
+      scale = Math.max(scale, decimal.getScale());
+    }
+    return Types.optional(FIXED_LEN_BYTE_ARRAY)
+        .length(BigInteger.TEN.pow(integerDigits + scale).toByteArray().length)
+        .as(LogicalTypeAnnotation.decimalType(scale, integerDigits + scale))
+        .named(name);
+  }
+
+  private <T> List<T> listAnnotations(Class<T> annotationClass) {
+    return types.stream()
+        .map(Type::getLogicalTypeAnnotation)
+        .filter(annotationClass::isInstance)
+        .map(annotationClass::cast)
+        .toList();
+  }
+
+  private static Value normalizeNumber(Value number) {
+    String text = number.toString();
+    return isFinite(text)
+        ? Value.of(new BigDecimal(text).stripTrailingZeros().toPlainString())
+        : number;
+  }
+
+  private static boolean isInteger(Type type) {
+    LogicalTypeAnnotation annotation = type.getLogicalTypeAnnotation();
+    return (hasPhysicalType(type, INT32) || hasPhysicalType(type, INT64))
+        && (annotation == null || annotation instanceof IntLogicalTypeAnnotation);
+  }
+
+  private static boolean isFloatingPoint(Type type) {
+    return hasPhysicalType(type, FLOAT) || hasPhysicalType(type, DOUBLE);
+  }
+
+  private static boolean hasPhysicalType(Type type, PrimitiveTypeName physicalType) {
+    return type instanceof PrimitiveType primitive
+        && primitive.getPrimitiveTypeName() == physicalType;
+  }
+}

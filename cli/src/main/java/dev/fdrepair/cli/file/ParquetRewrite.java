@@ -1,0 +1,201 @@
+package dev.fdrepair.cli.file;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.collect.Iterables;
+import com.google.common.collect.Lists;
+import dev.fdrepair.core.Value;
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.apache.parquet.format.ColumnChunk;
+import org.apache.parquet.format.FieldRepetitionType;
+import org.apache.parquet.format.RowGroup;
+import org.apache.parquet.format.SchemaElement;
+import org.apache.parquet.hadoop.ParquetFileWriter;
+import org.apache.parquet.schema.Type;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Writes the rows of Parquet files to one file, from one part per split. Only the columns that have
+ * a rewrite, or different types in the sources, are encoded into the parts. The merge copies the
+ * other column chunks from the sources byte for byte.
+ */
+public final class ParquetRewrite implements FileFormat {
+  private static final String SPARK_SCHEMA_KEY = "org.apache.spark.sql.parquet.row.metadata";
+
+  private final List<Source> sources = new ArrayList<>();
+
+  /** The output type of each encoded column, by output index. */
+  private final Map<Integer, Type> encodedTypes = new LinkedHashMap<>();
+
+  /** {@code fieldIndexes} has the file's field for each output column, or -1 if it has none. */
+  private record Source(ParquetFile file, ParquetFooter footer, List<Integer> fieldIndexes) {
+    List<SchemaElement> getSchemaElements(int column) {
+      int field = fieldIndexes.get(column);
+      return field < 0 ? List.of() : footer.getSchemaElements(field);
+    }
+  }
+
+  private ParquetRewrite(
+      InputFiles input,
+      List<Integer> fileIndexes,
+      List<String> columnNames,
+      Set<Integer> rewrittenColumns) {
+    List<Integer> columns = input.getColumnMapping(fileIndexes.getFirst());
+    for (int fileIndex : fileIndexes) {
+      var file = (ParquetFile) input.getFiles().get(fileIndex);
+      List<Integer> storedColumns =
+          input.getColumnMapping(fileIndex).subList(0, file.getColumnNames().size());
+      sources.add(
+          new Source(
+              file,
+              ParquetFooter.readFooter(file.getPath()),
+              columns.stream().map(storedColumns::indexOf).toList()));
+    }
+    for (int column = 0; column < columnNames.size(); column++) {
+      int outputColumn = column;
+      List<List<SchemaElement>> storedTypes =
+          sources.stream()
+              .map(source -> source.getSchemaElements(outputColumn))
+              .distinct()
+              .toList();
+      String name = columnNames.get(column);
+      if (storedTypes.contains(List.<SchemaElement>of())) {
+        encodedTypes.put(column, ParquetColumnTypes.createStringType(name));
+      } else if (storedTypes.size() > 1 || rewrittenColumns.contains(columns.get(column))) {
+        encodedTypes.put(
+            column, sources.getFirst().file.getColumnTypes(column).getCommonType(name));
+      }
+    }
+  }
+
+  /**
+   * Returns a rewrite if {@code format} and the files are Parquet, and otherwise {@code format}.
+   *
+   * @param columnNames the columns of the first file, with or without its partition columns
+   * @param rewrittenColumns the indexes in {@code input} of the columns that have a rewrite
+   */
+  public static FileFormat chooseFormat(
+      FileFormat format,
+      InputFiles input,
+      List<Integer> fileIndexes,
+      List<String> columnNames,
+      Set<Integer> rewrittenColumns) {
+    return format instanceof ParquetFormat
+            && fileIndexes.stream()
+                .allMatch(index -> input.getFiles().get(index) instanceof ParquetFile)
+        ? new ParquetRewrite(input, fileIndexes, columnNames, rewrittenColumns)
+        : format;
+  }
+
+  @Override
+  public String getExtension() {
+    return FileFormats.PARQUET.getExtension();
+  }
+
+  @Override
+  public RowWriter createWriter(Path file, List<String> columnNames) {
+    List<Integer> columns = List.copyOf(encodedTypes.keySet());
+    // A Parquet file needs at least one column.
+    RowWriter writer =
+        ParquetFormat.createTypedWriter(
+            file,
+            columns.isEmpty()
+                ? List.of(ParquetColumnTypes.createStringType("unused"))
+                : List.copyOf(encodedTypes.values()),
+            ParquetFormat.UNLIMITED_ROW_GROUP_BYTES);
+    return new RowWriter() {
+      @Override
+      public void writeRow(List<@Nullable Value> cells) {
+        writer.writeRow(Lists.<Integer, @Nullable Value>transform(columns, cells::get));
+      }
+
+      @Override
+      public void close() {
+        writer.close();
+      }
+    };
+  }
+
+  @Override
+  public void mergeFiles(List<Path> parts, Path target, List<String> columnNames)
+      throws IOException {
+    ParquetFooter footer =
+        createFooter(ParquetFooter.readFooter(parts.getFirst()), columnNames.size());
+    Files.write(target, ParquetFileWriter.MAGIC);
+    try (FileChannel output = FileChannel.open(target, StandardOpenOption.WRITE)) {
+      output.position(output.size());
+      Iterator<Path> partPaths = parts.iterator();
+      for (Source source : sources) {
+        for (int split = 0; split < source.file.getSplitCount(); split++) {
+          ParquetFooter part = ParquetFooter.readFooter(partPaths.next());
+          if (part.metadata().getNum_rows() > 0) {
+            footer.addRowGroup(mergeRowGroup(source, split, part, columnNames.size(), output));
+          }
+          Files.delete(part.file());
+        }
+      }
+      footer.writeFooter(output);
+    }
+  }
+
+  /** Returns a footer without row groups. It omits the metadata that describes another schema. */
+  private ParquetFooter createFooter(ParquetFooter part, int columnCount) {
+    Source first = sources.getFirst();
+    List<List<SchemaElement>> fields = new ArrayList<>();
+    boolean hasChangedType = false;
+    int partField = 0;
+    for (int column = 0; column < columnCount; column++) {
+      List<SchemaElement> elements = first.getSchemaElements(column);
+      Type type = encodedTypes.get(column);
+      if (type != null) {
+        if (elements.isEmpty()
+            || !type.equals(
+                ParquetColumnTypes.toNullable(first.file.getType(column), type.getName()))) {
+          hasChangedType |= !elements.isEmpty();
+          elements = part.getSchemaElements(partField);
+        } else if (elements.getFirst().getRepetition_type() == FieldRepetitionType.REQUIRED) {
+          elements = elements.stream().map(SchemaElement::deepCopy).toList();
+          elements.getFirst().setRepetition_type(FieldRepetitionType.OPTIONAL);
+        }
+        partField++;
+      }
+      fields.add(elements);
+    }
+    ParquetFooter footer = first.footer.createEmptyCopy(fields);
+    if (hasChangedType) {
+      footer.removeKeyValues(_ -> true);
+    } else if (columnCount > first.file.getColumnNames().size()) {
+      footer.removeKeyValues(SPARK_SCHEMA_KEY::equals);
+    }
+    return footer;
+  }
+
+  private RowGroup mergeRowGroup(
+      Source source, int split, ParquetFooter part, int columnCount, FileChannel output)
+      throws IOException {
+    long rowCount = Iterables.getOnlyElement(part.getRowGroups()).getNum_rows();
+    List<ColumnChunk> chunks = new ArrayList<>();
+    int partField = 0;
+    for (int column = 0; column < columnCount; column++) {
+      chunks.addAll(
+          encodedTypes.containsKey(column)
+              ? part.copyChunks(0, partField++, output)
+              : source.footer.copyChunks(split, source.fieldIndexes.get(column), output));
+    }
+    long byteCount =
+        chunks.stream()
+            .mapToLong(chunk -> requireNonNull(chunk.getMeta_data()).getTotal_uncompressed_size())
+            .sum();
+    return new RowGroup(chunks, byteCount, rowCount);
+  }
+}
