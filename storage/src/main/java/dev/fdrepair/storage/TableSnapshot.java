@@ -16,10 +16,13 @@ import dev.fdrepair.storage.history.HistoryColumn;
 import dev.fdrepair.storage.segment.PrimaryKey;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -46,13 +49,7 @@ public final class TableSnapshot {
   }
 
   TableSnapshot(TableFiles files, LayerStack layers) {
-    this(
-        files,
-        layers,
-        Suppliers.memoize(() ->
-            layers.mergeLayers(files).segments().stream()
-                .map(segment -> segment.withRepairPosition(layers.getRepairPosition()))
-                .toList()));
+    this(files, layers, mergeOnFirstUse(layers, () -> layers.mergeLayers(files).segments()));
   }
 
   private TableSnapshot(
@@ -60,6 +57,14 @@ public final class TableSnapshot {
     this.files = files;
     this.layers = layers;
     this.segments = segments;
+  }
+
+  private static Supplier<List<TableSegment>> mergeOnFirstUse(
+      LayerStack layers, Supplier<List<TableSegment>> merge) {
+    return Suppliers.memoize(() ->
+        merge.get().stream()
+            .map(segment -> segment.withRepairPosition(layers.getRepairPosition()))
+            .toList());
   }
 
   /** Returns the row's cells in {@code columns}, or null if no row has {@code key}. */
@@ -74,6 +79,38 @@ public final class TableSnapshot {
    */
   public List<RowBatch> getBatches() {
     return List.copyOf(segments.get());
+  }
+
+  /**
+   * Returns a snapshot whose batches are only the first or the last durable segments, enough for
+   * {@code rowShare} of the rows. Its merge reads no other segment of the base.
+   */
+  public TableSnapshot selectSegments(double rowShare, boolean startsAtEnd) {
+    return new TableSnapshot(
+        files, layers, mergeOnFirstUse(layers, () -> mergeSegments(rowShare, startsAtEnd)));
+  }
+
+  private List<TableSegment> mergeSegments(double rowShare, boolean startsAtEnd) {
+    LayerStack remainder = layers.skipMergedLayers();
+    List<TableSegment> merged = remainder.base().segments();
+    double missingRowCount =
+        rowShare * merged.stream().mapToDouble(TableSegment::getRowCount).sum();
+    Set<BaseSegment> selected = new HashSet<>();
+    for (TableSegment segment : startsAtEnd ? merged.reversed() : merged) {
+      if (missingRowCount > 0 && segment.base().isDurable()) {
+        selected.add(segment.base());
+        missingRowCount -= segment.getRowCount();
+      }
+    }
+    // The keys of the other segments look like inserts, which go to new segments and are dropped.
+    UnaryOperator<List<TableSegment>> filter =
+        all -> all.stream().filter(segment -> selected.contains(segment.base())).toList();
+    for (Overlay overlay : remainder.overlays()) {
+      merged =
+          LayerMerger.mergeOverlay(files, new SegmentList(filter.apply(merged)), overlay)
+              .segments();
+    }
+    return filter.apply(merged);
   }
 
   /** Returns a range for each of {@link #getBatches} that another replica can have too. */

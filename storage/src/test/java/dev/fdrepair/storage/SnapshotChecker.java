@@ -8,6 +8,7 @@ import dev.fdrepair.core.table.ColumnIndex;
 import dev.fdrepair.core.table.ColumnVector;
 import dev.fdrepair.core.table.RowBatch;
 import dev.fdrepair.core.table.RowHistory;
+import dev.fdrepair.storage.TableSnapshot.RowRange;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -21,6 +22,30 @@ import java.util.stream.IntStream;
 /** Compares everything that a scan of a snapshot can read with a {@link TableModel}. */
 record SnapshotChecker(StoreFixture fixture, TableModel expected, SplittableRandom random) {
   void checkSnapshot(TableSnapshot snapshot) {
+    // Selected first, so that it cannot reuse the merges of the whole snapshot.
+    TableSnapshot selection = snapshot.selectSegments(0.4, fixture.position % 2 == 0);
+    List<RowRange> offeredRanges = selection.listDurableRanges();
+    assertThat(checkRows(snapshot)).hasSize(expected.rows.size());
+
+    List<RowRange> movedRanges =
+        offeredRanges.stream()
+            .filter(snapshot.listDurableRanges()::contains)
+            .map(range -> new RowRange(range.segmentId(), range.endRow() / 4, range.endRow()))
+            .toList();
+    Set<List<Value>> keys =
+        new SnapshotChecker(fixture, expected, new SplittableRandom(fixture.position))
+            .checkRows(selection.retainRanges(movedRanges));
+    for (RowBatch batch : snapshot.removeRanges(movedRanges).getBatches()) {
+      assertThat(
+              StoreFixture.streamLiveRows(batch)
+                  .allMatch(row -> keys.add(fixture.readKey(batch, row))))
+          .isTrue();
+    }
+    assertThat(keys).hasSize(expected.rows.size());
+  }
+
+  /** Returns the keys of the snapshot's batches. */
+  private Set<List<Value>> checkRows(TableSnapshot snapshot) {
     long baseline = random.nextLong(fixture.position + 1);
     List<BitSet> changedRows = snapshot.getRowsChangedAfter(baseline);
     List<List<BitSet>> changedCells = snapshot.getCellsWrittenAfter(baseline);
@@ -48,9 +73,8 @@ record SnapshotChecker(StoreFixture fixture, TableModel expected, SplittableRand
       checkBulkReads(batch, column);
       checkIndex(batch, column);
     }
-    assertThat(snapshot.getRowCount())
-        .isEqualTo(expected.rows.size())
-        .isEqualTo(scannedKeys.size());
+    assertThat(snapshot.getRowCount()).isEqualTo(scannedKeys.size());
+    return scannedKeys;
   }
 
   private void checkHistory(RowBatch batch, int row, List<TableModel.ModelCell> cells) {

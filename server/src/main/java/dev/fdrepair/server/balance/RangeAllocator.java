@@ -19,9 +19,6 @@ final class RangeAllocator {
 
   /**
    * Returns up to {@code rowCount} rows of {@code segmentIds} that no earlier call has returned.
-   *
-   * @param startsAtEnd differs between the secondaries, so that each reads the same segments in
-   *     every pass and finds them in its page cache
    */
   List<RowRange> allocateRows(Set<HashCode> segmentIds, long rowCount, boolean startsAtEnd) {
     List<RowRange> ranges = new ArrayList<>();

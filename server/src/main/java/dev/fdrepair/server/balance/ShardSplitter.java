@@ -29,7 +29,9 @@ final class ShardSplitter {
   private final Map<Integer, RangeAllocator> allocatorsByShard = new TreeMap<>();
   private final Outbox outbox;
 
-  /** Each part of {@code share} has a whole shard. */
+  /**
+   * In {@code share}, a primary has the whole shard, and a secondary the segments that it offers.
+   */
   ShardSplitter(WorkerShare share, WorkPlan plan) {
     this.share = share;
     this.plan = plan;
@@ -65,7 +67,7 @@ final class ShardSplitter {
             .allocateRows(
                 offeredRanges.stream().map(RowRange::segmentId).collect(Collectors.toSet()),
                 Math.round(rowCount * plan.getRowShare(shard, planWorker)),
-                plan.getWorkers(shard).getLast() == planWorker);
+                plan.startsAtEnd(shard, planWorker));
     sendRanges(secondary, part, ranges);
   }
 

@@ -115,8 +115,13 @@ public final class WorkBalancer {
     List<Part> parts = new ArrayList<>();
     for (Part part : readableParts) {
       int primary = plan.getWorkers(part.shardNumber()).getFirst();
-      if (primary == worker || plan.getRowShare(part.shardNumber(), worker) > 0) {
-        parts.add(part.withPrimaryWorker(remainingWorkers.indexOf(primary)));
+      double rowShare = plan.getRowShare(part.shardNumber(), worker);
+      Part plannedPart = part.withPrimaryWorker(remainingWorkers.indexOf(primary));
+      if (primary == worker) {
+        parts.add(plannedPart);
+      } else if (rowShare > 0) {
+        boolean startsAtEnd = plan.startsAtEnd(part.shardNumber(), worker);
+        parts.add(plannedPart.withSnapshot(part.snapshot().selectSegments(rowShare, startsAtEnd)));
       }
     }
     exchange.retainWorkers(remainingWorkers);

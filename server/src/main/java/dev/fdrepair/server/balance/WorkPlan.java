@@ -114,6 +114,14 @@ final class WorkPlan {
     return (double) tasks.count(worker) / tasks.size();
   }
 
+  /**
+   * The two secondaries of a shard start at opposite ends of its segments, so that each reads the
+   * same ones in every pass.
+   */
+  boolean startsAtEnd(int shard, int worker) {
+    return getWorkers(shard).getLast() == worker;
+  }
+
   /** Whether {@code worker} reads rows of a shard that the coordinator assigned to another one. */
   boolean receivesRows(int worker) {
     return receivedTaskCounts[worker] > 0;

@@ -8,7 +8,7 @@
  * <ol>
  *   <li>Each worker measures its speed, and all share their {@code WorkerReport}s.
  *   <li>Each computes the same {@code WorkPlan}. A very slow worker leaves the job here.
- *   <li>A secondary tells the primary which segments it has.
+ *   <li>A secondary merges recent writes into enough segments for its share, and offers those.
  *   <li>The primary responds with row ranges of the segments that both have, and omits them itself.
  * </ol>
  *
