@@ -1,8 +1,8 @@
 package dev.fdrepair.repair.count;
 
 /**
- * This worker's selected rows of one group. The key and the summary may be decoded on each call, so
- * that a large result consists of few objects. Any thread may read it.
+ * This worker's selected rows of one group. The key, the summary and the rows may be decoded on
+ * each call, so that a large result consists of few objects. Any thread may read it.
  */
 public interface GroupRows {
   Determinant determinant();

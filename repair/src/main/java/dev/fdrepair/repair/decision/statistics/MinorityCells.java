@@ -134,11 +134,12 @@ public final class MinorityCells {
     for (int index = start; index < Math.min(groups.size(), start + GROUPS_PER_TASK); index++) {
       GroupRows group = groups.get(index);
       GroupSummary summary = group.summary();
+      int[] rows = group.rows();
       for (int column : rules.getDependents(group.determinant().index())) {
-        for (int i = 0; summary.isViolated(column) && i < group.rows().length; i++) {
-          Value value = rules.getTable().getValue(group.rows()[i], column);
+        for (int i = 0; summary.isViolated(column) && i < rows.length; i++) {
+          Value value = rules.getTable().getValue(rows[i], column);
           if (summary.isDissenting(column, value)) {
-            chunk.rows.add(group.rows()[i]);
+            chunk.rows.add(rows[i]);
             chunk.groupIndexes.add(index);
             chunk.columns.add(column);
             chunk.values.add(value);
