@@ -63,3 +63,19 @@ small round takes 20 to 25 ms and a direct one at least 0.3 s.
 - A chunk was first given up after 20 tries, about a minute. On 400 machines, single links between live
   machines failed for longer than that, and a new attempt with the same workers gains nothing. Requests
   are now relayed; see [broken-links.md](broken-links.md).
+
+## Fewer acknowledgements, and open connections
+
+These changes follow from the costs above. None has been measured by itself on separate machines.
+
+- At 400 workers a bundle exceeds 4 KiB from 200 bytes per pair on, and its acknowledgement doubled its cost.
+  Messages of up to 64 KiB, and 4 MiB per round, are now one-way. The estimate is 13 ms for each such round.
+- After a round with over 0.4 s of computation, the previous round's one-way messages were all sent again. The
+  sender now asks whether a message is missing.
+- A node with a large table pings each peer once in 24 s. That moves the first pass's 800 handshakes per node,
+  at 400 nodes, out of the timed section, and keeps idle links from being forgotten. The estimated cost is 1.2%
+  of a core at 400 nodes and 3% at 1,000. The coordinator's calls use the same connections.
+
+Copies were left alone: by estimate they cost under 1 ns per byte, against 8 to 27 ns in the network. Encoding a
+patch's decision records in parallel gained nothing (staging 156,000 rewrites per node took 0.55 and 0.68 s before,
+and 0.56 and 0.63 s after, on a shared machine), and was removed.

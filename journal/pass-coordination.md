@@ -6,6 +6,8 @@ A pass over 10 million rows has a budget of 2.5 s, so its fixed cost must be ten
 400 nodes the coordinator must notice a lost node quickly, and yet must not restart the pass whenever
 one of 400 JVMs pauses.
 
+[work-balancing.md](work-balancing.md) has the later changes: reading followers, and detecting a lost machine sooner.
+
 ## Detecting completion and loss
 
 | Option | Result |

@@ -1,0 +1,80 @@
+# Slow and lost machines
+
+## Problem
+
+Every round waits for the slowest worker. On 128 machines the median node was idle for 25 of 52 core-seconds,
+and one slow machine took a pass from 33 to 49 s ([scale-runs.md](scale-runs.md)). A destroyed machine cost 8 to
+9.5 s of silence and the whole attempt. The goals are at most 25% for one machine at a quarter of its speed, and
+at most 8 s for a machine lost late in a pass of about 10 s.
+
+## Dividing the work
+
+| Question | Chosen | Not built, and why |
+|---|---|---|
+| Unit of work | A row range of a segment whose file name and deleted rows are equal on both replicas | Ranges of key hashes need no negotiation, but a tenth of a shard then touches all of its pages and dictionaries |
+| When | Once, before the scan | Work stealing during the scan. A worker's rows are also its share of every later phase, and the engine addresses them by a fixed index |
+| Speed | A probe of 150 ms in each pass | The last pass's busy times, which a first pass lacks and which miss a recent change |
+| The probe's work | zlib, which is native | A Java loop measures the state of the compiler |
+| A very slow node | Leaves after the first round | With a small weight it still forwards bundles and handles every round's messages |
+| Parts of a patch | Encoded by the reader, sent in one round, concatenated by the primary | Several files per shard would change the commit protocol and the rewrite log |
+
+Followers learn of a commit up to 0.7 s late, which had ruled them out before. A leader now updates them at the
+start of the probe, and one that lacks the marker after 300 ms takes no rows.
+
+Single runs at `30b6c3c` with six unpinned nodes on a shared machine, 3 million insurer rows, and nodes slowed by
+`SIGSTOP` duty cycles:
+
+| Speeds | Equal shares | Balanced |
+|---|--:|--:|
+| Equal | 3.4 s | 3.3 s |
+| One node at 0.25 | 9.7 s | 3.3 s |
+| 0.5 to 1 | 4.4 s | 4.1 s |
+
+### On 16 separate machines
+
+Two first passes over 160 million rows, which did not get past inference, give only indirect evidence. A node's
+real speed is taken as its rows divided by its busy time in the screen. The ratios are calculated from those speeds.
+
+| | Directly after the load | After a restart |
+|---|--:|--:|
+| Probe, MB/s | 28 to 190 | 72 to 137 |
+| Fastest / slowest real speed, without the node that left | 2.3 | 2.2 |
+| Slowest node / perfect division: equal shares | 1.51 | 1.83 |
+| ... shares by capped speed, as built | 1.44 | 1.26 |
+| ... by its square root | 1.32 | 1.49 |
+| ... by the uncapped speed to the power 0.7 | 1.31 | 1.32 |
+
+After the load, its files were still being replicated, and the probe exaggerated the differences. Two runs do not
+justify an exponent. Correcting the probe by the busy times of earlier passes is untried.
+
+### Wrong guesses
+
+- A secondary first opened the whole shard. That merged the recent writes into all of its segments, none of them
+  cached. Two inspected nodes read 0.9 and 1.3 GB in `open`, which took 2.5 s, and 6 s after a restart. A secondary
+  now merges only the segments that it offers. The gain is not yet measured on separate machines.
+- The first planner took the shortest chain, so one follower received a leaving node's whole shard. Chains now
+  cost more for each task that a worker has already received, which splits the shard between both.
+- Moved rows seemed to need prefetching. A cold mapped file was read at 3 GB/s on the development machine, and
+  at 1.7 GB/s with `MADV_WILLNEED`.
+- The probe counts all CPU time of the process, so that a compaction does not look like a slow machine. An unpinned
+  process that was stopped for 75% of the time then measured 0.4 to 0.6 of the median, probably because its other
+  threads ran on further cores. The cores are now capped, and the benchmark pins its nodes.
+
+## Losing a machine
+
+A timeout cannot be short, because JVMs pause for seconds, and a false restart costs the attempt. But a paused
+process's kernel still accepts TCP connections. Each worker therefore connects to its two neighbors four times a
+second, and the coordinator gives a node up when both report six failures in a row. The next attempt reads
+followers, because waiting for the elections would take longer than the detection.
+
+One run on six local nodes with 2 million rows, on a shared machine: a node was stopped and its accept queue filled,
+so that its kernel dropped connections. The next attempt began 1.7 s later. The pass took 6.4 s instead of 2.4 to 2.7.
+
+**The goal is met only for a loss in about the first 6 s of an attempt, or after the machine has staged its
+patches.** By extrapolation, a loss after 9 s of a 10 s pass adds 11 s.
+
+| Remedy, not built | Estimate |
+|---|---|
+| Replay the lost worker from retained messages | Each node keeps 270 MB. The replacement must send the same bits, but row indexes and the order of a parallel scan differ between replicas. One worker's replay takes its whole busy time, about 6 s |
+| A checkpoint after the screen | Its logical result is the violating keys. Finding their rows again is an incremental pass at 1% dirty rows, which is no cheaper than a full one |
+| A checkpoint after each iteration of the decision engine | The one that could meet the goal: a restart repeats the screen, the count and the models, about 55% of a pass, so about 7 s. It needs `ChangeLog`, `RewriteStates`, the contested groups and the first iteration's `ErrorCounts`, by primary key, on a second replica. Every pass would pay for encoding and shipping a second patch, about 0.5 s |
