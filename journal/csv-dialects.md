@@ -21,3 +21,16 @@ file and one with terminal colour codes were rejected.
 semicolons. The second reading used to win, so the export of such a table could not be loaded again.
 Now the standard reading wins, with a notice. The cost is that a table without any comma needs
 `--skip-lines` if its title line lacks the delimiter too; a spreadsheet pads that line with delimiters.
+
+## Dialect options
+
+| Question | Choice | Rejected |
+|---|---|---|
+| `--escape`, which FastCSV lacks | A reader that translates to doubled quotes, and our own field formatting | A second CSV library for one option |
+| `--null-value` | It replaces the empty field, as in PostgreSQL | Both being NULL: `run` could not write each cell back |
+| The row index of pandas and R | `load` skips it if its sample is integers and nothing names it | Storing it: the next feed would not match a table without it |
+| A totals row | A notice | Skipping it: "Total" is also a company |
+
+78 variants of a four-row file were loaded and exported. 39 gave the clean result. In 32, only the cells or columns
+that the variant had changed differed, since cells are text. Two printed a notice and four were rejected. The totals
+row was the one silent misread, and a two-row header's message named no option; both now get a notice.

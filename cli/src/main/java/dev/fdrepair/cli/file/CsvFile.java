@@ -113,7 +113,13 @@ final class CsvFile implements TableFile {
         columnNames.stream().filter(name -> !header.fields().contains(name)).toList();
     if (!generatedNames.isEmpty()) {
       notices.add(
-          "reading the unnamed or repeated columns as " + String.join(", ", generatedNames));
+          "reading the unnamed or repeated columns as "
+              + String.join(", ", generatedNames)
+              + "; if this line is not the header, pass --skip-lines or --columns");
+    }
+    if (input.endsWithTotalsRow()) {
+      notices.add(
+          "the last line looks like a totals row but is read as data; if it is one, delete it");
     }
     return notices.stream().map(notice -> describeHeader() + ": " + notice).toList();
   }

@@ -13,6 +13,7 @@ import java.io.InputStream;
 import java.io.InputStreamReader;
 import java.io.UncheckedIOException;
 import java.nio.charset.Charset;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Iterator;
 import java.util.Optional;
@@ -36,6 +37,9 @@ record CsvInput(
     boolean hasByteOrderMark,
     Optional<Character> declaredDelimiter) {
   private static final int PREFIX_BYTES = 64;
+  private static final int SUFFIX_BYTES = 4096;
+  private static final Pattern TOTALS_ROW =
+      Pattern.compile("(?i)[\r\n]\"?(grand )?totals?:?\"?[,;\t|].*+\\s*\\z");
   private static final Pattern DELIMITER_DECLARATION =
       Pattern.compile("\uFEFF?(\"?)(?i:sep)=([\\p{Punct} \t&&[^\"#]])\\1[\r\n]");
 
@@ -97,6 +101,16 @@ record CsvInput(
           return;
         }
       }
+    } catch (IOException failure) {
+      throw createReadError(failure);
+    }
+  }
+
+  /** Whether the first field of an uncompressed file's last line is a word such as "Total". */
+  boolean endsWithTotalsRow() {
+    try (InputStream bytes = Files.newInputStream(path)) {
+      bytes.skipNBytes(Math.max(0, Files.size(path) - SUFFIX_BYTES));
+      return TOTALS_ROW.matcher(new String(bytes.readNBytes(SUFFIX_BYTES), encoding)).find();
     } catch (IOException failure) {
       throw createReadError(failure);
     }

@@ -140,6 +140,7 @@ class CsvFileTest {
         "id,a/1,\\N/ => pass --null-value '\\N'",
         "id,a/1,\"\"/ => pass --null-value '\"\"'",
         ",a,a,a_2/x,1,2,3/ => columns as column_1, a_3",
+        "id,a/1,5/Total,5/ => looks like a totals row",
         "id, a/1, x/ => those around cells are kept",
         "\"id\",\"a\"/\"1\",\"\"/ => the empty string and not NULL"
       })
@@ -200,6 +201,13 @@ class CsvFileTest {
 
     assertThat(readRows(input)).isEqualTo(CLEAN_ROWS);
     assertThat(input.getNotices()).singleElement().asString().contains("notes.txt: skipped");
+  }
+
+  @Test
+  void rejectsADeltaTable() throws IOException {
+    Files.createDirectory(directory.resolve("_delta_log"));
+
+    assertThatThrownBy(() -> readRows(directory)).hasMessageContaining("Delta table");
   }
 
   @Test
