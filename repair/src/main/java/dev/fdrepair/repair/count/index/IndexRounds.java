@@ -2,12 +2,16 @@ package dev.fdrepair.repair.count.index;
 
 import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.ListMultimap;
+import com.google.common.primitives.Longs;
 import dev.fdrepair.repair.count.codec.BitReader;
 import dev.fdrepair.repair.count.codec.RowAddresses;
 import dev.fdrepair.repair.spill.SpillableStore;
 import dev.fdrepair.repair.spill.SpillableStore.StoredArray;
+import it.unimi.dsi.fastutil.ints.IntArrays;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.Queue;
@@ -25,6 +29,16 @@ final class IndexRounds {
    */
   private static final int BUDGET_BYTES_PER_RECORD = 32;
 
+  /** A shorter scan tells nothing about a machine. */
+  private static final Duration MIN_MEASURED_SCAN_TIME = Duration.ofMillis(100);
+
+  /**
+   * Many variants offer no choice, so only this power makes the shares about proportional to speed.
+   */
+  private static final int SPEED_EXPONENT = 3;
+
+  private static final int MAX_HOLDER_WEIGHT = 1 << 16;
+
   private final CountContext context;
   private final SpillableStore recordStore;
   private final StepTimer timer;
@@ -34,6 +48,8 @@ final class IndexRounds {
   private final Queue<PartitionBuffers> freeBuffers = new ConcurrentLinkedQueue<>();
   private final ListMultimap<KeyIndex, StoredArray> representativeParts =
       ArrayListMultimap.create();
+
+  private int[] holderWeights = IntArrays.EMPTY_ARRAY;
 
   private record Partition(KeyIndex index, ScanOutput output, int number) {
     HeldPartition getHeldPart() {
@@ -62,12 +78,14 @@ final class IndexRounds {
 
   /** Returns the index of each of {@code outputs}, and releases their records. Collective. */
   List<KeyIndex> buildIndexes(List<ScanOutput> outputs) {
-    timer.finishStep("scan");
-    long[] recordCounts =
-        context
-            .exchange()
-            .reduceLongs(
-                outputs.stream().mapToLong(ScanOutput::getRecordCount).toArray(), Math::max);
+    long[] maxima =
+        Arrays.copyOf(
+            outputs.stream().mapToLong(ScanOutput::getRecordCount).toArray(),
+            outputs.size() + context.getWorkerCount());
+    maxima[outputs.size() + context.getWorkerIndex()] = measureSpeed(timer.finishStep("scan"));
+    long[] recordCounts = context.exchange().reduceLongs(maxima, Math::max);
+    holderWeights =
+        computeWeights(Arrays.copyOfRange(recordCounts, outputs.size(), recordCounts.length));
     timer.finishStep("slower scans");
     List<KeyIndex> indexes = new ArrayList<>();
     for (int i = 0; i < outputs.size(); i++) {
@@ -121,6 +139,29 @@ final class IndexRounds {
     return representatives;
   }
 
+  /** Returns this worker's rows per second, or 0 if that is unknown. */
+  private long measureSpeed(Duration scanTime) {
+    return scanTime.compareTo(MIN_MEASURED_SCAN_TIME) < 0
+        ? 0
+        : Duration.ofSeconds(context.getSnapshot().getLiveRowCount()).dividedBy(scanTime);
+  }
+
+  /**
+   * Gives faster workers more representatives, because most of the remaining work follows those.
+   */
+  private static int[] computeWeights(long[] speeds) {
+    double maxSpeed = (double) Longs.max(speeds);
+    return Arrays.stream(speeds)
+        .mapToInt(speed ->
+            speed == 0
+                ? MAX_HOLDER_WEIGHT
+                : 1
+                    + (int)
+                        (MAX_HOLDER_WEIGHT
+                            * StrictMath.pow((double) speed / maxSpeed, SPEED_EXPONENT)))
+        .toArray();
+  }
+
   private StreamRound sendEntries(List<Partition> batch) {
     return runRound(
         "entries",
@@ -141,7 +182,8 @@ final class IndexRounds {
             (partition, position, buffers) ->
                 partition
                     .getOwnedPart()
-                    .groupEntries(entries.openStreams(position), null, buffers, indexStore));
+                    .groupEntries(
+                        entries.openStreams(position), null, holderWeights, buffers, indexStore));
     StreamRound checksums =
         runRound(
             "checksums",
@@ -187,6 +229,7 @@ final class IndexRounds {
                 .groupEntries(
                     entries.openStreams(position),
                     fingerprints.openStreams(position),
+                    holderWeights,
                     buffers,
                     indexStore));
   }

@@ -8,6 +8,7 @@ import dev.fdrepair.repair.count.codec.TallyFormat;
 import dev.fdrepair.repair.spill.SpillableStore;
 import dev.fdrepair.repair.spill.SpillableStore.StoredArray;
 import dev.fdrepair.repair.table.Ranges;
+import it.unimi.dsi.fastutil.longs.LongArrays;
 import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
@@ -61,10 +62,12 @@ final class OwnedPartition {
    *
    * @param entries the streams of round 1
    * @param fingerprints the streams of round 5, or null before round 2
+   * @param holderWeights how much a deduplication prefers the entries of each holder
    */
   StreamRound.Streams groupEntries(
       BitReader[] entries,
       BitReader @Nullable [] fingerprints,
+      int[] holderWeights,
       PartitionBuffers buffers,
       SpillableStore store) {
     if (fingerprints != null && !needsFingerprints) {
@@ -85,7 +88,7 @@ final class OwnedPartition {
     if (!spec.findsDuplicates()) {
       storeVariants(buffers, indexes, store);
     }
-    markRepresentatives(sorter, indexes);
+    markRepresentatives(sorter, holderWeights, values, indexes);
     return StreamRound.Streams.writeStreams(
         buffers.writer, entries.length, holder -> writeReply(holder, indexes, buffers));
   }
@@ -234,13 +237,20 @@ final class OwnedPartition {
     }
   }
 
-  /** A pseudo-random choice gives every holder the same share of the representatives. */
-  private static int chooseRepresentative(RecordSorter sorter, int variant) {
-    int[] starts = sorter.getRunStarts();
-    return sorter
-        .getPayloads()[
-        starts[variant]
-            + Hashes.getBucket(Hashes.mixBits(variant), starts[variant + 1] - starts[variant])];
+  /** Draws two of the variant's entries, and then one of them by the weights of their holders. */
+  private int chooseRepresentative(RecordSorter sorter, int variant, long[] weightsByEntry) {
+    int start = sorter.getRunStarts()[variant];
+    int size = sorter.getRunStarts()[variant + 1] - start;
+    long random = Hashes.mixBits(variant);
+    int first = sorter.getPayloads()[start + Hashes.getBucket(random, size)];
+    if (!spec.findsDuplicates()) {
+      return first;
+    }
+    int second = sorter.getPayloads()[start + Hashes.getBucket(random << Short.SIZE, size)];
+    long draw =
+        Hashes.getBucket(
+            random << Integer.SIZE, (int) (weightsByEntry[first] + weightsByEntry[second]));
+    return draw < weightsByEntry[first] ? first : second;
   }
 
   private void storeVariants(PartitionBuffers buffers, int[] buffer, SpillableStore store) {
@@ -251,7 +261,7 @@ final class OwnedPartition {
     }
     prefixes = store.storeInts(buffer, variantCount);
     for (int variant = 0; variant < variantCount; variant++) {
-      buffer[variant] = chooseRepresentative(sorter, variant);
+      buffer[variant] = chooseRepresentative(sorter, variant, LongArrays.EMPTY_ARRAY);
     }
     representatives = store.storeInts(buffer, variantCount);
     candidates = store.storeInts(buffer, listCandidates(sorter, buffer));
@@ -269,10 +279,18 @@ final class OwnedPartition {
     return count;
   }
 
-  private static void markRepresentatives(RecordSorter sorter, int[] variantsByEntry) {
+  private void markRepresentatives(
+      RecordSorter sorter, int[] holderWeights, long[] weightsByEntry, int[] variantsByEntry) {
+    for (int holder = 0; spec.findsDuplicates() && holder < holderWeights.length; holder++) {
+      Arrays.fill(
+          weightsByEntry,
+          firstEntriesByHolder[holder],
+          firstEntriesByHolder[holder + 1],
+          holderWeights[holder]);
+    }
     Arrays.fill(variantsByEntry, 0, sorter.getRecordCount(), NO_VARIANT);
     for (int variant = 0; variant < sorter.getRunCount(); variant++) {
-      variantsByEntry[chooseRepresentative(sorter, variant)] = variant;
+      variantsByEntry[chooseRepresentative(sorter, variant, weightsByEntry)] = variant;
     }
   }
 
