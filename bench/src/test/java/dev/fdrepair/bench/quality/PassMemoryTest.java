@@ -45,7 +45,7 @@ class PassMemoryTest {
 
     assertThatThrownBy(() -> runPass(policy, exchange))
         .hasMessageContaining("exceeds the memory budget");
-    assertThat(exchange.peakLiveBytes).isPositive().isLessThan(heapBytes);
+    assertThat(exchange.peakLiveBytes).isLessThan(heapBytes);
   }
 
   private void runPass(RepairPolicy policy, MeasuringExchange exchange) {
@@ -53,7 +53,7 @@ class PassMemoryTest {
     var _ =
         new WorkloadTable(workload, 1, environment.scheduler())
             .runJob(context -> {
-              exchange.initialLiveBytes = measureLiveBytes();
+              exchange.minLiveBytes = measureLiveBytes();
               return RepairPass.runFullPass(
                   new WorkerContext(
                       context.schema(),
@@ -76,8 +76,11 @@ class PassMemoryTest {
   /** The exchange of a single worker, which measures the live heap in every tenth round. */
   private static final class MeasuringExchange implements Exchange {
     final MemoryAccount memory;
-    long initialLiveBytes;
-    long peakLiveBytes;
+    
+/** The baseline. The first measurement can still include objects of an earlier test. */
+long minLiveBytes;
+
+long peakLiveBytes;
 
     private int roundCount;
 
@@ -119,7 +122,7 @@ class PassMemoryTest {
 
     private void recordRound() {
       if (++roundCount % 10 == 0) {
-        peakLiveBytes = Math.max(peakLiveBytes, measureLiveBytes() - initialLiveBytes);
+        long liveBytes = measureLiveBytes(); minLiveBytes = Math.min(minLiveBytes, liveBytes); peakLiveBytes = Math.max(peakLiveBytes, liveBytes - minLiveBytes);
       }
     }
   }

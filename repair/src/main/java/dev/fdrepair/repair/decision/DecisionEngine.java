@@ -147,9 +147,7 @@ public final class DecisionEngine {
             new SearchRunner(counter, exchange, scheduler, memoryBudgetBytes),
             parameters,
             violations);
-    try (MemoryAccount memory = exchange.getMemory().openChild()) {
-      engine.runIterations(memory);
-    }
+    engine.runIterations();
     int sourceColumn = engine.costs.getErrorModel().getSources().column();
     return new Result(
         engine.placeholders,
@@ -157,7 +155,7 @@ public final class DecisionEngine {
         sourceColumn == RuleIndex.NONE ? OptionalInt.empty() : OptionalInt.of(sourceColumn));
   }
 
-  private void runIterations(MemoryAccount memory) {
+  private void runIterations() {
     List<Integer> dependents =
         table.getRuleSet().rules().stream().map(Rule::dependent).distinct().toList();
     var fallback =
@@ -172,12 +170,7 @@ public final class DecisionEngine {
       }
       contestedGroups.clear();
       List<GroupRows> groups = references.addViolations(violations.localGroups());
-      memory.resizeTo(
-          groups.stream()
-                  .flatMapToInt(group -> Arrays.stream(group.rows()))
-                  .collect(BitSet::new, BitSet::set, BitSet::or)
-                  .cardinality()
-              * (long) SearchRunner.BYTES_PER_ROW);
+      
       var disputes = new DisputeSet(rules, rewrites, groups);
       long[] status = shareStatus(disputes, hasProgress);
       boolean isStalled = status[HAS_PROGRESS] == 0;
