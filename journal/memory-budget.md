@@ -7,8 +7,9 @@ heaps. Cursors, `IN` lists, 30 KB writes, a `check` or a dry run each ended node
 
 - **Pools with a guaranteed and a maximum share**, not one counter. A SQL statement holds memory while
   it waits for a shard request, so with one counter full sessions would starve their own requests.
-- **Refuse, never wait.** Waiting while holding a reservation can deadlock. The price is goodput: on a
+- **Requests are refused, and never wait.** Waiting while holding a reservation can deadlock. The price is goodput: on a
   512 MiB node, 39 of 40 simultaneous `IN` lists of 45,000 keys were refused, although about four fit.
+  "Progress" below has the remedy.
 - **Raft logs are bounded in bytes.** MicroRaft keeps 2,000 entries behind a snapshot. With every other
   bound in place, 30 KB writes still ended two of three nodes, with over 7,000 entries on the heap.
   With the retained entries bounded too, 660 connections made 74,917 such writes in 60 s with no error.
@@ -22,14 +23,46 @@ heaps. Cursors, `IN` lists, 30 KB writes, a `check` or a dry run each ended node
 - **Lost attempts** are counted apart from attempts, because attempts can fail in quick succession,
   without any work, until a dead node is detected.
 
+## Progress
+
+All figures are from a shared machine, with three nodes unless stated.
+
+Consumers that grow together fill the pool and then all fail. Releasing a refused consumer's bytes at the
+refusal was rejected, because an idle session would keep the memory without the charge. Instead one
+consumer per pool, and any of at most 64 KiB, may overdraw it. A long statement's tokens are counted
+before any is kept. Scan pages start at 16 KiB, because one session's 15 cursors had needed 138 MiB.
+
+| On 512 MiB, without retries | Before | After |
+|---|---|---|
+| Sessions that open 15 cursors, of 12 | 0 or 1 | 12 |
+| `IN` lists of 45,000 keys, of 40 | 0 or 1 | 1 or 2; with its result, each takes half of the pool |
+
+## A pass's estimates
+
+`ReservingCounter` reserves for what the counter hands to a policy, so neither policy accounts for its own
+objects. Its constants were fitted to the live heap after each round, on six workloads of 60,000 rows.
+The insurer table at 30% errors reserves 1.3 to 1.5 times its sampled peak. Ten million insurer rows on
+one node of 3,600 MiB reserved 1,278 MiB, with no full collection and no pause above 88 ms.
+
+`HeapMonitor` called `System.gc()` above 88% use. Under G1 nodes run that concurrently, so it never
+produced the full collection for which the monitor waited. The call is gone, and the monitor is passive.
+
+## What heavy use on 256 MiB found
+
+| Use | Failure | Remedy |
+|---|---|---|
+| 2 MB written to each of 80 tables | From about 40 tables on, writes were refused and no compaction was due | A bound per shard |
+| Four loads at once | Three never ended: the client polled a failed attempt, whose error was `OVERLOADED` | Admission when the shard opens |
+| 100 readers of `fdrepair.rewrites` | The node ended | Their pages are reserved |
+
+A row of 66 MiB written by 0.2.0, which could not export it, is exported whole after the upgrade.
+
 ## Not done
 
-- The counter's tables, the working table's changes, disputed rows, rewrites and patch staging have no
-  reservations of their own: only 600 bytes per violating group and the measured limit, which takes
-  effect at the next reservation or round. A long step between two such points can still fill the heap.
+- A pass's rows do not spill, and its slabs do not shrink to make room for them. The first count is
+  charged as if every row were disputed, although the clear cases need less. Cell sizes come from 64 rows.
+- On 256 MiB a full job pool is about at the monitor's limit, so either can abort the pass.
 - `check` drops its forecast, then its samples, instead of computing them in key ranges.
-- Not charged: compaction buffers, `--on-nodes` readers and writers, and node-to-node frames in flight.
-- Retained snapshots keep their memtables on the heap. They are charged, so enough of them block writes.
-- Repeated loads of different columns can grow a row until compaction cannot hold it.
-- The measured limit has not been run under G1, where it requests a full collection above 88% use.
-- Idle connections, cursor eviction, refused frames, SQL refusals and the reduced `check` have no tests.
+- Not charged: a frame from another node until it is complete, unsent Raft, file and exchange frames,
+  the builders of `undo`, and the overlay merges that scans start.
+- A pass can still grow a row, by copying large values into many of its cells.

@@ -76,11 +76,11 @@ class PassMemoryTest {
   /** The exchange of a single worker, which measures the live heap in every tenth round. */
   private static final class MeasuringExchange implements Exchange {
     final MemoryAccount memory;
-    
-/** The baseline. The first measurement can still include objects of an earlier test. */
-long minLiveBytes;
 
-long peakLiveBytes;
+    /** The baseline. The first measurement can still include objects of an earlier test. */
+    long minLiveBytes;
+
+    long peakLiveBytes;
 
     private int roundCount;
 
@@ -122,7 +122,9 @@ long peakLiveBytes;
 
     private void recordRound() {
       if (++roundCount % 10 == 0) {
-        long liveBytes = measureLiveBytes(); minLiveBytes = Math.min(minLiveBytes, liveBytes); peakLiveBytes = Math.max(peakLiveBytes, liveBytes - minLiveBytes);
+        long liveBytes = measureLiveBytes();
+        minLiveBytes = Math.min(minLiveBytes, liveBytes);
+        peakLiveBytes = Math.max(peakLiveBytes, liveBytes - minLiveBytes);
       }
     }
   }

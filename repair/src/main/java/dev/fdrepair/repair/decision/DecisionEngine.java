@@ -6,7 +6,6 @@ import dev.fdrepair.core.FdRepairException;
 import dev.fdrepair.core.Timestamps;
 import dev.fdrepair.core.env.Scheduler;
 import dev.fdrepair.core.exchange.Exchange;
-import dev.fdrepair.core.memory.MemoryAccount;
 import dev.fdrepair.core.rules.Condition;
 import dev.fdrepair.core.rules.Rule;
 import dev.fdrepair.core.table.Decision;
@@ -29,7 +28,6 @@ import dev.fdrepair.repair.decision.statistics.MinorityCells;
 import dev.fdrepair.repair.decision.statistics.TableSample;
 import dev.fdrepair.repair.table.WorkingTable;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Collections;
 import java.util.LinkedHashSet;
@@ -170,7 +168,7 @@ public final class DecisionEngine {
       }
       contestedGroups.clear();
       List<GroupRows> groups = references.addViolations(violations.localGroups());
-      
+
       var disputes = new DisputeSet(rules, rewrites, groups);
       long[] status = shareStatus(disputes, hasProgress);
       boolean isStalled = status[HAS_PROGRESS] == 0;
