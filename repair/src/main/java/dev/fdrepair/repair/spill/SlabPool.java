@@ -32,6 +32,9 @@ public final class SlabPool {
   @GuardedBy("this")
   private final List<ByteBuffer> freeSlabs = new ArrayList<>();
 
+  @GuardedBy("this")
+  private long overdraftBytes;
+
   /**
    * Reserves from {@code jobMemory}, and spills beyond {@code budgetBytes} or when that refuses.
    */
@@ -55,8 +58,15 @@ public final class SlabPool {
 
   /** Reserves heap for an array that the caller can do without or can spill. */
   public synchronized boolean tryReserveBytes(long byteCount) {
-    return byteCount <= budgetBytes - memory.getReservedBytes()
+    return byteCount - overdraftBytes <= budgetBytes - memory.getReservedBytes()
         && memory.tryReserveBytes(byteCount);
+  }
+
+  /**
+   * Raises the budget by a third, or ends that, for a phase in which the job holds nothing else.
+   */
+  public synchronized void setOverdraft(boolean isAllowed) {
+    overdraftBytes = isAllowed ? budgetBytes / 3 : 0;
   }
 
   /** Reserves heap for an array that cannot spill, or throws ABORTED. */

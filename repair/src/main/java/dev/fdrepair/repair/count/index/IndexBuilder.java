@@ -41,11 +41,13 @@ public final class IndexBuilder {
       return Map.of();
     }
     Map<Grouping, KeyIndex> indexes = new HashMap<>();
+    context.slabs().setOverdraft(true);
     for (KeyIndex index :
         new IndexBuilder(context)
             .buildIndexes(new KeySample(context).estimateStatistics(groupings))) {
       indexes.put(index.getSpec().grouping(), index);
     }
+    context.slabs().setOverdraft(false);
     context.slabs().discardFreeSlabs();
     return indexes;
   }

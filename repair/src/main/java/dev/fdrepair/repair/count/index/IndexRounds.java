@@ -3,6 +3,7 @@ package dev.fdrepair.repair.count.index;
 import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.ListMultimap;
 import com.google.common.primitives.Longs;
+import dev.fdrepair.core.env.Scheduler;
 import dev.fdrepair.repair.count.codec.BitReader;
 import dev.fdrepair.repair.count.codec.RowAddresses;
 import dev.fdrepair.repair.spill.SpillableStore;
@@ -15,19 +16,24 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Runs the rounds that turn the records of all workers into indexes. The partitions of all indexes
- * share their rounds, unless their messages would exceed the memory budget. The pass task owns it.
+ * share their rounds, in batches that fit in the memory budget. The pass task owns it.
  */
 final class IndexRounds {
   /**
    * The budget for each record in a round. Its stream, sent message and received message take less.
    */
   private static final int BUDGET_BYTES_PER_RECORD = 32;
+
+  // Smaller batches would overlap more, but their rounds and messages cost more than that gains.
+  private static final long MIN_BATCH_RECORD_COUNT = 6_000_000;
+  private static final long MIN_RECORDS_PER_MESSAGE = 32_000;
 
   /** A shorter scan tells nothing about a machine. */
   private static final Duration MIN_MEASURED_SCAN_TIME = Duration.ofMillis(100);
@@ -43,7 +49,7 @@ final class IndexRounds {
   private final SpillableStore recordStore;
   private final StepTimer timer;
   private final SpillableStore indexStore;
-  private final SpillableStore fingerprintStore;
+
   private final SpillableStore representativeStore;
   private final Queue<PartitionBuffers> freeBuffers = new ConcurrentLinkedQueue<>();
   private final ListMultimap<KeyIndex, StoredArray> representativeParts =
@@ -61,6 +67,11 @@ final class IndexRounds {
     }
   }
 
+  private record EncodedBatch(
+      List<Partition> partitions,
+      List<StreamRound.Streams> entries,
+      SpillableStore fingerprintStore) {}
+
   /** The work on one partition between two rounds. {@code position} identifies its streams. */
   @FunctionalInterface
   private interface Step<R> {
@@ -72,7 +83,6 @@ final class IndexRounds {
     this.context = context;
     this.recordStore = recordStore;
     indexStore = new SpillableStore(context.slabs());
-    fingerprintStore = new SpillableStore(context.slabs());
     representativeStore = new SpillableStore(context.slabs());
   }
 
@@ -105,23 +115,7 @@ final class IndexRounds {
                     .get(i)
                     .buildSplitEntries(outputs.get(i), new PartitionBuffers(), indexStore));
 
-    List<Partition> batch = new ArrayList<>();
-    long batchRecordCount = 0;
-    for (int i = 0; i < indexes.size(); i++) {
-      int partitionCount = indexes.get(i).getLayout().getPartitionCount();
-      for (int number = 0; number < partitionCount; number++) {
-        if (batchRecordCount > context.options().memoryBudgetBytes() / BUDGET_BYTES_PER_RECORD) {
-          finishRounds(batch, sendEntries(batch));
-          batch.clear();
-          batchRecordCount = 0;
-        }
-        batch.add(new Partition(indexes.get(i), outputs.get(i), number));
-        batchRecordCount += recordCounts[i] / partitionCount;
-      }
-    }
-    StreamRound entries = sendEntries(batch);
-    recordStore.releaseArrays();
-    finishRounds(batch, entries);
+    runBatches(listBatches(indexes, outputs, recordCounts));
     indexes.forEach(KeyIndex::numberVariants);
     return indexes;
   }
@@ -162,19 +156,66 @@ final class IndexRounds {
         .toArray();
   }
 
-  private StreamRound sendEntries(List<Partition> batch) {
-    return runRound(
-        "entries",
-        batch,
-        (partition, _, buffers) -> {
-          partition
-              .getHeldPart()
-              .buildEntries(partition.output, partition.number, buffers, indexStore);
-          return partition.getHeldPart().sendEntries(buffers, fingerprintStore);
-        });
+  private List<List<Partition>> listBatches(
+      List<KeyIndex> indexes, List<ScanOutput> outputs, long[] recordCounts) {
+    long maxRecordCount =
+        Math.min(
+            context.options().memoryBudgetBytes() / BUDGET_BYTES_PER_RECORD,
+            Math.max(MIN_BATCH_RECORD_COUNT, MIN_RECORDS_PER_MESSAGE * context.getWorkerCount()));
+    List<List<Partition>> batches = new ArrayList<>();
+    long batchRecordCount = Long.MAX_VALUE;
+    for (int i = 0; i < indexes.size(); i++) {
+      int partitionCount = indexes.get(i).getLayout().getPartitionCount();
+      for (int number = 0; number < partitionCount; number++) {
+        if (batchRecordCount > maxRecordCount) {
+          batches.add(new ArrayList<>());
+          batchRecordCount = 0;
+        }
+        batches.getLast().add(new Partition(indexes.get(i), outputs.get(i), number));
+        batchRecordCount += recordCounts[i] / partitionCount;
+      }
+    }
+    return batches;
   }
 
-  private void finishRounds(List<Partition> batch, StreamRound entries) {
+  /** Sorts and encodes each batch while the rounds of the previous one wait for the network. */
+  private void runBatches(List<List<Partition>> batches) {
+    Scheduler scheduler = context.scheduler();
+    EncodedBatch current = encodeBatch(batches.getFirst());
+    for (List<Partition> batch : batches.subList(1, batches.size())) {
+      CompletableFuture<EncodedBatch> next =
+          scheduler.startBackgroundTask("index-entries", () -> encodeBatch(batch));
+      try {
+        finishRounds(current);
+      } finally {
+        scheduler.await(next.handle((_, _) -> true));
+      }
+      current = scheduler.await(next);
+    }
+    recordStore.releaseArrays();
+    finishRounds(current);
+  }
+
+  private EncodedBatch encodeBatch(List<Partition> batch) {
+    var fingerprintStore = new SpillableStore(context.slabs());
+    List<StreamRound.Streams> streams =
+        mapPartitions(
+            batch,
+            (partition, _, buffers) -> {
+              partition
+                  .getHeldPart()
+                  .buildEntries(partition.output, partition.number, buffers, indexStore);
+              return partition.getHeldPart().sendEntries(buffers, fingerprintStore);
+            });
+    return new EncodedBatch(batch, new ArrayList<>(streams), fingerprintStore);
+  }
+
+  private void finishRounds(EncodedBatch encoded) {
+    List<Partition> batch = encoded.partitions;
+    timer.finishStep("entries");
+    var entries = new StreamRound(context, encoded.entries);
+    encoded.entries.clear();
+    timer.finishStep("entries round");
     StreamRound replies =
         runRound(
             "variants",
@@ -209,7 +250,7 @@ final class IndexRounds {
     for (int position = 0; position < batch.size(); position++) {
       representativeParts.put(batch.get(position).index, parts.get(position));
     }
-    fingerprintStore.releaseArrays();
+    encoded.fingerprintStore.releaseArrays();
   }
 
   private StreamRound correctVariants(
