@@ -67,6 +67,8 @@ tests lost writes in both:
 - The guard read voters only from the reports with the newest snapshot. A log with an older snapshot can have a
   later list, so the last list of the most recent log now counts too.
 
+A random test with overlapping moves found none of these three in 300 seeds, so it was not kept.
+
 In the other seed, three replicas that had yet to join campaigned, which made their nodes recreate the initial
 voters, empty. A replica now campaigns only if its log names it as a voter.
 

@@ -73,10 +73,10 @@ final class BaselineChanges {
   private static Baseline findBaseline(
       RepairParameters parameters, WorkerShare.Part part, Cancellation cancellation) {
     long tableId = parameters.getOperation().getTableId();
-    Optional<RewriteLog> log =
+    RewriteLog log =
         cancellation.await(
-            part.shard().findRewriteLog(tableId, parameters.getBaselineOperationId()));
-    return new Baseline(part.snapshot(), log.orElseThrow().getMarkerPosition());
+            part.shard().getRewriteLog(tableId, parameters.getBaselineOperationId()));
+    return new Baseline(part.snapshot(), log.getMarkerPosition());
   }
 
   private static boolean isIncrementalCheaper(WorkerContext context, List<BitSet> changedRows) {

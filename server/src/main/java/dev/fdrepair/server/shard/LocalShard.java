@@ -71,11 +71,13 @@ public final class LocalShard {
   }
 
   /**
-   * Yields this replica's rewrite log of an operation, which has its marker position, if it is
-   * retained. It also works on a follower.
+   * Yields this replica's rewrite log of an operation, which has its marker position. It also works
+   * on a follower, but fails with NOT_LEADER if the replica has restarted and has yet to replay the
+   * operation.
    */
-  public CompletableFuture<Optional<RewriteLog>> findRewriteLog(long tableId, long operationId) {
-    return replica.readLocalTable(tableId, table -> table.store().findRewriteLog(operationId));
+  public CompletableFuture<RewriteLog> getRewriteLog(long tableId, long operationId) {
+    return replica.pollLocalTable(
+        tableId, table -> table.store().findRewriteLog(operationId), Duration.ZERO);
   }
 
   /** Replicates a finished patch as the result of {@code operation}. */

@@ -6,8 +6,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.fdrepair.client.admin.proto.Pass;
 import dev.fdrepair.client.admin.proto.PassOptions;
 import dev.fdrepair.client.table.Key;
+import dev.fdrepair.client.table.Table;
 import dev.fdrepair.core.memory.MemoryAccount;
 import dev.fdrepair.core.memory.MemoryPool;
+import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
@@ -89,6 +91,44 @@ class WorkBalanceTest {
     assertThat(pass.getAttemptCount()).isEqualTo(2);
     assertThat(pass.getStatistics().getWorkerCount()).isEqualTo(NODE_COUNT);
     assertThat(fixture.countViolations()).isZero();
+  }
+
+  /** The restarted replica lacks the baseline until it has replayed its log. */
+  @Test
+  void passCommitsIfAReplicaRestartsBeforeItsWorkerReadsTheBaseline() {
+    var _ = fixture.passes.repairTable(TABLE, BALANCED);
+    Table table = fixture.client.openTable(TABLE);
+    delayRequests(Map.of("exchange.deliver", 500));
+    fixture.runOnNextRequest(
+        "exchange.deliver",
+        () -> {
+          delayRequests(Map.of("raft.append", 1000));
+          failSyncsAfter(0);
+          fixture
+              .cluster
+              .getProcess(0)
+              .getScheduler()
+              .startDetachedTask("write", () -> table.put(Key.of("new"), Map.of("zip", "zip0")));
+          fixture.simulation.schedule(Duration.ofMillis(100), () -> failSyncsAfter(Long.MAX_VALUE));
+          fixture.simulation.schedule(Duration.ofSeconds(1), () -> delayRequests(Map.of()));
+        });
+
+    Pass pass = fixture.passes.repairTable(TABLE, BALANCED);
+
+    assertThat(pass.getState()).isEqualTo(Pass.State.COMMITTED);
+    assertThat(pass.getAttemptCount()).isEqualTo(2);
+  }
+
+  private void delayRequests(Map<String, Integer> millisByMethod) {
+    fixture
+        .simulation
+        .getNetwork()
+        .setRequestDelays(method -> Duration.ofMillis(millisByMethod.getOrDefault(method, 0)));
+  }
+
+  private void failSyncsAfter(long syncCount) {
+    IntStream.range(0, NODE_COUNT)
+        .forEach(node -> fixture.cluster.getDisk(node).failSyncAfter(syncCount));
   }
 
   private void setSpeed(int node, double speed) {
