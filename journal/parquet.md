@@ -13,6 +13,9 @@ become doubles in a part with a NULL, and `7` then conflicted with `7.0`.
 | Numeric types that differ | One normal form for that column of that input | One normal form always, which would change the stored `12.50` of every decimal |
 | A rewrite in a Hive partition column | An error for directory output | Moving rows between files, which rules out copying chunks |
 
+Wrong guess: dropping all key-value metadata when one column's type changes looked safe, but pandas then lost the
+time zones and durations of the other columns. Arrow tolerates a stale type, so only Spark's schema is dropped.
+
 Across separate loads, `7` and `7.0` still differ, because a table stores no types. A logical type that is
 newer than the library is dropped from the output, because Thrift skips it; its bytes are kept.
 `run` still reads and loads the columns that no rule names. Skipping them is the next gain in speed.

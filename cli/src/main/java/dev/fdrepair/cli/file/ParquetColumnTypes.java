@@ -37,11 +37,7 @@ record ParquetColumnTypes(List<Type> types) {
   private static final Type UNANNOTATED_BINARY = Types.optional(BINARY).named(NAME);
 
   static ParquetColumnTypes of(List<Type> fileTypes) {
-    List<Type> valueTypes =
-        fileTypes.stream()
-            .filter(
-                type -> !(type.getLogicalTypeAnnotation() instanceof UnknownLogicalTypeAnnotation))
-            .toList();
+    List<Type> valueTypes = fileTypes.stream().filter(type -> !isUntyped(type)).toList();
     return new ParquetColumnTypes(
         (valueTypes.isEmpty() ? fileTypes : valueTypes)
             .stream().map(type -> toNullable(type, NAME)).distinct().toList());
@@ -149,6 +145,12 @@ record ParquetColumnTypes(List<Type> types) {
     return isFinite(text)
         ? Value.of(new BigDecimal(text).stripTrailingZeros().toPlainString())
         : number;
+  }
+
+  private static boolean isUntyped(Type type) {
+    return type.isPrimitive()
+        ? type.getLogicalTypeAnnotation() instanceof UnknownLogicalTypeAnnotation
+        : type.asGroupType().getFields().stream().allMatch(ParquetColumnTypes::isUntyped);
   }
 
   private static boolean isInteger(Type type) {

@@ -1,7 +1,12 @@
 package dev.fdrepair.cli.file;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 
+import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.BufferedInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.EOFException;
@@ -12,12 +17,13 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
-import java.util.function.Predicate;
+import java.util.Set;
 import org.apache.parquet.bytes.BytesUtils;
 import org.apache.parquet.format.ColumnChunk;
 import org.apache.parquet.format.ColumnMetaData;
 import org.apache.parquet.format.ColumnOrder;
 import org.apache.parquet.format.FileMetaData;
+import org.apache.parquet.format.KeyValue;
 import org.apache.parquet.format.LogicalType;
 import org.apache.parquet.format.RowGroup;
 import org.apache.parquet.format.SchemaElement;
@@ -33,6 +39,8 @@ import org.apache.parquet.hadoop.ParquetFileWriter;
  */
 record ParquetFooter(Path file, FileMetaData metadata, List<List<SchemaElement>> fields) {
   private static final int TRAILER_BYTES = Integer.BYTES + ParquetFileWriter.MAGIC.length;
+  private static final String PANDAS_KEY = "pandas";
+  private static final String SPARK_SCHEMA_KEY = "org.apache.spark.sql.parquet.row.metadata";
   private static final ColumnOrder TYPE_ORDER = ColumnOrder.TYPE_ORDER(new TypeDefinedOrder());
 
   static ParquetFooter readFooter(Path file) {
@@ -57,8 +65,11 @@ record ParquetFooter(Path file, FileMetaData metadata, List<List<SchemaElement>>
     return requireNonNull(metadata.getRow_groups());
   }
 
-  /** Returns a footer with this one's metadata, {@code newFields} and no row groups. */
-  ParquetFooter createEmptyCopy(List<List<SchemaElement>> newFields) {
+  /**
+   * Returns a footer with this one's metadata, {@code newFields} and no row groups. The types that
+   * Spark and pandas have stored for {@code retypedColumns} are removed.
+   */
+  ParquetFooter createEmptyCopy(List<List<SchemaElement>> newFields, Set<String> retypedColumns) {
     List<SchemaElement> schema = new ArrayList<>();
     schema.add(
         requireNonNull(metadata.getSchema())
@@ -69,18 +80,16 @@ record ParquetFooter(Path file, FileMetaData metadata, List<List<SchemaElement>>
     FileMetaData copy =
         new FileMetaData(metadata.getVersion(), schema, 0, new ArrayList<>())
             .setCreated_by(metadata.getCreated_by())
-            .setKey_value_metadata(metadata.getKey_value_metadata())
             .setColumn_orders(Collections.nCopies(countLeaves(newFields), TYPE_ORDER));
-    return new ParquetFooter(file, copy, newFields);
-  }
-
-  void removeKeyValues(Predicate<String> keyFilter) {
-    if (metadata.getKey_value_metadata() != null) {
-      metadata.setKey_value_metadata(
-          metadata.getKey_value_metadata().stream()
-              .filter(entry -> !keyFilter.test(requireNonNull(entry.getKey())))
-              .toList());
+    for (KeyValue entry :
+        requireNonNullElse(metadata.getKey_value_metadata(), List.<KeyValue>of())) {
+      if (!retypedColumns.isEmpty() && PANDAS_KEY.equals(entry.getKey())) {
+        copy.addToKey_value_metadata(removePandasTypes(entry, retypedColumns));
+      } else if (retypedColumns.isEmpty() || !SPARK_SCHEMA_KEY.equals(entry.getKey())) {
+        copy.addToKey_value_metadata(entry);
+      }
     }
+    return new ParquetFooter(file, copy, newFields);
   }
 
   void addRowGroup(RowGroup group) {
@@ -116,6 +125,22 @@ record ParquetFooter(Path file, FileMetaData metadata, List<List<SchemaElement>>
     BytesUtils.writeIntLittleEndian(bytes, bytes.size());
     bytes.write(ParquetFileWriter.MAGIC);
     bytes.writeTo(Channels.newOutputStream(output));
+  }
+
+  /** With the type "object", pandas derives a column's type from the Parquet schema. */
+  private KeyValue removePandasTypes(KeyValue entry, Set<String> columnNames) {
+    try {
+      JsonNode json = new ObjectMapper().readTree(requireNonNullElse(entry.getValue(), "{}"));
+      for (JsonNode column : json.path("columns")) {
+        if (column instanceof ObjectNode object
+            && columnNames.contains(column.path("field_name").asText())) {
+          object.put("numpy_type", "object").put("pandas_type", "object");
+        }
+      }
+      return entry.deepCopy().setValue(json.toString());
+    } catch (JsonProcessingException _) {
+      throw FileErrors.createError(file, "the pandas metadata is not valid JSON");
+    }
   }
 
   /** Appends the pages of {@code chunk} to {@code output}, and updates its offsets. */

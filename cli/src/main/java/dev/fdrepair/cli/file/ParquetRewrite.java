@@ -11,6 +11,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -30,8 +31,6 @@ import org.jspecify.annotations.Nullable;
  * other column chunks from the sources byte for byte.
  */
 public final class ParquetRewrite implements FileFormat {
-  private static final String SPARK_SCHEMA_KEY = "org.apache.spark.sql.parquet.row.metadata";
-
   private final List<Source> sources = new ArrayList<>();
 
   /** The output type of each encoded column, by output index. */
@@ -148,11 +147,11 @@ public final class ParquetRewrite implements FileFormat {
     }
   }
 
-  /** Returns a footer without row groups. It omits the metadata that describes another schema. */
+  /** Returns a footer without row groups. */
   private ParquetFooter createFooter(ParquetFooter part, int columnCount) {
     Source first = sources.getFirst();
     List<List<SchemaElement>> fields = new ArrayList<>();
-    boolean hasChangedType = false;
+    Set<String> retypedColumns = new HashSet<>();
     int partField = 0;
     for (int column = 0; column < columnCount; column++) {
       List<SchemaElement> elements = first.getSchemaElements(column);
@@ -161,7 +160,7 @@ public final class ParquetRewrite implements FileFormat {
         if (elements.isEmpty()
             || !type.equals(
                 ParquetColumnTypes.toNullable(first.file.getType(column), type.getName()))) {
-          hasChangedType |= !elements.isEmpty();
+          retypedColumns.add(type.getName());
           elements = part.getSchemaElements(partField);
         } else if (elements.getFirst().getRepetition_type() == FieldRepetitionType.REQUIRED) {
           elements = elements.stream().map(SchemaElement::deepCopy).toList();
@@ -171,13 +170,7 @@ public final class ParquetRewrite implements FileFormat {
       }
       fields.add(elements);
     }
-    ParquetFooter footer = first.footer.createEmptyCopy(fields);
-    if (hasChangedType) {
-      footer.removeKeyValues(_ -> true);
-    } else if (columnCount > first.file.getColumnNames().size()) {
-      footer.removeKeyValues(SPARK_SCHEMA_KEY::equals);
-    }
-    return footer;
+    return first.footer.createEmptyCopy(fields, retypedColumns);
   }
 
   private RowGroup mergeRowGroup(

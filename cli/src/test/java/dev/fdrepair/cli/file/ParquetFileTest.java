@@ -251,6 +251,34 @@ class ParquetFileTest {
   }
 
   @Test
+  void commonTypeChangesOnlyItsOwnPandasMetadata() throws SQLException, IOException {
+    String options =
+        """
+        snappy, KV_METADATA {other: 'kept', pandas: '{"columns": [
+          {"field_name": "v", "numpy_type": "Int32"}, {"field_name": "id", "numpy_type": "Int64"}]}'}
+        """;
+    Files.move(writeWithDuckDb("SELECT 1 AS v, 1 AS id", options), directory.resolve("a.parquet"));
+    writeWithDuckDb("SELECT 'x' AS v, 2 AS id", "snappy");
+    Path output = directory.resolve("output");
+
+    rewriteFiles(directory, output, Set.of());
+
+    assertThat(ParquetFooter.readFooter(output).metadata().getKey_value_metadata().toString())
+        .contains("kept", "Int64")
+        .doesNotContain("Int32");
+  }
+
+  @Test
+  void partWithOnlyNullsTakesTheTypeOfTheOthers() {
+    MessageType types =
+        MessageTypeParser.parseMessageType(
+            "message m { optional int32 a (UNKNOWN); optional int32 b (DATE); }");
+
+    assertThat(ParquetColumnTypes.of(types.getFields()).getCommonType("b"))
+        .isEqualTo(types.getType("b"));
+  }
+
+  @Test
   void skipsAnEmptyPage() throws IOException {
     Path file = directory.resolve("part-0");
     MessageType schema = MessageTypeParser.parseMessageType("message m { required int32 id; }");
