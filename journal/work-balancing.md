@@ -30,6 +30,18 @@ Single runs at `30b6c3c` with six unpinned nodes on a shared machine, 3 million 
 | One node at 0.25 | 9.7 s | 3.3 s |
 | 0.5 to 1 | 4.4 s | 4.1 s |
 
+Medians and ranges of three alternating runs of `bench/slow_nodes.py` at `c8c4982`, with six nodes pinned to one core each,
+1.5 million rows, and a load average of 30 to 60. The first row's passes were still getting faster.
+
+| Speeds | Equal shares | Balanced |
+|---|--:|--:|
+| Equal | 4.4 s (3.6-5.9) | 4.5 s (4.1-5.4) |
+| One node at 0.25 | 10.4 s (8.7-10.8) | 4.2 s (3.9-4.6) |
+| 0.5 to 1 | 5.0 s (4.6-5.9) | 5.6 s (5.0-6.0) |
+
+So the gain for one very slow node is clear, and none is shown for ordinary differences. At 250,000 rows per node,
+the probe and each worker's fixed costs matter, and a stopped process also delays each of over 100 rounds.
+
 ### On 16 separate machines
 
 Two first passes over 160 million rows, which did not get past inference, give only indirect evidence. A node's
