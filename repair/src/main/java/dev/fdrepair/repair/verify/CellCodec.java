@@ -123,17 +123,25 @@ final class CellCodec {
     long bits = 0;
     int bitCount = 0;
     int context = LiteralModel.INITIAL_CONTEXT;
-    for (int i = start; i < end; i++) {
-      int code = literalModel.getCode(context, bytes[i]);
-      context = LiteralModel.getNextContext(context, bytes[i]);
-      if (bitCount + Bits.getBitCount(code) > Bits.MAX_CHUNK_BITS) {
-        appendChunk(Bits.createChunk(bits, bitCount), headerIndex, overflow);
-        overflowBitCount += bitCount;
-        bits = 0;
-        bitCount = 0;
+    int index = start;
+    while (true) {
+      // This loop has no calls, so the compiler keeps the model in registers.
+      for (; index < end; index++) {
+        int code = literalModel.getCode(context, bytes[index]);
+        if (bitCount + Bits.getBitCount(code) > Bits.MAX_CHUNK_BITS) {
+          break;
+        }
+        context = LiteralModel.getNextContext(context, bytes[index]);
+        bits |= Bits.getBits(code) << bitCount;
+        bitCount += Bits.getBitCount(code);
       }
-      bits |= Bits.getBits(code) << bitCount;
-      bitCount += Bits.getBitCount(code);
+      if (index >= end) {
+        break;
+      }
+      appendChunk(Bits.createChunk(bits, bitCount), headerIndex, overflow);
+      overflowBitCount += bitCount;
+      bits = 0;
+      bitCount = 0;
     }
     long header = encodeLength(overflowBitCount + bitCount);
     if (overflowBitCount == 0 && Bits.getBitCount(header) + bitCount <= Bits.MAX_CHUNK_BITS) {

@@ -13,7 +13,7 @@ final class TupleEncoder {
    * A large block keeps one column's code tables in the cache for many cells. A power of two would
    * map the cells of one row to the same cache set.
    */
-  private static final int MAX_BLOCK_ROW_COUNT = 5_000;
+  private static final int MAX_BLOCK_ROW_COUNT = 1_000;
 
   private static final int MAX_BLOCK_CELL_COUNT = 1 << 19;
 
