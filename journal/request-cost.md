@@ -73,9 +73,55 @@ to a second, which called `fdatasync` and answered. During the same three passes
 
 ## Not adopted
 
-- **Preallocated logs.** 150 synced writes per second lost 0.15 cores when appending, 0.15 when overwriting
+- **Preallocated logs**, at first. 150 synced writes per second lost 0.15 cores when appending, 0.15 when overwriting
   and 0.13 with `O_DIRECT`, against 0.09 for the wake-ups alone (one run of 2 s on each machine).
 - **One log for all groups.** A node's 100 fsyncs per second last 0.5 ms each, so they rarely overlap. Not built.
 - **Coalesced heartbeats** could save part of 0.02 cores. Not built.
 - **Raft on the network thread** would remove about a third of a write's wake-ups. Not built: MicroRaft calls
   `fsync` inside its message handlers.
+
+## Closed-loop throughput
+
+The target was twice the reads and writes per second of 0.2.0, for 48 threads with one request each. The
+profile is flat apart from thread hand-offs: on this virtual machine a `park` and its `unpark` cost about 40 µs
+of CPU, and reading the row under 10. A read needs two network round trips and a write also an fsync of 0.6 to
+1.3 ms, during which the shard's next writes wait. With one fsync of waiting and one of its own, 48 threads
+cannot exceed 18,000 to 40,000 writes/s.
+
+Five clusters of three nodes ran at once on a shared machine with a load average of 50, and one client
+alternated among them in slots of 0.5 s. Medians of seven slots: thousands of requests per second, and the nodes'
+CPU µs per request. The ranges were about ±20%, so only the CPU column shows small differences.
+
+| Variant | Java reads | Java writes | SQL reads | SQL writes |
+|---|---|---|---|---|
+| SQL messages are handed over once per socket read | 38.0; 79 | 13.9; 313 | 26.5; 269 | 11.1; 590 |
+| **... reads on the network thread, and a preallocated log** | **44.8; 60** | **14.6; 282** | **25.7; 259** | **10.4; 543** |
+| ... one batch of writes in flight per shard | 42.9; 58 | 15.5; 260 | 25.7; 263 | 11.6; 549 |
+| ... one network thread per group instead of three | 41.1; 48 | 14.3; 255 | 21.8; 214 | 11.8; 466 |
+| ... which SQL connections share | 38.2; 44 | 15.5; 254 | 19.7; 210 | 10.4; 433 |
+
+In the second line, one change affects only reads and the other only writes. The first line's change has no
+measurement of its own.
+
+- **Reads on the network thread** run under a sequence lock, and repeat on the executor if a command overlaps.
+  A page fault there would delay every group, so a read of over 1 ms sends the shard's reads to the executor for
+  50 times that long.
+- **Preallocation** gained nothing at 150 writes/s above, but concurrent appends queue for the file system's
+  journal. Ten processes took 1,260 and 1,390 µs per `fdatasync` when appending, and 760 and 910 when overwriting,
+  with 119 against 73 µs of CPU. A log is truncated before it is sealed, so sealed files are unchanged.
+- **One batch in flight** was not kept. Its gain is within the noise, and it moved the queue out of the bound
+  on uncommitted entries.
+- **Fewer network threads** save CPU but lose throughput. Two-core nodes have one anyway.
+
+On an otherwise idle machine, alternating, by the method of `docs/sql.md`, in thousands per second. The host withheld
+CPU time during the first two runs of 0.2.0 and the first of the other, so only the last pair is a fair comparison.
+
+| | Java reads | Java writes | SQL reads | SQL writes |
+|---|---|---|---|---|
+| 0.2.0 | 15.5, 30.0, 52.8 | 4.5, 13.1, 18.0 | 10.0, 27.6, 30.2 | 4.4, 8.8, 15.0 |
+| `38174cc` | 45.0, 64.9, 73.4 | 21.5, 22.7, 23.6 | 43.2, 42.5, 43.2 | 18.8, 21.4, 21.5 |
+| Ratio of the last pair | 1.39 | 1.32 | 1.43 | 1.44 |
+
+That includes the [start-up cache's fix](startup-cache-profiles.md), and misses the target. Untried: SQL sessions
+that own a blocking socket, which removes two of a statement's four hand-offs; several appends in flight to a
+follower, with the fsync on its own thread; one log for all of a node's groups.

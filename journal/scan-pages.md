@@ -39,6 +39,20 @@ read them row by row, with a cache miss for each. Seconds for `export --output F
 
 The small dictionaries made the file 26% larger, so they were not kept.
 
+### Why 0.2.0 exported more slowly than 74c2c49
+
+The start-up cache's [method profiles](startup-cache-profiles.md) misled the compiler in the node and in the client.
+One million insurer rows on one node, to one CSV file, alternating on a shared machine, after one warm-up:
+
+| | Seconds | Client's user CPU, s | Node's CPU, s |
+|---|---|---|---|
+| 74c2c49 | 8.1, 8.3, 7.9 | 10.4, 10.5, 9.8 | 11.2, 11.7, 10.9 |
+| 0.2.0 | 9.0, 8.5, 8.3 | 16.1, 15.3, 14.7 | 9.5, 9.1, 9.0 |
+| 0.2.0 without the cache | 5.9, 5.5, 5.4 | 11.9, 11.3, 11.1 | 3.6, 3.1, 3.0 |
+| A cache without profiles, and an fsync of the output | 6.4, 5.7, 6.2 | 12.3, 10.7, 11.1 | 3.3, 3.3, 3.2 |
+
+The client is now the limit. It converts each cell to a string and back; copying plain cells as bytes is untried.
+
 ## Resuming a scan
 
 Replicas compact independently and order their rows differently, so a position on one means nothing on another.

@@ -108,8 +108,22 @@ literal byte for the coder. It takes about 5, a quarter of the profile, and deco
 takes a sixth. Blocks of 16,384 rows instead of 256 were meant to keep a column's model in the cache. They
 gained nothing (3.85 and 4.00 µs against 3.76 and 3.97), because assembling the rows then missed the cache.
 
+On 16 two-core machines with 160 million rows, one run on just restarted nodes took 65 s, against 89 s for 0.2.0.
+
+Later attempts, on 2 million rows of a 160-million-row table in one worker, so without any duplicate tuple.
+Warm CPU µs per row, alternating on a shared machine:
+
+| Variant | |
+|---|---|
+| Blocks of 5,000 rows | 5.61, 6.14, 5.77 |
+| No call in the coder's inner loop | 6.03, 5.17, 5.31 |
+| **... and blocks of 1,000 rows** | **5.01, 5.17, 5.35** |
+| ... and 256 contexts instead of 4,096 | 4.26, 5.42, 5.40 |
+
 ## Not built
 
+- Coding two bytes per table lookup, or runs of digits as one number, should halve the coder's time.
+- One worker samples all columns on one thread while the others wait.
 - If the distinct tuples exceed the budget, at an estimated 17 million insurer rows per 3.6 GB of heap, every
   scope is shipped on its own. Spilling partitions to the scratch space would avoid that.
 - Shipping a 128-bit hash of the dependents would save most bytes, but `verify` would then be

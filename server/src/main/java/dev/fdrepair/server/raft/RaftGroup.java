@@ -57,7 +57,8 @@ public interface RaftGroup<R> {
    * network thread that confirms the leadership, where no fsync delays it. Unless a command was
    * applied meanwhile, its result completes the future there.
    *
-   * @param concurrentReader has no effects, and returns null to leave the read to {@code reader}
+   * @param concurrentReader has no effects, never throws, and returns null to leave the read to
+   *     {@code reader}
    */
   <T> CompletableFuture<T> readLinearizably(
       Supplier<@Nullable T> concurrentReader, Supplier<T> reader);
