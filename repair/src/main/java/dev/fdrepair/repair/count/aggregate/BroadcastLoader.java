@@ -184,15 +184,27 @@ final class BroadcastLoader implements GroupLoader {
           SegmentTuples.groupRows(batch, grouping, keys.findRows(batch), hasException));
     }
     var tuples = new LongArrayList();
+    // A row with a tuple of its own is probably wrong, and gets an address that needs no scan.
+    var singleRows = new BitSet();
     cachedTuples
         .get()
-        .visitTuples(keys, (row, rowCount) -> tuples.add(((long) row << Integer.SIZE) | rowCount));
+        .visitTuples(
+            keys,
+            (row, rowCount) -> {
+              if (rowCount == 1) {
+                singleRows.set(row);
+              } else {
+                tuples.add(((long) row << Integer.SIZE) | rowCount);
+              }
+            });
     tuples.sort(null);
     BitSet changedRows =
         context
             .exceptions()
             .findRowsThatDifferFromBase(snapshot, batchIndex, grouping.listColumns());
+    changedRows.andNot(singleRows);
     int[] replacedRows = keys.filterRows(batch.getBase(), changedRows.stream().toArray());
+    changedRows.or(singleRows);
     changedRows.andNot(batch.getDeletedRows());
     int[] rows = keys.filterRows(batch, changedRows.stream().toArray());
     return new Matches(

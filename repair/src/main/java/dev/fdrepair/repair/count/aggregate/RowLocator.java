@@ -36,6 +36,9 @@ import org.jspecify.annotations.Nullable;
 final class RowLocator {
   private static final int BYTES_PER_MOVED_ROW = 16;
 
+  /** Grouping all rows of a segment costs about as much as this many scans for one tuple. */
+  private static final int MAX_TUPLE_SCAN_COUNT = 32;
+
   private final GroupingChannel channel;
   private final CountContext context;
   private final @Nullable KeyIndex index;
@@ -47,6 +50,8 @@ final class RowLocator {
   /** By batch, the rows of each tuple of its base. Finding them takes a scan, but few passes do. */
   private final Int2ObjectMap<Int2ObjectMap<IntList>> segmentRows = new Int2ObjectOpenHashMap<>();
 
+  private final Int2IntOpenHashMap scanCountsByBatch = new Int2IntOpenHashMap();
+  private final Int2ObjectMap<BitSet> changedRowsByBatch = new Int2ObjectOpenHashMap<>();
   private final IntArrayList localRows = new IntArrayList();
   private final LongArrayList remoteAddresses = new LongArrayList();
   private SelectedGroups selectedGroups;
@@ -155,21 +160,29 @@ final class RowLocator {
   }
 
   private void resolveSegmentTuple(int row) {
-    int batchIndex = context.getSnapshot().findBatchIndex(row);
-    int firstRow = context.getSnapshot().getFirstRow(batchIndex);
-    segmentRows
-        .computeIfAbsent(batchIndex, this::groupSegmentRows)
-        .get(row - firstRow)
+    Snapshot snapshot = context.getSnapshot();
+    int batchIndex = snapshot.findBatchIndex(row);
+    int firstRow = snapshot.getFirstRow(batchIndex);
+    IntList rows =
+        scanCountsByBatch.addTo(batchIndex, 1) < MAX_TUPLE_SCAN_COUNT
+            ? SegmentTuples.findRows(
+                snapshot.getBatch(batchIndex).getBase(), channel.getGrouping(), row - firstRow)
+            : segmentRows.computeIfAbsent(batchIndex, this::groupSegmentRows).get(row - firstRow);
+    BitSet changedRows =
+        changedRowsByBatch.computeIfAbsent(
+            batchIndex,
+            _ ->
+                context
+                    .exceptions()
+                    .findRowsThatDifferFromBase(
+                        snapshot, batchIndex, channel.getGrouping().listColumns()));
+    rows.intStream()
+        .filter(batchRow -> !changedRows.get(batchRow))
         .forEach(batchRow -> addRow(firstRow + batchRow, 0));
   }
 
   private Int2ObjectMap<IntList> groupSegmentRows(int batchIndex) {
-    Snapshot snapshot = context.getSnapshot();
-    RowBatch base = snapshot.getBatch(batchIndex).getBase();
-    BitSet changedRows =
-        context
-            .exceptions()
-            .findRowsThatDifferFromBase(snapshot, batchIndex, channel.getGrouping().listColumns());
+    RowBatch base = context.getSnapshot().getBatch(batchIndex).getBase();
     var rowsByFirstRow = new Int2ObjectOpenHashMap<IntList>();
     for (IntList rows :
         SegmentTuples.groupRows(
@@ -178,7 +191,6 @@ final class RowLocator {
             IntStream.range(0, base.getRowCount()).toArray(),
             _ -> false)) {
       rowsByFirstRow.put(rows.getInt(0), rows);
-      rows.removeIf(changedRows::get);
     }
     return rowsByFirstRow;
   }

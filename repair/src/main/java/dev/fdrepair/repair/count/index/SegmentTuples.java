@@ -14,6 +14,7 @@ import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -85,6 +86,31 @@ public final class SegmentTuples {
       rowsByHash.computeIfAbsent(hashes[i], _ -> new IntArrayList(1)).add(rows[i]);
     }
     return List.copyOf(rowsByHash.values());
+  }
+
+  /**
+   * Returns the rows of {@code base} that have the tuple of {@code firstRow}, by one column scan.
+   * Codes follow the order of first occurrence, so the greatest is probably the rarest.
+   */
+  public static IntList findRows(RowBatch base, Grouping grouping, int firstRow) {
+    ColumnVector column =
+        grouping.listColumns().stream()
+            .mapToObj(base::getColumn)
+            .max(Comparator.comparingInt(vector -> vector.getCode(firstRow)))
+            .orElseThrow();
+    int code = column.getCode(firstRow);
+    var rows = new IntArrayList();
+    int[] codes = new int[CHUNK_SIZE];
+    for (int start = firstRow; start < base.getRowCount(); start += CHUNK_SIZE) {
+      int count = Math.min(CHUNK_SIZE, base.getRowCount() - start);
+      column.readCodes(start, count, codes);
+      for (int i = 0; i < count; i++) {
+        if (codes[i] == code) {
+          rows.add(start + i);
+        }
+      }
+    }
+    return groupRows(base, grouping, rows.toIntArray(), _ -> false).getFirst();
   }
 
   /** Visits the tuples that have a key of {@code filter}. */
