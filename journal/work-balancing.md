@@ -52,12 +52,15 @@ real speed is taken as its rows divided by its busy time in the screen. The rati
 | Probe, MB/s | 28 to 190 | 72 to 137 |
 | Fastest / slowest real speed, without the node that left | 2.3 | 2.2 |
 | Slowest node / perfect division: equal shares | 1.51 | 1.83 |
-| ... shares by capped speed, as built | 1.44 | 1.26 |
+| ... shares by capped speed, as in these runs | 1.44 | 1.26 |
+| ... by its power 0.7, as now | 1.37 | 1.37 |
 | ... by its square root | 1.32 | 1.49 |
 | ... by the uncapped speed to the power 0.7 | 1.31 | 1.32 |
 
-After the load, its files were still being replicated, and the probe exaggerated the differences. Two runs do not
-justify an exponent. Correcting the probe by the busy times of earlier passes is untried.
+After the load, its files were still being replicated, and the probe exaggerated the differences. The power 0.7
+has the better worst case and moves fewer rows, none of which a follower has in its page cache. For the same reason,
+weights that promise less than 15% are ignored. Both constants rest on these two runs only.
+ Correcting the probe by the busy times of earlier passes is untried.
 
 ### Wrong guesses
 

@@ -9,6 +9,7 @@ import com.google.common.collect.Multiset;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
+import java.util.DoubleSummaryStatistics;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -46,6 +47,12 @@ final class WorkPlan {
   private static final double MAX_SPEED_OVER_MEDIAN = 1.25;
 
   private static final double MAX_SPEED_OVER_UPPER_QUARTILE = 0.9;
+
+  /** A short probe exaggerates differences, and a moved row costs more than a local one. */
+  private static final double SPEED_EXPONENT = 0.7;
+
+  /** The weights are equal unless the slowest worker would then take this much longer. */
+  private static final double MIN_WEIGHTING_GAIN = 1.15;
 
   private final double[] weights;
   private final int[] taskCounts;
@@ -173,10 +180,15 @@ final class WorkPlan {
             MAX_SPEED_OVER_UPPER_QUARTILE * speeds[3 * speeds.length / 4]);
     for (int worker = 0; worker < weights.length; worker++) {
       double speed = reports.get(worker).speed() > 0 ? reports.get(worker).speed() : medianSpeed;
-      weights[worker] = Math.min(1, speed / maxSpeed);
+      weights[worker] = StrictMath.pow(Math.min(1, speed / maxSpeed), SPEED_EXPONENT);
       if (speed < MIN_RELATIVE_SPEED * medianSpeed) {
         removeIfReplaceable(worker);
       }
+    }
+    DoubleSummaryStatistics remaining =
+        Arrays.stream(weights).filter(weight -> weight > 0).summaryStatistics();
+    if (remaining.getAverage() < MIN_WEIGHTING_GAIN * remaining.getMin()) {
+      Arrays.setAll(weights, worker -> Math.signum(weights[worker]));
     }
   }
 

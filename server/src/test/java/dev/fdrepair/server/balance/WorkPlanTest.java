@@ -20,7 +20,7 @@ class WorkPlanTest {
   @Test
   void measurementNoiseMovesNoRows() {
     var random = new SplittableRandom(1);
-    Arrays.setAll(speeds, _ -> random.nextDouble(0.9, 1.1));
+    Arrays.setAll(speeds, _ -> random.nextDouble(0.8, 1.2));
 
     assertThat(createPlan(true).hasSecondaries()).isFalse();
   }
@@ -37,11 +37,11 @@ class WorkPlanTest {
   }
 
   @Test
-  void speedsThatDifferByTwoCostLittleMoreThanTheirMean() {
+  void slowestOfSpeedsThatDifferByTwoNoLongerSetsTheTime() {
     var random = new SplittableRandom(1);
     Arrays.setAll(speeds, _ -> random.nextDouble(1, 2));
 
-    assertThat(computeMaxTime(createPlan(true))).isLessThan(1.2 / 1.5);
+    assertThat(computeMaxTime(createPlan(true))).isLessThan(0.88);
   }
 
   @Test
