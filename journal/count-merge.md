@@ -29,6 +29,7 @@ profiles were not controlled in that comparison, so the gain may not be this cha
 
 On 16 separate 2-core machines with 10 million rows each (af39298), the screen took 15.4 s and the count 2.5 s. The
 representatives' scan took 2.5 s on the fastest machine and 5.0 s on the slowest, and sending their entries at least 1.3 s.
+At 5d69afb a warm screen took 12.3 s without the balancing of rows, and one directly after a restart 23.5 s with it.
 
 ## Each change's own gain
 
@@ -69,6 +70,8 @@ exchange; and the index may exceed the budget by a third, because five of 16 mac
   and the same loop with a branch 1.6.
 - Blocks of 16,384, 32,768 and 131,072 rows: 8.6-9.1, 8.0-8.9 and 8.3-9.1.
 - Scanning again for the rows of a counted tuple took 11 CPU-seconds on claims, whose feeds repeat errors.
+- Reverse lookups used the cached segment tuples too. On the 16 machines, filling that cache took a tenth of a pass's
+  CPU samples, so only determinants use it now.
 - A second level of closures (policy, then customer) was dropped after arithmetic: there are 0.6 customers per policy.
 - Hash functions, in ns for cells of 10, 4-13 and 14-31 bytes: rapidhash 5.4, 10.6, 9.2; XXH3 7.4, 12.6, 14.0; wyhash
   9.8, 9.8, 19.2; komihash 7.0, 17.0, 16.7. A key cell needs two hashes, which the home-made function gave in 6 ns.

@@ -68,7 +68,8 @@ final class BroadcastLoader implements GroupLoader {
     this.sender = sender;
     context = channel.getContext();
     tally = new long[channel.getTallyFormat().getWidth()];
-    usesSegmentTuples = tally.length == 1;
+    // Only incremental passes use a grouping often enough to repay the scan that fills the cache.
+    usesSegmentTuples = locatesRows && tally.length == 1;
     cellHashes = new int[channel.getGrouping().getKeyColumns().size()];
     pendingKeys = new KeyFilter(channel.getGrouping());
     lastLoadedKeys = pendingKeys;

@@ -20,7 +20,6 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.IntPredicate;
-import java.util.function.ObjIntConsumer;
 
 /**
  * The distinct tuples of one base segment under a grouping with few keys, by probe hash. They are
@@ -130,30 +129,6 @@ public final class SegmentTuples {
 
   private static Optional<SegmentTuples> countTuples(RowBatch base, Grouping grouping) {
     var tuplesByHash = new Long2LongOpenHashMap(0, Long2LongOpenHashMap.VERY_FAST_LOAD_FACTOR);
-    scanCodes(
-        base,
-        grouping,
-        (hashes, firstRow) -> {
-          for (int i = 0; i < hashes.length; i++) {
-            if (tuplesByHash.addTo(hashes[i], 1) == 0) {
-              tuplesByHash.addTo(hashes[i], (long) (firstRow + i) << Integer.SIZE);
-            }
-          }
-        });
-    if (tuplesByHash.size() > base.getRowCount() / MIN_ROWS_PER_TUPLE) {
-      return Optional.empty();
-    }
-    long[] tuples = tuplesByHash.values().longStream().sorted().toArray();
-    int[] firstRows = Arrays.stream(tuples).mapToInt(SegmentTuples::getFirstRow).toArray();
-    return Optional.of(
-        new SegmentTuples(KeyFilter.hashKeys(base, grouping.getKeyColumns(), firstRows), tuples));
-  }
-
-  /**
-   * Passes a 64-bit hash of each row's codes to {@code chunkVisitor}, with the chunk's first row.
-   */
-  private static void scanCodes(
-      RowBatch base, Grouping grouping, ObjIntConsumer<long[]> chunkVisitor) {
     List<ColumnVector> columns = grouping.listColumns().stream().mapToObj(base::getColumn).toList();
     int[] codes = new int[CHUNK_SIZE];
     long[] hashes = new long[CHUNK_SIZE];
@@ -164,7 +139,22 @@ public final class SegmentTuples {
         column.readCodes(firstRow, hashes.length, codes);
         combineCodes(codes, hashes);
       }
-      chunkVisitor.accept(hashes, firstRow);
+      countHashes(hashes, firstRow, tuplesByHash);
+      if (tuplesByHash.size() > base.getRowCount() / MIN_ROWS_PER_TUPLE) {
+        return Optional.empty();
+      }
+    }
+    long[] tuples = tuplesByHash.values().longStream().sorted().toArray();
+    int[] firstRows = Arrays.stream(tuples).mapToInt(SegmentTuples::getFirstRow).toArray();
+    return Optional.of(
+        new SegmentTuples(KeyFilter.hashKeys(base, grouping.getKeyColumns(), firstRows), tuples));
+  }
+
+  private static void countHashes(long[] hashes, int firstRow, Long2LongOpenHashMap tuplesByHash) {
+    for (int i = 0; i < hashes.length; i++) {
+      if (tuplesByHash.addTo(hashes[i], 1) == 0) {
+        tuplesByHash.addTo(hashes[i], (long) (firstRow + i) << Integer.SIZE);
+      }
     }
   }
 
