@@ -30,7 +30,7 @@ public final class MergeRepair {
     protection = new Protection(table.getSchema(), table.getRuleSet());
   }
 
-  /** Removes every violation, or throws ABORTED on every worker. */
+  /** Removes every violation of an exact rule, or throws ABORTED on every worker. */
   public void repairTable() {
     protection.getGraph().computeLevels().forEach(this::repairLevel);
   }
@@ -42,7 +42,7 @@ public final class MergeRepair {
           counter.findViolations(columns, RowSelection.DISSENTING).groupCountsByRule();
       List<Rule> violatedRules =
           table.getRuleSet().rules().stream()
-              .filter(rule -> groupCounts[rule.index()] > 0)
+              .filter(rule -> groupCounts[rule.index()] > 0 && !rule.isApproximate())
               .toList();
       if (violatedRules.isEmpty()) {
         return;
@@ -69,6 +69,6 @@ public final class MergeRepair {
 
   private ColumnMerger createMerger(int column) {
     return new ColumnMerger(
-        table, counter, exchange, protection.getGraph().getUpstreamRules(column));
+        table, counter, exchange, protection.getGraph().getUpstreamRules(column).stream().filter(rule -> !rule.isApproximate()).toList());
   }
 }

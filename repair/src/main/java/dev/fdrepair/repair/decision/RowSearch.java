@@ -52,13 +52,10 @@ final class RowSearch {
     generator = new CandidateGenerator(rules, parameters, costs.getErrorModel());
     this.canLookUp = canLookUp;
     var unchanged = new Candidate(rules, row, conflicts, List.of());
-    boolean isSettled = addDominantCandidate(unchanged);
-    if (pendingGroups.isEmpty()) {
-      addCandidate(unchanged);
-    }
-    if (isSettled) {
-      return;
-    }
+    boolean hasDominantCandidate = addDominantCandidate(unchanged);
+    if (!pendingGroups.isEmpty()) { return; }
+    addCandidate(unchanged);
+    if (hasDominantCandidate) { frontier.removeLast(); }
     for (int count = 0;
         count < parameters.get(Parameter.MAX_EXPANSIONS) && !frontier.isEmpty();
         count++) {
@@ -176,15 +173,15 @@ final class RowSearch {
   }
 
   /**
-   * Tries only the values of the most upstream group, with their consequences. Returns whether the
-   * search must first look up their groups, or can end: they resolve the conflicts with several
-   * groups for less than the cost of the further error that any other repair has to claim.
+   * Tries the values of the most upstream group, with their consequences. They <em>dominate</em> if they
+   * also resolve an independent conflict, for less than the further error that any other repair has to
+   * claim. The search then continues only from them.
    */
   private boolean addDominantCandidate(Candidate unchanged) {
     if (conflicts.size() < 2
         || row.getTimeline().hasNewEdit()
         || parameters.get(Parameter.MAX_DOMINANT_COST) == Double.NEGATIVE_INFINITY
-        || !Iterables.all(conflicts, conflict -> conflict.getDispute().hasUnreadMajority())) {
+        ) {
       return false;
     }
     Candidate candidate = generator.adoptUpstreamValues(unchanged);
@@ -195,11 +192,12 @@ final class RowSearch {
       pendingGroups = candidate.getUnknownGroups();
       return true;
     }
-    CostFunction.Evaluation evaluation =
-        costs.evaluateCandidate(candidate, costs.computeOwnCost(candidate));
-    return candidate.getConflicts().isEmpty()
-        && evaluation.ownCost() < parameters.get(Parameter.MAX_DOMINANT_COST)
-        && evaluations.add(evaluation);
+    Group cause = candidate.getRepairs().getFirst().conflict().group();
+    if (Iterables.any(candidate.getConflicts(), conflict -> conflict.dispute() == null)
+        || !Iterables.any(conflicts, conflict -> candidate.resolvesConflict(conflict) && generator.isIndependent(conflict, cause))
+        || costs.computeOwnCost(candidate) >= parameters.get(Parameter.MAX_DOMINANT_COST)) { return false; }
+    addCandidate(candidate);
+    return true;
   }
 
   private void addCandidate(Candidate candidate) {

@@ -37,8 +37,9 @@ record ValueTerm(RuleIndex rules, InferenceParameters parameters, ErrorModel err
                         - parameters.get(Parameter.MISTAKEN_EDIT_COST)
                         + parameters.get(Parameter.STALE_VALUE_COST))
                 : 0;
-      } else {
-        double evidence = computeEvidence(repair);
+      } else if (repair.oldValue() == null || repair.overrulesEdit() || repair.reason() != RewriteReason.VOTE || repair.conflict().dispute() != null || !claim.isOwn()) {
+// Any other cell only follows its key.
+double evidence = computeEvidence(repair);
         if (evidence > 0
             && repair.oldValue() != null
             && !repair.overrulesEdit()

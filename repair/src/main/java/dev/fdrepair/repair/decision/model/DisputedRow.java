@@ -137,7 +137,7 @@ public final class DisputedRow implements RowCells {
       Group group = groups.get(i);
       if (group.getDeterminant() == determinant
           && group.getKey().values().equals(key)
-          && group.getKey().grouping().equals(grouping)) {
+          && (determinant != RuleIndex.NONE || group.getKey().grouping().equals(grouping))) {
         return group;
       }
     }

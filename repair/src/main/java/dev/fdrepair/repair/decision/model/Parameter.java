@@ -39,7 +39,7 @@ public enum Parameter {
   /** The same for an edit and the value that it replaces. */
   MAX_EDIT_SIMILARITY(4.5),
   /** The cost of an error that produces a malformed value, relative to a substitution. */
-  MALFORMED_VALUE_COST(1.2),
+  MALFORMED_VALUE_COST(0.8),
   /** The least amount by which a NULL is cheaper to overwrite than a value. */
   MIN_NULL_DISCOUNT(2.5),
 
@@ -72,7 +72,7 @@ public enum Parameter {
   /** The same for each further edited cell of the row. */
   FURTHER_MISTAKEN_EDIT_COST(2.5),
   /** The cost of claiming that a whole edit was meant for another row. */
-  WRONG_ROW_EDIT_COST(7),
+  WRONG_ROW_EDIT_COST(6),
   /** Scales the evidence that another entity holds the edited value. */
   SHARED_VALUE_FACTOR(1.8),
   /**
@@ -146,6 +146,8 @@ public enum Parameter {
   MAX_ITERATIONS(8),
   /** The batches of lookups that one row may request in one iteration. */
   MAX_LOOKUP_BATCHES(10),
+/** The same before the first vote. */
+CLEAR_REPAIR_LOOKUP_BATCHES(3),
   /** The candidates whose remaining conflicts one row's search resolves in turn. */
   MAX_EXPANSIONS(6),
   /** A candidate that costs this much more than the best one gets no lookups and no expansion. */
