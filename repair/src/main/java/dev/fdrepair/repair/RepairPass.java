@@ -1,5 +1,7 @@
 package dev.fdrepair.repair;
 
+import dev.fdrepair.core.ErrorCode;
+import dev.fdrepair.core.FdRepairException;
 import dev.fdrepair.core.Progress.Phase;
 import dev.fdrepair.core.exchange.Exchange;
 import dev.fdrepair.core.memory.MemoryAccount;
@@ -105,6 +107,11 @@ public final class RepairPass {
           context.memoryBudgetBytes(),
           options.parameters(),
           violations);
+    }
+    if (!context.rules().referenceValues().isEmpty()) {
+      throw new FdRepairException(
+          ErrorCode.ABORTED,
+          "policy merge cannot apply a rule with a from clause; use policy guarded");
     }
     context.phaseListener().accept(Phase.CLASSES);
     if (!violations.isTableConsistent()) {

@@ -42,8 +42,10 @@ class DecisionEngineTest {
 
   @Test
   void clearRepairsLeaveTheTiedGroupOfAMistypedKey() {
-    var table = new VersionedTable("zip state region", "zip -> state", "state -> region")
-        .addRows("1 Mx East", "2 Mx West").addRows(20, i -> i % 2 == 0 ? "1 MA East" : "2 MT West");
+    var table =
+        new VersionedTable("zip state region", "zip -> state", "state -> region")
+            .addRows("1 Mx East", "2 Mx West")
+            .addRows(20, i -> i % 2 == 0 ? "1 MA East" : "2 MT West");
 
     assertThat(table.runPass()).hasSize(2).allMatch(decision -> decision.confidence() > 0.99);
     assertThat(table.getRows()).containsOnly("1 MA East", "2 MT West");

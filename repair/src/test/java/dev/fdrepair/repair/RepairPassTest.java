@@ -210,10 +210,14 @@ class RepairPassTest {
 
   @Test
   void mergeLeavesApproximateRules() {
-    assertThat(new TextTable("phone street", "phone ~> street").addRows("555 Elm", "555 Oak").repairRows(MERGE)).isEmpty();
+    assertThat(
+            new TextTable("phone street", "phone ~> street")
+                .addRows("555 Elm", "555 Oak")
+                .repairRows(MERGE))
+        .isEmpty();
   }
 
-private static TextTable createBridgedStates(String directive) {
+  private static TextTable createBridgedStates(String directive) {
     return new TextTable("zip area state", "zip -> state", "area -> state", directive)
         .addRows("05401 212 NY")
         .addRows(3, _ -> "05401 802 VT")

@@ -69,6 +69,11 @@ public final class MergeRepair {
 
   private ColumnMerger createMerger(int column) {
     return new ColumnMerger(
-        table, counter, exchange, protection.getGraph().getUpstreamRules(column).stream().filter(rule -> !rule.isApproximate()).toList());
+        table,
+        counter,
+        exchange,
+        protection.getGraph().getUpstreamRules(column).stream()
+            .filter(rule -> !rule.isApproximate())
+            .toList());
   }
 }

@@ -77,7 +77,9 @@ public final class ProtectedConflicts {
 
   private void checkRules(List<Rule> rules, String reason) {
     List<Rule> protectedRules =
-        rules.stream().filter(rule -> protection.isProtected(rule.dependent()) && !rule.isApproximate()).toList();
+        rules.stream()
+            .filter(rule -> protection.isProtected(rule.dependent()) && !rule.isApproximate())
+            .toList();
     if (protectedRules.isEmpty()) {
       return;
     }

@@ -8,19 +8,16 @@ import java.util.BitSet;
 
 /** What the primary key and the {@code protect} directives permit a pass to rewrite. Immutable. */
 final class Protection {
-  
 
   private final RuleGraph graph;
-  
+
   private final BitSet protectedColumns = new BitSet();
-  
 
   Protection(Schema schema, RuleSet ruleSet) {
-    
+
     graph = new RuleGraph(schema.getColumnCount(), ruleSet.rules());
     schema.keyColumns().forEach(protectedColumns::set);
     ruleSet.protectedColumns().forEach(protectedColumns::set);
-    
   }
 
   RuleGraph getGraph() {
@@ -34,6 +31,4 @@ final class Protection {
   boolean isRigid(Rule rule) {
     return graph.getInputs(rule).stream().allMatch(this::isProtected);
   }
-
-  
 }

@@ -116,22 +116,27 @@ record CandidateGenerator(RuleIndex rules, InferenceParameters parameters, Error
                     conflict -> rules.getDescendantCount(conflict.group().getDeterminant())))
             .group();
     List<CellRepair> repairs = listVotes(base, first);
-    boolean hasIndependentConflict = Iterables.any(base.getConflicts(), conflict -> isIndependent(conflict, first));
+    boolean hasIndependentConflict =
+        Iterables.any(base.getConflicts(), conflict -> isIndependent(conflict, first));
     return repairs.isEmpty() || !hasIndependentConflict
         ? null
         : addConsequences(base.withRepairs(repairs));
   }
 
-  /** Whether {@code conflict} is with a clear majority, and remains if the row leaves {@code group}. */
+  /**
+   * Whether {@code conflict} is with a clear majority, and remains if the row leaves {@code group}.
+   */
   boolean isIndependent(Conflict conflict, Group group) {
     int[] inputs = rules.getInputs(group.getDeterminant());
     for (int input : rules.getInputs(conflict.group().getDeterminant())) {
-      if (Ints.contains(inputs, input) || rules.hasPath(input, inputs[0])) { return false; }
+      if (Ints.contains(inputs, input) || rules.hasPath(input, inputs[0])) {
+        return false;
+      }
     }
     return conflict.getDispute().hasUnreadMajority() && !Ints.contains(inputs, conflict.column());
   }
 
-private Candidate addConsequences(Candidate direct) {
+  private Candidate addConsequences(Candidate direct) {
     Candidate result = direct;
     for (List<CellRepair> next = listConsequences(result);
         !next.isEmpty();

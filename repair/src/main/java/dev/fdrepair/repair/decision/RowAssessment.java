@@ -158,14 +158,16 @@ final class RowAssessment {
       return List.of();
     }
     boolean canLookUp = lookupBatchCount++ < parameters.get(Parameter.MAX_LOOKUP_BATCHES);
-    
+
     var search = new RowSearch(rules, parameters, costs, row, conflicts, canLookUp);
     if (canLookUp) {
       List<Group> groups = search.listUnknownGroups();
       if (allowsReverseLookups && (groups.isEmpty() || lookupBatchCount > 1)) {
         groups.addAll(search.listReverseLookups());
       }
-      if (!groups.isEmpty() && !allowsReverseLookups && lookupBatchCount > parameters.get(Parameter.CLEAR_REPAIR_LOOKUP_BATCHES)) {
+      if (!groups.isEmpty()
+          && !allowsReverseLookups
+          && lookupBatchCount > parameters.get(Parameter.CLEAR_REPAIR_LOOKUP_BATCHES)) {
         // The first vote searches again, with more batches.
         Arrays.fill(leads, Double.NEGATIVE_INFINITY);
         return List.of();

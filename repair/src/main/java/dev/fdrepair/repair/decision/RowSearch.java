@@ -53,9 +53,13 @@ final class RowSearch {
     this.canLookUp = canLookUp;
     var unchanged = new Candidate(rules, row, conflicts, List.of());
     boolean hasDominantCandidate = addDominantCandidate(unchanged);
-    if (!pendingGroups.isEmpty()) { return; }
+    if (!pendingGroups.isEmpty()) {
+      return;
+    }
     addCandidate(unchanged);
-    if (hasDominantCandidate) { frontier.removeLast(); }
+    if (hasDominantCandidate) {
+      frontier.removeLast();
+    }
     for (int count = 0;
         count < parameters.get(Parameter.MAX_EXPANSIONS) && !frontier.isEmpty();
         count++) {
@@ -173,15 +177,14 @@ final class RowSearch {
   }
 
   /**
-   * Tries the values of the most upstream group, with their consequences. They <em>dominate</em> if they
-   * also resolve an independent conflict, for less than the further error that any other repair has to
-   * claim. The search then continues only from them.
+   * Tries the values of the most upstream group, with their consequences. They <em>dominate</em> if
+   * they also resolve an independent conflict, for less than the further error that any other
+   * repair has to claim. The search then continues only from them.
    */
   private boolean addDominantCandidate(Candidate unchanged) {
     if (conflicts.size() < 2
         || row.getTimeline().hasNewEdit()
-        || parameters.get(Parameter.MAX_DOMINANT_COST) == Double.NEGATIVE_INFINITY
-        ) {
+        || parameters.get(Parameter.MAX_DOMINANT_COST) == Double.NEGATIVE_INFINITY) {
       return false;
     }
     Candidate candidate = generator.adoptUpstreamValues(unchanged);
@@ -194,8 +197,13 @@ final class RowSearch {
     }
     Group cause = candidate.getRepairs().getFirst().conflict().group();
     if (Iterables.any(candidate.getConflicts(), conflict -> conflict.dispute() == null)
-        || !Iterables.any(conflicts, conflict -> candidate.resolvesConflict(conflict) && generator.isIndependent(conflict, cause))
-        || costs.computeOwnCost(candidate) >= parameters.get(Parameter.MAX_DOMINANT_COST)) { return false; }
+        || !Iterables.any(
+            conflicts,
+            conflict ->
+                candidate.resolvesConflict(conflict) && generator.isIndependent(conflict, cause))
+        || costs.computeOwnCost(candidate) >= parameters.get(Parameter.MAX_DOMINANT_COST)) {
+      return false;
+    }
     addCandidate(candidate);
     return true;
   }

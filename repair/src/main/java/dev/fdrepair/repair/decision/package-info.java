@@ -1,7 +1,8 @@
 /**
  * The decision engine of policy {@code guarded}. {@code docs/quality.md} describes its model.
  *
- * <p>{@code ClearRepairs} first repairs the rows that need no vote. Then each iteration of {@link dev.fdrepair.repair.decision.DecisionEngine} has these steps:
+ * <p>{@code ClearRepairs} first repairs the rows that need no vote. Then each iteration of {@link
+ * dev.fdrepair.repair.decision.DecisionEngine} has these steps:
  *
  * <ol>
  *   <li>{@code DisputeSet} collects the violated columns of the violating groups, and their rows.

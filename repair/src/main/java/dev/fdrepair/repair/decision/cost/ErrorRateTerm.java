@@ -17,11 +17,13 @@ import java.util.Objects;
 record ErrorRateTerm(RuleIndex rules, InferenceParameters parameters, ErrorModel errors)
     implements CostTerm {
   private static final int MAX_SHARING_ENTITY_COUNT = 4;
+  private static final int MAX_CHARGED_GROUP_COUNT = 3;
 
   @Override
   public double computeCost(Claim claim) {
     double cost = 0;
     int blockSize = 0;
+    int furtherGroupCount = 0;
     List<CellRepair> repairs = claim.repairs();
     for (int index = 0; index < repairs.size(); index++) {
       CellRepair repair = repairs.get(index);
@@ -60,8 +62,14 @@ record ErrorRateTerm(RuleIndex rules, InferenceParameters parameters, ErrorModel
       // The more cells of a block are wrong, the less the next one surprises.
       blockSize = isInBlock ? blockSize + 1 : 0;
       cost += cellCost / Math.max(1, blockSize);
+      furtherGroupCount +=
+          blockSize > 1 && repair.conflict().group() != repairs.get(index - 1).conflict().group()
+              ? 1
+              : 0;
     }
-    return cost;
+    return cost
+        + parameters.get(Parameter.BLOCK_GROUP_COST)
+            * Math.min(furtherGroupCount, MAX_CHARGED_GROUP_COUNT);
   }
 
   /** Returns the prior cost of {@code repair} in a row in which {@code previous} is needed. */

@@ -37,11 +37,14 @@ record ValueTerm(RuleIndex rules, InferenceParameters parameters, ErrorModel err
                         - parameters.get(Parameter.MISTAKEN_EDIT_COST)
                         + parameters.get(Parameter.STALE_VALUE_COST))
                 : 0;
-      } else if (repair.oldValue() == null || repair.overrulesEdit() || repair.reason() != RewriteReason.VOTE || repair.conflict().dispute() != null || !claim.isOwn()) {
-// Any other cell only follows its key.
-double evidence = computeEvidence(repair);
-        if (evidence > 0
-            && repair.oldValue() != null
+      } else if (repair.oldValue() == null
+          || repair.overrulesEdit()
+          || repair.reason() != RewriteReason.VOTE
+          || repair.conflict().dispute() != null
+          || !claim.isOwn()) {
+        // Any other cell only follows its key.
+        double evidence = computeEvidence(repair);
+        if (repair.oldValue() != null
             && !repair.overrulesEdit()
             && isInBlock(repair, claim.repairs())) {
           evidence = Math.max(0, evidence - parameters.get(Parameter.BLOCK_VALUE_DISCOUNT));

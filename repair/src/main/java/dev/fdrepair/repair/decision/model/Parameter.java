@@ -10,6 +10,8 @@ public enum Parameter {
   SIBLING_ERROR_COST(2),
   /** The prior cost of any other further wrong cell in the row. */
   UNRELATED_ERROR_COST(6),
+  /** The cost of each further group over which a block of wrong cells extends. */
+  BLOCK_GROUP_COST(1),
   /** The number of observed errors that a prior is worth. */
   PRIOR_ERROR_COUNT(10),
   /**
@@ -146,8 +148,8 @@ public enum Parameter {
   MAX_ITERATIONS(8),
   /** The batches of lookups that one row may request in one iteration. */
   MAX_LOOKUP_BATCHES(10),
-/** The same before the first vote. */
-CLEAR_REPAIR_LOOKUP_BATCHES(3),
+  /** The same before the first vote. */
+  CLEAR_REPAIR_LOOKUP_BATCHES(3),
   /** The candidates whose remaining conflicts one row's search resolves in turn. */
   MAX_EXPANSIONS(6),
   /** A candidate that costs this much more than the best one gets no lookups and no expansion. */
