@@ -3,6 +3,8 @@ package dev.fdrepair.server;
 import dev.fdrepair.core.ErrorCode;
 import dev.fdrepair.core.FdRepairException;
 import dev.fdrepair.core.env.Disk;
+import java.io.UncheckedIOException;
+import java.util.regex.Pattern;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 
@@ -12,6 +14,7 @@ import java.nio.file.Path;
  */
 final class DataDirectory {
   private static final int FORMAT_VERSION = 1;
+  private static final Pattern IDENTITY = Pattern.compile("format \\d+ cluster \\P{Cntrl}+ node \\d+");
 
   private DataDirectory() {}
 
@@ -25,12 +28,28 @@ final class DataDirectory {
       disk.createDirectories(options.dataDirectory());
       disk.writeFileAtomically(file, (expected + "\n").getBytes(StandardCharsets.UTF_8));
     }
-    String actual = new String(disk.readFile(file), StandardCharsets.UTF_8).strip();
+    String actual = readIdentity(disk, file, expected);
     if (!actual.equals(expected)) {
       throw new FdRepairException(
           ErrorCode.INVALID_INPUT,
           "the data directory %s belongs to \"%s\", but this is \"%s\""
               .formatted(options.dataDirectory(), actual, expected));
     }
+  }
+
+  /** A damaged file is not replaced, because the replicas beside it may be another cluster's. */
+  private static String readIdentity(Disk disk, Path file, String expected) {
+    String remedy = ". If the data directory belongs to \"%s\", delete that file and start the node again".formatted(expected);
+    String identity;
+    try {
+      identity = new String(disk.readFile(file), StandardCharsets.UTF_8).strip();
+    } catch (FdRepairException | UncheckedIOException failure) {
+      FdRepairException error = FdRepairException.from(failure);
+      throw new FdRepairException(error.getCode(), "the identity file is unreadable: " + error.getMessage() + remedy, failure);
+    }
+    if (!IDENTITY.matcher(identity).matches()) {
+      throw new FdRepairException(ErrorCode.CORRUPT_DATA, "the identity file " + file + " is corrupt" + remedy);
+    }
+    return identity;
   }
 }
