@@ -36,6 +36,8 @@ public final class SimulatedScheduler implements Scheduler {
   private final Set<Coroutine> suspendedTasks = new LinkedHashSet<>();
   private final List<Runnable> deferredActions = new ArrayList<>();
   private long clockSkewMillis;
+  private int taskCount;
+  private int peakTaskCount;
   private OptionalDouble speed = OptionalDouble.empty();
   private boolean isPaused;
   private boolean isClosed;
@@ -66,6 +68,15 @@ public final class SimulatedScheduler implements Scheduler {
   public double measureSpeed(Duration duration) {
     sleep(duration);
     return speed.orElseGet(() -> random.nextDouble(MIN_RANDOM_SPEED, 1));
+  }
+
+  /** Returns the greatest number of concurrent tasks, each of which is a thread in a real node. */
+  public int getPeakTaskCount() {
+    return peakTaskCount;
+  }
+
+  public void resetPeakTaskCount() {
+    peakTaskCount = taskCount;
   }
 
   /** Sets the offset of the process's wall clock. */
@@ -111,6 +122,7 @@ public final class SimulatedScheduler implements Scheduler {
   public <T extends @Nullable Object> CompletableFuture<T> startTask(
       String name, Callable<T> task) {
     var result = new CompletableFuture<T>();
+    peakTaskCount = Math.max(peakTaskCount, ++taskCount);
     runSoon(new Coroutine(name, () -> runTask(task, result))::resume);
     return result;
   }
@@ -193,6 +205,8 @@ public final class SimulatedScheduler implements Scheduler {
       if (!isClosed) {
         result.completeExceptionally(failure);
       }
+    } finally {
+      taskCount--;
     }
   }
 

@@ -16,6 +16,7 @@ import dev.fdrepair.client.table.RewriteLogReader;
 import dev.fdrepair.client.table.Table;
 import dev.fdrepair.core.env.Disk;
 import dev.fdrepair.server.controller.PassHistory;
+import dev.fdrepair.testkit.sim.SimulatedScheduler;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -133,6 +134,25 @@ class AgeingTest {
 
     assertThat(listFiles(".archive")).isEmpty();
     assertThat(PassLog.openLog(fixture.client, table, undo.getNumber()).rules()).hasSize(1);
+  }
+
+  @Test
+  void deletingManyPassesFreesTheirFilesWithFewConcurrentTasks() {
+    int passCount = 4 * RECENT_PASS_COUNT;
+    for (int count = 0; count < passCount; count++) {
+      loadAndRepair(GROUP_COUNT);
+    }
+    fixture.simulation.runFor(RELEASE_TIME);
+    int initialPatchCount = listFiles(".patch").size();
+    List<SimulatedScheduler> schedulers = IntStream.range(0, NODE_COUNT).mapToObj(nodeId -> fixture.cluster.getProcess(nodeId).getScheduler()).toList();
+    schedulers.forEach(SimulatedScheduler::resetPeakTaskCount);
+
+    passes.deletePassesBefore(TABLE, passCount);
+    fixture.simulation.runFor(RELEASE_TIME);
+
+    assertThat(listFiles(".archive")).isEmpty();
+    assertThat(listFiles(".patch")).hasSizeLessThan(initialPatchCount);
+    assertThat(schedulers).allSatisfy(scheduler -> assertThat(scheduler.getPeakTaskCount()).isBetween(1, passCount / 2));
   }
 
   @Test
