@@ -121,13 +121,13 @@ public final class AdminClient {
   public void createIndex(String table, String column, String name) {
     calls.changeState(
         AdminMethods.SET_INDEX,
-        IndexRequest.newBuilder().setTable(table).setName(name).setColumn(column).build());
+        createIndexRequest(table, name).setColumn(column).build());
   }
 
   /** Removes the index, if it exists. {@link #getTable} lists a table's indexes. */
   public void dropIndex(String table, String name) {
     calls.changeState(
-        AdminMethods.SET_INDEX, IndexRequest.newBuilder().setTable(table).setName(name).build());
+        AdminMethods.SET_INDEX, createIndexRequest(table, name).build());
   }
 
   /** Locks an existing table for a load, and returns once every shard accepts staged files. */
@@ -155,6 +155,7 @@ public final class AdminClient {
         SetRulesRequest.newBuilder()
             .setRequestId(calls.createRequestId())
             .setTable(table)
+            .setTableId(calls.fetchTableId(table))
             .setText(text);
     return calls.changeState(AdminMethods.SET_RULES, request.build());
   }
@@ -174,6 +175,10 @@ public final class AdminClient {
     return calls.callLeader(
         AdminMethods.GET_RULES,
         GetRulesRequest.newBuilder().setTable(table).setVersion(version).build());
+  }
+
+  private IndexRequest.Builder createIndexRequest(String table, String name) {
+    return IndexRequest.newBuilder().setTable(table).setTableId(calls.fetchTableId(table)).setName(name);
   }
 
   private BeginLoadRequest.Builder createLoadRequest(String table) {

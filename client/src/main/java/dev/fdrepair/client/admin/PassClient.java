@@ -96,9 +96,10 @@ public final class PassClient {
    * result is a committed pass if the commit came first.
    */
   public Optional<Pass> abortPass(String table) {
+    long tableId = calls.fetchTableId(table);
     for (Pass pass : listPasses(table).getPassesList()) {
       if (pass.getState() == Pass.State.RUNNING) {
-        calls.changeState(AdminMethods.ABORT_PASS, createPassRequest(table, pass.getNumber()));
+        calls.changeState(AdminMethods.ABORT_PASS, createPassRequest(table, pass.getNumber()).toBuilder().setTableId(tableId).build());
         return Optional.of(awaitPass(table, pass.getNumber(), _ -> {}));
       }
     }
@@ -159,6 +160,7 @@ public final class PassClient {
         ScheduleRequest.newBuilder()
             .setRequestId(calls.createRequestId())
             .setTable(table)
+            .setTableId(calls.fetchTableId(table))
             .setIntervalMillis(interval.toMillis())
             .build());
   }
@@ -178,7 +180,7 @@ public final class PassClient {
   }
 
   private int startPass(String table, StartPassRequest.Builder request) {
-    request.setRequestId(calls.createRequestId()).setTable(table);
+    request.setRequestId(calls.createRequestId()).setTable(table).setTableId(calls.fetchTableId(table));
     return calls.changeState(AdminMethods.START_PASS, request.build()).getPass();
   }
 

@@ -87,7 +87,7 @@ public record Catalog(CatalogState state) {
   }
 
   /** Like {@link #getTable(String)}, but the table must have {@code tableId} unless that is 0. */
-  TableRecord getTable(String name, long tableId) {
+  public TableRecord getTable(String name, long tableId) {
     TableRecord table = getTable(name);
     if (tableId != 0 && tableId != table.getTable().getTableId()) {
       throw new FdRepairException(

@@ -108,7 +108,7 @@ public final class ControllerService {
   private CompletableFuture<SetRulesResponse> changeRules(
       Catalog catalog, SetRulesRequest request) {
     String name = request.getTable();
-    TableRecord table = catalog.getTable(name);
+    TableRecord table = catalog.getTable(name, request.getTableId());
     RulesVersion current = new PassHistory(table).getRules(0);
     if (current.getVersion() > 0 && current.getText().equals(request.getText())) {
       return CompletableFuture.completedFuture(describeRulesChange(table, request.getRequestId()));

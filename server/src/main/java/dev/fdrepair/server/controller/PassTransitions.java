@@ -59,7 +59,7 @@ final class PassTransitions {
     if (catalog.findOperationByRequest(request.getRequestId()).isPresent()) {
       return catalog;
     }
-    TableRecord table = catalog.getTable(request.getTable());
+    TableRecord table = catalog.getTable(request.getTable(), request.getTableId());
     catalog.checkUnlocked(table);
     if (request.hasUndoPass() && !command.hasReferencedPass()) {
       // Release 0.2.0 rejected such a command without a snapshot, so its replay must too.
@@ -83,7 +83,7 @@ final class PassTransitions {
   }
 
   static Catalog setSchedule(Catalog catalog, ScheduleRequest request) {
-    TableRecord table = catalog.getTable(request.getTable());
+    TableRecord table = catalog.getTable(request.getTable(), request.getTableId());
     if (request.getRequestId() != 0
         && table.getScheduleRequestIdsList().contains(request.getRequestId())) {
       return catalog;

@@ -215,8 +215,7 @@ public final class PassService {
   }
 
   private static Optional<OperationRecord> findOpenOperation(Catalog catalog, PassRequest request) {
-
-    return Optional.of(catalog.getTable(request.getTable()).getLockOperationId())
+    return Optional.of(catalog.getTable(request.getTable(), request.getTableId()).getLockOperationId())
         .filter(operationId -> operationId != 0)
         .map(catalog::getOperation)
         .filter(

@@ -1,0 +1,72 @@
+package dev.fdrepair.testkit.scenario;
+
+import static dev.fdrepair.testkit.scenario.ClusterFixture.TABLE;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.fdrepair.client.admin.AdminMethods;
+import dev.fdrepair.client.admin.proto.PassOptions;
+import dev.fdrepair.rpc.Method;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+
+/** A request's first attempt arrives after its retry, and after the table has been recreated. */
+class DelayedRequestTest {
+  private static final Duration REQUEST_DELAY = Duration.ofSeconds(60);
+
+  private final ClusterFixture fixture = new ClusterFixture(1, 3);
+
+  @AfterEach
+  void closeCluster() {
+    fixture.close();
+  }
+
+  @Test
+  void delayedRulesDoNotReachARecreatedTable() {
+    delayFirstAttempt(AdminMethods.SET_RULES, () -> fixture.admin.setRules(TABLE, "city -> zip"));
+
+    assertThat(fixture.admin.getRules(TABLE).getVersion()).isEqualTo(1);
+  }
+
+  @Test
+  void delayedScheduleDoesNotReachARecreatedTable() {
+    delayFirstAttempt(AdminMethods.SET_SCHEDULE, () -> fixture.passes.setSchedule(TABLE, Duration.ofHours(1)));
+
+    assertThat(fixture.passes.listPasses(TABLE).getScheduleIntervalMillis()).isZero();
+  }
+
+  @Test
+  void delayedIndexDoesNotReachARecreatedTable() {
+    delayFirstAttempt(AdminMethods.SET_INDEX, () -> fixture.admin.createIndex(TABLE, "city"));
+
+    assertThat(fixture.admin.getTable(TABLE).getIndexesMap()).isEmpty();
+  }
+
+  @Test
+  void delayedPassDoesNotReachARecreatedTable() {
+    delayFirstAttempt(AdminMethods.START_PASS, () -> {
+      // The controller keeps no record of a rejected retry.
+      fixture.admin.dropTable(TABLE);
+      fixture.loadRows(List.of("id"), List.of(List.of("1")));
+      assertThatThrownBy(() -> fixture.passes.startRepair(TABLE, PassOptions.getDefaultInstance())).hasMessageContaining("rules");
+    });
+
+    assertThat(fixture.passes.listPasses(TABLE).getPassesList()).isEmpty();
+  }
+
+  private void delayFirstAttempt(Method<?, ?> method, Runnable request) {
+    fixture.loadDirtyTable(1);
+    var isDelayed = new AtomicBoolean();
+    fixture.simulation.getNetwork().setRequestDelays(name -> name.equals(method.name()) && !isDelayed.getAndSet(true) ? REQUEST_DELAY : Duration.ZERO);
+    long startNanos = fixture.simulation.getNanoTime();
+    request.run();
+    fixture.admin.dropTable(TABLE);
+    fixture.loadDirtyTable(1);
+    assertThat(isDelayed).isTrue();
+    assertThat(fixture.simulation.getNanoTime() - startNanos).isLessThan(REQUEST_DELAY.toNanos());
+    fixture.simulation.runFor(REQUEST_DELAY);
+  }
+}
