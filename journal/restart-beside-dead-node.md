@@ -122,6 +122,14 @@ asked B, and committed with C. The run after that, from an old disk, used the se
 Pings timed out after 0.8 s, so replicas fenced a node behind a slower link for as long as the link was slow,
 although Raft could use it. A response within 5 s now counts.
 
+## Former members invalidated the fence
+
+Rule 4 was applied to every report. A new substitute reports the initial members, and an old disk or a deleted
+replica reports an earlier list. So in a group that had ever moved a replica, the fence was unusable after a start
+from such a disk, or once a substitute had been placed, and the group waited for an operator. Every test had used a
+new cluster; a review found it. The check now skips a report whose lists all precede the list of the fence's
+snapshot. That list is committed, so any later addition has a greater position.
+
 ## What still waits
 
 - Two members of a group are silent, which only a five-member controller survives, and a third restarts.

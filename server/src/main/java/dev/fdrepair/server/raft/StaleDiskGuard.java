@@ -104,7 +104,10 @@ final class StaleDiskGuard {
         .toList();
   }
 
-  /** With a new member, an earlier run may have started without hearing from any holder. */
+  /**
+   * With a new member, an earlier run may have started without hearing from any holder. A list that
+   * precedes the fence's snapshot names no new member, only former ones.
+   */
   private boolean canReplaceMissingReport(Fence fence) {
     List<Member> members = fence.getOwnerReport().getPossibleMembersList();
     return fence.getOwner().equals(owner.toMessage())
@@ -113,7 +116,12 @@ final class StaleDiskGuard {
             .map(Member::getNode)
             .allMatch(node -> node == fence.getFencedNode() || hasReport(node))
         && reportsByNode.values().stream()
+            .filter(report -> getLastListPosition(report) >= fence.getOwnerReport().getMemberListPosition())
             .allMatch(report -> members.containsAll(report.getPossibleMembersList()));
+  }
+
+  private static long getLastListPosition(Report report) {
+    return Math.max(report.getMemberListPosition(), report.getLastMemberList().getPosition());
   }
 
   boolean hasReport(int node) {

@@ -61,6 +61,38 @@ class FenceTest {
     assertRecoveryFromPowerLoss(deadNode, restartedNode, diskState);
   }
 
+  /** Node 2 reports the members at its replica's deletion, and node 4 the initial members. */
+  @ParameterizedTest
+  @ValueSource(ints = {2, 4})
+  void formerMembersInTheReportOfASubstituteDoNotInvalidateTheFence(int substituteNode) {
+    startCluster(8, 3);
+    Placement placement = moveReplica(moveReplica(cluster.initialPlacement, 3), 5);
+    killAndWait(5);
+    cluster.commitCommands(10);
+    cluster.processes[0].losePower();
+    Placement rebuilt = placement.replaceReplica(2, substituteNode);
+    List.of(1, substituteNode).forEach(node -> cluster.awaitResult(cluster.announcePlacement(node, rebuilt)));
+    cluster.runForSeconds(5);
+
+    cluster.startNode(0);
+
+    assertRecovery();
+    cluster.assertConvergence(rebuilt);
+  }
+
+  @Test
+  void formerMembersOnAnOldDiskDoNotInvalidateTheFence() {
+    startCluster(6, 3);
+    SimulatedDisk oldDisk = cluster.disks[0].copy();
+    var _ = moveReplica(cluster.initialPlacement, 3);
+    killAndWait(3);
+    cluster.commitCommands(10);
+
+    restartWithDisk(0, oldDisk);
+
+    assertRecovery();
+  }
+
   @Test
   void survivorsAndTheWitnessRestartInTurn() {
     startCluster(4, 3);
@@ -319,6 +351,15 @@ class FenceTest {
     cluster.simulation.getNetwork().healPartition();
     restartWithDisk(deadNode, cluster.simulation.createDisk());
     cluster.assertConvergence();
+  }
+
+  /** Moves the third replica to {@code node}, and returns the new placement. */
+  private Placement moveReplica(Placement placement, int node) {
+    Placement moved = placement.replaceReplica(2, node);
+    cluster.assertConvergence(moved);
+    cluster.waitUntil(() -> cluster.getStatus(placement.getNodes().get(2)).state() == ReplicaState.CLOSED);
+    cluster.runForSeconds(2);
+    return moved;
   }
 
   private void assertRecovery() {
