@@ -6,6 +6,7 @@ import dev.fdrepair.core.UnreadablePageException;
 import dev.fdrepair.server.raft.proto.Entry;
 import dev.fdrepair.server.raft.proto.SealedLog;
 import dev.fdrepair.server.raft.proto.Snapshot;
+import java.lang.invoke.VarHandle;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -89,12 +90,15 @@ final class StateMachineAdapter<R> implements io.microraft.statemachine.StateMac
   <T> @Nullable T readOptimistically(Supplier<@Nullable T> reader) {
     long startSequence = applySequence;
     T result = startSequence % 2 == 0 ? reader.get() : null;
+    // A volatile read alone lets the reader's plain reads be reordered after it.
+    VarHandle.acquireFence();
     return applySequence == startSequence ? result : null;
   }
 
   private R applyCommand(long position, Command command) {
     applySequence = 2 * position - 1;
-    R result = parts.stateMachine().apply(position, command.payload());
+    // After an unreadable page the state is undefined, so the sequence must stay odd.
+    R result = UnreadablePageException.checkResult(parts.stateMachine().apply(position, command.payload()));
     applySequence = 2 * position;
     publishBusyFlag();
     return result;
