@@ -72,6 +72,26 @@ A random test with overlapping moves found none of these three in 300 seeds, so 
 In the other seed, three replicas that had yet to join campaigned, which made their nodes recreate the initial
 voters, empty. A replica now campaigns only if its log names it as a voter.
 
+### Why the wait before a promotion stays
+
+With voters A and B and learner L, release 0.2.0 promoted L without B if B had died within the last failure timeout
+(1.8 s) and no write had arrived since, because the leader drains its writes first. Now the group takes no writes
+until B's node runs again, with any disk. Among these three nodes, no protocol without clocks has all of:
+
+- (R1) L dies and is replaced in the placement. A restarts. A and B then accept writes.
+- (R2) B dies before it hears of the promotion. A and L then accept writes.
+- (S) An acknowledged write survives one old disk.
+
+Pause B and copy A's disk. By R2, A and L acknowledge a write. Pause L until it is replaced, restore A's copy and
+resume B. A and B are in the state of R1, and go on without the write.
+
+| Option | Result |
+|---|---|
+| Give up R1: wait for learners | Not built. A learner exists for the whole copy, whereas R2 covers 1.8 s of an idle group. |
+| Announce the promotion to B first | Not built. B can die just before the announcement, which is the same wait. |
+| Record the promotion in the controller or on witnesses' disks | Unsafe: a node outside the group may have an old disk too, and the controller cannot be its own witness. |
+| Witnesses that hold it in memory | Unsafe. A lost fence makes a replica wait, but a lost promotion would let it proceed. |
+
 ## Two damaged replicas waited for each other
 
 One of 10,000 simulator seeds left a shard without a leader. Node 0 restarted with corrupt segments
@@ -88,3 +108,18 @@ ended at positions 592, 592 and 564 of the same term.
 
 With the same faults, both replicas now discard their state and the seed passes. The
 `twoDamagedReplicas…` tests of `FileReplicationTest` cover a current and a lagging third replica.
+
+## Ready with corrupt files
+
+Seeds 3659, 5874 and 7632 of 10,000 lost a segment. Two nodes in turn restarted with corrupt segments. Only leaders
+compact, so the followers read none of them, and the scrubber reads one file in 5 s at most. The cluster reported
+ready, which permits the replacement of a disk, and the third copy was destroyed.
+
+| Option | Result |
+|---|---|
+| Scrub faster after a start | Not built. Ready would still precede the result. |
+| Verify before the replica joins its group | Not built. A restart beside a dead node would take time in proportion to the data. |
+| Verify in a task, and report the replica as active only afterwards | Chosen. Votes, reads and writes do not wait. Readiness waits for one read of the node's files. |
+
+The three seeds pass with the same sequences of faults. A corrupt file that the log does not name, such as one that
+a crash left incomplete, is quarantined without a restart of the replica.

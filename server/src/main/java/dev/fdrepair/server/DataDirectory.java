@@ -4,9 +4,9 @@ import dev.fdrepair.core.ErrorCode;
 import dev.fdrepair.core.FdRepairException;
 import dev.fdrepair.core.env.Disk;
 import java.io.UncheckedIOException;
-import java.util.regex.Pattern;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
+import java.util.regex.Pattern;
 
 /**
  * Binds a data directory to one node of one cluster. The file {@code identity} holds one line:
@@ -14,7 +14,8 @@ import java.nio.file.Path;
  */
 final class DataDirectory {
   private static final int FORMAT_VERSION = 1;
-  private static final Pattern IDENTITY = Pattern.compile("format \\d+ cluster \\P{Cntrl}+ node \\d+");
+  private static final Pattern IDENTITY =
+      Pattern.compile("format \\d+ cluster \\P{Cntrl}+ node \\d+");
 
   private DataDirectory() {}
 
@@ -39,16 +40,22 @@ final class DataDirectory {
 
   /** A damaged file is not replaced, because the replicas beside it may be another cluster's. */
   private static String readIdentity(Disk disk, Path file, String expected) {
-    String remedy = ". If the data directory belongs to \"%s\", delete that file and start the node again".formatted(expected);
+    String remedy =
+        ". If the data directory belongs to \"%s\", delete that file and start the node again"
+            .formatted(expected);
     String identity;
     try {
       identity = new String(disk.readFile(file), StandardCharsets.UTF_8).strip();
     } catch (FdRepairException | UncheckedIOException failure) {
       FdRepairException error = FdRepairException.from(failure);
-      throw new FdRepairException(error.getCode(), "the identity file is unreadable: " + error.getMessage() + remedy, failure);
+      throw new FdRepairException(
+          error.getCode(),
+          "the identity file is unreadable: " + error.getMessage() + remedy,
+          failure);
     }
     if (!IDENTITY.matcher(identity).matches()) {
-      throw new FdRepairException(ErrorCode.CORRUPT_DATA, "the identity file " + file + " is corrupt" + remedy);
+      throw new FdRepairException(
+          ErrorCode.CORRUPT_DATA, "the identity file " + file + " is corrupt" + remedy);
     }
     return identity;
   }

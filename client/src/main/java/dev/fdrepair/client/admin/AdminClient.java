@@ -120,14 +120,12 @@ public final class AdminClient {
    */
   public void createIndex(String table, String column, String name) {
     calls.changeState(
-        AdminMethods.SET_INDEX,
-        createIndexRequest(table, name).setColumn(column).build());
+        AdminMethods.SET_INDEX, createIndexRequest(table, name).setColumn(column).build());
   }
 
   /** Removes the index, if it exists. {@link #getTable} lists a table's indexes. */
   public void dropIndex(String table, String name) {
-    calls.changeState(
-        AdminMethods.SET_INDEX, createIndexRequest(table, name).build());
+    calls.changeState(AdminMethods.SET_INDEX, createIndexRequest(table, name).build());
   }
 
   /** Locks an existing table for a load, and returns once every shard accepts staged files. */
@@ -178,7 +176,10 @@ public final class AdminClient {
   }
 
   private IndexRequest.Builder createIndexRequest(String table, String name) {
-    return IndexRequest.newBuilder().setTable(table).setTableId(calls.fetchTableId(table)).setName(name);
+    return IndexRequest.newBuilder()
+        .setTable(table)
+        .setTableId(calls.fetchTableId(table))
+        .setName(name);
   }
 
   private BeginLoadRequest.Builder createLoadRequest(String table) {

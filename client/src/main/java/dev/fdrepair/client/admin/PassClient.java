@@ -99,7 +99,9 @@ public final class PassClient {
     long tableId = calls.fetchTableId(table);
     for (Pass pass : listPasses(table).getPassesList()) {
       if (pass.getState() == Pass.State.RUNNING) {
-        calls.changeState(AdminMethods.ABORT_PASS, createPassRequest(table, pass.getNumber()).toBuilder().setTableId(tableId).build());
+        calls.changeState(
+            AdminMethods.ABORT_PASS,
+            createPassRequest(table, pass.getNumber()).toBuilder().setTableId(tableId).build());
         return Optional.of(awaitPass(table, pass.getNumber(), _ -> {}));
       }
     }
@@ -180,7 +182,10 @@ public final class PassClient {
   }
 
   private int startPass(String table, StartPassRequest.Builder request) {
-    request.setRequestId(calls.createRequestId()).setTable(table).setTableId(calls.fetchTableId(table));
+    request
+        .setRequestId(calls.createRequestId())
+        .setTable(table)
+        .setTableId(calls.fetchTableId(table));
     return calls.changeState(AdminMethods.START_PASS, request.build()).getPass();
   }
 

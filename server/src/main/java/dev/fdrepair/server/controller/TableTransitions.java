@@ -118,7 +118,8 @@ final class TableTransitions {
 
   /** Creating an index that exists, or dropping one that does not, changes nothing. */
   static Catalog setIndex(Catalog catalog, IndexRequest request) {
-    TableRecord.Builder table = catalog.getTable(request.getTable(), request.getTableId()).toBuilder();
+    TableRecord.Builder table =
+        catalog.getTable(request.getTable(), request.getTableId()).toBuilder();
     String name = request.getName();
     if (!request.hasColumn()) {
       table.getTableBuilder().removeIndexes(name);

@@ -215,7 +215,8 @@ public final class PassService {
   }
 
   private static Optional<OperationRecord> findOpenOperation(Catalog catalog, PassRequest request) {
-    return Optional.of(catalog.getTable(request.getTable(), request.getTableId()).getLockOperationId())
+    return Optional.of(
+            catalog.getTable(request.getTable(), request.getTableId()).getLockOperationId())
         .filter(operationId -> operationId != 0)
         .map(catalog::getOperation)
         .filter(

@@ -3,8 +3,10 @@ package dev.fdrepair.server.raft;
 import dev.fdrepair.core.ErrorCode;
 import dev.fdrepair.core.FdRepairException;
 import dev.fdrepair.server.files.FileStore;
+import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executors;
@@ -67,9 +69,18 @@ final class FileMaintenance {
     Runnable task =
         () ->
             files.listCompleteFiles().stream()
-                .filter(this::isFileCorrupt)
+                .filter(this::isPresentAndCorrupt)
                 .forEach(files::quarantineFile);
     return context.environment().scheduler().startTask("verify-files", Executors.callable(task));
+  }
+
+  /** Verifies in a task the files that exist now, and returns the names of the corrupt ones. */
+  CompletableFuture<List<String>> findCorruptFiles() {
+    List<String> names = parts.files().listCompleteFiles();
+    return context
+        .environment()
+        .scheduler()
+        .startTask("verify-files", () -> names.stream().filter(this::isPresentAndCorrupt).toList());
   }
 
   /** Reads a whole file. Thread-safe. */
@@ -88,6 +99,17 @@ final class FileMaintenance {
       }
       LOGGER.warn("{} has a corrupt file: {}", context.group(), failure.getMessage());
       return true;
+    }
+  }
+
+  /** The file may have been collected since it was listed. */
+  private boolean isPresentAndCorrupt(String name) {
+    try {
+      return isFileCorrupt(name)
+          && context.disk().exists(parts.files().getDirectory().resolve(name));
+    } catch (UncheckedIOException failure) {
+      LOGGER.info("{} cannot verify {}: {}", context.group(), name, failure.getMessage());
+      return false;
     }
   }
 

@@ -200,17 +200,19 @@ final class RaftInstance<R> implements MessageSender.Owner {
     return adapter.readOptimistically(reader);
   }
 
-  GroupStatus getStatus() {
+  GroupStatus getStatus(boolean areFilesVerified) {
     RaftEndpoint leader = node.getLeaderEndpoint();
     Collection<RaftEndpoint> voters = node.state().votingMembers();
-    boolean isActive = isActive() && (isLeader() || receiver.getDiskFailure().isEmpty());
+    boolean isActive =
+        areFilesVerified && isActive() && (isLeader() || receiver.getDiskFailure().isEmpty());
+    String activity = isActive() ? "verifying its files" : "catching up with the other replicas";
     return new GroupStatus(
         isActive ? ReplicaState.ACTIVE : ReplicaState.CATCHING_UP,
         node.state().term(),
         leader == null ? OptionalInt.empty() : OptionalInt.of(Endpoint.getReplica(leader).node()),
         isLeader(),
         voters.stream().map(voter -> Endpoint.getReplica(voter).node()).toList(),
-        isActive ? "" : receiver.getDiskFailure().orElse("catching up with the other replicas"));
+        isActive ? "" : receiver.getDiskFailure().orElse(activity));
   }
 
   boolean isActive() {

@@ -5,6 +5,7 @@ import dev.fdrepair.core.ErrorCode;
 import dev.fdrepair.core.FdRepairException;
 import dev.fdrepair.server.raft.proto.MemberList;
 import dev.fdrepair.server.raft.proto.Report;
+import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -24,7 +25,7 @@ import org.slf4j.LoggerFactory;
  *
  * <pre>
  * AWAITING_REPORTS  to CATCHING_UP       all files are present and the stale-disk guard approves
- * CATCHING_UP       to ACTIVE            the log is complete and the replica is a voter
+ * CATCHING_UP       to ACTIVE            the replica is a voter with a complete log and verified files
  * any               to FAILED            a disk error, a corrupt file or a state machine exception
  * FAILED            to AWAITING_REPORTS  after a delay that doubles with each failure
  * any               to CLOSED            a shutdown, or the removal from the group
@@ -48,6 +49,8 @@ final class ReplicaLifecycle<R> implements RaftInstance.Listener {
   private long lastStartNanos;
   private boolean isDamaged;
   private boolean canDiscardLog;
+  private boolean isVerifyingFiles;
+  private boolean areFilesVerified;
 
   /** The most recently opened log. It is closed while the replica is stopped. */
   private @Nullable LogStore log;
@@ -159,7 +162,7 @@ final class ReplicaLifecycle<R> implements RaftInstance.Listener {
   @Override
   public void onStatusChange() {
     if (phase instanceof Running<R>(var instance)) {
-      runOrFail(() -> statusListener.accept(instance.getStatus()));
+      runOrFail(() -> statusListener.accept(instance.getStatus(areFilesVerified)));
     }
   }
 
@@ -217,6 +220,7 @@ final class ReplicaLifecycle<R> implements RaftInstance.Listener {
     log = new LogStore(context.disk(), parts.directory(), parts.files(), initialMembers);
     var fetching = new FetchingFiles<R>(log);
     phase = fetching;
+    verifyFilesOnce();
     context.onCompletion(
         parts.files().fetchFiles(log.getReferencedFiles(), parts.peers().getOtherNodes()),
         (_, failure) -> {
@@ -224,6 +228,43 @@ final class ReplicaLifecycle<R> implements RaftInstance.Listener {
             finishFetch(fetching.log(), failure);
           }
         });
+  }
+
+  /**
+   * Files can decay while a node is down, and a follower reads few of them. The replica votes and
+   * serves meanwhile, but the cluster is not ready for the replacement of another disk.
+   */
+  private void verifyFilesOnce() {
+    if (areFilesVerified || isVerifyingFiles) {
+      return;
+    }
+    CompletableFuture<List<String>> verification = fileMaintenance.findCorruptFiles();
+    isVerifyingFiles = true;
+    context.onCompletion(
+        verification,
+        (corruptNames, failure) -> {
+          isVerifyingFiles = false;
+          if (failure != null) {
+            fail(failure);
+          } else if (!(phase instanceof Closed)) {
+            finishVerification(corruptNames);
+          }
+        });
+  }
+
+  /** A crash leaves incomplete files that nothing references, and those need no restart. */
+  private void finishVerification(List<String> corruptNames) {
+    try {
+      corruptNames.forEach(parts.files()::quarantineFile);
+    } catch (UncheckedIOException failure) {
+      fail(FdRepairException.from(failure));
+      return;
+    }
+    areFilesVerified = true;
+    corruptNames.stream()
+        .filter(Objects.requireNonNull(log).getReferencedFiles()::contains)
+        .findFirst()
+        .ifPresentOrElse(this::onCorruptFile, this::onStatusChange);
   }
 
   private void finishFetch(LogStore openLog, @Nullable FdRepairException failure) {

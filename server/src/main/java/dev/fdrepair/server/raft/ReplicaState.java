@@ -4,7 +4,7 @@ package dev.fdrepair.server.raft;
 public enum ReplicaState {
   /** Drops Raft traffic until all other voters have reported their terms and log ends. */
   AWAITING_REPORTS,
-  /** Accepts entries, but cannot lead because its log may lack committed entries. */
+  /** Accepts entries, but its log may lack committed entries or its files are not verified yet. */
   CATCHING_UP,
   /** A full member. */
   ACTIVE,

@@ -116,7 +116,8 @@ final class StaleDiskGuard {
             .map(Member::getNode)
             .allMatch(node -> node == fence.getFencedNode() || hasReport(node))
         && reportsByNode.values().stream()
-            .filter(report -> getLastListPosition(report) >= fence.getOwnerReport().getMemberListPosition())
+            .filter(report ->
+                getLastListPosition(report) >= fence.getOwnerReport().getMemberListPosition())
             .allMatch(report -> members.containsAll(report.getPossibleMembersList()));
   }
 

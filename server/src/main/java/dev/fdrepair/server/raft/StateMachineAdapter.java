@@ -98,7 +98,9 @@ final class StateMachineAdapter<R> implements io.microraft.statemachine.StateMac
   private R applyCommand(long position, Command command) {
     applySequence = 2 * position - 1;
     // After an unreadable page the state is undefined, so the sequence must stay odd.
-    R result = UnreadablePageException.checkResult(parts.stateMachine().apply(position, command.payload()));
+    R result =
+        UnreadablePageException.checkResult(
+            parts.stateMachine().apply(position, command.payload()));
     applySequence = 2 * position;
     publishBusyFlag();
     return result;

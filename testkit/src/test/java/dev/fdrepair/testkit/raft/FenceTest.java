@@ -71,7 +71,8 @@ class FenceTest {
     cluster.commitCommands(10);
     cluster.processes[0].losePower();
     Placement rebuilt = placement.replaceReplica(2, substituteNode);
-    List.of(1, substituteNode).forEach(node -> cluster.awaitResult(cluster.announcePlacement(node, rebuilt)));
+    List.of(1, substituteNode)
+        .forEach(node -> cluster.awaitResult(cluster.announcePlacement(node, rebuilt)));
     cluster.runForSeconds(5);
 
     cluster.startNode(0);
@@ -357,7 +358,8 @@ class FenceTest {
   private Placement moveReplica(Placement placement, int node) {
     Placement moved = placement.replaceReplica(2, node);
     cluster.assertConvergence(moved);
-    cluster.waitUntil(() -> cluster.getStatus(placement.getNodes().get(2)).state() == ReplicaState.CLOSED);
+    cluster.waitUntil(
+        () -> cluster.getStatus(placement.getNodes().get(2)).state() == ReplicaState.CLOSED);
     cluster.runForSeconds(2);
     return moved;
   }

@@ -6,6 +6,7 @@ import dev.fdrepair.core.ErrorCode;
 import dev.fdrepair.server.files.ReplicatedFiles;
 import dev.fdrepair.server.raft.ReplicaState;
 import dev.fdrepair.testkit.sim.SimulatedProcess;
+import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
@@ -123,6 +124,35 @@ class FileReplicationTest {
     cluster.runForSeconds(30);
 
     assertThat(cluster.replicas[1].readFile(name)).isEqualTo(content);
+  }
+
+  @Test
+  void restartedReplicaIsActiveOnlyWithIntactFiles() {
+    String name = cluster.commitFile(content);
+    cluster.assertConvergence();
+    cluster.processes[1].kill();
+    Path file = cluster.replicas[1].getPath(name);
+    cluster.corruptFile(1, file);
+
+    cluster.startNode(1);
+    cluster.waitUntil(() -> cluster.getStatus(1).state() == ReplicaState.ACTIVE);
+
+    assertThat(cluster.replicas[1].readFile(name)).isEqualTo(content);
+  }
+
+  @Test
+  void incompleteFileThatNothingReferencesDoesNotFailTheStart() {
+    cluster.assertConvergence();
+    Path file = cluster.replicas[1].getPath(cluster.replicas[1].writeFile("data", content));
+    cluster.processes[1].kill();
+    cluster.corruptFile(1, file);
+
+    cluster.startNode(1);
+    cluster.waitUntil(() ->
+        List.of(ReplicaState.ACTIVE, ReplicaState.FAILED).contains(cluster.getStatus(1).state()));
+
+    assertThat(cluster.getStatus(1).state()).isEqualTo(ReplicaState.ACTIVE);
+    assertThat(cluster.disks[1].listFiles()).doesNotContain(file);
   }
 
   @Test

@@ -186,6 +186,30 @@ class StaleDiskTest {
   }
 
   @Test
+  void promotionCompletesOnceTheSecondVoterReturnsWithAnEmptyDisk() {
+    try (var group = new RaftCluster(1, 5)) {
+      group.assertConvergence();
+      group.commitCommands(10);
+      group.processes[2].kill();
+      Placement moved = group.initialPlacement.replaceReplica(2, 3);
+      var _ = group.announcePlacement(3, moved);
+      group.waitUntil(() -> group.replicas[3] != null && !group.replicas[3].commands.isEmpty());
+      group.simulation.getNetwork().isolateEndpoint(1);
+      group.waitUntil(() -> group.getStatus(0).voters().contains(3));
+      group.processes[1].kill();
+      var _ = group.proposeCommand(0);
+      group.runForSeconds(30);
+      assertThat(group.acknowledgedCommands).hasSize(10);
+
+      group.simulation.getNetwork().healPartition();
+      group.disks[1] = group.simulation.createDisk();
+      group.startNode(1);
+
+      group.assertConvergence(moved);
+    }
+  }
+
+  @Test
   void restartDoesNotWaitForADeadSubstituteThatNeverJoined() {
     try (var group = new RaftCluster(1, 5)) {
       group.assertConvergence();

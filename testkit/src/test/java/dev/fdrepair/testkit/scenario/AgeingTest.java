@@ -144,7 +144,10 @@ class AgeingTest {
     }
     fixture.simulation.runFor(RELEASE_TIME);
     int initialPatchCount = listFiles(".patch").size();
-    List<SimulatedScheduler> schedulers = IntStream.range(0, NODE_COUNT).mapToObj(nodeId -> fixture.cluster.getProcess(nodeId).getScheduler()).toList();
+    List<SimulatedScheduler> schedulers =
+        IntStream.range(0, NODE_COUNT)
+            .mapToObj(nodeId -> fixture.cluster.getProcess(nodeId).getScheduler())
+            .toList();
     schedulers.forEach(SimulatedScheduler::resetPeakTaskCount);
 
     passes.deletePassesBefore(TABLE, passCount);
@@ -152,7 +155,9 @@ class AgeingTest {
 
     assertThat(listFiles(".archive")).isEmpty();
     assertThat(listFiles(".patch")).hasSizeLessThan(initialPatchCount);
-    assertThat(schedulers).allSatisfy(scheduler -> assertThat(scheduler.getPeakTaskCount()).isBetween(1, passCount / 2));
+    assertThat(schedulers)
+        .allSatisfy(
+            scheduler -> assertThat(scheduler.getPeakTaskCount()).isBetween(1, passCount / 2));
   }
 
   @Test

@@ -33,7 +33,8 @@ class DelayedRequestTest {
 
   @Test
   void delayedScheduleDoesNotReachARecreatedTable() {
-    delayFirstAttempt(AdminMethods.SET_SCHEDULE, () -> fixture.passes.setSchedule(TABLE, Duration.ofHours(1)));
+    delayFirstAttempt(
+        AdminMethods.SET_SCHEDULE, () -> fixture.passes.setSchedule(TABLE, Duration.ofHours(1)));
 
     assertThat(fixture.passes.listPasses(TABLE).getScheduleIntervalMillis()).isZero();
   }
@@ -47,12 +48,16 @@ class DelayedRequestTest {
 
   @Test
   void delayedPassDoesNotReachARecreatedTable() {
-    delayFirstAttempt(AdminMethods.START_PASS, () -> {
-      // The controller keeps no record of a rejected retry.
-      fixture.admin.dropTable(TABLE);
-      fixture.loadRows(List.of("id"), List.of(List.of("1")));
-      assertThatThrownBy(() -> fixture.passes.startRepair(TABLE, PassOptions.getDefaultInstance())).hasMessageContaining("rules");
-    });
+    delayFirstAttempt(
+        AdminMethods.START_PASS,
+        () -> {
+          // The controller keeps no record of a rejected retry.
+          fixture.admin.dropTable(TABLE);
+          fixture.loadRows(List.of("id"), List.of(List.of("1")));
+          assertThatThrownBy(
+                  () -> fixture.passes.startRepair(TABLE, PassOptions.getDefaultInstance()))
+              .hasMessageContaining("rules");
+        });
 
     assertThat(fixture.passes.listPasses(TABLE).getPassesList()).isEmpty();
   }
@@ -60,7 +65,13 @@ class DelayedRequestTest {
   private void delayFirstAttempt(Method<?, ?> method, Runnable request) {
     fixture.loadDirtyTable(1);
     var isDelayed = new AtomicBoolean();
-    fixture.simulation.getNetwork().setRequestDelays(name -> name.equals(method.name()) && !isDelayed.getAndSet(true) ? REQUEST_DELAY : Duration.ZERO);
+    fixture
+        .simulation
+        .getNetwork()
+        .setRequestDelays(name ->
+            name.equals(method.name()) && !isDelayed.getAndSet(true)
+                ? REQUEST_DELAY
+                : Duration.ZERO);
     long startNanos = fixture.simulation.getNanoTime();
     request.run();
     fixture.admin.dropTable(TABLE);

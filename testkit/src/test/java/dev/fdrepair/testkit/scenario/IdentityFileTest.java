@@ -26,7 +26,8 @@ class IdentityFileTest {
       }
 
       assertThatThrownBy(() -> fixture.cluster.startNode(0))
-          .hasMessageContainingAll(IDENTITY_FILE.toString(), "cluster simulated node 0", "delete that file");
+          .hasMessageContainingAll(
+              IDENTITY_FILE.toString(), "cluster simulated node 0", "delete that file");
 
       fixture.cluster.getProcess(0).kill();
       disk.mount().deleteRecursively(IDENTITY_FILE);
