@@ -5,6 +5,7 @@
 A lookup by phone has no partition key, so it must ask every shard. As an ordinary scan it took three steps in
 sequence, each with a leader's confirmation: a pin at the controller, eight shards, and then the others. Each
 shard's work ran on a background thread, at the priority of a pass, and used the connection for bulk transfers.
+On 16 two-core machines with 160 million rows, one run had a p50 of 41 ms and a p99 of 65 ms. The target p99 is 50 ms.
 
 ## Decision
 
