@@ -104,6 +104,11 @@ public final class SlabPool {
     return scratchSpace.allocateBytes(length).order(ByteOrder.nativeOrder());
   }
 
+  /** Returns a slab of at least {@code minBytes} in the scratch space. */
+  ByteBuffer allocateScratchSlab(int minBytes) {
+    return allocateScratch(Math.max(minBytes, fullSlabBytes));
+  }
+
   /** Returns a slab with any content, of at least {@code minBytes}. */
   ByteBuffer allocateSlab(int minBytes, long preferredBytes) {
     int length = (int) Math.max(minBytes, Math.min(preferredBytes, fullSlabBytes));

@@ -14,6 +14,7 @@ public final class SpillableStore {
   private static final Slab EMPTY_SLAB = new Slab(ByteBuffer.allocate(0));
 
   private final SlabPool pool;
+  private final long maxHeapBytes;
 
   @GuardedBy("this")
   private final List<ByteBuffer> slabs = new ArrayList<>();
@@ -34,7 +35,16 @@ public final class SpillableStore {
   }
 
   public SpillableStore(SlabPool pool) {
+    this(pool, Long.MAX_VALUE);
+  }
+
+  /**
+   * Creates a store that spills all but its first {@code maxHeapBytes}, even if the pool has heap
+   * left.
+   */
+  public SpillableStore(SlabPool pool, long maxHeapBytes) {
     this.pool = pool;
+    this.maxHeapBytes = maxHeapBytes;
   }
 
   /** Stores the first {@code count} of {@code values}. */
@@ -64,7 +74,10 @@ public final class SpillableStore {
         Math.toIntExact(Math.ceilDiv((long) count * elementBytes, Long.BYTES) * Long.BYTES);
     totalLength += length;
     if (length > currentSlab.bytes.capacity() - currentLength) {
-      slabs.add(pool.allocateSlab(length, GROWTH_FACTOR * totalLength));
+      slabs.add(
+          totalLength > maxHeapBytes
+              ? pool.allocateScratchSlab(length)
+              : pool.allocateSlab(length, GROWTH_FACTOR * totalLength));
       currentSlab = new Slab(slabs.getLast());
       currentLength = 0;
     }

@@ -82,7 +82,8 @@ final class IndexRounds {
     this.timer = timer;
     this.context = context;
     this.recordStore = recordStore;
-    indexStore = new SpillableStore(context.slabs());
+    // The index stays for the whole pass, so it must leave heap for the later phases.
+    indexStore = new SpillableStore(context.slabs(), context.options().memoryBudgetBytes() / 2);
     representativeStore = new SpillableStore(context.slabs());
   }
 
