@@ -33,6 +33,33 @@ A split must not begin inside quotes. Counting quotes fails on `5" disk` in an u
 `CsvSplitter` follows the parser's rule that a quote opens only at the start of a field. FastCSV's
 own index would do, but it has to finish before the first row is parsed; it was not tried.
 
+### Why one file was slower than 16
+
+0.2.0 documented 23.1 s for one file and 13.4 s for 16, from one run each. These are alternating runs of the whole
+command, with 8 nodes on 16 cores of a virtual machine that ran nothing else. An asterisk marks a round in which
+the virtual CPUs waited for the host for over 25 s in all.
+
+| 4 million rows, one file | Seconds | Client's user CPU, s |
+|---|---|---|
+| 74c2c49, one thread | 19.6, 19.1, 20.9 | 16.3, 20.0, 22.4 |
+| ca6d25b | 6.9, 9.5*, 9.4* | 30.4, 40.1, 38.7 |
+| ca6d25b without the start-up cache | 7.2, 10.7*, 9.9* | 22.7, 27.7, 29.4 |
+
+So 0.2.0 was not slower than 74c2c49. Wrong guess: the start-up cache. It cost the client a third more CPU, but no time.
+
+| 10 million rows | One file, s | 16 files, s |
+|---|---|---|
+| Boundaries scanned under a lock (f3b0848) | 30.2*, 14.5, 15.7 | 16.6*, 13.4, 13.6 |
+| Each thread scans its split speculatively (1606b62) | 15.5, 13.0, 13.7 | 13.9, 16.0, 13.8 |
+
+The scan takes 0.55 µs per row, which is 5.5 s of serial work on cores that the nodes compete for. With the
+parallel scan, one file takes as long as 16. Testing eight bytes at a time instead gave 0.47-0.56 µs against
+0.41-0.78 on a shared machine, and was dropped.
+
+The client uses about 6.6 µs of CPU per row. Alone on one thread of a shared machine, parsing takes 2.2-3.4 µs,
+and about two thirds of that are in FastCSV's loop over characters. A parser of bytes might save 2 µs, of about 23
+for the client and the nodes together; it was not tried.
+
 ## Parquet
 
 These are single runs with 2 million rows on a heavily loaded machine, so only the ratios count.
