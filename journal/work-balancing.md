@@ -93,3 +93,14 @@ patches.** By extrapolation, a loss after 9 s of a 10 s pass adds 11 s.
 | Replay the lost worker from retained messages | Each node keeps 270 MB. The replacement must send the same bits, but row indexes and the order of a parallel scan differ between replicas. One worker's replay takes its whole busy time, about 6 s |
 | A checkpoint after the screen | Its logical result is the violating keys. Finding their rows again is an incremental pass at 1% dirty rows, which is no cheaper than a full one |
 | A checkpoint after each iteration of the decision engine | The one that could meet the goal: a restart repeats the screen, the count and the models, about 55% of a pass, so about 7 s. It needs `ChangeLog`, `RewriteStates`, the contested groups and the first iteration's `ErrorCounts`, by primary key, on a second replica. Every pass would pay for encoding and shipping a second patch, about 0.5 s |
+
+## Faults found in review
+
+Each was reproduced by a test before its fix.
+
+| Fault | Fix |
+|---|---|
+| TCP probes use no relay, so a live node with broken links to both neighbors cost every pass an attempt | After an unanswered probe, the neighbor also makes a call. A confirmation by the coordinator would delay every detection |
+| A worker ended, and its node died before repeating a lost message. Nothing polled it, so the pass waited for its timeout | Every 10 s, a worker pings the senders that it awaits. Polling ended workers would restart passes that need nothing from them |
+| A repeated chunk was reserved again in the job's memory account | Duplicates are discarded first |
+| A worker with more keys, but no moved rows, aborted the pass when it ran out of memory | It also causes an attempt with equal shares |

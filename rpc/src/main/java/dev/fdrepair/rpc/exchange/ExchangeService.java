@@ -70,7 +70,10 @@ public final class ExchangeService {
     mailbox.markOpened();
     var workers = new WorkerGroup(exchangeId, List.copyOf(workerNodeIds), workerIndex);
     var chunks = new ChunkSender(scheduler, transport, mailbox);
-    return new NetworkExchange(workers, new MessageSender(scheduler, workers, chunks), mailbox);
+    var exchange =
+        new NetworkExchange(workers, new MessageSender(scheduler, workers, chunks), mailbox);
+    exchange.scheduleSenderPings(scheduler);
+    return exchange;
   }
 
   private CompletableFuture<ExchangeAcknowledgement> deliverChunk(ExchangeChunk chunk) {

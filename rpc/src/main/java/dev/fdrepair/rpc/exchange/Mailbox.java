@@ -8,9 +8,12 @@ import dev.fdrepair.core.env.Scheduler;
 import dev.fdrepair.core.memory.MemoryAccount;
 import dev.fdrepair.rpc.proto.ExchangeChunk;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -52,6 +55,9 @@ final class Mailbox {
         return;
       }
       message = getMessage(chunk.getTag(), chunk.getSenderIndex());
+      if (!message.receivedOffsets.add(chunk.getOffset())) {
+        return;
+      }
       try {
         memory.reserveBytes(chunk.getData().size());
       } catch (FdRepairException refusal) {
@@ -73,6 +79,14 @@ final class Mailbox {
 
   synchronized boolean isMissing(int tag, int senderIndex) {
     return closeReason == null && tag >= minimumTag && !receiveMessage(tag, senderIndex).isDone();
+  }
+
+  /** Returns the sender index of each message that is expected but incomplete. */
+  synchronized List<Integer> listAwaitedSenders() {
+    return messages.entrySet().stream()
+        .filter(entry -> !entry.getValue().content.isDone())
+        .map(entry -> entry.getKey().senderIndex())
+        .toList();
   }
 
   byte[] awaitMessage(int tag, int senderIndex) {
@@ -161,6 +175,9 @@ final class Mailbox {
     private final SortedMap<Integer, byte[]> chunksByOffset = new TreeMap<>();
 
     /** Guarded by the mailbox. */
+    final Set<Integer> receivedOffsets = new TreeSet<>();
+
+    /** Guarded by the mailbox. */
     long reservedBytes;
 
     private long receivedBytes;
@@ -168,7 +185,7 @@ final class Mailbox {
 
     /** Returns the message if {@code chunk} has completed it, which happens only once. */
     synchronized byte @Nullable [] addChunk(ExchangeChunk chunk) {
-      if (isComplete || chunksByOffset.containsKey(chunk.getOffset())) {
+      if (isComplete) {
         return null;
       }
       chunksByOffset.put(chunk.getOffset(), chunk.getData().toByteArray());

@@ -80,6 +80,11 @@ final class MessageSender {
     return chunks.sendOnce(createDelivery(receiverIndex, CONNECT_TAG, new byte[0], 0));
   }
 
+  /** Sends an empty message reliably, which fails the exchange if the worker stays unreachable. */
+  void pingWorker(int receiverIndex) {
+    chunks.sendReliably(createDelivery(receiverIndex, CONNECT_TAG, new byte[0], 0));
+  }
+
   private ChunkSender.Delivery createDelivery(
       int receiverIndex, int tag, byte[] message, int offset) {
     int length = Math.min(CHUNK_BYTES, message.length - offset);

@@ -4,9 +4,11 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import dev.fdrepair.core.ErrorCode;
 import dev.fdrepair.core.FdRepairException;
+import dev.fdrepair.core.env.Scheduler;
 import dev.fdrepair.core.exchange.Exchange;
 import dev.fdrepair.core.memory.MemoryAccount;
 import dev.fdrepair.rpc.FanOut;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BinaryOperator;
@@ -24,10 +26,12 @@ public final class NetworkExchange implements Exchange, AutoCloseable {
 
   private static final int REDUCTION_FAN_IN = 20;
 
+  private static final Duration PING_INTERVAL = Duration.ofSeconds(10);
+
   private final Mailbox mailbox;
 
   private WorkerGroup workers;
-  private MessageSender sender;
+  private volatile MessageSender sender;
   private BundleRouter router;
   private int roundCount;
 
@@ -98,6 +102,23 @@ public final class NetworkExchange implements Exchange, AutoCloseable {
       FanOut.startCalls(
           getWorkerCount() - 1, index -> sender.connectWorker(workers.getPeerIndex(index + 1)));
     }
+  }
+
+  /**
+   * Pings the senders of awaited messages until the exchange closes. The coordinator does not poll
+   * a worker that has ended, and its node may die before it has repeated a lost message.
+   */
+  void scheduleSenderPings(Scheduler scheduler) {
+    scheduler.schedule(
+        PING_INTERVAL,
+        () -> {
+          // Read first, because retainWorkers makes the range of valid indexes smaller.
+          MessageSender currentSender = sender;
+          mailbox.listAwaitedSenders().forEach(currentSender::pingWorker);
+          if (!mailbox.isClosed()) {
+            scheduleSenderPings(scheduler);
+          }
+        });
   }
 
   static boolean needsDirectMessages(long roundBytes, int workerCount) {

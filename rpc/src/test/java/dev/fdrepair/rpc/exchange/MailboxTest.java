@@ -31,6 +31,16 @@ class MailboxTest {
   }
 
   @Test
+  void repeatedChunksReserveNoMemory() {
+    addChunk(4, 0, "ab");
+    addChunk(4, 0, "ab");
+    addChunk(4, 2, "cd");
+    addChunk(4, 2, "cd");
+
+    assertThat(mailbox.getMemory().getPeakBytes()).isEqualTo(4);
+  }
+
+  @Test
   void messageLengthBeyondTheLargestArrayAllocatesNothing() {
     addChunk(Integer.MAX_VALUE, 0, "ab");
     assertThat(mailbox.receiveMessage(0, 0)).isNotDone();

@@ -48,7 +48,7 @@ public final class WorkBalancer {
 
   /**
    * Calls {@code reader}, unless this worker leaves the job. Every worker calls it. One that runs
-   * out of memory after receiving rows throws OVERLOADED, because equal shares may fit.
+   * out of memory with an increased share throws OVERLOADED, because equal shares may fit.
    *
    * @param isWorthBalancing tests the shards that the coordinator has assigned to this worker
    */
@@ -90,18 +90,18 @@ public final class WorkBalancer {
           Math.round(speed));
       return Optional.empty();
     }
-    WorkerShare share =
-        applyPlan(plan, job.exchange(), Iterables.concat(assignedParts, otherParts));
-    LOGGER.info(
-        "Operation {}: this node has speed {} and weight {}%, and reads {} rows",
-        view.getBeforeOperationId(),
-        Math.round(speed),
-        Math.round(100 * plan.getWeight(worker)),
-        share.parts().stream().mapToLong(part -> part.snapshot().getRowCount()).sum());
     try {
+      WorkerShare share =
+          applyPlan(plan, job.exchange(), Iterables.concat(assignedParts, otherParts));
+      LOGGER.info(
+          "Operation {}: this node has speed {} and weight {}%, and reads {} rows",
+          view.getBeforeOperationId(),
+          Math.round(speed),
+          Math.round(100 * plan.getWeight(worker)),
+          share.parts().stream().mapToLong(part -> part.snapshot().getRowCount()).sum());
       return Optional.of(reader.apply(share));
     } catch (FdRepairException failure) {
-      if (MemoryBudget.isJobFailure(failure) && plan.receivesRows(worker)) {
+      if (MemoryBudget.isJobFailure(failure) && plan.hasIncreasedShare(worker)) {
         throw new FdRepairException(ErrorCode.OVERLOADED, failure.getMessage(), failure);
       }
       throw failure;

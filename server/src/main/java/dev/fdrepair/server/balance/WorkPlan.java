@@ -129,9 +129,10 @@ final class WorkPlan {
     return getWorkers(shard).getLast() == worker;
   }
 
-  /** Whether {@code worker} reads rows of a shard that the coordinator assigned to another one. */
-  boolean receivesRows(int worker) {
-    return receivedTaskCounts[worker] > 0;
+  /** Whether {@code worker} receives rows from another one, or owns more keys than the mean. */
+  boolean hasIncreasedShare(int worker) {
+    return receivedTaskCounts[worker] > 0
+        || weights[worker] * weights.length > Arrays.stream(weights).sum();
   }
 
   boolean hasSecondaries() {

@@ -2,11 +2,15 @@ package dev.fdrepair.server.job;
 
 import dev.fdrepair.core.env.Futures;
 import dev.fdrepair.core.env.Scheduler;
+import dev.fdrepair.rpc.Method;
+import dev.fdrepair.rpc.TrafficClass;
 import dev.fdrepair.rpc.Transport;
+import dev.fdrepair.server.job.proto.JobId;
 import dev.fdrepair.server.job.proto.StartJobRequest;
 import dev.fdrepair.server.job.proto.UnreachableHost;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 
@@ -19,6 +23,8 @@ final class NeighborMonitor {
   static final Duration PROBE_INTERVAL = Duration.ofMillis(250);
   private static final int MAX_UNANSWERED_PROBES = 6;
   private static final Duration PROBE_TIMEOUT = PROBE_INTERVAL.multipliedBy(MAX_UNANSWERED_PROBES);
+  private static final Method<JobId, StartJobRequest> PING =
+      JobMethods.DESCRIBE.withTrafficClass(TrafficClass.INTERACTIVE);
 
   private final Scheduler scheduler;
   private final Transport transport;
@@ -69,11 +75,22 @@ final class NeighborMonitor {
 
   /** Counts probes instead of time, so that a pause of this node causes no report. */
   private void probeNeighbor(Neighbor neighbor) {
-    if (neighbor.unansweredProbeCount().getAndIncrement() >= MAX_UNANSWERED_PROBES) {
-      transport.send(coordinatorNode, JobMethods.REPORT_UNREACHABLE, neighbor.report());
+    UnreachableHost report = neighbor.report();
+    int unansweredCount = neighbor.unansweredProbeCount().getAndIncrement();
+    if (unansweredCount >= MAX_UNANSWERED_PROBES) {
+      transport.send(coordinatorNode, JobMethods.REPORT_UNREACHABLE, report);
     }
+    resetCountOnSuccess(neighbor, transport.probeHost(report.getNode(), PROBE_TIMEOUT));
+    if (unansweredCount > 0) {
+      // Unlike a TCP probe, a call can use an open connection or a relay.
+      JobId job = JobId.newBuilder().setId(report.getJobId()).build();
+      resetCountOnSuccess(neighbor, transport.call(report.getNode(), PING, job, PROBE_TIMEOUT));
+    }
+  }
+
+  private static void resetCountOnSuccess(Neighbor neighbor, CompletableFuture<?> response) {
     Futures.onCompletion(
-        transport.probeHost(neighbor.report().getNode(), PROBE_TIMEOUT),
+        response,
         (_, failure) -> {
           if (failure == null) {
             neighbor.unansweredProbeCount().set(0);

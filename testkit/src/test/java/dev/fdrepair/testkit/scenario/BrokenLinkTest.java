@@ -7,6 +7,8 @@ import dev.fdrepair.client.admin.proto.PassOptions;
 import dev.fdrepair.client.table.Key;
 import dev.fdrepair.client.table.Table;
 import dev.fdrepair.testkit.sim.SimulatedNetwork;
+import dev.fdrepair.testkit.sim.SimulatedScheduler;
+import java.time.Duration;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -49,6 +51,59 @@ class BrokenLinkTest {
           "exchange.deliver", () -> fixture.simulation.getNetwork().setPartition(link));
 
       assertThatOneAttemptRepairsTheTable(fixture);
+    }
+  }
+
+  /** The first pass finds the relays. The delays make each pass outlast the probe timeout. */
+  @Test
+  void nodeThatBothNeighborsReachThroughARelayIsNotReportedAsLost() {
+    try (var fixture = new ClusterFixture(1, 9)) {
+      fixture.loadDirtyTable(GROUP_COUNT);
+      SimulatedNetwork network = fixture.simulation.getNetwork();
+      network.setPartition(
+          (source, target) -> (source == 5 || target == 5) && Math.abs(source - target) == 1);
+      network.setRequestDelays(
+          method -> Duration.ofMillis(method.equals("exchange.deliver") ? 50 : 0));
+      PassOptions dryRun = PassOptions.newBuilder().setDryRun(true).build();
+      var _ = fixture.passes.repairTable(ClusterFixture.TABLE, dryRun);
+
+      assertThatOneAttemptRepairsTheTable(fixture);
+    }
+  }
+
+  /**
+   * Worker 20 leaves the job after it has broadcast the first round's result to worker 21. The
+   * paused worker delays that round until worker 21 has nothing left to repeat.
+   */
+  @Test
+  void passRestartsIfAFinishedWorkerDiesBeforeRepeatingALostMessage() {
+    try (var fixture = new ClusterFixture(1, LARGE_NODE_COUNT)) {
+      fixture.loadDirtyTable(GROUP_COUNT);
+      for (int node = 0; node < LARGE_NODE_COUNT; node++) {
+        fixture.cluster.getProcess(node).getScheduler().setSpeed(node == 20 ? 0.25 : 1);
+      }
+      SimulatedScheduler paused = fixture.cluster.getProcess(10).getScheduler();
+      SimulatedNetwork network = fixture.simulation.getNetwork();
+      Runnable loseBroadcast =
+          () -> {
+            network.setPartition((source, target) -> source == 20 && target == 21);
+            paused.resume();
+            fixture.simulation.schedule(
+                Duration.ofSeconds(1), fixture.cluster.getProcess(20)::kill);
+          };
+      fixture.runOnNextRequest(
+          "job.start",
+          () -> {
+            paused.pause();
+            fixture.simulation.schedule(Duration.ofSeconds(2), loseBroadcast);
+          });
+      PassOptions options =
+          PassOptions.newBuilder().putTuning("balance", "true").setTimeoutMillis(90_000).build();
+
+      Pass pass = fixture.passes.repairTable(ClusterFixture.TABLE, options);
+
+      assertThat(pass.getState()).as(pass.getAbortReason()).isEqualTo(Pass.State.COMMITTED);
+      assertThat(pass.getAttemptCount()).isEqualTo(2);
     }
   }
 

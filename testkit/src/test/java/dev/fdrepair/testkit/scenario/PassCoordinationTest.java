@@ -136,6 +136,21 @@ class PassCoordinationTest {
   }
 
   @Test
+  void isolationForOneSecondCostsNoAttempt() {
+    fixture.loadDirtyTable(GROUP_COUNT);
+    SimulatedNetwork network = fixture.simulation.getNetwork();
+    fixture.runOnNextRequest(
+        "exchange.deliver",
+        () -> {
+          network.isolateEndpoint(WORKER_ONLY_NODE);
+          fixture.simulation.schedule(Duration.ofSeconds(1), network::healPartition);
+        });
+
+    assertThat(passes.repairTable(TABLE, DEFAULTS).getAttemptCount()).isEqualTo(1);
+    assertThat(fixture.countViolations()).isZero();
+  }
+
+  @Test
   void machineLostAfterStagingCostsNoAttempt() {
     fixture.loadDirtyTable(GROUP_COUNT);
     fixture.runOnNextRequest(

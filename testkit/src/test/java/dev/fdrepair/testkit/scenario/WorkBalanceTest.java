@@ -17,6 +17,7 @@ import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class WorkBalanceTest {
@@ -62,13 +63,15 @@ class WorkBalanceTest {
     assertRepairedInOneAttempt(pass, 5 * GROUP_COUNT);
   }
 
-  @Test
-  void largerShareThatExceedsTheMemoryLeadsToEqualShares() {
-    setSpeed(SLOW_NODE, 0.25);
+  /** At a speed of 0.6, node 1 owns more keys but receives no rows. */
+  @ParameterizedTest
+  @CsvSource({"0.25, 5", "0.6, 1"})
+  void largerShareThatExceedsTheMemoryLeadsToEqualShares(double slowSpeed, int exhaustedNode) {
+    setSpeed(SLOW_NODE, slowSpeed);
     MemoryAccount otherJob =
         fixture
             .cluster
-            .getProcess(SLOW_NODE + 1)
+            .getProcess(exhaustedNode)
             .getEnvironment()
             .memory()
             .openAccount(MemoryPool.JOBS);
