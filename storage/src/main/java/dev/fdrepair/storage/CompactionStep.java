@@ -1,5 +1,6 @@
 package dev.fdrepair.storage;
 
+import dev.fdrepair.core.FdRepairException;
 import dev.fdrepair.core.memory.MemoryAccount;
 import dev.fdrepair.core.memory.MemoryPool;
 import java.util.List;
@@ -34,6 +35,34 @@ record CompactionStep(TableFiles files, StoreHost host, TableState state)
     if (beginPosition == 0) {
       return;
     }
+    SegmentList base;
+    try {
+      base = writeBase(input, indexedColumns, updatesIndexes, newFileNames);
+    } catch (FdRepairException failure) {
+      // Once another leader's compaction has replaced the input, its files may have been deleted.
+      if (isSuperseded(beginPosition)) {
+        return;
+      }
+      throw failure;
+    }
+    if (isSuperseded(beginPosition)) {
+      return;
+    }
+    Set<String> fileNames = new TreeSet<>();
+    base.collectFileNames(fileNames);
+    files
+        .getScheduler()
+        .await(
+            host.proposeCompactionFinish(beginPosition, base.fileName(), List.copyOf(fileNames)));
+  }
+
+  private boolean isSuperseded(long beginPosition) {
+    synchronized (state) {
+      return state.live.getCompaction().getPosition() != beginPosition;
+    }
+  }
+
+  private SegmentList writeBase(LayerStack input, List<Integer> indexedColumns, boolean updatesIndexes, List<String> newFileNames) {
     List<TableSegment> segments;
     try (MemoryAccount memory = files.getMemory().openAccount(MemoryPool.COMPACTION)) {
       // The guaranteed share holds one segment builder for each of the two shards that a node
@@ -51,11 +80,6 @@ record CompactionStep(TableFiles files, StoreHost host, TableState state)
       base = SegmentList.writeBase(files, segments);
       newFileNames.add(base.fileName());
     }
-    Set<String> fileNames = new TreeSet<>();
-    base.collectFileNames(fileNames);
-    files
-        .getScheduler()
-        .await(
-            host.proposeCompactionFinish(beginPosition, base.fileName(), List.copyOf(fileNames)));
+    return base;
   }
 }

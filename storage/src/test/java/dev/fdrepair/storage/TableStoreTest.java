@@ -221,6 +221,25 @@ class TableStoreTest {
   }
 
   @Test
+  void supersededCompactionDoesNotReportItsDeletedInputAsCorrupt() {
+    IntStream.range(0, 20).forEach(id -> fixture.putCell(Integer.toString(id), ZIP, "60601"));
+    fixture.disk.beforeCreate =
+        () -> {
+          fixture.disk.beforeCreate = () -> {};
+          IntStream.range(0, 20).forEach(id -> fixture.store.deleteRow(createKey(Integer.toString(id))));
+          fixture.store.beginCompaction(++fixture.position);
+          fixture.store.finishCompaction(fixture.position, "");
+          fixture.deleteUnreferencedFiles();
+        };
+
+    fixture.scheduler.runTasks();
+
+    assertThat(fixture.corruptFiles).isEmpty();
+    assertThat(fixture.store.isCompacting()).isFalse();
+    assertThat(fixture.scanLiveRows()).isEmpty();
+  }
+
+  @Test
   void compactionWaitsUntilAPassHasStagedItsPatch() {
     long passId = fixture.addMarker();
     IntStream.range(0, 20).forEach(id -> fixture.putCell(Integer.toString(id), ZIP, "60601"));
