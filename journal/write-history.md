@@ -19,6 +19,10 @@ value again. With one node's clock 30 s ahead, the older of two edits won in 19 
   memtable is merged. The memtable keeps each cell's first write and its last three later edits, and that
   gives the same history wherever it was sealed. The first version decoded the stored history against the
   value that an edit replaced, which is wrong after dropped edits. The model test caught it in 2 of 300 seeds.
+- **A pass evicts nothing that its undo restores.** At first a rewrite pushed the oldest change out of the list, so
+  after an undo a stale value could count as new, and four rewrites of one cell could not be undone to its edit. The
+  model test missed both, because it called the same function. It now also compares with the state before the
+  rewrites, which failed in 30 of 60 seeds. Only an edit or a load trims the changes up to the previous one.
 - **A write of the same value** still supersedes a rewrite, as P4 requires, but does not count as a change for
   an incremental pass. The exception is a write that did supersede one: its violation remains, so merging
   the patch marks that cell as changed.

@@ -62,7 +62,11 @@ record CompactionStep(TableFiles files, StoreHost host, TableState state)
     }
   }
 
-  private SegmentList writeBase(LayerStack input, List<Integer> indexedColumns, boolean updatesIndexes, List<String> newFileNames) {
+  private SegmentList writeBase(
+      LayerStack input,
+      List<Integer> indexedColumns,
+      boolean updatesIndexes,
+      List<String> newFileNames) {
     List<TableSegment> segments;
     try (MemoryAccount memory = files.getMemory().openAccount(MemoryPool.COMPACTION)) {
       // The guaranteed share holds one segment builder for each of the two shards that a node

@@ -86,6 +86,10 @@ class RandomHistoryTest {
         () -> {
           fixture.disk.beforeCreate = () -> {};
           IntStream.range(0, random.nextInt(8)).forEach(_ -> mutateTable());
+          if (random.nextInt(8) == 0) {
+            // Another leader's compaction supersedes the running one.
+            fixture.store.beginCompaction(++fixture.position);
+          }
         };
     fixture.scheduler.runTasks();
     fixture.disk.beforeCreate = () -> {};
@@ -106,6 +110,8 @@ class RandomHistoryTest {
       loadRows();
     } else if (choice == 1 && !committedLogs.isEmpty()) {
       stageUndo();
+    } else if (choice == 2 && !committedLogs.isEmpty() && random.nextBoolean()) {
+      stageReview();
     } else {
       stagePass();
     }
@@ -238,7 +244,7 @@ class RandomHistoryTest {
     List<CellRewrite> restorable =
         committedLogs.get(passId).stream()
             .map(LogEntry::rewrite)
-            .filter(cell -> !live.isSuperseded(cell, passId))
+            .filter(cell -> cell.exception() == null && !live.isSuperseded(cell, passId))
             .filter(cell ->
                 Objects.equals(
                     Value.ofNullable(live.getRow(cell.key()).get(cell.column())), cell.newValue()))
@@ -255,8 +261,37 @@ class RandomHistoryTest {
                 cell ->
                     Arrays.<Object>asList(
                         cell.key(), cell.column(), cell.newValue(), cell.oldValue())));
-    assertThat(patch.skippedCellCount()).isEqualTo(log.getEntryCount() - restorable.size());
+    long markCount =
+        committedLogs.get(passId).stream()
+            .filter(entry -> entry.rewrite().exception() != null)
+            .count();
+    assertThat(patch.skippedCellCount())
+        .isEqualTo(log.getEntryCount() - markCount - restorable.size());
     stagedOperation = new Operation(undoId, live.createCopy(), rewrites);
+  }
+
+  /** Rejects about half of a committed patch's decisions, or deletes their exceptions. */
+  private void stageReview() {
+    long passId = selectElement(List.copyOf(committedLogs.keySet()));
+    List<Long> decisionIds =
+        committedLogs.get(passId).stream()
+            .map(entry -> entry.rewrite().decisionId())
+            .filter(_ -> random.nextBoolean())
+            .toList();
+    List<Integer> determinants = selectColumns();
+    var patches = new ReviewPatches(fixture.files, decisionIds, _ -> determinants);
+    long reviewId = fixture.addMarker();
+    TableSnapshot snapshot = fixture.store.openBeforePatch(reviewId);
+    UndoPatch patch =
+        random.nextInt(4) == 0
+            ? patches.writeExceptionDeletion(snapshot)
+            : patches.writeRejection(snapshot, fixture.store.findRewriteLog(passId).orElseThrow());
+    fixture.store.stagePatch(reviewId, patch.fileName());
+    stagedOperation =
+        new Operation(
+            reviewId,
+            live.createCopy(),
+            fixture.readLog(reviewId).stream().map(LogEntry::rewrite).toList());
   }
 
   private void finishOperation() {

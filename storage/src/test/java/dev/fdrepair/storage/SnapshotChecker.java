@@ -84,8 +84,8 @@ record SnapshotChecker(StoreFixture fixture, TableModel expected, SplittableRand
             Lists.transform(
                 cells,
                 cell -> cell.history().withNew(cell.changePosition() > expected.repairPosition)));
-    RowHistory.Feature feature =
-        random.nextBoolean() ? RowHistory.Feature.EDIT : RowHistory.Feature.CHANGE;
+    List<RowHistory.Feature> features = List.of(RowHistory.Feature.values());
+    RowHistory.Feature feature = features.get(random.nextInt(features.size()));
     assertThat(batch.findRowsWithHistory(feature).get(row)).isEqualTo(history.hasFeature(feature));
   }
 

@@ -1,10 +1,13 @@
 package dev.fdrepair.storage;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import dev.fdrepair.core.Schema;
 import dev.fdrepair.core.Value;
 import dev.fdrepair.core.table.CellChange;
 import dev.fdrepair.core.table.CellHistory;
 import dev.fdrepair.core.table.CellOrigin;
+import dev.fdrepair.core.table.ExceptionMark;
 import dev.fdrepair.core.table.RewriteReason;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -17,38 +20,74 @@ import java.util.stream.Stream;
 /** The plain definition of a table: a map of rows, copied for every snapshot. */
 final class TableModel {
   /**
-   * @param changePosition when a client or a load last changed the cell or superseded its rewrite
+   * @param changePosition when a client or a load last changed the cell, superseded its rewrite or
+   *     ended its exception
    * @param rewritePosition the marker of the last patch that changed it
+   * @param writtenChanges the changes just after the last insert, edit or load; null once a patch
+   *     has replaced a long value, or undone other than the last rewrite
+   * @param replacedValues the old values of the rewrites since {@code writtenChanges} that are not
+   *     undone
    */
   record ModelCell(
       String value,
       long writePosition,
       long changePosition,
       long rewritePosition,
-      CellHistory history) {
+      CellHistory history,
+      List<CellChange> writtenChanges,
+      List<Value> replacedValues) {
+    static ModelCell createWritten(Value value, long position, CellHistory history) {
+      return new ModelCell(
+          Objects.toString(value, null),
+          position,
+          position,
+          0,
+          history,
+          history.changes(),
+          List.of());
+    }
+
     ModelCell withWrite(Value newValue, CellOrigin origin, long position, long time) {
       if (Objects.equals(Value.ofNullable(value), newValue)) {
-        return new ModelCell(value, position, changePosition, rewritePosition, history);
+        return new ModelCell(
+            value,
+            position,
+            changePosition,
+            rewritePosition,
+            history,
+            writtenChanges,
+            replacedValues);
       }
       var change = new CellChange(origin, time, Value.ofNullable(value), newValue);
+      return createWritten(newValue, position, history.withChange(change));
+    }
+
+    ModelCell withChangePosition(long position) {
       return new ModelCell(
-          Objects.toString(newValue, null),
-          position,
-          position,
+          value,
+          writePosition,
+          Math.max(changePosition, position),
           rewritePosition,
-          history.withChange(change));
+          history,
+          writtenChanges,
+          replacedValues);
+    }
+
+    ModelCell withException(ExceptionMark mark, long position) {
+      return Objects.equals(mark, history.exception())
+          ? this
+          : new ModelCell(
+              value,
+              writePosition,
+              changePosition,
+              position,
+              history.withException(mark),
+              writtenChanges,
+              replacedValues);
     }
 
     ModelCell withRewrite(CellRewrite rewrite, long markerPosition, long time) {
       Value oldValue = Value.ofNullable(value);
-      if (writePosition > markerPosition) {
-        return new ModelCell(
-            value,
-            writePosition,
-            Math.max(changePosition, markerPosition + 1),
-            rewritePosition,
-            history);
-      }
       if (Objects.equals(oldValue, rewrite.newValue())) {
         return this;
       }
@@ -57,14 +96,24 @@ final class TableModel {
               ? new CellChange(CellOrigin.REWRITE, time, oldValue, rewrite.newValue())
               : new CellChange(
                   CellOrigin.SPREAD_EDIT, rewrite.spreadEditTime(), oldValue, rewrite.newValue());
+      boolean isUndo = rewrite.reason() == RewriteReason.UNDO;
+      List<Value> stack = new ArrayList<>(replacedValues);
+      boolean isReversible = !CellHistory.isTooLong(oldValue);
+      if (isUndo) {
+        isReversible &= !stack.isEmpty() && Objects.equals(stack.removeLast(), rewrite.newValue());
+      } else {
+        stack.add(oldValue);
+      }
       return new ModelCell(
           Objects.toString(rewrite.newValue(), null),
           writePosition,
           changePosition,
           markerPosition,
-          rewrite.reason() == RewriteReason.UNDO
+          isUndo
               ? history.withUndo(oldValue, rewrite.newValue(), time)
-              : history.withChange(change));
+              : history.withChange(change),
+          isReversible ? writtenChanges : null,
+          stack);
     }
   }
 
@@ -91,10 +140,13 @@ final class TableModel {
   void putRow(List<Value> key, List<Cell> cells, CellOrigin origin, long position, long time) {
     List<ModelCell> row = rows.get(key);
     if (row != null) {
-      cells.forEach(cell ->
-          row.set(
-              cell.column(),
-              row.get(cell.column()).withWrite(cell.value(), origin, position, time)));
+      for (Cell cell : cells) {
+        ModelCell written = row.get(cell.column()).withWrite(cell.value(), origin, position, time);
+        ModelCell previous = row.set(cell.column(), written);
+        if (origin == CellOrigin.EDIT || !Objects.equals(previous.value(), written.value())) {
+          endExceptions(row, cell.column(), position);
+        }
+      }
       return;
     }
     var values = new Value[schema.getColumnCount()];
@@ -106,8 +158,7 @@ final class TableModel {
         key,
         new ArrayList<>(
             Stream.of(values)
-                .map(value ->
-                    new ModelCell(Objects.toString(value, null), position, position, 0, history))
+                .map(value -> ModelCell.createWritten(value, position, history))
                 .toList()));
   }
 
@@ -123,10 +174,40 @@ final class TableModel {
       log.add(new LogEntry(rewrite, isSuperseded(rewrite, markerPosition)));
       List<ModelCell> row = rows.get(rewrite.key());
       if (row != null) {
-        row.set(
-            rewrite.column(), row.get(rewrite.column()).withRewrite(rewrite, markerPosition, time));
+        row.set(rewrite.column(), applyRewrite(row, rewrite, markerPosition, time));
       }
     }
     return log;
+  }
+
+  private static ModelCell applyRewrite(
+      List<ModelCell> row, CellRewrite rewrite, long markerPosition, long time) {
+    ModelCell cell = row.get(rewrite.column());
+    if (cell.writePosition() > markerPosition) {
+      return cell.withChangePosition(markerPosition + 1);
+    }
+    cell = cell.withRewrite(rewrite, markerPosition, time);
+    if (cell.writtenChanges() != null && cell.replacedValues().isEmpty()) {
+      // The model shares CellHistory with the store, so its undo needs an independent check.
+      assertThat(cell.history().changes()).isEqualTo(cell.writtenChanges());
+    }
+    ExceptionMark mark = rewrite.exception();
+    if (mark == null) {
+      return rewrite.isLogged() ? cell : cell.withException(null, markerPosition);
+    }
+    return mark.determinantColumns().stream()
+            .anyMatch(column -> row.get(column).writePosition() > markerPosition)
+        ? cell.withChangePosition(markerPosition + 1)
+        : cell.withException(mark, markerPosition);
+  }
+
+  private static void endExceptions(List<ModelCell> row, int writtenColumn, long position) {
+    for (int column = 0; column < row.size(); column++) {
+      ExceptionMark mark = row.get(column).history().exception();
+      if (mark != null
+          && (column == writtenColumn || mark.determinantColumns().contains(writtenColumn))) {
+        row.set(column, row.get(column).withException(null, position).withChangePosition(position));
+      }
+    }
   }
 }

@@ -226,7 +226,8 @@ class TableStoreTest {
     fixture.disk.beforeCreate =
         () -> {
           fixture.disk.beforeCreate = () -> {};
-          IntStream.range(0, 20).forEach(id -> fixture.store.deleteRow(createKey(Integer.toString(id))));
+          IntStream.range(0, 20)
+              .forEach(id -> fixture.store.deleteRow(createKey(Integer.toString(id))));
           fixture.store.beginCompaction(++fixture.position);
           fixture.store.finishCompaction(fixture.position, "");
           fixture.deleteUnreferencedFiles();

@@ -13,7 +13,8 @@ import org.jspecify.annotations.Nullable;
  * @param insertOrigin {@link CellOrigin#LOAD} or {@link CellOrigin#INSERT}: what inserted the row
  * @param insertTime the {@linkplain CellChange#time logical time} of the row's insertion
  * @param changes the changes since the insertion, the latest first. It retains the last three, the
- *     last three edits or spread edits, and the last change of each origin.
+ *     last three edits or spread edits, and the last change of each origin. A pass evicts no change
+ *     that an undo would restore.
  * @param isNew whether a client or a load inserted the row or changed the cell after the snapshot
  *     of the last repair that committed and was not undone
  * @param exception the mark that is in force, if any
@@ -79,11 +80,17 @@ public record CellHistory(
             : change);
     EnumSet<CellOrigin> origins = EnumSet.of(change.origin());
     int editCount = change.origin().isEditOrSpreadEdit() ? 1 : 0;
-    for (CellChange older : replacesLongValue ? List.<CellChange>of() : changes) {
+    int firstPinnedIndex =
+        change.origin().isMadeByPass() ? countLeadingPassChanges() - 1 : changes.size();
+    for (int index = 0; !replacesLongValue && index < changes.size(); index++) {
+      CellChange older = changes.get(index);
       boolean isLastOfOrigin = origins.add(older.origin());
       boolean isRecentEdit =
           older.origin().isEditOrSpreadEdit() && ++editCount <= RETAINED_CHANGE_COUNT;
-      if (isLastOfOrigin || isRecentEdit || retained.size() < RETAINED_CHANGE_COUNT) {
+      if (isLastOfOrigin
+          || isRecentEdit
+          || retained.size() < RETAINED_CHANGE_COUNT
+          || index >= firstPinnedIndex) {
         retained.add(older);
       }
     }
@@ -126,5 +133,14 @@ public record CellHistory(
   /** Whether replacing {@code value} makes a history forget it and all earlier changes. */
   public static boolean isTooLong(@Nullable Value value) {
     return value != null && value.getLength() > MAX_RETAINED_VALUE_BYTES;
+  }
+
+  /** Counts the changes since the last edit or load. The oldest of them has the written value. */
+  private int countLeadingPassChanges() {
+    int count = 0;
+    while (count < changes.size() && changes.get(count).origin().isMadeByPass()) {
+      count++;
+    }
+    return count;
   }
 }

@@ -64,7 +64,8 @@ class HistoryRecordTest {
     }
 
     assertThat(readCity(history).findLastEdit()).isEqualTo(edit);
-    assertThat(readCity(history).changes()).hasSize(CellHistory.RETAINED_CHANGE_COUNT + 1);
+    // The changes up to the last load, the edit, and the last rewrite.
+    assertThat(readCity(history).changes()).hasSize(CellHistory.RETAINED_CHANGE_COUNT + 2);
   }
 
   @ParameterizedTest
