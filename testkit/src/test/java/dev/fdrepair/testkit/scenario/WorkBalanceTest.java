@@ -10,7 +10,10 @@ import dev.fdrepair.client.table.Table;
 import dev.fdrepair.core.memory.MemoryAccount;
 import dev.fdrepair.core.memory.MemoryPool;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
+import java.util.SplittableRandom;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
@@ -120,6 +123,58 @@ class WorkBalanceTest {
 
     assertThat(pass.getState()).isEqualTo(Pass.State.COMMITTED);
     assertThat(pass.getAttemptCount()).isEqualTo(2);
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2})
+  void movedRowsAndARetryOnFollowersChangeNoResult(long seed) {
+    try (var reference = new ClusterFixture(1, NODE_COUNT)) {
+      reference.loadDirtyTable(GROUP_COUNT);
+      var random = new SplittableRandom(seed);
+      for (int passIndex = 0; passIndex < 4; passIndex++) {
+        IntStream.range(0, NODE_COUNT).forEach(node -> setSpeed(node, random.nextDouble(0.1, 1)));
+        boolean losesNode = passIndex == 2;
+        if (losesNode) {
+          fixture.runOnNextRequest("exchange.deliver", fixture.cluster.getProcess(SLOW_NODE)::kill);
+        }
+        long writeSeed = random.nextLong();
+        writeRandomRows(fixture, writeSeed);
+        writeRandomRows(reference, writeSeed);
+
+        Pass pass = fixture.passes.repairTable(TABLE, BALANCED);
+        Pass expected =
+            reference.passes.repairTable(TABLE, PassOptions.newBuilder().setFull(true).build());
+
+        assertThat(pass.getState()).isEqualTo(Pass.State.COMMITTED);
+        assertThat(pass.getAttemptCount()).isEqualTo(losesNode ? 2 : 1);
+        assertThat(pass.getStatistics().getRows()).isEqualTo(expected.getStatistics().getRows());
+        assertThat(readCities(fixture)).isEqualTo(readCities(reference));
+      }
+    }
+  }
+
+  private static void writeRandomRows(ClusterFixture target, long seed) {
+    var random = new SplittableRandom(seed);
+    Table table = target.client.openTable(TABLE);
+    List<List<String>> loadedRows = new ArrayList<>();
+    for (int row : random.ints(0, 6 * GROUP_COUNT).distinct().limit(30).toArray()) {
+      String id = Integer.toString(row);
+      String zip = "zip" + random.nextInt(GROUP_COUNT);
+      switch (row % 3) {
+        case 0 -> table.put(Key.of(id), Map.of("zip", zip, "city", "written" + row));
+        case 1 -> loadedRows.add(List.of(id, zip, "loaded" + row));
+        default -> table.delete(Key.of(id));
+      }
+    }
+    target.loadRows(List.of("id", "zip", "city"), loadedRows);
+  }
+
+  private static List<String> readCities(ClusterFixture source) {
+    Table table = source.client.openTable(TABLE);
+    return IntStream.range(0, 6 * GROUP_COUNT)
+        .mapToObj(id -> table.get(Key.of(Integer.toString(id))))
+        .map(row -> row.map(cells -> String.valueOf(cells.getText("city"))).orElse(""))
+        .toList();
   }
 
   private void delayRequests(Map<String, Integer> millisByMethod) {
