@@ -43,6 +43,9 @@ final class IndexRounds {
    */
   private static final int SPEED_EXPONENT = 3;
 
+  /** With less budget, the decisions on 1% dirty rows need the heap that the index would take. */
+  private static final int MIN_BUDGET_BYTES_PER_ROW = 80;
+
   private static final int MAX_HOLDER_WEIGHT = 1 << 16;
 
   private final CountContext context;
@@ -83,7 +86,9 @@ final class IndexRounds {
     this.context = context;
     this.recordStore = recordStore;
     // The index stays for the whole pass, so it must leave heap for the later phases.
-    indexStore = new SpillableStore(context.slabs(), context.options().memoryBudgetBytes() / 2);
+    long budgetBytes = context.options().memoryBudgetBytes();
+    boolean isTableLarge = context.maxWorkerRowCount() > budgetBytes / MIN_BUDGET_BYTES_PER_ROW;
+    indexStore = new SpillableStore(context.slabs(), isTableLarge ? 0 : budgetBytes / 2);
     representativeStore = new SpillableStore(context.slabs());
   }
 
