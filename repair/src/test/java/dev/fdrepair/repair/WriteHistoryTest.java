@@ -42,6 +42,19 @@ class WriteHistoryTest {
   }
 
   @Test
+  void clearedIdentifierDoesNotSpread() {
+    var table =
+        new VersionedTable("customer email", "customer -> email", "email -> customer")
+            .addRows(3, _ -> "C a@x")
+            .addRows(900, i -> i + " -");
+    table.writeCells(EDIT, 0, "email=-");
+
+    table.runPass();
+
+    assertThat(table.getRows().subList(0, 3)).containsOnly("C a@x");
+  }
+
+  @Test
   void oneEditDoesNotRenameACity() {
     var table =
         new VersionedTable("phone zip city", "phone -> zip", "zip -> city")

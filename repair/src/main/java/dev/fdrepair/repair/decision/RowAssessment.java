@@ -165,13 +165,7 @@ final class RowAssessment {
       if (allowsReverseLookups && (groups.isEmpty() || lookupBatchCount > 1)) {
         groups.addAll(search.listReverseLookups());
       }
-      if (!groups.isEmpty()
-          && !allowsReverseLookups
-          && lookupBatchCount > parameters.get(Parameter.CLEAR_REPAIR_LOOKUP_BATCHES)) {
-        // The first vote searches again, with more batches.
-        Arrays.fill(leads, Double.NEGATIVE_INFINITY);
-        return List.of();
-      }
+      
       if (!groups.isEmpty()) {
         return groups;
       }

@@ -25,6 +25,10 @@ record ConfirmationTerm(RuleIndex rules, InferenceParameters parameters, ErrorMo
     Candidate candidate = claim.candidate();
     double cost = 0;
     for (Candidate.Move move : candidate.getMoves()) {
+      if (move.target() != null && !move.target().isKnown()) {
+        // The search prunes by this cost, so it must not overestimate before the lookup.
+        continue;
+      }
       CellRepair keyRepair = candidate.getKeyRepair(move.determinant());
       long ownRowCount = candidate.getCorrelatedRowCount();
       // The rows that the key was copied from do not confirm it.

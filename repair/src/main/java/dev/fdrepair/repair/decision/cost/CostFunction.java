@@ -223,7 +223,8 @@ public final class CostFunction {
             isStale ? conflict.rival().support() : estimateClass(candidate, repair, conflict),
             conflict,
             isStale);
-    if (repair.isStale() && !isStale) {
+    // The other rows have no conflict with their key, so for them another key is a further error.
+    if ((repair.isStale() && !isStale) || repair.reason() == RewriteReason.KEY_RECOVERY) {
       return cost + errors.getErrorCost(conflict.column(), 0);
     }
     Support own = repair.support();

@@ -227,6 +227,11 @@ public final class DisputedRow implements RowCells {
         }
       }
     }
-    return timeline.getNewsTime(determinant, column);
+    // One cleared cell does not erase an identifier from the other rows.
+    boolean clearsKey =
+        getValue(column) == null
+            && rules.getDeterminantsWithInput(column).length > 0
+            && !rules.prefersNewest(column);
+    return clearsKey ? Recency.NONE : timeline.getNewsTime(determinant, column);
   }
 }
