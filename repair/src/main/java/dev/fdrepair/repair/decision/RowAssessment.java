@@ -165,7 +165,7 @@ final class RowAssessment {
       if (allowsReverseLookups && (groups.isEmpty() || lookupBatchCount > 1)) {
         groups.addAll(search.listReverseLookups());
       }
-      
+
       if (!groups.isEmpty()) {
         return groups;
       }

@@ -148,7 +148,7 @@ public enum Parameter {
   MAX_ITERATIONS(8),
   /** The batches of lookups that one row may request in one iteration. */
   MAX_LOOKUP_BATCHES(10),
-  
+
   /** The candidates whose remaining conflicts one row's search resolves in turn. */
   MAX_EXPANSIONS(6),
   /** A candidate that costs this much more than the best one gets no lookups and no expansion. */
