@@ -62,6 +62,13 @@ exchange; and the index may exceed the budget by a third, because five of 16 mac
 - **Spill, do not rescan.** Writing a record costs less than hashing its row again.
 - **The warm-up uses generated rows.** A table's own rows appear only when its load commits, directly before its first pass.
 
+## Whole passes with little memory
+
+Single runs of `bench --nodes 1` on a shared machine. 25 million rows in 3,600 MB committed in 50 s, without the
+checks, and with a request p99 of 330 to 400 ms. 5 million rows in 720 MB, the same ratio, aborted in the decisions, even
+after the whole index was made to spill. So did 2 million rows with 30% dirty, which asked for 1.9 GB more. The
+disputed rows have to spill, or be decided in key ranges, before such passes finish.
+
 ## What failed
 
 - The estimate was 0.3 µs per row and the first version took 1.06, like the old one. It assumed 0.8 ns for adding a
