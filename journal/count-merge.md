@@ -48,6 +48,9 @@ CPU-seconds for 10 million rows in mapped segments, on a saturated shared machin
 Three changes address the separate machines, and their gain in time was not measured by itself: faster workers get more
 representatives (imposed speeds of 1 to 2 gave shares of 1 to 1.67); the next partitions are sorted during the
 exchange; and the index may exceed the budget by a third, because five of 16 machines spilled up to 300 MB.
+With all three (8a57c07), the screen on 16 machines took 18.4 s in a first pass and 17 s in a nightly one, in 76 rounds
+instead of 18. That single run shows no gain. Compare it with one batch for each level (`MIN_BATCH_RECORD_COUNT`)
+before keeping the overlap.
 
 ## Decisions
 
