@@ -105,7 +105,9 @@ measurement of its own.
 
 - **Reads on the network thread** run under a sequence lock, and repeat on the executor if a command overlaps.
   A page fault there would delay every group, so a read of over 1 ms sends the shard's reads to the executor for
-  50 times that long.
+  50 times that long. With one voter a batch of reads completes synchronously, and starting the next one inline
+  recursed: over 64 batches deep with 64 readers of one row, and a stack overflows at about 700, after which the
+  shard serves no read. The successor of a synchronous batch therefore starts on the executor.
 - **Preallocation** gained nothing at 150 writes/s above, but concurrent appends queue for the file system's
   journal. Ten processes took 1,260 and 1,390 µs per `fdatasync` when appending, and 760 and 910 when overwriting,
   with 119 against 73 µs of CPU. A log is truncated before it is sealed, so sealed files are unchanged.

@@ -6,6 +6,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 
@@ -21,6 +22,7 @@ final class RequestBatcher<T> {
   private static final int BURST_BATCH_COUNT = 8;
 
   private final Scheduler scheduler;
+  private final Executor executor;
   private final BooleanSupplier isBusy;
   private final Function<List<T>, CompletableFuture<?>> batchHandler;
   private List<T> waitingRequests = new ArrayList<>();
@@ -30,9 +32,11 @@ final class RequestBatcher<T> {
   /** {@code batchHandler} must not block. Its future marks the end of the batch. */
   RequestBatcher(
       Scheduler scheduler,
+      Executor executor,
       BooleanSupplier isBusy,
       Function<List<T>, CompletableFuture<?>> batchHandler) {
     this.scheduler = scheduler;
+    this.executor = executor;
     this.isBusy = isBusy;
     this.batchHandler = batchHandler;
     this.nextTokenNanos = scheduler.getNanoTime();
@@ -72,16 +76,19 @@ final class RequestBatcher<T> {
       requests = waitingRequests;
       waitingRequests = new ArrayList<>();
     }
-    Futures.onCompletion(batchHandler.apply(requests), (_, _) -> finishBatch());
+    CompletableFuture<?> batch = batchHandler.apply(requests);
+    // Synchronous batches would otherwise recurse for as long as other threads add requests.
+    Executor nextBatchExecutor = batch.isDone() ? executor : Runnable::run;
+    Futures.onCompletion(batch, (_, _) -> finishBatch(nextBatchExecutor));
   }
 
-  private void finishBatch() {
+  private void finishBatch(Executor nextBatchExecutor) {
     synchronized (this) {
       hasActiveBatch = !waitingRequests.isEmpty();
       if (!hasActiveBatch) {
         return;
       }
     }
-    scheduleBatch();
+    nextBatchExecutor.execute(this::scheduleBatch);
   }
 }
