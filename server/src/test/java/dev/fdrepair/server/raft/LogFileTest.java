@@ -52,7 +52,7 @@ class LogFileTest {
     try (LogFile log = LogFile.open(disk, path)) {
       log.truncateFrom(12);
       log.appendEntry(createEntry(12, 2));
-      log.finishFile();
+      log.flush();
     }
 
     assertThat(LogFile.readSealedEntries(disk, path))
@@ -68,7 +68,7 @@ class LogFileTest {
       assertCorrupt(() -> LogFile.readSealedEntries(disk, path));
       try (LogFile log = LogFile.open(disk, path)) {
         log.appendEntry(createEntry(12, 2));
-        log.finishFile();
+        log.flush();
       }
 
       assertThat(LogFile.readSealedEntries(disk, path))
@@ -108,9 +108,11 @@ class LogFileTest {
     for (int bit = 0; bit < lastFrameOffset * Byte.SIZE; bit++) {
       byte[] damaged = content.clone();
       damaged[bit / Byte.SIZE] ^= (byte) (1 << (bit % Byte.SIZE));
-      Files.write(path, damaged);
+      for (int preallocatedBytes : List.of(0, 100)) {
+        Files.write(path, Arrays.copyOf(damaged, damaged.length + preallocatedBytes));
 
-      assertCorrupt(() -> LogFile.open(disk, path));
+        assertCorrupt(() -> LogFile.open(disk, path));
+      }
     }
   }
 
