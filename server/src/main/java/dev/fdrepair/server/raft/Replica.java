@@ -51,7 +51,8 @@ final class Replica<R> implements RaftGroup<R>, FileOwner {
             context.executor(),
             isBusy::get,
             new ReadBarrier(context, this::getStatus, this::acceptsTerm)::confirmLeadership);
-    this.proposals = new RequestBatcher<>(scheduler, context.executor(), isBusy::get, this::proposeBatch);
+    this.proposals =
+        new RequestBatcher<>(scheduler, context.executor(), isBusy::get, this::proposeBatch);
     this.files =
         fileService.createStore(
             context.group().value(), definition.directory().resolve(FILES_DIRECTORY), this);

@@ -16,7 +16,8 @@ class RequestBatcherTest {
   @AutoClose private final Environment environment = Environment.createReal();
   private final Queue<Runnable> executorQueue = new ArrayDeque<>();
   private final RequestBatcher<Integer> batcher =
-      new RequestBatcher<>(environment.scheduler(), executorQueue::add, () -> false, this::handleBatch);
+      new RequestBatcher<>(
+          environment.scheduler(), executorQueue::add, () -> false, this::handleBatch);
   private int handledRequestCount;
 
   /** A group with one voter confirms its leadership, and serves its reads, synchronously. */
