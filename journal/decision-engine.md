@@ -66,3 +66,18 @@ Development seeds, single runs. Several timeline steps were measured together.
 - The random median is 0.896 on seeds from 2001 (0.2.0: 0.897) and 0.930 from 1001 (0.918).
 - With phones shared by two customers under `->`, 445 correct cells are overwritten (0.2.0: 143 to 192),
   too few per rule for the guard. A novel well-formed value should count against a copied block there.
+
+## Speed on 16 machines, and what to try next
+
+At `8a57c07`, with 160 million rows, inference took 50 s of a first pass and 101 s of a nightly pass. Every
+cell that a load had changed went to the vote. Such a cell now takes a clear repair if it loses by enough to
+rule out a real change. That cost `billing` 0.6 points of error reduction; its gain in time is not measured.
+
+Untried, in order of expected gain:
+
+1. Price one row for each distinct tuple of a contested majority, instead of all its rows.
+2. Keep a search between batches of lookups, and extend a `Candidate` in place.
+3. Do not follow the closure of a wrong root key before its reverse lookup.
+4. Run reverse lookups and `SharedValues` in one batch per pass, on indexed columns only.
+5. Return the next level of groups with a lookup, and fold the status round into the count.
+6. Compile the search before the first pass: it needs five passes to reach its speed.

@@ -79,7 +79,10 @@ record ClearRepairs(
       }
       Value value = cells.getValue(entry);
       row.cacheValue(column, value);
-      Support own = group.getCountedSupport(column, value);
+      Support own = group.getCountedSupport(column, value).withSource(row.getSourceMask());
+      if (row.getTimeline().hasNewLoadedValue(determinant, column)) {
+        own = own.asLoadedChange();
+      }
       var dispute = new Dispute(rules, group, column);
       dispute.setSides(
           List.of(
@@ -87,7 +90,7 @@ record ClearRepairs(
                   value,
                   row.getTimeline().needsVote(determinant, column)
                       ? row.createSupport(determinant, column)
-                      : own.withSource(row.getSourceMask()))),
+                      : own)),
           parameters);
       if (dispute.getRule().referenceTable() != null) {
         return null;

@@ -106,9 +106,11 @@ final class RowAssessment {
             0,
             parameters.get(Parameter.DECISIVE_MARGIN)
                 - costs.getErrorModel().getErrorCost(conflict.column(), 0));
-    // Several differing cells may be a real change, which only the majority's timestamps rule out.
+    // A loaded value, or several cells with a timestamp, may be a real change.
     double novelty =
-        conflicts.size() > 1 && costs.getErrorModel().getTimestampColumn() != RuleIndex.NONE
+        conflict.own().support().loadedRowCount() > 0
+                || (conflicts.size() > 1
+                    && costs.getErrorModel().getTimestampColumn() != RuleIndex.NONE)
             ? parameters.get(Parameter.MAX_NOVEL_VALUE_EVIDENCE)
             : 0;
     return leads[index] > -parameters.get(Parameter.DECISIVE_MARGIN) - 2 * noise - novelty

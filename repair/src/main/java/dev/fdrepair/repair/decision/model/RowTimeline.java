@@ -136,10 +136,7 @@ public final class RowTimeline {
   public boolean needsVote(int determinant, int column) {
     return wasConsistent(determinant, column)
         || rules.prefersNewest(column)
-        || (!isUnchanged()
-            && (hasNewEdit()
-                || getEditTime(column) != 0
-                || hasNewLoadedValue(determinant, column)));
+        || (!isUnchanged() && (hasNewEdit() || getEditTime(column) != 0));
   }
 
   /** Whether a client has edited the row since the last pass. */
