@@ -33,15 +33,17 @@ public final class ReviewPatches {
 
   /**
    * Writes the patch that restores the decisions' cells in {@code snapshot}, as an undo would, and
-   * marks them. A cell that has its old value, as after a dry run or an undo, is only marked.
+   * marks them. A cell that has its old value, as after an undo, is only marked.
+   *
+   * @param isDryRun if true, no cell is restored, because any new value is that of another pass
    */
-  public UndoPatch writeRejection(TableSnapshot snapshot, RewriteLog log) {
+  public UndoPatch writeRejection(TableSnapshot snapshot, RewriteLog log, boolean isDryRun) {
     long restoredCount = 0;
     long skippedCount = 0;
     try (var writer = new PatchWriter(files)) {
       for (int index : findEntries(log)) {
         CellRewrite rewrite = log.getEntry(index).rewrite();
-        if (snapshot.isInEffect(rewrite, log.getMarkerPosition())) {
+        if (!isDryRun && snapshot.isInEffect(rewrite, log.getMarkerPosition())) {
           writer.addRewrite(createRestoration(rewrite));
           restoredCount++;
         } else if (hasOldValue(snapshot, rewrite)) {

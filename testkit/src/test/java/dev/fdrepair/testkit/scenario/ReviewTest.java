@@ -113,6 +113,20 @@ class ReviewTest {
     assertVerifies(0, 2);
   }
 
+  @Test
+  void rejectFromAnOutdatedDryRunSkipsACellThatALaterPassRewrote() {
+    Pass dryRun = runPass(DRY_RUN);
+    runPass(REPAIR);
+
+    Pass reject = rejectRow(dryRun, "0");
+
+    assertThat(getCity("0")).isEqualTo("city0");
+    assertThat(reject.getStatistics().getCellsSkipped()).isEqualTo(1);
+    assertThat(table.getRewriteLog().readPass(reject.getNumber())).isEmpty();
+    assertVerifies(0, 0);
+    assertNextPassRewrites(0);
+  }
+
   @ParameterizedTest
   @CsvSource({"city,wrong", "zip,zip0", "zip,zip1"})
   void writeOfTheCellOrItsDeterminantEndsTheException(String column, String value) {
