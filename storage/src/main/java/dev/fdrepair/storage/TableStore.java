@@ -403,6 +403,18 @@ public final class TableStore implements AutoCloseable {
     }
   }
 
+  /**
+   * Whether the operation has an uncommitted patch and its snapshot. A final log has no snapshot, so
+   * the result does not depend on whether this replica has archived it yet.
+   */
+  public boolean canCommitPatch(long operationId) {
+    synchronized (state) {
+      return findOperationWithPatch(operationId)
+          .filter(operation -> operation.snapshot != null && !operation.isPatchCommitted())
+          .isPresent();
+    }
+  }
+
   /** Returns the log of the operation's patch, whether staged or committed. */
   public Optional<RewriteLog> findRewriteLog(long operationId) {
     synchronized (state) {

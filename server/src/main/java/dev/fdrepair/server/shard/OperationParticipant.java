@@ -154,7 +154,7 @@ final class OperationParticipant {
       return reject(ErrorCode.FAILED_PRECONDITION, operation, "has no staged patch");
     }
     if (operation.getKind() == OperationKind.APPLY
-        && store.findRewriteLog(operation.getSourceOperationId()).isEmpty()) {
+        && !store.canCommitPatch(operation.getSourceOperationId())) {
       return reject(
           ErrorCode.VERSION_EXPIRED, operation, "applies a dry run that is no longer retained");
     }

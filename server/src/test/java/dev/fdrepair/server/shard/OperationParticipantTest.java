@@ -107,6 +107,21 @@ class OperationParticipantTest {
     assertThat(store.findRewriteLog(PASS_ID)).isPresent();
   }
 
+  @Test
+  void refusesToPrepareTheApplyOfADryRunWhoseLogIsFinal() {
+    OperationCommand.Builder finish = createFinish(1, Outcome.DRY_RUN);
+    finish.getFinishBuilder().getRetentionBuilder().setSequence(1);
+    OperationAttempt apply =
+        OperationAttempt.newBuilder()
+            .setOperationId(PASS_ID + 1)
+            .setKind(OperationKind.APPLY)
+            .setSourceOperationId(PASS_ID)
+            .build();
+    assertAccepted(createBegin(1), createStage(1), finish, createBegin(1).setOperation(apply));
+
+    assertRejected(createPrepare(1).setOperation(apply), ErrorCode.VERSION_EXPIRED);
+  }
+
   private void assertAccepted(OperationCommand.Builder... steps) {
     for (OperationCommand.Builder step : steps) {
       assertThat(participant.applyStep(step.build(), ++position)).isEqualTo(CommandResult.ACCEPTED);
