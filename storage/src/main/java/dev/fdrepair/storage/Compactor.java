@@ -26,6 +26,9 @@ import java.util.stream.Collectors;
 final class Compactor {
   private static final int MAX_SMALL_SEGMENT_COUNT = 8;
 
+  /** Keeps the cost of verification proportional to the overlays instead of the table. */
+  private static final long MAX_VERIFIED_ROWS_PER_CHANGED_ROW = 64;
+
   private final TableFiles files;
   private final List<String> newFileNames;
   private final Map<BaseSegment, TableSegment> segments = new LinkedHashMap<>();
@@ -37,6 +40,11 @@ final class Compactor {
     this.files = files;
     this.newFileNames = newFileNames;
     merged.segments().forEach(this::putSegment);
+    inputFileNames.addAll(merged.movedRowFileNames());
+    // The history of a changed row has copies of its old values.
+    merged.segments().stream()
+        .filter(Compactor::hasManyChangedRows)
+        .forEach(segment -> segment.collectCellFileNames(inputFileNames));
   }
 
   /**
@@ -92,6 +100,15 @@ final class Compactor {
     writer.finish();
   }
 
+  private static boolean hasManyChangedRows(TableSegment segment) {
+    long changedRowCount =
+        segment.deltas().stream()
+            .filter(delta -> !delta.isDurable())
+            .mapToLong(delta -> delta.getHistoryCells().getCount())
+            .sum();
+    return changedRowCount * MAX_VERIFIED_ROWS_PER_CHANGED_ROW >= segment.getRowCount();
+  }
+
   private boolean isMostlyObsolete(TableSegment segment) {
     long maxHeapBytes = files.getLimits().otherSegments().maxHeapBytes();
     long storedDeltaBytes =
@@ -104,10 +121,7 @@ final class Compactor {
   private void rewriteSegment(TableSegment segment, MergedRowWriter writer) {
     segments.remove(segment.base());
     writer.addLiveRows(segment);
-    if (segment.base().isDurable()) {
-      inputFileNames.add(segment.base().getFileName());
-    }
-    addInputs(segment.deltas());
+    segment.collectCellFileNames(inputFileNames);
   }
 
   private BaseSegment writeSegment(SegmentBuilder builder) {

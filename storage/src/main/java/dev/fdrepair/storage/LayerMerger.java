@@ -9,6 +9,7 @@ import dev.fdrepair.storage.delta.DeltaBuilder;
 import dev.fdrepair.storage.delta.SegmentDelta;
 import dev.fdrepair.storage.file.FileKind;
 import dev.fdrepair.storage.file.FramedFile;
+import dev.fdrepair.storage.history.WriteStamp;
 import dev.fdrepair.storage.proto.DeltaReference;
 import dev.fdrepair.storage.segment.SegmentBuilder;
 import java.lang.foreign.MemorySegment;
@@ -16,6 +17,8 @@ import java.util.BitSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -32,6 +35,7 @@ final class LayerMerger {
   private final long maxHeapBytes;
   private final Map<BaseSegment, TableSegment> segments = new LinkedHashMap<>();
   private final Map<BaseSegment, BitSet> pendingDeletions = new LinkedHashMap<>();
+  private final Set<String> movedRowFileNames;
   private final DeltaBuilder deltaBuilder = new DeltaBuilder();
   private @Nullable MergedRowWriter rowWriter;
 
@@ -45,6 +49,7 @@ final class LayerMerger {
 
   private LayerMerger(TableFiles files, SegmentList input) {
     this.files = files;
+    movedRowFileNames = new TreeSet<>(input.movedRowFileNames());
     maxHeapBytes = files.getLimits().otherSegments().maxHeapBytes();
     inMemoryCapacity = maxHeapBytes / 2;
     for (TableSegment segment : input.segments()) {
@@ -72,7 +77,7 @@ final class LayerMerger {
     if (rowWriter != null) {
       rowWriter.finish();
     }
-    return new SegmentList(List.copyOf(segments.values()));
+    return new SegmentList("", WriteStamp.NONE, List.copyOf(segments.values()), Set.copyOf(movedRowFileNames));
   }
 
   /** Adds rows whose keys the table does not have. */
@@ -97,6 +102,7 @@ final class LayerMerger {
         return;
       }
       deleteRow(source);
+      source.segment().collectCellFileNames(movedRowFileNames);
     }
     if (rowWriter == null) {
       rowWriter = new MergedRowWriter(files, this::buildSegment, this::addSegment);

@@ -19,9 +19,14 @@ import org.jspecify.annotations.Nullable;
  * @param fileName empty if the list has no file
  * @param stamp the commit of a load, which its file does not contain; otherwise {@link
  *     WriteStamp#NONE}
+ * @param movedRowFileNames the files from which merges have moved rows into transient segments
  */
-record SegmentList(String fileName, WriteStamp stamp, List<TableSegment> segments) {
+record SegmentList(String fileName, WriteStamp stamp, List<TableSegment> segments, Set<String> movedRowFileNames) {
   static final SegmentList EMPTY = new SegmentList(List.of());
+
+  SegmentList(String fileName, WriteStamp stamp, List<TableSegment> segments) {
+    this(fileName, stamp, segments, Set.of());
+  }
 
   /** Creates a list without a file. */
   SegmentList(List<TableSegment> segments) {

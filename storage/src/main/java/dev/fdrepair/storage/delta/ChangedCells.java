@@ -57,7 +57,7 @@ public final class ChangedCells {
     }
   }
 
-  int getCount() {
+  public int getCount() {
     return count;
   }
 
