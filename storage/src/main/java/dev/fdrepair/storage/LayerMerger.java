@@ -77,7 +77,8 @@ final class LayerMerger {
     if (rowWriter != null) {
       rowWriter.finish();
     }
-    return new SegmentList("", WriteStamp.NONE, List.copyOf(segments.values()), Set.copyOf(movedRowFileNames));
+    return new SegmentList(
+        "", WriteStamp.NONE, List.copyOf(segments.values()), Set.copyOf(movedRowFileNames));
   }
 
   /** Adds rows whose keys the table does not have. */

@@ -36,6 +36,10 @@ final class ManifestReader {
         new LiveTable(files, reader.readLayers(manifest.getLive()), manifest.getCompaction());
     reader.hasReadLiveLayers = true;
     live.setIndexedColumns(manifest.getIndexedColumnsList());
+    // Each replica's files of version 1 lack the old values of different edits.
+    if (manifest.getFormatVersion() == 1) {
+      live.requestCompaction();
+    }
     var state = new TableState(live, manifest.getTableVersion());
     for (StoredVersion version : manifest.getRetainedVersionsList()) {
       state.retainedVersions.put(version.getTableVersion(), reader.readLayers(version.getLayers()));

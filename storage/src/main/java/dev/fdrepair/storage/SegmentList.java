@@ -21,7 +21,8 @@ import org.jspecify.annotations.Nullable;
  *     WriteStamp#NONE}
  * @param movedRowFileNames the files from which merges have moved rows into transient segments
  */
-record SegmentList(String fileName, WriteStamp stamp, List<TableSegment> segments, Set<String> movedRowFileNames) {
+record SegmentList(
+    String fileName, WriteStamp stamp, List<TableSegment> segments, Set<String> movedRowFileNames) {
   static final SegmentList EMPTY = new SegmentList(List.of());
 
   SegmentList(String fileName, WriteStamp stamp, List<TableSegment> segments) {

@@ -250,6 +250,14 @@ public final class TableStore implements AutoCloseable {
     }
   }
 
+  /** Makes a compaction due, however small the overlays are. */
+  public void requestCompaction() {
+    synchronized (state) {
+      state.live.requestCompaction();
+      startDueWork();
+    }
+  }
+
   /** Makes the current rows the input of a compaction, in place of any that has not finished. */
   public void beginCompaction(long position) {
     synchronized (state) {
@@ -404,8 +412,8 @@ public final class TableStore implements AutoCloseable {
   }
 
   /**
-   * Whether the operation has an uncommitted patch and its snapshot. A final log has no snapshot, so
-   * the result does not depend on whether this replica has archived it yet.
+   * Whether the operation has an uncommitted patch and its snapshot. A final log has no snapshot,
+   * so the result does not depend on whether this replica has archived it yet.
    */
   public boolean canCommitPatch(long operationId) {
     synchronized (state) {
@@ -480,13 +488,6 @@ public final class TableStore implements AutoCloseable {
   private long getLiveMemtableBytes() {
     synchronized (state) {
       return state.live.estimateHeapBytes();
-    }
-  }
-
-  private void requestCompaction() {
-    synchronized (state) {
-      state.live.requestCompaction();
-      startDueWork();
     }
   }
 

@@ -285,7 +285,10 @@ class RandomHistoryTest {
     UndoPatch patch =
         random.nextInt(4) == 0
             ? patches.writeExceptionDeletion(snapshot)
-            : patches.writeRejection(snapshot, fixture.store.findRewriteLog(passId).orElseThrow(), /* isDryRun= */ false);
+            : patches.writeRejection(
+                snapshot,
+                fixture.store.findRewriteLog(passId).orElseThrow(),
+                /* isDryRun= */ false);
     fixture.store.stagePatch(reviewId, patch.fileName());
     stagedOperation =
         new Operation(

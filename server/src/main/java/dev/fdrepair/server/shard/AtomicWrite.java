@@ -61,6 +61,10 @@ final class AtomicWrite {
         table.store().putRow(mutation.key(), mutation.cells(), position, command.getTimeMillis());
       }
     }
+    // Only release 0.2.0 set no limit. Other replicas may have this write without its old values.
+    if (command.getMaxRowBytes() == 0) {
+      table.store().requestCompaction();
+    }
     return response.build();
   }
 

@@ -36,7 +36,8 @@ final class UndoTasks {
       return () -> describePatch(snapshot.writeUndoPatch(log));
     }
     return () -> {
-      StagedFile.Builder staged = describePatch(patches.writeRejection(snapshot, log, review.getOfDryRun()));
+      StagedFile.Builder staged =
+          describePatch(patches.writeRejection(snapshot, log, review.getOfDryRun()));
       if (review.getOfDryRun()) {
         patches.writeDryRunReplacement(log).ifPresent(staged::setDryRunReplacement);
       }
