@@ -17,6 +17,7 @@ import io.microraft.model.log.SnapshotChunk;
 import io.microraft.model.persistence.RaftEndpointPersistentState;
 import io.microraft.model.persistence.RaftTermPersistentState;
 import io.microraft.persistence.RaftStore;
+import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
@@ -274,13 +275,25 @@ final class LogStore implements RaftStore, AutoCloseable {
         + files.createName(LogFile.SEALED_EXTENSION);
   }
 
-  /** Needs no fsync, because the metadata describes the rename until the next snapshot. */
+  /**
+   * Durably renames the previous file. The metadata describes the rename only until the next
+   * snapshot, and another writer's failed fsync of the directory could discard a pending one.
+   */
   private void sealPreviousFile() {
-    Path previousFile = files.getDirectory().resolve(metadata.getPreviousLogFile());
-    if (hasPreviousFile()) {
-      disk.renameFile(previousFile, previousFile.resolveSibling(metadata.getPreviousSealedName()));
-      files.releaseLocally(List.of(metadata.getPreviousSealedName()));
+    if (!hasPreviousFile()) {
+      return;
     }
+    Path previousFile = files.getDirectory().resolve(metadata.getPreviousLogFile());
+    Path sealedFile = previousFile.resolveSibling(metadata.getPreviousSealedName());
+    disk.renameFile(previousFile, sealedFile);
+    try {
+      disk.syncDirectory(files.getDirectory());
+    } catch (UncheckedIOException failure) {
+      // The restart repeats the rename.
+      disk.renameFile(sealedFile, previousFile);
+      throw failure;
+    }
+    files.releaseLocally(List.of(metadata.getPreviousSealedName()));
   }
 
   private boolean hasPreviousFile() {

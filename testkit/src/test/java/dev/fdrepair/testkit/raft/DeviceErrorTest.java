@@ -1,12 +1,17 @@
 package dev.fdrepair.testkit.raft;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.fdrepair.core.env.Disk;
 import dev.fdrepair.testkit.sim.SimulatedProcess;
+import java.io.UncheckedIOException;
+import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -42,6 +47,24 @@ class DeviceErrorTest {
     IntStream.range(0, 3).forEach(cluster::startNode);
 
     cluster.assertConvergence();
+  }
+
+  /** A checkpoint shares the log's directory, and its failure does not stop the replica. */
+  @Test
+  void sealedLogSurvivesAFailedDirectoryFsyncOfAnotherWriter() {
+    while (cluster.listFiles(1, ".sealedlog").isEmpty()) {
+      cluster.commitCommands(1);
+    }
+    Path sealedLog = cluster.listFiles(1, ".sealedlog").getFirst();
+    Disk disk = cluster.processes[1].getEnvironment().disk();
+
+    cluster.disks[1].failSyncAfter(0);
+    assertThatThrownBy(() -> disk.syncDirectory(sealedLog.getParent()))
+        .isInstanceOf(UncheckedIOException.class);
+    cluster.commitCommands(RaftCluster.SNAPSHOT_INTERVAL);
+    cluster.processes[1].losePower();
+
+    assertThat(cluster.listFiles(1, ".sealedlog")).contains(sealedLog);
   }
 
   /** The first fsync of a download is the file's, and the second is the directory's. */
