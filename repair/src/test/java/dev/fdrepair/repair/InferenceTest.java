@@ -8,6 +8,10 @@ import dev.fdrepair.core.rules.Condition;
 import dev.fdrepair.core.table.Rewrite;
 import dev.fdrepair.core.table.ValueCount;
 import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.function.IntFunction;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class InferenceTest {
@@ -100,6 +104,31 @@ class InferenceTest {
   void ignoredMajorityYieldsToARealValue() {
     assertThat(createPhones("C 5550000", "C 0000000", "C 0000000", "C 0000000").repairRows(GUARDED))
         .containsOnlyKeys("1 phone=5550000 vote", "2 phone=5550000 vote", "3 phone=5550000 vote");
+  }
+
+  /** The search of row 0 ends before it has a candidate for each of its independent conflicts. */
+  @Test
+  void rowWithManyErrorsOverturnsNoMajority() {
+    var table =
+        new TextTable(
+            joinColumnPairs(pair -> "key%d value%d".formatted(pair, pair)),
+            joinColumnPairs(pair -> "key%d -> value%d\n".formatted(pair, pair)));
+    var random = new SplittableRandom(1);
+    table.addRows(
+        2_000,
+        row ->
+            joinColumnPairs(_ -> {
+              int key = random.nextInt(20);
+              return "k%d v%d".formatted(key, row == 0 ? (key + 1) % 20 : key);
+            }));
+
+    assertThat(table.repairRows(GUARDED).keySet())
+        .isNotEmpty()
+        .allMatch(text -> text.startsWith("0 "));
+  }
+
+  private static String joinColumnPairs(IntFunction<String> formatter) {
+    return IntStream.range(0, 12).mapToObj(formatter).collect(Collectors.joining(" "));
   }
 
   @Test

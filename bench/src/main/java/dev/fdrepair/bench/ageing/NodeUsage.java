@@ -1,11 +1,11 @@
 package dev.fdrepair.bench.ageing;
 
+import static com.google.common.io.Files.fileTraverser;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import com.google.common.collect.Streams;
-import static com.google.common.io.Files.fileTraverser;
 import com.google.common.base.CharMatcher;
 import com.google.common.base.Splitter;
+import com.google.common.collect.Streams;
 import dev.fdrepair.cli.cluster.LocalNode;
 import java.io.File;
 import java.io.IOException;
@@ -18,9 +18,12 @@ import java.util.stream.Stream;
 record NodeUsage(long fileCount, long diskBytes, long threadCount, long heapBytes) {
   static NodeUsage measureNode(LocalNode node) throws IOException {
     String pid = Long.toString(node.findProcess().orElseThrow().pid());
-    try (        Stream<Path> threads = Files.list(Path.of("/proc", pid, "task"))) {
+    try (Stream<Path> threads = Files.list(Path.of("/proc", pid, "task"))) {
       // Unlike Files.walk, this traversal tolerates files that the node deletes meanwhile.
-      List<File> files = Streams.stream(fileTraverser().breadthFirst(node.getDataDirectory().toFile())).filter(File::isFile).toList();
+      List<File> files =
+          Streams.stream(fileTraverser().breadthFirst(node.getDataDirectory().toFile()))
+              .filter(File::isFile)
+              .toList();
       return new NodeUsage(
           files.size(),
           files.stream().mapToLong(File::length).sum(),

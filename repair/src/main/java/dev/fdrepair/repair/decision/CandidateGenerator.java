@@ -190,7 +190,7 @@ record CandidateGenerator(RuleIndex rules, InferenceParameters parameters, Error
     return repairs;
   }
 
-  private boolean canAdopt(Candidate base, Conflict conflict) {
+  boolean canAdopt(Candidate base, Conflict conflict) {
     // A detached cell stays NULL unless the row enters another group.
     RewriteStates.State rewrite = base.getRow().getTimeline().findRewrite(conflict.column());
     return !conflict.isPropagation()

@@ -78,6 +78,7 @@ final class RowSearch {
   double computeLead(Conflict conflict) {
     CostFunction.Evaluation keeping =
         Iterables.find(evaluations, evaluation -> evaluation.candidate().getRepairs().isEmpty());
+    Candidate unchanged = keeping.candidate();
     for (CostFunction.Evaluation evaluation : evaluations) {
       if (evaluation.getErrorCost() < keeping.getErrorCost()
           && evaluation.candidate().keepsValue(conflict)) {
@@ -85,13 +86,17 @@ final class RowSearch {
       }
     }
     double yieldingCost = Math.min(findYieldingCost(conflict), MAX_YIELDING_COST);
+    // The search can end before it reaches a conflict, which is no evidence for the row.
+    boolean isUnexplored =
+        yieldingCost == MAX_YIELDING_COST && generator.canAdopt(unchanged, conflict);
     // However poor the candidates are, a row that may give up its value is at worst wrong as a
     // whole.
-    if (Iterables.any(
-        evaluations,
-        evaluation ->
-            evaluation.ownCost() < parameters.get(Parameter.DIRECTIVE_COST) / 2
-                && evaluation.candidate().resolvesConflict(conflict))) {
+    if (isUnexplored
+        || Iterables.any(
+            evaluations,
+            evaluation ->
+                evaluation.ownCost() < parameters.get(Parameter.DIRECTIVE_COST) / 2
+                    && evaluation.candidate().resolvesConflict(conflict))) {
       yieldingCost =
           Math.min(yieldingCost, keeping.ownCost() + costs.computeRowErrorCost(conflict));
     }
