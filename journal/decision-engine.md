@@ -81,3 +81,16 @@ Untried, in order of expected gain:
 4. Run reverse lookups and `SharedValues` in one batch per pass, on indexed columns only.
 5. Return the next level of groups with a lookup, and fold the status round into the count.
 6. Compile the search before the first pass: it needs five passes to reach its speed.
+
+## A conflict that the search does not reach
+
+At `c02b697`, a pass over 160 million rows (seed 754945509) aborted on a reservation of 2 GB. Three rows had no
+candidate that resolved one of their conflicts. Their cost of yielding was therefore infinite, and each challenged a
+majority of 1 to 14 million rows, which the next count selected completely.
+
+- Refusing a challenge by fewer than one row in 10,000 let the pass commit. It was dropped, because it is a threshold
+  and leaves the infinite lead in smaller groups.
+- Such a conflict now costs what a wholly wrong row costs, like one that has only poor candidates.
+
+No small table reproduces it: 15 generated tables of 20,000 rows with 10 to 30% dirty rows score the same with and
+without the change, and so does a row with 12 independent errors. Why those three rows had no candidate is unknown.

@@ -138,3 +138,20 @@ snapshot. That list is committed, so any later addition has a greater position.
 
 With four nodes or more, each of these can begin only until C has been removed, a minute after its
 death.
+
+## Separate machines
+
+On nine 2-core machines under 2,000 writes/s, node 1 was destroyed and node 0 lost power 10 s later. All shards took
+writes 5.9 s after its start at `022937c`, and 7.0 s at `2c862db`. Each is one run.
+
+## What 10,000 seeds found
+
+A few hundred seeds on one machine had missed the last two.
+
+| Commit | Failed seeds | Cause |
+|---|---|---|
+| `2e5bbc9` | 16 of about 1,900 | A shard acknowledged writes after a drop had returned. A transaction that spanned a recreation got the wrong error |
+| `af39298` | 1 of 2,560 | A replica's restart aborted a pass |
+| `8a57c07` | 3 of 10,000 | Followers no longer compact, so two of them never noticed corrupt segments before the third copy was lost |
+| `9d54563` | 2 of 10,000 | **Lost entries.** A checkpoint's failed directory fsync discarded the pending rename of a sealed log. After a power loss that replica counted as damaged, beside one with an old disk. The rename now has its own fsync |
+| `2c862db`, `d9e4d50` | None | |

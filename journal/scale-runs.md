@@ -90,3 +90,25 @@ The node profiles are flat: no method takes more than a tenth of the pass's CPU 
 loss is waiting for slow machines. Dividing each shard's rows among its three replicas by measured speed
 could recover up to a third of the time. We did not build it. A follower's segments are not in the page
 cache, patches would have to move to the leader, and a machine's speed changes from one pass to the next.
+
+## The decision engine on 16 machines
+
+160 million insurer rows with `placeholder-share=0.0075`, 800 writes/s, from the tarball. Single runs. Machine speeds
+differed up to fourfold by the nodes' own probe, and 0.2.0 ran on other machines than the rest.
+
+| Commit | Pass | Result |
+|---|---|---|
+| `ca6d25b` | First; nightly | 52.6 s; 229 s, of which `open` 189 s. The merge took about 100 s. The nightly checks timed out |
+| `2e5bbc9`, `c88d511` | First | Inference unfinished after 80 s, then full collections and OutOfMemoryError. A node held 447,000 disputes: mistyped keys collide at this size, and their tied groups defeated the fast path |
+| `5d69afb` | After a restart; warm with `balance=false` | 76 s (screen 23.5, inference 42); 57 s (12.3, 36). Warmth and balancing are confounded |
+| `8a57c07` | First; nightly | 80 s (screen 18.4, inference 50); 131 s (17.1, 101). Merge 36 s, compaction 2.4 s |
+| `9d54563` | After the nightly pass and an undo of the first | Aborted at the memory budget, with and without balancing. Not diagnosed |
+| `c02b697` | First | Aborted at the memory budget; see [decision-engine.md](decision-engine.md) |
+| `d9e4d50` | First, same seed | 141 s (screen 21, inference 109). Probed speeds were 14 to 129, perhaps because 200 cores of simulator runs shared the hosts |
+
+Neither failure of the engine showed in the tests,
+so every change to it needs a run on 16 machines.
+
+Not compared yet: balancing against equal shares on warm nodes, and the screen's overlapped exchange (76 rounds)
+against one batch (16). The untried remedies are in decision-engine.md, count-merge.md, cell-deltas.md and
+work-balancing.md.

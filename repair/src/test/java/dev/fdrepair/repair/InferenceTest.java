@@ -106,7 +106,6 @@ class InferenceTest {
         .containsOnlyKeys("1 phone=5550000 vote", "2 phone=5550000 vote", "3 phone=5550000 vote");
   }
 
-  /** The search of row 0 ends before it has a candidate for each of its independent conflicts. */
   @Test
   void rowWithManyErrorsOverturnsNoMajority() {
     var table =
