@@ -155,3 +155,14 @@ A few hundred seeds on one machine had missed the last two.
 | `8a57c07` | 3 of 10,000 | Followers no longer compact, so two of them never noticed corrupt segments before the third copy was lost |
 | `9d54563` | 2 of 10,000 | **Lost entries.** A checkpoint's failed directory fsync discarded the pending rename of a sealed log. After a power loss that replica counted as damaged, beside one with an old disk. The rename now has its own fsync |
 | `2c862db`, `d9e4d50` | None | |
+
+## Open, found by reading
+
+- The rename's own fsync narrows the last fault without closing it. A checkpoint's fsync can still fail between the
+  rename and that fsync, and likewise in `LogStore.createLogFile`. A writer should fail if any fsync of its directory
+  has failed since before its change.
+- `FileMaintenance.isPresentAndCorrupt` treats any I/O error as an intact file, and should do so only for a missing one.
+- `ReplicaLifecycle.finishVerification` can quarantine a file that was fetched again during the scan.
+- `StaleDiskGuard` filters former members per report instead of per member list. A disk copied between a removal and
+  the next snapshot therefore cannot use its fence.
+- `BeginLoadRequest` has no table id, and `IndexRequest` no request id, so their late duplicates still take effect.
