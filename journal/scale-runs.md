@@ -105,6 +105,7 @@ differed up to fourfold by the nodes' own probe, and 0.2.0 ran on other machines
 | `9d54563` | After the nightly pass and an undo of the first | Aborted at the memory budget, with and without balancing. Not diagnosed |
 | `c02b697` | First | Aborted at the memory budget; see [decision-engine.md](decision-engine.md) |
 | `d9e4d50` | First, same seed | 141 s (screen 21, inference 109). Probed speeds were 14 to 129, perhaps because 200 cores of simulator runs shared the hosts |
+| `d9e4d50` | Nightly | Aborted at the memory budget after two attempts with 120 s of inference each: 2,229 MiB held, 355 MiB requested. Not diagnosed. Suspects are the seed, `0f15b13`, and `c02b697`, which lets more loaded values challenge a majority |
 
 Neither failure of the engine showed in the tests,
 so every change to it needs a run on 16 machines.
