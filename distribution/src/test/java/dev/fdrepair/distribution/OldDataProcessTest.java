@@ -2,6 +2,8 @@ package dev.fdrepair.distribution;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.MoreCollectors;
+import com.google.common.util.concurrent.Uninterruptibles;
 import dev.fdrepair.cli.cluster.LocalCluster;
 import dev.fdrepair.cli.cluster.NodeOptions;
 import dev.fdrepair.client.FdRepairClient;
@@ -9,7 +11,9 @@ import dev.fdrepair.client.admin.PassClient;
 import dev.fdrepair.client.admin.proto.Pass;
 import dev.fdrepair.client.admin.proto.PassOptions;
 import dev.fdrepair.client.load.LoadRequest;
+import dev.fdrepair.client.table.Filter;
 import dev.fdrepair.client.table.Key;
+import dev.fdrepair.client.table.ReviewReader;
 import dev.fdrepair.client.table.Scan;
 import dev.fdrepair.client.table.Table;
 import dev.fdrepair.client.table.TableView;
@@ -21,6 +25,8 @@ import dev.fdrepair.testkit.history.ListRowSource;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalInt;
@@ -35,12 +41,13 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** Opens what {@code DataFixtureMain} wrote at each release. A fixture is never regenerated. */
 class OldDataProcessTest {
   private static final String TABLE = "contacts";
+  private static final String ORDERS = "orders";
   private static final String FIXTURE_CLUSTER_ID = "simulated";
 
   @TempDir Path directory;
 
   @ParameterizedTest
-  @ValueSource(strings = "0.2.0")
+  @ValueSource(strings = {"0.2.0", "bac4071"})
   void rowsRulesLogAndUndoSurviveAnUpgrade(String release) throws IOException {
     try (LocalCluster cluster = restoreCluster(release)) {
       cluster.start(NodeOptions.TEMPORARY);
@@ -72,7 +79,7 @@ class OldDataProcessTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = "0.2.0")
+  @ValueSource(strings = {"0.2.0", "bac4071"})
   void editBeforeAnUpgradeBeatsLoadedCellsAndLosesToALaterEdit(String release) throws IOException {
     try (LocalCluster cluster = restoreCluster(release)) {
       cluster.start(NodeOptions.TEMPORARY);
@@ -87,6 +94,108 @@ class OldDataProcessTest {
         }
       }
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = "bac4071")
+  void decisionsExceptionsIndexesAndScheduleSurviveAnUpgrade(String release) throws IOException {
+    try (LocalCluster cluster = restoreCluster(release)) {
+      cluster.start(NodeOptions.TEMPORARY);
+      try (var client = FdRepairClient.connect(directory, Role.ADMIN)) {
+        Table orders = client.openTable(ORDERS);
+        PassClient passes = client.getPassClient();
+        checkOrders(orders);
+        checkIndexes(orders);
+        checkDecisionsAndExceptions(orders, passes);
+        checkDryRunAndArchivedLog(orders, passes);
+        checkSchedule(client);
+      }
+    }
+  }
+
+  private static void checkOrders(Table orders) {
+    Map<Integer, String> unrepairedPlans = Map.of(0, "wrong0", 1900, "newer");
+    assertThat(orders.scan(Scan.ALL).toList())
+        .hasSize(9_000)
+        .allSatisfy(row -> {
+          int id = Integer.parseInt(row.getText("id"));
+          assertThat(row.getText("plan"))
+              .isEqualTo(unrepairedPlans.getOrDefault(id, "plan" + id / 5));
+          assertThat(row.getText("email")).isEqualTo((id == 1500 ? "edited" : id) + "@example.com");
+        });
+  }
+
+  private static void checkIndexes(Table orders) {
+    assertThat(orders.getDescriptor().getIndexesMap()).containsOnlyKeys("orders_email_idx");
+    assertThat(lookUpIds(orders, "email", "7@example.com")).containsExactly("7");
+    assertThat(lookUpIds(orders, "email", "edited@example.com")).containsExactly("1500");
+    assertThat(lookUpIds(orders, "email", "1500@example.com")).isEmpty();
+    assertThat(lookUpIds(orders, "plan", "plan1")).containsOnly("5", "6", "7", "8", "9");
+  }
+
+  private static List<String> lookUpIds(Table table, String column, String value) {
+    return table
+        .tryIndexLookup(Scan.ALL.withFilter(Filter.equalTo(column, value)))
+        .orElseThrow()
+        .stream()
+        .map(row -> row.getText("id"))
+        .toList();
+  }
+
+  private static void checkDecisionsAndExceptions(Table orders, PassClient passes) {
+    ReviewReader review = orders.getReviewReader();
+    assertThat(review.readDecisions(passes.getPass(ORDERS, 1), 1))
+        .allMatch(decision -> decision.getRewrites() == 1 && decision.getConfidence() > 0.5)
+        .map(decision -> decision.getChosen(0).getValue())
+        .containsExactlyInAnyOrderElementsOf(
+            IntStream.range(0, 20).mapToObj(account -> "plan" + account).toList());
+    assertThat(review.listExceptions())
+        .singleElement()
+        .satisfies(exception -> {
+          assertThat(exception.getId()).isEqualTo(findDecisionId(orders, "0"));
+          assertThat(exception.getCells(0).getKeyList()).containsExactly("north", "0");
+        });
+  }
+
+  private static void checkDryRunAndArchivedLog(Table orders, PassClient passes) {
+    awaitCommit(passes, passes.startApply(ORDERS, 27));
+    assertThat(readPlan(orders, "1900")).isEqualTo("plan380");
+
+    awaitCommit(passes, passes.startReject(ORDERS, 1, List.of(findDecisionId(orders, "5"))));
+    awaitCommit(passes, passes.startRepair(ORDERS, PassOptions.getDefaultInstance()));
+    assertThat(readPlan(orders, "0")).isEqualTo("wrong0");
+    assertThat(readPlan(orders, "5")).isEqualTo("wrong5");
+    assertThat(passes.verifyTable(ORDERS, 0, _ -> {}).getViolations()).isZero();
+
+    awaitCommit(passes, passes.startUndo(ORDERS, 3));
+    assertThat(readPlan(orders, "500")).isEqualTo("wrong500");
+  }
+
+  private static void checkSchedule(FdRepairClient client) {
+    assertThat(client.getPassClient().listPasses("events").getScheduleIntervalMillis())
+        .isEqualTo(1_000);
+    Table events = client.openTable("events");
+    events.put(Key.of("1"), Map.of("code", "a", "label", "wrong"));
+    Instant deadline = Instant.now().plusSeconds(60);
+    while (!"A".equals(events.get(Key.of("1")).orElseThrow().getText("label"))) {
+      assertThat(Instant.now()).as("a scheduled pass repairs the row").isBefore(deadline);
+      Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(100));
+    }
+  }
+
+  private static void awaitCommit(PassClient passes, int pass) {
+    assertThat(passes.awaitPass(ORDERS, pass, _ -> {}).getState()).isEqualTo(Pass.State.COMMITTED);
+  }
+
+  private static long findDecisionId(Table orders, String id) {
+    return orders.getRewriteLog().findRewrites(Key.of("north", id)).stream()
+        .filter(entry -> entry.pass() == 1)
+        .collect(MoreCollectors.onlyElement())
+        .decisionId();
+  }
+
+  private static String readPlan(Table orders, String id) {
+    return orders.get(Key.of("north", id)).orElseThrow().getText("plan");
   }
 
   /** Returns the city that a dry run gives to an unedited row of the fixture's edited zip. */
