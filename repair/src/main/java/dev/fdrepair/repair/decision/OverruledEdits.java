@@ -23,6 +23,9 @@ import org.jspecify.annotations.Nullable;
  * Without them, frequent passes would revert a gradual change one edit at a time.
  */
 final class OverruledEdits {
+  /** How long an overruled edit supports a later edit to the same value: 7 days. */
+  private static final long OVERRULED_EDIT_RETENTION_MILLIS = 7 * 86_400_000;
+
   /**
    * The length of a <em>filter</em>: the newest disputed edit time for each hash of column and
    * value.
@@ -52,7 +55,6 @@ final class OverruledEdits {
       RuleIndex rules,
       RewriteStates rewrites,
       long[] filter,
-      long retentionMillis,
       BiConsumer<Value, Dispute.Side> consumer) {
     if (Arrays.stream(filter, 0, FILTER_LENGTH).allMatch(time -> time == 0)) {
       return;
@@ -71,7 +73,8 @@ final class OverruledEdits {
                     CellChange edit = cell.findLastEdit();
                     if (edit != null && RowHistory.Feature.OVERRULED_EDIT.isPresentIn(cell)) {
                       long disputedTime = filter[findSlot(column, edit.newValue())];
-                      if (disputedTime != 0 && edit.time() >= disputedTime - retentionMillis) {
+                      if (disputedTime != 0
+                          && edit.time() >= disputedTime - OVERRULED_EDIT_RETENTION_MILLIS) {
                         emitEdit(
                             rules,
                             new DisputedRow(rules, rewrites, firstRow + row),

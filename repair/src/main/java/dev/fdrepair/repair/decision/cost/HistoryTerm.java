@@ -2,13 +2,40 @@ package dev.fdrepair.repair.decision.cost;
 
 import dev.fdrepair.core.table.RewriteReason;
 import dev.fdrepair.repair.decision.model.CellRepair;
-import dev.fdrepair.repair.decision.model.InferenceParameters;
-import dev.fdrepair.repair.decision.model.Parameter;
 import dev.fdrepair.repair.decision.model.RowTimeline;
 import dev.fdrepair.repair.table.Recency;
 
 /** Few edits are mistakes, and it is normal for the other rows not to have followed an edit yet. */
-record HistoryTerm(InferenceParameters parameters) implements CostTerm {
+record HistoryTerm() implements CostTerm {
+  /** The cost of claiming that a client's edit to a plausible value is a mistake. */
+  static final double MISTAKEN_EDIT_COST = 4.5;
+
+  /** The same for each further edited cell of the row. */
+  private static final double FURTHER_MISTAKEN_EDIT_COST = 2.5;
+
+  /** The cost of claiming that a whole edit was meant for another row. */
+  private static final double WRONG_ROW_EDIT_COST = 6;
+
+  /** The cost of claiming that cells have not yet followed an edit. */
+  static final double STALE_VALUE_COST = 0.5;
+
+  /** A real change of a key makes about so many of the row's cells stale. */
+  private static final int EXPECTED_STALE_CELL_COUNT = 4;
+
+  /** The cost of each further stale cell. */
+  private static final double FURTHER_STALE_CELL_COST = 1;
+
+  /**
+   * The cost of blaming a cell that the last pass accepted instead of one that has changed since.
+   */
+  private static final double UNCHANGED_CELL_COST = 3;
+
+  /** The same for the key of the violated group. */
+  private static final double UNCHANGED_KEY_COST = 8;
+
+  /** The cost of changing a cell that this pass has already rewritten. */
+  private static final double REVISION_COST = 4;
+
   @Override
   public double computeCost(Claim claim) {
     int staleCount = 0;
@@ -21,17 +48,14 @@ record HistoryTerm(InferenceParameters parameters) implements CostTerm {
       hasRewrittenCell |=
           !repair.isStale() && !repair.overrulesEdit() && repair.support().isRewritten();
       if (repair.overrulesEdit()) {
-        cost +=
-            parameters.get(
-                cost == 0 ? Parameter.MISTAKEN_EDIT_COST : Parameter.FURTHER_MISTAKEN_EDIT_COST);
+        cost += cost == 0 ? MISTAKEN_EDIT_COST : FURTHER_MISTAKEN_EDIT_COST;
       }
     }
     // An edit of the wrong row is one mistake, however many cells it has.
-    return Math.min(cost, parameters.get(Parameter.WRONG_ROW_EDIT_COST))
-        + (staleCount > 0 ? parameters.get(Parameter.STALE_VALUE_COST) : 0)
-        + Math.max(0, movedCount - parameters.get(Parameter.EXPECTED_STALE_CELL_COUNT))
-            * parameters.get(Parameter.FURTHER_STALE_CELL_COST)
-        + (hasRewrittenCell ? parameters.get(Parameter.REVISION_COST) : 0)
+    return Math.min(cost, WRONG_ROW_EDIT_COST)
+        + (staleCount > 0 ? STALE_VALUE_COST : 0)
+        + Math.max(0, movedCount - EXPECTED_STALE_CELL_COUNT) * FURTHER_STALE_CELL_COST
+        + (hasRewrittenCell ? REVISION_COST : 0)
         + (claim.isOwn() ? computeUnchangedCellCost(claim) : 0);
   }
 
@@ -46,10 +70,10 @@ record HistoryTerm(InferenceParameters parameters) implements CostTerm {
       return 0;
     }
     if (first.reason() != RewriteReason.VOTE) {
-      return parameters.get(Parameter.UNCHANGED_KEY_COST);
+      return UNCHANGED_KEY_COST;
     }
     return timeline.wasConsistent(first.conflict().group().getDeterminant(), first.column())
         ? 0
-        : parameters.get(Parameter.UNCHANGED_CELL_COST);
+        : UNCHANGED_CELL_COST;
   }
 }
