@@ -13,6 +13,8 @@ import java.util.TreeMap;
 
 /** Sends a timeline to a {@link ReplayTarget} once, and scores each pass. */
 final class TimelineReplay {
+  private static final double HIGH_CONFIDENCE = 0.99;
+
   private final Timeline timeline;
   private final ReplayTarget target;
   private final int writesPerPass;
@@ -21,6 +23,7 @@ final class TimelineReplay {
   private final EditTracker edits;
   private final DecisionScorer decisions;
   private final Map<String, Fraction> precisionByErrorType = new TreeMap<>();
+  private Fraction confidentPrecision = Fraction.EMPTY;
   private long writeCount;
   private long passCount;
   private long nulledIdentifierCount;
@@ -89,10 +92,11 @@ final class TimelineReplay {
     for (ObservedRewrite rewrite : rewrites) {
       int rowId = rewrite.rowId();
       int column = rewrite.column();
-      precisionByErrorType.merge(
-          table.getErrorType(rowId, column),
-          Fraction.ofOutcome(rewrite.isCorrect(table)),
-          Fraction::plus);
+      Fraction outcome = Fraction.ofOutcome(rewrite.isCorrect(table));
+      precisionByErrorType.merge(table.getErrorType(rowId, column), outcome, Fraction::plus);
+      if (rewrite.confidence() > HIGH_CONFIDENCE) {
+        confidentPrecision = confidentPrecision.plus(outcome);
+      }
       if (rewrite.newValue().isEmpty()
           && timeline.identifierColumns().contains(column)
           && table.isCorrect(rowId, column)) {
@@ -108,6 +112,8 @@ final class TimelineReplay {
     return new TimelineScore(
         passCount,
         precisionByErrorType.values().stream().reduce(Fraction.EMPTY, Fraction::plus),
+        confidentPrecision,
+        new Fraction(table.countRepairedCells(unrepairedTable), unrepairedTable.countWrongCells()),
         edits.countMishandledEdits(Edit::isCorrect),
         edits.countMishandledEdits(edit -> edit.isCorrect() && edit.writer() != Event.Writer.BATCH),
         edits.countMishandledEdits(edit -> !edit.isCorrect()),

@@ -24,6 +24,9 @@ record TimelineReport(TimelineScore repair, TimelineScore majorityVote) {
     var table = new TextTable("figure", "fdrepair", "majority vote");
     addFigure(table, "passes", TimelineScore::passes);
     addFigure(table, "precision", TimelineScore::precision);
+    addFigure(table, "  above a confidence of 0.99", TimelineScore::confidentPrecision);
+    addFigure(table, "wrong rewrites", TimelineScore::getWrongRewrites);
+    addFigure(table, "recall", TimelineScore::recall);
     addFigure(table, "correct edits overwritten", TimelineScore::correctEditsOverwritten);
     addFigure(table, "  without batch updates", TimelineScore::staffEditsOverwritten);
     addFigure(table, "mistaken edits spread", TimelineScore::mistakenEditsSpread);

@@ -9,6 +9,8 @@ import java.util.Map;
  * The result of one replay. {@link EditTracker} defines the figures about edits.
  *
  * @param precision the rewrites that stored the value that was true at the time of their pass
+ * @param confidentPrecision like {@code precision}, among the rewrites above a confidence of 0.99
+ * @param recall the cells that are right at the end, among those that are wrong without passes
  * @param staffEditsOverwritten like {@code correctEditsOverwritten}, without batch programs
  * @param identifiersNulled the rewrites that replaced a correct identifier with NULL
  * @param wrongCells the wrong cells at the end
@@ -17,6 +19,8 @@ import java.util.Map;
 record TimelineScore(
     long passes,
     Fraction precision,
+    Fraction confidentPrecision,
+    Fraction recall,
     Fraction correctEditsOverwritten,
     Fraction staffEditsOverwritten,
     Fraction mistakenEditsSpread,
@@ -56,6 +60,10 @@ record TimelineScore(
       Map<String, Fraction> mistakenEditsSpread,
       Map<String, Long> wrongCells,
       Map<String, Long> wrongCellsWithoutRepair) {}
+
+  public long getWrongRewrites() {
+    return precision.total() - precision.count();
+  }
 
   /** Returns the share by which repair lowered the number of wrong cells; negative if it rose. */
   public double getErrorReduction() {

@@ -97,6 +97,13 @@ final class TrackedTable implements LabelledTable {
     return errorTypes.size();
   }
 
+  /** Counts the cells that are right here and wrong in {@code unrepairedTable}. */
+  long countRepairedCells(TrackedTable unrepairedTable) {
+    return unrepairedTable.errorTypes.keySet().stream()
+        .filter(cell -> !errorTypes.containsKey(cell))
+        .count();
+  }
+
   Map<String, Long> countWrongCellsByType() {
     Map<String, Long> counts = new TreeMap<>();
     errorTypes.values().forEach(type -> counts.merge(type, 1L, Long::sum));

@@ -30,6 +30,8 @@ class TimelineReplayTest {
     assertThat(score.correctEditsOverwritten()).isEqualTo(new Fraction(1, 1));
     assertThat(score.wrongCellsWithoutRepair()).isEqualTo(2);
     assertThat(score.wrongCells()).isEqualTo(3);
+    assertThat(score.getWrongRewrites()).isEqualTo(1);
+    assertThat(score.recall()).isEqualTo(new Fraction(0, 2));
     assertThat(score.violations()).isZero();
   }
 
@@ -42,6 +44,7 @@ class TimelineReplayTest {
     TimelineScore score = replayWithVote(0);
     assertThat(score.correctEditsOverwritten()).isEqualTo(new Fraction(0, 1));
     assertThat(score.getErrorReduction()).isEqualTo(1);
+    assertThat(score.recall()).isEqualTo(new Fraction(1, 1));
   }
 
   @Test
@@ -60,6 +63,8 @@ class TimelineReplayTest {
     command.dayCount = 2;
     TimelineReport report = command.createReport();
     assertThat(report.repair().violations()).isZero();
+    assertThat(report.repair().confidentPrecision().total())
+        .isStrictlyBetween(0L, report.repair().precision().total());
     assertThat(report.repair().precision().getRatio())
         .isGreaterThan(report.majorityVote().precision().getRatio());
   }

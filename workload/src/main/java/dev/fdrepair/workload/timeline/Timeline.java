@@ -30,10 +30,11 @@ public record Timeline(
     return switch (name) {
       case "billing" -> new BillingTimeline(rowCount, seed).generateDays(dayCount);
       case "purchasing" -> new PurchasingTimeline(rowCount, seed).generateDays(dayCount);
+      case "rental" -> new RentalTimeline(rowCount, seed).generateDays(dayCount);
       default ->
           throw new FdRepairException(
               ErrorCode.INVALID_INPUT,
-              "unknown timeline \"" + name + "\"; expected billing or purchasing");
+              "unknown timeline \"" + name + "\"; expected billing, purchasing or rental");
     };
   }
 

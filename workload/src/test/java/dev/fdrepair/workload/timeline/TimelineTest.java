@@ -14,7 +14,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 class TimelineTest {
   @ParameterizedTest
-  @ValueSource(strings = {"billing", "purchasing"})
+  @ValueSource(strings = {"billing", "purchasing", "rental"})
   void truthSatisfiesTheRulesAndAboutFivePercentOfStaffWritesAreMistaken(String name) {
     Timeline timeline = Timeline.generate(name, 4_000, 20, 1);
     Map<Integer, List<String>> trueRows = new HashMap<>();
@@ -34,7 +34,7 @@ class TimelineTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"billing", "purchasing"})
+  @ValueSource(strings = {"billing", "purchasing", "rental"})
   void seedDeterminesTheEvents(String name) {
     assertThat(Timeline.generate(name, 1_000, 2, 1).events())
         .isEqualTo(Timeline.generate(name, 1_000, 2, 1).events())
