@@ -88,7 +88,15 @@ final class FakeDisk implements Disk {
   }
 
   @Override
-  public void syncDirectory(Path directory) {}
+  public Directory openDirectory(Path directory) {
+    return new Directory() {
+      @Override
+      public void sync() {}
+
+      @Override
+      public void close() {}
+    };
+  }
 
   @Override
   public long getUsableBytes(Path directory) {

@@ -13,7 +13,7 @@ import java.util.function.Consumer;
 
 /**
  * A file system. Written bytes are durable after {@link OutputFile#sync}, and a creation, rename or
- * deletion after {@link #syncDirectory}. Methods block and throw UncheckedIOException.
+ * deletion after {@link Directory#sync}. Methods block and throw UncheckedIOException.
  *
  * <p>Linux marks the pages of a failed fsync as clean. They stay readable, and a second fsync
  * succeeds without writing them. After a failure the caller must write the data again or delete it.
@@ -61,7 +61,15 @@ public interface Disk {
   /** Deletes a file or a directory tree, if it exists. */
   void deleteRecursively(Path path);
 
-  void syncDirectory(Path directory);
+  /** Opens {@code directory}. A writer does so before the changes that it will fsync. */
+  Directory openDirectory(Path directory);
+
+  /** Fsyncs a directory that has no concurrent writer. */
+  default void syncDirectory(Path directory) {
+    try (Directory handle = openDirectory(directory)) {
+      handle.sync();
+    }
+  }
 
   /** Returns the free space of the file system that holds {@code directory}. */
   long getUsableBytes(Path directory);
@@ -89,8 +97,23 @@ public interface Disk {
       deleteRecursively(temporaryFile);
       throw failure;
     }
-    renameFile(temporaryFile, file);
-    syncDirectory(Objects.requireNonNull(file.toAbsolutePath().getParent()));
+    try (Directory parent =
+        openDirectory(Objects.requireNonNull(file.toAbsolutePath().getParent()))) {
+      renameFile(temporaryFile, file);
+      parent.sync();
+    }
+  }
+
+  /**
+   * An open directory. A failed fsync discards the pending changes of all of its writers, and Linux
+   * reports that failure through every descriptor that was open at the time.
+   */
+  interface Directory extends AutoCloseable {
+    /** Makes the changes durable. Fails if any fsync of the directory has since it was opened. */
+    void sync();
+
+    @Override
+    void close();
   }
 
   /** Scratch data of one thread at a time. */

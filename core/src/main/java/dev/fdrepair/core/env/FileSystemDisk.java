@@ -150,12 +150,8 @@ public final class FileSystemDisk implements Disk {
   }
 
   @Override
-  public void syncDirectory(Path directory) {
-    runUnchecked(() -> {
-      try (FileChannel channel = FileChannel.open(directory)) {
-        channel.force(true);
-      }
-    });
+  public Directory openDirectory(Path directory) {
+    return new ChannelDirectory(callUnchecked(() -> FileChannel.open(directory)));
   }
 
   @Override
@@ -205,6 +201,18 @@ public final class FileSystemDisk implements Disk {
     @Override
     public void sync() {
       runUnchecked(() -> channel.force(false));
+    }
+
+    @Override
+    public void close() {
+      runUnchecked(channel::close);
+    }
+  }
+
+  private record ChannelDirectory(FileChannel channel) implements Directory {
+    @Override
+    public void sync() {
+      runUnchecked(() -> channel.force(true));
     }
 
     @Override

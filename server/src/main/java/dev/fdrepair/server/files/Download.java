@@ -49,12 +49,17 @@ record Download(
       output.append(firstChunk.getData().asReadOnlyByteBuffer());
       copyRemainingChunks(firstChunk.getFileSize(), partialFile, output);
       output.sync();
-      disk.renameFile(partialFile, file);
+      renameDurably(partialFile, file);
     } finally {
       disk.deleteRecursively(partialFile);
     }
-    try {
-      disk.syncDirectory(context.directory());
+  }
+
+  private void renameDurably(Path partialFile, Path file) {
+    Disk disk = context.disk();
+    try (Disk.Directory directory = disk.openDirectory(context.directory())) {
+      disk.renameFile(partialFile, file);
+      directory.sync();
     } catch (UncheckedIOException failure) {
       // A file that exists counts as durable.
       disk.deleteRecursively(file);

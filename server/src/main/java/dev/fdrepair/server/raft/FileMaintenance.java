@@ -2,14 +2,13 @@ package dev.fdrepair.server.raft;
 
 import dev.fdrepair.core.ErrorCode;
 import dev.fdrepair.core.FdRepairException;
-import dev.fdrepair.server.files.FileStore;
 import java.io.UncheckedIOException;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Executors;
 import java.util.function.Predicate;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -60,23 +59,8 @@ final class FileMaintenance {
     scrubber.verifyNextFile(log.getReferencedFiles());
   }
 
-  /**
-   * Verifies all immutable files in a task, and quarantines the corrupt ones. Unreferenced files
-   * are included, because a later snapshot from the leader can name them again.
-   */
-  CompletableFuture<?> quarantineCorruptFiles() {
-    FileStore files = parts.files();
-    Runnable task =
-        () ->
-            files.listCompleteFiles().stream()
-                .filter(this::isPresentAndCorrupt)
-                .forEach(files::quarantineFile);
-    return context.environment().scheduler().startTask("verify-files", Executors.callable(task));
-  }
-
-  /** Verifies in a task the files that exist now, and returns the names of the corrupt ones. */
-  CompletableFuture<List<String>> findCorruptFiles() {
-    List<String> names = parts.files().listCompleteFiles();
+  /** Verifies {@code names} in a task, and returns those of the corrupt files. */
+  CompletableFuture<List<String>> findCorruptFiles(List<String> names) {
     return context
         .environment()
         .scheduler()
@@ -102,13 +86,18 @@ final class FileMaintenance {
     }
   }
 
-  /** The file may have been collected since it was listed. */
+  /**
+   * The file's writer may have deleted it since it was listed. An I/O error on an existing file
+   * shows neither that it is intact nor that it is corrupt, so it is thrown.
+   */
   private boolean isPresentAndCorrupt(String name) {
+    Path file = parts.files().getDirectory().resolve(name);
     try {
-      return isFileCorrupt(name)
-          && context.disk().exists(parts.files().getDirectory().resolve(name));
+      return isFileCorrupt(name) && context.disk().exists(file);
     } catch (UncheckedIOException failure) {
-      LOGGER.info("{} cannot verify {}: {}", context.group(), name, failure.getMessage());
+      if (context.disk().exists(file)) {
+        throw failure;
+      }
       return false;
     }
   }

@@ -253,19 +253,21 @@ final class LogStore implements RaftStore, AutoCloseable {
 
   private LogFile createLogFile(Snapshot snapshot, List<Entry> entries) {
     String name = files.createName(LogFile.ACTIVE_EXTENSION);
-    LogFile newLog = LogFile.create(disk, files.getDirectory().resolve(name), snapshot, entries);
-    try {
-      disk.syncDirectory(files.getDirectory());
-      writeMetadata(
-          metadata.toBuilder()
-              .setLogFile(name)
-              .setPreviousLogFile(metadata.getLogFile())
-              .setPreviousSealedName(sealedName)
-              .build());
-      return newLog;
-    } catch (RuntimeException failure) {
-      newLog.close();
-      throw failure;
+    try (Disk.Directory directory = disk.openDirectory(files.getDirectory())) {
+      LogFile newLog = LogFile.create(disk, files.getDirectory().resolve(name), snapshot, entries);
+      try {
+        directory.sync();
+        writeMetadata(
+            metadata.toBuilder()
+                .setLogFile(name)
+                .setPreviousLogFile(metadata.getLogFile())
+                .setPreviousSealedName(sealedName)
+                .build());
+        return newLog;
+      } catch (RuntimeException failure) {
+        newLog.close();
+        throw failure;
+      }
     }
   }
 
@@ -285,13 +287,15 @@ final class LogStore implements RaftStore, AutoCloseable {
     }
     Path previousFile = files.getDirectory().resolve(metadata.getPreviousLogFile());
     Path sealedFile = previousFile.resolveSibling(metadata.getPreviousSealedName());
-    disk.renameFile(previousFile, sealedFile);
-    try {
-      disk.syncDirectory(files.getDirectory());
-    } catch (UncheckedIOException failure) {
-      // The restart repeats the rename.
-      disk.renameFile(sealedFile, previousFile);
-      throw failure;
+    try (Disk.Directory directory = disk.openDirectory(files.getDirectory())) {
+      disk.renameFile(previousFile, sealedFile);
+      try {
+        directory.sync();
+      } catch (UncheckedIOException failure) {
+        // The restart repeats the rename.
+        disk.renameFile(sealedFile, previousFile);
+        throw failure;
+      }
     }
     files.releaseLocally(List.of(metadata.getPreviousSealedName()));
   }

@@ -5,7 +5,6 @@ import dev.fdrepair.core.ErrorCode;
 import dev.fdrepair.core.FdRepairException;
 import dev.fdrepair.server.raft.proto.MemberList;
 import dev.fdrepair.server.raft.proto.Report;
-import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -16,6 +15,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -49,8 +49,13 @@ final class ReplicaLifecycle<R> implements RaftInstance.Listener {
   private long lastStartNanos;
   private boolean isDamaged;
   private boolean canDiscardLog;
-  private boolean isVerifyingFiles;
   private boolean areFilesVerified;
+
+  /**
+   * The last verification of all files. Until it ends no file is collected or quarantined, because
+   * an intact copy could then take the name of a file that it has found corrupt.
+   */
+  private CompletableFuture<?> verification = CompletableFuture.completedFuture(null);
 
   /** The most recently opened log. It is closed while the replica is stopped. */
   private @Nullable LogStore log;
@@ -145,7 +150,9 @@ final class ReplicaLifecycle<R> implements RaftInstance.Listener {
     if (phase instanceof Running<R>(var instance)) {
       runOrFail(() -> {
         instance.runMaintenance();
-        fileMaintenance.collectGarbage(instance, Objects.requireNonNull(log));
+        if (verification.isDone()) {
+          fileMaintenance.collectGarbage(instance, Objects.requireNonNull(log));
+        }
       });
     } else if (phase instanceof AwaitingReports<R>(_, var guard)) {
       guard.refreshReports(this::checkReports);
@@ -220,7 +227,7 @@ final class ReplicaLifecycle<R> implements RaftInstance.Listener {
     log = new LogStore(context.disk(), parts.directory(), parts.files(), initialMembers);
     var fetching = new FetchingFiles<R>(log);
     phase = fetching;
-    verifyFilesOnce();
+    verifyFilesOnce(parts.files().listCompleteFiles());
     context.onCompletion(
         parts.files().fetchFiles(log.getReferencedFiles(), parts.peers().getOtherNodes()),
         (_, failure) -> {
@@ -234,37 +241,46 @@ final class ReplicaLifecycle<R> implements RaftInstance.Listener {
    * Files can decay while a node is down, and a follower reads few of them. The replica votes and
    * serves meanwhile, but the cluster is not ready for the replacement of another disk.
    */
-  private void verifyFilesOnce() {
-    if (areFilesVerified || isVerifyingFiles) {
+  private void verifyFilesOnce(List<String> names) {
+    if (areFilesVerified
+        || !verification.isDone()
+        || phase instanceof Stopped
+        || phase instanceof Closed) {
       return;
     }
-    CompletableFuture<List<String>> verification = fileMaintenance.findCorruptFiles();
-    isVerifyingFiles = true;
     context.onCompletion(
-        verification,
-        (corruptNames, failure) -> {
-          isVerifyingFiles = false;
+        quarantineCorruptFiles(() -> names),
+        (_, failure) -> {
           if (failure != null) {
-            fail(failure);
-          } else if (!(phase instanceof Closed)) {
-            finishVerification(corruptNames);
+            LOGGER.warn("{} cannot verify its files: {}", context.group(), failure.getMessage());
+            context.schedule(MAX_RESTART_DELAY, () -> verifyFilesOnce(names));
           }
         });
   }
 
+  /** Verifies files, after any earlier verification has ended. */
+  private CompletableFuture<?> quarantineCorruptFiles(Supplier<List<String>> names) {
+    verification =
+        verification
+            .exceptionally(_ -> null)
+            .thenCompose(_ -> fileMaintenance.findCorruptFiles(names.get()))
+            .thenAcceptAsync(this::finishVerification, context.executor());
+    return verification;
+  }
+
   /** A crash leaves incomplete files that nothing references, and those need no restart. */
   private void finishVerification(List<String> corruptNames) {
-    try {
-      corruptNames.forEach(parts.files()::quarantineFile);
-    } catch (UncheckedIOException failure) {
-      fail(FdRepairException.from(failure));
+    if (phase instanceof Closed) {
       return;
     }
+    corruptNames.forEach(parts.files()::quarantineFile);
     areFilesVerified = true;
-    corruptNames.stream()
-        .filter(Objects.requireNonNull(log).getReferencedFiles()::contains)
-        .findFirst()
-        .ifPresentOrElse(this::onCorruptFile, this::onStatusChange);
+    if (!(phase instanceof Stopped)) {
+      corruptNames.stream()
+          .filter(Objects.requireNonNull(log).getReferencedFiles()::contains)
+          .findFirst()
+          .ifPresentOrElse(this::onCorruptFile, this::onStatusChange);
+    }
   }
 
   private void finishFetch(LogStore openLog, @Nullable FdRepairException failure) {
@@ -338,8 +354,10 @@ final class ReplicaLifecycle<R> implements RaftInstance.Listener {
         delay.toMillis(),
         failure);
     if (failure.getCode() == ErrorCode.CORRUPT_DATA && !isDamaged) {
+      // Unreferenced files are included, because a later snapshot can name them again.
       context.onCompletion(
-          fileMaintenance.quarantineCorruptFiles(), (_, _) -> context.schedule(delay, this::start));
+          quarantineCorruptFiles(parts.files()::listCompleteFiles),
+          (_, _) -> context.schedule(delay, this::start));
     } else {
       context.schedule(delay, this::start);
     }

@@ -206,6 +206,7 @@ public final class FramedFile {
 
     private final Disk disk;
     private final Path path;
+    private final Disk.Directory directory;
     private final Disk.OutputFile output;
     private final SectionBuffer header = new SectionBuffer();
     private final SectionBuffer footer = new SectionBuffer();
@@ -216,7 +217,13 @@ public final class FramedFile {
     public Writer(Disk disk, Path path, FileKind kind) {
       this.disk = disk;
       this.path = path;
-      this.output = disk.createFile(path);
+      this.directory = disk.openDirectory(requireNonNull(path.getParent()));
+      try {
+        this.output = disk.createFile(path);
+      } catch (RuntimeException failure) {
+        directory.close();
+        throw failure;
+      }
       header.appendInt(MAGIC);
       header.appendInt(kind.getCode() | (FORMAT_VERSION << Short.SIZE));
     }
@@ -239,7 +246,7 @@ public final class FramedFile {
     public FramedFile finishDurably(MessageLite metadata) {
       FramedFile file = finishTemporarily(metadata);
       output.sync();
-      disk.syncDirectory(requireNonNull(path.getParent()));
+      directory.sync();
       isDurable = true;
       return file;
     }
@@ -255,6 +262,7 @@ public final class FramedFile {
 
     @Override
     public void close() {
+      directory.close();
       output.close();
       if (!isDurable) {
         disk.deleteRecursively(path);

@@ -95,9 +95,18 @@ record MountedDisk(SimulatedDisk disk, Runnable writeHook) implements Disk {
   }
 
   @Override
-  public void syncDirectory(Path directory) {
-    writeHook.run();
-    disk.syncDirectory(directory);
+  public Directory openDirectory(Path directory) {
+    int failedSyncCount = disk.getFailedSyncCount(directory);
+    return new Directory() {
+      @Override
+      public void sync() {
+        writeHook.run();
+        disk.syncDirectory(directory, failedSyncCount);
+      }
+
+      @Override
+      public void close() {}
+    };
   }
 
   @Override

@@ -1,5 +1,7 @@
 package dev.fdrepair.testkit.sim;
 
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
 import dev.fdrepair.core.ErrorCode;
 import dev.fdrepair.core.FdRepairException;
 import dev.fdrepair.core.env.Disk;
@@ -11,6 +13,7 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
@@ -30,13 +33,19 @@ public final class SimulatedDisk {
   private final List<DirectoryChange> unsyncedChanges = new ArrayList<>();
   private long capacityBytes = DEFAULT_CAPACITY_BYTES;
   private final Set<SimulatedFile> unreadableFiles = new HashSet<>();
+  private final Multiset<Path> failedDirectorySyncs = HashMultiset.create();
   private long syncsUntilFailure = Long.MAX_VALUE;
+  private long changesUntilSyncFailure = Long.MAX_VALUE;
 
   /**
    * Atomically removes the entries at and below {@code removedPath}, and adds {@code additions}.
    */
   private record DirectoryChange(
       @Nullable Path directory, Path removedPath, Map<Path, SimulatedFile> additions) {
+    boolean isSyncedBy(Path syncedDirectory) {
+      return syncedDirectory.equals(directory) || syncedDirectory.startsWith(removedPath);
+    }
+
     void applyTo(Map<Path, SimulatedFile> entries) {
       if (entries.remove(removedPath) == null && additions.isEmpty()) {
         entries.keySet().removeIf(path -> path.startsWith(removedPath));
@@ -81,6 +90,14 @@ public final class SimulatedDisk {
    */
   public void failSyncAfter(long syncCount) {
     syncsUntilFailure = syncCount;
+  }
+
+  /**
+   * After {@code changeCount} creations and renames, lets another writer's fsync of the directory
+   * fail between the next one and its own fsync.
+   */
+  public void failConcurrentSyncAfter(long changeCount) {
+    changesUntilSyncFailure = changeCount;
   }
 
   /** Makes {@link Disk#readFile} fail for {@code path} until the file is replaced. */
@@ -150,6 +167,9 @@ public final class SimulatedDisk {
       throw new UncheckedIOException(new NoSuchFileException(target.toString()));
     }
     applyChange(new DirectoryChange(target.getParent(), source, Map.of(target, file)));
+    if (changesUntilSyncFailure-- == 0) {
+      failDirectorySync(Objects.requireNonNull(target.getParent()));
+    }
   }
 
   void removeTree(Path root) {
@@ -157,19 +177,27 @@ public final class SimulatedDisk {
     applyChange(new DirectoryChange(root.getParent(), root, Map.of()));
   }
 
-  /** Also makes an earlier deletion of the directory, or of one of its parents, durable. */
-  void syncDirectory(Path directory) {
-    Predicate<DirectoryChange> isSynced =
-        change ->
-            directory.equals(change.directory()) || directory.startsWith(change.removedPath());
+  int getFailedSyncCount(Path directory) {
+    return failedDirectorySyncs.count(directory);
+  }
+
+  /**
+   * Also makes an earlier deletion of the directory, or of one of its parents, durable.
+   *
+   * @param knownFailureCount the {@link #getFailedSyncCount} when the caller opened the directory
+   */
+  void syncDirectory(Path directory, int knownFailureCount) {
     if (syncsUntilFailure-- == 0) {
-      unsyncedChanges.removeIf(isSynced);
-      throw createDeviceError();
+      failDirectorySync(directory);
     }
+    Predicate<DirectoryChange> isSynced = change -> change.isSyncedBy(directory);
     unsyncedChanges.stream()
         .filter(isSynced)
         .forEachOrdered(change -> change.applyTo(durableFiles));
     unsyncedChanges.removeIf(isSynced.or(change -> !exists(change.directory())));
+    if (getFailedSyncCount(directory) > knownFailureCount) {
+      throw createDeviceError();
+    }
   }
 
   void syncFile(SimulatedFile file) {
@@ -178,6 +206,11 @@ public final class SimulatedDisk {
       throw createDeviceError();
     }
     file.sync();
+  }
+
+  private void failDirectorySync(Path directory) {
+    unsyncedChanges.removeIf(change -> change.isSyncedBy(directory));
+    failedDirectorySyncs.add(directory);
   }
 
   private static UncheckedIOException createDeviceError() {

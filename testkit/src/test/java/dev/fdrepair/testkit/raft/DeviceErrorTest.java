@@ -3,10 +3,14 @@ package dev.fdrepair.testkit.raft;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.protobuf.Empty;
 import dev.fdrepair.core.env.Disk;
+import dev.fdrepair.storage.file.FileKind;
+import dev.fdrepair.storage.file.FramedFile;
 import dev.fdrepair.testkit.sim.SimulatedProcess;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.Arrays;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
@@ -65,6 +69,47 @@ class DeviceErrorTest {
     cluster.processes[1].losePower();
 
     assertThat(cluster.listFiles(1, ".sealedlog")).contains(sealedLog);
+  }
+
+  /** The only replica of a group cannot fetch a file that it has lost. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2, 3, 4, 5, 6, 7, 8, 9})
+  void writerFailsIfAnotherWritersFsyncHasDiscardedItsChange(int changeCount) {
+    try (var single = new RaftCluster(1, 1)) {
+      single.commitCommands(1);
+      single.disks[0].failConcurrentSyncAfter(changeCount);
+      while (single.acknowledgedCommands.size() < 2.5 * RaftCluster.SNAPSHOT_INTERVAL) {
+        single.awaitResult(single.proposeCommand(single.awaitLeader()).exceptionally(_ -> null));
+        single.simulation.runFor(Duration.ofMillis(1));
+      }
+
+      single.processes[0].losePower();
+      single.startNode(0);
+
+      single.assertConvergence();
+    }
+  }
+
+  @Test
+  void downloadIsRepeatedIfAnotherWritersFsyncHasDiscardedItsRename() {
+    cluster.simulation.getNetwork().isolateEndpoint(2);
+    cluster.disks[1].failConcurrentSyncAfter(1);
+
+    String name = cluster.commitFile(new byte[] {1, 2, 3});
+    cluster.processes[1].losePower();
+
+    assertThat(cluster.replicas[1].readFile(name)).containsExactly(1, 2, 3);
+  }
+
+  @Test
+  void storageFileIsNotFinishedIfAnotherWritersFsyncHasDiscardedItsCreation() {
+    Disk disk = cluster.disks[1].mount();
+    cluster.disks[1].failConcurrentSyncAfter(0);
+
+    try (var writer = new FramedFile.Writer(disk, Path.of("/groups/file"), FileKind.SEGMENT)) {
+      assertThatThrownBy(() -> writer.finishDurably(Empty.getDefaultInstance()))
+          .isInstanceOf(UncheckedIOException.class);
+    }
   }
 
   /** The first fsync of a download is the file's, and the second is the directory's. */

@@ -6,7 +6,10 @@ import dev.fdrepair.core.ErrorCode;
 import dev.fdrepair.server.files.ReplicatedFiles;
 import dev.fdrepair.server.raft.ReplicaState;
 import dev.fdrepair.testkit.sim.SimulatedProcess;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
@@ -138,6 +141,49 @@ class FileReplicationTest {
     cluster.waitUntil(() -> cluster.getStatus(1).state() == ReplicaState.ACTIVE);
 
     assertThat(cluster.replicas[1].readFile(name)).isEqualTo(content);
+  }
+
+  @Test
+  void fileThatCannotBeOpenedIsNeitherVerifiedNorQuarantined() {
+    cluster.commitFile(content);
+    cluster.assertConvergence();
+    cluster.processes[1].kill();
+    cluster.startNode(1);
+    cluster.replicas[1].verificationHook =
+        () -> {
+          throw new UncheckedIOException(new IOException("Too many open files"));
+        };
+
+    cluster.runForSeconds(4);
+
+    assertThat(cluster.getStatus(1).detail()).isEqualTo("verifying its files");
+    assertThat(cluster.listFiles(1, "~corrupt")).isEmpty();
+    cluster.replicas[1].verificationHook = () -> {};
+    cluster.assertConvergence();
+  }
+
+  @Test
+  void slowVerificationDoesNotQuarantineTheReplacementOfACorruptFile() {
+    String name = cluster.commitFile(content);
+    cluster.assertConvergence();
+    cluster.processes[1].kill();
+    cluster.corruptFile(1, cluster.replicas[1].getPath(name));
+    byte[] corruptContent = cluster.disks[1].mount().readFile(cluster.replicas[1].getPath(name));
+    cluster.startNode(1);
+    ListStateMachine replica = cluster.replicas[1];
+    replica.verificationHook =
+        () -> {
+          replica.verificationHook = () -> {};
+          replica.group.reportCorruptFile(name);
+          cluster.processes[1].getScheduler().sleep(Duration.ofSeconds(10));
+        };
+
+    cluster.runForSeconds(15);
+
+    cluster.assertConvergence();
+    assertThat(replica.readFile(name)).isEqualTo(content);
+    assertThat(cluster.disks[1].mount().readFile(replica.getPath(name + "~corrupt")))
+        .isEqualTo(corruptContent);
   }
 
   @Test

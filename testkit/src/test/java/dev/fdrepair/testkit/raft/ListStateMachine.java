@@ -28,6 +28,10 @@ final class ListStateMachine implements StateMachine<Integer> {
   final List<String> commands = new ArrayList<>();
   boolean failsNextCommand;
   boolean isBusy;
+
+  /** Runs when the verification of a file has read it, whatever the result. */
+  Runnable verificationHook = () -> {};
+
   private final Disk disk;
   private final BiConsumer<Long, String> applyListener;
   private Checkpoint checkpoint = Checkpoint.EMPTY;
@@ -90,7 +94,7 @@ final class ListStateMachine implements StateMachine<Integer> {
     if (restored.position() > 0) {
       byte[] content = readFile(restored.manifest().toStringUtf8());
       commands.addAll(new String(content, StandardCharsets.UTF_8).lines().toList());
-      streamDataFiles().forEach(this::verifyFile);
+      streamDataFiles().forEach(this::readFile);
     }
   }
 
@@ -101,7 +105,11 @@ final class ListStateMachine implements StateMachine<Integer> {
 
   @Override
   public void verifyFile(String name) {
-    readFile(name);
+    try {
+      readFile(name);
+    } finally {
+      verificationHook.run();
+    }
   }
 
   @Override
