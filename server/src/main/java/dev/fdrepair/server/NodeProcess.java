@@ -9,6 +9,7 @@ import dev.fdrepair.client.admin.AdminMethods;
 import dev.fdrepair.core.ErrorCode;
 import dev.fdrepair.core.FdRepairException;
 import dev.fdrepair.core.env.Environment;
+import dev.fdrepair.core.env.FileSystemDisk;
 import dev.fdrepair.core.memory.MemoryBudget;
 import dev.fdrepair.rpc.ClusterDirectory;
 import dev.fdrepair.rpc.Dispatcher;
@@ -93,6 +94,9 @@ public final class NodeProcess implements AutoCloseable {
   }
 
   private void startServices(ClusterDirectory cluster, NodeOptions options) throws IOException {
+    if (!DataDirectory.isClaimed(new FileSystemDisk(), options)) {
+      PeerVersionCheck.checkPeers(cluster, options.getNodeId(), options.config().getNodeCount());
+    }
     MemoryBudget memory = MemoryBudget.createForProcess();
     Transport transport =
         NettyTransport.startNode(cluster, options.getNodeId(), dispatcher, memory);

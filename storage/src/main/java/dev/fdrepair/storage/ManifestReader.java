@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import dev.fdrepair.core.ErrorCode;
 import dev.fdrepair.core.FdRepairException;
+import dev.fdrepair.core.FormatVersion;
 import dev.fdrepair.storage.file.FileKind;
 import dev.fdrepair.storage.history.WriteStamp;
 import dev.fdrepair.storage.proto.StoredLayer;
@@ -59,13 +60,7 @@ final class ManifestReader {
       throw new FdRepairException(
           ErrorCode.CORRUPT_DATA, "the table manifest is malformed", failure);
     }
-    if (manifest.getFormatVersion() < 1
-        || manifest.getFormatVersion() > ManifestWriter.FORMAT_VERSION) {
-      throw new FdRepairException(
-          ErrorCode.UNSUPPORTED,
-          "the table manifest has format version %d, but this release reads 1 to %d"
-              .formatted(manifest.getFormatVersion(), ManifestWriter.FORMAT_VERSION));
-    }
+    FormatVersion.TABLE_MANIFEST.checkReadable(manifest.getFormatVersion(), "the table manifest");
     return manifest;
   }
 

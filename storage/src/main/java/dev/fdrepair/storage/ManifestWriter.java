@@ -1,6 +1,7 @@
 package dev.fdrepair.storage;
 
 import com.google.protobuf.ByteString;
+import dev.fdrepair.core.FormatVersion;
 import dev.fdrepair.storage.history.WriteStamp;
 import dev.fdrepair.storage.proto.StoredLayer;
 import dev.fdrepair.storage.proto.StoredLayerStack;
@@ -10,15 +11,13 @@ import dev.fdrepair.storage.proto.StoredVersion;
 
 /** Describes a {@link TableState} in terms of file names, without I/O. */
 final class ManifestWriter {
-  static final int FORMAT_VERSION = 2;
-
   private ManifestWriter() {}
 
   /** Encodes {@code state}, whose memtable the caller has sealed. */
   static ByteString encodeState(TableState state) {
     StoredManifest.Builder manifest =
         StoredManifest.newBuilder()
-            .setFormatVersion(FORMAT_VERSION)
+            .setFormatVersion(FormatVersion.TABLE_MANIFEST.getCurrent())
             .setTableVersion(state.version)
             .setCompaction(state.live.getCompaction())
             .setFinalLogs(state.finalLogs.toMessage())

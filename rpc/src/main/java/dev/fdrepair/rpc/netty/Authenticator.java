@@ -17,15 +17,26 @@ import java.util.EnumMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
-/** Creates and checks the handshake messages of one cluster. Immutable. */
+/** Creates and checks the handshake messages of one cluster. Thread-safe. */
 final class Authenticator {
-  private static final int PROTOCOL_VERSION = 1;
+  private static final Logger LOGGER = LoggerFactory.getLogger(Authenticator.class);
+
+  /** Raised once per release in which any message, or the meaning of any message, changes. */
+  private static final int PROTOCOL_VERSION = 2;
+
   private static final int NONCE_BYTES = 16;
   private static final SecureRandom RANDOM = new SecureRandom();
 
   private final String clusterId;
   private final Map<Role, String> passwords = new EnumMap<>(Role.class);
+
+  /** The nodes whose last challenge had another protocol version, which has been logged. */
+  private final Set<Integer> incompatibleNodeIds = ConcurrentHashMap.newKeySet();
 
   /** Reads the passwords of {@code roles} from {@code directory}. */
   Authenticator(ClusterDirectory directory, String clusterId, List<Role> roles) {
@@ -44,7 +55,7 @@ final class Authenticator {
 
   /** Checks that {@code challenge} comes from the intended node, and answers it as {@code role}. */
   Hello createHello(Challenge challenge, Route route, Role role) {
-    checkVersion(challenge.getProtocolVersion());
+    checkNodeVersion(challenge.getProtocolVersion(), route.nodeId(), role);
     if (!challenge.getClusterId().equals(clusterId) || challenge.getNodeId() != route.nodeId()) {
       throw new FdRepairException(
           ErrorCode.UNAVAILABLE,
@@ -64,7 +75,10 @@ final class Authenticator {
 
   /** Checks the caller's proof, and returns the node's. */
   Acceptance acceptHello(Challenge challenge, Hello hello) {
-    checkVersion(hello.getProtocolVersion());
+    if (hello.getProtocolVersion() != PROTOCOL_VERSION) {
+      throw new FdRepairException(
+          ErrorCode.UNSUPPORTED, describeMismatch("the caller", hello.getProtocolVersion()));
+    }
     checkProof(hello.getProof(), Prover.CALLER, challenge, hello);
     return Acceptance.newBuilder()
         .setProof(computeProof(Prover.NODE, hello.getRole(), challenge, hello.getNonce()))
@@ -100,13 +114,28 @@ final class Authenticator {
             .asBytes());
   }
 
-  private static void checkVersion(int peerVersion) {
-    if (peerVersion != PROTOCOL_VERSION) {
-      throw new FdRepairException(
-          ErrorCode.UNSUPPORTED,
-          "expected protocol version %d, but the peer has %d"
-              .formatted(PROTOCOL_VERSION, peerVersion));
+  /**
+   * A client fails at once. A node treats the other as down, so that its own clients are served.
+   */
+  private void checkNodeVersion(int version, int nodeId, Role callerRole) {
+    if (version == PROTOCOL_VERSION) {
+      incompatibleNodeIds.remove(nodeId);
+      return;
     }
+    String message = describeMismatch("node " + nodeId, version);
+    if (callerRole != Role.NODE) {
+      throw new FdRepairException(ErrorCode.UNSUPPORTED, message);
+    }
+    if (incompatibleNodeIds.add(nodeId)) {
+      LOGGER.warn("Refused to connect: {}", message);
+    }
+    throw new FdRepairException(ErrorCode.UNAVAILABLE, message);
+  }
+
+  private static String describeMismatch(String peer, int peerVersion) {
+    return ("%s has protocol version %d, but this process has protocol version %d;"
+            + " all nodes and clients of a cluster must run the same release")
+        .formatted(peer, peerVersion, PROTOCOL_VERSION);
   }
 
   private static ByteString generateNonce() {

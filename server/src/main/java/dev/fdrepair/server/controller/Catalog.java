@@ -2,6 +2,7 @@ package dev.fdrepair.server.controller;
 
 import dev.fdrepair.core.ErrorCode;
 import dev.fdrepair.core.FdRepairException;
+import dev.fdrepair.core.FormatVersion;
 import dev.fdrepair.server.controller.proto.CatalogCommand;
 import dev.fdrepair.server.controller.proto.CatalogState;
 import dev.fdrepair.server.controller.proto.OperationRecord;
@@ -20,7 +21,7 @@ import java.util.TreeMap;
  * decision. Only a decision changes a table's version.
  */
 public record Catalog(CatalogState state) {
-  static final int FORMAT_VERSION = 1;
+  static final int FORMAT_VERSION = FormatVersion.CATALOG.getCurrent();
 
   public static final Catalog EMPTY =
       new Catalog(CatalogState.newBuilder().setFormatVersion(FORMAT_VERSION).build());

@@ -1,8 +1,8 @@
 package dev.fdrepair.server.controller;
 
 import com.google.protobuf.ByteString;
-import dev.fdrepair.core.ErrorCode;
 import dev.fdrepair.core.FdRepairException;
+import dev.fdrepair.core.FormatVersion;
 import dev.fdrepair.rpc.Messages;
 import dev.fdrepair.server.controller.proto.CatalogCommand;
 import dev.fdrepair.server.controller.proto.CatalogState;
@@ -42,7 +42,7 @@ final class ControllerStateMachine implements StateMachine<ControllerStateMachin
   @Override
   public Result apply(long position, ByteString bytes) {
     CatalogCommand command = Messages.parseMessage(CatalogCommand.parser(), bytes);
-    checkFormatVersion(command.getFormatVersion());
+    FormatVersion.CATALOG.checkReadable(command.getFormatVersion(), "a controller log entry");
     try {
       catalog = catalog.applyCommand(position, command);
       watch.publishCatalog(catalog);
@@ -70,11 +70,7 @@ final class ControllerStateMachine implements StateMachine<ControllerStateMachin
 
   @Override
   public void restore(Checkpoint checkpoint) {
-    catalog =
-        checkpoint.manifest().isEmpty()
-            ? Catalog.EMPTY
-            : new Catalog(Messages.parseMessage(CatalogState.parser(), checkpoint.manifest()));
-    checkFormatVersion(catalog.state().getFormatVersion());
+    catalog = checkpoint.manifest().isEmpty() ? Catalog.EMPTY : parseCatalog(checkpoint.manifest());
     leaderTermListener.accept(OptionalInt.empty());
     watch.publishCatalog(catalog);
   }
@@ -90,12 +86,10 @@ final class ControllerStateMachine implements StateMachine<ControllerStateMachin
     leaderTermListener.accept(OptionalInt.empty());
   }
 
-  private static void checkFormatVersion(int version) {
-    if (version != Catalog.FORMAT_VERSION) {
-      throw new FdRepairException(
-          ErrorCode.UNSUPPORTED,
-          "the controller's data has format version %d, but this release reads version %d"
-              .formatted(version, Catalog.FORMAT_VERSION));
-    }
+  /** The result has the current format version, because later commands may add current fields. */
+  private static Catalog parseCatalog(ByteString manifest) {
+    CatalogState state = Messages.parseMessage(CatalogState.parser(), manifest);
+    FormatVersion.CATALOG.checkReadable(state.getFormatVersion(), "the controller's checkpoint");
+    return new Catalog(state.toBuilder().setFormatVersion(Catalog.FORMAT_VERSION).build());
   }
 }

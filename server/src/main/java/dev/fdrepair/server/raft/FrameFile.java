@@ -5,6 +5,7 @@ import com.google.protobuf.MessageLite;
 import com.google.protobuf.Parser;
 import dev.fdrepair.core.ErrorCode;
 import dev.fdrepair.core.FdRepairException;
+import dev.fdrepair.core.FormatVersion;
 import dev.fdrepair.core.env.Disk;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
@@ -20,7 +21,6 @@ import org.slf4j.LoggerFactory;
 /** A file of checksummed frames, in the format that the package documentation specifies. */
 public final class FrameFile {
   private static final Logger LOGGER = LoggerFactory.getLogger(FrameFile.class);
-  private static final int FORMAT_VERSION = 1;
   private static final int LENGTH_OFFSET = 4;
   private static final int PAYLOAD_CHECKSUM_OFFSET = 8;
   private static final int HEADER_CHECKSUM_OFFSET = 12;
@@ -55,7 +55,7 @@ public final class FrameFile {
   byte[] encodeFrame(MessageLite message) {
     byte[] payload = message.toByteArray();
     ByteBuffer frame = ByteBuffer.allocate(HEADER_BYTES + payload.length);
-    frame.putInt(FORMAT_VERSION).putInt(payload.length);
+    frame.putInt(FormatVersion.RAFT_FRAME.getCurrent()).putInt(payload.length);
     frame.putInt(computePayloadChecksum(ByteBuffer.wrap(payload)));
     return frame.putInt(computeHeaderChecksum(frame, 0)).put(payload).array();
   }
@@ -119,12 +119,7 @@ public final class FrameFile {
   }
 
   private <M> M parseFrame(ByteBuffer file, int offset, Parser<M> parser) {
-    if (file.getInt(offset) != FORMAT_VERSION) {
-      throw new FdRepairException(
-          ErrorCode.UNSUPPORTED,
-          "%s: expected format version %d, but got %d"
-              .formatted(path, FORMAT_VERSION, file.getInt(offset)));
-    }
+    FormatVersion.RAFT_FRAME.checkReadable(file.getInt(offset), path);
     try {
       return parser.parseFrom(slicePayload(file, offset));
     } catch (InvalidProtocolBufferException _) {

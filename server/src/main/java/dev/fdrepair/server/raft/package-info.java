@@ -28,7 +28,7 @@
  *
  * <p>journal/restart-beside-dead-node.md has the full argument.
  *
- * <h2>Disk format, version 1</h2>
+ * <h2>Disk format</h2>
  *
  * <pre>
  * GROUP/placement                   StoredPlacement; absent while the initial placement holds

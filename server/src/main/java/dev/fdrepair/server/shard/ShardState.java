@@ -7,7 +7,7 @@ import dev.fdrepair.client.controller.proto.Outcome;
 import dev.fdrepair.client.table.proto.WriteRequest;
 import dev.fdrepair.client.table.proto.WriteResponse;
 import dev.fdrepair.core.ErrorCode;
-import dev.fdrepair.core.FdRepairException;
+import dev.fdrepair.core.FormatVersion;
 import dev.fdrepair.server.raft.Checkpoint;
 import dev.fdrepair.server.shard.CommandResult.Rejected;
 import dev.fdrepair.server.shard.proto.CompactionCommand;
@@ -37,7 +37,7 @@ import java.util.stream.Stream;
  */
 final class ShardState implements AutoCloseable {
   /** The version of {@link ShardCommand} and of {@link ShardManifest}. */
-  static final int FORMAT_VERSION = 1;
+  static final int FORMAT_VERSION = FormatVersion.SHARD_STATE.getCurrent();
 
   static final ShardManifest EMPTY_MANIFEST =
       ShardManifest.newBuilder().setFormatVersion(FORMAT_VERSION).build();
@@ -52,7 +52,7 @@ final class ShardState implements AutoCloseable {
   record StartedCheckpoint(Checkpoint checkpoint, CompletableFuture<Void> durable) {}
 
   ShardState(Function<StoredTable, ShardTable> tableOpener, ShardManifest manifest) {
-    checkFormatVersion(manifest.getFormatVersion());
+    FormatVersion.SHARD_STATE.checkReadable(manifest.getFormatVersion(), "a shard's checkpoint");
     this.tableOpener = tableOpener;
     this.droppedTableIds = new TreeSet<>(manifest.getDroppedTableIdsList());
     this.deduplicator = new WriteDeduplicator(manifest.getSessions());
@@ -74,7 +74,7 @@ final class ShardState implements AutoCloseable {
   }
 
   CommandResult applyCommand(long position, ShardCommand command) {
-    checkFormatVersion(command.getFormatVersion());
+    FormatVersion.SHARD_STATE.checkReadable(command.getFormatVersion(), "a shard's log entry");
     latestTime =
         Longs.max(
             latestTime,
@@ -264,13 +264,5 @@ final class ShardState implements AutoCloseable {
     return new Rejected(
         ErrorCode.TABLE_NOT_FOUND,
         "the table with id " + tableId + " does not exist; it may have been dropped");
-  }
-
-  private static void checkFormatVersion(int version) {
-    if (version != FORMAT_VERSION) {
-      throw new FdRepairException(
-          ErrorCode.UNSUPPORTED,
-          "expected shard format version %d, but got %d".formatted(FORMAT_VERSION, version));
-    }
   }
 }

@@ -1,8 +1,10 @@
 package dev.fdrepair.testkit.scenario;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.fdrepair.core.FormatVersion;
 import dev.fdrepair.testkit.sim.SimulatedDisk;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
@@ -38,13 +40,35 @@ class IdentityFileTest {
   }
 
   @Test
+  void nodeRaisesAnEarlierFormatVersionAndRefusesALaterOne() {
+    try (var fixture = new ClusterFixture(1, 1)) {
+      int current = FormatVersion.DATA_DIRECTORY.getCurrent();
+      restartWithFormatVersion(fixture, 1);
+      assertThat(fixture.cluster.getDisk(0).mount().readFile(IDENTITY_FILE))
+          .asString(UTF_8)
+          .isEqualTo("format " + current + " cluster simulated node 0\n")
+          .doesNotStartWith("format 1 ");
+
+      assertThatThrownBy(() -> restartWithFormatVersion(fixture, current + 1))
+          .hasMessageContainingAll("format version " + (current + 1), "reads 1 to " + current);
+    }
+  }
+
+  private static void restartWithFormatVersion(ClusterFixture fixture, int version) {
+    fixture.cluster.getProcess(0).kill();
+    String identity = "format " + version + " cluster simulated node 0\n";
+    fixture.cluster.getDisk(0).mount().writeFileAtomically(IDENTITY_FILE, identity.getBytes(UTF_8));
+    fixture.cluster.startNode(0);
+  }
+
+  @Test
   void nodeRefusesTheDirectoryOfAnotherNode() {
     try (var fixture = new ClusterFixture(1, 3)) {
       fixture.cluster.getProcess(0).kill();
       fixture.cluster.replaceDisk(0, fixture.cluster.getDisk(1).copy());
 
       assertThatThrownBy(() -> fixture.cluster.startNode(0))
-          .hasMessageContaining("belongs to \"format 1 cluster simulated node 1\"");
+          .hasMessageContaining("belongs to \"cluster simulated node 1\"");
     }
   }
 }
