@@ -3,6 +3,7 @@ package dev.fdrepair.repair;
 import dev.fdrepair.core.rules.Condition;
 import dev.fdrepair.core.table.Decision;
 import dev.fdrepair.core.table.Rewrite;
+import dev.fdrepair.repair.count.CountPlan;
 import java.util.List;
 import java.util.OptionalInt;
 
@@ -24,13 +25,21 @@ public record RepairResult(
     List<String> limitBreaches,
     List<Condition> placeholders,
     List<Decision> withheldDecisions,
-    OptionalInt sourceColumn) {
-  /** Creates the result of a pass that withheld no decision and found no source column. */
+    OptionalInt sourceColumn,
+    CountPlan plan) {
+  /** Creates the result of a full pass that withheld no decision and found no source column. */
   public RepairResult(
       List<List<Rewrite>> rewritesByBatch,
       long rowCount,
       List<String> limitBreaches,
       List<Condition> placeholders) {
-    this(rewritesByBatch, rowCount, limitBreaches, placeholders, List.of(), OptionalInt.empty());
+    this(
+        rewritesByBatch,
+        rowCount,
+        limitBreaches,
+        placeholders,
+        List.of(),
+        OptionalInt.empty(),
+        CountPlan.FULL);
   }
 }

@@ -5,15 +5,19 @@ import dev.fdrepair.core.Schema;
 import dev.fdrepair.core.env.Scheduler;
 import dev.fdrepair.core.env.ScratchSpace;
 import dev.fdrepair.core.exchange.Exchange;
+import dev.fdrepair.core.memory.MemoryAccount;
 import dev.fdrepair.core.rules.RuleSet;
 import dev.fdrepair.core.table.RowBatch;
 import dev.fdrepair.repair.count.CountOptions;
 import dev.fdrepair.repair.count.GroupCounter;
+import dev.fdrepair.repair.count.aggregate.CountPlanner;
 import dev.fdrepair.repair.count.aggregate.DistributedGroupCounter;
+import dev.fdrepair.repair.count.index.RetainedIndex;
 import dev.fdrepair.repair.spill.SlabPool;
 import dev.fdrepair.repair.table.WorkingTable;
 import java.util.List;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One worker's input to a pass, a verification or a check.
@@ -47,12 +51,36 @@ public record WorkerContext(
 
   /** Creates the counter of {@code table}, within this worker's memory budget. Collective. */
   public GroupCounter createCounter(WorkingTable table, CountOptions options) {
+    return new DistributedGroupCounter(planCount(table, options, null));
+  }
+
+  /**
+   * Indexes the snapshot for later passes. Collective.
+   *
+   * @param indexMemory pays for the construction, and then for the heap that the index keeps
+   */
+  public RetainedIndex buildRetainedIndex(CountOptions options, MemoryAccount indexMemory) {
+    return planCount(new WorkingTable(schema, rules, batches), options, null, indexMemory)
+        .buildRetainedIndex();
+  }
+
+  CountPlanner planCount(
+      WorkingTable table, CountOptions options, @Nullable RetainedIndex retainedIndex) {
+    return planCount(table, options, retainedIndex, exchange.getMemory());
+  }
+
+  private CountPlanner planCount(
+      WorkingTable table,
+      CountOptions options,
+      @Nullable RetainedIndex retainedIndex,
+      MemoryAccount memory) {
     long budgetBytes = Math.min(memoryBudgetBytes, options.memoryBudgetBytes());
-    return new DistributedGroupCounter(
+    return new CountPlanner(
         table,
         exchange,
         scheduler,
-        new SlabPool(budgetBytes, exchange.getMemory(), scratchSpace),
-        new CountOptions(options.seed(), options.splitsHeavyGroups(), budgetBytes));
+        new SlabPool(budgetBytes, memory, scratchSpace),
+        new CountOptions(options.seed(), options.splitsHeavyGroups(), budgetBytes),
+        retainedIndex);
   }
 }

@@ -13,7 +13,9 @@ import dev.fdrepair.core.table.Decision;
 import dev.fdrepair.core.table.Explanation;
 import dev.fdrepair.core.table.RewriteReason;
 import dev.fdrepair.core.table.RowBatch;
+import dev.fdrepair.repair.count.aggregate.CountPlanner;
 import dev.fdrepair.repair.count.aggregate.DistributedGroupCounter;
+import dev.fdrepair.repair.count.index.RetainedIndex;
 import dev.fdrepair.repair.spill.SlabPool;
 import dev.fdrepair.repair.table.RewriteCause;
 import dev.fdrepair.repair.table.TouchedCells;
@@ -23,6 +25,9 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 
@@ -47,7 +52,9 @@ final class CounterComparison {
   private final GroupCounter reference;
   private final int workerCount;
   private final List<Consumer<Part>> steps = new ArrayList<>();
+  private final Set<CountPlan> plans = ConcurrentHashMap.newKeySet();
   private TouchedCells touchedCells;
+  private List<RowBatch> indexedBatches;
   private ScratchSpace scratchSpace = ScratchSpace.HEAP;
 
   private record Part(int workerIndex, WorkingTable table, GroupCounter counter, int firstRow) {
@@ -77,6 +84,16 @@ final class CounterComparison {
   /** Makes the replay incremental. The batch indexes are those of the whole table. */
   void setTouchedCells(TouchedCells touchedCells) {
     this.touchedCells = touchedCells;
+  }
+
+  /** Gives the replay a retained index of {@code olderBatches}, one for each current batch. */
+  void setIndexedBatches(List<RowBatch> olderBatches) {
+    indexedBatches = olderBatches;
+  }
+
+  /** Returns the plans of all replays. */
+  Set<CountPlan> getPlans() {
+    return plans;
   }
 
   void setScratchSpace(ScratchSpace scratchSpace) {
@@ -136,13 +153,22 @@ final class CounterComparison {
     cluster.runJob(exchange -> {
       int firstBatch = exchange.getWorkerIndex() * BATCHES_PER_WORKER;
       WorkingTable table = createTable(firstBatch);
-      var counter =
-          new DistributedGroupCounter(
-              table,
-              exchange,
-              scheduler,
-              new SlabPool(options.memoryBudgetBytes(), exchange.getMemory(), scratchSpace),
-              options);
+      BiFunction<WorkingTable, RetainedIndex, CountPlanner> plannerFactory =
+          (rows, index) ->
+              new CountPlanner(
+                  rows,
+                  exchange,
+                  scheduler,
+                  new SlabPool(options.memoryBudgetBytes(), exchange.getMemory(), scratchSpace),
+                  options,
+                  index);
+      RetainedIndex index =
+          indexedBatches == null
+              ? null
+              : plannerFactory.apply(createIndexedTable(firstBatch), null).buildRetainedIndex();
+      CountPlanner planner = plannerFactory.apply(table, index);
+      plans.add(planner.getPlan());
+      var counter = new DistributedGroupCounter(planner);
       var part =
           new Part(
               exchange.getWorkerIndex(),
@@ -153,6 +179,13 @@ final class CounterComparison {
       return part;
     });
     return cluster;
+  }
+
+  private WorkingTable createIndexedTable(int firstBatch) {
+    return new WorkingTable(
+        wholeTable.getSchema(),
+        wholeTable.getRuleSet(),
+        indexedBatches.subList(firstBatch, firstBatch + BATCHES_PER_WORKER).reversed());
   }
 
   private WorkingTable createTable(int firstBatch) {

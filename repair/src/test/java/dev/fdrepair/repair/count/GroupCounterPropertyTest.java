@@ -1,9 +1,14 @@
 package dev.fdrepair.repair.count;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.fdrepair.core.env.Environment;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
@@ -18,24 +23,37 @@ final class GroupCounterPropertyTest {
   @ParameterizedTest
   @MethodSource("listSeeds")
   void fullCountEqualsTheReference(int seed) {
-    compareWithReference(seed, false);
+    compareWithReference(seed, CountPlan.FULL);
   }
 
   @ParameterizedTest
   @MethodSource("listSeeds")
   void incrementalCountEqualsTheReference(int seed) {
-    compareWithReference(seed, true);
+    compareWithReference(seed, CountPlan.BROADCAST);
+  }
+
+  /** The planner screens if that is cheaper, such as when every determinant has a preference. */
+  @Test
+  void countFromARetainedIndexEqualsTheReference() {
+    long indexedCount =
+        listSeeds()
+            .mapToObj(seed -> compareWithReference(seed, CountPlan.INDEXED))
+            .filter(Set.of(CountPlan.INDEXED)::equals)
+            .count();
+    assertThat(indexedCount).isGreaterThan(listSeeds().count() / 2);
   }
 
   /** A zero budget makes every slab spill, and gives each partition rounds of its own. */
-  private static void compareWithReference(int seed, boolean isIncremental) {
+  @CanIgnoreReturnValue
+  private static Set<CountPlan> compareWithReference(int seed, CountPlan plan) {
     var random = new SplittableRandom(seed);
-    CounterComparison comparison = RandomCountScenario.recordCalls(random, isIncremental);
+    CounterComparison comparison = RandomCountScenario.recordCalls(random, plan);
     comparison.replayCalls(
         ENVIRONMENT.scheduler(),
         new CountOptions(
             random.nextLong(),
             random.nextInt(4) > 0,
             random.nextInt(4) > 0 ? CountOptions.DEFAULT_MEMORY_BUDGET_BYTES : 0));
+    return comparison.getPlans();
   }
 }

@@ -20,6 +20,7 @@ import dev.fdrepair.testkit.local.HeapRowBatch;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
 import java.util.SplittableRandom;
@@ -41,6 +42,7 @@ final class RandomCountScenario {
   private final double errorRate;
   private final RuleSet ruleSet;
   private final CounterComparison comparison;
+  private final List<RowBatch> batches;
   private final int[] liveRows;
 
   private RandomCountScenario(SplittableRandom random) {
@@ -49,16 +51,20 @@ final class RandomCountScenario {
     errorRate = drawElement(List.of(0.0, 0.002, 0.02, 0.3));
     ruleSet = drawRuleSet();
     int batchCount = CounterComparison.BATCHES_PER_WORKER * drawElement(List.of(1, 2, 3, 7));
-    List<RowBatch> batches = Stream.generate(this::drawBatch).limit(batchCount).toList();
+    batches = Stream.generate(this::drawBatch).limit(batchCount).toList();
     comparison = new CounterComparison(SCHEMA, ruleSet, batches);
     Snapshot snapshot = comparison.getWholeTable().getSnapshot();
     liveRows = IntStream.range(0, snapshot.getRowLimit()).filter(snapshot::isLive).toArray();
   }
 
-  static CounterComparison recordCalls(SplittableRandom random, boolean isIncremental) {
+  static CounterComparison recordCalls(SplittableRandom random, CountPlan plan) {
     var scenario = new RandomCountScenario(random);
-    if (isIncremental) {
-      scenario.touchOneRowPerViolation();
+    switch (plan) {
+      case FULL -> {}
+      case BROADCAST -> scenario.touchOneRowPerViolation();
+      case INDEXED ->
+          scenario.comparison.setIndexedBatches(
+              scenario.batches.stream().map(scenario::drawOlderBatch).toList());
     }
     for (int step = 0; step < 10; step++) {
       scenario.recordRandomStep();
@@ -161,6 +167,30 @@ final class RandomCountScenario {
     return random.nextInt(3) == 0
         ? current
         : OverlaidRowBatch.of(drawBase(rows), current, COLUMN_COUNT);
+  }
+
+  /** Changes, deletes and restores rows, and keeps the base or reorders the rows in a new one. */
+  private RowBatch drawOlderBatch(RowBatch batch) {
+    List<Value[]> rows = new ArrayList<>();
+    var deletedRows = (BitSet) batch.getDeletedRows().clone();
+    for (int row = 0; row < batch.getRowCount(); row++) {
+      var cells = new Value[COLUMN_COUNT];
+      for (int column = 0; column < COLUMN_COUNT; column++) {
+        cells[column] =
+            random.nextInt(50) == 0 ? drawError(column) : batch.getColumn(column).getValue(row);
+      }
+      rows.add(cells);
+      if (random.nextInt(30) == 0) {
+        deletedRows.flip(row);
+      }
+    }
+    boolean keepsBase = random.nextInt(4) > 0;
+    if (!keepsBase) {
+      Collections.rotate(rows, random.nextInt(100));
+    }
+    HeapRowBatch older = HeapRowBatch.of(COLUMN_COUNT, rows).withDeletedRows(deletedRows);
+    RowBatch excepted = random.nextInt(3) == 0 ? addExceptions(older) : older;
+    return keepsBase ? OverlaidRowBatch.of(batch.getBase(), excepted, COLUMN_COUNT) : excepted;
   }
 
   private RowBatch drawBase(List<Value[]> currentRows) {

@@ -12,6 +12,7 @@ import dev.fdrepair.core.table.Explanation;
 import dev.fdrepair.core.table.Rewrite;
 import dev.fdrepair.core.table.RewriteReason;
 import dev.fdrepair.repair.RepairResult;
+import dev.fdrepair.repair.count.CountPlan;
 import dev.fdrepair.testkit.local.InMemoryCluster;
 import java.util.List;
 import java.util.OptionalInt;
@@ -66,7 +67,7 @@ class PassDecisionsTest {
     List<Decision> withheld =
         exchange.getWorkerIndex() == 0 ? List.of(createDecision(7, 0.5f)) : List.of();
     return new RepairResult(
-        List.of(rewrites), 0, List.of(), List.of(), withheld, OptionalInt.empty());
+        List.of(rewrites), 0, List.of(), List.of(), withheld, OptionalInt.empty(), CountPlan.FULL);
   }
 
   private static Decision createDecision(long id, float confidence) {

@@ -225,7 +225,7 @@ final class SplitGroups {
     long[] entries = entryIndex.listSplitEntries();
     RowOrder order =
         RowOrder.sortRows(Arrays.stream(entries).mapToInt(entryIndex::getRow).toArray());
-    TupleCursor cursor = channel.openCursor(order.rows());
+    TupleCursor cursor = entryIndex.openCursor(order.rows());
     long[] tally = new long[channel.getTallyFormat().getWidth()];
     while (cursor.advanceRow()) {
       checkState(cursor.encodeTuple(ChangeLog.NO_CHANGE), "an indexed row is in no group");

@@ -17,6 +17,9 @@ import org.jspecify.annotations.Nullable;
 public final class IndexBuilder {
   private static final int ROWS_PER_MEASURE_TASK = 1 << 16;
 
+  /** With less budget, the decisions on 1% dirty rows need the heap that the index would take. */
+  private static final int MIN_BUDGET_BYTES_PER_ROW = 80;
+
   private final CountContext context;
   private final Sources allRows;
   private final SpillableStore recordStore;
@@ -26,24 +29,33 @@ public final class IndexBuilder {
   /** The weights and recencies of all rows, by their measure in a tally of all columns. */
   private final Map<Integer, long[]> rowMeasures = new HashMap<>();
 
-  private IndexBuilder(CountContext context) {
+  private IndexBuilder(CountContext context, long maxHeapBytes) {
     this.context = context;
     allRows = new Sources(context.getSnapshot(), null);
     recordStore = new SpillableStore(context.slabs());
     timer = new StepTimer(context);
-    rounds = new IndexRounds(context, recordStore, timer);
+    rounds = new IndexRounds(context, recordStore, timer, maxHeapBytes);
   }
 
   /** Returns the index of each of {@code groupings}, which have the same trusts. Collective. */
   public static Map<Grouping, KeyIndex> buildIndexes(
       CountContext context, List<Grouping> groupings) {
+    // The index stays for the whole pass, so it must leave heap for the later phases.
+    long budgetBytes = context.options().memoryBudgetBytes();
+    boolean isTableLarge = context.maxWorkerRowCount() > budgetBytes / MIN_BUDGET_BYTES_PER_ROW;
+    return buildIndexes(context, groupings, isTableLarge ? 0 : budgetBytes / 2);
+  }
+
+  /** Spills all but {@code maxHeapBytes} of the indexes. */
+  static Map<Grouping, KeyIndex> buildIndexes(
+      CountContext context, List<Grouping> groupings, long maxHeapBytes) {
     if (groupings.isEmpty()) {
       return Map.of();
     }
     Map<Grouping, KeyIndex> indexes = new HashMap<>();
     context.slabs().setOverdraft(true);
     for (KeyIndex index :
-        new IndexBuilder(context)
+        new IndexBuilder(context, maxHeapBytes)
             .buildIndexes(new KeySample(context).estimateStatistics(groupings))) {
       indexes.put(index.getSpec().grouping(), index);
     }

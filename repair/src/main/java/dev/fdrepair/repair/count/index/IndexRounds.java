@@ -43,9 +43,6 @@ final class IndexRounds {
    */
   private static final int SPEED_EXPONENT = 3;
 
-  /** With less budget, the decisions on 1% dirty rows need the heap that the index would take. */
-  private static final int MIN_BUDGET_BYTES_PER_ROW = 80;
-
   private static final int MAX_HOLDER_WEIGHT = 1 << 16;
 
   private final CountContext context;
@@ -81,14 +78,12 @@ final class IndexRounds {
     R runStep(Partition partition, int position, PartitionBuffers buffers);
   }
 
-  IndexRounds(CountContext context, SpillableStore recordStore, StepTimer timer) {
+  IndexRounds(
+      CountContext context, SpillableStore recordStore, StepTimer timer, long maxIndexHeapBytes) {
     this.timer = timer;
     this.context = context;
     this.recordStore = recordStore;
-    // The index stays for the whole pass, so it must leave heap for the later phases.
-    long budgetBytes = context.options().memoryBudgetBytes();
-    boolean isTableLarge = context.maxWorkerRowCount() > budgetBytes / MIN_BUDGET_BYTES_PER_ROW;
-    indexStore = new SpillableStore(context.slabs(), isTableLarge ? 0 : budgetBytes / 2);
+    indexStore = new SpillableStore(context.slabs(), maxIndexHeapBytes);
     representativeStore = new SpillableStore(context.slabs());
   }
 

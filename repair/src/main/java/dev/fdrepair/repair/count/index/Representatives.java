@@ -61,6 +61,11 @@ final class Representatives {
     return smallRowCounts;
   }
 
+  long getHeapBytes() {
+    return (long) addresses.length
+        * (Integer.BYTES + Byte.BYTES + Long.BYTES * (1 + measures.length));
+  }
+
   KeyIndex getDuplicateIndex() {
     return duplicateIndex;
   }

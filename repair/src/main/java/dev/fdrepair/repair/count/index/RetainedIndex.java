@@ -1,0 +1,99 @@
+package dev.fdrepair.repair.count.index;
+
+import com.google.common.collect.Maps;
+import dev.fdrepair.repair.count.Determinant;
+import dev.fdrepair.repair.count.Grouping;
+import dev.fdrepair.repair.count.codec.TallyFormat;
+import dev.fdrepair.repair.table.RowMapping;
+import dev.fdrepair.repair.table.Snapshot;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+
+/**
+ * One worker's indexes of a snapshot, which later passes use instead of a screen. Such a pass must
+ * have the same rules, and give each worker the same shards and keys. It changes nothing here. One
+ * pass at a time uses an instance.
+ */
+public final class RetainedIndex {
+  /** Pairing and comparing one row in this many costs about a quarter of a screen. */
+  private static final int MIN_ROWS_PER_JOINED_ROW = 8;
+
+  private static final int ALWAYS_JOINED_ROW_COUNT = 10_000;
+
+  private final CountContext context;
+  private final Map<Grouping, KeyIndex> indexes;
+
+  private RetainedIndex(CountContext context, Map<Grouping, KeyIndex> indexes) {
+    this.context = context;
+    this.indexes = indexes;
+  }
+
+  /**
+   * Indexes every determinant without a {@code prefer} time, which is a maximum, so that a removed
+   * row cannot be subtracted from it. The slabs of {@code context} must outlive the result.
+   * Collective.
+   */
+  public static RetainedIndex buildIndex(CountContext context) {
+    List<Grouping> groupings =
+        Determinant.listDeterminants(context.table().getRuleSet()).stream()
+            .map(Determinant::grouping)
+            .filter(
+                grouping -> !new TallyFormat(context.table().getRuleSet(), grouping).hasRecencies())
+            .toList();
+    Map<Grouping, KeyIndex> indexes = IndexBuilder.buildIndexes(context, groupings, 0);
+    indexes.values().stream()
+        .map(index -> index.getSpec().representatives())
+        .filter(Objects::nonNull)
+        .distinct()
+        .forEach(representatives -> context.slabs().reserveBytes(representatives.getHeapBytes()));
+    return new RetainedIndex(context, indexes);
+  }
+
+  /** Returns the hash functions that a pass must share with the index. */
+  public TupleHasher getHasher() {
+    return context.hasher();
+  }
+
+  public boolean hasGrouping(Grouping grouping) {
+    return indexes.containsKey(grouping);
+  }
+
+  /** Returns nothing if too many rows of the pass's snapshot are in other segments. */
+  public Optional<Update> compareWith(CountContext passContext) {
+    Snapshot snapshot = context.getSnapshot();
+    return RowMapping.mapRows(
+            snapshot,
+            passContext.getSnapshot(),
+            context.table().getSchema().keyColumns(),
+            Math.max(ALWAYS_JOINED_ROW_COUNT, snapshot.getLiveRowCount() / MIN_ROWS_PER_JOINED_ROW))
+        .map(mapping ->
+            new Update(new SnapshotDifference(context, passContext, mapping, indexes.keySet())));
+  }
+
+  /** The index together with the changes that lead to one pass's snapshot. */
+  public final class Update {
+    private final SnapshotDifference difference;
+
+    private Update(SnapshotDifference difference) {
+      this.difference = difference;
+    }
+
+    /** Returns about the number of tuples that this worker must remove from or add to a count. */
+    public long estimateChangeCount() {
+      return indexes.keySet().stream().mapToLong(difference::estimateChangeCount).sum();
+    }
+
+    /** Returns the pass's index of each retained grouping. */
+    public Map<Grouping, KeyIndex> createIndexes() {
+      return Maps.uniqueIndex(
+          context
+              .scheduler()
+              .mapInParallel(
+                  List.copyOf(indexes.values()),
+                  index -> new KeyIndex(index, difference.findChanges(index.getSpec().grouping()))),
+          index -> index.getSpec().grouping());
+    }
+  }
+}

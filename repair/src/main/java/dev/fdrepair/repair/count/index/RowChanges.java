@@ -1,0 +1,70 @@
+package dev.fdrepair.repair.count.index;
+
+import dev.fdrepair.repair.count.codec.TallyFormat;
+import dev.fdrepair.repair.count.codec.TupleCursor;
+import dev.fdrepair.repair.table.ChangeLog;
+import dev.fdrepair.repair.table.RowMapping;
+import java.util.Arrays;
+import java.util.function.IntConsumer;
+
+/**
+ * The rows by which a pass's snapshot differs from an indexed one, under one grouping. A changed
+ * row is in both arrays, which ascend.
+ *
+ * @param removedRows rows of the indexed snapshot
+ * @param addedRows rows of the pass's snapshot
+ */
+record RowChanges(
+    CountContext passContext, RowMapping mapping, int[] removedRows, int[] addedRows) {
+  /** Visits the pass's row of {@code indexedRow}, unless that is deleted or changed. */
+  void visitUnchangedRow(int indexedRow, IntConsumer rowVisitor) {
+    if (Arrays.binarySearch(removedRows, indexedRow) < 0) {
+      rowVisitor.accept(mapping.findNewRow(indexedRow));
+    }
+  }
+
+  /**
+   * Visits the removed and the added tuples alternately, so that the two of one row are close, and
+   * returns what they add to the checksum of the rows.
+   */
+  long visitTuples(CountContext indexContext, IndexSpec spec, TupleChangeVisitor visitor) {
+    var removals = new ChangeCursor(indexContext, spec, removedRows, -1);
+    var additions = new ChangeCursor(passContext, spec, addedRows, 1);
+    long checksum = 0;
+    for (int i = 0; i < Math.max(removedRows.length, addedRows.length); i++) {
+      checksum += removals.visitNextTuple(visitor) + additions.visitNextTuple(visitor);
+    }
+    return checksum;
+  }
+
+  private static final class ChangeCursor {
+    private final CountContext context;
+    private final IndexSpec spec;
+    private final TupleCursor cursor;
+    private final int sign;
+    private final long[] tally;
+
+    ChangeCursor(CountContext context, IndexSpec spec, int[] rows, int sign) {
+      this.context = context;
+      this.spec = spec;
+      this.sign = sign;
+      cursor = new TupleCursor(context.table(), context.exceptions(), spec.grouping(), rows);
+      tally = new long[spec.tallyFormat().getWidth()];
+    }
+
+    /** Returns the checksum term of the next row, or 0 if there is none or it is in no group. */
+    long visitNextTuple(TupleChangeVisitor visitor) {
+      if (!cursor.advanceRow() || !cursor.encodeTuple(ChangeLog.NO_CHANGE)) {
+        return 0;
+      }
+      TallyFormat format = spec.tallyFormat();
+      for (int measure = 0; measure < tally.length; measure++) {
+        tally[measure] = sign * format.measureRow(measure, context.table(), cursor.getRow());
+      }
+      visitor.visitChange(cursor.getKey(), cursor.getValues(), tally, cursor.getRow());
+      return TupleHasher.computeChecksum(
+          context.hasher().computeFingerprint(spec.grouping(), cursor.getKey(), cursor.getValues()),
+          sign);
+    }
+  }
+}

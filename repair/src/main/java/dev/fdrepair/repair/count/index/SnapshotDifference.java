@@ -1,0 +1,140 @@
+package dev.fdrepair.repair.count.index;
+
+import dev.fdrepair.core.table.RowBatch;
+import dev.fdrepair.repair.count.Grouping;
+import dev.fdrepair.repair.table.RowCursor;
+import dev.fdrepair.repair.table.RowMapping;
+import dev.fdrepair.repair.table.Snapshot;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.Collection;
+import java.util.List;
+import java.util.stream.IntStream;
+
+/**
+ * The cells in which one worker's snapshot differs from the one that it has indexed. It compares
+ * values and exception marks, not write histories, so the cause of a change does not matter.
+ * Immutable.
+ */
+final class SnapshotDifference {
+  private final CountContext oldContext;
+  private final CountContext newContext;
+  private final RowMapping mapping;
+  private final int[] deletedRows;
+  private final int[] insertedRows;
+
+  /** For each column, the old rows whose new row has another cell. */
+  private final List<int[]> changedRowsByColumn;
+
+  /** Compares the columns on which the counts of {@code groupings} depend. */
+  SnapshotDifference(
+      CountContext oldContext,
+      CountContext newContext,
+      RowMapping mapping,
+      Collection<Grouping> groupings) {
+    this.oldContext = oldContext;
+    this.newContext = newContext;
+    this.mapping = mapping;
+    deletedRows = mapping.listDeletedRows();
+    insertedRows = mapping.listInsertedRows();
+    int[] movedRows = mapping.listMovedRows();
+    var columns = new BitSet();
+    groupings.forEach(grouping -> columns.or(listInputColumns(grouping)));
+    changedRowsByColumn =
+        newContext
+            .scheduler()
+            .mapInParallel(
+                IntStream.range(0, columns.length()).boxed().toList(),
+                column -> columns.get(column) ? compareColumn(column, movedRows) : new int[0]);
+  }
+
+  /** Returns an upper bound on the tuples that {@link #findChanges} removes and adds. */
+  long estimateChangeCount(Grouping grouping) {
+    long changedCellCount =
+        listInputColumns(grouping).stream()
+            .mapToLong(column -> changedRowsByColumn.get(column).length)
+            .sum();
+    return deletedRows.length + insertedRows.length + 2 * changedCellCount;
+  }
+
+  RowChanges findChanges(Grouping grouping) {
+    var oldRows = new BitSet();
+    listInputColumns(grouping).stream()
+        .forEach(column -> Arrays.stream(changedRowsByColumn.get(column)).forEach(oldRows::set));
+    int[] addedRows =
+        IntStream.concat(oldRows.stream().map(mapping::findNewRow), Arrays.stream(insertedRows))
+            .sorted()
+            .toArray();
+    Arrays.stream(deletedRows).forEach(oldRows::set);
+    return new RowChanges(newContext, mapping, oldRows.stream().toArray(), addedRows);
+  }
+
+  private static BitSet listInputColumns(Grouping grouping) {
+    BitSet columns = grouping.listColumns();
+    grouping.getTrusts().forEach(trust -> columns.set(trust.condition().column()));
+    return columns;
+  }
+
+  private int[] compareColumn(int column, int[] movedRows) {
+    var changedRows = new IntArrayList();
+    for (int i = 0; i < oldContext.getSnapshot().getBatchCount(); i++) {
+      if (mapping.findNewBatchIndex(i) != RowMapping.NO_BATCH) {
+        compareCells(column, listOverlaidRows(i, column), changedRows);
+      }
+    }
+    compareCells(column, movedRows, changedRows);
+    return changedRows.toIntArray();
+  }
+
+  /** Returns the rows that are live in both versions of a batch, and may differ from its base. */
+  private int[] listOverlaidRows(int oldBatchIndex, int column) {
+    int newBatchIndex = mapping.findNewBatchIndex(oldBatchIndex);
+    BitSet rows = findOverlaidRows(oldContext, oldBatchIndex, column);
+    rows.or(findOverlaidRows(newContext, newBatchIndex, column));
+    rows.andNot(oldContext.getSnapshot().getBatch(oldBatchIndex).getDeletedRows());
+    rows.andNot(newContext.getSnapshot().getBatch(newBatchIndex).getDeletedRows());
+    int firstRow = oldContext.getSnapshot().getFirstRow(oldBatchIndex);
+    return rows.stream().map(row -> firstRow + row).toArray();
+  }
+
+  private static BitSet findOverlaidRows(CountContext context, int batchIndex, int column) {
+    Snapshot snapshot = context.getSnapshot();
+    RowBatch batch = snapshot.getBatch(batchIndex);
+    BitSet rows = batch.getOverlaidRows(column);
+    int firstRow = snapshot.getFirstRow(batchIndex);
+    rows.or(context.exceptions().getRows(column).get(firstRow, firstRow + batch.getRowCount()));
+    return rows;
+  }
+
+  /** A cursor needs ascending rows, so this compares each ascending run of the new rows. */
+  private void compareCells(int column, int[] oldRows, IntList changedRows) {
+    int[] newRows = Arrays.stream(oldRows).map(mapping::findNewRow).toArray();
+    int start = 0;
+    for (int end = 1; end <= newRows.length; end++) {
+      if (end == newRows.length || newRows[end] < newRows[end - 1]) {
+        compareRun(
+            column,
+            Arrays.copyOfRange(oldRows, start, end),
+            Arrays.copyOfRange(newRows, start, end),
+            changedRows);
+        start = end;
+      }
+    }
+  }
+
+  private void compareRun(int column, int[] oldRows, int[] newRows, IntList changedRows) {
+    var columns = new BitSet();
+    columns.set(column);
+    var oldCells = new RowCursor(oldContext.getSnapshot(), columns, oldRows);
+    var newCells = new RowCursor(newContext.getSnapshot(), columns, newRows);
+    while (oldCells.advanceRow() && newCells.advanceRow()) {
+      if (!oldCells.getEncodedValue(column).hasSameBytes(newCells.getEncodedValue(column))
+          || oldContext.exceptions().isExcepted(oldCells.getRow(), column)
+              != newContext.exceptions().isExcepted(newCells.getRow(), column)) {
+        changedRows.add(oldCells.getRow());
+      }
+    }
+  }
+}
