@@ -1,5 +1,7 @@
 package dev.fdrepair.repair.count;
 
+import static com.google.common.base.Preconditions.checkState;
+
 import dev.fdrepair.core.Value;
 import dev.fdrepair.core.rules.ColumnPredicate;
 import dev.fdrepair.core.rules.Condition;
@@ -22,6 +24,7 @@ public final class Grouping {
   private final List<ColumnPredicate> conditions;
   private final List<Integer> valueColumns;
   private final List<Trust> trusts;
+  private final boolean isReverse;
   private final int hashCode;
 
   public Grouping(
@@ -29,11 +32,42 @@ public final class Grouping {
       List<ColumnPredicate> conditions,
       List<Integer> valueColumns,
       List<Trust> trusts) {
+    this(keyColumns, conditions, valueColumns, trusts, false);
+  }
+
+  private Grouping(
+      List<Integer> keyColumns,
+      List<ColumnPredicate> conditions,
+      List<Integer> valueColumns,
+      List<Trust> trusts,
+      boolean isReverse) {
+    this.isReverse = isReverse;
     this.keyColumns = List.copyOf(keyColumns);
     this.conditions = List.copyOf(conditions);
     this.valueColumns = List.copyOf(valueColumns);
     this.trusts = List.copyOf(trusts);
-    this.hashCode = Objects.hash(keyColumns, conditions, valueColumns, trusts);
+    this.hashCode = Objects.hash(keyColumns, conditions, valueColumns, trusts, isReverse);
+  }
+
+  /**
+   * Returns the grouping of a <em>reverse lookup</em>, which finds the values of a determinant's
+   * column {@code valueColumn} from its dependents and other columns, the {@code keyColumns}. As
+   * under that determinant, a row is in no group if its cell in {@code valueColumn} is NULL,
+   * ignored or excepted. Rows have no weights, and no value is preferred.
+   */
+  public static Grouping createReverse(
+      List<Integer> keyColumns, List<ColumnPredicate> conditions, int valueColumn) {
+    return new Grouping(keyColumns, conditions, List.of(valueColumn), List.of(), true);
+  }
+
+  /** Returns the grouping that counts the rows with each value of {@code column}. */
+  public static Grouping createSizeOnly(int column, RuleSet ruleSet) {
+    return new Grouping(List.of(column), List.of(), List.of(), ruleSet.trusts());
+  }
+
+  /** Whether this is a result of {@link #createReverse}. */
+  public boolean isReverse() {
+    return isReverse;
   }
 
   public List<Integer> getKeyColumns() {
@@ -77,6 +111,8 @@ public final class Grouping {
 
   /** Returns the same groups with other value columns. With none, only group sizes are counted. */
   public Grouping withValueColumns(List<Integer> columns) {
+    checkState(
+        !isReverse, "the groups of the reverse grouping %s depend on its value column", this);
     return new Grouping(keyColumns, conditions, columns, trusts);
   }
 
@@ -85,6 +121,7 @@ public final class Grouping {
     return keyColumns.equals(other.keyColumns)
         && conditions.equals(other.conditions)
         && trusts.equals(other.trusts)
+        && isReverse == other.isReverse
         && valueColumns.containsAll(other.valueColumns);
   }
 
@@ -96,6 +133,7 @@ public final class Grouping {
             && keyColumns.equals(grouping.keyColumns)
             && conditions.equals(grouping.conditions)
             && valueColumns.equals(grouping.valueColumns)
+            && isReverse == grouping.isReverse
             && trusts.equals(grouping.trusts));
   }
 

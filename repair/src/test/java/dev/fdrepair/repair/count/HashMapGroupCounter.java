@@ -183,7 +183,7 @@ final class HashMapGroupCounter implements GroupCounter {
 
   private @Nullable PreferredValue findPreferredValue(
       GroupKey key, int column, Set<@Nullable Value> currentValues) {
-    if (table.getRuleSet().preferences().isEmpty()) {
+    if (table.getRuleSet().preferences().isEmpty() || key.grouping().isReverse()) {
       return null;
     }
     IntFunction<RowCells> snapshotRows = row -> index -> snapshot.getValue(row, index);
@@ -218,7 +218,12 @@ final class HashMapGroupCounter implements GroupCounter {
     for (int row = 0; row < snapshot.getRowLimit(); row++) {
       List<Value> key =
           table.getKey(rows.apply(row), grouping.getKeyColumns(), grouping.getConditions());
-      if (key != null && snapshot.isLive(row) && !hasExceptedInput(row, grouping)) {
+      if (key != null
+          && snapshot.isLive(row)
+          && !hasExceptedInput(row, grouping)
+          && (!grouping.isReverse()
+              || (table.getKey(rows.apply(row), grouping.getValueColumns(), List.of()) != null
+                  && !isExcepted(row, grouping.getValueColumns().getFirst())))) {
         groups.computeIfAbsent(new GroupKey(grouping, key), _ -> new ArrayList<>()).add(row);
       }
     }

@@ -10,7 +10,10 @@ import dev.fdrepair.repair.wire.MessageReader;
 import dev.fdrepair.repair.wire.MessageWriter;
 import java.util.List;
 
-/** Encodes a {@link Grouping} as four lists: key columns, conditions, value columns and trusts. */
+/**
+ * Encodes a {@link Grouping} as four lists (key columns, conditions, value columns and trusts) and
+ * a flag that it is reverse.
+ */
 public final class GroupingCodec {
   private static final List<Operator> OPERATORS = List.of(Operator.values());
 
@@ -22,16 +25,24 @@ public final class GroupingCodec {
     writer.writeList(grouping.getConditions(), condition -> writePredicate(writer, condition));
     writer.writeList(grouping.getValueColumns(), column -> writer.writeVarint(column));
     writer.writeList(grouping.getTrusts(), trust -> writeTrust(writer, trust));
+    writer.writeBoolean(grouping.isReverse());
     return writer.toByteArray();
   }
 
   public static Grouping decodeGrouping(ByteSlice encoded) {
     MessageReader reader = encoded.openReader();
-    return new Grouping(
-        reader.readList(reader::readInt),
-        reader.readList(() -> readPredicate(reader)),
-        reader.readList(reader::readInt),
-        reader.readList(() -> new Trust(readCondition(reader), reader.readInt())));
+    var grouping =
+        new Grouping(
+            reader.readList(reader::readInt),
+            reader.readList(() -> readPredicate(reader)),
+            reader.readList(reader::readInt),
+            reader.readList(() -> new Trust(readCondition(reader), reader.readInt())));
+    return reader.readBoolean()
+        ? Grouping.createReverse(
+            grouping.getKeyColumns(),
+            grouping.getConditions(),
+            grouping.getValueColumns().getFirst())
+        : grouping;
   }
 
   private static void writeTrust(MessageWriter writer, Trust trust) {

@@ -28,7 +28,7 @@ public final class TallyFormat {
         ruleSet.preferences().stream()
             .filter(preference -> !(preference instanceof RuleSet.PreferMajority))
             .map(RuleSet.Preference::column)
-            .filter(grouping.getValueColumns()::contains)
+            .filter(column -> !grouping.isReverse() && grouping.getValueColumns().contains(column))
             .distinct()
             .toList();
     weightMeasure = trusts.isEmpty() ? ROW_COUNT : ROW_COUNT + 1;

@@ -26,6 +26,7 @@ public final class TupleCursor {
   private final List<ColumnPredicate> conditions;
   private final int[] keyColumns;
   private final int[] valueColumns;
+  private final boolean isReverse;
   private final boolean hasIgnoredValues;
   private final RowCursor cursor;
   private final MessageWriter cells = new MessageWriter();
@@ -39,6 +40,7 @@ public final class TupleCursor {
     conditions = grouping.getConditions();
     keyColumns = Ints.toArray(grouping.getKeyColumns());
     valueColumns = Ints.toArray(grouping.getValueColumns());
+    isReverse = grouping.isReverse();
     hasIgnoredValues = !table.getRuleSet().ignoredValues().isEmpty();
     cursor = new RowCursor(table.getSnapshot(), grouping.listColumns(), rows);
   }
@@ -77,12 +79,14 @@ public final class TupleCursor {
     }
     cells.clear();
     for (int column : keyColumns) {
-      int start = cells.getSize();
-      if (!appendCell(column, rowChange) || !isKeyCell(column, openCell(start))) {
+      if (!appendKeyCell(column, rowChange)) {
         return false;
       }
     }
     keyLength = cells.getSize();
+    if (isReverse) {
+      return appendKeyCell(valueColumns[0], rowChange);
+    }
     for (int column : valueColumns) {
       if (!appendCell(column, rowChange)) {
         cells.writeRawBytes(EXCEPTED_CELL);
@@ -105,7 +109,13 @@ public final class TupleCursor {
     return cells.getSlice(start, cells.getSize()).openReader();
   }
 
-  private boolean isKeyCell(int column, MessageReader cell) {
+  /** Returns false if the cell puts its row in no group. */
+  private boolean appendKeyCell(int column, int rowChange) {
+    int start = cells.getSize();
+    if (!appendCell(column, rowChange)) {
+      return false;
+    }
+    MessageReader cell = openCell(start);
     return !cell.isNextValueNull()
         && !(hasIgnoredValues && table.isIgnored(column, cell.readNonNullValue()));
   }
