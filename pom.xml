@@ -20,6 +20,7 @@
     <module>repair</module>
     <module>rpc</module>
     <module>client</module>
+    <module>microraft</module>
     <module>server</module>
     <module>cli</module>
     <module>testkit</module>
@@ -86,6 +87,11 @@
       </dependency>
       <dependency>
         <groupId>dev.fdrepair</groupId>
+        <artifactId>microraft</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>dev.fdrepair</groupId>
         <artifactId>fdrepair-server</artifactId>
         <version>${project.version}</version>
       </dependency>
@@ -133,11 +139,6 @@
         <groupId>com.google.protobuf</groupId>
         <artifactId>protobuf-java</artifactId>
         <version>${protobuf.version}</version>
-      </dependency>
-      <dependency>
-        <groupId>io.microraft</groupId>
-        <artifactId>microraft</artifactId>
-        <version>0.9</version>
       </dependency>
       <dependency>
         <groupId>info.picocli</groupId>

@@ -27,7 +27,7 @@
       <artifactId>fdrepair-client</artifactId>
     </dependency>
     <dependency>
-      <groupId>io.microraft</groupId>
+      <groupId>dev.fdrepair</groupId>
       <artifactId>microraft</artifactId>
     </dependency>
     <dependency>

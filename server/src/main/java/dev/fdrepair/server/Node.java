@@ -45,6 +45,7 @@ import dev.fdrepair.server.time.ClockService;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 
 /**
@@ -133,6 +134,11 @@ public final class Node implements AutoCloseable {
     return workers;
   }
 
+  /** Returns the status of each local replica, ordered by group. */
+  public Map<GroupId, GroupStatus> getGroupStatuses() {
+    return raft.getStatuses();
+  }
+
   public NodeStatus getStatus() {
     List<ReplicaStatus> replicas = new ArrayList<>();
     raft.getStatuses().forEach((group, status) -> replicas.add(describeReplica(group, status)));
@@ -173,7 +179,7 @@ public final class Node implements AutoCloseable {
     new PassService(scheduler, controller, operations, createClient()).registerHandlers(dispatcher);
     new InspectionService(environment, controller, jobs).registerHandlers(dispatcher);
     new MembershipService(environment, transport, raft, controller, controllerClient)
-        .start(dispatcher, options.dataDirectory());
+        .start(dispatcher, options.dataDirectory(), options.rebuildDelay());
     controller.addLeaderTask(
         "pass-archive", new PassArchiver(controller, options.recentPassCount())::archivePasses);
     controller.addLeaderTask("operations", operations::driveOperations);

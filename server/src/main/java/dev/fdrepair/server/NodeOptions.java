@@ -3,6 +3,7 @@ package dev.fdrepair.server;
 import dev.fdrepair.rpc.ClusterConfig;
 import dev.fdrepair.server.raft.RaftOptions;
 import java.nio.file.Path;
+import java.time.Duration;
 
 /**
  * The settings of one node.
@@ -12,6 +13,7 @@ import java.nio.file.Path;
  * @param jobMemoryBytes the heap that one repair, verify or check may use for temporary data
  * @param processId shown by the cluster status
  * @param recentPassCount the number of latest passes of a table that the controller never archives
+ * @param rebuildDelay the time without a heartbeat after which a node's replicas are rebuilt
  */
 public record NodeOptions(
     ClusterConfig config,
@@ -19,8 +21,29 @@ public record NodeOptions(
     RaftOptions raft,
     long jobMemoryBytes,
     long processId,
-    int recentPassCount) {
+    int recentPassCount,
+    Duration rebuildDelay) {
   public static final int DEFAULT_RECENT_PASS_COUNT = 1_000;
+
+  /** Longer than a restart of the process, which then costs no copying. */
+  public static final Duration DEFAULT_REBUILD_DELAY = Duration.ofSeconds(60);
+
+  public NodeOptions(
+      ClusterConfig config,
+      Path dataDirectory,
+      RaftOptions raft,
+      long jobMemoryBytes,
+      long processId,
+      int recentPassCount) {
+    this(
+        config,
+        dataDirectory,
+        raft,
+        jobMemoryBytes,
+        processId,
+        recentPassCount,
+        DEFAULT_REBUILD_DELAY);
+  }
 
   public int getNodeId() {
     return raft.nodeId();

@@ -130,7 +130,9 @@ public final class AdminClient {
 
   /** Locks an existing table for a load, and returns once every shard accepts staged files. */
   public LoadOperation beginLoad(String table) {
-    return LoadOperation.begin(calls, AdminMethods.BEGIN_LOAD, createLoadRequest(table).build());
+    BeginLoadRequest request =
+        createLoadRequest(table).setTableId(calls.fetchTableId(table)).build();
+    return LoadOperation.begin(calls, AdminMethods.BEGIN_LOAD, request);
   }
 
   /**
@@ -177,6 +179,7 @@ public final class AdminClient {
 
   private IndexRequest.Builder createIndexRequest(String table, String name) {
     return IndexRequest.newBuilder()
+        .setRequestId(calls.createRequestId())
         .setTable(table)
         .setTableId(calls.fetchTableId(table))
         .setName(name);

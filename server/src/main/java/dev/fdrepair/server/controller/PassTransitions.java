@@ -1,6 +1,5 @@
 package dev.fdrepair.server.controller;
 
-import com.google.common.collect.Iterables;
 import dev.fdrepair.client.admin.proto.Pass;
 import dev.fdrepair.client.admin.proto.PassOptions;
 import dev.fdrepair.client.admin.proto.PassRequest;
@@ -26,8 +25,6 @@ final class PassTransitions {
 
   /** The limit of timeouts and schedule intervals, which keeps nanosecond arithmetic in range. */
   private static final Duration MAX_DURATION = Duration.ofDays(3_650);
-
-  private static final int MAX_SCHEDULE_REQUEST_IDS = 256;
 
   private PassTransitions() {}
 
@@ -84,8 +81,7 @@ final class PassTransitions {
 
   static Catalog setSchedule(Catalog catalog, ScheduleRequest request) {
     TableRecord table = catalog.getTable(request.getTable(), request.getTableId());
-    if (request.getRequestId() != 0
-        && table.getScheduleRequestIdsList().contains(request.getRequestId())) {
+    if (RecentRequests.isDuplicate(table, request.getRequestId())) {
       return catalog;
     }
     if (request.getIntervalMillis() != 0) {
@@ -93,12 +89,8 @@ final class PassTransitions {
       new PassHistory(table).checkRulesExist();
     }
     return catalog.withTable(
-        table.toBuilder()
+        RecentRequests.recordRequest(table, request.getRequestId())
             .setScheduleIntervalMillis(request.getIntervalMillis())
-            .clearScheduleRequestIds()
-            .addScheduleRequestIds(request.getRequestId())
-            .addAllScheduleRequestIds(
-                Iterables.limit(table.getScheduleRequestIdsList(), MAX_SCHEDULE_REQUEST_IDS - 1))
             .build());
   }
 

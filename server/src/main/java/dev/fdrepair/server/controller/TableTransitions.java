@@ -50,7 +50,7 @@ final class TableTransitions {
         request.hasSchema()
             ? findOrCreateTable(
                 catalog, request.getTable(), request.getSchema(), request.getRequestId())
-            : catalog.getTable(request.getTable());
+            : catalog.getTable(request.getTable(), request.getTableId());
     return OperationTransitions.openOperation(
         catalog, table, createOperation(OperationKind.LOAD, request.getRequestId()));
   }
@@ -118,8 +118,11 @@ final class TableTransitions {
 
   /** Creating an index that exists, or dropping one that does not, changes nothing. */
   static Catalog setIndex(Catalog catalog, IndexRequest request) {
-    TableRecord.Builder table =
-        catalog.getTable(request.getTable(), request.getTableId()).toBuilder();
+    TableRecord current = catalog.getTable(request.getTable(), request.getTableId());
+    if (RecentRequests.isDuplicate(current, request.getRequestId())) {
+      return catalog;
+    }
+    TableRecord.Builder table = RecentRequests.recordRequest(current, request.getRequestId());
     String name = request.getName();
     if (!request.hasColumn()) {
       table.getTableBuilder().removeIndexes(name);

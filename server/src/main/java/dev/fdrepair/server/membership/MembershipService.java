@@ -50,10 +50,11 @@ public final class MembershipService {
   }
 
   /** Must be called before the Raft groups are registered. */
-  public void start(Dispatcher dispatcher, Path dataDirectory) {
+  public void start(Dispatcher dispatcher, Path dataDirectory, Duration rebuildDelay) {
     new ShardMapFile(environment, controllerClient, dataDirectory).start();
     controller.addLeaderTask(
-        "rebuild-replicas", leadership -> new ReplicaRebuilder(raft, controller, leadership).run());
+        "rebuild-replicas",
+        leadership -> new ReplicaRebuilder(raft, controller, leadership, rebuildDelay).run());
     dispatcher.register(MembershipClient.REPLACE_NODE, this::replaceNode);
     dispatcher.register(
         MembershipClient.GET_REBUILD_PROGRESS,

@@ -24,14 +24,12 @@ import org.slf4j.LoggerFactory;
 final class ReplicaRebuilder {
   private static final Logger LOGGER = LoggerFactory.getLogger(ReplicaRebuilder.class);
 
-  /** Longer than a restart of the process, which then costs no copying. */
-  private static final Duration REBUILD_DELAY = Duration.ofSeconds(60);
-
   private static final Duration PLANNING_INTERVAL = Duration.ofSeconds(1);
 
   private final RaftService raft;
   private final Controller controller;
   private final Leadership leadership;
+  private final Duration rebuildDelay;
   private final ShardMap initialMap;
   private final Map<Integer, Announcement> announcementsByGroup = new HashMap<>();
 
@@ -42,10 +40,12 @@ final class ReplicaRebuilder {
     }
   }
 
-  ReplicaRebuilder(RaftService raft, Controller controller, Leadership leadership) {
+  ReplicaRebuilder(
+      RaftService raft, Controller controller, Leadership leadership, Duration rebuildDelay) {
     this.raft = raft;
     this.controller = controller;
     this.leadership = leadership;
+    this.rebuildDelay = rebuildDelay;
     this.initialMap = Placements.getInitialMap(controller.getShardMap());
   }
 
@@ -90,6 +90,6 @@ final class ReplicaRebuilder {
       return NodeHealth.RUNNING;
     }
     Duration heartbeatAge = leadership.getLiveness().getHeartbeatAge(status.getId());
-    return heartbeatAge.compareTo(REBUILD_DELAY) > 0 ? NodeHealth.LOST : NodeHealth.DOWN;
+    return heartbeatAge.compareTo(rebuildDelay) > 0 ? NodeHealth.LOST : NodeHealth.DOWN;
   }
 }

@@ -126,6 +126,7 @@ final class LogStore implements RaftStore, AutoCloseable {
             .setTerm(metadata.getTerm())
             .setMemberListPosition(getSnapshot().getMemberList().getPosition())
             .setLastMemberList(lists.getLast())
+            .addAllMemberLists(lists)
             .addAllPossibleMembers(collectMembers(lists, MemberList::getMembersList))
             .addAllVoterNodes(voters.stream().map(Member::getNode).toList());
     return voters.contains(owner.toMessage()) ? report.setLogEnd(getLogEnd()) : report;

@@ -1,5 +1,6 @@
 package dev.fdrepair.server.raft;
 
+import dev.fdrepair.server.raft.proto.MemberList;
 import dev.fdrepair.server.raft.proto.Probe;
 import dev.fdrepair.server.raft.proto.Report;
 import dev.fdrepair.server.raft.proto.StoredPlacement;
@@ -66,9 +67,18 @@ final class Peers {
 
   /** Returns {@code report} with the members of {@link #recordRemoval}, if those are newer. */
   Report.Builder mergeRemovalReport(Report.Builder report) {
-    return removalReport.getMemberListPosition() > report.getLastMemberList().getPosition()
-        ? report.clearVoterNodes().clearPossibleMembers().mergeFrom(removalReport)
-        : report;
+    if (removalReport.getMemberListPosition() <= report.getLastMemberList().getPosition()) {
+      return report;
+    }
+    return report
+        .clearVoterNodes()
+        .clearPossibleMembers()
+        .clearMemberLists()
+        .mergeFrom(removalReport)
+        .addMemberLists(
+            MemberList.newBuilder()
+                .setPosition(removalReport.getMemberListPosition())
+                .addAllMembers(removalReport.getPossibleMembersList()));
   }
 
   /** Returns the placement's nodes, except the local one. */

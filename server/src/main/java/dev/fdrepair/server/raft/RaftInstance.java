@@ -287,10 +287,11 @@ final class RaftInstance<R> implements MessageSender.Owner {
     return lastApplied.getTerm() == state.term();
   }
 
+  /** MicroRaft counts a candidate's own vote even if its log has its removal. */
   private boolean canCampaign() {
     boolean isPreferredLeader =
         parts.peers().getPlacement().replicas().getFirst().equals(parts.id());
-    return isCaughtUp
+    return isActive()
         && !electionTimer.isAwaitingWinner()
         && (isPreferredLeader || parts.context().hasElapsed(startNanos, CAMPAIGN_DELAY));
   }

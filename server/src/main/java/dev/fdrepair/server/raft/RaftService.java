@@ -38,6 +38,7 @@ public final class RaftService {
       Transport transport,
       RaftOptions options,
       WitnessSelector witnessSelector) {
+    RaftLibraryCheck.checkCommitQuorum();
     this.environment = environment;
     this.transport = transport;
     this.options = options;

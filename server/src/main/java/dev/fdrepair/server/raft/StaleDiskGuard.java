@@ -116,13 +116,9 @@ final class StaleDiskGuard {
             .map(Member::getNode)
             .allMatch(node -> node == fence.getFencedNode() || hasReport(node))
         && reportsByNode.values().stream()
-            .filter(report ->
-                getLastListPosition(report) >= fence.getOwnerReport().getMemberListPosition())
-            .allMatch(report -> members.containsAll(report.getPossibleMembersList()));
-  }
-
-  private static long getLastListPosition(Report report) {
-    return Math.max(report.getMemberListPosition(), report.getLastMemberList().getPosition());
+            .flatMap(report -> report.getMemberListsList().stream())
+            .filter(list -> list.getPosition() >= fence.getOwnerReport().getMemberListPosition())
+            .allMatch(list -> members.containsAll(list.getMembersList()));
   }
 
   boolean hasReport(int node) {
@@ -167,13 +163,17 @@ final class StaleDiskGuard {
   int getResumeTerm(ReplicaId replica) {
     Collection<Report> reports = reportsByNode.values();
     int highestTerm = reports.stream().mapToInt(Report::getTerm).max().orElseThrow();
-    boolean isUnknownToLeader =
+    Member member = replica.toMessage();
+    boolean hasLeader =
+        reports.stream()
+            .anyMatch(report -> report.getIsLeader() && report.getTerm() == highestTerm);
+    // A candidate that lags behind the replica's removal would still count its vote.
+    boolean isListed =
         reports.stream()
             .anyMatch(report ->
-                report.getIsLeader()
-                    && report.getTerm() == highestTerm
-                    && !report.getCurrentMembersList().contains(replica.toMessage()));
-    return isUnknownToLeader ? highestTerm : highestTerm + 1;
+                report.getCurrentMembersList().contains(member)
+                    || report.getPossibleMembersList().contains(member));
+    return hasLeader && !isListed ? highestTerm : highestTerm + 1;
   }
 
   /** Whether a log that ends at {@code logEnd} has every entry that may have been committed. */

@@ -5,6 +5,7 @@ import dev.fdrepair.client.FdRepairClient;
 import dev.fdrepair.client.admin.PassClient;
 import dev.fdrepair.client.admin.proto.Pass;
 import dev.fdrepair.client.admin.proto.PassOptions;
+import dev.fdrepair.server.NodeOptions;
 import dev.fdrepair.testkit.history.History;
 import dev.fdrepair.testkit.history.HistoryChecker;
 import dev.fdrepair.testkit.history.HistoryOptions;
@@ -44,8 +45,9 @@ public final class FaultScenario {
   /** About the number of operation requests in one pass. */
   private static final int MAX_TRIGGER_REQUEST_COUNT = 40;
 
-  /** After this time the replicas of a silent node are rebuilt on other nodes. */
-  private static final Duration REBUILD_DELAY = Duration.ofSeconds(60);
+  /** With the short delay, most outages start replica moves, which the later faults interrupt. */
+  private static final List<Duration> REBUILD_DELAYS =
+      List.of(Duration.ofSeconds(2), NodeOptions.DEFAULT_REBUILD_DELAY);
 
   private static final int FAULTS_PER_REBUILD = 8;
   private static final Duration SCENARIO_TIMEOUT = Duration.ofMinutes(6);
@@ -73,7 +75,9 @@ public final class FaultScenario {
         new SimulatedCluster(
             simulation,
             chooseElement(random, NODE_COUNTS),
-            chooseElement(random, SNAPSHOT_INTERVALS));
+            chooseElement(random, SNAPSHOT_INTERVALS),
+            NodeOptions.DEFAULT_RECENT_PASS_COUNT,
+            chooseElement(random, REBUILD_DELAYS));
     this.injector = new SimulatedFaultInjector(simulation, cluster);
   }
 
@@ -188,7 +192,7 @@ public final class FaultScenario {
     if (fault.removesOneNode()
         && cluster.getNodeCount() > 3
         && random.nextInt(FAULTS_PER_REBUILD) == 0) {
-      duration = duration.plus(REBUILD_DELAY);
+      duration = duration.plus(cluster.getRebuildDelay());
       counts.merge("outages that start a rebuild", 1L, Long::sum);
     }
     faults.add(

@@ -12,6 +12,8 @@ import dev.fdrepair.rpc.Transport;
 import dev.fdrepair.rpc.relay.RelayingTransport;
 import dev.fdrepair.server.Node;
 import dev.fdrepair.server.NodeOptions;
+import dev.fdrepair.server.raft.GroupId;
+import dev.fdrepair.server.raft.GroupStatus;
 import dev.fdrepair.server.raft.RaftOptions;
 import dev.fdrepair.testkit.sim.SimulatedDisk;
 import dev.fdrepair.testkit.sim.SimulatedProcess;
@@ -21,6 +23,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -36,6 +39,7 @@ public final class SimulatedCluster {
   private final ClusterConfig config;
   private final int snapshotInterval;
   private final int recentPassCount;
+  private final Duration rebuildDelay;
   private final List<SimulatedDisk> disks = new ArrayList<>();
   private final SimulatedProcess[] processes;
   private final Node[] nodes;
@@ -48,6 +52,21 @@ public final class SimulatedCluster {
 
   SimulatedCluster(
       Simulation simulation, int nodeCount, int snapshotInterval, int recentPassCount) {
+    this(
+        simulation,
+        nodeCount,
+        snapshotInterval,
+        recentPassCount,
+        NodeOptions.DEFAULT_REBUILD_DELAY);
+  }
+
+  SimulatedCluster(
+      Simulation simulation,
+      int nodeCount,
+      int snapshotInterval,
+      int recentPassCount,
+      Duration rebuildDelay) {
+    this.rebuildDelay = rebuildDelay;
     this.recentPassCount = recentPassCount;
     this.simulation = simulation;
     this.snapshotInterval = snapshotInterval;
@@ -68,6 +87,22 @@ public final class SimulatedCluster {
 
   public int getNodeCount() {
     return config.getNodeCount();
+  }
+
+  Duration getRebuildDelay() {
+    return rebuildDelay;
+  }
+
+  /** Returns the status of the node's replica of {@code group}, if the node runs and has one. */
+  Optional<GroupStatus> findGroupStatus(int nodeId, GroupId group) {
+    return processes[nodeId].isAlive()
+        ? Optional.ofNullable(nodes[nodeId].getGroupStatuses().get(group))
+        : Optional.empty();
+  }
+
+  /** Returns the groups of which the node has a replica. */
+  List<GroupId> listGroups(int nodeId) {
+    return List.copyOf(nodes[nodeId].getGroupStatuses().keySet());
   }
 
   /** Returns the node's latest process, which may have ended. */
@@ -95,7 +130,13 @@ public final class SimulatedCluster {
             process.getTransport(),
             process.getDispatcher(),
             new NodeOptions(
-                config, DATA_DIRECTORY, raft, JOB_MEMORY_BYTES, nodeId, recentPassCount));
+                config,
+                DATA_DIRECTORY,
+                raft,
+                JOB_MEMORY_BYTES,
+                nodeId,
+                recentPassCount,
+                rebuildDelay));
   }
 
   /** Starts a process whose endpoint id is higher than every node's. */

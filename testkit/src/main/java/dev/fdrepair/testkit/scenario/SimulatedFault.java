@@ -14,6 +14,11 @@ enum SimulatedFault {
   ISOLATION,
   /** Randomly chosen links lose all messages in one direction. */
   ONE_WAY_PARTITIONS,
+  /**
+   * A node is down until its replicas are rebuilt. A {@link MovePartitioner} then interrupts the
+   * return of one of them.
+   */
+  PARTITIONS_DURING_MOVE,
   MESSAGE_LOSS,
   /** Long random delays, which reorder the messages. */
   MESSAGE_DELAY,

@@ -1,6 +1,7 @@
 package dev.fdrepair.testkit.scenario;
 
 import dev.fdrepair.core.env.Disk;
+import dev.fdrepair.server.raft.GroupId;
 import dev.fdrepair.storage.file.FileKind;
 import dev.fdrepair.testkit.sim.SimulatedDisk;
 import dev.fdrepair.testkit.sim.SimulatedNetwork;
@@ -20,6 +21,7 @@ final class SimulatedFaultInjector {
   /** The method that carries an operation's steps to the shards. */
   static final String COORDINATION_METHOD = "shard.appendCommand";
 
+  private static final int REPLICA_COUNT = 3;
   private static final int MAX_WRITES_BEFORE_POWER_LOSS = 12;
   private static final int MAX_SYNCS_BEFORE_FAILURE = 40;
   private static final double MAX_LOSS_RATE = 0.3;
@@ -33,6 +35,9 @@ final class SimulatedFaultInjector {
 
   /** Long enough for a silent node to be fenced. */
   private static final Duration FENCE_DELAY = Duration.ofSeconds(4);
+
+  /** Long enough for a replica move without faults. */
+  private static final Duration MOVE_DURATION = Duration.ofSeconds(8);
 
   private final Simulation simulation;
   private final SimulatedCluster cluster;
@@ -60,6 +65,7 @@ final class SimulatedFaultInjector {
           case PAUSE -> pauseNode(nodeId);
           case ISOLATION -> isolateNode(nodeId);
           case ONE_WAY_PARTITIONS -> blockRandomLinks();
+          case PARTITIONS_DURING_MOVE -> partitionDuringMove(nodeId);
           case MESSAGE_LOSS -> loseMessages();
           case MESSAGE_DELAY -> delayMessages();
           case SLOW_COORDINATION -> delayCoordination();
@@ -119,6 +125,26 @@ final class SimulatedFaultInjector {
             < ONE_WAY_LINK_SHARE);
   }
 
+  private Runnable partitionDuringMove(int nodeId) {
+    List<GroupId> groups = cluster.listGroups(nodeId);
+    Runnable restart = killNode(nodeId);
+    if (groups.isEmpty() || cluster.getNodeCount() <= REPLICA_COUNT) {
+      return restart;
+    }
+    GroupId group = groups.get(random.nextInt(groups.size()));
+    var partitioner =
+        new MovePartitioner(
+            simulation, cluster.getNodeCount(), node -> cluster.findGroupStatus(node, group));
+    return () ->
+        scheduleStep(
+            cluster.getRebuildDelay().plus(MOVE_DURATION),
+            () -> {
+              restart.run();
+              Runnable heal = addPartition(partitioner);
+              scheduleStep(MOVE_DURATION.multipliedBy(2), heal);
+            });
+  }
+
   private Runnable loseMessages() {
     simulation.getNetwork().setLossRate(random.nextDouble(MAX_LOSS_RATE));
     return () -> simulation.getNetwork().setLossRate(0);
@@ -156,9 +182,16 @@ final class SimulatedFaultInjector {
 
   private Runnable failSyncs() {
     List<SimulatedDisk> disks = streamNodeIds().mapToObj(cluster::getDisk).toList();
-    disks.forEach(disk -> disk.failSyncAfter(random.nextInt(MAX_SYNCS_BEFORE_FAILURE)));
+    for (SimulatedDisk disk : disks) {
+      if (random.nextInt(3) == 0) {
+        disk.failConcurrentSyncAfter(random.nextInt(MAX_SYNCS_BEFORE_FAILURE));
+      } else {
+        disk.failSyncAfter(random.nextInt(MAX_SYNCS_BEFORE_FAILURE));
+      }
+    }
     return () -> {
       disks.forEach(disk -> disk.failSyncAfter(Long.MAX_VALUE));
+      disks.forEach(disk -> disk.failConcurrentSyncAfter(Long.MAX_VALUE));
       cutClusterPower().run();
     };
   }

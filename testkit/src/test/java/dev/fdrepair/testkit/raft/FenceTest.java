@@ -95,6 +95,23 @@ class FenceTest {
   }
 
   @Test
+  void diskFromBetweenARemovalAndTheNextSnapshotDoesNotInvalidateTheFence() {
+    startCluster(6, 3);
+    Placement placement = cluster.initialPlacement.replaceReplica(2, 3);
+    var _ = cluster.announcePlacement(0, placement);
+    cluster.waitUntil(() -> !cluster.getStatus(0).voters().contains(2));
+    SimulatedDisk oldDisk = cluster.disks[0].copy();
+    cluster.assertConvergence(placement);
+    cluster.runForSeconds(2);
+    killAndWait(3);
+    cluster.commitCommands(10);
+
+    restartWithDisk(0, oldDisk);
+
+    assertRecovery();
+  }
+
+  @Test
   void survivorsAndTheWitnessRestartInTurn() {
     startCluster(4, 3);
     killAndWait(2);

@@ -2,6 +2,7 @@ package dev.fdrepair.testkit.raft;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.fdrepair.core.ErrorCode;
 import dev.fdrepair.server.raft.Placement;
 import dev.fdrepair.server.raft.ReplicaState;
 import dev.fdrepair.testkit.sim.SimulatedDisk;
@@ -9,6 +10,7 @@ import dev.fdrepair.testkit.sim.SimulatedProcess;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -111,6 +113,44 @@ class PlacementChangeTest {
     List.of(1, 3, 4, 5).forEach(cluster::startNode);
 
     cluster.assertConvergence(third);
+  }
+
+  /** Node 3 misses the removal, so as a candidate it would count a second vote of node 4. */
+  @Test
+  void removedVoterDoesNotResumeInATermInWhichItMayHaveVoted() {
+    try (var five = new RaftCluster(1, 6, RaftCluster.SNAPSHOT_INTERVAL, 5)) {
+      five.assertConvergence();
+      five.simulation
+          .getNetwork()
+          .setPartition((source, target) -> Set.of(0, 3).containsAll(List.of(source, target)));
+      List.of(4, 5).forEach(node -> five.processes[node].kill());
+      Placement placement = five.initialPlacement.replaceReplica(4, 5);
+      five.awaitResult(five.announcePlacement(0, placement));
+      five.waitUntil(() -> five.getStatus(0).voters().size() == 4);
+      five.runForSeconds(2);
+      five.startNode(5);
+      five.startNode(4);
+
+      five.waitUntil(() -> five.getStatus(4).term() > 0);
+
+      assertThat(five.getStatus(4).term()).isGreaterThan(five.getStatus(0).term());
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {2, 3, 4, 5, 6})
+  void onlyAMajorityCommits(int voterCount) {
+    try (var group = new RaftCluster(1, voterCount, RaftCluster.SNAPSHOT_INTERVAL, voterCount)) {
+      group.assertConvergence();
+      int lastMajorityNode = voterCount / 2;
+      IntStream.range(lastMajorityNode + 1, voterCount)
+          .forEach(node -> group.processes[node].kill());
+      group.awaitResult(group.proposeCommand(0));
+
+      group.processes[lastMajorityNode].kill();
+
+      assertThat(group.awaitFailure(group.proposeCommand(0))).isEqualTo(ErrorCode.OUTCOME_UNKNOWN);
+    }
   }
 
   @Test

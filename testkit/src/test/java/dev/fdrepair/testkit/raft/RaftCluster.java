@@ -22,6 +22,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
@@ -105,6 +106,13 @@ final class RaftCluster implements AutoCloseable {
 
   GroupStatus getStatus(int node) {
     return replicas[node].group.getStatus();
+  }
+
+  /** Returns the status of the node's replica, if the node runs and has one. */
+  Optional<GroupStatus> findStatus(int node) {
+    return processes[node].isAlive() && replicas[node] != null
+        ? Optional.of(getStatus(node))
+        : Optional.empty();
   }
 
   /** Returns the live nodes that believe that they lead. */

@@ -2,6 +2,7 @@ package dev.fdrepair.testkit.raft;
 
 import dev.fdrepair.core.env.Futures;
 import dev.fdrepair.server.raft.Placement;
+import dev.fdrepair.testkit.scenario.MovePartitioner;
 import dev.fdrepair.testkit.sim.SimulatedDisk;
 import dev.fdrepair.testkit.sim.SimulatedNetwork;
 import dev.fdrepair.testkit.sim.SimulatedProcess;
@@ -11,6 +12,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -115,6 +117,44 @@ class RandomFaultTest {
               .setPartition((source, target) ->
                   isolatedNodes.contains(source) || isolatedNodes.contains(target));
         }
+      }
+      removeFaults();
+      cluster.assertConvergence(placement);
+    }
+  }
+
+  /** A move passes through 4 or 6 voters, and one away from a dead node through 2 or 4. */
+  @ParameterizedTest
+  @MethodSource("listSeeds")
+  void noAcknowledgedCommandIsLostInPartitionsDuringMoves(long seed) {
+    int replicaCount = seed % 2 == 0 ? 3 : 5;
+    int nodeCount = replicaCount + 2;
+    cluster = new RaftCluster(seed, nodeCount, RaftCluster.SNAPSHOT_INTERVAL, replicaCount);
+    random = cluster.simulation.splitRandom();
+    placement = cluster.initialPlacement;
+    cluster.assertConvergence();
+    cluster.commitCommands(1);
+
+    for (int round = 0; round < 3; round++) {
+      cluster
+          .simulation
+          .getNetwork()
+          .setPartition(new MovePartitioner(cluster.simulation, nodeCount, cluster::findStatus));
+      int index = random.nextInt(replicaCount);
+      if (random.nextInt(3) == 0) {
+        cluster.processes[placement.getNodes().get(index)].kill();
+      }
+      int target =
+          IntStream.range(0, nodeCount)
+              .filter(node -> !placement.getNodes().contains(node))
+              .skip(random.nextInt(2))
+              .findFirst()
+              .orElseThrow();
+      placement = placement.replaceReplica(index, target);
+      var _ = cluster.announcePlacement(target, placement);
+      for (int second = 0; second < 30; second++) {
+        runClients(2);
+        cluster.runForSeconds(1);
       }
       removeFaults();
       cluster.assertConvergence(placement);

@@ -4,11 +4,15 @@ import static dev.fdrepair.testkit.scenario.ClusterFixture.TABLE;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.fdrepair.client.admin.AdminMethods;
 import dev.fdrepair.client.admin.proto.PassOptions;
+import dev.fdrepair.core.ErrorCode;
+import dev.fdrepair.core.FdRepairException;
 import dev.fdrepair.rpc.Method;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -62,8 +66,40 @@ class DelayedRequestTest {
     assertThat(fixture.passes.listPasses(TABLE).getPassesList()).isEmpty();
   }
 
-  private void delayFirstAttempt(Method<?, ?> method, Runnable request) {
+  @Test
+  void delayedIndexCreationDoesNotRevertItsDrop() {
     fixture.loadDirtyTable(1);
+    delayNextRequest(AdminMethods.SET_INDEX);
+
+    fixture.admin.dropIndex(TABLE, fixture.admin.createIndex(TABLE, "city"));
+    fixture.simulation.runFor(REQUEST_DELAY);
+
+    assertThat(fixture.admin.getTable(TABLE).getIndexesMap()).isEmpty();
+  }
+
+  @Test
+  void delayedLoadDoesNotLockARecreatedTable() {
+    fixture.loadDirtyTable(1);
+    delayNextRequest(AdminMethods.BEGIN_LOAD);
+    CompletableFuture<?> load =
+        fixture
+            .cluster
+            .getProcess(0)
+            .getScheduler()
+            .startTask("load", () -> fixture.admin.beginLoad(TABLE));
+    fixture.simulation.runFor(Duration.ofMillis(10));
+
+    fixture.admin.dropTable(TABLE);
+    fixture.loadDirtyTable(1);
+    fixture.simulation.runFor(REQUEST_DELAY);
+
+    assertThat(load).isCompletedExceptionally();
+    assertThat(FdRepairException.from(load.exceptionNow()).getCode())
+        .isIn(ErrorCode.TABLE_NOT_FOUND, ErrorCode.OUTCOME_UNKNOWN);
+  }
+
+  @CanIgnoreReturnValue
+  private AtomicBoolean delayNextRequest(Method<?, ?> method) {
     var isDelayed = new AtomicBoolean();
     fixture
         .simulation
@@ -72,6 +108,12 @@ class DelayedRequestTest {
             name.equals(method.name()) && !isDelayed.getAndSet(true)
                 ? REQUEST_DELAY
                 : Duration.ZERO);
+    return isDelayed;
+  }
+
+  private void delayFirstAttempt(Method<?, ?> method, Runnable request) {
+    fixture.loadDirtyTable(1);
+    AtomicBoolean isDelayed = delayNextRequest(method);
     long startNanos = fixture.simulation.getNanoTime();
     request.run();
     fixture.admin.dropTable(TABLE);

@@ -13,6 +13,7 @@ import dev.fdrepair.server.shard.proto.OperationAttempt;
 import dev.fdrepair.storage.PatchWriter;
 import dev.fdrepair.storage.TableSnapshot;
 import dev.fdrepair.storage.TableStore;
+import io.microraft.impl.state.RaftState;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
@@ -102,6 +103,15 @@ public final class FaultyMethods {
 
   public static boolean trustDisk(Object options) {
     return true;
+  }
+
+  /** The commit quorum of the unpatched MicroRaft: half of four or six settled voters. */
+  public static int logReplicationQuorumSize(Object receiver) {
+    var state = (RaftState) receiver;
+    int voterCount = state.votingMemberCount();
+    boolean isSettled =
+        state.committedGroupMembers().getLogIndex() == state.effectiveGroupMembers().getLogIndex();
+    return isSettled && voterCount > 2 ? Math.ceilDiv(voterCount, 2) : voterCount / 2 + 1;
   }
 
   /** Every holder claims that it still has a fence. */

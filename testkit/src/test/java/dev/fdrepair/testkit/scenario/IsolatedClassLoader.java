@@ -6,7 +6,8 @@ import java.util.List;
 import java.util.function.BiFunction;
 
 /**
- * Loads a private copy of the project's classes, with their own static state and identity hashes.
+ * Loads a private copy of the project's and MicroRaft's classes, with their own static state and
+ * identity hashes.
  */
 final class IsolatedClassLoader extends ClassLoader {
   private final BiFunction<String, byte[], byte[]> transformer;
@@ -28,7 +29,8 @@ final class IsolatedClassLoader extends ClassLoader {
   @Override
   protected synchronized Class<?> loadClass(String name, boolean resolve)
       throws ClassNotFoundException {
-    if (!name.startsWith("dev.fdrepair.") || name.contains(".proto.")) {
+    if (!(name.startsWith("dev.fdrepair.") || name.startsWith("io.microraft."))
+        || name.contains(".proto.")) {
       return super.loadClass(name, resolve);
     }
     Class<?> loaded = findLoadedClass(name);

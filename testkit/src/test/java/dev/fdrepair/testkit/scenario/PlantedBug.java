@@ -9,8 +9,8 @@ import java.lang.constant.ConstantDescs;
 import java.lang.constant.MethodTypeDesc;
 
 /**
- * A bug that is planted while the classes load. In the classes with a given name prefix, the calls
- * that match a pattern go to the method of the same name in {@link FaultyMethods}.
+ * A bug that is planted while the classes load. In the classes whose names start with a pattern,
+ * the calls that match a pattern go to the method of the same name in {@link FaultyMethods}.
  */
 enum PlantedBug {
   ACKNOWLEDGE_BEFORE_FSYNC("dev.fdrepair.server.raft.LogFile", "OutputFile#(append|sync|close)"),
@@ -25,7 +25,10 @@ enum PlantedBug {
   PATCH_OVERWRITES_LATER_WRITE("dev.fdrepair.storage.", "MergedRow#isWrittenAfter"),
   COMMIT_WITHOUT_ONE_SHARD("dev.fdrepair.server.shard.", "TableStore#commitOperation"),
   VOTE_FROM_OLD_DISK("dev.fdrepair.server.raft.StaleDiskGuard", "RaftOptions#trustDisk"),
-  CONFIRM_DROPPED_FENCE("dev.fdrepair.server.raft.FenceOwner", "Transport#call");
+  CONFIRM_DROPPED_FENCE("dev.fdrepair.server.raft.FenceOwner", "Transport#call"),
+  COMMIT_WITH_HALF_OF_THE_VOTERS(
+      "io.microraft.impl.RaftNodeImpl|dev.fdrepair.server.raft.LivenessMonitor",
+      "RaftState#logReplicationQuorumSize");
 
   private final String callerPrefix;
   private final String calleePattern;
@@ -36,7 +39,7 @@ enum PlantedBug {
   }
 
   byte[] transformClass(String className, byte[] bytes) {
-    if (!className.startsWith(callerPrefix)) {
+    if (!className.matches("(" + callerPrefix + ").*")) {
       return bytes;
     }
     ClassFile classFile = ClassFile.of();
