@@ -10,6 +10,7 @@ import dev.fdrepair.core.Value;
 import dev.fdrepair.core.table.Rewrite;
 import dev.fdrepair.core.table.ValueCount;
 import dev.fdrepair.repair.count.CountOptions;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -96,7 +97,43 @@ class RepairPassTest {
             .addRows("A 10 01/01/2024", "A 10 02/01/2024", "A 12 01/01/2025", "B 5 -");
 
     assertThatThrownBy(() -> table.repairRows(policy))
-        .hasMessageContaining("column \"day\", but 3 of its 3 values");
+        .hasMessageContaining("column \"day\", but found '01/01/2024'");
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void preferLatestAbortsOnOneUnorderedValueUnlessItIsIgnored(RepairPolicy policy) {
+    Function<String, TextTable> createTable =
+        directive ->
+            new TextTable(
+                    "plan price day", "plan -> price", "prefer latest day for price", directive)
+                .addRows(Collections.nCopies(20, "A 10 2026-01-01").toArray(String[]::new))
+                .addRows("B 5 soon", "B 6 0000-00-00", "B 7 1999-01-01");
+
+    assertThatThrownBy(() -> createTable.apply("").repairRows(policy))
+        .hasMessageContaining("but found 'soon'");
+    assertThat(createTable.apply("ignore day = 'soon'").repairRows(policy))
+        .containsOnlyKeys("20 price=7 vote", "21 price=7 vote");
+  }
+
+  /** The second group's time decides whether a linear order fits in a long. */
+  @ParameterizedTest
+  @CsvSource({
+    "1767225600000000001, 1767225600000000002, 1",
+    "1767225600000000001, 1767225600000000002, 1e30",
+    "20260101120000000000000000000000005, 20260101120000000000000000000000009, -",
+    "20260101120000000000000000000000005, 20260101120000000000000000000000009, 0.5",
+    "2026-01-01T00:00:00.0000000Z, 2026-01-01T00:00:00.0000001Z, 0001-01-01",
+    "2026-01-01T00:00:00.000000000Z, 2026-01-01T00:00:00.000000001Z, 9999-12-31"
+  })
+  void preferLatestComparesExactly(String older, String newer, String otherTime) {
+    for (RepairPolicy policy : RepairPolicy.values()) {
+      var table =
+          new TextTable("plan price day", "plan -> price", "prefer latest day for price")
+              .addRows("A 10 " + older, "A 10 " + older, "A 12 " + newer, "B 5 " + otherTime);
+
+      assertThat(table.repairRows(policy)).containsOnlyKeys("0 price=12 vote", "1 price=12 vote");
+    }
   }
 
   @ParameterizedTest

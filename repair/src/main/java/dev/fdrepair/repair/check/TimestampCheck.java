@@ -2,67 +2,124 @@ package dev.fdrepair.repair.check;
 
 import dev.fdrepair.core.ErrorCode;
 import dev.fdrepair.core.FdRepairException;
-import dev.fdrepair.core.Timestamps;
+import dev.fdrepair.core.SequenceValue;
+import dev.fdrepair.core.Value;
 import dev.fdrepair.core.exchange.Exchange;
 import dev.fdrepair.core.rules.RuleSet.PreferLatest;
 import dev.fdrepair.core.table.ColumnVector;
 import dev.fdrepair.core.table.RowBatch;
+import dev.fdrepair.repair.collective.RecordCodec;
+import dev.fdrepair.repair.collective.Reduction;
+import dev.fdrepair.repair.collective.SortedLists;
+import dev.fdrepair.repair.table.Recency;
 import dev.fdrepair.repair.table.Snapshot;
 import dev.fdrepair.repair.table.WorkingTable;
-import java.util.Locale;
+import dev.fdrepair.repair.wire.MessageReader;
+import java.math.BigDecimal;
+import java.util.BitSet;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.TreeSet;
+import java.util.function.Consumer;
+import java.util.function.ToLongFunction;
 
 /**
- * Stops a pass whose {@code prefer latest} column is in an unsupported format. A row whose time
- * does not parse has no time, so such a pass would silently let the majority overwrite the newest
- * values.
+ * Checks that all values of the {@code prefer latest} columns can be ordered, and maps them to
+ * {@link Recency recencies} that keep their order exactly.
  */
 public final class TimestampCheck {
-  /** Fewer unparsable times than this share are errors in the data, not another format. */
-  private static final double MAX_UNPARSABLE_SHARE = 0.1;
+  private static final Reduction<List<Value>> LEAST_VALUE =
+      new Reduction<>(
+          new RecordCodec<Value>(
+                  (value, writer) -> writer.writeValue(value), MessageReader::readNonNullValue)
+              .toListCodec(),
+          (left, right) -> SortedLists.mergeFirst(left, right, Comparator.naturalOrder(), 1));
 
-  private long timeCount;
-  private long unparsableCount;
+  private final WorkingTable table;
+  private final Exchange exchange;
+  private final List<Integer> columns;
 
-  private TimestampCheck() {}
-
-  /** Throws ABORTED on every worker, or on none. Collective. */
-  public static void checkColumns(WorkingTable table, Exchange exchange) {
-    table.getRuleSet().preferences().stream()
-        .filter(PreferLatest.class::isInstance)
-        .map(preference -> ((PreferLatest) preference).timestampColumn())
-        .distinct()
-        .forEach(column -> new TimestampCheck().checkColumn(table, column, exchange));
+  private TimestampCheck(WorkingTable table, Exchange exchange, List<Integer> columns) {
+    this.table = table;
+    this.exchange = exchange;
+    this.columns = columns;
   }
 
-  private void checkColumn(WorkingTable table, int column, Exchange exchange) {
-    Snapshot snapshot = table.getSnapshot();
-    for (int batchIndex = 0; batchIndex < snapshot.getBatchCount(); batchIndex++) {
-      countTimes(snapshot.getBatch(batchIndex), column);
+  /** Sets the table's order, or throws ABORTED on every worker. Collective. */
+  public static void checkColumns(WorkingTable table, Exchange exchange) {
+    List<Integer> columns =
+        table.getRuleSet().preferences().stream()
+            .filter(PreferLatest.class::isInstance)
+            .map(preference -> ((PreferLatest) preference).timestampColumn())
+            .distinct()
+            .toList();
+    if (!columns.isEmpty()) {
+      table.setLatestOrder(new TimestampCheck(table, exchange, columns).computeOrder());
     }
-    long[] totals = exchange.sumLongs(unparsableCount, timeCount);
-    if ((double) totals[0] > MAX_UNPARSABLE_SHARE * (double) totals[1]) {
+  }
+
+  private ToLongFunction<BigDecimal> computeOrder() {
+    var range = new DecimalRange();
+    columns.forEach(column -> checkColumn(column, range::addNumber));
+    return range
+        .createLinearOrder(exchange, Recency.MAX_LATEST)
+        .orElseGet(() ->
+            DecimalRanks.computeRanks(
+                exchange, sink -> columns.forEach(column -> scanColumn(column, sink, _ -> {}))));
+  }
+
+  private void checkColumn(int column, Consumer<BigDecimal> numberSink) {
+    var leastInvalid = new TreeSet<Value>();
+    scanColumn(
+        column,
+        numberSink,
+        cell -> {
+          if (leastInvalid.add(cell) && leastInvalid.size() > 1) {
+            leastInvalid.pollLast();
+          }
+        });
+    List<Value> invalid = LEAST_VALUE.reduceAll(exchange, List.copyOf(leastInvalid));
+    if (!invalid.isEmpty()) {
       throw new FdRepairException(
           ErrorCode.ABORTED,
-          String.format(
-              Locale.ROOT,
-              "prefer latest expects ISO 8601 times or numbers in column \"%s\", but %,d of its %,d values are neither",
-              table.getSchema().getColumnName(column),
-              totals[0],
-              totals[1]));
+          ("prefer latest expects %s in column \"%s\", but found %s;"
+                  + " correct such cells, or name the value in an ignore statement")
+              .formatted(
+                  SequenceValue.SUPPORTED_FORMATS,
+                  table.getSchema().getColumnName(column),
+                  SequenceValue.quoteCell(invalid.getFirst())));
     }
   }
 
-  private void countTimes(RowBatch batch, int column) {
-    ColumnVector times = batch.getColumn(column);
-    int[] rowCounts = new int[times.getDictionarySize()];
-    for (int row = 0; row < batch.getRowCount(); row++) {
-      rowCounts[times.getCode(row)] += batch.getDeletedRows().get(row) ? 0 : 1;
-    }
-    for (int code = ColumnVector.NULL_CODE + 1; code < rowCounts.length; code++) {
-      timeCount += rowCounts[code];
-      if (Timestamps.parseTimestamp(times.decodeValue(code)) == Timestamps.NONE) {
-        unparsableCount += rowCounts[code];
+  /** Passes each value of a live row to one of the sinks, unless it is unset. */
+  private void scanColumn(
+      int column, Consumer<BigDecimal> numberSink, Consumer<Value> invalidSink) {
+    Snapshot snapshot = table.getSnapshot();
+    for (int batchIndex = 0; batchIndex < snapshot.getBatchCount(); batchIndex++) {
+      RowBatch batch = snapshot.getBatch(batchIndex);
+      ColumnVector cells = batch.getColumn(column);
+      for (int code : findLiveCodes(batch, cells)) {
+        Value cell = cells.decodeValue(code);
+        Optional<SequenceValue> value = table.parseSequenceValue(column, cell);
+        if (value.isEmpty()) {
+          invalidSink.accept(cell);
+        } else if (value.get().kind() != SequenceValue.Kind.UNSET) {
+          numberSink.accept(value.get().number());
+        }
       }
     }
+  }
+
+  private static int[] findLiveCodes(RowBatch batch, ColumnVector cells) {
+    var codes = new BitSet();
+    BitSet deletedRows = batch.getDeletedRows();
+    for (int row = 0; row < batch.getRowCount(); row++) {
+      if (!deletedRows.get(row)) {
+        codes.set(cells.getCode(row));
+      }
+    }
+    codes.clear(ColumnVector.NULL_CODE);
+    return codes.stream().toArray();
   }
 }

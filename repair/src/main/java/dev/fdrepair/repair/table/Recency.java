@@ -1,16 +1,18 @@
 package dev.fdrepair.repair.table;
 
-import dev.fdrepair.core.Timestamps;
-
 /**
- * The order of the {@code prefer} directives: signed longs, of which the greater wins. It extends
- * the order of {@link Timestamps} by client edits, which are greater than every timestamp.
+ * The order of the {@code prefer} directives: signed longs, of which the greater wins. A pass maps
+ * the values of its {@code prefer latest} columns to the range from 1 to {@link #MAX_LATEST}, so
+ * their recencies are comparable only within one pass. Client edits are greater than all of them.
  */
 public final class Recency {
   /** The recency of a cell that no directive prefers. */
-  public static final long NONE = Timestamps.NONE;
+  public static final long NONE = Long.MIN_VALUE;
 
-  private static final long EDIT_BASE = Double.doubleToLongBits(Double.POSITIVE_INFINITY);
+  /** Leaves 2^52 milliseconds for the times of edits. */
+  public static final long MAX_LATEST = Long.MAX_VALUE - (1L << 52);
+
+  private static final long EDIT_BASE = MAX_LATEST + 1;
 
   private Recency() {}
 

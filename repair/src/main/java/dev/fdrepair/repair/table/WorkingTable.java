@@ -2,7 +2,7 @@ package dev.fdrepair.repair.table;
 
 import dev.fdrepair.core.Hashes;
 import dev.fdrepair.core.Schema;
-import dev.fdrepair.core.Timestamps;
+import dev.fdrepair.core.SequenceValue;
 import dev.fdrepair.core.Value;
 import dev.fdrepair.core.rules.ColumnPredicate;
 import dev.fdrepair.core.rules.Condition;
@@ -14,10 +14,13 @@ import dev.fdrepair.core.rules.RuleSet.Preference;
 import dev.fdrepair.core.rules.RuleSet.Trust;
 import dev.fdrepair.core.table.Rewrite;
 import dev.fdrepair.core.table.RowBatch;
+import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
+import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -32,6 +35,10 @@ public final class WorkingTable {
   private final @Nullable TouchedCells touchedCells;
   private final Set<Condition> ignoredValues;
   private final ChangeLog changeLog = new ChangeLog();
+
+  /** A job that decides nothing needs no exact order, and keeps this one. */
+  private ToLongFunction<BigDecimal> latestOrder =
+      number -> Math.clamp(number.longValue(), 1, Recency.MAX_LATEST);
 
   /** Creates the table of a full pass. */
   public WorkingTable(Schema schema, RuleSet ruleSet, List<? extends RowBatch> batches) {
@@ -218,8 +225,25 @@ public final class WorkingTable {
       case PreferLatest(int column, int timestampColumn) ->
           snapshot.getValue(row, column) == null
               ? Recency.NONE
-              : Timestamps.parseTimestamp(snapshot.getValue(row, timestampColumn));
+              : getLatestRecency(timestampColumn, snapshot.getValue(row, timestampColumn));
     };
+  }
+
+  private long getLatestRecency(int column, @Nullable Value cell) {
+    return parseSequenceValue(column, cell)
+        .filter(value -> value.kind() != SequenceValue.Kind.UNSET)
+        .map(value -> latestOrder.applyAsLong(value.number()))
+        .orElse(Recency.NONE);
+  }
+
+  /** Parses a cell of a {@code prefer latest} column, in which an ignored value is like NULL. */
+  public Optional<SequenceValue> parseSequenceValue(int column, @Nullable Value cell) {
+    return SequenceValue.tryParse(cell == null || isIgnored(column, cell) ? null : cell);
+  }
+
+  /** Sets the {@link Recency} of each number in the live rows' {@code prefer latest} columns. */
+  public void setLatestOrder(ToLongFunction<BigDecimal> order) {
+    latestOrder = order;
   }
 
   /** Returns a hash of the row's primary key that depends on no seed and no placement. */

@@ -1,0 +1,132 @@
+package dev.fdrepair.core;
+
+import com.google.common.base.Ascii;
+import java.math.BigDecimal;
+import java.math.BigInteger;
+import java.time.DateTimeException;
+import java.time.LocalDateTime;
+import java.time.ZoneOffset;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The exact value of a cell that orders the versions of a row. Replicas must agree on the order, so
+ * it depends on no locale and no time zone database.
+ *
+ * @param number a timestamp's seconds since the epoch; 0 if {@code kind} is UNSET
+ */
+public record SequenceValue(Kind kind, BigDecimal number) {
+  /** Completes the phrase "expected ..." in an error message. */
+  public static final String SUPPORTED_FORMATS = "an ISO 8601 time, a number or a PostgreSQL LSN";
+
+  public static final SequenceValue UNSET = new SequenceValue(Kind.UNSET, BigDecimal.ZERO);
+
+  private static final int MAX_TEXT_BYTES = 200;
+  private static final Pattern NUMBER =
+      Pattern.compile("[+-]?(\\d+\\.?\\d*|\\.\\d+)([eE][+-]?\\d{1,3})?");
+  private static final Pattern TIMESTAMP =
+      Pattern.compile(
+          "(\\d{4})-(\\d\\d)-(\\d\\d)(?:[T ](\\d\\d):(\\d\\d)(?::(\\d\\d)(?<fraction>\\.\\d+)?)?"
+              + " ?(?:Z|UTC|GMT|(?<offset>[+-]\\d\\d(?::?\\d\\d){0,2})(?: UTC)?)?)?",
+          Pattern.CASE_INSENSITIVE);
+  private static final Pattern ZERO_DATE = Pattern.compile("0000-00-00([T ]00:00:00(\\.0+)?)?");
+
+  /** The lookahead excludes a month and a year, such as 01/26 or 12/2025. */
+  private static final Pattern LOG_SEQUENCE_NUMBER =
+      Pattern.compile(
+          "(?!0[1-9]/\\d\\d$|(?:0?[1-9]|1[0-2])/(?:19|20)\\d\\d$)(\\p{XDigit}{1,8})/(\\p{XDigit}{1,8})");
+
+  /** The seconds since the epoch of the years 2001 to 2286 have this many digits. */
+  private static final int EPOCH_SECOND_DIGIT_COUNT = 10;
+
+  /** What a cell holds. */
+  public enum Kind {
+    /** NULL or MySQL's zero date, which are older than every other value. */
+    UNSET,
+    /** A decimal number, or a PostgreSQL log sequence number. */
+    NUMBER,
+    TIMESTAMP
+  }
+
+  /** Returns nothing if {@code cell} cannot be ordered. A timestamp's default offset is UTC. */
+  public static Optional<SequenceValue> tryParse(@Nullable Value cell) {
+    if (cell == null) {
+      return Optional.of(UNSET);
+    }
+    if (cell.getLength() > MAX_TEXT_BYTES) {
+      return Optional.empty();
+    }
+    String text = cell.toString().trim();
+    if (NUMBER.matcher(text).matches()) {
+      return Optional.of(new SequenceValue(Kind.NUMBER, new BigDecimal(text)));
+    }
+    if (ZERO_DATE.matcher(text).matches()) {
+      return Optional.of(UNSET);
+    }
+    Matcher timestamp = TIMESTAMP.matcher(text);
+    return timestamp.matches() ? convertTimestamp(timestamp) : parseLogSequenceNumber(text);
+  }
+
+  /** Returns {@code cell} in quotes, shortened for an error message. */
+  public static String quoteCell(@Nullable Value cell) {
+    return "'" + Ascii.truncate(String.valueOf(cell), MAX_TEXT_BYTES, "...") + "'";
+  }
+
+  /** Returns a positive number if this value is newer than {@code other}, and 0 if they tie. */
+  public int compareOrder(SequenceValue other) {
+    return kind == Kind.UNSET || other.kind == Kind.UNSET
+        ? Boolean.compare(kind != Kind.UNSET, other.kind != Kind.UNSET)
+        : number.compareTo(other.number);
+  }
+
+  /** False for a timestamp and a number that is neither 0 nor plausible as its epoch seconds. */
+  public boolean isComparableTo(SequenceValue other) {
+    return !(kind == Kind.TIMESTAMP && other.hasUnknownUnit())
+        && !(other.kind == Kind.TIMESTAMP && hasUnknownUnit());
+  }
+
+  private boolean hasUnknownUnit() {
+    return kind == Kind.NUMBER
+        && number.signum() != 0
+        && number.precision() - number.scale() != EPOCH_SECOND_DIGIT_COUNT;
+  }
+
+  private static Optional<SequenceValue> convertTimestamp(Matcher fields) {
+    try {
+      long epochSecond =
+          LocalDateTime.of(
+                  parseField(fields, 1),
+                  parseField(fields, 2),
+                  parseField(fields, 3),
+                  parseField(fields, 4),
+                  parseField(fields, 5),
+                  parseField(fields, 6))
+              .toEpochSecond(
+                  ZoneOffset.of(Objects.requireNonNullElse(fields.group("offset"), "Z")));
+      var fraction = new BigDecimal(Objects.requireNonNullElse(fields.group("fraction"), "0"));
+      return Optional.of(
+          new SequenceValue(Kind.TIMESTAMP, BigDecimal.valueOf(epochSecond).add(fraction)));
+    } catch (DateTimeException _) {
+      return Optional.empty();
+    }
+  }
+
+  private static int parseField(Matcher fields, int group) {
+    return Integer.parseInt(Objects.requireNonNullElse(fields.group(group), "0"));
+  }
+
+  private static Optional<SequenceValue> parseLogSequenceNumber(String text) {
+    Matcher halves = LOG_SEQUENCE_NUMBER.matcher(text);
+    if (!halves.matches()) {
+      return Optional.empty();
+    }
+    BigInteger position =
+        new BigInteger(halves.group(1), 16)
+            .shiftLeft(Integer.SIZE)
+            .add(new BigInteger(halves.group(2), 16));
+    return Optional.of(new SequenceValue(Kind.NUMBER, new BigDecimal(position)));
+  }
+}
