@@ -12,6 +12,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -22,6 +23,9 @@ import org.jspecify.annotations.Nullable;
 public final class MinorityCells {
   private static final int GROUPS_PER_TASK = 1024;
 
+  private static final int ROWS_PER_TASK = 8192;
+
+  private final Scheduler scheduler;
   private final List<GroupRows> groups;
   private final int[] groupIndexes;
   private final int[] columns;
@@ -45,6 +49,7 @@ public final class MinorityCells {
 
   /** Reads the violated columns of the selected rows of {@code groups}. */
   public MinorityCells(RuleIndex rules, List<GroupRows> groups, Scheduler scheduler) {
+    this.scheduler = scheduler;
     this.groups = groups;
     var all = new Chunk();
     List<Integer> starts =
@@ -72,6 +77,15 @@ public final class MinorityCells {
       }
     }
     firstEntries.add(groupIndexes.length);
+  }
+
+  /** Applies {@code function} to the positions of all rows in several arrays, on all cores. */
+  <T> List<T> mapPositions(Function<int[], T> function) {
+    return scheduler.mapInParallel(
+        IntStream.range(0, Math.ceilDiv(rows.size(), ROWS_PER_TASK)).boxed().toList(),
+        task ->
+            function.apply(
+                IntStream.range(task * ROWS_PER_TASK, rows.size()).limit(ROWS_PER_TASK).toArray()));
   }
 
   public int getRowCount() {

@@ -2,11 +2,10 @@ package dev.fdrepair.repair.decision.statistics;
 
 import com.google.common.collect.Multiset;
 import dev.fdrepair.core.Value;
-import dev.fdrepair.core.exchange.Exchange;
 import dev.fdrepair.repair.decision.model.RuleIndex;
 import dev.fdrepair.repair.table.CellBatch;
 import dev.fdrepair.repair.table.RowCells;
-import java.util.Arrays;
+import dev.fdrepair.repair.table.WorkingTable;
 import java.util.BitSet;
 import java.util.Collections;
 import java.util.Comparator;
@@ -36,42 +35,47 @@ public record Sources(int column, List<Value> values, List<Double> rowShares) {
   /** The smallest significant chi-square statistic, in standard deviations above its mean. */
   private static final double MIN_SIGNIFICANCE = 5;
 
-  /**
-   * Finds the source column from the rows at {@code positions} of {@code minorities}, in one round.
-   * Collective.
-   */
-  public static Sources findSources(
-      RuleIndex rules,
-      TableSample sample,
-      MinorityCells minorities,
-      int[] positions,
-      Exchange exchange) {
-    List<Sources> candidates =
-        IntStream.range(0, rules.getColumnCount())
-            .filter(column -> rules.getDeterminantsOf(column).length == 0)
-            .mapToObj(column -> createCandidate(column, sample.getModel(column).getSampledValues()))
-            .filter(candidate -> candidate.values.size() > 1)
-            .toList();
-    var localCounts = new ErrorCounts();
-    int[] rowIndexes = Arrays.stream(positions).map(minorities::getRow).toArray();
-    int[] sampledRows =
-        TableSample.selectRows(
-            rules.getTable(), sample.getTableRowCount(), SAMPLE_SIZE_FACTOR * sample.getSize());
+  /** Returns the possible source columns, without row shares. */
+  static List<Sources> listCandidates(RuleIndex rules, TableSample sample) {
+    return IntStream.range(0, rules.getColumnCount())
+        .filter(column -> rules.getDeterminantsOf(column).length == 0)
+        .mapToObj(column -> createCandidate(column, sample.getModel(column).getSampledValues()))
+        .filter(candidate -> candidate.values.size() > 1)
+        .toList();
+  }
+
+  /** Returns this worker's part of the sampled rows by source, for each of {@code candidates}. */
+  static ErrorCounts sampleRows(List<Sources> candidates, WorkingTable table, TableSample sample) {
+    var counts = new ErrorCounts();
+    int[] rows =
+        candidates.isEmpty()
+            ? new int[0]
+            : TableSample.selectRows(
+                table, sample.getTableRowCount(), SAMPLE_SIZE_FACTOR * sample.getSize());
     for (Sources candidate : candidates) {
-      for (Value value : CellBatch.readValues(rules.getTable(), sampledRows, candidate.column)) {
-        localCounts.addSampledRow(
+      for (Value value : CellBatch.readValues(table, rows, candidate.column)) {
+        counts.addSampledRow(
             candidate.column, Long.numberOfTrailingZeros(candidate.getMask(value)));
       }
-      @Nullable Value[] cells =
-          CellBatch.readValues(rules.getTable(), rowIndexes, candidate.column);
-      for (int i = 0; i < cells.length; i++) {
-        localCounts.addMinorityCells(
-            candidate.column,
-            Long.numberOfTrailingZeros(candidate.getMask(cells[i])),
-            candidate.countCells(rules, minorities.getColumns(positions[i])));
-      }
     }
-    ErrorCounts counts = localCounts.sumOverWorkers(exchange);
+    return counts;
+  }
+
+  /** Counts the minority {@code columns} of a row that has {@code source} in this column. */
+  void addMinorityRow(RuleIndex rules, @Nullable Value source, BitSet columns, ErrorCounts counts) {
+    long mask = getMask(source);
+    int cellCount = 0;
+    for (int other = columns.nextSetBit(0); other >= 0; other = columns.nextSetBit(other + 1)) {
+      counts.addErrorFromSource(other, column, mask);
+      // A key is equal on both sides of the disputes over its dependents, so it is not their
+      // source.
+      cellCount += rules.hasPath(column, other) ? 0 : 1;
+    }
+    counts.addMinorityCells(column, Long.numberOfTrailingZeros(mask), cellCount);
+  }
+
+  /** Chooses the source column by the {@code counts} of all workers. */
+  static Sources chooseSources(List<Sources> candidates, ErrorCounts counts, TableSample sample) {
     return candidates.stream()
         .map(candidate -> candidate.withRowShares(counts))
         .filter(candidate -> candidate.computeSignificance(counts, sample) > MIN_SIGNIFICANCE)
@@ -84,15 +88,11 @@ public record Sources(int column, List<Value> values, List<Double> rowShares) {
     return column == RuleIndex.NONE ? 0 : getMask(row.getValue(column));
   }
 
-  /**
-   * A key is equal on both sides of the disputes over its dependents, so it is not their source.
-   */
-  private int countCells(RuleIndex rules, BitSet columns) {
-    int count = 0;
-    for (int other = columns.nextSetBit(0); other >= 0; other = columns.nextSetBit(other + 1)) {
-      count += rules.hasPath(column, other) ? 0 : 1;
-    }
-    return count;
+  /** Returns the mask of each row of {@code sample}; none if there is no source column. */
+  long[] listSampledMasks(TableSample sample) {
+    return column == RuleIndex.NONE
+        ? new long[0]
+        : sample.listCells(column).stream().mapToLong(cell -> getMask(cell.value())).toArray();
   }
 
   private long getMask(@Nullable Value source) {

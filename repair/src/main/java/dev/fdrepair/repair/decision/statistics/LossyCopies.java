@@ -1,0 +1,66 @@
+package dev.fdrepair.repair.decision.statistics;
+
+import com.google.common.base.Suppliers;
+import dev.fdrepair.core.Value;
+import java.util.List;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+
+/**
+ * Recognizes a value that was made from a conflicting one by upper-casing, truncating, padding or
+ * otherwise reformatting it. Thread-safe.
+ */
+public final class LossyCopies {
+  /** A shape that is this many times as frequent as another is a correction of that one. */
+  private static final double MIN_CORRECTION_SHARE_RATIO = 100;
+
+  private final TableSample sample;
+  private final List<Supplier<SourceFormats>> formats;
+
+  LossyCopies(TableSample sample, Sources sources) {
+    this.sample = sample;
+    Supplier<long[]> sourceMasks = Suppliers.memoize(() -> sources.listSampledMasks(sample));
+    formats =
+        IntStream.range(0, sample.getColumnCount())
+            .<Supplier<SourceFormats>>mapToObj(column ->
+                Suppliers.memoize(() ->
+                    new SourceFormats(
+                        sources.values().isEmpty() ? new long[0] : sample.listLoadedFormats(column),
+                        sourceMasks.get(),
+                        sources.values().size())))
+            .toList();
+  }
+
+  /**
+   * Whether {@code value} is a copy of {@code original}, given that the table had that one first. A
+   * copy in a more usual format is a correction instead.
+   */
+  public boolean isCopyOfOlderValue(int column, Value value, Value original) {
+    ValueModel values = sample.getModel(column);
+    if (ValueSimilarity.isLossyCopy(value, original)) {
+      // Gold is no truncation of Gold Plus if the column has both.
+      return !(values.isEstablished(value) && ValueSimilarity.isPrefix(value, original))
+          && values.getShapeShare(value)
+              <= MIN_CORRECTION_SHARE_RATIO * values.getShapeShare(original);
+    }
+    return ValueSimilarity.isReformatted(value, original)
+        && (values.getShapeShare(value) < values.getShapeShare(original)
+            || values.getAnomalyCost(value, true) > values.getAnomalyCost(original, true));
+  }
+
+  /** Returns the mask of the sources whose own format turns {@code original} into {@code value}. */
+  public long findReformattingSources(int column, Value value, Value original) {
+    SourceFormats columnFormats = formats.get(column).get();
+    long sourceMask = columnFormats.findSources(value, original);
+    if (sourceMask == 0) {
+      return 0;
+    }
+    // If each value has the format of half of the sources, the one with less information is the
+    // copy.
+    return ValueSimilarity.isLossyCopy(value, original)
+            || (columnFormats.findSources(original, value) == 0
+                && ValueSimilarity.isOtherNotation(value, original))
+        ? sourceMask
+        : 0;
+  }
+}

@@ -1,0 +1,140 @@
+package dev.fdrepair.repair.decision.statistics;
+
+import dev.fdrepair.core.Value;
+import java.util.stream.IntStream;
+
+/**
+ * The sources that write one column in a format of their own, such as upper case, without hyphens
+ * or truncated to 12 bytes. It is learned from all sampled rows, whether or not they conflict.
+ * Immutable.
+ *
+ * <p>A <em>format</em> is a set of features: one bit for each class of character that a value has,
+ * and one for each length that it exceeds. The empty set stands for no value.
+ */
+final class SourceFormats {
+
+  private static final String PUNCTUATION = " -./,(':+_@#";
+  private static final int LOWER_CASE_BIT = PUNCTUATION.length();
+  private static final int UPPER_CASE_BIT = LOWER_CASE_BIT + 1;
+  private static final int DIGIT_BIT = UPPER_CASE_BIT + 1;
+  private static final int NON_ASCII_BIT = DIGIT_BIT + 1;
+  private static final int OTHER_CHARACTER_BIT = NON_ASCII_BIT + 1;
+  private static final int LEADING_ZERO_BIT = OTHER_CHARACTER_BIT + 1;
+  private static final int OUTER_SPACE_BIT = LEADING_ZERO_BIT + 1;
+  private static final int FIRST_LENGTH_BIT = OUTER_SPACE_BIT + 1;
+
+  private static final long[] FEATURES_BY_BYTE =
+      IntStream.range(0, 1 << Byte.SIZE).mapToLong(code -> 1L << classifyByte(code)).toArray();
+
+  /** A source has a format if it departs from it this many times less often than the others do. */
+  private static final double MIN_CONSISTENCY_RATIO = 10;
+
+  /** The cost of a source's sampled cells being as consistent by chance must exceed this. */
+  private static final double MIN_SIGNIFICANCE = 7;
+
+  /** By feature, the sources that write it in nearly all cells, unlike most sources. */
+  private final long[] addingSources;
+
+  /** By feature, the sources that write it in nearly no cell, unlike most sources. */
+  private final long[] removingSources;
+
+  private final long deviatingFeatures;
+
+  /** Learns from the {@code formats} of the sampled rows, which have {@code sourceMasks}. */
+  SourceFormats(long[] formats, long[] sourceMasks, int sourceCount) {
+    int[] cellCounts = new int[sourceCount];
+    int[][] countsByFeature = new int[Long.SIZE][sourceCount];
+    for (int row = 0; row < formats.length; row++) {
+      if (formats[row] != 0 && sourceMasks[row] != 0) {
+        int source = Long.numberOfTrailingZeros(sourceMasks[row]);
+        cellCounts[source]++;
+        for (long rest = formats[row]; rest != 0; rest &= rest - 1) {
+          countsByFeature[Long.numberOfTrailingZeros(rest)][source]++;
+        }
+      }
+    }
+    addingSources = new long[Long.SIZE];
+    removingSources = new long[Long.SIZE];
+    long features = 0;
+    for (int feature = 0; feature < Long.SIZE; feature++) {
+      int[] counts = countsByFeature[feature];
+      removingSources[feature] = findDeviatingSources(cellCounts, counts);
+      for (int source = 0; source < sourceCount; source++) {
+        counts[source] = cellCounts[source] - counts[source];
+      }
+      addingSources[feature] = findDeviatingSources(cellCounts, counts);
+      features |= (addingSources[feature] | removingSources[feature]) == 0 ? 0 : 1L << feature;
+    }
+    deviatingFeatures = features;
+  }
+
+  /** Returns the features of {@code value}. */
+  static long computeFormat(Value value) {
+    byte[] bytes = value.getBytes();
+    if (bytes.length == 0) {
+      return 0;
+    }
+    long format = ((1L << Math.min(bytes.length, Long.SIZE - 1)) - 1) << FIRST_LENGTH_BIT;
+    for (byte character : bytes) {
+      format |= FEATURES_BY_BYTE[Byte.toUnsignedInt(character)];
+    }
+    return format
+        | (bytes[0] == '0' ? 1L << LEADING_ZERO_BIT : 0)
+        | (bytes[0] == ' ' || bytes[bytes.length - 1] == ' ' ? 1L << OUTER_SPACE_BIT : 0);
+  }
+
+  /**
+   * Returns the mask of the sources whose format has a feature in which {@code value} differs from
+   * {@code original}.
+   */
+  long findSources(Value value, Value original) {
+    if (deviatingFeatures == 0) {
+      return 0;
+    }
+    long format = computeFormat(value);
+    long sourceMask = 0;
+    for (long rest = (format ^ computeFormat(original)) & deviatingFeatures;
+        rest != 0;
+        rest &= rest - 1) {
+      int feature = Long.numberOfTrailingZeros(rest);
+      sourceMask |= ((format & (1L << feature)) != 0 ? addingSources : removingSources)[feature];
+    }
+    return sourceMask;
+  }
+
+  /**
+   * Returns the sources in which an event is significantly rarer than in the others. What more than
+   * half of the sources do is the column's convention, and no deviation.
+   */
+  private static long findDeviatingSources(int[] cellCounts, int[] eventCounts) {
+    int cellCount = IntStream.of(cellCounts).sum();
+    int eventCount = IntStream.of(eventCounts).sum();
+    long sourceMask = 0;
+    int consistentCountLead = 0;
+    for (int source = 0; source < cellCounts.length; source++) {
+      if (cellCounts[source] > 0) {
+        double otherShare =
+            (eventCount - eventCounts[source]) / (cellCount - cellCounts[source] + 1.0);
+        boolean isConsistent =
+            MIN_CONSISTENCY_RATIO * eventCounts[source] <= otherShare * cellCounts[source];
+        consistentCountLead += isConsistent ? 1 : -1;
+        if (isConsistent
+            && -StrictMath.log1p(-otherShare) * cellCounts[source] > MIN_SIGNIFICANCE) {
+          sourceMask |= 1L << source;
+        }
+      }
+    }
+    return consistentCountLead > 0 ? 0 : sourceMask;
+  }
+
+  private static int classifyByte(int code) {
+    if (code > Byte.MAX_VALUE) {
+      return NON_ASCII_BIT;
+    }
+    if (Character.isLetter(code)) {
+      return Character.isLowerCase(code) ? LOWER_CASE_BIT : UPPER_CASE_BIT;
+    }
+    int index = PUNCTUATION.indexOf(code);
+    return index >= 0 ? index : Character.isDigit(code) ? DIGIT_BIT : OTHER_CHARACTER_BIT;
+  }
+}
