@@ -71,13 +71,14 @@ public final class FaultScenario {
     this.possibleFaults = possibleFaults;
     this.simulation = simulation;
     this.random = simulation.splitRandom();
+    boolean needsMoves = possibleFaults.equals(List.of(SimulatedFault.PARTITIONS_DURING_MOVE));
     this.cluster =
         new SimulatedCluster(
             simulation,
-            chooseElement(random, NODE_COUNTS),
+            needsMoves ? NODE_COUNTS.getLast() : chooseElement(random, NODE_COUNTS),
             chooseElement(random, SNAPSHOT_INTERVALS),
             NodeOptions.DEFAULT_RECENT_PASS_COUNT,
-            chooseElement(random, REBUILD_DELAYS));
+            needsMoves ? REBUILD_DELAYS.getFirst() : chooseElement(random, REBUILD_DELAYS));
     this.injector = new SimulatedFaultInjector(simulation, cluster);
   }
 
@@ -179,7 +180,7 @@ public final class FaultScenario {
 
   private void injectFault(SimulatedFault fault) {
     simulation.runFor(chooseDuration(MAX_FAULT_DELAY));
-    if (fault.destroysData()) {
+    if (fault.needsRecoveredCluster()) {
       awaitRecovery();
     }
     runIntoOperation();

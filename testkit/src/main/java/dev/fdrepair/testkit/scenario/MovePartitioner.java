@@ -6,6 +6,7 @@ import dev.fdrepair.testkit.sim.Simulation;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
@@ -62,6 +63,7 @@ public final class MovePartitioner implements SimulatedNetwork.LinkFilter {
   }
 
   private void advancePhase() {
+    int previousNode = leaderNode;
     int previousTerm = leaderTerm;
     List<Integer> previousVoters = voters;
     updateLeader();
@@ -73,9 +75,12 @@ public final class MovePartitioner implements SimulatedNetwork.LinkFilter {
       }
     } else if (phase == Phase.DELAYING_ISOLATION && hasElapsed) {
       enterPhase(
-          Phase.AWAITING_ELECTION, PARTITION_DURATION, chooseLeaderSide(random.nextInt(4) / 3));
+          Phase.AWAITING_ELECTION,
+          PARTITION_DURATION,
+          chooseLeaderSide(random.nextInt(4) / 3, leaderNode));
     } else if (phase == Phase.AWAITING_ELECTION && leaderTerm > previousTerm) {
-      enterPhase(Phase.SPLIT, PARTITION_DURATION, chooseLeaderSide((voters.size() - 1) / 2));
+      enterPhase(
+          Phase.SPLIT, PARTITION_DURATION, chooseLeaderSide((voters.size() - 1) / 2, previousNode));
     } else if (hasElapsed) {
       enterPhase(Phase.AWAITING_CHANGE, Duration.ZERO, Set.of());
     }
@@ -93,10 +98,16 @@ public final class MovePartitioner implements SimulatedNetwork.LinkFilter {
     }
   }
 
-  private Set<Integer> chooseLeaderSide(int followerCount) {
+  /** Leaves {@code formerLeader} with as many of the voters in its own list as possible. */
+  private Set<Integer> chooseLeaderSide(int followerCount, int formerLeader) {
+    List<Integer> formerVoters =
+        statusLookup.apply(formerLeader).map(GroupStatus::voters).orElse(List.of());
     List<Integer> followers = new ArrayList<>(voters);
     followers.remove(Integer.valueOf(leaderNode));
     Collections.shuffle(followers, random);
+    followers.sort(
+        Comparator.<Integer, Boolean>comparing(formerVoters::contains)
+            .thenComparing(node -> node == formerLeader));
     Set<Integer> side =
         new HashSet<>(followers.subList(0, Math.min(followerCount, followers.size())));
     side.add(leaderNode);

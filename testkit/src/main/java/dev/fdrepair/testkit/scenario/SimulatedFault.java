@@ -16,7 +16,7 @@ enum SimulatedFault {
   ONE_WAY_PARTITIONS,
   /**
    * A node is down until its replicas are rebuilt. A {@link MovePartitioner} then interrupts the
-   * return of one of them.
+   * return of one of them. Without a spare node and a short rebuild delay, this is {@link #KILL}.
    */
   PARTITIONS_DURING_MOVE,
   MESSAGE_LOSS,
@@ -52,8 +52,11 @@ enum SimulatedFault {
     return this == KILL || this == PAUSE || this == ISOLATION;
   }
 
-  /** Whether the fault destroys synced data, which the cluster tolerates on one node at a time. */
-  boolean destroysData() {
-    return compareTo(EMPTY_DISK) >= 0;
+  /**
+   * Whether the cluster must have recovered from the earlier faults. It tolerates the loss of
+   * synced data on one node at a time, and moves a replica only with a majority.
+   */
+  boolean needsRecoveredCluster() {
+    return this == PARTITIONS_DURING_MOVE || compareTo(EMPTY_DISK) >= 0;
   }
 }

@@ -128,7 +128,9 @@ final class SimulatedFaultInjector {
   private Runnable partitionDuringMove(int nodeId) {
     List<GroupId> groups = cluster.listGroups(nodeId);
     Runnable restart = killNode(nodeId);
-    if (groups.isEmpty() || cluster.getNodeCount() <= REPLICA_COUNT) {
+    if (groups.isEmpty()
+        || cluster.getNodeCount() <= REPLICA_COUNT
+        || cluster.getRebuildDelay().compareTo(MOVE_DURATION) > 0) {
       return restart;
     }
     GroupId group = groups.get(random.nextInt(groups.size()));
