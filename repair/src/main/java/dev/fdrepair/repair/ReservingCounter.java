@@ -39,7 +39,7 @@ final class ReservingCounter implements GroupCounter {
       long rowCopyCount) {
     static Footprint of(RepairPolicy policy) {
       return switch (policy) {
-        case GUARDED -> new Footprint(600, 600, 800, 300, 700, 2);
+        case GUARDED -> new Footprint(0, 0, 100, 0, 700, 0);
         case MERGE -> new Footprint(300, 40, 20, 300, 150, 0);
       };
     }

@@ -49,6 +49,11 @@ public interface Exchange {
   /** Returns the number of {@link #exchangeAll} and {@link #reduceAll} calls so far. */
   int getRoundCount();
 
+  /** Returns the time for which the worker's task has been blocked in rounds, or 0 if unknown. */
+  default long getWaitNanos() {
+    return 0;
+  }
+
   /** Returns the account from which this worker reserves whatever grows with the table. */
   default MemoryAccount getMemory() {
     return MemoryAccount.createUnlimited();

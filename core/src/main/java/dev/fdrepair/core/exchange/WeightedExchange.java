@@ -71,6 +71,11 @@ public final class WeightedExchange implements Exchange {
   }
 
   @Override
+  public long getWaitNanos() {
+    return delegate.getWaitNanos();
+  }
+
+  @Override
   public MemoryAccount getMemory() {
     return delegate.getMemory();
   }

@@ -1,6 +1,7 @@
 package dev.fdrepair.repair.collective;
 
 import com.google.common.primitives.Bytes;
+import com.google.common.primitives.Longs;
 import dev.fdrepair.core.exchange.Exchange;
 import dev.fdrepair.repair.wire.MessageReader;
 import dev.fdrepair.repair.wire.MessageWriter;
@@ -8,6 +9,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BinaryOperator;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 
 /**
  * Several independent reductions that share one round. All workers add the same reductions in the
@@ -17,6 +19,16 @@ import java.util.function.Supplier;
  * <p>A message holds one byte string for each reduction.
  */
 public final class ReductionBatch {
+  private static final Reduction<long[]> MAXIMUMS =
+      new Reduction<>(
+          new RecordCodec<>(
+              (values, writer) -> writer.writeList(Longs.asList(values), writer::writeVarint),
+              reader -> Longs.toArray(reader.readList(reader::readVarint))),
+          (left, right) ->
+              IntStream.range(0, left.length)
+                  .mapToLong(i -> Math.max(left[i], right[i]))
+                  .toArray());
+
   private final MessageWriter contributions = new MessageWriter();
   private final List<BinaryOperator<byte[]>> combiners = new ArrayList<>();
   private final List<byte[]> results = new ArrayList<>();
@@ -26,6 +38,17 @@ public final class ReductionBatch {
     Supplier<byte[]> result =
         addMessage(reduction.codec().encodeRecord(contribution), reduction::combineMessages);
     return () -> reduction.codec().decodeRecord(result.get());
+  }
+
+  /** Adds the element-wise maximum of the workers' equally long arrays of non-negative numbers. */
+  public Supplier<long[]> addMaximums(long... values) {
+    return addRecord(MAXIMUMS, values);
+  }
+
+  /** Adds whether any worker's {@code flag} is set. */
+  public Supplier<Boolean> addDisjunction(boolean flag) {
+    Supplier<long[]> maximums = addMaximums(flag ? 1 : 0);
+    return () -> maximums.get()[0] != 0;
   }
 
   /** Adds the concatenation of the workers' messages, which no worker decodes on their way. */

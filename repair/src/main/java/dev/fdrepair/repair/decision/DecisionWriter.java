@@ -75,8 +75,8 @@ record DecisionWriter(
     return new Explanation(phrase, List.of(rule.index()), summary.rowCount(), List.copyOf(values));
   }
 
-  /** Makes the rewrites of {@code choice}, and records their states for later iterations. */
-  void applyChoice(RowAssessment.Choice choice, int iteration) {
+  /** Records the states of the rewrites of {@code choice} for later iterations. */
+  void recordStates(RowAssessment.Choice choice, int iteration) {
     int row = choice.row().getIndex();
     for (CellRepair repair : choice.proposal().repairs()) {
       rewrites.setState(
@@ -91,7 +91,6 @@ record DecisionWriter(
                   ? repair.conflict().group().getDeterminant()
                   : RuleIndex.NONE));
     }
-    createRewrites(choice).applyTo(rules.getTable());
   }
 
   /** Any thread may call this. */

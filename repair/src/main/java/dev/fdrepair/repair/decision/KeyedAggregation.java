@@ -1,9 +1,18 @@
 package dev.fdrepair.repair.decision;
 
+import com.google.common.primitives.Bytes;
+import dev.fdrepair.core.Hashes;
 import dev.fdrepair.core.Value;
 import dev.fdrepair.core.exchange.Exchange;
+import dev.fdrepair.core.memory.MemoryAccount;
 import dev.fdrepair.repair.collective.RecordCodec;
 import dev.fdrepair.repair.collective.Reduction;
+import dev.fdrepair.repair.collective.ReductionBatch;
+import dev.fdrepair.repair.decision.model.Dispute;
+import dev.fdrepair.repair.spill.SlabPool;
+import dev.fdrepair.repair.spill.SpillableLongList;
+import dev.fdrepair.repair.spill.SpillableStringList;
+import dev.fdrepair.repair.wire.ByteSlice;
 import dev.fdrepair.repair.wire.MessageReader;
 import dev.fdrepair.repair.wire.MessageWriter;
 import dev.fdrepair.repair.wire.Outbox;
@@ -12,50 +21,272 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.function.BiConsumer;
 import java.util.function.BiFunction;
+import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
 
-/** Aggregates lists of records by key, where the result needs all of a key's records at once. */
-final class KeyedAggregation {
-  private KeyedAggregation() {}
+/**
+ * Aggregates lists of records by dispute over all batches and workers, where the result needs all
+ * of a dispute's records at once. Requests and replies are kept encoded, so that they can spill.
+ * The pass task owns an instance.
+ *
+ * <p>Few requests are <em>gathered</em> on all workers, within a reduction. Otherwise each goes to
+ * the owner of its key, in two rounds for each <em>key range</em>.
+ */
+final class KeyedAggregation<T> implements AutoCloseable {
+  /** A reduction of so many bytes takes less time than a further round. */
+  private static final int MAX_GATHERED_BYTES = 64 << 10;
 
-  private static final class OwnedKey<T> {
-    List<T> records = new ArrayList<>(2);
+  /** The heap that an owner needs for each byte of a request. */
+  private static final int HEAP_BYTES_PER_REQUEST_BYTE = 16;
+
+  private static final long MIN_RANGE_BYTES = 1 << 20;
+
+  private static final Reduction<Route> GATHER =
+      new Reduction<>(
+          new RecordCodec<>(
+              (route, writer) -> {
+                writer.writeVarint(route.rangeCount);
+                writer.writeValue(route.gatheredRequests);
+              },
+              reader -> new Route(reader.readInt(), reader.readValue())),
+          Route::combine);
+
+  /**
+   * How the requests are aggregated. Equal on all workers.
+   *
+   * @param gatheredRequests those of all workers, or null if they are too many
+   */
+  record Route(int rangeCount, @Nullable Value gatheredRequests) {
+    boolean isGathered() {
+      return gatheredRequests != null;
+    }
+
+    private Route combine(Route other) {
+      return new Route(
+          Math.max(rangeCount, other.rangeCount),
+          gatheredRequests == null
+                  || other.gatheredRequests == null
+                  || gatheredRequests.getLength() + other.gatheredRequests.getLength()
+                      > MAX_GATHERED_BYTES
+              ? null
+              : Value.wrap(
+                  Bytes.concat(gatheredRequests.getBytes(), other.gatheredRequests.getBytes())));
+    }
+  }
+
+  /** The encoded lists that have arrived for one key, and then their encoded aggregate. */
+  private static final class OwnedKey {
+    final List<ByteSlice> lists = new ArrayList<>(2);
+    ByteSlice reply = ByteSlice.EMPTY;
+  }
+
+  private final EngineContext context;
+  private final RecordCodec<List<T>> codec;
+  private final BiFunction<Value, List<T>, List<T>> aggregator;
+  private final SlabPool slabs;
+
+  /** A request is a key, followed by an encoded list as a byte string. */
+  private final SpillableStringList requests;
+
+  private final SpillableStringList replies;
+
+  // By request.
+  private final SpillableLongList keyHashes;
+  private final SpillableLongList replyIndexes;
+
+  /** The first request of each batch. */
+  private final IntArrayList batchStarts = new IntArrayList();
+
+  private long requestBytes;
+
+  /**
+   * Creates an aggregation without requests.
+   *
+   * @param aggregator may modify its list, whose order depends on the placement; thread-safe
+   */
+  KeyedAggregation(
+      EngineContext context,
+      RecordCodec<T> recordCodec,
+      BiFunction<Value, List<T>, List<T>> aggregator) {
+    this.context = context;
+    this.codec = recordCodec.toListCodec();
+    this.aggregator = aggregator;
+    slabs = context.slabs().openChild();
+    requests = new SpillableStringList(slabs);
+    replies = new SpillableStringList(slabs);
+    keyHashes = new SpillableLongList(slabs);
+    replyIndexes = new SpillableLongList(slabs);
   }
 
   /**
-   * Replaces each list by what {@code aggregator} returns, at the key's owner, for the records of
-   * all workers. It takes two rounds. Collective.
+   * Adds one request for each dispute of the next batch.
    *
-   * @param aggregator may modify its list, whose order depends on the placement
+   * @param emitter passes the records of the row with an index to its second argument
+   * @param combiner shortens a list without changing any aggregate that includes it
    */
-  static <T> void aggregateByKey(
-      Exchange exchange,
-      RecordCodec<List<T>> codec,
-      Map<Value, List<T>> recordsByKey,
-      BiFunction<Value, List<T>, List<T>> aggregator) {
+  void addBatch(
+      DisputeSet disputes,
+      BiConsumer<Integer, BiConsumer<Dispute, T>> emitter,
+      UnaryOperator<List<T>> combiner) {
+    batchStarts.add(requests.getSize());
+    List<List<T>> lists =
+        context.mapInParallel(disputes.getDisputes().size(), _ -> new ArrayList<>(2));
+    BiConsumer<Dispute, T> collector =
+        (dispute, record) -> {
+          List<T> records = lists.get(dispute.getIndex());
+          synchronized (records) {
+            records.add(record);
+          }
+        };
+    context.runInParallel(disputes.getRows().size(), row -> emitter.accept(row, collector));
+    context
+        .mapInParallel(
+            lists.size(),
+            index ->
+                encodeRequest(
+                    disputes.getDisputes().get(index).getId(), combiner.apply(lists.get(index))))
+        .forEach(this::addRequest);
+  }
+
+  /** Adds a record that belongs to no batch. */
+  void addRecord(Value disputeId, T record) {
+    addRequest(encodeRequest(disputeId, List.of(record)));
+  }
+
+  /** Adds the choice of the route for the requests so far to {@code reduction}. */
+  Supplier<Route> chooseRoute(ReductionBatch reduction) {
+    var writer = new MessageWriter();
+    for (int index = 0; requestBytes <= MAX_GATHERED_BYTES && index < requests.getSize(); index++) {
+      writer.writeRawBytes(requests.getString(index));
+    }
+    long rangeBytes = Math.max(MIN_RANGE_BYTES, context.getBatchBytes() / 2);
+    return reduction.addRecord(
+        GATHER,
+        new Route(
+            (int) (1 + HEAP_BYTES_PER_REQUEST_BYTE * requestBytes / rangeBytes),
+            requestBytes <= MAX_GATHERED_BYTES ? Value.wrap(writer.toByteArray()) : null));
+  }
+
+  /** Returns the route for the requests so far, in one round. Collective. */
+  Route chooseRoute() {
+    var reduction = new ReductionBatch();
+    Supplier<Route> route = chooseRoute(reduction);
+    reduction.reduceAll(context.exchange());
+    return route.get();
+  }
+
+  /** Answers all requests. Collective. */
+  void aggregateRequests(Route route) {
+    if (route.gatheredRequests != null) {
+      Map<Value, OwnedKey> keys = new HashMap<>();
+      var reader = new MessageReader(route.gatheredRequests.getBytes());
+      while (reader.hasRemaining()) {
+        var _ = readRequest(reader, keys);
+      }
+      for (int index = 0; index < requests.getSize(); index++) {
+        Value key = requests.getString(index).openReader().readNonNullValue();
+        addReply(index, aggregateLists(key, Objects.requireNonNull(keys.get(key))));
+      }
+    } else {
+      for (int range = 0; range < route.rangeCount; range++) {
+        aggregateRange(range, route.rangeCount);
+      }
+    }
+  }
+
+  /** Returns the aggregate for a dispute of {@code batch}. Any thread may call this. */
+  List<T> getResult(int batch, Dispute dispute) {
+    int reply = (int) replyIndexes.get(batchStarts.getInt(batch) + dispute.getIndex());
+    return codec.decoder().apply(replies.getString(reply).openReader());
+  }
+
+  @Override
+  public void close() {
+    slabs.releaseAll();
+  }
+
+  private void aggregateRange(int range, int rangeCount) {
+    Exchange exchange = context.exchange();
     var outbox = new Outbox(exchange);
-    recordsByKey.forEach((key, records) -> {
-      MessageWriter writer = outbox.getWriter(Reduction.getOwner(key, exchange));
-      writer.writeValue(key);
-      codec.encoder().accept(records, writer);
-    });
-    Map<Value, OwnedKey<T>> ownedKeys = new HashMap<>();
-    List<OwnedKey<T>> requests = new ArrayList<>();
-    var senders = new IntArrayList();
-    outbox.exchangeRecords((reader, sender) -> {
-      OwnedKey<T> owned =
-          ownedKeys.computeIfAbsent(reader.readNonNullValue(), _ -> new OwnedKey<>());
-      owned.records.addAll(codec.decoder().apply(reader));
-      requests.add(owned);
-      senders.add(sender);
-    });
-    ownedKeys.forEach((key, owned) -> owned.records = aggregator.apply(key, owned.records));
-    for (int i = 0; i < requests.size(); i++) {
-      codec.encoder().accept(requests.get(i).records, outbox.getWriter(senders.getInt(i)));
+    var sentRequests = new IntArrayList();
+    for (int index = 0; index < requests.getSize(); index++) {
+      if (Integer.remainderUnsigned((int) keyHashes.get(index), rangeCount) == range) {
+        sentRequests.add(index);
+        outbox
+            .getWriter(exchange.getOwner(keyHashes.get(index)))
+            .writeRawBytes(requests.getString(index));
+      }
+    }
+    try (MemoryAccount memory = context.memory().openChild()) {
+      Map<Value, OwnedKey> keys = new HashMap<>();
+      List<OwnedKey> receivedKeys = new ArrayList<>();
+      var senders = new IntArrayList();
+      MessageReader[] messages = outbox.exchangeMessages();
+      for (int sender = 0; sender < messages.length; sender++) {
+        ByteSlice message = messages[sender].readRemainingBytes();
+        memory.reserveBytes((long) HEAP_BYTES_PER_REQUEST_BYTE * message.getLength());
+        for (MessageReader reader = message.openReader(); reader.hasRemaining(); ) {
+          receivedKeys.add(readRequest(reader, keys));
+          senders.add(sender);
+        }
+      }
+      List<Map.Entry<Value, OwnedKey>> entries = List.copyOf(keys.entrySet());
+      context.runInParallel(
+          entries.size(),
+          index -> {
+            OwnedKey owned = entries.get(index).getValue();
+            owned.reply = aggregateLists(entries.get(index).getKey(), owned);
+          });
+      for (int index = 0; index < senders.size(); index++) {
+        outbox.getWriter(senders.getInt(index)).writeByteString(receivedKeys.get(index).reply);
+      }
     }
     // An owner replies in the order of the requests, so a reply does not repeat its key.
-    MessageReader[] replies = outbox.exchangeMessages();
-    recordsByKey.replaceAll(
-        (key, _) -> codec.decoder().apply(replies[Reduction.getOwner(key, exchange)]));
+    MessageReader[] messages = outbox.exchangeMessages();
+    sentRequests.forEach(
+        index -> addReply(index, messages[exchange.getOwner(keyHashes.get(index))].readSlice()));
+  }
+
+  private static OwnedKey readRequest(MessageReader reader, Map<Value, OwnedKey> keys) {
+    OwnedKey owned = keys.computeIfAbsent(reader.readNonNullValue(), _ -> new OwnedKey());
+    owned.lists.add(reader.readSlice());
+    return owned;
+  }
+
+  private ByteSlice aggregateLists(Value key, OwnedKey owned) {
+    List<T> records = new ArrayList<>();
+    for (ByteSlice list : owned.lists) {
+      records.addAll(codec.decoder().apply(list.openReader()));
+    }
+    return encodeList(aggregator.apply(key, records));
+  }
+
+  private ByteSlice encodeList(List<T> records) {
+    var writer = new MessageWriter();
+    codec.encoder().accept(records, writer);
+    return writer.asSlice();
+  }
+
+  private ByteSlice encodeRequest(Value key, List<T> records) {
+    var writer = new MessageWriter();
+    writer.writeValue(key);
+    writer.writeByteString(encodeList(records));
+    return writer.asSlice();
+  }
+
+  private void addRequest(ByteSlice request) {
+    requests.addString(request);
+    keyHashes.add(Hashes.mixBits(request.openReader().readValueBytes().hashBytes()));
+    replyIndexes.add(0);
+    requestBytes += request.getLength();
+  }
+
+  private void addReply(int requestIndex, ByteSlice reply) {
+    replyIndexes.set(requestIndex, replies.getSize());
+    replies.addString(reply);
   }
 }

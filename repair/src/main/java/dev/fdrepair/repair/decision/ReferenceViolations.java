@@ -1,8 +1,8 @@
 package dev.fdrepair.repair.decision;
 
 import com.google.common.collect.Iterables;
-import com.google.common.primitives.Ints;
 import dev.fdrepair.core.Value;
+import dev.fdrepair.core.memory.MemoryAccount;
 import dev.fdrepair.core.rules.Rule;
 import dev.fdrepair.repair.check.ReferenceMismatches;
 import dev.fdrepair.repair.count.Determinant;
@@ -14,6 +14,7 @@ import dev.fdrepair.repair.count.Grouping;
 import dev.fdrepair.repair.table.ChangeLog;
 import dev.fdrepair.repair.table.Snapshot;
 import dev.fdrepair.repair.table.WorkingTable;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -22,31 +23,45 @@ import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
-import java.util.TreeSet;
 import java.util.stream.IntStream;
 
 /** Finds the rows that contradict a reference table, whose groups the count sees as uniform. */
 final class ReferenceViolations {
-  private record SelectedRows(
+  private record ReferenceGroup(
       Determinant determinant, GroupKey key, GroupSummary summary, int[] rows)
       implements GroupRows {}
+
+  /** A group's key, summary and list of rows, and its entry in a map. */
+  private static final long BYTES_PER_GROUP = 400;
+
+  /** A row in a growing list, and in the sorted copy of that list. */
+  private static final long BYTES_PER_ROW = 16;
 
   private final WorkingTable table;
   private final GroupCounter counter;
   private final List<Determinant> determinants;
 
-  /** A superset of the snapshot's rows that contradict a reference table. */
-  private final BitSet snapshotRows = new BitSet();
+  /** Holds the groups that the latest call has returned. */
+  private final MemoryAccount memory;
 
-  ReferenceViolations(WorkingTable table, GroupCounter counter) {
-    this.table = table;
-    this.counter = counter;
+  /** A superset of the snapshot's rows that contradict a reference table. */
+  private final BitSet snapshotRows;
+
+  private ReferenceViolations(EngineContext context, BitSet snapshotRows) {
+    this.snapshotRows = snapshotRows;
+    table = context.getTable();
+    counter = context.counter();
+    memory = context.memory().openChild();
     determinants =
         counter.getDeterminants().stream()
             .filter(determinant ->
                 determinant.rules().stream().anyMatch(rule -> rule.referenceTable() != null))
             .toList();
+  }
+
+  static ReferenceViolations scanSnapshot(EngineContext context) {
+    WorkingTable table = context.getTable();
+    var snapshotRows = new BitSet();
     Snapshot snapshot = table.getSnapshot();
     for (Rule rule : table.getRuleSet().rules()) {
       for (int batch = 0;
@@ -57,6 +72,7 @@ final class ReferenceViolations {
             .forEach(row -> snapshotRows.set(firstRow + row));
       }
     }
+    return new ReferenceViolations(context, snapshotRows);
   }
 
   /**
@@ -67,32 +83,49 @@ final class ReferenceViolations {
     if (determinants.isEmpty()) {
       return groups;
     }
-    Map<GroupKey, Set<Integer>> rowsByKey = findRows();
+    memory.resizeTo(0);
+    Map<GroupKey, IntArrayList> rowsByKey = findRows();
     List<GroupRows> combined = new ArrayList<>();
     for (GroupRows group : groups) {
-      Set<Integer> rows = rowsByKey.get(group.key());
+      IntArrayList rows = rowsByKey.get(group.key());
       if (rows == null) {
         combined.add(group);
       } else {
-        rows.addAll(Ints.asList(group.rows()));
+        int[] selectedRows = group.rows();
+        memory.reserveBytes(BYTES_PER_ROW * selectedRows.length);
+        rows.addElements(rows.size(), selectedRows);
       }
     }
     Iterator<GroupSummary> summaries =
         counter.lookUpGroups(List.copyOf(rowsByKey.keySet())).iterator();
     rowsByKey.forEach((key, rows) ->
         combined.add(
-            new SelectedRows(
+            new ReferenceGroup(
                 Iterables.find(
                     determinants, determinant -> determinant.grouping().equals(key.grouping())),
                 key,
                 summaries.next(),
-                Ints.toArray(rows))));
+                sortDistinctRows(rows))));
     combined.sort(Comparator.comparingInt(group -> group.determinant().index()));
     return combined;
   }
 
-  private Map<GroupKey, Set<Integer>> findRows() {
-    Map<GroupKey, Set<Integer>> rowsByKey = new LinkedHashMap<>();
+  private static int[] sortDistinctRows(IntArrayList rows) {
+    int[] sortedRows = rows.toIntArray();
+    Arrays.sort(sortedRows);
+    return IntStream.range(0, sortedRows.length)
+        .filter(i -> i == 0 || sortedRows[i] != sortedRows[i - 1])
+        .map(i -> sortedRows[i])
+        .toArray();
+  }
+
+  private IntArrayList createRowList(GroupKey key) {
+    memory.reserveBytes(BYTES_PER_GROUP + key.values().stream().mapToInt(Value::getLength).sum());
+    return new IntArrayList(1);
+  }
+
+  private Map<GroupKey, IntArrayList> findRows() {
+    Map<GroupKey, IntArrayList> rowsByKey = new LinkedHashMap<>();
     for (Determinant determinant : determinants) {
       var columns = new BitSet();
       determinant.rules().forEach(rule -> rule.listColumns().forEach(columns::set));
@@ -106,7 +139,8 @@ final class ReferenceViolations {
             if (key != null
                 && Iterables.any(
                     determinant.rules(), rule -> contradictsReference(row, rule, key))) {
-              rowsByKey.computeIfAbsent(new GroupKey(grouping, key), _ -> new TreeSet<>()).add(row);
+              memory.reserveBytes(BYTES_PER_ROW);
+              rowsByKey.computeIfAbsent(new GroupKey(grouping, key), this::createRowList).add(row);
             }
           });
     }

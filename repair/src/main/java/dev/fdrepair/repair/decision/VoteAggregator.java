@@ -1,27 +1,19 @@
 package dev.fdrepair.repair.decision;
 
-import com.google.common.collect.Iterables;
-import com.google.common.collect.Lists;
 import dev.fdrepair.core.Value;
-import dev.fdrepair.core.exchange.Exchange;
 import dev.fdrepair.repair.collective.RecordCodec;
 import dev.fdrepair.repair.decision.model.Conflict;
 import dev.fdrepair.repair.decision.model.Dispute;
-import dev.fdrepair.repair.decision.model.DisputedRow;
-import dev.fdrepair.repair.decision.model.InferenceParameters;
 import dev.fdrepair.repair.decision.model.Parameter;
-import dev.fdrepair.repair.decision.model.RuleIndex;
 import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
-import java.util.function.Function;
+import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** Gives each dispute to the value of the row that has the greatest lead. */
-record VoteAggregator(RuleIndex rules, InferenceParameters parameters, Exchange exchange) {
+final class VoteAggregator implements AutoCloseable {
   /** Leads are rounded to this many parts of 1, so that equal evidence is a tie. */
   private static final double LEAD_SCALE = 1024;
 
@@ -31,21 +23,31 @@ record VoteAggregator(RuleIndex rules, InferenceParameters parameters, Exchange 
   private static final Comparator<Vote> ORDER =
       Comparator.<Vote>comparingLong(vote -> -vote.scaledLead()).thenComparingLong(Vote::rowHash);
 
-  private static final RecordCodec<List<Vote>> CODEC =
-      new RecordCodec<Vote>(
-              (vote, writer) -> {
-                writer.writeValue(vote.value());
-                writer.writeSignedVarint(vote.scaledLead());
-                writer.writeFixedLong(vote.rowHash());
-              },
-              reader ->
-                  new Vote(reader.readValue(), reader.readSignedVarint(), reader.readFixedLong()))
-          .toListCodec();
+  private static final RecordCodec<Vote> CODEC =
+      new RecordCodec<>(
+          (vote, writer) -> {
+            writer.writeValue(vote.value());
+            writer.writeSignedVarint(vote.scaledLead());
+            writer.writeFixedLong(vote.rowHash());
+          },
+          reader ->
+              new Vote(reader.readValue(), reader.readSignedVarint(), reader.readFixedLong()));
 
   private record Vote(@Nullable Value value, long scaledLead, long rowHash) {
     double getLead() {
       return scaledLead / LEAD_SCALE;
     }
+  }
+
+  /** A dispute all of whose rows have voted. */
+  private record Ballot(Dispute dispute, Vote winner, double margin) {}
+
+  private final EngineContext context;
+  private final KeyedAggregation<Vote> aggregation;
+
+  VoteAggregator(EngineContext context) {
+    this.context = context;
+    aggregation = new KeyedAggregation<>(context, CODEC, (_, votes) -> selectTopVotes(votes));
   }
 
   /** Returns the log odds by which a row with {@code lead} has lost the decided {@code dispute}. */
@@ -58,41 +60,51 @@ record VoteAggregator(RuleIndex rules, InferenceParameters parameters, Exchange 
             / 2;
   }
 
+  /** Adds the votes of the next batch, whose rows have {@code assessments}. */
+  void addBatch(DisputeSet disputes, List<RowAssessment> assessments) {
+    aggregation.addBatch(
+        disputes,
+        (index, collector) -> castVotes(assessments.get(index), collector),
+        VoteAggregator::selectTopVotes);
+  }
+
+  /** Collective. There are about as many votes as sides, which took {@code sideRoute}. */
+  void countVotes(KeyedAggregation.Route sideRoute) {
+    aggregation.aggregateRequests(sideRoute.isGathered() ? aggregation.chooseRoute() : sideRoute);
+  }
+
   /**
-   * Sets the verdict of each dispute that is clear enough, in two rounds. Collective.
+   * Returns the verdict of each dispute of {@code batch} by index, or null if it is not yet clear.
    *
    * @param defersColumns whether a group's close columns wait for its clearest one
    */
-  void decideDisputes(DisputeSet disputes, List<RowAssessment> assessments, boolean defersColumns) {
+  Dispute.@Nullable Verdict[] listVerdicts(int batch, DisputeSet disputes, boolean defersColumns) {
+    var verdicts = new Dispute.@Nullable Verdict[disputes.getDisputes().size()];
+    context.runInParallel(
+        disputes.getDisputesByGroup().size(),
+        group -> {
+          List<Ballot> contested = new ArrayList<>();
+          for (Dispute dispute : disputes.getDisputesByGroup().get(group)) {
+            List<Vote> votes = aggregation.getResult(batch, dispute);
+            if (dispute.isPrescribed()) {
+              verdicts[dispute.getIndex()] = dispute.getVerdict();
+            } else if (votes.isEmpty()) {
+              verdicts[dispute.getIndex()] =
+                  new Dispute.Verdict(dispute.getGroup().getPluralityValue(dispute.getColumn()), 0);
+            } else if (!dispute.hasUnreadMajority()) {
+              // Any vote against an unread majority is close enough for the next iteration to read
+              // it.
+              contested.add(new Ballot(dispute, votes.getFirst(), computeTopMargin(votes)));
+            }
+          }
+          decideColumns(contested, defersColumns, verdicts);
+        });
+    return verdicts;
+  }
 
-    Map<Value, List<Vote>> votesByDispute = new LinkedHashMap<>();
-    for (Dispute dispute : disputes.getDisputes()) {
-      votesByDispute.put(dispute.getId(), List.of());
-    }
-    assessments.forEach(assessment -> castVotes(assessment, votesByDispute));
-    KeyedAggregation.aggregateByKey(
-        exchange, CODEC, votesByDispute, (_, votes) -> selectTopVotes(votes));
-    Function<Dispute, List<Vote>> votes =
-        dispute -> Objects.requireNonNull(votesByDispute.get(dispute.getId()));
-    for (List<Dispute> group : disputes.getDisputesByGroup()) {
-      List<Dispute> contested = new ArrayList<>();
-      for (Dispute dispute : group) {
-        if (dispute.isPrescribed()) {
-          continue;
-        }
-        if (dispute.hasUnreadMajority() || votes.apply(dispute).isEmpty()) {
-          // Any vote against an unread majority is close enough for the next iteration to read it.
-          dispute.setVerdict(
-              votes.apply(dispute).isEmpty()
-                  ? new Dispute.Verdict(
-                      dispute.getGroup().getPluralityValue(dispute.getColumn()), 0)
-                  : null);
-        } else {
-          contested.add(dispute);
-        }
-      }
-      decideColumns(contested, votes, defersColumns);
-    }
+  @Override
+  public void close() {
+    aggregation.close();
   }
 
   /**
@@ -100,38 +112,33 @@ record VoteAggregator(RuleIndex rules, InferenceParameters parameters, Exchange 
    * that lose the clearest column then no longer vote, so that the values come from one record.
    */
   private void decideColumns(
-      List<Dispute> contested, Function<Dispute, List<Vote>> votes, boolean defersColumns) {
-
-    contested.sort(Comparator.comparingDouble(dispute -> -computeTopMargin(votes.apply(dispute))));
-    for (Dispute dispute : contested) {
-      Vote winner = votes.apply(dispute).getFirst();
+      List<Ballot> contested, boolean defersColumns, Dispute.@Nullable Verdict[] verdicts) {
+    contested.sort(Comparator.comparingDouble(ballot -> -ballot.margin()));
+    for (Ballot ballot : contested) {
+      Vote winner = ballot.winner();
       boolean mayMixRecords =
-          defersColumns
-              && winner.rowHash() != votes.apply(contested.getFirst()).getFirst().rowHash();
+          defersColumns && winner.rowHash() != contested.getFirst().winner().rowHash();
       if (!mayMixRecords
-          || computeTopMargin(votes.apply(dispute))
-              >= parameters.get(Parameter.MIXED_RECORD_MARGIN)) {
-        dispute.setVerdict(new Dispute.Verdict(winner.value(), winner.getLead()));
+          || ballot.margin() >= context.parameters().get(Parameter.MIXED_RECORD_MARGIN)) {
+        verdicts[ballot.dispute().getIndex()] =
+            new Dispute.Verdict(winner.value(), winner.getLead());
       }
     }
   }
 
-  private void castVotes(RowAssessment assessment, Map<Value, List<Vote>> votesByDispute) {
-    DisputedRow row = assessment.getRow();
-    for (int index = 0; index < assessment.getConflicts().size(); index++) {
+  private static void castVotes(RowAssessment assessment, BiConsumer<Dispute, Vote> collector) {
+    for (int index = 0;
+        assessment.isComplete() && index < assessment.getConflicts().size();
+        index++) {
       Conflict conflict = assessment.getConflicts().get(index);
       Dispute dispute = conflict.getDispute();
-      double lead = assessment.getLead(index);
       if (!dispute.hasUnreadMajority() || assessment.challengesMajority(index)) {
-        var vote =
+        collector.accept(
+            dispute,
             new Vote(
                 conflict.own().value(),
-                Math.round(lead * LEAD_SCALE),
-                rules.getTable().hashPrimaryKey(row.getIndex()));
-        votesByDispute.merge(
-            dispute.getId(),
-            List.of(vote),
-            (left, right) -> selectTopVotes(Lists.newArrayList(Iterables.concat(left, right))));
+                Math.round(assessment.getLead(index) * LEAD_SCALE),
+                assessment.getRow().hashPrimaryKey()));
       }
     }
   }

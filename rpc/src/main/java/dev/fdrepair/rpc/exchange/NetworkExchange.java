@@ -70,7 +70,7 @@ public final class NetworkExchange implements Exchange, AutoCloseable {
     mailbox.close(reason);
   }
 
-  /** Returns the time for which the worker's task has been blocked in rounds. */
+  @Override
   public long getWaitNanos() {
     return mailbox.getWaitNanos();
   }

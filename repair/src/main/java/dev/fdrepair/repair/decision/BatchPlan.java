@@ -1,0 +1,80 @@
+package dev.fdrepair.repair.decision;
+
+import dev.fdrepair.core.Value;
+import dev.fdrepair.repair.decision.model.RuleIndex;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntList;
+import java.util.function.IntUnaryOperator;
+
+/**
+ * Divides one worker's rows into batches whose objects fit the memory budget. An <em>entry</em> is
+ * one row in one violating group; a row's entries are adjacent and belong to one batch.
+ *
+ * @param starts the first entry of each batch, followed by the number of entries
+ */
+record BatchPlan(IntList starts, long bytesPerEntry) {
+  /**
+   * The row, group, disputes, lookups and search result of an entry, without the bytes of cells.
+   * {@code PassMemoryTest} compares this estimate with the live heap.
+   */
+  private static final long OBJECT_BYTES_PER_ENTRY = 2000;
+
+  /** A cell is in the row, in the summary of its group and in a side of its dispute. */
+  private static final long CELL_COPY_COUNT = 3;
+
+  /** Bounds the number of batches, each of which takes its own rounds. */
+  private static final long MIN_BATCH_BYTES = 1 << 20;
+
+  private static final int MAX_SAMPLED_ROW_COUNT = 64;
+
+  /** Plans the entries below {@code entryCount}, whose rows {@code rowsByEntry} returns. */
+  static BatchPlan planBatches(
+      EngineContext context, int entryCount, IntUnaryOperator rowsByEntry) {
+    int sampleSize = Math.min(entryCount, MAX_SAMPLED_ROW_COUNT);
+    long cellBytes = 0;
+    for (long index = 0; index < sampleSize; index++) {
+      cellBytes +=
+          countCellBytes(
+              context.rules(), rowsByEntry.applyAsInt((int) (index * entryCount / sampleSize)));
+    }
+    long bytesPerEntry =
+        OBJECT_BYTES_PER_ENTRY + CELL_COPY_COUNT * cellBytes / Math.max(1, sampleSize);
+    long batchSize =
+        Math.ceilDiv(Math.max(MIN_BATCH_BYTES, context.getBatchBytes()), bytesPerEntry);
+    var starts = IntArrayList.of(0);
+    while (starts.topInt() < entryCount) {
+      int end = (int) Math.min(entryCount, starts.topInt() + batchSize);
+      while (end < entryCount && rowsByEntry.applyAsInt(end) == rowsByEntry.applyAsInt(end - 1)) {
+        end++;
+      }
+      starts.add(end);
+    }
+    return new BatchPlan(starts, bytesPerEntry);
+  }
+
+  int getBatchCount() {
+    return starts.size() - 1;
+  }
+
+  /** Returns the first entry of {@code batch}. The batches beyond this worker's last are empty. */
+  int getStart(int batch) {
+    return starts.getInt(Math.min(batch, getBatchCount()));
+  }
+
+  long getByteCount(int batch) {
+    return bytesPerEntry * (getStart(batch + 1) - getStart(batch));
+  }
+
+  /** A row's objects hold few of its cells, so only the longest one under a rule counts. */
+  private static int countCellBytes(RuleIndex rules, int row) {
+    int maxLength = 0;
+    for (int column = 0; column < rules.getColumnCount(); column++) {
+      if (rules.getDeterminantsOf(column).length + rules.getDeterminantsWithInput(column).length
+          > 0) {
+        Value cell = rules.getTable().getValue(row, column);
+        maxLength = Math.max(maxLength, cell == null ? 0 : cell.getLength());
+      }
+    }
+    return maxLength;
+  }
+}

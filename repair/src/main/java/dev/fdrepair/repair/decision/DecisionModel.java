@@ -1,0 +1,9 @@
+package dev.fdrepair.repair.decision;
+
+import dev.fdrepair.repair.decision.cost.CostFunction;
+import dev.fdrepair.repair.decision.cost.HarmModel;
+import dev.fdrepair.repair.decision.statistics.TableSample;
+
+/** What the engine has learned about a table. Equal on all workers, and thread-safe. */
+record DecisionModel(
+    TableSample sample, HarmModel harms, CostFunction costs, DecisionWriter writer) {}

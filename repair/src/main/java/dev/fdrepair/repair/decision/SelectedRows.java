@@ -1,0 +1,155 @@
+package dev.fdrepair.repair.decision;
+
+import com.google.common.collect.Lists;
+import dev.fdrepair.core.Value;
+import dev.fdrepair.core.memory.MemoryAccount;
+import dev.fdrepair.repair.count.GroupRows;
+import dev.fdrepair.repair.decision.model.Dispute;
+import dev.fdrepair.repair.decision.model.DisputedRow;
+import dev.fdrepair.repair.decision.model.Group;
+import dev.fdrepair.repair.decision.model.RuleIndex;
+import dev.fdrepair.repair.decision.statistics.Sources;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The rows that a count has selected on this worker, as one number per row and group. Only one
+ * batch of them exists as objects at a time. The pass task owns it.
+ */
+final class SelectedRows implements AutoCloseable {
+  private final EngineContext context;
+  private final List<GroupRows> groups;
+
+  /** Each entry is a row above the index of one of its groups. Ascending. */
+  private final long[] entries;
+
+  private final BatchPlan plan;
+  private final MemoryAccount memory;
+  private int loadedBatch = -1;
+  private @Nullable DisputeSet loadedDisputes;
+
+  private SelectedRows(
+      EngineContext context,
+      List<GroupRows> groups,
+      long[] entries,
+      BatchPlan plan,
+      MemoryAccount memory) {
+    this.context = context;
+    this.groups = groups;
+    this.entries = entries;
+    this.plan = plan;
+    this.memory = memory;
+  }
+
+  /** Takes distinct {@code groups}, ordered by determinant. */
+  static SelectedRows indexRows(EngineContext context, List<GroupRows> groups) {
+    MemoryAccount memory = context.memory().openChild();
+    var entryList = new LongArrayList();
+    for (int group = 0; group < groups.size(); group++) {
+      int[] rows = groups.get(group).rows();
+      long requiredBytes = 2L * Long.BYTES * (entryList.size() + rows.length);
+      if (requiredBytes > memory.getReservedBytes()) {
+        memory.resizeTo(requiredBytes + requiredBytes / 4);
+      }
+      for (int row : rows) {
+        entryList.add(((long) row << Integer.SIZE) | group);
+      }
+    }
+    long[] entries = entryList.toLongArray();
+    Arrays.sort(entries);
+    memory.resizeTo((long) Long.BYTES * entries.length);
+    BatchPlan plan =
+        BatchPlan.planBatches(context, entries.length, entry -> getRow(entries[entry]));
+    return new SelectedRows(context, groups, entries, plan, memory);
+  }
+
+  int getBatchCount() {
+    return plan.getBatchCount();
+  }
+
+  /**
+   * Returns the rows and disputes of {@code batch}, and releases those of any other batch. Each
+   * load of a batch has the same disputes in the same order.
+   */
+  DisputeSet loadBatch(int batch, Sources sources) {
+    if (loadedDisputes == null || loadedBatch != batch) {
+      loadedDisputes = null;
+      memory.resizeTo((long) Long.BYTES * entries.length + plan.getByteCount(batch));
+      loadedDisputes = readEntries(plan.getStart(batch), plan.getStart(batch + 1), sources);
+      loadedBatch = batch;
+    }
+    return loadedDisputes;
+  }
+
+  @Override
+  public void close() {
+    memory.close();
+  }
+
+  private DisputeSet readEntries(int start, int end, Sources sources) {
+    var rowStarts = new IntArrayList();
+    var groupSet = new BitSet();
+    for (int entry = start; entry < end; entry++) {
+      groupSet.set((int) entries[entry]);
+      if (entry == start || getRow(entries[entry]) != getRow(entries[entry - 1])) {
+        rowStarts.add(entry);
+      }
+    }
+    rowStarts.add(end);
+    int[] groupIndexes = groupSet.stream().toArray();
+    List<GroupDisputes> batchGroups =
+        context.mapInParallel(
+            groupIndexes.length, index -> createDisputes(groups.get(groupIndexes[index])));
+    List<DisputedRow> rows =
+        context.mapInParallel(
+            rowStarts.size() - 1,
+            index -> {
+              var row =
+                  new DisputedRow(
+                      context.rules(),
+                      context.rewrites(),
+                      getRow(entries[rowStarts.getInt(index)]));
+              for (int entry = rowStarts.getInt(index);
+                  entry < rowStarts.getInt(index + 1);
+                  entry++) {
+                GroupDisputes group =
+                    batchGroups.get(Arrays.binarySearch(groupIndexes, (int) entries[entry]));
+                row.addGroup(group.group());
+                group.disputes().forEach(row::addDispute);
+              }
+              row.setSourceMask(sources.findMask(row));
+              return row;
+            });
+    return DisputeSet.numberDisputes(Lists.transform(batchGroups, GroupDisputes::disputes), rows);
+  }
+
+  private record GroupDisputes(Group group, List<Dispute> disputes) {}
+
+  private GroupDisputes createDisputes(GroupRows groupRows) {
+    RuleIndex rules = context.rules();
+    int determinant = groupRows.determinant().index();
+    var group = new Group(determinant, groupRows.key(), groupRows.summary());
+    List<Dispute> disputes = new ArrayList<>(1);
+    for (int column : rules.getDependents(determinant)) {
+      Value reference = rules.findReferenceValue(group, column);
+      if (group.getSummary().isViolated(column)
+          || (reference != null && group.countRows(column, reference) == 0)) {
+        var dispute = new Dispute(rules, group, column);
+        if (reference != null) {
+          dispute.prescribeValue(reference);
+        }
+        disputes.add(dispute);
+      }
+    }
+    return new GroupDisputes(group, disputes);
+  }
+
+  private static int getRow(long entry) {
+    return (int) (entry >>> Integer.SIZE);
+  }
+}

@@ -1,0 +1,208 @@
+package dev.fdrepair.repair.decision;
+
+import com.google.common.collect.Iterables;
+import com.google.common.primitives.Ints;
+import dev.fdrepair.core.Value;
+import dev.fdrepair.core.memory.MemoryAccount;
+import dev.fdrepair.repair.count.GroupKey;
+import dev.fdrepair.repair.count.GroupRows;
+import dev.fdrepair.repair.decision.cost.CostFunction;
+import dev.fdrepair.repair.decision.model.Dispute;
+import dev.fdrepair.repair.decision.model.DisputedRow;
+import dev.fdrepair.repair.decision.model.Group;
+import dev.fdrepair.repair.decision.model.Parameter;
+import dev.fdrepair.repair.decision.model.RuleIndex;
+import dev.fdrepair.repair.decision.model.Support;
+import dev.fdrepair.repair.decision.statistics.ErrorCounts;
+import dev.fdrepair.repair.decision.statistics.MinorityCells;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.IntUnaryOperator;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Repairs the rows that lose to unread majorities by a decisive margin, which are most dirty rows.
+ * It uses the engine's search and cost function, but no vote, so a row's objects live only for as
+ * long as it waits for lookups.
+ */
+record UnambiguousRepairPhase(
+    EngineContext context, CostFunction costs, DecisionWriter writer, MinorityCells cells) {
+  /**
+   * What the phase has learned on this worker.
+   *
+   * @param errorCounts the errors that its rewrites correct
+   * @param groupsToLoad the groups whose majority a row has challenged
+   */
+  record Result(ErrorCounts errorCounts, GroupKeySet groupsToLoad) {}
+
+  /** What remains of a row once its search is complete. */
+  private record Outcome(
+      DecisionWriter.@Nullable RowRewrites rewrites, List<GroupKey> groupsToLoad) {}
+
+  /** Makes the rewrites. Collective. */
+  Result repairRows() {
+    try (MemoryAccount memory = context.memory().openChild();
+        var pending = new PendingRewrites(context)) {
+      BatchPlan plan =
+          BatchPlan.planBatches(
+              context,
+              cells.getFirstEntry(cells.getRowCount()),
+              entry -> cells.getRow(findPosition(cells::getFirstEntry, entry)));
+      long batchCount =
+          context.exchange().reduceLongs(new long[] {plan.getBatchCount()}, Math::max)[0];
+      var result = new Result(new ErrorCounts(), new GroupKeySet(context));
+      for (int batch = 0; batch < batchCount; batch++) {
+        memory.resizeTo(plan.getByteCount(batch));
+        for (Outcome outcome :
+            evaluateRows(findStartPosition(plan, batch), findStartPosition(plan, batch + 1))) {
+          if (outcome != null) {
+            outcome.groupsToLoad.forEach(result.groupsToLoad::addKey);
+            DecisionWriter.RowRewrites rewrites = outcome.rewrites;
+            if (rewrites != null) {
+              result.errorCounts.addErrors(
+                  rewrites::getOldValue, rewrites.getColumns(), rewrites.sourceMask());
+              pending.addRow(rewrites);
+            }
+          }
+        }
+      }
+      pending.applyRewrites();
+      return result;
+    }
+  }
+
+  /** Returns the outcome of each position from {@code start} to before {@code end}. Collective. */
+  private @Nullable Outcome[] evaluateRows(int start, int end) {
+    var outcomes = new @Nullable Outcome[end - start];
+    List<RowAssessment> waiting = new ArrayList<>();
+    List<@Nullable RowAssessment> assessments =
+        context.<@Nullable RowAssessment>mapInParallel(
+            outcomes.length,
+            index -> {
+              RowAssessment assessment = createAssessment(start + index);
+              if (assessment != null) {
+                assessment.advanceSearch();
+                if (!assessment.isComplete()) {
+                  return assessment;
+                }
+                outcomes[index] = createOutcome(assessment, start + index);
+              }
+              return null;
+            });
+    assessments.stream().filter(Objects::nonNull).forEach(waiting::add);
+    assessments.clear();
+    new SearchRunner(context)
+        .completeSearches(
+            waiting,
+            getMaxLookupBatchCount(),
+            assessment -> {
+              int position = findPosition(cells::getRow, assessment.getRow().getIndex());
+              outcomes[position - start] = createOutcome(assessment, position);
+            });
+    return outcomes;
+  }
+
+  private Outcome createOutcome(RowAssessment assessment, int position) {
+    List<GroupKey> groupsToLoad = assessment.listChallengedGroups();
+    RowAssessment.Choice choice = assessment.findClearChoice();
+    return new Outcome(
+        choice == null || !leavesTiedGroups(choice, position)
+            ? null
+            : writer.createRewrites(choice),
+        groupsToLoad);
+  }
+
+  private int getMaxLookupBatchCount() {
+    return (int) context.parameters().get(Parameter.MAX_LOOKUP_BATCHES);
+  }
+
+  private int findStartPosition(BatchPlan plan, int batch) {
+    return batch < plan.getBatchCount()
+        ? findPosition(cells::getFirstEntry, plan.getStart(batch))
+        : cells.getRowCount();
+  }
+
+  /** Returns the last position at which the ascending {@code function} is at most {@code value}. */
+  private int findPosition(IntUnaryOperator function, int value) {
+    int low = 0;
+    for (int high = cells.getRowCount() - 1; low < high; ) {
+      int middle = (low + high + 1) >>> 1;
+      if (function.applyAsInt(middle) <= value) {
+        low = middle;
+      } else {
+        high = middle - 1;
+      }
+    }
+    return low;
+  }
+
+  /**
+   * Returns null if the row needs a vote, because it has only ties or a reference table applies.
+   */
+  private @Nullable RowAssessment createAssessment(int position) {
+    RuleIndex rules = context.rules();
+    var row = new DisputedRow(rules, context.rewrites(), cells.getRow(position));
+    row.setSourceMask(costs.getErrorModel().getSources().findMask(row));
+    Group group = null;
+    for (int entry = cells.getFirstEntry(position);
+        entry < cells.getFirstEntry(position + 1);
+        entry++) {
+      GroupRows counted = cells.getGroup(entry);
+      int determinant = counted.determinant().index();
+      int column = cells.getColumn(entry);
+      if (group == null || group.getDeterminant() != determinant) {
+        group = new Group(determinant, counted.key(), counted.summary());
+        row.addGroup(group);
+      }
+      Value value = cells.getValue(entry);
+      row.cacheValue(column, value);
+      Support own = group.getCountedSupport(column, value).withSource(row.getSourceMask());
+      if (row.getTimeline().hasNewLoadedValue(determinant, column)) {
+        own = own.asLoadedChange();
+      }
+      var dispute = new Dispute(rules, group, column);
+      dispute.setSides(
+          List.of(
+              new Dispute.Side(
+                  value,
+                  row.getTimeline().needsVote(determinant, column)
+                      ? row.createSupport(determinant, column)
+                      : own)),
+          context.parameters());
+      if (dispute.getRule().referenceTable() != null) {
+        return null;
+      }
+      if (dispute.hasUnreadMajority()) {
+        row.addDispute(dispute);
+      }
+    }
+    return row.getDisputes().isEmpty()
+        ? null
+        : new RowAssessment(context, costs, row, false, getMaxLookupBatchCount());
+  }
+
+  /**
+   * In a large table, unrelated rows have the same mistyped key. Their ties end when they get the
+   * right ones.
+   */
+  private boolean leavesTiedGroups(RowAssessment.Choice choice, int position) {
+    for (int entry = cells.getFirstEntry(position);
+        entry < cells.getFirstEntry(position + 1);
+        entry++) {
+      int determinant = cells.getGroup(entry).determinant().index();
+      int column = cells.getColumn(entry);
+      if (!Iterables.any(
+              choice.row().getDisputes(),
+              dispute ->
+                  dispute.getGroup().getDeterminant() == determinant
+                      && dispute.getColumn() == column)
+          && !Iterables.any(
+              choice.proposal().repairs(),
+              repair -> Ints.contains(context.rules().getInputs(determinant), repair.column()))) {
+        return false;
+      }
+    }
+    return true;
+  }
+}

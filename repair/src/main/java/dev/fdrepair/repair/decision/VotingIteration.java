@@ -1,0 +1,342 @@
+package dev.fdrepair.repair.decision;
+
+import com.google.common.collect.Iterables;
+import com.google.common.collect.Lists;
+import com.google.common.primitives.Longs;
+import dev.fdrepair.core.table.Decision;
+import dev.fdrepair.repair.collective.ReductionBatch;
+import dev.fdrepair.repair.decision.model.Dispute;
+import dev.fdrepair.repair.decision.model.DisputedRow;
+import dev.fdrepair.repair.decision.model.Group;
+import dev.fdrepair.repair.decision.model.Parameter;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One iteration over the violations that remain. It makes three passes over the batches of selected
+ * rows: to add up the support, to search and vote, and to repair. The third repeats the searches of
+ * the losing rows, unless every worker has only one batch. The pass task owns an instance, and
+ * every method but the accessors is collective.
+ */
+final class VotingIteration implements AutoCloseable {
+  /** A repair names a group that it violates if the group has at most so many rows. */
+  private static final int MAX_PREFETCHED_ROW_COUNT = 64;
+
+  /** In so many iterations, a row that wins one dispute gives up no key and no edit in another. */
+  private static final int DEFERRING_ITERATION_COUNT = 2;
+
+  /** Of a majority with more rows, about so many search and vote. The others only add support. */
+  private static final int VOTER_SAMPLE_SIZE = 256;
+
+  /**
+   * The state of all workers at the start of the iteration.
+   *
+   * @param hasProgress whether the previous iteration has changed or requested anything
+   * @param hasNewChange whether a selected row has changed since the last pass
+   * @param hasNonVoter whether a selected row is outside the sample of its majorities
+   */
+  record Status(
+      boolean hasProgress,
+      boolean hasDispute,
+      boolean hasExactDispute,
+      boolean hasNewChange,
+      boolean hasNonVoter,
+      int batchCount,
+      long[] editFilter,
+      KeyedAggregation.Route route) {}
+
+  /** This worker's result, besides its rewrites. */
+  static final class Result {
+    final GroupKeySet groupsToLoad;
+    final List<Decision> withheldDecisions = new ArrayList<>();
+    boolean hasDeferredRow;
+
+    Result(EngineContext context) {
+      groupsToLoad = new GroupKeySet(context);
+    }
+  }
+
+  /** A batch with one assessment for each row. */
+  private record AssessedBatch(DisputeSet disputes, List<RowAssessment> assessments) {}
+
+  private final EngineContext context;
+  private final DecisionModel model;
+  private final int iteration;
+  private final SelectedRows rows;
+  private final SupportAggregator supports;
+  private final SearchRunner searches;
+
+  VotingIteration(EngineContext context, DecisionModel model, int iteration, SelectedRows rows) {
+    this.context = context;
+    this.model = model;
+    this.iteration = iteration;
+    this.rows = rows;
+    supports = new SupportAggregator(context);
+    searches = new SearchRunner(context);
+  }
+
+  /** Reads the selected rows, and returns the status in one round. */
+  Status shareStatus(boolean hasProgress) {
+    long[] editFilter = new long[OverruledEdits.FILTER_LENGTH];
+    boolean hasDispute = false;
+    boolean hasExactDispute = false;
+    boolean hasNewChange = false;
+    boolean hasNonVoter = false;
+    for (int batch = 0; batch < rows.getBatchCount(); batch++) {
+      DisputeSet disputes = loadBatch(batch);
+      supports.addBatch(disputes);
+      OverruledEdits.addDisputedEdits(disputes, editFilter);
+      hasDispute |= !disputes.getDisputes().isEmpty();
+      hasExactDispute |=
+          Iterables.any(disputes.getDisputes(), dispute -> !dispute.getRule().isApproximate());
+      hasNewChange |= Iterables.any(disputes.getRows(), row -> row.getTimeline().hasNewChange());
+      hasNonVoter |= !Iterables.all(disputes.getRows(), this::isVoter);
+    }
+    var reduction = new ReductionBatch();
+    Supplier<Boolean> anyProgress = reduction.addDisjunction(hasProgress);
+    Supplier<Boolean> anyDispute = reduction.addDisjunction(hasDispute);
+    Supplier<Boolean> anyExactDispute = reduction.addDisjunction(hasExactDispute);
+    Supplier<Boolean> anyNewChange = reduction.addDisjunction(hasNewChange);
+    Supplier<Boolean> anyNonVoter = reduction.addDisjunction(hasNonVoter);
+    Supplier<long[]> batchCount = reduction.addMaximums(rows.getBatchCount());
+    Supplier<long[]> sharedFilter = reduction.addMaximums(editFilter);
+    Supplier<KeyedAggregation.Route> route = supports.getAggregation().chooseRoute(reduction);
+    reduction.reduceAll(context.exchange());
+    return new Status(
+        anyProgress.get(),
+        anyDispute.get(),
+        anyExactDispute.get(),
+        anyNewChange.get(),
+        anyNonVoter.get(),
+        (int) batchCount.get()[0],
+        sharedFilter.get(),
+        route.get());
+  }
+
+  /** Searches, votes and rewrites. */
+  Result decideDisputes(Status status, ProtectedDetachLimit detachLimit) {
+    KeyedAggregation.Route route = aggregateSupport(status);
+    endPhase("support");
+    var result = new Result(context);
+    try (var votes = new VoteAggregator(context);
+        var pending = new PendingRewrites(context)) {
+      AssessedBatch onlyBatch = null;
+      for (int batch = 0; batch < status.batchCount; batch++) {
+        DisputeSet disputes = loadSides(batch, result);
+        AssessedBatch assessed = searchRows(disputes, status, this::isVoter);
+        votes.addBatch(disputes, assessed.assessments);
+        onlyBatch = status.batchCount == 1 ? assessed : null;
+      }
+      endPhase("search");
+      votes.countVotes(route);
+      boolean defersColumns = 2 * iteration < context.parameters().get(Parameter.MAX_ITERATIONS);
+      for (int batch = 0; batch < status.batchCount; batch++) {
+        DisputeSet disputes = onlyBatch != null ? onlyBatch.disputes : loadSides(batch, result);
+        Dispute.@Nullable Verdict[] verdicts = votes.listVerdicts(batch, disputes, defersColumns);
+        AssessedBatch assessed =
+            onlyBatch != null
+                ? onlyBatch
+                : searchRows(disputes, status, row -> isVoter(row) && hasLost(row, verdicts));
+        if (status.hasNonVoter) {
+          List<RowAssessment> losers =
+              selectRows(assessed.assessments, row -> !isVoter(row) && hasLost(row, verdicts));
+          searches.advanceSearches(losers, _ -> {});
+          searches.completeSearches(losers, getMaxLookupBatchCount(), _ -> {});
+        }
+        for (Dispute dispute : disputes.getDisputes()) {
+          dispute.setVerdict(verdicts[dispute.getIndex()]);
+          detachLimit.addLosingSides(dispute);
+          if (dispute.getVerdict() == null) {
+            result.groupsToLoad.addKey(dispute.getGroup().getKey());
+          }
+        }
+        chooseRepairs(assessed.assessments, pending, result);
+      }
+      pending.applyRewrites();
+    }
+    endPhase("vote");
+    return result;
+  }
+
+  /** Removes violations without a vote. */
+  Result applyFallback(Status status, DetachFallback fallback, long[] groupCountsByRule) {
+    var _ = aggregateSupport(status);
+    var result = new Result(context);
+    boolean hasMerged = fallback.mergeRigidClasses(groupCountsByRule);
+    for (int batch = 0; batch < rows.getBatchCount(); batch++) {
+      DisputeSet disputes = loadSides(batch, result);
+      if (!hasMerged) {
+        fallback.detachMinorities(disputes, iteration);
+      }
+    }
+    endPhase("fallback");
+    return result;
+  }
+
+  /** Adds the time since the previous phase to the phase {@code name} of this iteration. */
+  void endPhase(String name) {
+    context.timer().endPhase(name + iteration);
+  }
+
+  @Override
+  public void close() {
+    supports.close();
+    rows.close();
+  }
+
+  /** Adds the overruled edits to the support, and aggregates it. Returns the route that it took. */
+  private KeyedAggregation.Route aggregateSupport(Status status) {
+    KeyedAggregation<Dispute.Side> aggregation = supports.getAggregation();
+    KeyedAggregation.Route route = status.route;
+    if (Longs.max(status.editFilter) != 0) {
+      OverruledEdits.emitEdits(
+          context.rules(), context.rewrites(), status.editFilter, aggregation::addRecord);
+      route = route.isGathered() ? aggregation.chooseRoute() : route;
+    }
+    aggregation.aggregateRequests(route);
+    return route;
+  }
+
+  private DisputeSet loadBatch(int batch) {
+    return rows.loadBatch(batch, model.costs().getErrorModel().getSources());
+  }
+
+  /** Gives each dispute its sides, and decides those in which one side is a detached NULL. */
+  private DisputeSet loadSides(int batch, Result result) {
+    DisputeSet disputes = loadBatch(batch);
+    supports.setSides(batch, disputes);
+    var cut = new DetachCut(context.rules(), model.harms());
+    for (Dispute dispute : disputes.getDisputes()) {
+      cut.prescribeValue(dispute);
+      if (dispute.hasUnreadMajority()
+          && dispute.isLostBy(dispute.getGroup().getPluralityValue(dispute.getColumn()))) {
+        result.groupsToLoad.addKey(dispute.getGroup().getKey());
+      }
+    }
+    return disputes;
+  }
+
+  /**
+   * Completes the searches of the rows that {@code filter} accepts. Their first lookups share their
+   * rounds with those of {@link SharedValues}, whose evidence then reopens a search that it
+   * affects.
+   */
+  private AssessedBatch searchRows(
+      DisputeSet disputes, Status status, Predicate<DisputedRow> filter) {
+    var loadedChanges = new LoadedChanges(context.rules(), model.costs().getErrorModel());
+    List<Dispute> disputeList = disputes.getDisputes();
+    context.runInParallel(
+        disputeList.size(), index -> loadedChanges.markDegradedCopies(disputeList.get(index)));
+    List<RowAssessment> assessments =
+        context.mapInParallel(
+            disputes.getRows().size(),
+            index ->
+                new RowAssessment(
+                    context,
+                    model.costs(),
+                    disputes.getRows().get(index),
+                    true,
+                    getMaxLookupBatchCount()));
+    List<RowAssessment> waiting = selectRows(assessments, filter);
+    searches.advanceSearches(waiting, _ -> {});
+    int remainingBatchCount = getMaxLookupBatchCount();
+    if (status.hasNewChange) {
+      var sharedValues = new SharedValues(context.rules(), model.sample());
+      List<Group> groups = SearchRunner.listRequests(waiting);
+      groups.addAll(sharedValues.listLookups(disputes.getDisputesByGroup()));
+      var _ = searches.lookUpGroups(groups);
+      remainingBatchCount--;
+      sharedValues.markNewValues();
+      context.runInParallel(
+          disputeList.size(), index -> loadedChanges.markMajorityChange(disputeList.get(index)));
+      context.runInParallel(assessments.size(), index -> assessments.get(index).refreshConflicts());
+      searches.advanceSearches(waiting, _ -> {});
+    }
+    searches.completeSearches(waiting, remainingBatchCount, _ -> {});
+    return new AssessedBatch(disputes, assessments);
+  }
+
+  private void chooseRepairs(
+      List<RowAssessment> assessments, PendingRewrites pending, Result result) {
+    DecisionWriter writer = model.writer();
+    List<DecisionWriter.@Nullable RowRewrites> rewrites =
+        context.<DecisionWriter.@Nullable RowRewrites>mapInParallel(
+            assessments.size(),
+            index -> {
+              RowAssessment assessment = assessments.get(index);
+              assessment.chooseRepair(iteration < DEFERRING_ITERATION_COUNT);
+              RowAssessment.Choice choice = assessment.getChoice();
+              return choice == null ? null : writer.createRewrites(choice);
+            });
+    for (int index = 0; index < assessments.size(); index++) {
+      RowAssessment assessment = assessments.get(index);
+      result.hasDeferredRow |= assessment.isDeferred();
+      RowAssessment.Choice withheld = assessment.getWithheldChoice();
+      if (withheld != null) {
+        result.withheldDecisions.addAll(
+            Collections.nCopies(
+                withheld.proposal().repairs().size(), writer.createDecision(withheld)));
+      }
+      RowAssessment.Choice choice = assessment.getChoice();
+      if (choice != null) {
+        writer.recordStates(choice, iteration);
+        pending.addRow(Objects.requireNonNull(rewrites.get(index)));
+        for (Group group : choice.proposal().affectedGroups()) {
+          if (group.getRowCount() <= MAX_PREFETCHED_ROW_COUNT) {
+            result.groupsToLoad.addKey(group.getKey());
+          }
+        }
+      }
+    }
+  }
+
+  /**
+   * Returns false if the row is in the majority of each of its disputes, and outside the sample of
+   * each group. A sample has the least primary key hashes, which also win a tied vote.
+   */
+  private boolean isVoter(DisputedRow row) {
+    for (Dispute dispute : row.getDisputes()) {
+      Group group = dispute.getGroup();
+      int column = dispute.getColumn();
+      if (group.getRowCount() <= VOTER_SAMPLE_SIZE
+          || dispute.getRule().referenceTable() != null
+          || group.getSummary().isDissenting(column, row.getValue(column))
+          || Long.compareUnsigned(
+                  row.hashPrimaryKey() - Long.MIN_VALUE,
+                  Long.divideUnsigned(-1L, group.getRowCount()) * VOTER_SAMPLE_SIZE)
+              < 0) {
+        return true;
+      }
+    }
+    return row.getDisputes().isEmpty();
+  }
+
+  private static boolean hasLost(DisputedRow row, Dispute.@Nullable Verdict[] verdicts) {
+    for (Dispute dispute : row.getDisputes()) {
+      Dispute.Verdict verdict = verdicts[dispute.getIndex()];
+      if (verdict != null && !Objects.equals(verdict.value(), row.getValue(dispute.getColumn()))) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private static List<RowAssessment> selectRows(
+      List<RowAssessment> assessments, Predicate<DisputedRow> filter) {
+    return Lists.newArrayList(
+        Iterables.filter(assessments, assessment -> filter.test(assessment.getRow())));
+  }
+
+  private int getMaxLookupBatchCount() {
+    return (int)
+        context
+            .parameters()
+            .get(
+                iteration == 0 ? Parameter.MAX_LOOKUP_BATCHES : Parameter.MAX_LATER_LOOKUP_BATCHES);
+  }
+}
