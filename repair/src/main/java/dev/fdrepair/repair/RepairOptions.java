@@ -2,6 +2,7 @@ package dev.fdrepair.repair;
 
 import dev.fdrepair.repair.count.CountOptions;
 import dev.fdrepair.repair.decision.model.InferenceParameters;
+import java.util.List;
 
 /**
  * The settings of a pass, which are equal on all workers.
@@ -9,19 +10,21 @@ import dev.fdrepair.repair.decision.model.InferenceParameters;
  * @param maxRewriteShare the share of a rule's rows in which the rule may rewrite one column
  * @param dryRun whether the result is needed even if it exceeds the rewrite limit
  * @param countOptions settings that change the cost of the pass but never its result
+ * @param guardedRules the indexes of the rules that the false-rule guard examines
  */
 public record RepairOptions(
     RepairPolicy policy,
     double maxRewriteShare,
     boolean dryRun,
     CountOptions countOptions,
-    InferenceParameters parameters) {
+    InferenceParameters parameters,
+    List<Integer> guardedRules) {
   public static final double DEFAULT_MAX_REWRITE_SHARE = 0.1;
 
-  /** Uses the default inference parameters. */
+  /** Uses the default inference parameters, and guards no rule. */
   public RepairOptions(
       RepairPolicy policy, double maxRewriteShare, boolean dryRun, CountOptions countOptions) {
-    this(policy, maxRewriteShare, dryRun, countOptions, InferenceParameters.DEFAULT);
+    this(policy, maxRewriteShare, dryRun, countOptions, InferenceParameters.DEFAULT, List.of());
   }
 
   /** Creates the options of a pass that is not a dry run. */
@@ -35,6 +38,12 @@ public record RepairOptions(
   }
 
   public RepairOptions withParameters(InferenceParameters newParameters) {
-    return new RepairOptions(policy, maxRewriteShare, dryRun, countOptions, newParameters);
+    return new RepairOptions(
+        policy, maxRewriteShare, dryRun, countOptions, newParameters, guardedRules);
+  }
+
+  public RepairOptions withGuardedRules(List<Integer> ruleIndexes) {
+    return new RepairOptions(
+        policy, maxRewriteShare, dryRun, countOptions, parameters, ruleIndexes);
   }
 }

@@ -14,6 +14,8 @@ import java.util.OptionalInt;
  * @param rowCount the number of this worker's rows
  * @param limitBreaches a message for each rule that exceeds the rewrite limit, equal on all
  *     workers; the pass must not commit unless the list is empty
+ * @param suspectedRules a message for each guarded rule that looks false, equal on all workers; it
+ *     too forbids a commit
  * @param placeholders values that the pass set to NULL as placeholders, equal on all workers
  * @param withheldDecisions the decisions under approximate rules that were too uncertain to apply;
  *     one element per cell
@@ -23,6 +25,7 @@ public record RepairResult(
     List<List<Rewrite>> rewritesByBatch,
     long rowCount,
     List<String> limitBreaches,
+    List<String> suspectedRules,
     List<Condition> placeholders,
     List<Decision> withheldDecisions,
     OptionalInt sourceColumn,
@@ -37,6 +40,7 @@ public record RepairResult(
         rewritesByBatch,
         rowCount,
         limitBreaches,
+        List.of(),
         placeholders,
         List.of(),
         OptionalInt.empty(),

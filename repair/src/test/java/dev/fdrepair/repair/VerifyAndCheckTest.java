@@ -60,7 +60,7 @@ class VerifyAndCheckTest {
   }
 
   @Test
-  void checkReportsAPlaceholderWithoutCallingItsRuleFalse() {
+  void checkReportsAPlaceholder() {
     RuleReport report =
         checkRule(
             new TextTable("phone street", "phone -> street")
@@ -69,7 +69,6 @@ class VerifyAndCheckTest {
     assertThat(report.placeholders())
         .map(GroupSample::key)
         .containsExactly(List.of(Value.of("000")));
-    assertThat(report.likelyFalse()).isFalse();
   }
 
   @Test
@@ -79,7 +78,7 @@ class VerifyAndCheckTest {
             new TextTable("state city", "state -> city")
                 .addRows(1000, i -> "S" + i % 5 + " C" + i % 100));
 
-    assertThat(report.likelyFalse()).isTrue();
+    assertThat(report.minorityRowCount()).isEqualTo(950);
     assertThat(report.placeholders()).isEmpty();
   }
 

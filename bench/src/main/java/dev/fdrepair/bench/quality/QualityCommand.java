@@ -167,6 +167,7 @@ public final class QualityCommand implements Callable<Integer> {
   private String formatDetails(Map<String, QualityScore> scores) {
     var text = new StringBuilder();
     scores.forEach((name, score) -> {
+      score.abortReasons().forEach(reason -> text.append(name + ": " + reason + "\n"));
       score.samples().forEach(sample -> text.append(name + ": " + sample + "\n"));
       if (printsReliability) {
         text.append(name + "\n" + score.calibration().formatReport() + "\n");

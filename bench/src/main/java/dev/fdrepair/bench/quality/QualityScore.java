@@ -3,6 +3,7 @@ package dev.fdrepair.bench.quality;
 import dev.fdrepair.bench.local.WorkloadTable;
 import dev.fdrepair.core.Value;
 import dev.fdrepair.core.env.Scheduler;
+import dev.fdrepair.core.rules.Rule;
 import dev.fdrepair.core.table.ColumnVector;
 import dev.fdrepair.core.table.Rewrite;
 import dev.fdrepair.core.table.RowBatch;
@@ -10,12 +11,14 @@ import dev.fdrepair.repair.RepairOptions;
 import dev.fdrepair.repair.RepairPass;
 import dev.fdrepair.repair.RepairPolicy;
 import dev.fdrepair.repair.RepairResult;
+import dev.fdrepair.repair.WorkerContext;
 import dev.fdrepair.workload.Workload;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,6 +27,7 @@ import org.jspecify.annotations.Nullable;
  * @param wrongCells the cells that were wrong before the pass
  * @param correctedCells the rewritten cells that now hold their true value
  * @param damagedCells the rewritten cells that held their true value before
+ * @param abortReasons the messages of the guards, which would have stopped a first pass
  * @param samples descriptions of some wrong decisions
  */
 record QualityScore(
@@ -32,7 +36,10 @@ record QualityScore(
     long correctedCells,
     long damagedCells,
     Calibration calibration,
+    List<String> abortReasons,
     List<String> samples) {
+  private record WorkerResult(List<ObservedRewrite> rewrites, List<String> abortReasons) {}
+
   /** Runs a pass over {@code workload} in this process. Throws if the pass leaves a violation. */
   static QualityScore evaluatePass(
       Workload workload,
@@ -40,15 +47,20 @@ record QualityScore(
       int workerCount,
       int sampleCount,
       Scheduler scheduler) {
-    var options = new RepairOptions(policy, RepairOptions.DEFAULT_MAX_REWRITE_SHARE, workerCount);
-    List<ObservedRewrite> rewrites =
+    List<Integer> exactRules =
+        workload.parseRules().rules().stream()
+            .filter(rule -> !rule.isApproximate())
+            .map(Rule::index)
+            .toList();
+    RepairOptions options =
+        new RepairOptions(policy, RepairOptions.DEFAULT_MAX_REWRITE_SHARE, workerCount)
+            .withGuardedRules(exactRules);
+    List<WorkerResult> results =
         new WorkloadTable(workload, workerCount, scheduler)
-                .runJob(context ->
-                    listRewrites(context.batches(), RepairPass.runFullPass(context, options)))
-                .results()
-                .stream()
-                .flatMap(List::stream)
-                .toList();
+            .runJob(context -> runPass(context, options))
+            .results();
+    List<ObservedRewrite> rewrites =
+        results.stream().flatMap(result -> result.rewrites().stream()).toList();
     var table = new LabelledWorkload(workload);
     var decisions = new DecisionScorer(sampleCount);
     decisions.addPass(table, rewrites);
@@ -60,6 +72,7 @@ record QualityScore(
             .filter(rewrite -> table.isCorrect(rewrite.rowId(), rewrite.column()))
             .count(),
         decisions.computeCalibration(),
+        results.getFirst().abortReasons(),
         decisions.getSamples());
   }
 
@@ -80,6 +93,13 @@ record QualityScore(
   /** Returns the share by which the number of wrong cells fell; negative if it rose. */
   public double getErrorReduction() {
     return (double) (correctedCells - damagedCells) / Math.max(1, wrongCells);
+  }
+
+  private static WorkerResult runPass(WorkerContext context, RepairOptions options) {
+    RepairResult result = RepairPass.runFullPass(context, options);
+    return new WorkerResult(
+        listRewrites(context.batches(), result),
+        Stream.concat(result.suspectedRules().stream(), result.limitBreaches().stream()).toList());
   }
 
   private static List<ObservedRewrite> listRewrites(List<RowBatch> batches, RepairResult result) {

@@ -3,164 +3,199 @@ package dev.fdrepair.repair.check;
 import static java.util.stream.Collectors.joining;
 
 import com.google.common.base.Ascii;
-import com.google.common.collect.Streams;
-import dev.fdrepair.core.Schema;
 import dev.fdrepair.core.Value;
 import dev.fdrepair.core.rules.Rule;
+import dev.fdrepair.core.rules.RuleSet;
 import dev.fdrepair.core.rules.RulesFormatter;
-import dev.fdrepair.core.table.ColumnVector;
-import dev.fdrepair.core.table.Decision;
-import dev.fdrepair.core.table.Rewrite;
-import dev.fdrepair.core.table.RewriteReason;
+import dev.fdrepair.repair.RepairOptions;
 import dev.fdrepair.repair.WorkerContext;
-import dev.fdrepair.repair.collective.RecordCodec;
-import dev.fdrepair.repair.collective.Reduction;
-import dev.fdrepair.repair.wire.MessageReader;
-import dev.fdrepair.repair.wire.MessageWriter;
+import dev.fdrepair.repair.count.GroupCounter;
+import dev.fdrepair.repair.count.Violations;
+import dev.fdrepair.repair.table.WorkingTable;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
-import java.util.NavigableSet;
-import java.util.TreeSet;
-import java.util.stream.IntStream;
-import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
 
 /**
- * Finds the rules that do not hold in the real world. The violations of a true rule are errors, so
- * most values that it overwrites are probably wrong. A rule is suspected if more than {@link
- * #MAX_DOUBTFUL_CELLS} of those values, and most of them, are probably as right as the new ones.
+ * Finds the rules that do not hold in the real world. Errors seldom agree with each other, whereas
+ * the exceptions of a false rule do. So a rule is suspected if, in a large enough share of its
+ * groups, independent entities confirm a second and dissimilar value.
+ *
+ * <p>The guard reads the snapshot before any rewrite, and does not depend on the repair policy. Its
+ * three steps cost more and more, and each runs only for the rules that the previous one left:
+ * {@link BimodalGroup}, {@link GroupCountEstimator} and {@link ConfirmedGroups}.
  */
 public final class FalseRuleGuard {
-  public static final int MAX_DOUBTFUL_CELLS = 200;
+  /** The minimum sample: a rule with fewer confirmed groups is never suspected. */
+  public static final int MIN_GROUP_COUNT = 10;
 
-  /** An old value counts as doubtful unless the odds against it are better than 2 to 1. */
-  private static final double MIN_DOUBTFUL_PROBABILITY = 1.0 / 3;
+  /** The least share of confirmed groups among the groups of several rows; see journal/guard.md. */
+  private static final double MIN_GROUP_SHARE = 0.015;
+
+  /** The standard deviations by which a second value must exceed what errors would produce. */
+  private static final double MIN_Z_SCORE = 3;
 
   private static final int EXAMPLE_COUNT = 3;
   private static final int MAX_EXAMPLE_VALUE_LENGTH = 60;
-  private static final Reduction<List<Overwrites>> SUMS =
-      new Reduction<>(
-          new RecordCodec<>(Overwrites::writeTo, Overwrites::readFrom).toListCodec(),
-          (left, right) ->
-              Streams.zip(left.stream(), right.stream(), Overwrites::addCounts).toList());
 
-  /** One rule's rewrites of cells that hold neither NULL nor a clear placeholder. */
-  private record Overwrites(long count, long doubtfulCount, List<Value> examples) {
-    static Overwrites readFrom(MessageReader reader) {
-      return new Overwrites(
-          reader.readVarint(), reader.readVarint(), reader.readList(reader::readNonNullValue));
+  private final WorkerContext context;
+  private final WorkingTable table;
+  private final GroupCounter counter;
+
+  /**
+   * The groups that still count against one rule.
+   *
+   * @param groupsPerSample how many groups of the table each of {@code sample} stands for
+   */
+  private record Suspect(List<BimodalGroup> sample, double groupsPerSample) {
+    double estimateCount() {
+      return sample.size() * groupsPerSample;
     }
 
-    void writeTo(MessageWriter writer) {
-      writer.writeVarint(count);
-      writer.writeVarint(doubtfulCount);
-      writer.writeList(examples, writer::writeValue);
-    }
-
-    Overwrites addCounts(Overwrites other) {
-      return new Overwrites(
-          count + other.count,
-          doubtfulCount + other.doubtfulCount,
-          Stream.concat(examples.stream(), other.examples.stream())
-              .distinct()
-              .sorted()
-              .limit(EXAMPLE_COUNT)
-              .toList());
+    boolean isSignificant(double groupCount) {
+      return sample.size() >= MIN_GROUP_COUNT && estimateCount() >= MIN_GROUP_SHARE * groupCount;
     }
   }
 
-  private FalseRuleGuard() {}
+  public FalseRuleGuard(WorkerContext context, WorkingTable table, GroupCounter counter) {
+    this.context = context;
+    this.table = table;
+    this.counter = counter;
+  }
 
   /**
-   * Returns a message, which contains cell values, for each suspected rule. Every worker calls it.
+   * Returns a message, which contains cell values, for each suspected rule. The table must have no
+   * rewrite yet. Collective.
    *
-   * @param ruleIndexes the exact rules under which no pass has committed
+   * @param ruleIndexes the rules to examine, equal on all workers
+   * @param violations all violations of the table
    */
-  public static List<String> findSuspectedRules(
-      WorkerContext context, List<Integer> ruleIndexes, List<List<Rewrite>> rewritesByBatch) {
-    if (ruleIndexes.isEmpty()) {
+  public List<String> findSuspectedRules(List<Integer> ruleIndexes, Violations violations) {
+    // The violating groups are a lower bound of the groups of several rows.
+    double[] groupCounts = Arrays.stream(violations.groupCountsByRule()).asDoubleStream().toArray();
+    Set<Integer> examinedRules =
+        ruleIndexes.stream()
+            .filter(index -> groupCounts[index] >= MIN_GROUP_COUNT && !expectsSeveralValues(index))
+            .collect(Collectors.toSet());
+    if (examinedRules.isEmpty()) {
       return List.of();
     }
-    List<Overwrites> totals =
-        SUMS.reduceAll(context.exchange(), countOverwrites(context, rewritesByBatch));
-    List<String> messages = new ArrayList<>();
-    for (int ruleIndex : ruleIndexes) {
-      Overwrites total = totals.get(ruleIndex);
-      if (total.doubtfulCount() > MAX_DOUBTFUL_CELLS && 2 * total.doubtfulCount() > total.count()) {
-        messages.add(describeRule(context.schema(), context.rules().rules().get(ruleIndex), total));
-      }
+    Map<Integer, Suspect> suspects = new TreeMap<>();
+    BimodalGroup.drawSamples(context, table, examinedRules, violations.localGroups())
+        .forEach((index, sample) ->
+            suspects.put(
+                index,
+                new Suspect(
+                    dropCoincidences(sample), BimodalGroup.estimateCount(sample) / sample.size())));
+    if (!retainSignificant(suspects, groupCounts)) {
+      return List.of();
     }
+    double[] estimates =
+        GroupCountEstimator.estimateGroupCounts(
+            table, counter, context.exchange(), suspects.keySet());
+    Arrays.setAll(groupCounts, index -> Math.max(groupCounts[index], estimates[index]));
+    if (!retainSignificant(suspects, groupCounts)) {
+      return List.of();
+    }
+    Map<Integer, List<BimodalGroup>> samples = new TreeMap<>();
+    suspects.forEach((index, suspect) -> samples.put(index, suspect.sample()));
+    Map<Integer, List<BimodalGroup>> confirmedGroups =
+        ConfirmedGroups.selectGroups(context, table, samples);
+    List<String> messages = new ArrayList<>();
+    suspects.forEach((index, suspect) -> {
+      var confirmed =
+          new Suspect(
+              Objects.requireNonNull(confirmedGroups.get(index)), suspect.groupsPerSample());
+      if (confirmed.isSignificant(groupCounts[index])) {
+        messages.add(describeRule(index, confirmed, groupCounts[index]));
+      }
+    });
     return messages;
   }
 
-  private static List<Overwrites> countOverwrites(
-      WorkerContext context, List<List<Rewrite>> rewritesByBatch) {
-    int ruleCount = context.rules().rules().size();
-    long[] counts = new long[ruleCount];
-    long[] doubtfulCounts = new long[ruleCount];
-    List<TreeSet<Value>> examples = Stream.generate(TreeSet<Value>::new).limit(ruleCount).toList();
-    for (int batch = 0; batch < rewritesByBatch.size(); batch++) {
-      for (Rewrite rewrite : rewritesByBatch.get(batch)) {
-        ColumnVector column = context.batches().get(batch).getColumn(rewrite.column());
-        int oldCode = column.getCode(rewrite.row());
-        boolean clearsPlaceholder =
-            rewrite.reason() == RewriteReason.PLACEHOLDER && !isDoubtful(rewrite.decision());
-        if (oldCode == ColumnVector.NULL_CODE || clearsPlaceholder) {
-          continue;
-        }
-        counts[rewrite.ruleIndex()]++;
-        if (isDoubtful(rewrite.decision())) {
-          doubtfulCounts[rewrite.ruleIndex()]++;
-          addExample(
-              examples.get(rewrite.ruleIndex()),
-              describeRewrite(context.schema(), rewrite, column.decodeValue(oldCode)));
-        }
-      }
-    }
-    return IntStream.range(0, ruleCount)
-        .mapToObj(rule ->
-            new Overwrites(counts[rule], doubtfulCounts[rule], List.copyOf(examples.get(rule))))
+  /** Whether the rules name what decides between two values: a reference table or a timestamp. */
+  private boolean expectsSeveralValues(int ruleIndex) {
+    Rule rule = context.rules().rules().get(ruleIndex);
+    return rule.referenceTable() != null
+        || context.rules().preferences().stream()
+            .anyMatch(preference ->
+                preference instanceof RuleSet.PreferLatest
+                    && preference.column() == rule.dependent());
+  }
+
+  /** Removes the insignificant suspects, and returns whether any remains. */
+  private static boolean retainSignificant(Map<Integer, Suspect> suspects, double[] groupCounts) {
+    suspects
+        .entrySet()
+        .removeIf(entry -> !entry.getValue().isSignificant(groupCounts[entry.getKey()]));
+    return !suspects.isEmpty();
+  }
+
+  /**
+   * Drops the groups in which independent errors may agree by chance, as they do in a column of two
+   * values or on a default value. The count of such errors is Poisson-distributed. Its mean assumes
+   * the greatest error rate that the default rewrite limit allows, and that an error produces a
+   * value as often as it is the second value of the other groups, or of those with the same first
+   * value.
+   */
+  private static List<BimodalGroup> dropCoincidences(List<BimodalGroup> sample) {
+    return sample.stream()
+        .filter(group -> {
+          List<BimodalGroup> sameFirstValue =
+              sample.stream()
+                  .filter(other -> other.first().value().equals(group.first().value()))
+                  .toList();
+          double frequency =
+              Math.max(computeFrequency(group, sample), computeFrequency(group, sameFirstValue));
+          long rowCount = group.first().rowCount() + group.second().rowCount();
+          double mean = rowCount * RepairOptions.DEFAULT_MAX_REWRITE_SHARE * frequency;
+          return group.second().rowCount() - 1 > mean + MIN_Z_SCORE * Math.sqrt(mean);
+        })
         .toList();
   }
 
-  private static boolean isDoubtful(Decision decision) {
-    return decision.isTie() || decision.oldValueProbability() >= MIN_DOUBTFUL_PROBABILITY;
+  /** Returns the share of {@code groups} with the second value of {@code group}, except itself. */
+  private static double computeFrequency(BimodalGroup group, List<BimodalGroup> groups) {
+    Value value = group.second().value();
+    long count = groups.stream().filter(other -> other.second().value().equals(value)).count();
+    return (count - 1.0) / groups.size();
   }
 
-  private static void addExample(NavigableSet<Value> examples, String example) {
-    examples.add(Value.of(example));
-    if (examples.size() > EXAMPLE_COUNT) {
-      examples.removeLast();
-    }
-  }
-
-  private static String describeRewrite(Schema schema, Rewrite rewrite, @Nullable Value oldValue) {
-    return "for %s, %s %s would become %s"
-        .formatted(
-            rewrite.decision().key().stream()
-                .map(FalseRuleGuard::quoteValue)
-                .collect(joining(", ")),
-            schema.getColumnName(rewrite.column()),
-            quoteValue(oldValue),
-            quoteValue(rewrite.newValue()));
-  }
-
-  private static String quoteValue(@Nullable Value value) {
-    return value == null
-        ? "NULL"
-        : "'" + Ascii.truncate(value.toString(), MAX_EXAMPLE_VALUE_LENGTH, "...") + "'";
-  }
-
-  private static String describeRule(Schema schema, Rule rule, Overwrites total) {
+  private String describeRule(int ruleIndex, Suspect suspect, double groupCount) {
+    Rule rule = context.rules().rules().get(ruleIndex);
     return String.format(
         Locale.ROOT,
-        "%s looks false: in %,d of the %,d cells that it would overwrite, the old value is probably as right as the new one (%s)."
+        "%s looks false: in about %,.0f of its %,.0f groups of several rows, independent rows confirm a second value (%s)."
             + " If it holds for most rows only, declare it as `%s`. To enforce it, review a dry run and apply it, or pass --max-rewrite-share 1",
         rule.toMessageSubject(),
-        total.doubtfulCount(),
-        total.count(),
-        total.examples().stream().map(Value::toString).collect(joining("; ")),
-        RulesFormatter.formatAsApproximate(schema, rule));
+        Math.min(groupCount, suspect.estimateCount()),
+        groupCount,
+        suspect.sample().stream()
+            .limit(EXAMPLE_COUNT)
+            .map(group -> describeGroup(rule, group))
+            .collect(joining("; ")),
+        RulesFormatter.formatAsApproximate(context.schema(), rule));
+  }
+
+  private String describeGroup(Rule rule, BimodalGroup group) {
+    return String.format(
+        Locale.ROOT,
+        "for %s, %s is %s in %,d rows and %s in %,d",
+        group.key().stream().map(FalseRuleGuard::quoteValue).collect(joining(", ")),
+        context.schema().getColumnName(rule.dependent()),
+        quoteValue(group.first().value()),
+        group.first().rowCount(),
+        quoteValue(group.second().value()),
+        group.second().rowCount());
+  }
+
+  private static String quoteValue(Value value) {
+    return "'" + Ascii.truncate(value.toString(), MAX_EXAMPLE_VALUE_LENGTH, "...") + "'";
   }
 }

@@ -31,7 +31,7 @@ import java.util.stream.LongStream;
  * value, destroy nothing and do not count.
  */
 public record RewriteLimit(double maxShare) {
-  private static final int ALWAYS_ALLOWED_REWRITES = 200;
+  public static final int ALWAYS_ALLOWED_REWRITES = 200;
 
   private static final Reduction<List<Counter>> COUNTER_SUMS =
       new Reduction<>(

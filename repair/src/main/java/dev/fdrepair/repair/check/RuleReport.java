@@ -8,7 +8,6 @@ import java.util.List;
  * @param applicableRowCount the number of rows that are in a group of the rule
  * @param violatingRowCount the number of rows in violating groups
  * @param minorityRowCount the number of rows that differ from their group's most frequent value
- * @param likelyFalse whether enforcing the rule would exceed the default rewrite limit
  * @param samples the violating groups with the most minority rows
  * @param placeholders the largest groups whose key looks like a placeholder
  */
@@ -18,6 +17,5 @@ public record RuleReport(
     long violatingGroupCount,
     long violatingRowCount,
     long minorityRowCount,
-    boolean likelyFalse,
     List<GroupSample> samples,
     List<GroupSample> placeholders) {}

@@ -63,11 +63,11 @@ record RuleTally(
         SortedLists.mergeFirst(placeholders, other.placeholders, SAMPLE_ORDER, SAMPLE_COUNT));
   }
 
-  /** A rule is not false if one placeholder explains its violations, and a false rule has none. */
+  /** Lists no placeholder if the rule would exceed the rewrite limit even without the largest. */
   RuleReport createReport(int ruleIndex, long applicableRowCount) {
     long explainedRowCount =
         placeholders.isEmpty() ? 0 : countMinorityRows(placeholders.getFirst());
-    boolean likelyFalse =
+    boolean exceedsLimit =
         new RewriteLimit(RepairOptions.DEFAULT_MAX_REWRITE_SHARE)
             .isExceeded(
                 minorityRowCount - explainedRowCount, applicableRowCount - explainedRowCount);
@@ -77,9 +77,8 @@ record RuleTally(
         groupCount,
         rowCount,
         minorityRowCount,
-        likelyFalse,
         samples,
-        likelyFalse ? List.of() : placeholders);
+        exceedsLimit ? List.of() : placeholders);
   }
 
   private static long countMinorityRows(GroupSample sample) {

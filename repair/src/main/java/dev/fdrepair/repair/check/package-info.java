@@ -1,2 +1,2 @@
-/** Judges rules against a table: the {@code check} report and the rewrite limit of a pass. */
+/** Judges rules against a table: the {@code check} report and the two guards of a pass. */
 package dev.fdrepair.repair.check;

@@ -67,7 +67,14 @@ class PassDecisionsTest {
     List<Decision> withheld =
         exchange.getWorkerIndex() == 0 ? List.of(createDecision(7, 0.5f)) : List.of();
     return new RepairResult(
-        List.of(rewrites), 0, List.of(), List.of(), withheld, OptionalInt.empty(), CountPlan.FULL);
+        List.of(rewrites),
+        0,
+        List.of(),
+        List.of(),
+        List.of(),
+        withheld,
+        OptionalInt.empty(),
+        CountPlan.FULL);
   }
 
   private static Decision createDecision(long id, float confidence) {

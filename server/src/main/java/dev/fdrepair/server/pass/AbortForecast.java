@@ -3,6 +3,7 @@ package dev.fdrepair.server.pass;
 import com.google.common.base.Splitter;
 import com.google.common.collect.Iterables;
 import dev.fdrepair.client.admin.proto.PassOptions;
+import dev.fdrepair.client.admin.proto.RuleViolations;
 import dev.fdrepair.client.admin.proto.ViolationReport;
 import dev.fdrepair.core.ErrorCode;
 import dev.fdrepair.core.FdRepairException;
@@ -12,11 +13,12 @@ import dev.fdrepair.repair.RepairPass;
 import dev.fdrepair.repair.RepairResult;
 import dev.fdrepair.repair.WorkerContext;
 import dev.fdrepair.repair.check.FalseRuleGuard;
+import dev.fdrepair.repair.check.RewriteLimit;
 import dev.fdrepair.server.pass.proto.TableInput;
 
 /**
- * Tells a check which rules would make a pass with default options abort. Both guards judge the
- * rewrites, so this computes them and discards them.
+ * Tells a check which rules would make a pass with default options abort. The rewrite limit judges
+ * the rewrites, so this runs the pass and discards its result.
  */
 final class AbortForecast {
   private static final Splitter RULE_MESSAGE_SPLITTER = Splitter.onPattern("; (?=rule \")");
@@ -27,9 +29,7 @@ final class AbortForecast {
   static void addAbortReasons(
       WorkerContext context, TableInput input, ViolationReport.Builder report) {
     if (input.getOmitsForecast()
-        || report.getRulesList().stream()
-            .allMatch(
-                rule -> rule.getRowsInViolatingGroups() <= FalseRuleGuard.MAX_DOUBTFUL_CELLS)) {
+        || report.getRulesList().stream().noneMatch(AbortForecast::mayTripGuard)) {
       return;
     }
     for (String reason : findAbortReasons(context, input)) {
@@ -41,6 +41,11 @@ final class AbortForecast {
     }
   }
 
+  private static boolean mayTripGuard(RuleViolations rule) {
+    return rule.getViolatingGroups() >= FalseRuleGuard.MIN_GROUP_COUNT
+        || rule.getRowsInViolatingGroups() > RewriteLimit.ALWAYS_ALLOWED_REWRITES;
+  }
+
   private static Iterable<String> findAbortReasons(WorkerContext context, TableInput input) {
     var options =
         PassOptions.newBuilder()
@@ -50,11 +55,9 @@ final class AbortForecast {
       RepairResult result =
           RepairPass.runFullPass(
               context,
-              EngineOptions.createOptions(options, input.getSeed(), context.memoryBudgetBytes()));
-      return Iterables.concat(
-          FalseRuleGuard.findSuspectedRules(
-              context, input.getGuardedRulesList(), result.rewritesByBatch()),
-          result.limitBreaches());
+              EngineOptions.createOptions(options, input.getSeed(), context.memoryBudgetBytes())
+                  .withGuardedRules(input.getGuardedRulesList()));
+      return Iterables.concat(result.suspectedRules(), result.limitBreaches());
     } catch (FdRepairException failure) {
       // An abort that names a rule is thrown on every worker.
       if (failure.getCode() != ErrorCode.ABORTED || !failure.getMessage().contains("rule \"")) {

@@ -6,7 +6,6 @@ import dev.fdrepair.repair.RepairOptions;
 import dev.fdrepair.repair.RepairPass;
 import dev.fdrepair.repair.RepairResult;
 import dev.fdrepair.repair.WorkerContext;
-import dev.fdrepair.repair.check.FalseRuleGuard;
 import dev.fdrepair.repair.review.PassDecisions;
 import dev.fdrepair.repair.table.TouchedCells;
 import dev.fdrepair.server.balance.WorkerShare;
@@ -57,7 +56,10 @@ public final class RepairWorker {
     WorkerContext context = input.context();
     RepairOptions options =
         EngineOptions.createOptions(
-            parameters.getOptions(), parameters.getInput().getSeed(), context.memoryBudgetBytes());
+                parameters.getOptions(),
+                parameters.getInput().getSeed(),
+                context.memoryBudgetBytes())
+            .withGuardedRules(parameters.getInput().getGuardedRulesList());
     Optional<TouchedCells> touchedCells = BaselineChanges.findTouchedCells(parameters, input);
     if (touchedCells.isEmpty()) {
       input.prepareFullExchange();
@@ -70,10 +72,7 @@ public final class RepairWorker {
     PassDecisions decisions = PassDecisions.combineDecisions(result, context.exchange());
     var counts = new RewriteStatistics(context.schema(), context.rules().rules());
     DecisionRecords records = collectDecisions(parameters, decisions, counts);
-    List<String> suspectedRules =
-        FalseRuleGuard.findSuspectedRules(
-            context, parameters.getInput().getGuardedRulesList(), result.rewritesByBatch());
-    boolean passesGuards = suspectedRules.isEmpty() && result.limitBreaches().isEmpty();
+    boolean passesGuards = result.suspectedRules().isEmpty() && result.limitBreaches().isEmpty();
     boolean willAbort = !passesGuards && !parameters.getOptions().getDryRun();
     CompletableFuture<?> staging =
         willAbort
@@ -82,7 +81,7 @@ public final class RepairWorker {
     PassStatistics.Builder statistics = counts.describeResult(context, result);
     input.cancellation().await(staging);
     if (context.exchange().getWorkerIndex() == 0) {
-      statistics.addAllSuspectedFalseRules(suspectedRules);
+      statistics.addAllSuspectedFalseRules(result.suspectedRules());
     }
     return statistics
         .setIncremental(touchedCells.isPresent())

@@ -12,7 +12,9 @@ import dev.fdrepair.client.admin.proto.ViolationReport;
 import dev.fdrepair.client.table.Key;
 import dev.fdrepair.client.table.Scan;
 import dev.fdrepair.client.table.Table;
+import dev.fdrepair.core.Hashes;
 import dev.fdrepair.core.Schema;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -28,6 +30,7 @@ class RuleClausesTest {
   private static final List<String> COLUMNS = List.of("id", "zip", "city");
   private static final PassOptions DEFAULTS = PassOptions.getDefaultInstance();
   private static final int TIED_GROUP_COUNT = 300;
+  private static final int BIMODAL_GROUP_COUNT = 40;
 
   private final ClusterFixture fixture = new ClusterFixture(2, 3);
 
@@ -79,11 +82,12 @@ class RuleClausesTest {
 
   @Test
   void guardStopsAFalseRuleUntilADryRunIsApplied() {
-    loadTiedGroups(0);
+    loadGroupsWithTwoCities(0);
     fixture.admin.setRules(TABLE, "zip -> city");
 
     Pass aborted = fixture.passes.repairTable(TABLE, DEFAULTS);
-    assertThat(aborted.getAbortReason()).contains("looks false", "would become", "`zip ~> city`");
+    assertThat(aborted.getAbortReason())
+        .contains("looks false", "confirm a second value", "`zip ~> city`");
     assertThat(checkRule().getAbortReasonsList()).containsExactly(aborted.getAbortReason());
 
     Pass dryRun = fixture.passes.repairTable(TABLE, DEFAULTS.toBuilder().setDryRun(true).build());
@@ -92,16 +96,16 @@ class RuleClausesTest {
     assertThat(fixture.awaitPass(fixture.passes.startApply(TABLE, dryRun.getNumber())).getState())
         .isEqualTo(Pass.State.COMMITTED);
 
-    loadTiedGroups(10_000);
+    loadGroupsWithTwoCities(10_000);
     fixture.admin.setRules(TABLE, "zip -> city\nignore zip = '0'");
     Pass accepted = fixture.passes.repairTable(TABLE, DEFAULTS);
     assertThat(accepted.getState()).isEqualTo(Pass.State.COMMITTED);
-    assertThat(accepted.getStatistics().getRewrites()).isGreaterThanOrEqualTo(TIED_GROUP_COUNT);
+    assertThat(accepted.getStatistics().getRewrites()).isGreaterThanOrEqualTo(BIMODAL_GROUP_COUNT);
   }
 
   @Test
   void approximateRuleListsItsTiesAndDoesNotAcceptTheExactRule() {
-    loadTiedGroups(0);
+    loadTiedGroups();
     fixture.admin.setRules(TABLE, "zip ~> city");
 
     Pass pass = fixture.passes.repairTable(TABLE, DEFAULTS);
@@ -115,6 +119,7 @@ class RuleClausesTest {
         .extracting(ViolationReport::getViolations, ViolationReport::getApproximateViolations)
         .containsExactly(0L, (long) TIED_GROUP_COUNT);
 
+    loadGroupsWithTwoCities(10_000);
     fixture.admin.setRules(TABLE, "zip -> city");
     assertThat(fixture.passes.repairTable(TABLE, DEFAULTS).getAbortReason())
         .contains("looks false");
@@ -167,17 +172,32 @@ class RuleClausesTest {
   }
 
   /** Loads 2,000 zips of two rows. In the first few, each row has a city of its own. */
-  private void loadTiedGroups(int firstId) {
+  private void loadTiedGroups() {
     List<String> cities = List.of("Salem", "Dover", "Provo", "Tulsa", "Miami", "Omaha", "Fargo");
     fixture.loadRows(
         COLUMNS,
         IntStream.range(0, 4_000)
             .mapToObj(row ->
                 List.of(
-                    Integer.toString(firstId + row),
-                    Integer.toString(10_000 + (firstId + row) / 2),
+                    Integer.toString(row),
+                    Integer.toString(10_000 + row / 2),
                     cities.get((row < 2 * TIED_GROUP_COUNT ? row : row / 2) % cities.size())))
             .toList());
+  }
+
+  /** Loads groups of 10 rows, in some of which 4 rows have a second city. */
+  private void loadGroupsWithTwoCities(int firstId) {
+    List<List<String>> rows = new ArrayList<>();
+    for (int row = 0; row < 3_000; row++) {
+      int group = row / 10;
+      long city = group < BIMODAL_GROUP_COUNT && row % 10 < 4 ? ~group : group;
+      rows.add(
+          List.of(
+              Integer.toString(firstId + row),
+              Integer.toString(20_000 + firstId + group),
+              "c" + Long.toHexString(Hashes.mixBits(city))));
+    }
+    fixture.loadRows(COLUMNS, rows);
   }
 
   private RuleViolations checkRule() {
