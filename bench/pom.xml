@@ -4,7 +4,7 @@
   <parent>
     <groupId>dev.fdrepair</groupId>
     <artifactId>fdrepair-parent</artifactId>
-    <version>0.2.0</version>
+    <version>0.3.0-SNAPSHOT</version>
   </parent>
   <artifactId>fdrepair-bench</artifactId>
   <description>Benchmarks and the demo.</description>

@@ -4,7 +4,7 @@
   <parent>
     <groupId>dev.fdrepair</groupId>
     <artifactId>fdrepair-parent</artifactId>
-    <version>0.2.0</version>
+    <version>0.3.0-SNAPSHOT</version>
   </parent>
   <artifactId>fdrepair-cli</artifactId>
   <description>Commands, file import and export, and the local cluster launcher.</description>
@@ -33,6 +33,14 @@
     <dependency>
       <groupId>blue.strategic.parquet</groupId>
       <artifactId>parquet-floor</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>org.apache.commons</groupId>
+      <artifactId>commons-compress</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>org.apache.arrow</groupId>
+      <artifactId>arrow-vector</artifactId>
     </dependency>
     <dependency>
       <groupId>org.brotli</groupId>

@@ -20,7 +20,7 @@ import java.util.Optional;
 import java.util.function.Predicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import java.util.zip.GZIPInputStream;
+import org.apache.commons.compress.compressors.gzip.GzipCompressorInputStream;
 
 /**
  * The text of a CSV file, after its byte order mark, its {@code sep=} line and the lines that the
@@ -53,7 +53,7 @@ record CsvInput(
       return new CsvInput(
           path,
           options,
-          bytes instanceof GZIPInputStream,
+          bytes instanceof GzipCompressorInputStream,
           encoding,
           declaredEncoding.isPresent(),
           declaration.lookingAt() ? Optional.of(declaration.group(2).charAt(0)) : Optional.empty());

@@ -34,9 +34,11 @@ record InputPath(Path path, Path relativePath) {
       throw FileErrors.createError(
           path, "expected a regular file, because input is read more than once");
     }
+    TableLayouts.checkWithParents(path);
     List<Path> files = listDirectory(path, noticeListener);
     if (files.isEmpty()) {
-      throw FileErrors.createError(path, "the directory has no .csv, .tsv or .parquet file");
+      throw FileErrors.createError(
+          path, "the directory has no .csv, .tsv or .parquet file with content");
     }
     return files.stream().map(file -> new InputPath(file, path.relativize(file))).toList();
   }
@@ -64,14 +66,16 @@ record InputPath(Path path, Path relativePath) {
     List<Path> files = new ArrayList<>();
     for (Path entry : listVisibleEntries(directory)) {
       if (Files.isRegularFile(entry) && FileFormats.hasTableExtension(entry)) {
-        files.add(entry);
+        // Spark writes a CSV file without a header for a partition without rows.
+        if (entry.toFile().length() == 0 && !FileFormats.hasParquetExtension(entry)) {
+          noticeListener.accept(entry + ": skipped, because it is empty");
+        } else {
+          files.add(entry);
+        }
       } else if (Files.isDirectory(entry)
           && PARTITION_NAME.matcher(FileFormats.getFileName(entry)).matches()) {
+        TableLayouts.checkDirectory(entry);
         files.addAll(listDirectory(entry, noticeListener));
-      } else if (entry.endsWith("_delta_log")) {
-        throw FileErrors.createError(
-            directory,
-            "the files of a Delta table include deleted rows; export it to Parquet first");
       } else {
         noticeListener.accept(
             entry

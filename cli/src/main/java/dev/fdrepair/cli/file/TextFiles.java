@@ -9,6 +9,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.google.common.base.CharMatcher;
 import com.google.common.primitives.Bytes;
 import dev.fdrepair.core.FdRepairException;
+import java.io.BufferedInputStream;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.InputStream;
@@ -21,7 +22,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Optional;
 import java.util.stream.Stream;
-import java.util.zip.GZIPInputStream;
+import org.apache.commons.compress.compressors.gzip.GzipCompressorInputStream;
 
 /** Decodes text files strictly: a byte that is invalid in the encoding is an error. */
 public final class TextFiles {
@@ -32,12 +33,20 @@ public final class TextFiles {
 
   private TextFiles() {}
 
-  /** Opens {@code file}, and decompresses it if it has the magic number of gzip. */
+  /**
+   * Opens {@code file}, and decompresses it if it has the magic number of gzip. The JDK's decoder
+   * would take a damaged member for the end of the file.
+   */
   static InputStream openStream(Path file) throws IOException {
     boolean isGzip = FileFormats.hasMagicNumber(file, "1f8b");
     InputStream bytes = Files.newInputStream(file);
     try {
-      return isGzip ? new GZIPInputStream(bytes, GZIP_BUFFER_BYTES) : bytes;
+      return isGzip
+          ? GzipCompressorInputStream.builder()
+              .setInputStream(new BufferedInputStream(bytes, GZIP_BUFFER_BYTES))
+              .setDecompressConcatenated(true)
+              .get()
+          : bytes;
     } catch (IOException failure) {
       bytes.close();
       throw failure;

@@ -6,6 +6,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.base.Splitter;
+import com.google.common.primitives.Bytes;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.charset.Charset;
 import java.nio.file.Files;
@@ -99,6 +101,31 @@ class CsvDialectTest {
       assertThat(input).hasContent("a,b\n1,x\n");
     }
     assertThatThrownBy(() -> readRows(path)).hasMessageContaining("truncated");
+  }
+
+  @Test
+  void readsAllGzipMembersAndRejectsADamagedOne() throws IOException {
+    Path path = directory.resolve("input.csv.gz");
+    byte[] first = compressText("a,b\n1,x\n");
+    byte[] second = compressText("2,y\n");
+    Files.write(path, Bytes.concat(first, second));
+    assertThat(readRows(path)).hasSize(3);
+
+    for (int length = 1; length < second.length; length++) {
+      Files.write(path, Bytes.concat(first, Arrays.copyOf(second, length)));
+      assertThatThrownBy(() -> readRows(path)).hasMessageContaining("input.csv.gz");
+    }
+    second[0] ^= 1;
+    Files.write(path, Bytes.concat(first, second));
+    assertThatThrownBy(() -> readRows(path)).hasMessageContaining("input.csv.gz");
+  }
+
+  private static byte[] compressText(String text) throws IOException {
+    var bytes = new ByteArrayOutputStream();
+    try (var output = new GZIPOutputStream(bytes)) {
+      output.write(text.getBytes(UTF_8));
+    }
+    return bytes.toByteArray();
   }
 
   private TableFile openFile(String options, String lines) throws IOException {

@@ -203,11 +203,35 @@ class CsvFileTest {
     assertThat(input.getNotices()).singleElement().asString().contains("notes.txt: skipped");
   }
 
-  @Test
-  void rejectsADeltaTable() throws IOException {
-    Files.createDirectory(directory.resolve("_delta_log"));
+  @ParameterizedTest
+  @CsvSource({
+    "_delta_log/0.json, '', Delta",
+    "_delta_log/0.json, year=2026, Delta",
+    ".hoodie/hoodie.properties, '', Hudi",
+    "2026/01/.hoodie_partition_metadata, 2026/01, Hudi",
+    "metadata/v1.metadata.json, '', Iceberg",
+    "metadata/v1.metadata.json, data, Iceberg",
+    "metadata/v1.metadata.json, data/year=2026, Iceberg"
+  })
+  void rejectsATableWithSupersededFiles(String metadataFile, String input, String format)
+      throws IOException {
+    Files.createDirectories(directory.resolve(metadataFile).getParent());
+    Files.createFile(directory.resolve(metadataFile));
+    Path inputDirectory = Files.createDirectories(directory.resolve(input));
+    Files.writeString(inputDirectory.resolve("part.csv"), "a,b\n1,2\n");
 
-    assertThatThrownBy(() -> readRows(directory)).hasMessageContaining("Delta table");
+    assertThatThrownBy(() -> readRows(inputDirectory)).hasMessageContaining(format + " table");
+  }
+
+  @Test
+  void skipsAnEmptyPartWithANotice() throws IOException {
+    Files.createFile(directory.resolve("part-0.csv"));
+    Files.writeString(directory.resolve("part-1.csv"), "a,b\n1,2\n");
+
+    var input = new InputFiles(List.of(directory), CsvOptions.DEFAULT);
+
+    assertThat(readRows(input)).containsExactly(createRow("a", "b"), createRow("1", "2"));
+    assertThat(input.getNotices()).singleElement().asString().contains("part-0.csv: skipped");
   }
 
   @Test

@@ -140,8 +140,12 @@ public final class ReferenceMismatches {
       return;
     }
     group.rowCount++;
-    group.isMixed |= code != group.firstCode;
-    if (group.matchingCode == NO_CODE && group.referenceValue.equals(dependent.decodeValue(code))) {
+    // One value can have several codes, so different codes do not imply different values.
+    if (!group.isMixed && code != group.firstCode) {
+      group.isMixed =
+          !Objects.equals(dependent.decodeValue(code), dependent.decodeValue(group.firstCode));
+    }
+    if (code != group.matchingCode && group.referenceValue.equals(dependent.decodeValue(code))) {
       group.matchingCode = code;
     }
     if (code != group.matchingCode) {

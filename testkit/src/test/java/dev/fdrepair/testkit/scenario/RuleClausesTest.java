@@ -60,6 +60,22 @@ class RuleClausesTest {
   }
 
   @Test
+  void updateThatMakesAWrongGroupUnanimousLeavesItsViolation() {
+    createReferencedTable();
+    fixture.loadRows(
+        COLUMNS,
+        IntStream.range(0, 300)
+            .mapToObj(id -> List.of(Integer.toString(id), "1", id == 0 ? "Albany" : "Boston"))
+            .toList());
+    Table table = fixture.client.openTable(TABLE);
+
+    table.put(Key.of("0"), Map.of("city", "Boston"));
+
+    assertThat(fixture.countViolations()).isEqualTo(1);
+    assertThat(checkRule().getReferenceMismatches()).isEqualTo(1);
+  }
+
+  @Test
   void unusableReferenceTableIsRefusedWithItsCause() {
     Table reference = createReferencedTable();
 
