@@ -3,7 +3,6 @@ package dev.fdrepair.storage;
 import dev.fdrepair.core.FdRepairException;
 import dev.fdrepair.core.UnreadablePageException;
 import dev.fdrepair.core.env.Futures;
-import dev.fdrepair.core.env.Scheduler;
 import dev.fdrepair.storage.file.CorruptFileException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -31,7 +30,7 @@ final class BackgroundJob {
   }
 
   private final String name;
-  private final Scheduler scheduler;
+  private final TableFiles files;
   private final StoreHost host;
   private final TableState state;
   private final Step step;
@@ -41,9 +40,9 @@ final class BackgroundJob {
 
   private boolean isClosed;
 
-  BackgroundJob(String name, Scheduler scheduler, StoreHost host, TableState state, Step step) {
+  BackgroundJob(String name, TableFiles files, StoreHost host, TableState state, Step step) {
     this.name = name;
-    this.scheduler = scheduler;
+    this.files = files;
     this.host = host;
     this.state = state;
     this.step = step;
@@ -54,7 +53,7 @@ final class BackgroundJob {
     if (!isBusy && !isClosed && step.isDue()) {
       isBusy = true;
       Futures.onCompletion(
-          scheduler.startBackgroundTask(name, Executors.callable(this::runStep)),
+          files.getScheduler().startBackgroundTask(name, Executors.callable(this::runStep)),
           (_, failure) -> finishStep(failure));
     }
   }
@@ -76,7 +75,7 @@ final class BackgroundJob {
       }
     }
     List<String> newFileNames = new ArrayList<>();
-    try {
+    try (var _ = files.openLease()) {
       step.runStep(newFileNames);
     } finally {
       host.releaseFiles(newFileNames);
@@ -92,7 +91,7 @@ final class BackgroundJob {
     }
     LOGGER.warn(
         "The {} failed and will be retried in {} s", name, RETRY_DELAY.toSeconds(), failure);
-    scheduler.schedule(RETRY_DELAY, this::resumeSteps);
+    files.getScheduler().schedule(RETRY_DELAY, this::resumeSteps);
     if (failure instanceof CorruptFileException corruption) {
       host.reportCorruptFile(corruption.getFileName());
     } else if (failure instanceof UnreadablePageException) {

@@ -52,18 +52,16 @@ final class BaseSegment implements RowBatch {
   /** Moves the rows of {@code builder} into a new, fsynced file. */
   static BaseSegment writeDurably(TableFiles files, SegmentBuilder builder) {
     try (FramedFile.Writer writer = files.createFile(FileKind.SEGMENT)) {
-      FramedFile file =
-          writer.finishDurably(builder.writeSegment(writer, builder.selectCompression()));
-      return new BaseSegment(files, file.getName(), readSegment(files, file));
+      return open(
+          files, writer.finishDurably(builder.writeSegment(writer, builder.selectCompression())));
     }
   }
 
-  /** Moves the rows of {@code builder} into the mapping of a deleted file. */
-  static BaseSegment writeTemporarily(TableFiles files, SegmentBuilder builder) {
-    try (FramedFile.Writer writer = files.createFile(FileKind.SEGMENT)) {
-      FramedFile file =
-          writer.finishTemporarily(builder.writeSegment(writer, builder.selectCompression()));
-      return new BaseSegment(files, "", readSegment(files, file));
+  /** Moves the rows of {@code builder} into the mapping of a deleted file, named {@code name}. */
+  static BaseSegment writeTemporarily(TableFiles files, String name, SegmentBuilder builder) {
+    try (FramedFile.Writer writer = files.createFile(name, FileKind.SEGMENT)) {
+      writer.finishTemporarily(builder.writeSegment(writer, builder.selectCompression()));
+      return new BaseSegment(files, "", readSegment(files, files.openFile(name, FileKind.SEGMENT)));
     }
   }
 

@@ -3,6 +3,7 @@ package dev.fdrepair.storage;
 import dev.fdrepair.core.FdRepairException;
 import dev.fdrepair.core.memory.MemoryAccount;
 import dev.fdrepair.core.memory.MemoryPool;
+import dev.fdrepair.storage.file.ReadScope;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
@@ -37,7 +38,9 @@ record CompactionStep(TableFiles files, StoreHost host, TableState state)
     }
     SegmentList base;
     try {
-      base = writeBase(input, indexedColumns, updatesIndexes, newFileNames);
+      base =
+          ReadScope.readVerified(
+              () -> writeBase(input, indexedColumns, updatesIndexes, newFileNames));
     } catch (FdRepairException failure) {
       // Once another leader's compaction has replaced the input, its files may have been deleted.
       if (isSuperseded(beginPosition)) {

@@ -15,7 +15,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.TreeSet;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 
@@ -26,31 +25,18 @@ import java.util.stream.Collectors;
 final class Compactor {
   private static final int MAX_SMALL_SEGMENT_COUNT = 8;
 
-  /** Keeps the cost of verification proportional to the overlays instead of the table. */
-  private static final long MAX_VERIFIED_ROWS_PER_CHANGED_ROW = 64;
-
   private final TableFiles files;
   private final List<String> newFileNames;
   private final Map<BaseSegment, TableSegment> segments = new LinkedHashMap<>();
-
-  /** The files from which cells were copied. */
-  private final Set<String> inputFileNames = new TreeSet<>();
 
   private Compactor(TableFiles files, SegmentList merged, List<String> newFileNames) {
     this.files = files;
     this.newFileNames = newFileNames;
     merged.segments().forEach(this::putSegment);
-    inputFileNames.addAll(merged.movedRowFileNames());
-    // The history of a changed row has copies of its old values.
-    merged.segments().stream()
-        .filter(Compactor::hasManyChangedRows)
-        .forEach(segment -> segment.collectCellFileNames(inputFileNames));
   }
 
   /**
-   * Returns fsynced segments and deltas with the rows of {@code layers}. The inputs are verified
-   * after they have been copied, so that damage since their first use does not get a valid
-   * checksum.
+   * Returns fsynced segments and deltas with the rows of {@code layers}.
    *
    * @param newFileNames receives the name of each file written, even if the compaction fails
    */
@@ -59,12 +45,6 @@ final class Compactor {
     var compactor = new Compactor(files, layers.mergeLayers(files), newFileNames);
     compactor.rewriteSegments();
     compactor.writeDeltas();
-    for (Overlay overlay : layers.overlays()) {
-      if (!(overlay instanceof Memtable)) {
-        overlay.collectFileNames(compactor.inputFileNames);
-      }
-    }
-    compactor.inputFileNames.forEach(files::verifyFile);
     return List.copyOf(compactor.segments.values());
   }
 
@@ -100,15 +80,6 @@ final class Compactor {
     writer.finish();
   }
 
-  private static boolean hasManyChangedRows(TableSegment segment) {
-    long changedRowCount =
-        segment.deltas().stream()
-            .filter(delta -> !delta.isDurable())
-            .mapToLong(delta -> delta.getHistoryCells().getCount())
-            .sum();
-    return changedRowCount * MAX_VERIFIED_ROWS_PER_CHANGED_ROW >= segment.getRowCount();
-  }
-
   private boolean isMostlyObsolete(TableSegment segment) {
     long maxHeapBytes = files.getLimits().otherSegments().maxHeapBytes();
     long storedDeltaBytes =
@@ -121,7 +92,6 @@ final class Compactor {
   private void rewriteSegment(TableSegment segment, MergedRowWriter writer) {
     segments.remove(segment.base());
     writer.addLiveRows(segment);
-    segment.collectCellFileNames(inputFileNames);
   }
 
   private BaseSegment writeSegment(SegmentBuilder builder) {
@@ -151,9 +121,7 @@ final class Compactor {
         List<SegmentDelta> deltas = segment.deltas();
         int keptCount =
             DeltaBuilder.countKeptDeltas(deltas, (int) deltas.stream().takeWhile(canStay).count());
-        List<SegmentDelta> inputs = deltas.subList(keptCount, deltas.size());
-        addInputs(inputs);
-        builder.addDeltas(inputs);
+        builder.addDeltas(deltas.subList(keptCount, deltas.size()));
         DeltaBuilder.EncodedDelta delta = builder.encodeDelta();
         writer.appendSection(delta.section());
         DeltaReference reference =
@@ -163,8 +131,8 @@ final class Compactor {
                 .build();
         replacements.add(new Replacement(segment, keptCount, reference));
       }
-      FramedFile file = writer.finishDurably(Empty.getDefaultInstance());
-      newFileNames.add(fileName);
+      newFileNames.add(writer.finishDurably(Empty.getDefaultInstance()));
+      FramedFile file = files.openFile(fileName, FileKind.DELTA);
       for (Replacement replacement : replacements) {
         TableSegment segment = replacement.segment();
         int section = replacement.reference().getSection();
@@ -192,12 +160,6 @@ final class Compactor {
         .entrySet()
         .removeIf(entry -> 2 * entry.getValue() < files.getFileSize(entry.getKey()));
     return liveBytesByFile.keySet();
-  }
-
-  private void addInputs(List<SegmentDelta> deltas) {
-    deltas.stream()
-        .filter(SegmentDelta::isDurable)
-        .forEach(delta -> inputFileNames.add(delta.getReference().getFileName()));
   }
 
   private void putSegment(TableSegment segment) {

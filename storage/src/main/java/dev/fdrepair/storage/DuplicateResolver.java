@@ -7,14 +7,13 @@ import dev.fdrepair.core.Value;
 import dev.fdrepair.storage.column.CodedColumn;
 import dev.fdrepair.storage.file.FileKind;
 import dev.fdrepair.storage.file.FramedFile;
-import dev.fdrepair.storage.file.LittleEndian;
 import dev.fdrepair.storage.file.SectionBuffer;
+import dev.fdrepair.storage.file.SectionSlice;
 import dev.fdrepair.storage.segment.Segment;
 import dev.fdrepair.storage.segment.SegmentBuilder;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenCustomHashMap;
 import it.unimi.dsi.fastutil.ints.IntHash;
 import it.unimi.dsi.fastutil.longs.LongList;
-import java.lang.foreign.MemorySegment;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
@@ -32,9 +31,9 @@ final class DuplicateResolver {
   private static final int FILTER_WORDS_PER_SEGMENT_ROW = 2;
 
   /** A segment whose deleted-row set still grows. */
-  private record TaggedSegment(TableSegment rows, MemorySegment sourceTags) {
+  private record TaggedSegment(TableSegment rows, SectionSlice sourceTags) {
     long getSourceTag(int row) {
-      return sourceTags.getAtIndex(LittleEndian.LONG, row);
+      return sourceTags.readLong((long) row * Long.BYTES, sourceTags.getReads());
     }
   }
 
@@ -142,12 +141,14 @@ final class DuplicateResolver {
     };
   }
 
-  private MemorySegment spillSourceTags(LongList sourceTags) {
+  private SectionSlice spillSourceTags(LongList sourceTags) {
     var section = new SectionBuffer();
     sourceTags.forEach(section::appendLong);
     try (FramedFile.Writer writer = files.createFile(FileKind.SOURCE_TAGS)) {
       writer.appendSection(section.getContent());
-      FramedFile file = writer.finishTemporarily(Empty.getDefaultInstance());
+      FramedFile file =
+          files.openFile(
+              writer.finishTemporarily(Empty.getDefaultInstance()), FileKind.SOURCE_TAGS);
       return file.openSection(0).readSlice(section.getContent().byteSize());
     }
   }

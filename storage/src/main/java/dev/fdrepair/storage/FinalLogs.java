@@ -3,6 +3,7 @@ package dev.fdrepair.storage;
 import com.google.common.collect.Iterables;
 import dev.fdrepair.storage.archive.Archive;
 import dev.fdrepair.storage.archive.proto.StoredArchive;
+import dev.fdrepair.storage.file.ReadScope;
 import dev.fdrepair.storage.proto.StoredFinalLogs;
 import java.util.ArrayList;
 import java.util.List;
@@ -104,7 +105,9 @@ final class FinalLogs {
       Iterables.addAll(candidateIds, Iterables.limit(pendingOperationIds, MAX_BATCH_SIZE));
     }
     List<RewriteLog> logs = openBatch(files, candidateIds);
-    StoredArchive newArchive = new LogArchive(files, oldArchive).writeChanges(firstKeptId, logs);
+    StoredArchive newArchive =
+        ReadScope.readVerified(
+            () -> new LogArchive(files, oldArchive).writeChanges(firstKeptId, logs));
     Archive.listFileNames(newArchive).stream()
         .filter(name -> !Archive.listFileNames(oldArchive).contains(name))
         .forEach(newFileNames::add);

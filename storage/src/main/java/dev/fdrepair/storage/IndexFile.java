@@ -28,9 +28,7 @@ record IndexFile(FramedFile file, List<Integer> columns) {
   }
 
   /** Writes and fsyncs the indexes of {@code columns}. */
-  static IndexFile writeIndexes(TableFiles files, BaseSegment segment, List<Integer> columns) {
-    // A new mapping has its checksums verified again.
-    BaseSegment rows = BaseSegment.open(files, segment.getFileName());
+  static IndexFile writeIndexes(TableFiles files, BaseSegment rows, List<Integer> columns) {
     var buffer = new SectionBuffer();
     try (FramedFile.Writer writer = files.createFile(FileKind.INDEX)) {
       for (int column : columns) {
@@ -43,7 +41,8 @@ record IndexFile(FramedFile file, List<Integer> columns) {
         }
         writer.appendSection(buffer.getContent());
       }
-      return new IndexFile(writer.finishDurably(Empty.getDefaultInstance()), columns);
+      String name = writer.finishDurably(Empty.getDefaultInstance());
+      return new IndexFile(files.openFile(name, FileKind.INDEX), columns);
     }
   }
 

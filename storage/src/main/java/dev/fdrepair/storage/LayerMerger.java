@@ -9,6 +9,7 @@ import dev.fdrepair.storage.delta.DeltaBuilder;
 import dev.fdrepair.storage.delta.SegmentDelta;
 import dev.fdrepair.storage.file.FileKind;
 import dev.fdrepair.storage.file.FramedFile;
+import dev.fdrepair.storage.file.ReadScope;
 import dev.fdrepair.storage.history.WriteStamp;
 import dev.fdrepair.storage.proto.DeltaReference;
 import dev.fdrepair.storage.segment.SegmentBuilder;
@@ -23,8 +24,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Applies one overlay to a segment list, in time proportional to the overlay. Changed cells go into
- * deltas and inserted rows into new segments. Neither is durable: they last as long as they are
- * reachable, until a {@link Compactor} writes them out.
+ * deltas and inserted rows into new segments. Neither is durable: they last as long as they are in
+ * use, until a {@link Compactor} writes them out.
  *
  * <p>The heap holds one delta and one segment builder. Once a segment's deltas reach the size of a
  * builder, its further changed rows move to a new segment. An instance performs one merge, on one
@@ -35,7 +36,7 @@ final class LayerMerger {
   private final long maxHeapBytes;
   private final Map<BaseSegment, TableSegment> segments = new LinkedHashMap<>();
   private final Map<BaseSegment, BitSet> pendingDeletions = new LinkedHashMap<>();
-  private final Set<String> movedRowFileNames;
+  private final Set<String> temporaryFileNames;
   private final DeltaBuilder deltaBuilder = new DeltaBuilder();
   private @Nullable MergedRowWriter rowWriter;
 
@@ -49,7 +50,7 @@ final class LayerMerger {
 
   private LayerMerger(TableFiles files, SegmentList input) {
     this.files = files;
-    movedRowFileNames = new TreeSet<>(input.movedRowFileNames());
+    temporaryFileNames = new TreeSet<>(input.temporaryFileNames());
     maxHeapBytes = files.getLimits().otherSegments().maxHeapBytes();
     inMemoryCapacity = maxHeapBytes / 2;
     for (TableSegment segment : input.segments()) {
@@ -61,13 +62,16 @@ final class LayerMerger {
   }
 
   static SegmentList mergeOverlay(TableFiles files, SegmentList input, Overlay overlay) {
-    var merger = new LayerMerger(files, input);
+    return ReadScope.readVerified(() -> new LayerMerger(files, input).applyOverlay(overlay));
+  }
+
+  private SegmentList applyOverlay(Overlay overlay) {
     if (overlay instanceof Memtable) { // The write backlog limits the size of all memtables.
-      merger.inMemoryCapacity = Long.MAX_VALUE;
+      inMemoryCapacity = Long.MAX_VALUE;
     }
-    overlay.mergeInto(merger);
-    merger.joinTransientSegments();
-    return merger.getSegments();
+    overlay.mergeInto(this);
+    joinTransientSegments();
+    return getSegments();
   }
 
   /** Returns the segments with all changes so far. */
@@ -78,7 +82,7 @@ final class LayerMerger {
       rowWriter.finish();
     }
     return new SegmentList(
-        "", WriteStamp.NONE, List.copyOf(segments.values()), Set.copyOf(movedRowFileNames));
+        "", WriteStamp.NONE, List.copyOf(segments.values()), Set.copyOf(temporaryFileNames));
   }
 
   /** Adds rows whose keys the table does not have. */
@@ -103,7 +107,6 @@ final class LayerMerger {
         return;
       }
       deleteRow(source);
-      source.segment().collectCellFileNames(movedRowFileNames);
     }
     if (rowWriter == null) {
       rowWriter = new MergedRowWriter(files, this::buildSegment, this::addSegment);
@@ -163,9 +166,11 @@ final class LayerMerger {
       return new SegmentDelta(
           reference, segment.getRowCount(), InMemorySection.copyOf(section)::openReader);
     }
-    try (FramedFile.Writer writer = files.createFile(FileKind.DELTA)) {
+    String name = createTemporaryName(FileKind.DELTA);
+    try (FramedFile.Writer writer = files.createFile(name, FileKind.DELTA)) {
       writer.appendSection(section);
-      FramedFile file = writer.finishTemporarily(Empty.getDefaultInstance());
+      writer.finishTemporarily(Empty.getDefaultInstance());
+      FramedFile file = files.openFile(name, FileKind.DELTA);
       return new SegmentDelta(reference, segment.getRowCount(), () -> file.openSection(0));
     }
   }
@@ -174,7 +179,13 @@ final class LayerMerger {
     inMemoryCapacity -= builder.estimateHeapBytes();
     return inMemoryCapacity >= 0 && !builder.isFull()
         ? new BaseSegment(files, "", builder.buildInMemory(Compression.NONE))
-        : BaseSegment.writeTemporarily(files, builder);
+        : BaseSegment.writeTemporarily(files, createTemporaryName(FileKind.SEGMENT), builder);
+  }
+
+  private String createTemporaryName(FileKind kind) {
+    String name = files.createName(kind);
+    temporaryFileNames.add(name);
+    return name;
   }
 
   private void applyDeletions() {

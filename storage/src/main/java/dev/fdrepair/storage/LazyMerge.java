@@ -1,5 +1,8 @@
 package dev.fdrepair.storage;
 
+import static java.util.Objects.requireNonNull;
+
+import dev.fdrepair.storage.file.FileCache;
 import java.lang.ref.WeakReference;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -13,6 +16,7 @@ final class LazyMerge {
   private final Overlay overlay;
   private volatile Supplier<@Nullable SegmentList> result = () -> null;
   private volatile boolean isReleased;
+  private volatile @Nullable FileCache cache;
 
   LazyMerge(Overlay overlay) {
     this.overlay = overlay;
@@ -22,9 +26,14 @@ final class LazyMerge {
     return overlay;
   }
 
-  /** Returns the result if it is available at once. */
+  /** Returns the result if it is available at once, and keeps its temporary files mapped. */
   @Nullable SegmentList findResult() {
-    return result.get();
+    SegmentList merged = result.get();
+    return merged == null
+            || merged.temporaryFileNames().isEmpty()
+            || requireNonNull(cache).touchFiles(merged.temporaryFileNames())
+        ? merged
+        : null;
   }
 
   /**
@@ -35,8 +44,10 @@ final class LazyMerge {
     SegmentList merged = findResult();
     if (merged == null) {
       SegmentList computed = LayerMerger.mergeOverlay(files, below, overlay);
+      cache = files.getCache();
       result = () -> computed;
-      merged = computed;
+      // Other readers can have the result from now on, so a sweep must see another access.
+      merged = requireNonNull(findResult());
       if (isReleased) {
         releaseResult();
       }
@@ -49,6 +60,6 @@ final class LazyMerge {
    */
   void releaseResult() {
     isReleased = true;
-    result = new WeakReference<>(findResult())::get;
+    result = new WeakReference<>(result.get())::get;
   }
 }

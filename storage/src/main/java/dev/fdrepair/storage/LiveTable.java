@@ -7,6 +7,7 @@ import dev.fdrepair.storage.proto.OpenCompaction;
 import dev.fdrepair.storage.proto.RepairMarker;
 import dev.fdrepair.storage.segment.PrimaryKey;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -75,6 +76,15 @@ final class LiveTable {
       cachedSnapshot = new TableSnapshot(files, current);
     }
     return cachedSnapshot;
+  }
+
+  /** Adds the files that later scans will read, including the temporary ones of merges. */
+  void collectMergedFileNames(Set<String> names) {
+    layers.skipMergedLayers().collectFileNames(names);
+    if (scanned != null) {
+      scanned.layers().collectFileNames(names);
+      scanned.layers().skipMergedLayers().collectFileNames(names);
+    }
   }
 
   /** Returns the stack below the memtable. */

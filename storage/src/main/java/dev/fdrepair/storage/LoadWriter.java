@@ -4,12 +4,14 @@ import dev.fdrepair.core.ErrorCode;
 import dev.fdrepair.core.FdRepairException;
 import dev.fdrepair.core.Schema;
 import dev.fdrepair.storage.column.ColumnBuilder;
+import dev.fdrepair.storage.file.ReadScope;
 import dev.fdrepair.storage.history.WriteStamp;
 import dev.fdrepair.storage.segment.SegmentBuilder;
 import dev.fdrepair.storage.segment.SegmentLayout;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -20,7 +22,7 @@ import java.util.stream.Stream;
  * <p>The heap holds one segment's rows, whatever the size of the load, and adding a row allocates
  * nothing. A writer that has thrown is unusable, and its caller releases the files written so far.
  */
-public final class LoadWriter {
+public final class LoadWriter implements AutoCloseable {
   /** The length of a NULL cell in {@link #addRow}. */
   public static final int NULL_LENGTH = -1;
 
@@ -39,11 +41,11 @@ public final class LoadWriter {
     checkColumns(files.getSchema(), options);
     List<Integer> columns = options.columns();
     SegmentLayout layout = files.getRowLayout();
-    this.files = files;
+    this.files = files.withEmptyCache();
     this.options = options;
     this.onSegmentWritten = onSegmentWritten;
     builder = new SegmentBuilder(layout, files.getLimits().loadSegments());
-    duplicates = new DuplicateResolver(files, options);
+    duplicates = new DuplicateResolver(this.files, options);
     loadedColumns = columns.stream().map(builder::getColumn).toArray(ColumnBuilder[]::new);
     absentColumns =
         IntStream.range(0, layout.columnCount())
@@ -111,13 +113,20 @@ public final class LoadWriter {
         segments.stream().mapToLong(TableSegment::getLiveRowCount).sum());
   }
 
+  /** Lets the files be unmapped. It deletes none. */
+  @Override
+  public void close() {
+    files.getCache().setReferences(Set::of);
+  }
+
   private void writeSegment() {
     long[] keyHashes = builder.hashKeys();
     BitSet duplicateRows = duplicates.resolveWithinSegment(builder, keyHashes, sourceTags);
     builder.excludeFromIndex(duplicateRows);
     var segment = new TableSegment(BaseSegment.writeDurably(files, builder), WriteStamp.NONE);
     onSegmentWritten.accept(segment.base().getFileName());
-    duplicates.addSegment(segment.withDeletedRows(duplicateRows), keyHashes, sourceTags);
+    ReadScope.runVerified(
+        () -> duplicates.addSegment(segment.withDeletedRows(duplicateRows), keyHashes, sourceTags));
     sourceTags.clear();
   }
 

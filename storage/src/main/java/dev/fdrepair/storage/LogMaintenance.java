@@ -2,6 +2,7 @@ package dev.fdrepair.storage;
 
 import com.google.protobuf.ByteString;
 import dev.fdrepair.storage.file.FileKind;
+import dev.fdrepair.storage.file.ReadScope;
 import dev.fdrepair.storage.proto.SupersededMetadata;
 import java.util.ArrayDeque;
 import java.util.BitSet;
@@ -57,7 +58,7 @@ final class LogMaintenance implements BackgroundJob.Step {
       }
       flagReader = operation.createFlagReader(files, operation.openPatch(files));
     }
-    ByteString bitmap = Messages.encodeBitmap(flagReader.get());
+    ByteString bitmap = Messages.encodeBitmap(ReadScope.readVerified(flagReader::get));
     String fileName = null;
     if (bitmap.size() > MAX_INLINE_BITMAP_BYTES) {
       fileName =

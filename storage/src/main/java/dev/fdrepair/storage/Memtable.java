@@ -77,7 +77,7 @@ final class Memtable implements Overlay {
     MemtableMetadata.Builder metadata = MemtableMetadata.newBuilder();
     getWrites().forEach((key, writes) -> metadata.addRows(writes.encodeWrites(key)));
     try (FramedFile.Writer writer = files.createFile(fileName, FileKind.MEMTABLE)) {
-      flushedFile = writer.finishDurably(metadata.build());
+      flushedFile = files.openFile(writer.finishDurably(metadata.build()), FileKind.MEMTABLE);
     }
   }
 

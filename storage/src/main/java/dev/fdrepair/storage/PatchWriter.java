@@ -69,7 +69,7 @@ public final class PatchWriter implements AutoCloseable {
 
     decisionBlocks.forEach(block -> file.appendSection(MemorySegment.ofArray(block)));
     metadata.setTrailingSectionCount(decisionBlocks.size());
-    return file.finishDurably(metadata.build()).getName();
+    return file.finishDurably(metadata.build());
   }
 
   @Override

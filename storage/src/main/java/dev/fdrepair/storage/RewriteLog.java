@@ -2,6 +2,7 @@ package dev.fdrepair.storage;
 
 import com.google.common.base.Suppliers;
 import dev.fdrepair.core.Value;
+import dev.fdrepair.storage.file.ReadScope;
 import dev.fdrepair.storage.segment.PrimaryKey;
 import java.util.BitSet;
 import java.util.List;
@@ -22,7 +23,8 @@ public final class RewriteLog {
     this.operationId = operationId;
     this.patch = patch;
     this.markerPosition = markerPosition;
-    this.supersededEntries = Suppliers.memoize(supersededEntries::get);
+    this.supersededEntries =
+        Suppliers.memoize(() -> ReadScope.readVerified(supersededEntries::get));
   }
 
   static RewriteLog createEmpty(long operationId) {

@@ -19,19 +19,22 @@ import org.jspecify.annotations.Nullable;
  * @param fileName empty if the list has no file
  * @param stamp the commit of a load, which its file does not contain; otherwise {@link
  *     WriteStamp#NONE}
- * @param movedRowFileNames the files from which merges have moved rows into transient segments
+ * @param temporaryFileNames the deleted files whose mappings hold transient segments and deltas
  */
 record SegmentList(
-    String fileName, WriteStamp stamp, List<TableSegment> segments, Set<String> movedRowFileNames) {
-  static final SegmentList EMPTY = new SegmentList(List.of());
+    String fileName,
+    WriteStamp stamp,
+    List<TableSegment> segments,
+    Set<String> temporaryFileNames) {
+  static final SegmentList EMPTY = new SegmentList("", WriteStamp.NONE, List.of());
 
   SegmentList(String fileName, WriteStamp stamp, List<TableSegment> segments) {
     this(fileName, stamp, segments, Set.of());
   }
 
-  /** Creates a list without a file. */
-  SegmentList(List<TableSegment> segments) {
-    this("", WriteStamp.NONE, segments);
+  /** Returns a list without a file, of {@code newSegments} that derive from this list's. */
+  SegmentList withSegments(List<TableSegment> newSegments) {
+    return new SegmentList("", WriteStamp.NONE, newSegments, temporaryFileNames);
   }
 
   /** Writes and fsyncs the list of a base whose segments and deltas are durable. */
@@ -89,6 +92,7 @@ record SegmentList(
     if (!fileName.isEmpty()) {
       names.add(fileName);
     }
+    names.addAll(temporaryFileNames);
     segments.forEach(segment -> segment.collectFileNames(names));
   }
 }

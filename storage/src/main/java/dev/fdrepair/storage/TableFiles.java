@@ -9,8 +9,10 @@ import dev.fdrepair.core.env.Environment;
 import dev.fdrepair.core.env.Scheduler;
 import dev.fdrepair.core.memory.MemoryBudget;
 import dev.fdrepair.storage.file.CorruptFileException;
+import dev.fdrepair.storage.file.FileCache;
 import dev.fdrepair.storage.file.FileKind;
 import dev.fdrepair.storage.file.FramedFile;
+import dev.fdrepair.storage.file.MappingReclaimer;
 import dev.fdrepair.storage.segment.RowHashLayout;
 import dev.fdrepair.storage.segment.SegmentLayout;
 import java.nio.file.Path;
@@ -29,13 +31,15 @@ public final class TableFiles {
   private final Schema schema;
   private final StorageLimits limits;
   private final long rowHashSeed;
+  private final MappingReclaimer reclaimer;
+  private final FileCache cache;
 
   public TableFiles(Environment environment, Path directory, Schema schema) {
     this(environment, directory, schema, StorageLimits.DEFAULT);
   }
 
   TableFiles(Environment environment, Path directory, Schema schema, StorageLimits limits) {
-    this(environment, directory, schema, limits, 0);
+    this(environment, directory, schema, limits, 0, new MappingReclaimer());
   }
 
   private TableFiles(
@@ -43,12 +47,15 @@ public final class TableFiles {
       Path directory,
       Schema schema,
       StorageLimits limits,
-      long rowHashSeed) {
+      long rowHashSeed,
+      MappingReclaimer reclaimer) {
     this.environment = environment;
     this.directory = directory;
     this.schema = schema;
     this.limits = limits;
     this.rowHashSeed = rowHashSeed;
+    this.reclaimer = reclaimer;
+    this.cache = new FileCache(environment.disk(), reclaimer);
   }
 
   /**
@@ -56,7 +63,25 @@ public final class TableFiles {
    * hashes of one seed only, so all shards of a table should have the same.
    */
   public TableFiles withRowHashSeed(long seed) {
-    return new TableFiles(environment, directory, schema, limits, seed);
+    return new TableFiles(environment, directory, schema, limits, seed, reclaimer);
+  }
+
+  /** Returns a copy whose unused files {@code newReclaimer} unmaps. Otherwise they stay mapped. */
+  public TableFiles withReclaimer(MappingReclaimer newReclaimer) {
+    return new TableFiles(environment, directory, schema, limits, rowHashSeed, newReclaimer);
+  }
+
+  /** Returns a copy that shares no mapping with this one, for a new owner. */
+  TableFiles withEmptyCache() {
+    return withReclaimer(reclaimer);
+  }
+
+  FileCache getCache() {
+    return cache;
+  }
+
+  MappingReclaimer.Lease openLease() {
+    return reclaimer.openLease();
   }
 
   public long getRowHashSeed() {
@@ -110,31 +135,27 @@ public final class TableFiles {
   /** Writes and fsyncs a file that has only metadata, and returns its name. */
   String writeMetadataFile(FileKind kind, MessageLite metadata) {
     try (FramedFile.Writer writer = createFile(kind)) {
-      return writer.finishDurably(metadata).getName();
+      return writer.finishDurably(metadata);
     }
   }
 
   FramedFile openFile(String name, FileKind kind) {
-    return FramedFile.open(environment.disk(), resolveFile(name), kind);
-  }
-
-  void verifyFile(String name) {
-    verifyFile(environment.disk(), resolveFile(name));
+    return cache.openFile(resolveName(name), kind);
   }
 
   long getFileSize(String name) {
-    return environment.disk().getFileSize(resolveFile(name));
+    Path path = resolveName(name);
+    if (!environment.disk().exists(path)) {
+      throw new CorruptFileException(path, "it does not exist");
+    }
+    return environment.disk().getFileSize(path);
   }
 
-  private Path resolveFile(String name) {
+  private Path resolveName(String name) {
     if (!FILE_NAME.matcher(name).matches()) {
       throw new FdRepairException(
           ErrorCode.CORRUPT_DATA, "a reference to a file has an invalid name");
     }
-    Path path = directory.resolve(name);
-    if (!environment.disk().exists(path)) {
-      throw new CorruptFileException(path, "it does not exist");
-    }
-    return path;
+    return directory.resolve(name);
   }
 }

@@ -206,16 +206,6 @@ record TableSegment(
     indexFiles.forEach(index -> names.add(index.file().getName()));
   }
 
-  /** Adds the names of the durable files that hold the cells. */
-  void collectCellFileNames(Set<String> names) {
-    if (base.isDurable()) {
-      names.add(base.getFileName());
-    }
-    deltas.stream()
-        .filter(SegmentDelta::isDurable)
-        .forEach(delta -> names.add(delta.getReference().getFileName()));
-  }
-
   TableSegment withStamp(WriteStamp newStamp) {
     return new TableSegment(base, newStamp, deletedRows, deltas, indexFiles, repairPosition);
   }

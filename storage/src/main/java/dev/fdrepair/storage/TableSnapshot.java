@@ -12,6 +12,8 @@ import dev.fdrepair.core.Value;
 import dev.fdrepair.core.table.Explanation;
 import dev.fdrepair.core.table.RewriteReason;
 import dev.fdrepair.core.table.RowBatch;
+import dev.fdrepair.storage.file.FileCache;
+import dev.fdrepair.storage.file.ReadScope;
 import dev.fdrepair.storage.history.HistoryColumn;
 import dev.fdrepair.storage.segment.PrimaryKey;
 import java.util.ArrayList;
@@ -26,15 +28,18 @@ import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One shard's rows of a table at one log position. Immutable and thread-safe. It stays readable
- * after its files are deleted, because it keeps their mappings, and needs no closing.
+ * One shard's rows of a table at one log position. Immutable and thread-safe.
+ *
+ * <p>It stays readable after its files are deleted, as long as its reader holds a lease or a {@link
+ * #pinFiles pin}. What is derived from its batches is valid only at the end of an enclosing {@link
+ * ReadScope}, or else after {@link #verifyReads}.
  */
 public final class TableSnapshot {
   private static final String UNDO_DECISION = "restored by undo";
 
   private final TableFiles files;
   private final LayerStack layers;
-  private final Supplier<List<TableSegment>> segments;
+  private final Supplier<SegmentList> rows;
 
   /**
    * The rows {@code [startRow, endRow)} of a segment, including the deleted ones.
@@ -49,28 +54,48 @@ public final class TableSnapshot {
   }
 
   TableSnapshot(TableFiles files, LayerStack layers) {
-    this(files, layers, mergeOnFirstUse(layers, () -> layers.mergeLayers(files).segments()));
+    this(files, layers, mergeOnFirstUse(layers, () -> layers.mergeLayers(files)));
   }
 
-  private TableSnapshot(
-      TableFiles files, LayerStack layers, Supplier<List<TableSegment>> segments) {
+  private TableSnapshot(TableFiles files, LayerStack layers, Supplier<SegmentList> rows) {
     this.files = files;
     this.layers = layers;
-    this.segments = segments;
+    this.rows = rows;
   }
 
-  private static Supplier<List<TableSegment>> mergeOnFirstUse(
-      LayerStack layers, Supplier<List<TableSegment>> merge) {
-    return Suppliers.memoize(() ->
-        merge.get().stream()
-            .map(segment -> segment.withRepairPosition(layers.getRepairPosition()))
-            .toList());
+  private static Supplier<SegmentList> mergeOnFirstUse(
+      LayerStack layers, Supplier<SegmentList> merge) {
+    return Suppliers.memoize(() -> {
+      SegmentList merged = merge.get();
+      return merged.withSegments(
+          merged.segments().stream()
+              .map(segment -> segment.withRepairPosition(layers.getRepairPosition()))
+              .toList());
+    });
+  }
+
+  /** Keeps the snapshot readable beyond the caller's lease. It merges like {@link #getBatches}. */
+  public FileCache.Pin pinFiles() {
+    Set<String> names = new HashSet<>();
+    layers.collectFileNames(names);
+    rows.get().collectFileNames(names);
+    return files.getCache().pinFiles(names);
+  }
+
+  /**
+   * Verifies the blocks of this store that any thread has read outside a {@link ReadScope}, since
+   * the previous call. Throws a {@code CorruptFileException} if one is damaged.
+   */
+  public void verifyReads() {
+    files.getCache().verifySharedReads();
   }
 
   /** Returns the row's cells in {@code columns}, or null if no row has {@code key}. */
   public @Nullable List<@Nullable Value> getRow(List<Value> key, List<Integer> columns) {
-    MergedRow row = layers.findRow(PrimaryKey.of(key));
-    return row == null ? null : row.getValues(columns);
+    return ReadScope.<@Nullable List<@Nullable Value>>readVerified(() -> {
+      MergedRow row = layers.findRow(PrimaryKey.of(key));
+      return row == null ? null : row.getValues(columns);
+    });
   }
 
   /**
@@ -78,7 +103,7 @@ public final class TableSnapshot {
    * belongs in a task. The order of the rows differs between replicas and between snapshots.
    */
   public List<RowBatch> getBatches() {
-    return List.copyOf(segments.get());
+    return List.copyOf(getSegments());
   }
 
   /**
@@ -90,32 +115,35 @@ public final class TableSnapshot {
         files, layers, mergeOnFirstUse(layers, () -> mergeSegments(rowShare, startsAtEnd)));
   }
 
-  private List<TableSegment> mergeSegments(double rowShare, boolean startsAtEnd) {
+  private SegmentList mergeSegments(double rowShare, boolean startsAtEnd) {
     LayerStack remainder = layers.skipMergedLayers();
-    List<TableSegment> merged = remainder.base().segments();
+    SegmentList merged = remainder.base();
+    List<TableSegment> segments = merged.segments();
     double missingRowCount =
-        rowShare * merged.stream().mapToDouble(TableSegment::getRowCount).sum();
+        rowShare * segments.stream().mapToDouble(TableSegment::getRowCount).sum();
     Set<BaseSegment> selected = new HashSet<>();
-    for (TableSegment segment : startsAtEnd ? merged.reversed() : merged) {
+    for (TableSegment segment : startsAtEnd ? segments.reversed() : segments) {
       if (missingRowCount > 0 && segment.base().isDurable()) {
         selected.add(segment.base());
         missingRowCount -= segment.getRowCount();
       }
     }
     // The keys of the other segments look like inserts, which go to new segments and are dropped.
-    UnaryOperator<List<TableSegment>> filter =
-        all -> all.stream().filter(segment -> selected.contains(segment.base())).toList();
+    UnaryOperator<SegmentList> filter =
+        all ->
+            all.withSegments(
+                all.segments().stream()
+                    .filter(segment -> selected.contains(segment.base()))
+                    .toList());
     for (Overlay overlay : remainder.overlays()) {
-      merged =
-          LayerMerger.mergeOverlay(files, new SegmentList(filter.apply(merged)), overlay)
-              .segments();
+      merged = LayerMerger.mergeOverlay(files, filter.apply(merged), overlay);
     }
     return filter.apply(merged);
   }
 
   /** Returns a range for each of {@link #getBatches} that another replica can have too. */
   public List<RowRange> listDurableRanges() {
-    return segments.get().stream()
+    return getSegments().stream()
         .filter(segment -> segment.base().isDurable())
         .map(segment -> new RowRange(computeSegmentId(segment), 0, segment.getRowCount()))
         .toList();
@@ -135,7 +163,7 @@ public final class TableSnapshot {
     ListMultimap<HashCode, RowRange> rangesById =
         ArrayListMultimap.create(Multimaps.index(ranges, RowRange::segmentId));
     List<TableSegment> filtered = new ArrayList<>();
-    for (TableSegment segment : segments.get()) {
+    for (TableSegment segment : getSegments()) {
       var deletedRows = new BitSet();
       rangesById
           .removeAll(computeSegmentId(segment))
@@ -150,7 +178,12 @@ public final class TableSnapshot {
     }
     checkArgument(
         rangesById.isEmpty(), "the snapshot lacks the segments of %s", rangesById.values());
-    return new TableSnapshot(files, layers, () -> filtered);
+    SegmentList filteredRows = rows.get().withSegments(filtered);
+    return new TableSnapshot(files, layers, () -> filteredRows);
+  }
+
+  private List<TableSegment> getSegments() {
+    return rows.get().segments();
   }
 
   private static HashCode computeSegmentId(TableSegment segment) {
@@ -181,7 +214,7 @@ public final class TableSnapshot {
 
   /** Returns the number of live rows in {@link #getBatches}. */
   public long getRowCount() {
-    return segments.get().stream().mapToLong(TableSegment::getLiveRowCount).sum();
+    return getSegments().stream().mapToLong(TableSegment::getLiveRowCount).sum();
   }
 
   /**
@@ -190,7 +223,7 @@ public final class TableSnapshot {
    * rows of {@link #getCellsWrittenAfter}.
    */
   public List<BitSet> getRowsChangedAfter(long position) {
-    return segments.get().stream()
+    return getSegments().stream()
         .map(segment -> segment.findRowsAfter(HistoryColumn.Summary::changePosition, position))
         .toList();
   }
@@ -202,7 +235,7 @@ public final class TableSnapshot {
    * exception lapses.
    */
   public List<List<BitSet>> getCellsWrittenAfter(long position) {
-    return segments.get().stream().map(segment -> segment.findCellsChangedAfter(position)).toList();
+    return getSegments().stream().map(segment -> segment.findCellsChangedAfter(position)).toList();
   }
 
   /**

@@ -2,6 +2,7 @@ package dev.fdrepair.storage;
 
 import dev.fdrepair.storage.archive.Archive;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.Set;
@@ -40,5 +41,18 @@ final class TableState {
     operations.values().forEach(operation -> operation.collectFileNames(names));
     names.addAll(Archive.listFileNames(finalLogs.getArchive()));
     return List.copyOf(names);
+  }
+
+  /** Returns the files that must stay mapped. Rewrite logs are mapped only while they are read. */
+  synchronized Set<String> collectMappedFileNames() {
+    Set<String> names = new HashSet<>();
+    getLayerStacks().forEach(layers -> layers.collectFileNames(names));
+    live.collectMergedFileNames(names);
+    for (OperationState operation : operations.values()) {
+      if (operation.stagedLoad != null) {
+        operation.stagedLoad.collectFileNames(names);
+      }
+    }
+    return names;
   }
 }

@@ -12,6 +12,7 @@ import dev.fdrepair.core.FdRepairException;
 import dev.fdrepair.core.Schema;
 import dev.fdrepair.core.Value;
 import dev.fdrepair.core.env.Futures;
+import dev.fdrepair.storage.file.ReadScope;
 import dev.fdrepair.storage.history.WriteStamp;
 import dev.fdrepair.storage.proto.OpenCompaction;
 import dev.fdrepair.storage.proto.RepairMarker;
@@ -37,7 +38,9 @@ import org.jspecify.annotations.Nullable;
  * The store has no log of its own: after a restart the caller restores a checkpoint and repeats the
  * later calls.
  *
- * <p>Thread-safe. A method that reads a damaged file throws a {@code CorruptFileException}.
+ * <p>Thread-safe. A method that reads a damaged file throws a {@code CorruptFileException}. The
+ * caller holds a {@code MappingReclaimer.Lease} from before it opens a snapshot or a log until it
+ * has read or pinned it.
  */
 public final class TableStore implements AutoCloseable {
   /** The memtables of all tables of a shard may be as large as those of this many tables. */
@@ -58,29 +61,33 @@ public final class TableStore implements AutoCloseable {
     this.jobs =
         List.of(
             new BackgroundJob(
-                "compaction",
-                files.getScheduler(),
-                host,
-                state,
-                new CompactionStep(files, host, state)),
-            new BackgroundJob(
-                "log-maintenance", files.getScheduler(), host, state, logMaintenance));
+                "compaction", files, host, state, new CompactionStep(files, host, state)),
+            new BackgroundJob("log-maintenance", files, host, state, logMaintenance));
     this.flushExecutor = files.getScheduler().createSerialExecutor("memtable-flush");
+    files.getCache().setReferences(state::collectMappedFileNames);
     startDueWork();
   }
 
   /** Returns an empty table with the table version {@code version}. */
   public static TableStore create(TableFiles files, StoreHost host, long version) {
+    TableFiles ownFiles = files.withEmptyCache();
     return new TableStore(
-        files,
+        ownFiles,
         host,
         new TableState(
-            new LiveTable(files, LayerStack.EMPTY, OpenCompaction.getDefaultInstance()), version));
+            new LiveTable(ownFiles, LayerStack.EMPTY, OpenCompaction.getDefaultInstance()),
+            version));
   }
 
   /** Returns the state of a {@link TableCheckpoint} of any replica, whose files must be present. */
   public static TableStore restore(TableFiles files, StoreHost host, ByteString manifest) {
-    return new TableStore(files, host, ManifestReader.readState(files, manifest));
+    TableFiles ownFiles = files.withEmptyCache();
+    try {
+      return new TableStore(ownFiles, host, ManifestReader.readState(ownFiles, manifest));
+    } catch (RuntimeException failure) {
+      ownFiles.getCache().setReferences(Set::of);
+      throw failure;
+    }
   }
 
   public TableFiles getFiles() {
@@ -96,11 +103,15 @@ public final class TableStore implements AutoCloseable {
   /** Returns the live row's cells in {@code columns}, or null if no row has {@code key}. */
   public @Nullable List<@Nullable Value> getRow(List<Value> key, List<Integer> columns) {
     PrimaryKey primaryKey = createKey(key);
-    MergedRow row;
-    synchronized (state) {
-      row = state.live.findRow(primaryKey);
+    try (var _ = files.openLease()) {
+      return ReadScope.<@Nullable List<@Nullable Value>>readVerified(() -> {
+        MergedRow row;
+        synchronized (state) {
+          row = state.live.findRow(primaryKey);
+        }
+        return row == null ? null : row.getValues(columns);
+      });
     }
-    return row == null ? null : row.getValues(columns);
   }
 
   /**
@@ -199,8 +210,8 @@ public final class TableStore implements AutoCloseable {
 
   /** Sets or replaces the operation's load. */
   public void stageLoad(long operationId, String fileName) {
-    Load load = new SegmentListReader(files).readList(fileName, WriteStamp.NONE);
     synchronized (state) {
+      Load load = new SegmentListReader(files).readList(fileName, WriteStamp.NONE);
       getUncommittedOperation(operationId).stagedLoad = load;
     }
   }
@@ -272,18 +283,16 @@ public final class TableStore implements AutoCloseable {
    * @param baseFileName the list of the same rows, or empty if there are none
    */
   public void finishCompaction(long beginPosition, String baseFileName) {
-    var reader = new SegmentListReader(files);
     synchronized (state) {
       if (state.live.getCompaction().getPosition() != beginPosition) {
         return;
       }
+      var reader = new SegmentListReader(files);
       reader.reuseOpenFiles(state.live.getCompactionInput());
-    }
-    SegmentList base =
-        baseFileName.isEmpty()
-            ? SegmentList.EMPTY
-            : reader.readList(baseFileName, WriteStamp.NONE).rows();
-    synchronized (state) {
+      SegmentList base =
+          baseFileName.isEmpty()
+              ? SegmentList.EMPTY
+              : reader.readList(baseFileName, WriteStamp.NONE).rows();
       List<Memtable> replaced = state.live.getCompactionInput().streamMemtables().toList();
       state.live.finishCompaction(base);
       unloadIfRetained(replaced);
@@ -314,12 +323,14 @@ public final class TableStore implements AutoCloseable {
     synchronized (state) {
       layers = state.live.getSealedLayers();
     }
-    return LongStream.concat(
-            layers.streamMemtables().mapToLong(Memtable::findLatestFirstWriteTime),
-            layers.base().segments().stream()
-                .mapToLong(segment -> segment.base().getHistories().findLatestWallClockEditTime()))
-        .max()
-        .orElse(0);
+    return ReadScope.readVerified(() ->
+        LongStream.concat(
+                layers.streamMemtables().mapToLong(Memtable::findLatestFirstWriteTime),
+                layers.base().segments().stream()
+                    .mapToLong(
+                        segment -> segment.base().getHistories().findLatestWallClockEditTime()))
+            .max()
+            .orElse(0));
   }
 
   /** Removes the operation's snapshot, staged data and rewrite log. Committed changes stay. */
@@ -477,12 +488,13 @@ public final class TableStore implements AutoCloseable {
     }
   }
 
-  /** Starts no further background work. Open snapshots stay readable. */
+  /** Starts no further background work. Snapshots stay readable under their leases and pins. */
   @Override
   public void close() {
     synchronized (state) {
       jobs.forEach(BackgroundJob::close);
     }
+    files.getCache().setReferences(Set::of);
   }
 
   private long getLiveMemtableBytes() {

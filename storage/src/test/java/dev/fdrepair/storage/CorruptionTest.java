@@ -9,6 +9,7 @@ import static org.assertj.core.api.Assertions.catchThrowable;
 import com.google.common.primitives.Bytes;
 import com.google.protobuf.ByteString;
 import dev.fdrepair.core.FdRepairException;
+import dev.fdrepair.core.FormatVersion;
 import dev.fdrepair.core.Value;
 import dev.fdrepair.core.table.ColumnIndex;
 import dev.fdrepair.core.table.RowBatch;
@@ -118,10 +119,11 @@ class CorruptionTest {
   void laterFormatVersionIsRefused() {
     String name = originalFiles.keySet().iterator().next();
     byte[] bytes = originalFiles.get(name).clone();
-    bytes[6] = 3;
+    bytes[6] = (byte) (FormatVersion.STORAGE_FILE.getCurrent() + 1);
     fixture.disk.contents.put(name, recomputeChecksums(bytes));
 
-    assertThatThrownBy(() -> readTable(manifest)).hasMessageContaining("format version is 3");
+    assertThatThrownBy(() -> readTable(manifest))
+        .hasMessageContaining("format version is " + bytes[6]);
   }
 
   @Test
@@ -151,6 +153,34 @@ class CorruptionTest {
     fixture.scheduler.runTasks();
 
     assertThat(fixture.corruptFiles).containsExactly(delta);
+  }
+
+  @Test
+  void compactionReportsDamageInAKeyIndexThatItOnlyProbes() {
+    fixture.restoreStore(manifest);
+    assertThat(fixture.store.getRow(createKey("absent"), fixture.allColumns)).isNull();
+    List<String> segments =
+        originalFiles.keySet().stream().filter(FileKind.SEGMENT::matchesName).toList();
+    segments.forEach(name -> clearKeyIndex(fixture.disk.contents.get(name)));
+    fixture.store.deleteRow(createKey("1"));
+    fixture.store.requestCompaction();
+    fixture.compactionLog.clear();
+
+    fixture.scheduler.runTasks();
+
+    assertThat(fixture.corruptFiles).hasSize(1).isSubsetOf(segments);
+    assertThat(fixture.compactionLog).as("only the begin command").hasSize(1);
+  }
+
+  /** The row hashes and the metadata follow the key index. */
+  private static void clearKeyIndex(byte[] file) {
+    ByteBuffer buffer = ByteBuffer.wrap(file).order(ByteOrder.LITTLE_ENDIAN);
+    int indexEntry = file.length - TRAILER_BYTES - 3 * ENTRY_BYTES;
+    int offset = HEADER_BYTES;
+    for (int entry = getEntriesOffset(file); entry < indexEntry; entry += ENTRY_BYTES) {
+      offset += buffer.getInt(entry);
+    }
+    Arrays.fill(file, offset + Integer.BYTES, offset + buffer.getInt(indexEntry), (byte) 0);
   }
 
   /** Reads may succeed only where they do not use the damaged section. */

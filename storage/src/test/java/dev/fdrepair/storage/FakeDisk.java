@@ -3,9 +3,11 @@ package dev.fdrepair.storage;
 import com.google.protobuf.ByteString;
 import dev.fdrepair.core.env.Disk;
 import java.io.ByteArrayOutputStream;
+import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -16,6 +18,8 @@ import java.util.TreeSet;
 final class FakeDisk implements Disk {
   final Map<String, byte[]> contents = new TreeMap<>();
   final Set<String> unsyncedNames = new TreeSet<>();
+
+  private final List<Map.Entry<String, Arena>> mappings = new ArrayList<>();
 
   /** Runs before each file is created, to interleave other work or to throw. */
   Runnable beforeCreate = () -> {};
@@ -45,7 +49,8 @@ final class FakeDisk implements Disk {
   }
 
   @Override
-  public MemorySegment mapFile(Path file) {
+  public MemorySegment mapFile(Path file, Arena arena) {
+    mappings.add(Map.entry(getName(file), arena));
     return MemorySegment.ofArray(readFile(file)).asReadOnly();
   }
 
@@ -101,6 +106,13 @@ final class FakeDisk implements Disk {
   @Override
   public long getUsableBytes(Path directory) {
     return Long.MAX_VALUE;
+  }
+
+  List<String> listMappedNames() {
+    return mappings.stream()
+        .filter(mapping -> mapping.getValue().scope().isAlive())
+        .map(Map.Entry::getKey)
+        .toList();
   }
 
   long getUsedBytes() {

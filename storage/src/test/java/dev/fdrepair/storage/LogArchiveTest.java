@@ -120,6 +120,7 @@ class LogArchiveTest {
     String flagsName = listFiles(FileKind.SUPERSEDED).getFirst();
     byte[] content = fixture.disk.contents.get(flagsName);
     for (int offset = 0; offset < content.length; offset++) {
+      fixture.unmapUnusedFiles();
       content[offset] ^= 1;
       assertThatThrownBy(() -> fixture.readLog(passId))
           .isInstanceOf(CorruptFileException.class)

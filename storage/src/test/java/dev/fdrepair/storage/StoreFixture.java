@@ -10,6 +10,7 @@ import dev.fdrepair.core.table.Explanation;
 import dev.fdrepair.core.table.Rewrite;
 import dev.fdrepair.core.table.RewriteReason;
 import dev.fdrepair.core.table.RowBatch;
+import dev.fdrepair.storage.file.MappingReclaimer;
 import dev.fdrepair.storage.segment.SegmentLimits;
 import java.io.ByteArrayOutputStream;
 import java.nio.file.Path;
@@ -31,6 +32,9 @@ import java.util.stream.Stream;
 final class StoreFixture implements StoreHost {
   static final Explanation EXPLANATION = new Explanation("most votes", List.of(0), 3, List.of());
 
+  static final Schema SCHEMA = Schema.of(List.of("id", "zip", "city"), List.of("id"), List.of());
+
+  final MappingReclaimer reclaimer = new MappingReclaimer();
   final FakeDisk disk = new FakeDisk();
   final FakeScheduler scheduler = new FakeScheduler();
   final List<String> corruptFiles = new ArrayList<>();
@@ -43,16 +47,20 @@ final class StoreFixture implements StoreHost {
 
   /** Creates the table (id, zip, city). */
   StoreFixture() {
-    this(Schema.of(List.of("id", "zip", "city"), List.of("id"), List.of()), 1 << 20);
+    this(SCHEMA, 1 << 20);
   }
 
   StoreFixture(Schema schema, int maxBuilderBytes) {
-    var limits =
+    this(
+        schema,
         new StorageLimits(
-            new SegmentLimits(16, 1 << 20), new SegmentLimits(24, maxBuilderBytes), 12, 1 << 14);
+            new SegmentLimits(16, 1 << 20), new SegmentLimits(24, maxBuilderBytes), 12, 1 << 14));
+  }
+
+  StoreFixture(Schema schema, StorageLimits limits) {
     this.schema = schema;
     var environment = new Environment(scheduler, disk, new SplittableRandom(1));
-    files = new TableFiles(environment, Path.of("/shard"), schema, limits);
+    files = new TableFiles(environment, Path.of("/shard"), schema, limits).withReclaimer(reclaimer);
     allColumns = IntStream.range(0, schema.getColumnCount()).boxed().toList();
     store = TableStore.create(files, this, 0);
   }
@@ -73,11 +81,12 @@ final class StoreFixture implements StoreHost {
 
   /** Writes {@code rows} with their indexes as source tags. */
   StagedLoad writeLoad(LoadOptions options, List<List<String>> rows) {
-    var writer = new LoadWriter(files, options, _ -> {});
-    for (int i = 0; i < rows.size(); i++) {
-      addRow(writer, rows.get(i), i);
+    try (var writer = new LoadWriter(files, options, _ -> {})) {
+      for (int i = 0; i < rows.size(); i++) {
+        addRow(writer, rows.get(i), i);
+      }
+      return writer.finish();
     }
-    return writer.finish();
   }
 
   static void addRow(LoadWriter writer, List<String> row, long sourceTag) {
@@ -202,6 +211,12 @@ final class StoreFixture implements StoreHost {
   void restoreStore(ByteString manifest) {
     store.close();
     store = TableStore.restore(files, this, manifest);
+  }
+
+  /** The first sweep only ends the accesses. */
+  void unmapUnusedFiles() {
+    reclaimer.unmapUnusedFiles();
+    reclaimer.unmapUnusedFiles();
   }
 
   void deleteUnreferencedFiles() {

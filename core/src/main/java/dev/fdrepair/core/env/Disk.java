@@ -4,6 +4,7 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
+import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
@@ -26,21 +27,18 @@ public interface Disk {
   OutputFile openForAppend(Path file, long size);
 
   /**
-   * Maps an immutable file for reading by any thread. The mapping survives the file's deletion and
-   * is released when the segment becomes unreachable.
+   * Maps an immutable file for reading, until {@code arena} is closed. The mapping survives the
+   * file's deletion.
    */
-  MemorySegment mapFile(Path file);
+  MemorySegment mapFile(Path file, Arena arena);
 
   /**
    * Creates a file of {@code length} zeros that nobody else reads, and maps it like {@link
    * #mapFile}, but writable.
    */
-  default ByteBuffer mapScratchFile(Path file, int length) {
+  default ByteBuffer mapScratchFile(Path file, int length, Arena arena) {
     return ByteBuffer.allocateDirect(length);
   }
-
-  /** Releases unreachable mappings, which frees the space of their files if those are deleted. */
-  default void releaseUnreachableMappings() {}
 
   /** Throws CORRUPT_DATA if the file opens, but the device cannot read it. */
   byte[] readFile(Path file);

@@ -56,17 +56,17 @@ public final class FileSystemDisk implements Disk {
   }
 
   @Override
-  public MemorySegment mapFile(Path file) {
+  public MemorySegment mapFile(Path file, Arena arena) {
     return callUnchecked(() -> {
       try (FileChannel channel = FileChannel.open(file)) {
-        return channel.map(FileChannel.MapMode.READ_ONLY, 0, channel.size(), Arena.ofAuto());
+        return channel.map(FileChannel.MapMode.READ_ONLY, 0, channel.size(), arena);
       }
     });
   }
 
   /** Writes the zeros, so that a full disk fails here and not at a later access to the mapping. */
   @Override
-  public ByteBuffer mapScratchFile(Path file, int length) {
+  public ByteBuffer mapScratchFile(Path file, int length, Arena arena) {
     try (OutputFile output = createFile(file)) {
       for (int remaining = length; remaining > 0; remaining -= ZEROS.length) {
         output.append(ByteBuffer.wrap(ZEROS, 0, Math.min(remaining, ZEROS.length)));
@@ -75,15 +75,9 @@ public final class FileSystemDisk implements Disk {
     return callUnchecked(() -> {
       try (FileChannel channel =
           FileChannel.open(file, StandardOpenOption.READ, StandardOpenOption.WRITE)) {
-        return channel.map(FileChannel.MapMode.READ_WRITE, 0, length);
+        return channel.map(FileChannel.MapMode.READ_WRITE, 0, length, arena).asByteBuffer();
       }
     });
-  }
-
-  /** Only a heap collection closes an automatic arena, and an idle process starts none. */
-  @Override
-  public void releaseUnreachableMappings() {
-    System.gc();
   }
 
   @Override

@@ -8,8 +8,6 @@ public interface ScratchSpace {
   /** Uses native memory, for a job that runs without a disk. */
   ScratchSpace HEAP = ByteBuffer::allocateDirect;
 
-  /**
-   * Returns a direct buffer of {@code length} zeros, whose space is freed when it is unreachable.
-   */
+  /** Returns a direct buffer of {@code length} zeros, which is valid as long as this space. */
   ByteBuffer allocateBytes(int length);
 }

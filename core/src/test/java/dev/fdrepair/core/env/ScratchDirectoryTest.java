@@ -1,6 +1,7 @@
 package dev.fdrepair.core.env;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -12,17 +13,23 @@ import org.junit.jupiter.api.io.TempDir;
 
 final class ScratchDirectoryTest {
   @Test
-  void storesBytesOutsideTheHeapAndLeavesNoFile(@TempDir Path directory) throws IOException {
+  void storesBytesOutsideTheHeapAndLeavesNoFileOrMapping(@TempDir Path directory)
+      throws IOException {
     Files.writeString(directory.resolve("left-by-a-crash"), "x");
     byte[] bytes = new byte[100_000];
     new SplittableRandom(1).nextBytes(bytes);
 
-    ByteBuffer stored = new ScratchDirectory(new FileSystemDisk(), directory).allocateBytes(70_000);
+    ScratchDirectory.Space space =
+        new ScratchDirectory(new FileSystemDisk(), directory).openSpace();
+    ByteBuffer stored = space.allocateBytes(70_000);
     assertThat(stored).isEqualTo(ByteBuffer.allocate(70_000));
     stored.put(0, bytes, 0, 70_000);
 
     assertThat(stored).isEqualTo(ByteBuffer.wrap(bytes, 0, 70_000));
     assertThat(stored.isDirect()).isTrue();
     assertThat(directory).isEmptyDirectory();
+
+    space.close();
+    assertThatThrownBy(() -> stored.get(0)).isInstanceOf(IllegalStateException.class);
   }
 }

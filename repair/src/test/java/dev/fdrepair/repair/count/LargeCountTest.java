@@ -56,12 +56,12 @@ final class LargeCountTest {
 
   @Test
   void smallMemoryBudgetCostsRoundsAndScratchFiles(@TempDir Path directory) {
-    var scratchDirectory = new ScratchDirectory(environment.disk(), directory);
+    var directorySpace = new ScratchDirectory(environment.disk(), directory).openSpace();
     var fileCount = new AtomicInteger();
     CounterComparison comparison = recordCalls(List.copyOf(batches));
     comparison.setScratchSpace(length -> {
       fileCount.incrementAndGet();
-      return scratchDirectory.allocateBytes(length);
+      return directorySpace.allocateBytes(length);
     });
 
     int roundCount =

@@ -14,6 +14,7 @@ import dev.fdrepair.server.raft.StateMachine;
 import dev.fdrepair.server.time.LogicalClock;
 import dev.fdrepair.storage.file.CorruptFileException;
 import dev.fdrepair.storage.file.FramedFile;
+import java.lang.foreign.Arena;
 import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -100,9 +101,16 @@ public final class Controller {
     RaftGroup<?> current = getGroup();
     CompletableFuture<T> result =
         readCatalog()
-            .thenApply(
-                catalog -> new PassArchive(disk, current.getFiles(), catalog.getTable(table)))
-            .thenCompose(passes -> scheduler.startTask("read-passes", () -> reader.apply(passes)));
+            .thenApply(catalog -> catalog.getTable(table))
+            .thenCompose(record ->
+                scheduler.startTask(
+                    "read-passes",
+                    () -> {
+                      try (Arena arena = Arena.ofConfined()) {
+                        return reader.apply(
+                            new PassArchive(disk, current.getFiles(), record, arena));
+                      }
+                    }));
     Futures.onCompletion(
         result,
         (_, failure) -> {

@@ -14,6 +14,7 @@ import dev.fdrepair.storage.archive.proto.ArchiveRecord;
 import dev.fdrepair.storage.archive.proto.StoredArchive;
 import dev.fdrepair.storage.file.FileKind;
 import dev.fdrepair.storage.file.FramedFile;
+import java.lang.foreign.Arena;
 import java.util.Comparator;
 import java.util.Iterator;
 import java.util.List;
@@ -28,9 +29,10 @@ public final class PassArchive {
   private final TableRecord table;
   private final Archive archive;
 
-  PassArchive(Disk disk, ReplicatedFiles files, TableRecord table) {
+  /** The archive and its streams are valid until {@code arena} is closed. */
+  PassArchive(Disk disk, ReplicatedFiles files, TableRecord table, Arena arena) {
     this.table = table;
-    this.archive = new Archive(new ControllerFiles(disk, files), table.getPassArchive());
+    this.archive = new Archive(new ControllerFiles(disk, files, arena), table.getPassArchive());
   }
 
   public TableRecord getTable() {
@@ -88,10 +90,11 @@ public final class PassArchive {
     return Messages.parseMessage(Pass.parser(), record.getContent());
   }
 
-  private record ControllerFiles(Disk disk, ReplicatedFiles files) implements Archive.Owner {
+  private record ControllerFiles(Disk disk, ReplicatedFiles files, Arena arena)
+      implements Archive.Owner {
     @Override
     public FramedFile openFile(String name) {
-      return FramedFile.open(disk, files.getDirectory().resolve(name), FileKind.ARCHIVE);
+      return FramedFile.open(disk, files.getDirectory().resolve(name), FileKind.ARCHIVE, arena);
     }
 
     @Override

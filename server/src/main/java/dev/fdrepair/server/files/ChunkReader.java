@@ -1,29 +1,35 @@
 package dev.fdrepair.server.files;
 
+import static dev.fdrepair.server.files.FileMethods.CHUNK_BYTES;
+
 import com.google.protobuf.UnsafeByteOperations;
 import dev.fdrepair.core.ErrorCode;
 import dev.fdrepair.core.FdRepairException;
 import dev.fdrepair.core.UnreadablePageException;
 import dev.fdrepair.server.files.proto.Chunk;
+import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.zip.CRC32C;
 
 /**
- * The sending side of a transfer. A file is verified when it is opened, so that corruption does not
- * spread to other replicas. Thread-safe; callers never wait for the disk.
+ * The sending side of a transfer. A file is verified when it is opened, and each chunk is compared
+ * with what was verified, so that corruption does not spread to other replicas. Thread-safe;
+ * callers never wait for the disk.
  */
 final class ChunkReader {
   private final FileContext context;
   private final FileOwner owner;
   private final Executor readExecutor;
-  private final Map<String, CompletableFuture<MemorySegment>> openFiles = new HashMap<>();
+  private final Map<String, CompletableFuture<int[]>> openFiles = new HashMap<>();
   private final Set<String> recentlyReadNames = new HashSet<>();
 
   ChunkReader(FileContext context, FileOwner owner) {
@@ -34,7 +40,7 @@ final class ChunkReader {
 
   CompletableFuture<Chunk> readChunk(String name, long offset) {
     return openFile(name)
-        .thenApplyAsync(content -> copyChunk(content, offset), readExecutor)
+        .thenApplyAsync(checksums -> readVerifiedChunk(name, offset, checksums), readExecutor)
         .whenComplete((_, failure) -> {
           if (failure != null) {
             // The next request verifies the file again.
@@ -47,46 +53,76 @@ final class ChunkReader {
     openFiles.remove(name);
   }
 
-  /** Drops the mappings that have not been read since the previous call. */
+  /** Drops the checksums of the files that have not been read since the previous call. */
   synchronized void closeIdleFiles() {
     openFiles.keySet().retainAll(recentlyReadNames);
     recentlyReadNames.clear();
   }
 
-  private synchronized CompletableFuture<MemorySegment> openFile(String name) {
+  private synchronized CompletableFuture<int[]> openFile(String name) {
     recentlyReadNames.add(name);
-    CompletableFuture<MemorySegment> content = openFiles.get(name);
-    if (content == null || content.isCompletedExceptionally()) {
-      content = context.scheduler().startTask("verify-file", () -> verifyAndMapFile(name));
-      openFiles.put(name, content);
+    CompletableFuture<int[]> checksums = openFiles.get(name);
+    if (checksums == null || checksums.isCompletedExceptionally()) {
+      checksums = context.scheduler().startTask("verify-file", () -> verifyFile(name));
+      openFiles.put(name, checksums);
     }
-    return content;
+    return checksums;
   }
 
-  private MemorySegment verifyAndMapFile(String name) {
+  /**
+   * Returns the checksum of each chunk. They are computed first, so the verification covers them.
+   */
+  private int[] verifyFile(String name) {
     Path file = context.resolveName(name);
     if (!context.disk().exists(file)) {
       throw new FdRepairException(
           ErrorCode.NOT_FOUND, "node %d has no file %s".formatted(context.localNode(), file));
     }
-    owner.verifyFile(name);
-    return context.disk().mapFile(file);
+    int[] checksums;
+    try (Arena arena = Arena.ofConfined()) {
+      MemorySegment content = context.disk().mapFile(file, arena);
+      checksums = new int[(int) (content.byteSize() / CHUNK_BYTES) + 1];
+      byte[] buffer = new byte[(int) Math.min(CHUNK_BYTES, content.byteSize())];
+      Arrays.setAll(checksums, index -> copyChunk(content, (long) index * CHUNK_BYTES, buffer));
+    } finally {
+      owner.verifyFile(name);
+    }
+    return checksums;
   }
 
   /** Copies the bytes, so that page faults block this executor and not a network thread. */
-  private static Chunk copyChunk(MemorySegment content, long offset) {
-    long fileSize = content.byteSize();
-    if (offset < 0 || offset > fileSize) {
-      throw new FdRepairException(
-          ErrorCode.INVALID_INPUT,
-          "expected an offset from 0 to %d, but got %d".formatted(fileSize, offset));
+  private Chunk readVerifiedChunk(String name, long offset, int[] checksums) {
+    try (Arena arena = Arena.ofConfined()) {
+      MemorySegment content = context.disk().mapFile(context.resolveName(name), arena);
+      long fileSize = content.byteSize();
+      if (offset < 0 || offset > fileSize || offset % CHUNK_BYTES != 0) {
+        throw new FdRepairException(
+            ErrorCode.INVALID_INPUT,
+            "expected a multiple of %d from 0 to %d as the offset, but got %d"
+                .formatted(CHUNK_BYTES, fileSize, offset));
+      }
+      byte[] data = new byte[(int) Math.min(CHUNK_BYTES, fileSize - offset)];
+      long index = offset / CHUNK_BYTES;
+      if (fileSize / CHUNK_BYTES + 1 != checksums.length
+          || copyChunk(content, offset, data) != checksums[(int) index]) {
+        throw new FdRepairException(
+            ErrorCode.CORRUPT_DATA,
+            "%s has changed at offset %d on node %d".formatted(name, offset, context.localNode()));
+      }
+      return Chunk.newBuilder()
+          .setFileSize(fileSize)
+          .setData(UnsafeByteOperations.unsafeWrap(data))
+          .build();
     }
-    long length = Math.min(FileMethods.CHUNK_BYTES, fileSize - offset);
-    byte[] data = content.asSlice(offset, length).toArray(ValueLayout.JAVA_BYTE);
+  }
+
+  /** Returns the checksum of the copy. */
+  private static int copyChunk(MemorySegment content, long offset, byte[] target) {
+    int length = (int) Math.min(CHUNK_BYTES, content.byteSize() - offset);
+    MemorySegment.copy(content, ValueLayout.JAVA_BYTE, offset, target, 0, length);
     UnreadablePageException.checkPastReads();
-    return Chunk.newBuilder()
-        .setFileSize(fileSize)
-        .setData(UnsafeByteOperations.unsafeWrap(data))
-        .build();
+    var checksum = new CRC32C();
+    checksum.update(target, 0, length);
+    return (int) checksum.getValue();
   }
 }

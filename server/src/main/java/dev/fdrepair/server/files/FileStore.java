@@ -23,7 +23,7 @@ public final class FileStore implements ReplicatedFiles {
 
   private final FileContext context;
   private final FileOwner owner;
-  private final FileDeleter deleter;
+
   private final GarbageCollector garbageCollector;
   private final ChunkReader chunkReader;
   private final DownloadQueue downloads;
@@ -31,7 +31,7 @@ public final class FileStore implements ReplicatedFiles {
   FileStore(FileContext context, FileOwner owner, FileDeleter deleter) {
     this.context = context;
     this.owner = owner;
-    this.deleter = deleter;
+
     this.garbageCollector = new GarbageCollector(context, deleter);
     this.chunkReader = new ChunkReader(context, owner);
     this.downloads = new DownloadQueue(context);
@@ -135,13 +135,6 @@ public final class FileStore implements ReplicatedFiles {
   public void collectGarbage(Set<String> referencedNames) {
     chunkReader.closeIdleFiles();
     garbageCollector.deleteExpiredFiles(listFiles(), referencedNames);
-  }
-
-  /**
-   * Frees the space that mappings of the node's deleted files hold, if it is worth a collection.
-   */
-  public void releaseMappingsIfDue() {
-    deleter.releaseMappingsIfDue();
   }
 
   int getGroup() {

@@ -264,8 +264,7 @@ final class ShardLoad {
   private void stageFiles(StagedLoad load) {
     // From here on, the shard releases the files.
     unstagedFiles.clear();
-    writer = null;
-    writerMemory.close();
+    closeWriter();
     Futures.onCompletion(
         shard.stageLoad(plan.getId().getTableId(), plan.getId().getOperationId(), load),
         (_, failure) -> {
@@ -287,10 +286,17 @@ final class ShardLoad {
   }
 
   private void discardWriter() {
-    writer = null;
-    writerMemory.close();
+    closeWriter();
     shard.getFiles().release(List.copyOf(unstagedFiles));
     unstagedFiles.clear();
+  }
+
+  private void closeWriter() {
+    if (writer != null) {
+      writer.close();
+      writer = null;
+    }
+    writerMemory.close();
   }
 
   private FinishShardResponse.Builder createProgress() {

@@ -6,6 +6,7 @@ import dev.fdrepair.client.table.proto.ViewSelector;
 import dev.fdrepair.core.FdRepairException;
 import dev.fdrepair.core.Schema;
 import dev.fdrepair.core.env.Scheduler;
+import dev.fdrepair.core.env.ScratchDirectory;
 import dev.fdrepair.core.env.ScratchSpace;
 import dev.fdrepair.core.table.RowBatch;
 import dev.fdrepair.repair.WorkerContext;
@@ -33,7 +34,7 @@ public final class LocalSnapshots {
   private final FdRepairClient client;
   private final ShardHost host;
   private final long memoryBudgetBytes;
-  private final ScratchSpace scratchSpace;
+  private final ScratchDirectory scratchDirectory;
 
   /** {@code context.batches()} is the concatenation of the batches of the parts. */
   record WorkerInput(
@@ -57,12 +58,12 @@ public final class LocalSnapshots {
       FdRepairClient client,
       ShardHost host,
       long memoryBudgetBytes,
-      ScratchSpace scratchSpace) {
+      ScratchDirectory scratchDirectory) {
     this.scheduler = scheduler;
     this.client = client;
     this.host = host;
     this.memoryBudgetBytes = memoryBudgetBytes;
-    this.scratchSpace = scratchSpace;
+    this.scratchDirectory = scratchDirectory;
   }
 
   /** Returns what this node would send in the largest round of a job over its largest table. */
@@ -78,14 +79,14 @@ public final class LocalSnapshots {
 
   /** Calls {@code reader} on the job's shards, which this node must lead. */
   <R> R readShards(JobContext job, TableInput input, Function<WorkerInput, R> reader) {
-    return reportReadFailures(() -> {
+    return readUnderLease(() -> {
       List<Part> parts =
           job.cancellation()
               .awaitAll(
                   job.shards().stream()
                       .map(shard -> openPart(job, shard, input.getView()))
                       .toList());
-      return reader.apply(openInput(job, input, new WorkerShare(job.exchange(), parts, false)));
+      return readShare(job, input, new WorkerShare(job.exchange(), parts, false), reader);
     });
   }
 
@@ -95,18 +96,31 @@ public final class LocalSnapshots {
       TableInput input,
       Predicate<List<Part>> isWorthBalancing,
       Function<WorkerInput, R> reader) {
-    return reportReadFailures(() ->
+    return readUnderLease(() ->
         new WorkBalancer(scheduler, host)
             .readShare(
                 job,
                 input.getView(),
                 isWorthBalancing,
-                share -> reader.apply(openInput(job, input, share))));
+                share -> readShare(job, input, share, reader)));
   }
 
-  /** A corrupt file that {@code reader} encounters is replaced. */
-  private <R> R reportReadFailures(Supplier<R> reader) {
+  /** A damaged block that was read replaces the result or the exception of {@code reader}. */
+  private <R> R readShare(
+      JobContext job, TableInput input, WorkerShare share, Function<WorkerInput, R> reader) {
+    ScratchDirectory.Space scratchSpace = scratchDirectory.openSpace();
     try {
+      return reader.apply(openInput(job, input, share, scratchSpace));
+    } finally {
+      scheduler.startDetachedTask("free-scratch", scratchSpace::close);
+      scheduler.runInParallel(
+          share.parts().size(), index -> share.parts().get(index).snapshot().verifyReads());
+    }
+  }
+
+  /** Keeps the files mapped, and has a corrupt one that {@code reader} encounters replaced. */
+  private <R> R readUnderLease(Supplier<R> reader) {
+    try (var _ = host.openLease()) {
       return reader.get();
     } catch (FdRepairException | InternalError failure) {
       host.reportReadFailure(failure);
@@ -122,7 +136,8 @@ public final class LocalSnapshots {
         .thenApply(snapshot -> new Part(shardNumber, shard, snapshot, worker));
   }
 
-  private WorkerInput openInput(JobContext job, TableInput input, WorkerShare share) {
+  private WorkerInput openInput(
+      JobContext job, TableInput input, WorkerShare share, ScratchSpace scratchSpace) {
     Schema schema = Schemas.fromMessage(input.getSchema());
     JobRules rules = JobRules.readRules(client, input, schema, share.exchange());
     share.mergeOverlays(scheduler);

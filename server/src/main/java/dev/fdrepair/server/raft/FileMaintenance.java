@@ -52,10 +52,6 @@ final class FileMaintenance {
     names.addAll(parts.stateMachine().getCheckpointFiles());
     names.addAll(log.getReferencedFiles());
     parts.files().collectGarbage(names);
-    // A heap collection must not compete with a pass, which only the shards know of.
-    if (!parts.stateMachine().isBusy() && !context.group().equals(GroupId.CONTROLLER)) {
-      parts.files().releaseMappingsIfDue();
-    }
     scrubber.verifyNextFile(log.getReferencedFiles());
   }
 

@@ -13,6 +13,7 @@ import dev.fdrepair.core.memory.MemoryAccount;
 import dev.fdrepair.core.memory.MemoryPool;
 import dev.fdrepair.rpc.Dispatcher;
 import dev.fdrepair.storage.TableSnapshot;
+import dev.fdrepair.storage.file.FileCache;
 import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.SequencedMap;
@@ -84,17 +85,18 @@ final class ScanService {
           long writeCount = isImmutable ? 0 : table.multiRowWriteCount().get();
           return () -> {
             var scanner = new SnapshotScanner(snapshot.getBatches(), table.getSchema(), request);
-            return readFirstPage(new Cursor(replica, scanner, writeCount), request);
+            return readFirstPage(new Cursor(replica, scanner, writeCount), snapshot, request);
           };
         });
   }
 
-  private ScanPage readFirstPage(Cursor cursor, ScanRequest request) {
+  private ScanPage readFirstPage(Cursor cursor, TableSnapshot snapshot, ScanRequest request) {
     ScanPage page = cursor.readPage(0);
     cursor.retainedPageBytes = page.getSerializedSize();
     if (page.hasNextPage()) {
       admitCursor(
           cursor,
+          snapshot,
           CURSOR_OVERHEAD_BYTES
               + RequestMemory.estimateHeapBytes(request)
               + page.getSerializedSize());
@@ -103,7 +105,7 @@ final class ScanService {
   }
 
   /** Evicts idle cursors until {@code byteCount} fits, so abandoned scans block nobody. */
-  private synchronized void admitCursor(Cursor cursor, long byteCount) {
+  private synchronized void admitCursor(Cursor cursor, TableSnapshot snapshot, long byteCount) {
 
     while (!cursors.isEmpty() && cursorMemory.getReservedBytes() + byteCount > maxCursorBytes) {
       Cursor oldest = cursors.sequencedValues().getFirst();
@@ -117,6 +119,7 @@ final class ScanService {
       removeCursor(oldest.id);
     }
     cursor.memory.forceReserveBytes(byteCount);
+    cursor.pin = snapshot.pinFiles();
     retainCursor(cursor);
   }
 
@@ -159,6 +162,7 @@ final class ScanService {
     Cursor cursor = cursors.remove(cursorId);
     if (cursor != null) {
       cursor.memory.close();
+      cursor.pin.close();
       cursor.idleTimer.cancel();
     }
   }
@@ -171,6 +175,7 @@ final class ScanService {
     private final SnapshotScanner scanner;
     private final long multiRowWriteCount;
     private Scheduler.Timer idleTimer = () -> {};
+    private FileCache.Pin pin = () -> {};
     private long lastUseNanos;
     private long retainedPageBytes;
     private int pageBytes = FIRST_PAGE_BYTES;
@@ -194,7 +199,8 @@ final class ScanService {
                 .formatted(pageIndex, latestPageIndex));
       }
       latestPageIndex = pageIndex;
-      latestPage = replica.startReadTask(() -> retainPage(this, readPage(pageIndex)));
+      // A cursor that is open after the task's lease has started still has its files.
+      latestPage = replica.startReadTask(() -> retainPage(this, getCursor(id).readPage(pageIndex)));
       return latestPage;
     }
 

@@ -21,6 +21,8 @@ import dev.fdrepair.server.raft.ReplicaState;
 import dev.fdrepair.server.raft.StateMachine;
 import dev.fdrepair.server.time.LogicalClock;
 import dev.fdrepair.storage.file.CorruptFileException;
+import dev.fdrepair.storage.file.MappingReclaimer;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -31,6 +33,9 @@ import java.util.concurrent.ConcurrentHashMap;
  * the placement changes. Thread-safe.
  */
 public final class ShardHost {
+  private static final Duration UNMAP_INTERVAL = Duration.ofSeconds(3);
+
+  private final MappingReclaimer mappings = new MappingReclaimer();
   private final Environment environment;
   private final LogicalClock clock;
   private final int nodeId;
@@ -55,6 +60,7 @@ public final class ShardHost {
     for (int shard = 0; shard < config.shardCount(); shard++) {
       raft.register(GroupId.ofShard(shard), initialMap.getReplicas(shard), this::openReplica);
     }
+    scheduleUnmapping();
   }
 
   /** Registers the row, scan, rewrite log and operation handlers, and the leader probe. */
@@ -92,6 +98,11 @@ public final class ShardHost {
         .sum();
   }
 
+  /** Keeps the snapshots that the caller opens from now on readable, until it closes the lease. */
+  public MappingReclaimer.Lease openLease() {
+    return mappings.openLease();
+  }
+
   /** Returns the local replica of {@code shard}, or throws NOT_LEADER if there is none. */
   public LocalShard getLocalShard(int shard) {
     return new LocalShard(getReplica(shard));
@@ -117,6 +128,21 @@ public final class ShardHost {
     }
   }
 
+  private void scheduleUnmapping() {
+    Runnable sweep =
+        () -> {
+          try {
+            mappings.unmapUnusedFiles();
+          } finally {
+            scheduleUnmapping();
+          }
+        };
+    environment
+        .scheduler()
+        .schedule(
+            UNMAP_INTERVAL, () -> environment.scheduler().startDetachedTask("unmap-files", sweep));
+  }
+
   private boolean isCompacting() {
     return replicasByShard.values().stream().anyMatch(ShardReplica::isCompacting);
   }
@@ -126,12 +152,14 @@ public final class ShardHost {
     var stateMachine =
         new ShardStateMachine(
             environment,
+            mappings,
             clock,
             group,
             () -> replicasByShard.values().removeIf(replica -> replica.getGroup().equals(group)));
     replicasByShard.put(
         shard,
-        new ShardReplica(environment.scheduler(), group, stateMachine, decisions.getFetcher()));
+        new ShardReplica(
+            environment.scheduler(), mappings, group, stateMachine, decisions.getFetcher()));
     return stateMachine;
   }
 

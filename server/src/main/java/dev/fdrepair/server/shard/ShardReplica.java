@@ -19,12 +19,15 @@ import dev.fdrepair.server.shard.proto.OperationCommand;
 import dev.fdrepair.server.shard.proto.ShardCommand;
 import dev.fdrepair.server.shard.proto.WriteCommand;
 import dev.fdrepair.storage.file.CorruptFileException;
+import dev.fdrepair.storage.file.MappingReclaimer;
+import dev.fdrepair.storage.file.ReadScope;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -42,16 +45,19 @@ final class ShardReplica {
   private static final Duration POLL_INTERVAL = Duration.ofMillis(25);
 
   private final Scheduler scheduler;
+  private final MappingReclaimer mappings;
   private final RaftGroup<CommandResult> group;
   private final ShardStateMachine stateMachine;
   private final DecisionFetcher decisions;
 
   ShardReplica(
       Scheduler scheduler,
+      MappingReclaimer mappings,
       RaftGroup<CommandResult> group,
       ShardStateMachine stateMachine,
       DecisionFetcher decisions) {
     this.scheduler = scheduler;
+    this.mappings = mappings;
     this.group = group;
     this.stateMachine = stateMachine;
     this.decisions = decisions;
@@ -75,7 +81,7 @@ final class ShardReplica {
 
   /** Calls {@code reader} on the Raft executor, at a time when {@code view} is up to date. */
   <T> CompletableFuture<T> readTable(ViewSelector view, Function<ShardTable, T> reader) {
-    return reportCorruption(
+    return runRead(() ->
         resolveKnownOperation(view)
             .thenCompose(operationId -> readAfterBarrier(view, reader, operationId)));
   }
@@ -87,7 +93,7 @@ final class ShardReplica {
   @SuppressWarnings("FutureReturnValueIgnored") // The nested future is unwrapped.
   <T> CompletableFuture<T> readTableConcurrently(
       ViewSelector view, Function<ShardTable, T> reader) {
-    return reportCorruption(
+    return runRead(() ->
         resolveKnownOperation(view)
             .thenCompose(operationId ->
                 group
@@ -107,7 +113,7 @@ final class ShardReplica {
    */
   <T> CompletableFuture<Optional<T>> readLocalTable(
       long tableId, Function<ShardTable, Optional<T>> reader) {
-    return reportCorruption(
+    return runRead(() ->
         CompletableFuture.supplyAsync(
             () -> stateMachine.getState().findTable(tableId).flatMap(reader), group.getExecutor()));
   }
@@ -135,7 +141,7 @@ final class ShardReplica {
   /** Like {@link #readTable} for a long read: {@code taskFactory} returns a background task. */
   <T> CompletableFuture<T> readInTask(
       ViewSelector view, Function<ShardTable, Callable<T>> taskFactory) {
-    return readTable(view, taskFactory).thenCompose(this::startReadTask);
+    return withLease(() -> readTable(view, taskFactory).thenCompose(this::startReadTask));
   }
 
   /**
@@ -144,13 +150,17 @@ final class ShardReplica {
    */
   <T> CompletableFuture<T> readInForegroundTask(
       ViewSelector view, Function<ShardTable, Callable<T>> taskFactory) {
-    return readTableConcurrently(view, taskFactory)
-        .thenCompose(task -> reportCorruption(scheduler.startTask("shard-lookup", task)));
+    return withLease(() ->
+        readTableConcurrently(view, taskFactory)
+            .thenCompose(task ->
+                runRead(() ->
+                    scheduler.startTask("shard-lookup", () -> ReadScope.readVerified(task)))));
   }
 
   /** Runs {@code task}, which reads this replica's files, in the background. */
   <T> CompletableFuture<T> startReadTask(Callable<T> task) {
-    return reportCorruption(scheduler.startBackgroundTask("shard-read", task));
+    return runRead(
+        () -> scheduler.startBackgroundTask("shard-read", () -> ReadScope.readVerified(task)));
   }
 
   /** Validates, replicates and executes a write. */
@@ -186,8 +196,17 @@ final class ShardReplica {
         });
   }
 
-  /** Returns {@code read}, after arranging that a corrupt file that it finds is replaced. */
-  private <T> CompletableFuture<T> reportCorruption(CompletableFuture<T> read) {
+  /** Keeps the files mapped until the future of {@code starter} has completed. */
+  private <T> CompletableFuture<T> withLease(Supplier<CompletableFuture<T>> starter) {
+    MappingReclaimer.Lease lease = mappings.openLease();
+    return CompletableFuture.completedFuture(starter)
+        .thenCompose(Supplier::get)
+        .whenComplete((_, _) -> lease.close());
+  }
+
+  /** Like {@link #withLease}, and has a corrupt file that the read finds replaced. */
+  private <T> CompletableFuture<T> runRead(Supplier<CompletableFuture<T>> starter) {
+    CompletableFuture<T> read = withLease(starter);
     Futures.onCompletion(
         read,
         (_, failure) -> {

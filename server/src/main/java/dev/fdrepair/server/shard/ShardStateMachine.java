@@ -19,6 +19,7 @@ import dev.fdrepair.server.shard.proto.StoredTable;
 import dev.fdrepair.server.time.LogicalClock;
 import dev.fdrepair.storage.TableFiles;
 import dev.fdrepair.storage.file.CorruptFileException;
+import dev.fdrepair.storage.file.MappingReclaimer;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.Set;
@@ -38,6 +39,7 @@ final class ShardStateMachine implements StateMachine<CommandResult> {
 
   private final MemoryAccount memtableMemory;
   private final Environment environment;
+  private final MappingReclaimer mappings;
   private final LogicalClock clock;
   private final RaftGroup<CommandResult> group;
   private final Runnable closeListener;
@@ -48,11 +50,13 @@ final class ShardStateMachine implements StateMachine<CommandResult> {
 
   ShardStateMachine(
       Environment environment,
+      MappingReclaimer mappings,
       LogicalClock clock,
       RaftGroup<CommandResult> group,
       Runnable closeListener) {
     this.environment = environment;
     this.memtableMemory = environment.memory().openAccount(MemoryPool.REPLICATION);
+    this.mappings = mappings;
     this.clock = clock;
     this.group = group;
     this.closeListener = closeListener;
@@ -185,6 +189,7 @@ final class ShardStateMachine implements StateMachine<CommandResult> {
                 environment,
                 group.getFiles().getDirectory(),
                 Schemas.fromMessage(stored.getSchema()))
+            .withReclaimer(mappings)
             .withRowHashSeed(stored.getSchema().getRowHashSeed());
     return ShardTable.open(files, new GroupStoreHost(group, stored.getTableId()), stored);
   }

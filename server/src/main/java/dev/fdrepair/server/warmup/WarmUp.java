@@ -23,6 +23,7 @@ import dev.fdrepair.storage.segment.SegmentLimits;
 import dev.fdrepair.workload.Workload;
 import dev.fdrepair.workload.Workloads;
 import java.io.File;
+import java.lang.foreign.Arena;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Arrays;
@@ -91,6 +92,12 @@ public final class WarmUp {
 
   /** Returns the rewrites of all passes, or throws ABORTED if a job starts. */
   long runPasses(int rowCount, int passCount) {
+    try (Arena arena = Arena.ofShared()) {
+      return runPasses(rowCount, passCount, arena);
+    }
+  }
+
+  private long runPasses(int rowCount, int passCount, Arena arena) {
     Workload workload =
         Workloads.createWorkload("insurer", rowCount, 1, Map.of("placeholder-share", "0.005"));
     List<RowBatch> batches =
@@ -98,7 +105,7 @@ public final class WarmUp {
             workload,
             IntStream.range(0, rowCount),
             SEGMENT_LIMITS,
-            builder -> writeSegment(builder, workload.getSchema()));
+            builder -> writeSegment(builder, workload.getSchema(), arena));
     long rewriteCount = 0;
     for (int pass = 0; pass < passCount; pass++) {
       var context =
@@ -119,14 +126,15 @@ public final class WarmUp {
   }
 
   /** The compiler specializes the accessors for mapped memory only if they see no other. */
-  private Segment writeSegment(SegmentBuilder builder, Schema schema) {
+  private Segment writeSegment(SegmentBuilder builder, Schema schema, Arena arena) {
     checkNoJob();
     Disk disk = environment.disk();
     disk.deleteRecursively(directory);
     disk.createDirectories(directory);
-    try (var writer = new FramedFile.Writer(disk, directory.resolve("segment"), FileKind.SEGMENT)) {
-      FramedFile file =
-          writer.finishTemporarily(builder.writeSegment(writer, Compression.SYMBOL_TABLE));
+    Path path = directory.resolve("segment");
+    try (var writer = new FramedFile.Writer(disk, path, FileKind.SEGMENT)) {
+      writer.finishTemporarily(builder.writeSegment(writer, Compression.SYMBOL_TABLE));
+      FramedFile file = FramedFile.open(disk, path, FileKind.SEGMENT, arena);
       return Segment.readSegments(file, GeneratedSegments.createLayout(schema)).getFirst();
     } finally {
       disk.deleteRecursively(directory);

@@ -65,7 +65,7 @@ final class ArchiveWriter {
       writeBlock();
     }
     writeBuckets();
-    return description.setName(file.finishDurably(metadata.build()).getName()).build();
+    return description.setName(file.finishDurably(metadata.build())).build();
   }
 
   private void writeBlock() {

@@ -1,10 +1,10 @@
 package dev.fdrepair.storage.column;
 
-import dev.fdrepair.storage.file.LittleEndian;
+import dev.fdrepair.storage.file.ReadBlocks;
 import dev.fdrepair.storage.file.SectionBuffer;
 import dev.fdrepair.storage.file.SectionReader;
+import dev.fdrepair.storage.file.SectionSlice;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
-import java.lang.foreign.MemorySegment;
 
 /**
  * The codes of a nearly unique column. A row that holds a value's first occurrence has the next
@@ -14,7 +14,7 @@ import java.lang.foreign.MemorySegment;
 final class FirstOccurrenceCodes implements RowCodes {
   private static final int WORD_SHIFT = 6;
 
-  private final MemorySegment repeatBitmap;
+  private final SectionSlice repeatBitmap;
   private final PackedInts repeatsBeforeWord;
   private final PackedInts repeatedCodes;
 
@@ -48,19 +48,23 @@ final class FirstOccurrenceCodes implements RowCodes {
 
   @Override
   public int get(int row) {
-    int repeatCount = countRepeatsBefore(row);
-    boolean isRepeat = (loadWord(row) & (1L << row)) != 0;
-    return isRepeat ? repeatedCodes.get(repeatCount) : row + 1 - repeatCount;
+    ReadBlocks reads = repeatBitmap.getReads();
+    long word = loadWord(row, reads);
+    int repeatCount = countRepeatsBefore(row, word, reads);
+    boolean isRepeat = (word & (1L << row)) != 0;
+    return isRepeat ? repeatedCodes.get(repeatCount, reads) : row + 1 - repeatCount;
   }
 
   @Override
   public void readRange(int first, int count, int[] output) {
+    ReadBlocks reads = repeatBitmap.getReads();
     int index = 0;
     while (index < count) {
       int row = first + index;
       int end = Math.min(count, index + Long.SIZE - row % Long.SIZE);
-      int repeatCount = countRepeatsBefore(row);
-      long repeats = loadWord(row) >>> row;
+      long word = loadWord(row, reads);
+      int repeatCount = countRepeatsBefore(row, word, reads);
+      long repeats = word >>> row;
       int nextCode = row + 1 - repeatCount;
       long firstOccurrences = ~repeats;
       for (int i = index; i < end; i++) {
@@ -69,7 +73,8 @@ final class FirstOccurrenceCodes implements RowCodes {
         firstOccurrences >>>= 1;
       }
       for (; index + Long.numberOfTrailingZeros(repeats) < end; repeats &= repeats - 1) {
-        output[index + Long.numberOfTrailingZeros(repeats)] = repeatedCodes.get(repeatCount++);
+        output[index + Long.numberOfTrailingZeros(repeats)] =
+            repeatedCodes.get(repeatCount++, reads);
       }
       index = end;
     }
@@ -78,27 +83,27 @@ final class FirstOccurrenceCodes implements RowCodes {
   /** Reads the repeats in a loop of their own, so that the first loop has no branch. */
   @Override
   public void gatherValues(int[] rows, int count, int[] output) {
+    ReadBlocks reads = repeatBitmap.getReads();
     for (int i = 0; i < count; i++) {
       int row = rows[i];
-      long word = loadWord(row);
-      int repeatCount =
-          repeatsBeforeWord.get(row >>> WORD_SHIFT) + Long.bitCount(word & ((1L << row) - 1));
+      long word = loadWord(row, reads);
+      int repeatCount = countRepeatsBefore(row, word, reads);
       int repeatMask = -((int) (word >>> row) & 1);
       output[i] = (row + 1 - repeatCount) ^ repeatMask;
     }
     for (int i = 0; i < count; i++) {
       if (output[i] < 0) {
-        output[i] = repeatedCodes.get(rows[i] + 1 - ~output[i]);
+        output[i] = repeatedCodes.get(rows[i] + 1 - ~output[i], reads);
       }
     }
   }
 
-  private int countRepeatsBefore(int row) {
-    return repeatsBeforeWord.get(row >>> WORD_SHIFT)
-        + Long.bitCount(loadWord(row) & ((1L << row) - 1));
+  private int countRepeatsBefore(int row, long word, ReadBlocks reads) {
+    return repeatsBeforeWord.get(row >>> WORD_SHIFT, reads)
+        + Long.bitCount(word & ((1L << row) - 1));
   }
 
-  private long loadWord(int row) {
-    return repeatBitmap.getAtIndex(LittleEndian.LONG, row >>> WORD_SHIFT);
+  private long loadWord(int row, ReadBlocks reads) {
+    return repeatBitmap.readLong((long) (row >>> WORD_SHIFT) * Long.BYTES, reads);
   }
 }

@@ -1,9 +1,9 @@
 package dev.fdrepair.storage.column;
 
-import dev.fdrepair.storage.file.LittleEndian;
+import dev.fdrepair.storage.file.ReadBlocks;
 import dev.fdrepair.storage.file.SectionBuffer;
 import dev.fdrepair.storage.file.SectionReader;
-import java.lang.foreign.MemorySegment;
+import dev.fdrepair.storage.file.SectionSlice;
 
 /** An immutable array of non-negative integers, each stored in the same number of bits. */
 public final class PackedInts implements RowCodes {
@@ -15,7 +15,7 @@ public final class PackedInts implements RowCodes {
 
   private final int bitWidth;
   private final int mask;
-  private final MemorySegment words;
+  private final SectionSlice words;
 
   public PackedInts(SectionReader input) {
     int count = input.readCount(Integer.MAX_VALUE);
@@ -50,7 +50,16 @@ public final class PackedInts implements RowCodes {
 
   @Override
   public int get(int index) {
-    return (int) loadBits(index) & mask;
+    return get(index, getReads());
+  }
+
+  /** See {@link SectionSlice#getReads}. */
+  public ReadBlocks getReads() {
+    return words.getReads();
+  }
+
+  public int get(int index, ReadBlocks reads) {
+    return (int) loadBits(index, reads) & mask;
   }
 
   /** Returns the greatest value that an element can have. */
@@ -59,8 +68,8 @@ public final class PackedInts implements RowCodes {
   }
 
   /** Returns the element {@code index} in the low half and its successor in the high half. */
-  public long getPair(int index) {
-    long bits = loadBits(index);
+  public long getPair(int index, ReadBlocks reads) {
+    long bits = loadBits(index, reads);
     return (bits & mask) | (((bits >>> bitWidth) & mask) << Integer.SIZE);
   }
 
@@ -73,21 +82,25 @@ public final class PackedInts implements RowCodes {
       readCount = readPairs(first, count, output);
     }
     for (int i = readCount; i < count; i++) {
-      output[i] = get(first + i);
+      output[i] = (int) loadUnrecordedBits(first + i) & mask;
     }
+    long firstByte = (long) first * bitWidth / Byte.SIZE;
+    long endByte = Math.ceilDiv((long) (first + count) * bitWidth, Byte.SIZE);
+    words.recordRange(firstByte, endByte - firstByte, getReads());
   }
 
   @Override
   public void gatherValues(int[] indexes, int count, int[] output) {
+    ReadBlocks reads = getReads();
     for (int i = 0; i < count; i++) {
-      output[i] = get(indexes[i]);
+      output[i] = get(indexes[i], reads);
     }
   }
 
   private int readQuadruples(int first, int count, int[] output) {
     int end = count & -4;
     for (int i = 0; i < end; i += 4) {
-      long bits = loadBits(first + i);
+      long bits = loadUnrecordedBits(first + i);
       output[i] = (int) bits & mask;
       output[i + 1] = (int) (bits >>> bitWidth) & mask;
       output[i + 2] = (int) (bits >>> (2 * bitWidth)) & mask;
@@ -99,15 +112,20 @@ public final class PackedInts implements RowCodes {
   private int readPairs(int first, int count, int[] output) {
     int end = count & -2;
     for (int i = 0; i < end; i += 2) {
-      long bits = loadBits(first + i);
+      long bits = loadUnrecordedBits(first + i);
       output[i] = (int) bits & mask;
       output[i + 1] = (int) (bits >>> bitWidth) & mask;
     }
     return end;
   }
 
-  private long loadBits(int index) {
+  private long loadBits(int index, ReadBlocks reads) {
     long bitOffset = (long) index * bitWidth;
-    return words.get(LittleEndian.LONG, bitOffset >>> 3) >>> (bitOffset & 7);
+    return words.readLong(bitOffset >>> 3, reads) >>> (bitOffset & 7);
+  }
+
+  private long loadUnrecordedBits(int index) {
+    long bitOffset = (long) index * bitWidth;
+    return words.readUnrecordedLong(bitOffset >>> 3) >>> (bitOffset & 7);
   }
 }

@@ -1,6 +1,5 @@
 package dev.fdrepair.storage.column;
 
-import dev.fdrepair.storage.file.LittleEndian;
 import dev.fdrepair.storage.file.SectionBuffer;
 import dev.fdrepair.storage.file.SectionReader;
 import java.util.List;
@@ -23,7 +22,7 @@ final class SymbolTable {
     words = new long[symbolCount == 0 ? 0 : MAX_SYMBOL_COUNT];
     lengths = new byte[words.length];
     for (int code = 0; code < symbolCount; code++) {
-      words[code] = input.readSlice(Long.BYTES).get(LittleEndian.LONG, 0);
+      words[code] = input.readLong();
       lengths[code] = (byte) input.readCount(Symbol.MAX_LENGTH);
     }
   }

@@ -3,14 +3,13 @@ package dev.fdrepair.storage.column;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import dev.fdrepair.core.table.ValueDecoder;
-import dev.fdrepair.storage.file.LittleEndian;
+import dev.fdrepair.storage.file.ReadBlocks;
 import dev.fdrepair.storage.file.SectionBuffer;
 import dev.fdrepair.storage.file.SectionReader;
+import dev.fdrepair.storage.file.SectionSlice;
 import it.unimi.dsi.fastutil.bytes.ByteArrays;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntArrays;
-import java.lang.foreign.MemorySegment;
-import java.lang.foreign.ValueLayout;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
@@ -28,9 +27,9 @@ final class ValueDictionary {
 
   private final int size;
   private final SymbolTable symbols;
-  private final MemorySegment blockOffsets;
+  private final SectionSlice blockOffsets;
   private final PackedInts relativeOffsets;
-  private final MemorySegment entryBytes;
+  private final SectionSlice entryBytes;
 
   ValueDictionary(SectionReader input, int rowCount) {
     size = input.readCount(rowCount + 1);
@@ -92,7 +91,7 @@ final class ValueDictionary {
 
   /** Returns the first 8 stored bytes of the entry that {@link #locateEntry} has located. */
   long loadFirstWord(long range) {
-    return entryBytes.get(LittleEndian.LONG, getOffset(range));
+    return entryBytes.readLong(getOffset(range), entryBytes.getReads());
   }
 
   byte[] decodeEntry(long range, long firstWord) {
@@ -103,7 +102,7 @@ final class ValueDictionary {
         stored[i] = (byte) (firstWord >>> (Byte.SIZE * i));
       }
     } else {
-      MemorySegment.copy(entryBytes, ValueLayout.JAVA_BYTE, getOffset(range), stored, 0, length);
+      entryBytes.copyBytes(getOffset(range), stored, length, entryBytes.getReads());
     }
     if (symbols.isEmpty()) {
       return stored;
@@ -120,20 +119,24 @@ final class ValueDictionary {
 
   /** Returns an entry's offset in the high half and its stored length in the low half. */
   long locateEntry(int code) {
+    return locateEntry(code, entryBytes.getReads());
+  }
+
+  private long locateEntry(int code, ReadBlocks reads) {
     int block = code >>> BLOCK_SHIFT;
-    long bounds = relativeOffsets.getPair(code + block);
-    int offset = getBlockOffset(block) + (int) bounds;
+    long bounds = relativeOffsets.getPair(code + block, reads);
+    int offset = getBlockOffset(block, reads) + (int) bounds;
     int length = (int) (bounds >>> Integer.SIZE) - (int) bounds;
     return ((long) offset << Integer.SIZE) | length;
   }
 
   /** Returns a length that may size an allocation. */
   private int getCheckedLength(long range) {
-    return Objects.checkIndex(getLength(range), (int) entryBytes.byteSize());
+    return Objects.checkIndex(getLength(range), (int) entryBytes.getByteCount());
   }
 
-  private int getBlockOffset(int block) {
-    return blockOffsets.get(LittleEndian.INT, (long) block * Integer.BYTES);
+  private int getBlockOffset(int block, ReadBlocks reads) {
+    return blockOffsets.readInt((long) block * Integer.BYTES, reads);
   }
 
   private static int getOffset(long range) {
@@ -157,12 +160,13 @@ final class ValueDictionary {
 
     @Override
     public int decodeChunk(int[] codes, int start, int end) {
+      ReadBlocks reads = entryBytes.getReads();
       int entryCount = BLOCK_ENTRY_COUNT;
       if (startsWithWholeBlock(codes, start, end)) {
-        copyBlock(codes[start] >>> BLOCK_SHIFT);
+        copyBlock(codes[start] >>> BLOCK_SHIFT, reads);
       } else {
-        entryCount = locateEntries(codes, start, end);
-        copyEntries(entryCount);
+        entryCount = locateEntries(codes, start, end, reads);
+        copyEntries(entryCount, reads);
       }
       if (!symbols.isEmpty()) {
         expandSymbols(entryCount);
@@ -190,21 +194,21 @@ final class ValueDictionary {
       return count == BLOCK_ENTRY_COUNT;
     }
 
-    private void copyBlock(int block) {
-      int offset = getBlockOffset(block);
+    private void copyBlock(int block, ReadBlocks reads) {
+      int offset = getBlockOffset(block, reads);
       relativeOffsets.readRange(
           block * (BLOCK_ENTRY_COUNT + 1), BLOCK_ENTRY_COUNT + 1, entryOffsets);
       int length = entryOffsets[BLOCK_ENTRY_COUNT];
-      Objects.checkFromIndexSize(offset, length, entryBytes.byteSize());
+      Objects.checkFromIndexSize(offset, length, entryBytes.getByteCount());
       stored = ByteArrays.grow(stored, length + COPY_STEP_BYTES, 0);
-      MemorySegment.copy(entryBytes, ValueLayout.JAVA_BYTE, offset, stored, 0, length);
+      entryBytes.copyBytes(offset, stored, length, reads);
     }
 
     /** Returns the number of entries in the chunk. */
-    private int locateEntries(int[] codes, int start, int end) {
+    private int locateEntries(int[] codes, int start, int end, ReadBlocks reads) {
       int maxCount = Math.min(CHUNK_ENTRY_COUNT, end - start);
       for (int i = 0; i < maxCount; i++) {
-        ranges[i] = locateEntry(codes[start + i]);
+        ranges[i] = locateEntry(codes[start + i], reads);
       }
       int byteCount = 0;
       int count = 0;
@@ -215,17 +219,17 @@ final class ValueDictionary {
       return count;
     }
 
-    private void copyEntries(int entryCount) {
+    private void copyEntries(int entryCount, ReadBlocks reads) {
       stored = ByteArrays.grow(stored, entryOffsets[entryCount] + COPY_STEP_BYTES, 0);
-      long lastWordOffset = entryBytes.byteSize() - Long.BYTES;
+      long lastWordOffset = entryBytes.getByteCount() - Long.BYTES;
       for (int i = 0; i < entryCount; i++) {
         int source = getOffset(ranges[i]);
         int target = entryOffsets[i];
         do {
           int secondSource = Math.min(source + Long.BYTES, (int) lastWordOffset);
-          ByteStrings.storeWord(stored, target, entryBytes.get(LittleEndian.LONG, source));
+          ByteStrings.storeWord(stored, target, entryBytes.readLong(source, reads));
           ByteStrings.storeWord(
-              stored, target + Long.BYTES, entryBytes.get(LittleEndian.LONG, secondSource));
+              stored, target + Long.BYTES, entryBytes.readLong(secondSource, reads));
           source += COPY_STEP_BYTES;
           target += COPY_STEP_BYTES;
         } while (target < entryOffsets[i + 1]);

@@ -4,11 +4,11 @@ import com.google.common.base.Suppliers;
 import dev.fdrepair.core.table.ColumnIndex;
 import dev.fdrepair.core.table.ColumnVector;
 import dev.fdrepair.storage.column.EncodedColumn;
-import dev.fdrepair.storage.file.LittleEndian;
+import dev.fdrepair.storage.file.ReadBlocks;
 import dev.fdrepair.storage.file.SectionReader;
+import dev.fdrepair.storage.file.SectionSlice;
 import dev.fdrepair.storage.index.HashIndex;
 import dev.fdrepair.storage.segment.Segment;
-import java.lang.foreign.MemorySegment;
 import java.util.BitSet;
 import java.util.function.IntPredicate;
 import java.util.function.Supplier;
@@ -16,7 +16,7 @@ import java.util.function.Supplier;
 /** The cells of one column in one delta, indexed in ascending order of their rows. Immutable. */
 public final class ChangedCells {
   private final int count;
-  private final MemorySegment rows;
+  private final SectionSlice rows;
   private final EncodedColumn values;
   private final Supplier<ColumnIndex> index;
 
@@ -52,8 +52,9 @@ public final class ChangedCells {
 
   /** Sets the bit of each cell's row to what {@code isSet} returns for the cell's index. */
   public void assignRows(BitSet segmentRows, IntPredicate isSet) {
+    ReadBlocks reads = rows.getReads();
     for (int cell = 0; cell < count; cell++) {
-      segmentRows.set(getRow(cell), isSet.test(cell));
+      segmentRows.set(getRow(cell, reads), isSet.test(cell));
     }
   }
 
@@ -67,9 +68,13 @@ public final class ChangedCells {
 
   /** Returns a cell's row, or for the index after the last cell a number above every row. */
   int getRow(int cell) {
+    return getRow(cell, rows.getReads());
+  }
+
+  private int getRow(int cell, ReadBlocks reads) {
     return cell == count
         ? Integer.MAX_VALUE
-        : rows.getAtIndex(LittleEndian.INT, cell) & Segment.MAX_ROW_COUNT;
+        : rows.readInt((long) cell * Integer.BYTES, reads) & Segment.MAX_ROW_COUNT;
   }
 
   /** Returns the index of the cell of {@code row}, or -1. */
@@ -80,12 +85,13 @@ public final class ChangedCells {
 
   /** Returns the first index from {@code start} on whose row is at least {@code row}. */
   int findCeiling(int row, int start) {
+    ReadBlocks reads = rows.getReads();
     int low = start;
     // Rows are distinct, which bounds the search for a nearby row.
-    int high = Math.clamp((long) start + row - getRow(start), start, count);
+    int high = Math.clamp((long) start + row - getRow(start, reads), start, count);
     while (low < high) {
       int middle = (low + high) >>> 1;
-      if (getRow(middle) < row) {
+      if (getRow(middle, reads) < row) {
         low = middle + 1;
       } else {
         high = middle;

@@ -2,31 +2,29 @@ package dev.fdrepair.storage.file;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.MessageLite;
 import com.google.protobuf.Parser;
-import dev.fdrepair.core.FdRepairException;
-import dev.fdrepair.core.UnreadablePageException;
+import dev.fdrepair.core.FormatVersion;
 import dev.fdrepair.core.env.Disk;
+import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
 import java.nio.file.Path;
-import java.util.function.IntSupplier;
+import java.util.concurrent.atomic.AtomicReferenceArray;
 import java.util.zip.CRC32C;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A memory-mapped file of checksummed sections, and its {@link Writer}.
  *
- * <p>Opening verifies only the frame. Each section is verified before its first use, so no
- * unverified byte reaches a caller and a pass reads only the columns that it needs. Thread-safe.
+ * <p>Opening verifies only the frame. A section is verified before its first use, so a pass reads
+ * only the columns that it needs. Damage after that is found when the blocks that were read are
+ * verified again, by a {@link ReadScope} or by {@link #verifySharedReads}. Thread-safe.
  */
 public final class FramedFile {
   private static final int MAGIC = 0x53524446;
-
-  /**
-   * Version 2 adds fields to patches and row histories, whose readers also accept their absence.
-   */
-  private static final int FORMAT_VERSION = 2;
 
   private static final int KIND_OFFSET = 4;
   private static final int VERSION_OFFSET = 6;
@@ -42,18 +40,26 @@ public final class FramedFile {
   private final long[] sectionOffsets;
   private final int[] sectionChecksums;
 
-  /** Written without synchronization: a lost update only repeats a verification. */
-  private final boolean[] verifiedSections;
+  private final MemorySegment.Scope mappingScope;
+  private final int kindCode;
+  private final AtomicReferenceArray<@Nullable Section> openSections;
 
-  private FramedFile(Path path, MemorySegment content) {
+  /** Verified copies of the fields around the sections. */
+  @SuppressWarnings("ArrayRecordComponent") // It is never compared.
+  private record Frame(int kindCode, byte[] entries) {}
+
+  private FramedFile(Path path, MemorySegment content, MemorySegment.Scope mappingScope) {
     this.path = path;
     this.content = content;
-    int sectionCount = readOrThrow(this::verifyFrame);
+    this.mappingScope = mappingScope;
+    Frame frame = Section.checkPages(path, this::readFrame);
+    int sectionCount = frame.entries().length / ENTRY_BYTES;
+    kindCode = frame.kindCode();
     sectionOffsets = new long[sectionCount + 1];
     sectionChecksums = new int[sectionCount];
-    verifiedSections = new boolean[sectionCount];
+    openSections = new AtomicReferenceArray<>(sectionCount);
     sectionOffsets[0] = HEADER_BYTES;
-    var entries = new SectionReader(path, content.asSlice(getEntriesOffset(sectionCount)));
+    var entries = new SectionReader(path, MemorySegment.ofArray(frame.entries()));
     for (int i = 0; i < sectionCount; i++) {
       sectionOffsets[i + 1] = sectionOffsets[i] + entries.readCount(Integer.MAX_VALUE);
       sectionChecksums[i] = entries.readInt();
@@ -63,23 +69,23 @@ public final class FramedFile {
         "the section lengths do not add up to the file size");
   }
 
-  /** Maps {@code path} and verifies its frame and its kind. */
-  public static FramedFile open(Disk disk, Path path, FileKind kind) {
-    var file = new FramedFile(path, disk.mapFile(path));
-    file.checkFormat(
-        file.content.get(LittleEndian.SHORT, KIND_OFFSET) == kind.getCode(),
-        "its kind is not " + kind);
+  /** Maps {@code path} until {@code arena} is closed, and verifies its frame and its kind. */
+  public static FramedFile open(Disk disk, Path path, FileKind kind, Arena arena) {
+    var file = new FramedFile(path, disk.mapFile(path, arena), arena.scope());
+    file.checkKind(kind);
     return file;
   }
 
   /** Opens the result of {@link #copyContent}. Errors name {@code path}. */
   public static FramedFile wrap(Path path, byte[] content) {
-    return new FramedFile(path, MemorySegment.ofArray(content));
+    return new FramedFile(path, MemorySegment.ofArray(content), Arena.global().scope());
   }
 
   /** Verifies every byte of {@code path}, whatever its kind. */
   public static void verifyChecksums(Disk disk, Path path) {
-    new FramedFile(path, disk.mapFile(path)).verifyAllSections();
+    try (Arena arena = Arena.ofConfined()) {
+      new FramedFile(path, disk.mapFile(path, arena), arena.scope()).verifyAllSections();
+    }
   }
 
   public String getName() {
@@ -92,8 +98,9 @@ public final class FramedFile {
 
   /** Returns a verified copy of the whole file. */
   public byte[] copyContent() {
-    verifyAllSections();
-    return content.toArray(ValueLayout.JAVA_BYTE);
+    byte[] copy = Section.checkPages(path, () -> content.toArray(ValueLayout.JAVA_BYTE));
+    wrap(path, copy).verifyAllSections();
+    return copy;
   }
 
   /** Returns the number of sections before the metadata. */
@@ -102,14 +109,26 @@ public final class FramedFile {
   }
 
   public SectionReader openSection(int index) {
-    verifySection(index);
-    return new SectionReader(path, sliceSection(index));
+    Section section = openSections.get(index);
+    if (section == null) {
+      // Of two threads that race, both must use the instance whose reads will be verified.
+      openSections.compareAndSet(
+          index,
+          null,
+          Section.open(
+              path,
+              describeSection(index),
+              sliceSection(index),
+              mappingScope,
+              sectionChecksums[index]));
+      section = requireNonNull(openSections.get(index));
+    }
+    return new SectionReader(section);
   }
 
   public <T> T parseMetadata(Parser<T> parser) {
-    verifySection(getDataSectionCount());
     try {
-      return parser.parseFrom(sliceSection(getDataSectionCount()).toArray(ValueLayout.JAVA_BYTE));
+      return parser.parseFrom(openSection(getDataSectionCount()).readRemainingBytes());
     } catch (InvalidProtocolBufferException failure) {
       throw new CorruptFileException(path, "malformed message: " + failure.getMessage());
     }
@@ -122,18 +141,41 @@ public final class FramedFile {
     }
   }
 
-  /** Returns the section count. */
-  private int verifyFrame() {
+  void checkKind(FileKind kind) {
+    checkFormat(kindCode == kind.getCode(), "its kind is not " + kind);
+  }
+
+  /** Verifies the blocks that any thread has read outside a {@link ReadScope}. */
+  void verifySharedReads() {
+    for (int i = 0; i < openSections.length(); i++) {
+      Section section = openSections.get(i);
+      if (section != null) {
+        section.verifySharedReads();
+      }
+    }
+  }
+
+  private Frame readFrame() {
     long size = content.byteSize();
     checkFormat(size >= HEADER_BYTES + TRAILER_BYTES, "it is shorter than a header and a trailer");
     checkFormat(content.get(LittleEndian.INT, 0) == MAGIC, "wrong magic number at offset 0");
     int version = content.get(LittleEndian.SHORT, VERSION_OFFSET);
     checkFormat(
-        version >= 1 && version <= FORMAT_VERSION,
-        "its format version is " + version + ", but this release reads 1 to " + FORMAT_VERSION);
+        FormatVersion.STORAGE_FILE.isReadable(version),
+        "its format version is "
+            + version
+            + ", but this release reads 1 to "
+            + FormatVersion.STORAGE_FILE.getCurrent());
     int sectionCount = content.get(LittleEndian.INT, size - TRAILER_BYTES);
     long entriesOffset = getEntriesOffset(sectionCount);
     checkFormat(sectionCount > 0 && entriesOffset >= HEADER_BYTES, "invalid section count");
+    // A field that is copied before the checksum is computed is verified by it.
+    var frame =
+        new Frame(
+            content.get(LittleEndian.SHORT, KIND_OFFSET),
+            content
+                .asSlice(entriesOffset, (long) sectionCount * ENTRY_BYTES)
+                .toArray(ValueLayout.JAVA_BYTE));
     long checksumOffset = size - Integer.BYTES;
     int checksum =
         computeChecksum(
@@ -142,7 +184,7 @@ public final class FramedFile {
     checkFormat(
         checksum == content.get(LittleEndian.INT, checksumOffset),
         "checksum mismatch in the frame at offset " + entriesOffset);
-    return sectionCount;
+    return frame;
   }
 
   private long getEntriesOffset(int sectionCount) {
@@ -151,35 +193,20 @@ public final class FramedFile {
 
   private void verifyAllSections() {
     for (int i = 0; i < sectionChecksums.length; i++) {
-      verifySection(i);
+      MemorySegment section = sliceSection(i);
+      checkFormat(
+          Section.checkPages(path, () -> computeChecksum(section)) == sectionChecksums[i],
+          "checksum mismatch in " + describeSection(i));
     }
   }
 
-  private void verifySection(int index) {
-    if (!verifiedSections[index]) {
-      checkFormat(
-          readOrThrow(() -> computeChecksum(sliceSection(index))) == sectionChecksums[index],
-          "checksum mismatch in section " + index + " at offset " + sectionOffsets[index]);
-      verifiedSections[index] = true;
-    }
+  private String describeSection(int index) {
+    return "section " + index + " at offset " + sectionOffsets[index];
   }
 
   private MemorySegment sliceSection(int index) {
     return content.asSlice(
         sectionOffsets[index], sectionOffsets[index + 1] - sectionOffsets[index]);
-  }
-
-  /** Returns the result of {@code reader}, and names this file if a page of it is unreadable. */
-  private int readOrThrow(IntSupplier reader) {
-    try {
-      try {
-        return reader.getAsInt();
-      } finally {
-        UnreadablePageException.checkPastReads();
-      }
-    } catch (InternalError failure) {
-      throw new CorruptFileException(path, FdRepairException.from(failure).getMessage());
-    }
   }
 
   /** Copies the bytes, because an unreadable page inside the checksum intrinsic aborts the JVM. */
@@ -225,7 +252,7 @@ public final class FramedFile {
         throw failure;
       }
       header.appendInt(MAGIC);
-      header.appendInt(kind.getCode() | (FORMAT_VERSION << Short.SIZE));
+      header.appendInt(kind.getCode() | (FormatVersion.STORAGE_FILE.getCurrent() << Short.SIZE));
     }
 
     public void appendSection(MemorySegment section) {
@@ -242,22 +269,26 @@ public final class FramedFile {
       }
     }
 
-    /** Completes the file, fsyncs it and its directory, and maps it. */
-    public FramedFile finishDurably(MessageLite metadata) {
-      FramedFile file = finishTemporarily(metadata);
+    /** Completes the file, fsyncs it and its directory, and returns its name. */
+    @CanIgnoreReturnValue
+    public String finishDurably(MessageLite metadata) {
+      String name = finishTemporarily(metadata);
       output.sync();
       directory.sync();
       isDurable = true;
-      return file;
+      return name;
     }
 
-    /** Completes and maps the file. The mapping outlives the deletion by {@link #close}. */
-    public FramedFile finishTemporarily(MessageLite metadata) {
+    /**
+     * Completes the file and returns its name. A mapping outlives the deletion by {@link #close}.
+     */
+    @CanIgnoreReturnValue
+    public String finishTemporarily(MessageLite metadata) {
       appendSection(MemorySegment.ofArray(metadata.toByteArray()));
       footer.appendInt(sectionCount);
       footer.appendInt(computeChecksum(header.getContent(), footer.getContent()));
       output.append(footer.getContent().asByteBuffer());
-      return new FramedFile(path, disk.mapFile(path));
+      return path.getFileName().toString();
     }
 
     @Override

@@ -2,26 +2,51 @@ package dev.fdrepair.storage.file;
 
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.nio.file.Path;
+import org.jspecify.annotations.Nullable;
 
-/** Reads the fields of one verified section in order, with bounds checks. Not thread-safe. */
+/**
+ * Reads the fields of one section in order, with bounds checks. It returns values from verified
+ * copies of the blocks, so they can be cached. Not thread-safe.
+ */
 public final class SectionReader {
   private final Path path;
-  private final MemorySegment section;
+  private final MemorySegment content;
+  private final @Nullable Section section;
+  private final ByteBuffer blockCopy;
+  private int copiedBlock = -1;
   private long offset;
 
-  /** Creates a reader whose errors name {@code path}. */
-  public SectionReader(Path path, MemorySegment section) {
+  /** Creates a reader of bytes that are in no file. Its errors name {@code path}. */
+  public SectionReader(Path path, MemorySegment content) {
+    this(path, content, null);
+  }
+
+  SectionReader(Section section) {
+    this(section.getPath(), section.getContent(), section);
+  }
+
+  private SectionReader(Path path, MemorySegment content, @Nullable Section section) {
     this.path = path;
+    this.content = content;
     this.section = section;
+    this.blockCopy =
+        ByteBuffer.allocate((int) Math.min(Section.BLOCK_BUFFER_BYTES, content.byteSize()))
+            .order(ByteOrder.LITTLE_ENDIAN);
   }
 
   public boolean hasRemaining() {
-    return offset < section.byteSize();
+    return offset < content.byteSize();
   }
 
   public int readInt() {
-    return readSlice(Integer.BYTES).get(LittleEndian.INT, 0);
+    return blockCopy.getInt(copyBlockAt(skipBytes(Integer.BYTES)));
+  }
+
+  public long readLong() {
+    return blockCopy.getLong(copyBlockAt(skipBytes(Long.BYTES)));
   }
 
   /** Reads an integer that must lie in {@code [0, maxCount]}. */
@@ -32,15 +57,22 @@ public final class SectionReader {
   }
 
   /** Returns a view of the next {@code byteCount} bytes. */
-  public MemorySegment readSlice(long byteCount) {
-    checkFormat(byteCount <= section.byteSize() - offset, "a field extends beyond its section");
-    MemorySegment slice = section.asSlice(offset, byteCount);
-    offset += byteCount;
-    return slice;
+  public SectionSlice readSlice(long byteCount) {
+    long start = skipBytes(byteCount);
+    return new SectionSlice(section, start, content.asSlice(start, byteCount));
   }
 
   public byte[] readRemainingBytes() {
-    return readSlice(section.byteSize() - offset).toArray(ValueLayout.JAVA_BYTE);
+    byte[] bytes = new byte[Math.toIntExact(content.byteSize() - offset)];
+    int copiedCount = 0;
+    while (copiedCount < bytes.length) {
+      int start = copyBlockAt(offset);
+      int length = Math.min(Section.BLOCK_BYTES - start, bytes.length - copiedCount);
+      blockCopy.get(start, bytes, copiedCount, length);
+      copiedCount += length;
+      offset += length;
+    }
+    return bytes;
   }
 
   /** Throws a {@link CorruptFileException} with {@code problem} unless {@code isValid}. */
@@ -52,5 +84,29 @@ public final class SectionReader {
 
   public CorruptFileException createException(String problem) {
     return new CorruptFileException(path, problem);
+  }
+
+  /** Returns the offset of the skipped bytes. */
+  private long skipBytes(long byteCount) {
+    checkFormat(byteCount <= content.byteSize() - offset, "a field extends beyond its section");
+    offset += byteCount;
+    return offset - byteCount;
+  }
+
+  /** Copies the block in which {@code start} lies, and returns its offset in the copy. */
+  private int copyBlockAt(long start) {
+    int block = (int) (start >>> Section.BLOCK_SHIFT);
+    long blockOffset = (long) block << Section.BLOCK_SHIFT;
+    if (block != copiedBlock) {
+      if (section == null) {
+        int length = (int) Math.min(blockCopy.capacity(), content.byteSize() - blockOffset);
+        MemorySegment.copy(
+            content, ValueLayout.JAVA_BYTE, blockOffset, blockCopy.array(), 0, length);
+      } else {
+        section.copyVerifiedBlock(block, blockCopy.array());
+      }
+      copiedBlock = block;
+    }
+    return (int) (start - blockOffset);
   }
 }

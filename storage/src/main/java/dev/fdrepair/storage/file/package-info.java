@@ -9,7 +9,13 @@
  * </pre>
  *
  * <p>Checksums are CRC-32C, and together they cover every byte. The last section is the file's
- * metadata, a message of {@code storage.proto}. This release writes format version 2 and also reads
- * 1.
+ * metadata, a message of {@code storage.proto}. This release writes format version 3 and also reads
+ * 1 and 2.
+ *
+ * <p>A mapped file can be damaged at any time, so every read is verified after it has happened. A
+ * {@link dev.fdrepair.storage.file.SectionReader} does so at once. A {@link
+ * dev.fdrepair.storage.file.SectionSlice} records the block, in the thread's {@link
+ * dev.fdrepair.storage.file.ReadScope} if it has one, and otherwise in a set that all threads share
+ * and that a job verifies before it reports its result.
  */
 package dev.fdrepair.storage.file;

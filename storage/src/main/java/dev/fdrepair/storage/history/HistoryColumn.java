@@ -11,6 +11,7 @@ import dev.fdrepair.core.FdRepairException;
 import dev.fdrepair.core.Value;
 import dev.fdrepair.core.table.ColumnVector;
 import dev.fdrepair.core.table.RowHistory;
+import dev.fdrepair.storage.file.ReadScope;
 import dev.fdrepair.storage.proto.StoredCellStamp;
 import dev.fdrepair.storage.proto.StoredRowHistory;
 import java.io.IOException;
@@ -29,7 +30,8 @@ import java.util.stream.Stream;
 public final class HistoryColumn {
   private final ColumnVector cells;
   private final int rowCount;
-  private final Supplier<List<BitSet>> rowsByFeature = Suppliers.memoize(this::readFeatures);
+  private final Supplier<List<BitSet>> rowsByFeature =
+      Suppliers.memoize(() -> ReadScope.readVerified(this::readFeatures));
 
   /** The fields of the same names in {@code StoredRowHistory}. */
   public record Summary(long writePosition, long changePosition, int featureBits) {}

@@ -5,6 +5,8 @@ import dev.fdrepair.core.table.ColumnIndex;
 import dev.fdrepair.core.table.ColumnVector;
 import dev.fdrepair.storage.column.InMemorySection;
 import dev.fdrepair.storage.column.PackedInts;
+import dev.fdrepair.storage.file.ReadBlocks;
+import dev.fdrepair.storage.file.ReadScope;
 import dev.fdrepair.storage.file.SectionBuffer;
 import dev.fdrepair.storage.file.SectionReader;
 
@@ -27,9 +29,11 @@ public final class HashIndex implements ColumnIndex {
 
   /** Builds an index that is not stored. */
   public static HashIndex buildInMemory(ColumnVector column, int rowCount) {
-    var buffer = new SectionBuffer();
-    writeIndex(column, rowCount, buffer);
-    return new HashIndex(InMemorySection.copyOf(buffer.getContent()).openReader());
+    return ReadScope.readVerified(() -> {
+      var buffer = new SectionBuffer();
+      writeIndex(column, rowCount, buffer);
+      return new HashIndex(InMemorySection.copyOf(buffer.getContent()).openReader());
+    });
   }
 
   /** Appends the index of the first {@code rowCount} rows of {@code column}. */
@@ -67,17 +71,18 @@ public final class HashIndex implements ColumnIndex {
   /** Locates a batch of buckets in a loop of its own, so that their cache misses overlap. */
   @Override
   public void visitCandidateRows(int[] valueHashes, int hashCount, CandidateVisitor visitor) {
+    ReadBlocks reads = entries.getReads();
     long[] bounds = new long[Math.min(hashCount, PROBE_BATCH_SIZE)];
     for (int start = 0; start < hashCount; start += PROBE_BATCH_SIZE) {
       int count = Math.min(PROBE_BATCH_SIZE, hashCount - start);
       for (int i = 0; i < count; i++) {
-        bounds[i] = bucketOffsets.getPair(getBucket(valueHashes[start + i], bucketMask));
+        bounds[i] = bucketOffsets.getPair(getBucket(valueHashes[start + i], bucketMask), reads);
       }
       for (int i = 0; i < count; i++) {
         int tag = valueHashes[start + i] & TAG_MASK;
         int end = (int) (bounds[i] >>> Integer.SIZE);
         for (int index = (int) bounds[i]; index < end; index++) {
-          int entry = entries.get(index);
+          int entry = entries.get(index, reads);
           if ((entry & TAG_MASK) == tag) {
             visitor.visitRow(start + i, entry >>> TAG_BITS);
           }

@@ -4,10 +4,10 @@ import static com.google.common.base.Preconditions.checkArgument;
 
 import dev.fdrepair.core.Hashes;
 import dev.fdrepair.core.table.ColumnIndex;
-import dev.fdrepair.storage.file.LittleEndian;
+import dev.fdrepair.storage.file.ReadBlocks;
 import dev.fdrepair.storage.file.SectionBuffer;
 import dev.fdrepair.storage.file.SectionReader;
-import java.lang.foreign.MemorySegment;
+import dev.fdrepair.storage.file.SectionSlice;
 import java.util.BitSet;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
@@ -20,7 +20,7 @@ final class KeyIndex {
   static final int MAX_ROW_COUNT = ROW_MASK;
 
   private final int slotCount;
-  private final MemorySegment slots;
+  private final SectionSlice slots;
 
   KeyIndex(SectionReader input) {
     slotCount = input.readCount(getSlotCount(MAX_ROW_COUNT));
@@ -47,10 +47,11 @@ final class KeyIndex {
 
   /** Returns the lowest candidate row that {@code isMatch} accepts, or {@link Segment#NO_ROW}. */
   int findRow(long keyHash, IntPredicate isMatch) {
+    ReadBlocks reads = slots.getReads();
     int tagBits = getTagBits(keyHash);
     int index = Hashes.getBucket(keyHash, slotCount);
     for (int probeCount = 0; probeCount < slotCount; probeCount++) {
-      int slot = slots.getAtIndex(LittleEndian.INT, index);
+      int slot = readSlot(index, reads);
       if (slot == 0) {
         break;
       }
@@ -65,13 +66,13 @@ final class KeyIndex {
 
   /** Visits every row that may have one of the first {@code count} hashes. */
   void visitCandidateRows(long[] keyHashes, int count, ColumnIndex.CandidateVisitor visitor) {
+    ReadBlocks reads = slots.getReads();
     int[] firstSlots = new int[PROBE_BATCH_SIZE];
     for (int start = 0; start < count; start += PROBE_BATCH_SIZE) {
       int end = Math.min(count, start + PROBE_BATCH_SIZE);
       // A loop without branches lets the cache misses overlap.
       for (int i = start; i < end; i++) {
-        firstSlots[i - start] =
-            slots.getAtIndex(LittleEndian.INT, Hashes.getBucket(keyHashes[i], slotCount));
+        firstSlots[i - start] = readSlot(Hashes.getBucket(keyHashes[i], slotCount), reads);
       }
       for (int i = start; i < end; i++) {
         int tagBits = getTagBits(keyHashes[i]);
@@ -82,7 +83,7 @@ final class KeyIndex {
             visitor.visitRow(i, (slot & ROW_MASK) - 1);
           }
           index = index + 1 == slotCount ? 0 : index + 1;
-          slot = slots.getAtIndex(LittleEndian.INT, index);
+          slot = readSlot(index, reads);
         }
       }
     }
@@ -92,10 +93,11 @@ final class KeyIndex {
    * Returns the rows from the first slot to the end of the probe sequence of {@code maxKeyHash}.
    */
   int[] findRowsUpTo(long maxKeyHash) {
+    ReadBlocks reads = slots.getReads();
     int lastBucket = Hashes.getBucket(maxKeyHash, slotCount);
     IntStream.Builder rows = IntStream.builder();
     for (int index = 0; index < slotCount; index++) {
-      int slot = slots.getAtIndex(LittleEndian.INT, index);
+      int slot = readSlot(index, reads);
       if (slot != 0) {
         rows.add((slot & ROW_MASK) - 1);
       } else if (index >= lastBucket) {
@@ -103,6 +105,10 @@ final class KeyIndex {
       }
     }
     return rows.build().sorted().toArray();
+  }
+
+  private int readSlot(int index, ReadBlocks reads) {
+    return slots.readInt((long) index * Integer.BYTES, reads);
   }
 
   private static int getSlotCount(int rowCount) {

@@ -3,10 +3,10 @@ package dev.fdrepair.storage.segment;
 import dev.fdrepair.core.table.CellHasher;
 import dev.fdrepair.core.table.RowHashes;
 import dev.fdrepair.storage.column.CodedColumn;
-import dev.fdrepair.storage.file.LittleEndian;
+import dev.fdrepair.storage.file.ReadBlocks;
 import dev.fdrepair.storage.file.SectionBuffer;
 import dev.fdrepair.storage.file.SectionReader;
-import java.lang.foreign.MemorySegment;
+import dev.fdrepair.storage.file.SectionSlice;
 import java.util.BitSet;
 import org.jspecify.annotations.Nullable;
 
@@ -17,11 +17,11 @@ final class StoredRowHashes implements RowHashes {
 
   private final BitSet columns;
   private final long seed;
-  private final MemorySegment sums;
+  private final SectionSlice sums;
 
   private StoredRowHashes(SectionReader input, int rowCount, RowHashLayout layout) {
     columns = layout.columns();
-    seed = input.readSlice(Long.BYTES).get(LittleEndian.LONG, 0);
+    seed = input.readLong();
     sums = input.readSlice((long) rowCount * Long.BYTES);
   }
 
@@ -43,8 +43,9 @@ final class StoredRowHashes implements RowHashes {
 
   @Override
   public void gatherHashes(int[] rows, int start, int rowCount, long[] hashes) {
+    ReadBlocks reads = sums.getReads();
     for (int i = 0; i < rowCount; i++) {
-      hashes[i] = sums.getAtIndex(LittleEndian.LONG, rows[start + i]);
+      hashes[i] = sums.readLong((long) rows[start + i] * Long.BYTES, reads);
     }
   }
 

@@ -9,6 +9,7 @@ import dev.fdrepair.core.FdRepairException;
 import dev.fdrepair.core.UnreadablePageException;
 import dev.fdrepair.core.env.FileSystemDisk;
 import java.io.IOException;
+import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;
@@ -30,7 +31,8 @@ class UnreadablePageTest {
     path = directory.resolve("test.segment");
     try (var writer = new FramedFile.Writer(new FileSystemDisk(), path, FileKind.SEGMENT)) {
       writer.appendSection(MemorySegment.ofArray(new byte[SECTION_BYTES]));
-      file = writer.finishDurably(Empty.getDefaultInstance());
+      writer.finishDurably(Empty.getDefaultInstance());
+      file = FramedFile.open(new FileSystemDisk(), path, FileKind.SEGMENT, Arena.ofAuto());
     }
   }
 
@@ -45,7 +47,7 @@ class UnreadablePageTest {
 
   @Test
   void compiledReadOfAVerifiedSectionNeverReturnsAValue() throws IOException {
-    MemorySegment section = file.openSection(0).readSlice(SECTION_BYTES);
+    SectionSlice section = file.openSection(0).readSlice(SECTION_BYTES);
     truncateFile();
 
     for (int round = 0; round < 20; round++) {
@@ -57,9 +59,9 @@ class UnreadablePageTest {
     }
   }
 
-  private static Optional<ErrorCode> findReadFailure(MemorySegment section, long offset) {
+  private static Optional<ErrorCode> findReadFailure(SectionSlice section, long offset) {
     try {
-      long value = section.get(LittleEndian.LONG, offset);
+      long value = section.readLong(offset, section.getReads());
       UnreadablePageException.checkPastReads();
       return value == 0 ? Optional.empty() : Optional.of(ErrorCode.INTERNAL);
     } catch (InternalError failure) {

@@ -6,6 +6,7 @@ import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
+import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
@@ -49,7 +50,7 @@ record MountedDisk(SimulatedDisk disk, Runnable writeHook) implements Disk {
   }
 
   @Override
-  public MemorySegment mapFile(Path file) {
+  public MemorySegment mapFile(Path file, Arena arena) {
     return disk.getFile(file).getContent();
   }
 

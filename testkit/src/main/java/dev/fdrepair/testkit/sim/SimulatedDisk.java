@@ -105,6 +105,11 @@ public final class SimulatedDisk {
     unreadableFiles.add(getFile(path));
   }
 
+  /** Inverts one bit of {@code path}, also in the mappings of a running process. */
+  public void flipBit(Path path, long bitIndex) {
+    getFile(path).flipBit(bitIndex);
+  }
+
   public long getUsedBytes() {
     return files.values().stream().mapToLong(SimulatedFile::getLength).sum();
   }

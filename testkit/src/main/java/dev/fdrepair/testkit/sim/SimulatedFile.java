@@ -6,9 +6,7 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.random.RandomGenerator;
 
-/**
- * The content of one simulated file. Bytes below the length never change, so mappings are stable.
- */
+/** The content of one simulated file. Only {@link #flipBit} changes the bytes of a mapping. */
 final class SimulatedFile {
   private byte[] bytes;
   private int length;
@@ -54,6 +52,11 @@ final class SimulatedFile {
     length = newLength;
     stableLength = Math.min(stableLength, newLength);
     unwrittenOffsets.clear(newLength, Integer.MAX_VALUE);
+  }
+
+  /** Damages the content in place, so that existing mappings see it. */
+  void flipBit(long bitIndex) {
+    bytes[Math.toIntExact(bitIndex / Byte.SIZE)] ^= (byte) (1 << (bitIndex % Byte.SIZE));
   }
 
   /** Like Linux, marks the unsynced bytes as clean, so that no later fsync writes them. */

@@ -1,0 +1,72 @@
+package dev.fdrepair.storage.file;
+
+import dev.fdrepair.core.FdRepairException;
+import dev.fdrepair.core.UnreadablePageException;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.concurrent.Callable;
+import java.util.concurrent.Executors;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Releases the result of one thread's computation only after the blocks that it read have been
+ * verified. Whatever other threads will use, such as a cache, needs a scope of its own, because
+ * they could use it before an enclosing scope ends.
+ */
+public final class ReadScope {
+  private static final ThreadLocal<@Nullable ReadScope> CURRENT = new ThreadLocal<>();
+
+  private final Map<Section, ReadBlocks> readsBySection = new LinkedHashMap<>();
+  private @Nullable Section lastSection;
+  private ReadBlocks lastReads = ReadBlocks.UNTRACKED;
+
+  private ReadScope() {}
+
+  /**
+   * Returns the result of {@code reader}. If it has read a damaged block, a {@link
+   * CorruptFileException} replaces its result or its exception.
+   */
+  public static <T extends @Nullable Object> T readVerified(Callable<T> reader) {
+    ReadScope enclosingScope = CURRENT.get();
+    var scope = new ReadScope();
+    CURRENT.set(scope);
+    try {
+      return UnreadablePageException.checkResult(reader.call());
+    } catch (RuntimeException failure) {
+      throw failure;
+    } catch (Exception failure) {
+      throw FdRepairException.from(failure);
+    } finally {
+      CURRENT.set(enclosingScope);
+      scope.verifyReads();
+    }
+  }
+
+  /** Like {@link #readVerified}, for a computation whose result is its side effects. */
+  public static void runVerified(Runnable reader) {
+    var _ = readVerified(Executors.callable(reader));
+  }
+
+  static @Nullable ReadScope findCurrent() {
+    return CURRENT.get();
+  }
+
+  @SuppressWarnings("ReferenceEquality") // A section has no other identity.
+  ReadBlocks getReads(Section section) {
+    if (section != lastSection) {
+      lastSection = section;
+      lastReads =
+          readsBySection.computeIfAbsent(section, key -> new ReadBlocks(key.getBlockCount()));
+    }
+    return lastReads;
+  }
+
+  private void verifyReads() {
+    if (readsBySection.isEmpty()) {
+      return;
+    }
+    byte[] buffer = new byte[Section.BLOCK_BUFFER_BYTES];
+    readsBySection.forEach((section, reads) -> section.verifyBlocks(reads, buffer));
+    UnreadablePageException.checkPastReads();
+  }
+}

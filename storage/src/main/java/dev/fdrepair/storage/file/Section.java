@@ -1,0 +1,145 @@
+package dev.fdrepair.storage.file;
+
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import dev.fdrepair.core.ErrorCode;
+import dev.fdrepair.core.FdRepairException;
+import dev.fdrepair.core.UnreadablePageException;
+import java.lang.foreign.MemorySegment;
+import java.lang.foreign.ValueLayout;
+import java.nio.file.Path;
+import java.util.function.Supplier;
+import java.util.zip.CRC32C;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * A mapped section that has passed its stored checksum once. That check also computes a checksum
+ * for each block, so that later reads can be verified in proportion to their size. Thread-safe.
+ */
+final class Section {
+  private static final Logger LOGGER = LoggerFactory.getLogger(Section.class);
+
+  static final int BLOCK_SHIFT = 10;
+  static final int BLOCK_BYTES = 1 << BLOCK_SHIFT;
+
+  /** Blocks overlap, so that a word lies entirely in the block in which it starts. */
+  static final int BLOCK_BUFFER_BYTES = BLOCK_BYTES + Long.BYTES;
+
+  private final Path path;
+  private final String description;
+  private final MemorySegment content;
+  private final MemorySegment.Scope mappingScope;
+  private final int[] blockChecksums;
+  private final ReadBlocks sharedReads;
+
+  private Section(Path path, String description, MemorySegment content, MemorySegment.Scope scope) {
+    this.path = path;
+    this.description = description;
+    this.content = content;
+    this.mappingScope = scope;
+    this.blockChecksums = new int[(int) Math.ceilDiv(content.byteSize(), BLOCK_BYTES)];
+    this.sharedReads = new ReadBlocks(blockChecksums.length);
+  }
+
+  /** Verifies {@code content}, which errors call {@code description}. */
+  static Section open(
+      Path path,
+      String description,
+      MemorySegment content,
+      MemorySegment.Scope mappingScope,
+      int expectedChecksum) {
+    var section = new Section(path, description, content, mappingScope);
+    if (checkPages(path, section::computeChecksums) != expectedChecksum) {
+      throw new CorruptFileException(path, "checksum mismatch in " + description);
+    }
+    return section;
+  }
+
+  /** Returns the result of {@code reader}, and names {@code path} if a page is unreadable. */
+  @CanIgnoreReturnValue
+  static <T> T checkPages(Path path, Supplier<T> reader) {
+    try {
+      try {
+        return reader.get();
+      } finally {
+        UnreadablePageException.checkPastReads();
+      }
+    } catch (InternalError failure) {
+      throw new CorruptFileException(path, FdRepairException.from(failure).getMessage());
+    }
+  }
+
+  Path getPath() {
+    return path;
+  }
+
+  MemorySegment getContent() {
+    return content;
+  }
+
+  int getBlockCount() {
+    return blockChecksums.length;
+  }
+
+  /** Returns the set in which the calling thread records its reads. */
+  ReadBlocks getReads() {
+    if (!mappingScope.isAlive()) {
+      throw createUnmappedException();
+    }
+    ReadScope scope = ReadScope.findCurrent();
+    return scope == null ? sharedReads : scope.getReads(this);
+  }
+
+  /** Verifies the blocks that any thread has read outside a {@link ReadScope}. */
+  synchronized void verifySharedReads() {
+    if (!sharedReads.isEmpty()) {
+      verifyBlocks(sharedReads, new byte[BLOCK_BUFFER_BYTES]);
+    }
+  }
+
+  /** Empties {@code reads}, except for a corrupt block, which fails every later call too. */
+  void verifyBlocks(ReadBlocks reads, byte[] buffer) {
+    reads.drainBlocks(block -> copyVerifiedBlock(block, buffer));
+  }
+
+  void copyVerifiedBlock(int block, byte[] buffer) {
+    if (computeChecksum(buffer, copyBlock(block, buffer)) != blockChecksums[block]) {
+      // The copy of an unreadable page is arbitrary, and its error may still be pending.
+      checkPages(path, () -> copyBlock(block, buffer));
+      throw new CorruptFileException(
+          path, "checksum mismatch in block " + block + " of " + description);
+    }
+  }
+
+  private FdRepairException createUnmappedException() {
+    var failure = new FdRepairException(ErrorCode.UNAVAILABLE, path + " has been unmapped");
+    LOGGER.error("A reader has neither a lease nor a pin, or its store is closed", failure);
+    return failure;
+  }
+
+  /** Returns the section's checksum. It validates those of the blocks, which use the same copy. */
+  private int computeChecksums() {
+    var sectionChecksum = new CRC32C();
+    byte[] buffer = new byte[BLOCK_BUFFER_BYTES];
+    for (int block = 0; block < blockChecksums.length; block++) {
+      int length = copyBlock(block, buffer);
+      sectionChecksum.update(buffer, 0, Math.min(length, BLOCK_BYTES));
+      blockChecksums[block] = computeChecksum(buffer, length);
+    }
+    return (int) sectionChecksum.getValue();
+  }
+
+  /** An unreadable page inside the checksum intrinsic would abort the JVM. */
+  private int copyBlock(int block, byte[] buffer) {
+    long offset = (long) block << BLOCK_SHIFT;
+    int length = (int) Math.min(BLOCK_BUFFER_BYTES, content.byteSize() - offset);
+    MemorySegment.copy(content, ValueLayout.JAVA_BYTE, offset, buffer, 0, length);
+    return length;
+  }
+
+  private static int computeChecksum(byte[] bytes, int length) {
+    var checksum = new CRC32C();
+    checksum.update(bytes, 0, length);
+    return (int) checksum.getValue();
+  }
+}
