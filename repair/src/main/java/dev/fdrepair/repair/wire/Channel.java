@@ -4,8 +4,10 @@ import com.google.common.collect.Iterables;
 import dev.fdrepair.core.exchange.Exchange;
 import dev.fdrepair.core.memory.MemoryAccount;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMaps;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.function.Function;
 import java.util.function.ObjIntConsumer;
@@ -16,15 +18,19 @@ import org.jspecify.annotations.Nullable;
  * channel belongs to one thread, so the channels of a round can be processed in parallel.
  *
  * <p>A round's payload is a sequence of sections: the channel's index plus 1 as a varint, then its
- * message as a byte string. The varint 0 in place of a section requests another round.
+ * message as a byte string. The broadcasts come last. The varint 0 in place of a section requests
+ * another round.
  */
 public final class Channel {
   private static final int NEXT_ROUND_MARKER = 0;
 
   private final Int2ObjectMap<MessageWriter> writers = new Int2ObjectOpenHashMap<>();
-  private MessageWriter broadcastWriter = new MessageWriter();
+  private final MessageWriter broadcastWriter = new MessageWriter();
   private List<ReceivedMessage> receivedMessages = new ArrayList<>();
   private boolean needsNextRound;
+
+  /** The job's account, once this channel has taken part in a round. */
+  private @Nullable MemoryAccount jobMemory;
 
   /**
    * Holds the messages that answer a round, whose size the receiver of that round cannot choose.
@@ -33,10 +39,18 @@ public final class Channel {
 
   private record ReceivedMessage(int sender, ByteSlice bytes) {}
 
+  @FunctionalInterface
+  private interface MessageVisitor {
+    void visitMessage(int tag, int destination, MessageWriter message);
+  }
+
   /** Returns the message that the next round sends to {@code destination}, unless it is empty. */
   public MessageWriter getWriter(int destination) {
     MessageWriter writer = writers.get(destination);
     if (writer == null) {
+      if (memory == null && jobMemory != null) {
+        memory = jobMemory.openChild();
+      }
       writer = new MessageWriter(memory);
       writers.put(destination, writer);
     }
@@ -73,7 +87,7 @@ public final class Channel {
     writeLabeled(label, broadcastWriter, carrier.broadcastWriter);
     carrier.needsNextRound |= needsNextRound;
     writers.clear();
-    broadcastWriter = new MessageWriter();
+    broadcastWriter.releaseBuffer();
     needsNextRound = false;
   }
 
@@ -99,8 +113,9 @@ public final class Channel {
     for (Channel channel : channels) {
       if (channel.memory != null) {
         channel.memory.close();
+        channel.memory = null;
       }
-      channel.memory = exchange.getMemory().openChild();
+      channel.jobMemory = exchange.getMemory();
     }
     boolean isRoundRequested = false;
     for (int sender = 0; sender < incoming.length; sender++) {
@@ -125,58 +140,69 @@ public final class Channel {
     target.writeByteString(message);
   }
 
-  /** Copies each message once, into an array of exactly its payload's size. */
+  /**
+   * Copies each message once, into an array of exactly its payload's size. The workers that get
+   * only the broadcasts share one array.
+   */
   private static byte[][] drainPayloads(List<Channel> channels, int workerCount) {
-    boolean needsNextRound = Iterables.any(channels, channel -> channel.needsNextRound);
+    byte[] broadcasts = drainBroadcasts(channels);
+    long[] lengths = new long[workerCount];
+    visitMessages(
+        channels,
+        (tag, destination, message) ->
+            lengths[destination] +=
+                (long) MessageWriter.getVarintLength(tag)
+                    + MessageWriter.getVarintLength(message.getSize())
+                    + message.getSize());
+    var writers = new MessageWriter[workerCount];
+    visitMessages(
+        channels,
+        (tag, destination, message) -> {
+          if (writers[destination] == null) {
+            writers[destination] =
+                new MessageWriter(Math.toIntExact(lengths[destination] + broadcasts.length));
+          }
+          writers[destination].writeVarint(tag);
+          writers[destination].writeByteString(message);
+          message.releaseBuffer();
+        });
+    channels.forEach(channel -> channel.writers.clear());
     var payloads = new byte[workerCount][];
+    Arrays.fill(payloads, broadcasts);
     for (int destination = 0; destination < workerCount; destination++) {
-      int markerLength = needsNextRound ? MessageWriter.getVarintLength(NEXT_ROUND_MARKER) : 0;
-      var payload = new MessageWriter(markerLength + measureSections(channels, destination));
-      if (needsNextRound) {
-        payload.writeVarint(NEXT_ROUND_MARKER);
+      if (writers[destination] != null) {
+        writers[destination].writeRawBytes(ByteSlice.of(broadcasts));
+        payloads[destination] = writers[destination].asSlice().array();
       }
-      for (int index = 0; index < channels.size(); index++) {
-        channels.get(index).drainSection(destination, index + 1, payload);
-      }
-      payloads[destination] = payload.asSlice().array();
-    }
-    for (Channel channel : channels) {
-      channel.broadcastWriter = new MessageWriter();
-      channel.needsNextRound = false;
     }
     return payloads;
   }
 
-  private static int measureSections(List<Channel> channels, int destination) {
-    long totalLength = 0;
+  private static byte[] drainBroadcasts(List<Channel> channels) {
+    var sections = new MessageWriter();
+    if (Iterables.any(channels, channel -> channel.needsNextRound)) {
+      sections.writeVarint(NEXT_ROUND_MARKER);
+    }
     for (int index = 0; index < channels.size(); index++) {
       Channel channel = channels.get(index);
-      long length =
-          (long) channel.getMessage(destination).getLength() + channel.broadcastWriter.getSize();
-      if (length > 0) {
-        totalLength +=
-            length
-                + MessageWriter.getVarintLength(index + 1L)
-                + MessageWriter.getVarintLength(length);
+      if (channel.broadcastWriter.getSize() > 0) {
+        sections.writeVarint(index + 1L);
+        sections.writeByteString(channel.broadcastWriter);
+        channel.broadcastWriter.releaseBuffer();
       }
+      channel.needsNextRound = false;
     }
-    return Math.toIntExact(totalLength);
+    return sections.toByteArray();
   }
 
-  private ByteSlice getMessage(int destination) {
-    MessageWriter writer = writers.get(destination);
-    return writer == null ? ByteSlice.EMPTY : writer.asSlice();
-  }
-
-  private void drainSection(int destination, int tag, MessageWriter payload) {
-    ByteSlice message = getMessage(destination);
-    writers.remove(destination);
-    int length = message.getLength() + broadcastWriter.getSize();
-    if (length > 0) {
-      payload.writeVarint(tag);
-      payload.writeVarint(length);
-      payload.writeRawBytes(message);
-      payload.writeRawBytes(broadcastWriter.asSlice());
+  private static void visitMessages(List<Channel> channels, MessageVisitor visitor) {
+    for (int index = 0; index < channels.size(); index++) {
+      for (Int2ObjectMap.Entry<MessageWriter> entry :
+          Int2ObjectMaps.fastIterable(channels.get(index).writers)) {
+        if (entry.getValue().getSize() > 0) {
+          visitor.visitMessage(index + 1, entry.getIntKey(), entry.getValue());
+        }
+      }
     }
   }
 }

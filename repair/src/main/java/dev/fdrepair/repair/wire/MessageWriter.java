@@ -156,6 +156,12 @@ public final class MessageWriter {
     size = 0;
   }
 
+  /** Starts a new message, and leaves the buffer to the garbage collector. */
+  void releaseBuffer() {
+    buffer = EMPTY;
+    size = 0;
+  }
+
   private void reserveBytes(int byteCount) {
     if (byteCount > buffer.length - size) {
       int requiredSize = Math.addExact(size, byteCount);

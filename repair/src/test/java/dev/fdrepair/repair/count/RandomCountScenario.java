@@ -245,7 +245,11 @@ final class RandomCountScenario {
 
   private Grouping drawLookupGrouping() {
     Grouping indexed = drawDeterminantGrouping();
-    return switch (random.nextInt(4)) {
+    return switch (random.nextInt(7)) {
+      case 4, 5 -> drawReverseGrouping(indexed);
+      case 6 ->
+          Grouping.createReverse(
+              List.of(drawColumn()), drawRarely(this::drawPredicate), drawColumn());
       case 0 -> indexed;
       case 1 -> indexed.withValueColumns(drawList(1, () -> drawElement(indexed.getValueColumns())));
       case 2 -> new Grouping(List.of(drawColumn()), List.of(), List.of(), ruleSet.trusts());
@@ -256,6 +260,17 @@ final class RandomCountScenario {
               drawColumns(2),
               drawRarely(this::drawTrust));
     };
+  }
+
+  private Grouping drawReverseGrouping(Grouping determinant) {
+    int keyColumn = drawElement(determinant.getKeyColumns());
+    List<Integer> columns =
+        Stream.concat(
+                Stream.generate(() -> drawElement(determinant.getValueColumns())).limit(2),
+                determinant.getKeyColumns().stream().filter(column -> column != keyColumn))
+            .distinct()
+            .toList();
+    return Grouping.createReverse(columns, determinant.getConditions(), keyColumn);
   }
 
   private Grouping drawDeterminantGrouping() {

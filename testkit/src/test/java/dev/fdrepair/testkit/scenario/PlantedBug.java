@@ -17,7 +17,7 @@ enum PlantedBug {
   ANSWER_WHILE_PREPARED(
       "dev.fdrepair.server.shard.ShardTable", "OperationParticipant#findInDoubtOperation"),
   LOSE_REWRITTEN_TUPLES(
-      "dev.fdrepair.repair.count.aggregate.GroupingCounter", "TupleCursor#encodeTuple"),
+      "dev.fdrepair.repair.count.aggregate.ChangeSender", "TupleCursor#encodeTuple"),
   MISS_CANDIDATE_GROUPS("dev.fdrepair.repair.count.", "KeyIndex#visitCandidates"),
   MISS_VIOLATED_COLUMNS("dev.fdrepair.repair.count.aggregate.", "GroupSummary#isViolated"),
   SKIP_ONE_SHARDS_PATCH("dev.fdrepair.server.pass.", "LocalShard#stagePatch"),

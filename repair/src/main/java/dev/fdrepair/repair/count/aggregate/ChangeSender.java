@@ -1,11 +1,18 @@
 package dev.fdrepair.repair.count.aggregate;
 
 import dev.fdrepair.repair.count.codec.RowAddresses;
+import dev.fdrepair.repair.count.codec.TallyFormat;
+import dev.fdrepair.repair.count.codec.TupleCursor;
+import dev.fdrepair.repair.table.ChangeLog;
+import dev.fdrepair.repair.table.WorkingTable;
 import dev.fdrepair.repair.wire.ByteSlice;
 import dev.fdrepair.repair.wire.MessageReader;
 import dev.fdrepair.repair.wire.MessageWriter;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongList;
+import java.util.Objects;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Adds up changes to the tallies of variants, and sends them to the resolvers in one message for
@@ -18,13 +25,20 @@ final class ChangeSender {
   private static final int MAX_PENDING_GROUP_COUNT = 1 << 12;
 
   private final GroupingChannel channel;
-  private final RowLocator locator;
-  private final SplitGroups splitGroups;
+  private final @Nullable RowLocator locator;
+  private final @Nullable SplitGroups splitGroups;
   private final LongArrayList addresses = new LongArrayList();
   private final long[] tally;
-  private GroupStore changes;
+  private final GroupStore changes;
 
-  ChangeSender(GroupingChannel channel, RowLocator locator, SplitGroups splitGroups) {
+  /** Creates a sender for a grouping without split groups, whose rows no search selects. */
+  ChangeSender(GroupingChannel channel) {
+    this(channel, null, null);
+  }
+
+  /** Without a {@code locator}, the changes have no addresses. */
+  ChangeSender(
+      GroupingChannel channel, @Nullable RowLocator locator, @Nullable SplitGroups splitGroups) {
     this.channel = channel;
     this.locator = locator;
     this.splitGroups = splitGroups;
@@ -35,7 +49,7 @@ final class ChangeSender {
   /** Queues a change. {@code address} locates the rows that it adds, or is {@link #NO_ADDRESS}. */
   void addChange(ByteSlice key, ByteSlice values, long[] changeTally, long address) {
     int variant = changes.addTally(changes.findOrAddGroup(key), values, changeTally);
-    if (address != NO_ADDRESS) {
+    if (address != NO_ADDRESS && locator != null) {
       changes.addAddress(variant, address);
     }
     if (changes.getGroupCount() > MAX_PENDING_GROUP_COUNT) {
@@ -48,16 +62,60 @@ final class ChangeSender {
     return switch (list.size()) {
       case 0 -> NO_ADDRESS;
       case 1 -> list.getLong(0);
-      default -> locator.storeList(list);
+      default -> Objects.requireNonNull(locator).storeList(list);
     };
+  }
+
+  /** Returns the rows that have been rewritten under this grouping since {@code oldVersion}. */
+  int[] findChangedRows(int oldVersion) {
+    return channel
+        .getContext()
+        .table()
+        .getChangeLog()
+        .findChangedRows(channel.getGrouping().listColumns(), oldVersion);
+  }
+
+  /** Sends all rewrites since {@code oldVersion}, and any other queued change. */
+  void sendRewrites(int oldVersion) {
+    moveRows(findChangedRows(oldVersion), oldVersion, _ -> true);
+  }
+
+  /**
+   * Moves each of the ascending {@code rows} from its variant in {@code oldVersion} to its current
+   * one, where the key passes {@code filter}.
+   */
+  void moveRows(int[] rows, int oldVersion, Predicate<ByteSlice> filter) {
+    WorkingTable table = channel.getContext().table();
+    ChangeLog log = table.getChangeLog();
+    int[] latestChanges = log.findLatestChanges(rows);
+    TallyFormat format = channel.getTallyFormat();
+    long[] rowTally = new long[format.getWidth()];
+    TupleCursor cursor = channel.openCursor(rows);
+    while (cursor.advanceRow()) {
+      int latestChange = latestChanges[cursor.getIndex()];
+      long weight = format.measureRow(format.getWeightMeasure(), table, cursor.getRow());
+      long address = locator == null ? NO_ADDRESS : locator.moveRow(cursor.getRow());
+      if (cursor.encodeTuple(log.findChangeInVersion(latestChange, oldVersion))
+          && filter.test(cursor.getKey())) {
+        rowTally[TallyFormat.ROW_COUNT] = -1;
+        rowTally[format.getWeightMeasure()] = -weight;
+        addChange(cursor.getKey(), cursor.getValues(), rowTally, NO_ADDRESS);
+      }
+      if (cursor.encodeTuple(latestChange) && filter.test(cursor.getKey())) {
+        rowTally[TallyFormat.ROW_COUNT] = 1;
+        rowTally[format.getWeightMeasure()] = weight;
+        addChange(cursor.getKey(), cursor.getValues(), rowTally, address);
+      }
+    }
+    sendChanges();
   }
 
   void sendChanges() {
     for (int group = 0; group < changes.getGroupCount(); group++) {
       ByteSlice key = changes.getKey(group);
       long keyHash = channel.hashKey(key);
-      if (splitGroups.isSplit(keyHash)) {
-        applyLocally(key, group);
+      if (splitGroups != null && splitGroups.isSplit(keyHash)) {
+        applyLocally(key, group, splitGroups);
       } else {
         sendGroup(key, group, channel.getContext().getOwner(keyHash));
       }
@@ -78,12 +136,12 @@ final class ChangeSender {
     }
   }
 
-  private void applyLocally(ByteSlice key, int group) {
+  private void applyLocally(ByteSlice key, int group, SplitGroups target) {
     for (int variant = changes.getFirstVariant(group);
         variant != GroupStore.NONE;
         variant = changes.getNextVariant(variant)) {
       changes.readTally(variant, tally);
-      splitGroups.addChange(key, changes.getValues(variant), tally, getAddress(variant));
+      target.addChange(key, changes.getValues(variant), tally, getAddress(variant));
     }
   }
 

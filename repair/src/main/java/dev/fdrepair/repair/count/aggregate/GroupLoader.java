@@ -11,8 +11,11 @@ interface GroupLoader {
   /** Is called on the owner when it receives the first change of a group. */
   void loadGroup(ByteSlice key);
 
-  /** Is called on the owner. Returns whether another worker will answer the lookup. */
-  boolean tryForwardLookup(ByteSlice key, int requester, int requestId);
+  /**
+   * Is called on the owner for a key that its resolver does not have. Returns whether another
+   * worker will answer the lookup.
+   */
+  boolean tryForwardLookup(Lookups.Request request);
 
   /** Reads the rest of one of this loader's own messages. */
   void handleMessage(MessageType type, MessageReader reader, int sender);
@@ -25,6 +28,9 @@ interface GroupLoader {
    */
   long getSnapshotChecksum();
 
-  /** Whether this worker, as the owner of {@code key}, has asked for all its snapshot rows. */
+  /**
+   * Whether this worker, as the owner of {@code key}, has all its snapshot rows after the last
+   * round of a call.
+   */
   boolean isLoaded(ByteSlice key);
 }

@@ -72,6 +72,10 @@ final class GroupSummarizer {
       rowCount += tallies.getMeasure(cursors.get(i).variant, TallyFormat.ROW_COUNT);
       weight += tallies.getMeasure(cursors.get(i).variant, format.getWeightMeasure());
     }
+    if (rowCount == 0) {
+      // A variant without rows stays for its recency, but its cells are no values of the group.
+      cursors.clear();
+    }
     for (int position = 0; position < columns.size(); position++) {
       int column = columns.get(position);
       if (advanceCursors() && format.findRecencyMeasure(column) == TallyFormat.NO_MEASURE) {

@@ -9,16 +9,29 @@ import dev.fdrepair.repair.wire.ByteSlice;
 import dev.fdrepair.repair.wire.Channel;
 import dev.fdrepair.repair.wire.MessageReader;
 import dev.fdrepair.repair.wire.MessageWriter;
+import java.util.function.ToLongFunction;
 
 /** The formats of one grouping, and the messages of its counters. One thread at a time uses it. */
 final class GroupingChannel {
   private final CountContext context;
   private final Grouping grouping;
+  private final ToLongFunction<ByteSlice> keyHasher;
   private final TallyFormat tallyFormat;
   private final SummaryFormat summaryFormat;
   private final Channel channel = new Channel();
 
+  @FunctionalInterface
+  interface MessageHandler {
+    void handleMessage(MessageType type, MessageReader reader, int sender);
+  }
+
   GroupingChannel(CountContext context, Grouping grouping) {
+    this(context, grouping, key -> context.hasher().hashKey(grouping, key));
+  }
+
+  /** {@code keyHasher} returns the hash that selects the owner of an encoded key. */
+  GroupingChannel(CountContext context, Grouping grouping, ToLongFunction<ByteSlice> keyHasher) {
+    this.keyHasher = keyHasher;
     this.context = context;
     this.grouping = grouping;
     tallyFormat = new TallyFormat(context.table().getRuleSet(), grouping);
@@ -46,7 +59,7 @@ final class GroupingChannel {
   }
 
   long hashKey(ByteSlice key) {
-    return context.hasher().hashKey(grouping, key);
+    return keyHasher.applyAsLong(key);
   }
 
   int getOwner(ByteSlice key) {
@@ -65,6 +78,15 @@ final class GroupingChannel {
 
   MessageWriter startBroadcast(MessageType type) {
     return writeType(type, channel.getBroadcastWriter());
+  }
+
+  /** Passes each received message to {@code handler}, which must read all of its fields. */
+  void readMessages(MessageHandler handler) {
+    channel.readMessages((reader, sender) -> {
+      while (reader.hasRemaining()) {
+        handler.handleMessage(MessageType.readFrom(reader), reader, sender);
+      }
+    });
   }
 
   static void writeTally(long[] tally, MessageWriter writer) {

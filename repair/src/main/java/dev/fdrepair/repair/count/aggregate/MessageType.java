@@ -25,7 +25,8 @@ enum MessageType {
   /** To the owner: a variant, its key and its values. */
   TUPLE(4),
   /**
-   * To the holder of a uniform group: an address, a requester, its request id, a key and a tally.
+   * To the holder of a uniform group: an address, a requester, a key, its request id, a tally, and
+   * 1 plus the variant if the owner needs a {@link #TUPLE} too, or else 0.
    */
   FORWARDED_LOOKUP(5),
   /** To all workers: the index hashes of a key's cells, whose rows they send to the owner. */
@@ -44,7 +45,15 @@ enum MessageType {
    */
   PARTIAL_SUMMARY(10),
   /** To all workers: a split key and its summary. */
-  SPLIT_SUMMARY(11);
+  SPLIT_SUMMARY(11),
+  /** To all workers, without fields: the sender has changed a split group. */
+  SPLIT_UPDATE(12),
+  /** To the holder of an entry of a route: its address, a requester, a key and its request id. */
+  ROUTED_LOOKUP(13),
+  /** To the requester of a routed lookup: its request id, a signed row count and a wire value. */
+  PARTIAL_ANSWER(14),
+  /** To all workers: a key that has too many rows for a routed lookup. */
+  REJECTED_KEY(15);
 
   private static final List<MessageType> TYPES = List.of(values());
 
@@ -62,12 +71,32 @@ enum MessageType {
     writer.writeVarint(code);
   }
 
+  /** Returns the error of a counter whose peers never send this type. */
+  IllegalStateException createUnexpectedError() {
+    return new IllegalStateException("unexpected message of type " + this);
+  }
+
   /** Whether the receiver always sends further messages. */
   boolean needsFollowUp() {
     return switch (this) {
-      case LOOKUP, TUPLE_REQUEST, FORWARDED_LOOKUP, ROW_REQUEST, SPLIT_VALUES, PARTIAL_SUMMARY ->
+      case LOOKUP,
+          TUPLE_REQUEST,
+          FORWARDED_LOOKUP,
+          ROW_REQUEST,
+          SPLIT_VALUES,
+          PARTIAL_SUMMARY,
+          SPLIT_UPDATE,
+          ROUTED_LOOKUP ->
           true;
-      case CHANGES, ANSWER, TUPLE, COMPLETE_GROUP, SELECTION, SPLIT_SUMMARY -> false;
+      case CHANGES,
+          ANSWER,
+          TUPLE,
+          COMPLETE_GROUP,
+          SELECTION,
+          SPLIT_SUMMARY,
+          PARTIAL_ANSWER,
+          REJECTED_KEY ->
+          false;
     };
   }
 }

@@ -49,10 +49,10 @@ final class Resolver {
     return summary;
   }
 
-  /** Passes each group that may violate a rule to {@code search}. */
-  void searchGroups(ViolationSearch search) {
-    for (int group = candidateGroups.nextSetBit(0);
-        group >= 0;
+  /** Passes each of the groups {@code [start, end)} that may violate a rule to {@code search}. */
+  void searchGroups(ViolationSearch search, int start, int end) {
+    for (int group = candidateGroups.nextSetBit(start);
+        group >= 0 && group < end;
         group = candidateGroups.nextSetBit(group + 1)) {
       if (!hasSeveralTuples(group)
           || !search.examineGroup(

@@ -33,6 +33,9 @@ import org.jspecify.annotations.Nullable;
  * One thread at a time uses an instance.
  */
 final class SplitGroups {
+  /** A change travels as values, as a partial summary and as a summary. */
+  private static final int UPDATE_ROUND_COUNT = 3;
+
   private final GroupingChannel channel;
   private final @Nullable KeyIndex index;
   private final List<ValueCounter> valueCounters = new ArrayList<>();
@@ -47,6 +50,9 @@ final class SplitGroups {
       new Int2ObjectOpenHashMap<>();
 
   private final BitSet groupsWithNewParts = new BitSet();
+
+  /** The rounds until all summaries include the changes that any worker has sent. */
+  private int remainingUpdateRoundCount;
 
   /** The counts of one value column. */
   private final class ValueCounter {
@@ -187,6 +193,10 @@ final class SplitGroups {
   }
 
   void handleMessage(MessageType type, MessageReader reader, int sender) {
+    if (type == MessageType.SPLIT_UPDATE) {
+      remainingUpdateRoundCount = UPDATE_ROUND_COUNT;
+      return;
+    }
     ByteSlice key = reader.readSlice();
     int group = localVariants.findOrAddGroup(key);
     if (type == MessageType.SPLIT_SUMMARY) {
@@ -205,8 +215,25 @@ final class SplitGroups {
     }
   }
 
+  /** Whether a summary may lack a change that a worker has sent. It is equal on all workers. */
+  boolean isUpdating() {
+    return remainingUpdateRoundCount > 0;
+  }
+
+  /** Acts on the messages of a round. */
+  void finishRound() {
+    remainingUpdateRoundCount = Math.max(0, remainingUpdateRoundCount - 1);
+    if (remainingUpdateRoundCount > 1) {
+      channel.getChannel().requestFollowUpRound();
+    }
+    sendMessages();
+  }
+
   /** Takes every pending change one step further. */
   void sendMessages() {
+    if (!valueCounters.isEmpty() && valueCounters.getFirst().unsentChanges.getGroupCount() > 0) {
+      var _ = channel.startBroadcast(MessageType.SPLIT_UPDATE);
+    }
     for (ValueCounter counter : valueCounters) {
       counter.sendChanges();
       counter.sendPartialSummaries();

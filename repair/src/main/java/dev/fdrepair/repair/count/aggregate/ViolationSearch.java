@@ -2,12 +2,14 @@ package dev.fdrepair.repair.count.aggregate;
 
 import dev.fdrepair.core.rules.Rule;
 import dev.fdrepair.repair.count.ColumnSummary;
+import dev.fdrepair.repair.count.Determinant;
 import dev.fdrepair.repair.count.GroupSummary;
 import dev.fdrepair.repair.count.RowSelection;
 import dev.fdrepair.repair.count.codec.TupleCursor;
 import dev.fdrepair.repair.wire.ByteSlice;
 import dev.fdrepair.repair.wire.MessageReader;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Collection;
 import java.util.List;
@@ -35,12 +37,11 @@ final class ViolationSearch {
       GroupingChannel channel,
       RowLocator locator,
       Collection<Integer> requestedColumns,
-      RowSelection selection,
-      ByteStringInterner completeKeys) {
+      RowSelection selection) {
     this.channel = channel;
     this.locator = locator;
     this.selection = selection;
-    this.completeKeys = completeKeys;
+    completeKeys = new ByteStringInterner(channel.getContext().slabs());
     columns = channel.getGrouping().getValueColumns();
     for (int position = 0; position < columns.size(); position++) {
       requestedPositions.set(position, requestedColumns.contains(columns.get(position)));
@@ -80,13 +81,31 @@ final class ViolationSearch {
     return isViolated;
   }
 
-  /** Returns the examined groups that violate {@code rule}, if its dependent was requested. */
-  long getGroupCount(Rule rule) {
-    return groupCountsByPosition[columns.indexOf(rule.dependent())];
+  /** Whether no value column of the grouping was requested. */
+  boolean isEmpty() {
+    return requestedPositions.isEmpty();
   }
 
-  long getSelectedRowCount() {
-    return selectedRowCount;
+  /** Makes the search select all rows of {@code key} if its group violates a rule. */
+  void addCompleteKey(ByteSlice key) {
+    var _ = completeKeys.internString(key);
+  }
+
+  /**
+   * Adds what this search has found since the last call to {@code counts}: the violating groups at
+   * the index of each rule, and the selected rows at the last index.
+   */
+  void drainCounts(Determinant determinant, long[] counts) {
+    for (Rule rule : determinant.rules()) {
+      counts[rule.index()] += groupCountsByPosition[columns.indexOf(rule.dependent())];
+    }
+    counts[counts.length - 1] += selectedRowCount;
+    Arrays.fill(groupCountsByPosition, 0);
+    selectedRowCount = 0;
+  }
+
+  void releaseMemory() {
+    completeKeys.releaseMemory();
   }
 
   private void selectVariants(

@@ -27,7 +27,6 @@ public final class TupleCursor {
   private final int[] keyColumns;
   private final int[] valueColumns;
   private final boolean isReverse;
-  private final boolean hasIgnoredValues;
   private final RowCursor cursor;
   private final MessageWriter cells = new MessageWriter();
   private int keyLength;
@@ -41,13 +40,20 @@ public final class TupleCursor {
     keyColumns = Ints.toArray(grouping.getKeyColumns());
     valueColumns = Ints.toArray(grouping.getValueColumns());
     isReverse = grouping.isReverse();
-    hasIgnoredValues = !table.getRuleSet().ignoredValues().isEmpty();
     cursor = new RowCursor(table.getSnapshot(), grouping.listColumns(), rows);
   }
 
   /** Whether one encoded cell is {@link #EXCEPTED_CELL}. */
   public static boolean isExcepted(ByteSlice cell) {
     return cell.getLength() == EXCEPTED_CELL.getLength() && cell.hasSameBytes(EXCEPTED_CELL);
+  }
+
+  /** Whether one encoded cell of {@code column} is neither NULL nor excepted nor ignored. */
+  public static boolean isKeyCell(WorkingTable table, int column, ByteSlice cell) {
+    return !cell.openReader().isNextValueNull()
+        && !isExcepted(cell)
+        && (table.getRuleSet().ignoredValues().isEmpty()
+            || !table.isIgnored(column, cell.openReader().readNonNullValue()));
   }
 
   /** Returns false if no row is left. */
@@ -112,12 +118,8 @@ public final class TupleCursor {
   /** Returns false if the cell puts its row in no group. */
   private boolean appendKeyCell(int column, int rowChange) {
     int start = cells.getSize();
-    if (!appendCell(column, rowChange)) {
-      return false;
-    }
-    MessageReader cell = openCell(start);
-    return !cell.isNextValueNull()
-        && !(hasIgnoredValues && table.isIgnored(column, cell.readNonNullValue()));
+    return appendCell(column, rowChange)
+        && isKeyCell(table, column, cells.getSlice(start, cells.getSize()));
   }
 
   /** Returns false, and appends nothing, if the cell is excepted. */

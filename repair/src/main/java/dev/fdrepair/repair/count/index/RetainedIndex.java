@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.stream.Stream;
 
 /**
  * One worker's indexes of a snapshot, which later passes use instead of a screen. Such a pass must
@@ -32,13 +33,15 @@ public final class RetainedIndex {
 
   /**
    * Indexes every determinant without a {@code prefer} time, which is a maximum, so that a removed
-   * row cannot be subtracted from it. The slabs of {@code context} must outlive the result.
-   * Collective.
+   * row cannot be subtracted from it, and the {@link SizeIndexes}. The slabs of {@code context}
+   * must outlive the result. Collective.
    */
   public static RetainedIndex buildIndex(CountContext context) {
     List<Grouping> groupings =
-        Determinant.listDeterminants(context.table().getRuleSet()).stream()
-            .map(Determinant::grouping)
+        Stream.concat(
+                Determinant.listDeterminants(context.table().getRuleSet()).stream()
+                    .map(Determinant::grouping),
+                SizeIndexes.listGroupings(context).stream())
             .filter(
                 grouping -> !new TallyFormat(context.table().getRuleSet(), grouping).hasRecencies())
             .toList();
@@ -91,8 +94,7 @@ public final class RetainedIndex {
           context
               .scheduler()
               .mapInParallel(
-                  List.copyOf(indexes.values()),
-                  index -> new KeyIndex(index, difference.findChanges(index.getSpec().grouping()))),
+                  List.copyOf(indexes.values()), index -> new KeyIndex(index, difference)),
           index -> index.getSpec().grouping());
     }
   }

@@ -1,5 +1,6 @@
 package dev.fdrepair.repair.count.index;
 
+import dev.fdrepair.repair.count.Grouping;
 import dev.fdrepair.repair.count.codec.TallyFormat;
 import dev.fdrepair.repair.count.codec.TupleCursor;
 import dev.fdrepair.repair.table.ChangeLog;
@@ -27,9 +28,9 @@ record RowChanges(
    * Visits the removed and the added tuples alternately, so that the two of one row are close, and
    * returns what they add to the checksum of the rows.
    */
-  long visitTuples(CountContext indexContext, IndexSpec spec, TupleChangeVisitor visitor) {
-    var removals = new ChangeCursor(indexContext, spec, removedRows, -1);
-    var additions = new ChangeCursor(passContext, spec, addedRows, 1);
+  long visitTuples(CountContext indexContext, Grouping grouping, TupleChangeVisitor visitor) {
+    var removals = new ChangeCursor(indexContext, grouping, removedRows, -1);
+    var additions = new ChangeCursor(passContext, grouping, addedRows, 1);
     long checksum = 0;
     for (int i = 0; i < Math.max(removedRows.length, addedRows.length); i++) {
       checksum += removals.visitNextTuple(visitor) + additions.visitNextTuple(visitor);
@@ -39,17 +40,19 @@ record RowChanges(
 
   private static final class ChangeCursor {
     private final CountContext context;
-    private final IndexSpec spec;
+    private final Grouping grouping;
+    private final TallyFormat format;
     private final TupleCursor cursor;
     private final int sign;
     private final long[] tally;
 
-    ChangeCursor(CountContext context, IndexSpec spec, int[] rows, int sign) {
+    ChangeCursor(CountContext context, Grouping grouping, int[] rows, int sign) {
       this.context = context;
-      this.spec = spec;
+      this.grouping = grouping;
+      format = new TallyFormat(context.table().getRuleSet(), grouping);
       this.sign = sign;
-      cursor = new TupleCursor(context.table(), context.exceptions(), spec.grouping(), rows);
-      tally = new long[spec.tallyFormat().getWidth()];
+      cursor = new TupleCursor(context.table(), context.exceptions(), grouping, rows);
+      tally = new long[format.getWidth()];
     }
 
     /** Returns the checksum term of the next row, or 0 if there is none or it is in no group. */
@@ -57,14 +60,12 @@ record RowChanges(
       if (!cursor.advanceRow() || !cursor.encodeTuple(ChangeLog.NO_CHANGE)) {
         return 0;
       }
-      TallyFormat format = spec.tallyFormat();
       for (int measure = 0; measure < tally.length; measure++) {
         tally[measure] = sign * format.measureRow(measure, context.table(), cursor.getRow());
       }
       visitor.visitChange(cursor.getKey(), cursor.getValues(), tally, cursor.getRow());
       return TupleHasher.computeChecksum(
-          context.hasher().computeFingerprint(spec.grouping(), cursor.getKey(), cursor.getValues()),
-          sign);
+          context.hasher().computeFingerprint(grouping, cursor.getKey(), cursor.getValues()), sign);
     }
   }
 }

@@ -24,6 +24,7 @@ final class SnapshotDifference {
   private final RowMapping mapping;
   private final int[] deletedRows;
   private final int[] insertedRows;
+  private final BitSet comparedColumns = new BitSet();
 
   /** For each column, the old rows whose new row has another cell. */
   private final List<int[]> changedRowsByColumn;
@@ -40,14 +41,17 @@ final class SnapshotDifference {
     deletedRows = mapping.listDeletedRows();
     insertedRows = mapping.listInsertedRows();
     int[] movedRows = mapping.listMovedRows();
-    var columns = new BitSet();
-    groupings.forEach(grouping -> columns.or(listInputColumns(grouping)));
+    groupings.forEach(grouping -> comparedColumns.or(listInputColumns(grouping)));
     changedRowsByColumn =
         newContext
             .scheduler()
             .mapInParallel(
-                IntStream.range(0, columns.length()).boxed().toList(),
-                column -> columns.get(column) ? compareColumn(column, movedRows) : new int[0]);
+                IntStream.range(0, comparedColumns.length()).boxed().toList(),
+                column -> comparesColumn(column) ? compareColumn(column, movedRows) : new int[0]);
+  }
+
+  boolean comparesColumn(int column) {
+    return comparedColumns.get(column);
   }
 
   /** Returns an upper bound on the tuples that {@link #findChanges} removes and adds. */

@@ -1,5 +1,6 @@
 package dev.fdrepair.repair.count.index;
 
+import com.google.common.primitives.Ints;
 import dev.fdrepair.core.Hashes;
 import dev.fdrepair.core.table.CellHasher;
 import dev.fdrepair.repair.count.Grouping;
@@ -8,6 +9,7 @@ import dev.fdrepair.repair.wire.ByteSlice;
 import dev.fdrepair.repair.wire.MessageReader;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.ToLongFunction;
 
 /** Defines key hashes and fingerprints, as sums of independent hashes of the cells. Immutable. */
 public final class TupleHasher {
@@ -31,6 +33,28 @@ public final class TupleHasher {
   /** Returns the key hash of an encoded key. */
   public long hashKey(Grouping grouping, ByteSlice key) {
     return sumHashes(keyHashers, grouping.getKeyColumns(), key);
+  }
+
+  /**
+   * Returns the function from an encoded key of {@code grouping} to the key hash of its cells under
+   * {@code narrowerGrouping}, whose key columns it includes.
+   */
+  public ToLongFunction<ByteSlice> createKeyHasher(Grouping grouping, Grouping narrowerGrouping) {
+    int[] positions =
+        narrowerGrouping.getKeyColumns().stream()
+            .mapToInt(grouping.getKeyColumns()::indexOf)
+            .toArray();
+    int[] columns = Ints.toArray(narrowerGrouping.getKeyColumns());
+    return key -> {
+      long sum = 0;
+      for (int i = 0; i < positions.length; i++) {
+        MessageReader reader = key.openReader();
+        reader.skipValues(positions[i]);
+        ByteSlice cell = reader.readValueBytes();
+        sum += keyHashers[columns[i]].hashCell(cell.array(), cell.start(), cell.getLength());
+      }
+      return sum;
+    };
   }
 
   /** Returns the fingerprint of an encoded tuple of a determinant. */
