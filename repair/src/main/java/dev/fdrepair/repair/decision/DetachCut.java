@@ -29,7 +29,8 @@ record DetachCut(RuleIndex rules, HarmModel harms) {
     boolean spreadsNull =
         !dispute.getRule().isApproximate()
             && (input == RuleIndex.NONE
-                || (harms.getWeight(column) * valueCount
+                || (!determinesProtectedColumn(column)
+                    && harms.getWeight(column) * valueCount
                         <= computeCutWeight(input) * nulls.support().rowCount()
                     && !Iterables.any(
                         dispute.getSides(),
@@ -46,6 +47,18 @@ record DetachCut(RuleIndex rules, HarmModel harms) {
     return rules.listDetachableInputs(determinant).stream()
         .min(Comparator.comparingDouble(this::computeCutWeight))
         .orElse(RuleIndex.NONE);
+  }
+
+  /** A row that contradicts a protected dependent takes no unchanged row out of the group. */
+  private boolean determinesProtectedColumn(int column) {
+    for (int determinant : rules.getDeterminantsWithInput(column)) {
+      for (int dependent : rules.getDependents(determinant)) {
+        if (!rules.isRewritable(dependent)) {
+          return true;
+        }
+      }
+    }
+    return false;
   }
 
   /**

@@ -2,7 +2,6 @@ package dev.fdrepair.repair.decision.cost;
 
 import dev.fdrepair.repair.decision.model.CellRepair;
 import dev.fdrepair.repair.decision.model.InferenceParameters;
-import dev.fdrepair.repair.decision.model.Parameter;
 import dev.fdrepair.repair.decision.model.RuleIndex;
 import dev.fdrepair.repair.decision.statistics.TableSample;
 import java.util.Arrays;
@@ -15,10 +14,18 @@ public final class HarmModel {
   private static final int INFORMATION_EXPONENT = 4;
 
   /** A column with fewer than about 50 values is no identifier, even in a tiny table. */
-  private static final double MIN_IDENTIFIER_ENTROPY = 4;
+  static final double MIN_IDENTIFIER_ENTROPY = 4;
+
+  /** The harm of destroying a cell of the column with the most information; the least is 1. */
+  private static final double IDENTIFIER_HARM = 20;
+
+  /** Multiplies the harm in a column that is a key by itself. */
+  private static final double KEY_HARM_FACTOR = 4;
+
+  /** The harm of a false value as a multiple of a NULL's. */
+  private static final double FALSE_VALUE_HARM_FACTOR = 2;
 
   private final double[] weights;
-  private final double falseValueFactor;
 
   /** Weights each column by its information, because a rare value is the hardest to restore. */
   public HarmModel(RuleIndex rules, InferenceParameters parameters, TableSample sample) {
@@ -36,7 +43,7 @@ public final class HarmModel {
         Arrays.stream(entropies)
             .map(entropy ->
                 1
-                    + (parameters.get(Parameter.IDENTIFIER_HARM) - 1)
+                    + (IDENTIFIER_HARM - 1)
                         * StrictMath.pow(entropy / maxEntropy, INFORMATION_EXPONENT))
             .toArray();
     IntStream.range(0, rules.getDeterminantCount())
@@ -44,8 +51,7 @@ public final class HarmModel {
         .filter(key -> key.length == 1)
         .mapToInt(key -> key[0])
         .distinct()
-        .forEach(column -> weights[column] *= parameters.get(Parameter.KEY_HARM_FACTOR));
-    falseValueFactor = parameters.get(Parameter.FALSE_VALUE_HARM_FACTOR);
+        .forEach(column -> weights[column] *= KEY_HARM_FACTOR);
   }
 
   /** Returns the harm of setting a correct cell of {@code column} to NULL. */
@@ -59,7 +65,7 @@ public final class HarmModel {
     for (CellRepair repair : repairs) {
       harm +=
           (repair.oldValue() == null ? 1 : weights[repair.column()])
-              * (repair.newValue() == null ? 1 : falseValueFactor);
+              * (repair.newValue() == null ? 1 : FALSE_VALUE_HARM_FACTOR);
     }
     return harm;
   }

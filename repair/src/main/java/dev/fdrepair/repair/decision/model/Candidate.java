@@ -28,6 +28,7 @@ public final class Candidate implements RowCells {
   private final List<Conflict> conflicts = new ArrayList<>();
   private final List<Group> unknownGroups = new ArrayList<>();
   private final long correlatedRowCount;
+  private final long maxCorrelatedRowCount;
 
   /** Has bit {@code column % 64} for each repaired column. */
   private final long columnFilter;
@@ -52,6 +53,7 @@ public final class Candidate implements RowCells {
       addMoves(repair.column());
     }
     correlatedRowCount = rowCount;
+    maxCorrelatedRowCount = Math.max(rowCount, boundCorrelatedRows());
     for (Conflict conflict : initialConflicts) {
       if (!resolvesConflict(conflict)) {
         conflicts.add(conflict);
@@ -122,6 +124,16 @@ public final class Candidate implements RowCells {
     return correlatedRowCount;
   }
 
+  /** Like {@link #getCorrelatedRowCount}, with the rows that may agree only by coincidence. */
+  public long getMaxCorrelatedRowCount() {
+    return maxCorrelatedRowCount;
+  }
+
+  /** Returns the conflicts of the unchanged row. */
+  public List<Conflict> getInitialConflicts() {
+    return initialConflicts;
+  }
+
   @Override
   public @Nullable Value getValue(int column) {
     CellRepair repair = findRepair(column);
@@ -141,6 +153,16 @@ public final class Candidate implements RowCells {
   public CellRepair getKeyRepair(int determinant) {
     return Iterables.find(
         repairs, repair -> Ints.contains(rules.getInputs(determinant), repair.column()));
+  }
+
+  /** Returns the group that the row leaves for {@code target}, if any. */
+  public @Nullable Group findSource(Group target) {
+    for (int i = 0; i < moves.size(); i++) {
+      if (moves.get(i).target() == target) {
+        return moves.get(i).source();
+      }
+    }
+    return null;
   }
 
   /** Whether the row takes the rival value of one of its initial conflicts, or leaves the group. */
@@ -166,6 +188,32 @@ public final class Candidate implements RowCells {
       }
     }
     return true;
+  }
+
+  /** Bounds the rows that share all of several conflicting values in the first repair's group. */
+  private long boundCorrelatedRows() {
+    if (repairs.isEmpty() || initialConflicts.size() < 2) {
+      return 0;
+    }
+    Group group = repairs.getFirst().conflict().group();
+    long rowCount = Long.MAX_VALUE;
+    int conflictCount = 0;
+    for (Conflict conflict : initialConflicts) {
+      if (conflict.group() == group) {
+        conflictCount++;
+        rowCount =
+            Math.min(rowCount, boundRowCount(group, conflict.column(), conflict.own().value()));
+      }
+    }
+    return conflictCount < 2 ? 0 : rowCount;
+  }
+
+  /** A value that is not among the top values has at most as many rows as the last of those. */
+  private static long boundRowCount(Group group, int column, @Nullable Value value) {
+    long rowCount = group.countRows(column, value);
+    return rowCount > 0 || value == null
+        ? rowCount
+        : group.getSummary().getColumn(column).topValues().getLast().rowCount();
   }
 
   private boolean hasMove(int determinant) {
@@ -230,10 +278,14 @@ public final class Candidate implements RowCells {
       boolean isCause =
           repair.reason() == RewriteReason.VOTE
               && determinant == repair.conflict().group().getDeterminant();
-      Group group = isCause || hasMove(determinant) ? null : row.findGroup(determinant, row);
+      Group group =
+          isCause || hasMove(determinant) || rules.isImplied(determinant, column)
+              ? null
+              : row.findGroup(determinant, row);
       requireGroup(group);
       if (group != null
-          && group.countRows(column, repair.oldValue()) > correlatedRowCount
+          && group.countRows(column, repair.oldValue())
+              > (repair.reason() == RewriteReason.VOTE ? correlatedRowCount : maxCorrelatedRowCount)
           && Objects.equals(group.getPluralityValue(column), repair.oldValue())) {
         conflicts.add(
             new Conflict(

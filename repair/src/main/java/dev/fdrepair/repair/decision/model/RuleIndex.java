@@ -24,6 +24,7 @@ public final class RuleIndex {
 
   private final WorkingTable table;
   private final RuleGraph graph;
+  private final ImpliedRules impliedRules;
   private final List<Determinant> determinants;
   private final int[][] keyColumns;
   private final int[][] inputs;
@@ -42,6 +43,7 @@ public final class RuleIndex {
     int columnCount = table.getSchema().getColumnCount();
     int count = determinants.size();
     graph = new RuleGraph(columnCount, table.getRuleSet().rules());
+    impliedRules = new ImpliedRules(table.getRuleSet().rules());
     keyColumns = new int[count][];
     inputs = new int[count][];
     dependents = new int[count][];
@@ -56,7 +58,13 @@ public final class RuleIndex {
                   determinant.grouping().getConditions().stream().mapToInt(ColumnPredicate::column))
               .distinct()
               .toArray();
-      dependents[index] = Ints.toArray(determinant.grouping().getValueColumns());
+      dependents[index] =
+          determinant.rules().stream()
+              .filter(rule -> !impliedRules.isSubsumed(rule))
+              .mapToInt(Rule::dependent)
+              .distinct()
+              .sorted()
+              .toArray();
       for (Rule rule : determinant.rules()) {
         Rule other = rules[index][rule.dependent()];
         if (other == null
@@ -114,6 +122,7 @@ public final class RuleIndex {
         .toList();
   }
 
+  /** Returns the dependents of the rules that are not {@linkplain ImpliedRules subsumed}. */
   public int[] getDependents(int determinant) {
     return dependents[determinant];
   }
@@ -129,6 +138,11 @@ public final class RuleIndex {
   /** Returns the rule {@code determinant -> dependent}; the exact one if there are several. */
   public Rule getRule(int determinant, int dependent) {
     return Objects.requireNonNull(rules[determinant][dependent]);
+  }
+
+  /** Whether other rules imply {@code determinant -> dependent}, so that it adds no evidence. */
+  public boolean isImplied(int determinant, int dependent) {
+    return impliedRules.isImplied(getRule(determinant, dependent));
   }
 
   public Rule getRule(Conflict conflict) {
@@ -193,12 +207,14 @@ public final class RuleIndex {
         .orElse(NONE);
   }
 
-  private static int[][] invertIndex(int[][] columnsByDeterminant, int columnCount) {
+  /** Omits the determinants all of whose rules are subsumed. */
+  private int[][] invertIndex(int[][] columnsByDeterminant, int columnCount) {
     int[][] inverted = new int[columnCount][];
     Arrays.setAll(
         inverted,
         column ->
             IntStream.range(0, columnsByDeterminant.length)
+                .filter(determinant -> dependents[determinant].length > 0)
                 .filter(determinant -> Ints.contains(columnsByDeterminant[determinant], column))
                 .toArray());
     return inverted;

@@ -1,0 +1,103 @@
+package dev.fdrepair.repair.decision.cost;
+
+import dev.fdrepair.core.table.RewriteReason;
+import dev.fdrepair.repair.decision.model.CellRepair;
+import dev.fdrepair.repair.decision.model.Conflict;
+import dev.fdrepair.repair.decision.model.Dispute;
+import dev.fdrepair.repair.decision.model.DisputedRow;
+import dev.fdrepair.repair.decision.model.Group;
+import dev.fdrepair.repair.decision.model.RowTimeline;
+import dev.fdrepair.repair.decision.model.RuleIndex;
+import java.util.Objects;
+
+/** What it costs to claim that a key is wrong, beyond the cost of one wrong cell. */
+record KeyErrorTerm(RuleIndex rules) implements CostTerm {
+  /** The cost if no other row has the right key. */
+  static final double UNKNOWN_KEY_COST = 3;
+
+  /** The cost if other rows have the right key. */
+  private static final double RECOVERED_KEY_COST = 3.5;
+
+  /** The same for a key that many rows have, which is a category and easily chosen by mistake. */
+  private static final double RECOVERED_CATEGORY_COST = 2.5;
+
+  private static final int MIN_CATEGORY_ROW_COUNT = 100;
+
+  /** A key that n minority values contradict is cheaper to clear by up to this multiple of ln n. */
+  private static final double SHARED_KEY_FACTOR = 3;
+
+  private static final int MAX_SHARING_ENTITY_COUNT = 4;
+
+  @Override
+  public double computeCost(Claim claim) {
+    double cost = 0;
+    DisputedRow row = claim.candidate().getRow();
+    for (int index = 0; index < claim.repairs().size(); index++) {
+      CellRepair repair = claim.repairs().get(index);
+      if (repair.reason() == RewriteReason.VOTE || repair.isStale()) {
+        continue;
+      }
+      cost += repair.isDetach() ? computeDetachCost(repair, row) : computeRecoveryCost(repair, row);
+      cost -= repair.share() == 1 ? 0 : StrictMath.log(repair.share());
+      cost += isAcceptedProtectedCell(repair.conflict(), row) ? DirectiveTerm.DIRECTIVE_COST : 0;
+    }
+    return cost;
+  }
+
+  /** One key that several entities share explains all of their values at once. */
+  private static double computeDetachCost(CellRepair repair, DisputedRow row) {
+    Group group = repair.conflict().group();
+    int column = repair.conflict().column();
+    if (group.getRowCount() == 0) {
+      return UNKNOWN_KEY_COST;
+    }
+    long minorityValueCount =
+        Math.clamp(countMinorityValues(group, column), 1, MAX_SHARING_ENTITY_COUNT);
+    for (Dispute dispute : row.getDisputes()) {
+      if (dispute.getGroup() == group) {
+        minorityValueCount =
+            Math.clamp(countMinorityValues(group, dispute.getColumn()), 1, minorityValueCount);
+      }
+    }
+    if (minorityValueCount == 1) {
+      return UNKNOWN_KEY_COST;
+    }
+    double pluralityShare =
+        (double) group.countRows(column, group.getPluralityValue(column)) / group.getRowCount();
+    return UNKNOWN_KEY_COST
+        - SHARED_KEY_FACTOR * (1 - pluralityShare) * StrictMath.log((double) minorityValueCount);
+  }
+
+  private static long countMinorityValues(Group group, int column) {
+    return group.getSummary().getColumn(column).distinctCount() - 1;
+  }
+
+  private static double computeRecoveryCost(CellRepair repair, DisputedRow row) {
+    if (repair.overrulesEdit()
+        || Objects.equals(
+            repair.newValue(), row.getTimeline().findPreviousValue(repair.column()))) {
+      return 0;
+    }
+    return repair.support().rowCount() == 1
+            && repair.conflict().group().getRowCount() >= MIN_CATEGORY_ROW_COUNT
+        ? RECOVERED_CATEGORY_COST
+        : RECOVERED_KEY_COST;
+  }
+
+  /** Of the rows that disagree on a protected dependent, those that have changed must leave. */
+  private boolean isAcceptedProtectedCell(Conflict conflict, DisputedRow row) {
+    int determinant = conflict.group().getDeterminant();
+    RowTimeline timeline = row.getTimeline();
+    if (rules.isRewritable(conflict.column())
+        || conflict.dispute() == null
+        || !timeline.wasConsistent(determinant, conflict.column())) {
+      return false;
+    }
+    for (int input : rules.getInputs(determinant)) {
+      if (timeline.findRewrite(input) != null) {
+        return false;
+      }
+    }
+    return true;
+  }
+}
