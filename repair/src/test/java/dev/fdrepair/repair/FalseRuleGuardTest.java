@@ -150,6 +150,31 @@ class FalseRuleGuardTest {
   }
 
   @Test
+  void disagreementsOfTwoSystemsDoNotCount() {
+    var table =
+        new TextTable("zip city system", RULE)
+            .addRows(
+                ROW_COUNT,
+                row -> getZip(row) + getCity(row) + (row % GROUP_SIZE < 2 ? " gate" : " office"));
+
+    assertThat(findSuspectedRules(table)).isEmpty();
+  }
+
+  @Test
+  void anAttributeOfTheDependentIsNoSource() {
+    var table =
+        new TextTable("zip city zone", RULE)
+            .addRows(
+                ROW_COUNT,
+                row -> {
+                  String zone = isSecond(row) && row / GROUP_SIZE % 20 == 0 ? " west" : " east";
+                  return getZip(row) + getCity(row) + zone;
+                });
+
+    assertThat(findSuspectedRules(table)).singleElement().asString().contains("20 of its 200");
+  }
+
+  @Test
   void aChangeThatReachedOnlySomeRowsDoesNotCount() {
     TextTable table = createAddresses(RULE);
     table.setWorkerCount(1);

@@ -12,12 +12,15 @@ import dev.fdrepair.repair.check.ModeRows.Row;
 import dev.fdrepair.repair.collective.RecordCodec;
 import dev.fdrepair.repair.collective.Reduction;
 import dev.fdrepair.repair.table.WorkingTable;
+import dev.fdrepair.repair.wire.MessageReader;
+import dev.fdrepair.repair.wire.MessageWriter;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
@@ -32,32 +35,44 @@ final class ConfirmedGroups {
   /** A cell is a source if it is exclusive in this share of a rule's sampled groups. */
   private static final double MIN_SOURCE_SHARE = 0.25;
 
+  /**
+   * The same for a column in which the rows of a value always agree. It may be an attribute of the
+   * dependent, such as a city's time zone, whose cells are exclusive in up to half of the groups.
+   */
+  private static final double MIN_UNMIXED_SOURCE_SHARE = 0.75;
+
   private static final Reduction<List<Evidence>> CONCATENATION =
       new Reduction<>(
-          new RecordCodec<Evidence>(
-                  (evidence, writer) -> {
-                    writer.writeValue(evidence.groupId());
-                    writer.writeList(
-                        evidence.exclusiveCells(),
-                        cell -> {
-                          writer.writeVarint(cell.column());
-                          writer.writeFixedInt(cell.valueHash());
-                        });
-                  },
-                  reader ->
-                      new Evidence(
-                          reader.readNonNullValue(),
-                          reader.readList(() -> new Cell(reader.readInt(), reader.readFixedInt()))))
-              .toListCodec(),
+          new RecordCodec<>(Evidence::writeTo, Evidence::readFrom).toListCodec(),
           (left, right) -> Stream.concat(left.stream(), right.stream()).toList());
 
   private record Cell(int column, int valueHash) {}
 
   /**
-   * A group that its own rows do not explain. A cell is <em>exclusive</em> if all sampled rows of
-   * one value have it, and no sampled row of the other value does.
+   * A group that its own rows do not explain.
+   *
+   * @param exclusiveCells the cells that all sampled rows of one value have, and none of the other
+   * @param mixedColumns the columns in which the sampled rows of one value differ
    */
-  private record Evidence(Value groupId, List<Cell> exclusiveCells) {}
+  private record Evidence(Value groupId, List<Cell> exclusiveCells, List<Integer> mixedColumns) {
+    static Evidence readFrom(MessageReader reader) {
+      return new Evidence(
+          reader.readNonNullValue(),
+          reader.readList(() -> new Cell(reader.readInt(), reader.readFixedInt())),
+          reader.readList(reader::readInt));
+    }
+
+    void writeTo(MessageWriter writer) {
+      writer.writeValue(groupId);
+      writer.writeList(
+          exclusiveCells,
+          cell -> {
+            writer.writeVarint(cell.column);
+            writer.writeFixedInt(cell.valueHash);
+          });
+      writer.writeList(mixedColumns, column -> writer.writeVarint(column));
+    }
+  }
 
   private ConfirmedGroups() {}
 
@@ -76,15 +91,18 @@ final class ConfirmedGroups {
             && !Iterables.any(rows.getAllRows(), Row::hadOtherValue)
             && entityKeys.stream().noneMatch(key -> isOneEntity(rows, key))
             && !isOtherRecord(rows, rules, rule)) {
-          ownedEvidence.add(new Evidence(group.encodeId(), listExclusiveCells(rows, rule)));
+          ownedEvidence.add(
+              new Evidence(
+                  group.encodeId(),
+                  listExclusiveCells(rows, rule),
+                  listMixedColumns(rows, table.getSchema().getColumnCount())));
         }
       }
     });
-    Map<Value, List<Cell>> cellsById = new HashMap<>();
-    CONCATENATION
-        .reduceAll(context.exchange(), ownedEvidence)
-        .forEach(evidence -> cellsById.put(evidence.groupId(), evidence.exclusiveCells()));
-    return Map.copyOf(Maps.transformValues(samples, sample -> dropSources(sample, cellsById)));
+    Map<Value, Evidence> evidenceById =
+        Maps.uniqueIndex(
+            CONCATENATION.reduceAll(context.exchange(), ownedEvidence), Evidence::groupId);
+    return Map.copyOf(Maps.transformValues(samples, sample -> dropSources(sample, evidenceById)));
   }
 
   /** Returns the determinants from which that of {@code rule} follows, without containing it. */
@@ -158,17 +176,37 @@ final class ConfirmedGroups {
     return row.cellHashes().get(cell.column()) == cell.valueHash();
   }
 
+  private static List<Integer> listMixedColumns(ModeRows rows, int columnCount) {
+    return IntStream.range(0, columnCount)
+        .filter(column ->
+            !isUniform(rows.firstRows(), List.of(column))
+                || !isUniform(rows.secondRows(), List.of(column)))
+        .boxed()
+        .toList();
+  }
+
   private static List<BimodalGroup> dropSources(
-      List<BimodalGroup> sample, Map<Value, List<Cell>> cellsById) {
+      List<BimodalGroup> sample, Map<Value, Evidence> evidenceById) {
     Multiset<Cell> groupCounts = HashMultiset.create();
-    sample.forEach(
-        group -> groupCounts.addAll(cellsById.getOrDefault(group.encodeId(), List.of())));
-    double minSourceCount = MIN_SOURCE_SHARE * sample.size();
+    Set<Integer> mixedColumns = new HashSet<>();
+    for (BimodalGroup group : sample) {
+      Evidence evidence = evidenceById.get(group.encodeId());
+      if (evidence != null) {
+        groupCounts.addAll(evidence.exclusiveCells);
+        mixedColumns.addAll(evidence.mixedColumns);
+      }
+    }
+    Predicate<Cell> isSource =
+        cell ->
+            groupCounts.count(cell)
+                >= sample.size()
+                    * (mixedColumns.contains(cell.column)
+                        ? MIN_SOURCE_SHARE
+                        : MIN_UNMIXED_SOURCE_SHARE);
     return sample.stream()
         .filter(group -> {
-          List<Cell> cells = cellsById.get(group.encodeId());
-          return cells != null
-              && cells.stream().allMatch(cell -> groupCounts.count(cell) < minSourceCount);
+          Evidence evidence = evidenceById.get(group.encodeId());
+          return evidence != null && evidence.exclusiveCells.stream().noneMatch(isSource);
         })
         .toList();
   }
