@@ -16,58 +16,34 @@ import java.util.List;
 import java.util.Optional;
 
 /**
- * A counter that reserves the heap that a policy builds from its results, before the policy gets
- * them. A policy keeps those objects until its next search for violations, and its changes until
- * the patch is staged. The pass task owns an instance.
- *
- * <p>{@code PassMemoryTest} compares these estimates with the live heap.
+ * A counter that reserves the heap that the stages of the package {@code classes} build from its
+ * results, before they get them. They keep those objects until their next search for violations.
+ * The pass task owns an instance.
  */
-final class ReservingCounter implements GroupCounter {
-  /**
-   * The heap that a policy needs for each object, without the bytes of its cells.
-   *
-   * @param membershipBytes for each row in each of its violating groups
-   * @param changeBytes the log entry, the decision, the rewrite and their encodings in the patch
-   * @param rowCopyCount the copies of a selected row's cells, or of their rivals
-   */
-  private record Footprint(
-      long groupBytes,
-      long rowBytes,
-      long membershipBytes,
-      long lookupBytes,
-      long changeBytes,
-      long rowCopyCount) {
-    static Footprint of(RepairPolicy policy) {
-      return switch (policy) {
-        case GUARDED -> new Footprint(0, 0, 100, 0, 700, 0);
-        case MERGE -> new Footprint(300, 40, 20, 300, 150, 0);
-      };
-    }
-  }
+final class ReservingCounter implements GroupCounter, AutoCloseable {
+  // The heap for each object, without the bytes of its cells.
+  private static final long BYTES_PER_GROUP = 300;
+  private static final long BYTES_PER_ROW = 40;
+  private static final long BYTES_PER_ROW_AND_GROUP = 20;
+  private static final long BYTES_PER_LOOKUP = 300;
 
-  /** A value is in a message, a summary and a vote, or in the log, a rewrite and the patch. */
+  /** A value is in a message, a summary and a vote. */
   private static final long VALUE_COPY_COUNT = 3;
 
   private static final int MAX_SAMPLED_ROW_COUNT = 64;
 
   private final GroupCounter delegate;
   private final WorkingTable table;
-  private final Footprint footprint;
   private final MemoryAccount resultMemory;
-  private final MemoryAccount changeMemory;
   private final BitSet ruleColumns = new BitSet();
-  private int reservedVersion;
 
   /** The mean, over the selected rows, of the length of a row's longest cell. */
   private long longestCellBytes;
 
-  ReservingCounter(
-      GroupCounter delegate, WorkingTable table, RepairPolicy policy, MemoryAccount jobMemory) {
-    footprint = Footprint.of(policy);
+  ReservingCounter(GroupCounter delegate, WorkingTable table, MemoryAccount jobMemory) {
     this.delegate = delegate;
     this.table = table;
     resultMemory = jobMemory.openChild();
-    changeMemory = jobMemory.openChild();
     for (Determinant determinant : delegate.getDeterminants()) {
       determinant.grouping().getKeyColumns().forEach(ruleColumns::set);
       determinant.grouping().getValueColumns().forEach(ruleColumns::set);
@@ -75,32 +51,32 @@ final class ReservingCounter implements GroupCounter {
   }
 
   /** Replaces the reservation for all earlier results with one for {@code violations}. */
-  void reserveViolations(Violations violations) {
+  private void reserveViolations(Violations violations) {
     var rows = new BitSet();
     long byteCount = 0;
     for (GroupRows group : violations.localGroups()) {
       int[] groupRows = group.rows();
-      byteCount += footprint.membershipBytes() * groupRows.length;
+      byteCount += BYTES_PER_ROW_AND_GROUP * groupRows.length;
       for (int row : groupRows) {
         rows.set(row);
       }
     }
-    long rowBytes = footprint.rowBytes() + footprint.rowCopyCount() * sampleRowBytes(rows);
-    long groupBytes = footprint.groupBytes() + VALUE_COPY_COUNT * longestCellBytes;
+    longestCellBytes = sampleLongestCellBytes(rows);
+    long groupBytes = BYTES_PER_GROUP + VALUE_COPY_COUNT * longestCellBytes;
     resultMemory.resizeTo(
-        byteCount + rowBytes * rows.cardinality() + groupBytes * violations.localGroups().size());
+        byteCount
+            + BYTES_PER_ROW * rows.cardinality()
+            + groupBytes * violations.localGroups().size());
   }
 
-  /** Keeps only the reservation for the changes, once the policy has returned. */
-  void releaseResults() {
+  @Override
+  public void close() {
     resultMemory.close();
-    reserveChanges();
   }
 
   @Override
   public Violations findViolations(
       Collection<Integer> columns, RowSelection selection, Collection<GroupKey> completeGroups) {
-    reserveChanges();
     Violations violations = delegate.findViolations(columns, selection, completeGroups);
     reserveViolations(violations);
     return violations;
@@ -108,7 +84,7 @@ final class ReservingCounter implements GroupCounter {
 
   @Override
   public Optional<List<GroupSummary>> lookUpGroupsIfAny(List<GroupKey> keys) {
-    resultMemory.reserveBytes((footprint.lookupBytes() + longestCellBytes) * keys.size());
+    resultMemory.reserveBytes((BYTES_PER_LOOKUP + longestCellBytes) * keys.size());
     return delegate.lookUpGroupsIfAny(keys);
   }
 
@@ -132,27 +108,14 @@ final class ReservingCounter implements GroupCounter {
     delegate.recheckTable();
   }
 
-  private void reserveChanges() {
-    int version = table.getChangeLog().getVersion();
-    changeMemory.reserveBytes(
-        (footprint.changeBytes() + VALUE_COPY_COUNT * longestCellBytes)
-            * (version - reservedVersion));
-    reservedVersion = version;
-  }
-
-  /** Returns the mean size of a row's cells under rules, and updates {@link #longestCellBytes}. */
-  private long sampleRowBytes(BitSet rows) {
+  private long sampleLongestCellBytes(BitSet rows) {
     int[] sortedRows = rows.stream().toArray();
     int sampleSize = Math.min(sortedRows.length, MAX_SAMPLED_ROW_COUNT);
     long totalBytes = 0;
-    long totalLongestBytes = 0;
     for (long index = 0; index < sampleSize; index++) {
       int row = sortedRows[(int) (index * sortedRows.length / sampleSize)];
-      var lengths = ruleColumns.stream().map(column -> getLength(row, column)).summaryStatistics();
-      totalBytes += lengths.getSum();
-      totalLongestBytes += lengths.getMax();
+      totalBytes += ruleColumns.stream().map(column -> getLength(row, column)).max().orElse(0);
     }
-    longestCellBytes = totalLongestBytes / Math.max(1, sampleSize);
     return totalBytes / Math.max(1, sampleSize);
   }
 

@@ -3,10 +3,16 @@ package dev.fdrepair.repair;
 import static dev.fdrepair.repair.RepairPolicy.GUARDED;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.Maps;
 import com.google.common.collect.Sets;
 import dev.fdrepair.core.Hashes;
+import dev.fdrepair.core.table.Decision;
+import dev.fdrepair.core.table.Rewrite;
+import java.util.Map;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Tables that are large enough for a pass to divide its work into chunks. */
 class LargePassDeterminismTest {
@@ -37,6 +43,46 @@ class LargePassDeterminismTest {
     table.setParallelism(512);
 
     assertThat(Sets.symmetricDifference(rewrites, table.repairRows(GUARDED).keySet())).isEmpty();
+  }
+
+  @Test
+  void memoryBudgetDoesNotChangeTheDecisions() {
+    var table =
+        new TextTable("k a b c p q r s", "k -> a, b, c", "p -> q, r, s")
+            .addRows(
+                20_000,
+                row ->
+                    formatEntity(row / 5 + (row % 7 == 0 ? 9 : 0), row / 5)
+                        + " "
+                        + formatPair(row, 2));
+    Map<String, Decision> decisions =
+        Maps.transformValues(table.repairRows(GUARDED), Rewrite::decision);
+
+    table.setMemoryBudget(1 << 20);
+    table.setWorkerCount(2);
+
+    assertThat(decisions)
+        .hasSizeGreaterThan(5000)
+        .isEqualTo(Maps.transformValues(table.repairRows(GUARDED), Rewrite::decision));
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "Boston, prefer edits for city, 1048576",
+    "TBD, ignore city = 'TBD', 1048576",
+    "TBD, ignore city = 'TBD', 67108864"
+  })
+  void everyRowOfALargeMajorityIsRewrittenIfItLoses(
+      String majorityValue, String directive, long memoryBudgetBytes) {
+    var table =
+        new TextTable("zip city", "zip -> city", directive)
+            .addRows(6000, _ -> "01907 " + majorityValue)
+            .addEditedRow("01907 Salem");
+    table.setMemoryBudget(memoryBudgetBytes);
+
+    assertThat(table.repairRows(GUARDED).keySet())
+        .hasSize(6000)
+        .allMatch(text -> text.endsWith("city=Salem vote"));
   }
 
   @Test

@@ -3,6 +3,7 @@ package dev.fdrepair.bench.quality;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.fdrepair.bench.local.WorkloadTable;
 import dev.fdrepair.core.env.Environment;
 import dev.fdrepair.core.exchange.Exchange;
@@ -12,6 +13,7 @@ import dev.fdrepair.core.memory.MemoryPool;
 import dev.fdrepair.repair.RepairOptions;
 import dev.fdrepair.repair.RepairPass;
 import dev.fdrepair.repair.RepairPolicy;
+import dev.fdrepair.repair.RepairResult;
 import dev.fdrepair.repair.WorkerContext;
 import dev.fdrepair.workload.Workloads;
 import java.lang.management.ManagementFactory;
@@ -19,8 +21,6 @@ import java.util.Map;
 import java.util.function.BinaryOperator;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.EnumSource;
 
 /** Compares the reservations of a pass over a very dirty table with the heap that it keeps live. */
 class PassMemoryTest {
@@ -33,39 +33,51 @@ class PassMemoryTest {
     runPass(RepairPolicy.GUARDED, exchange);
 
     assertThat((double) exchange.memory.getPeakBytes() / exchange.peakLiveBytes)
-        .as("the estimates of ReservingCounter, relative to %d live bytes", exchange.peakLiveBytes)
+        .as("the reservations, relative to %d live bytes", exchange.peakLiveBytes)
         .isBetween(0.8, 2.0);
   }
 
-  @ParameterizedTest
-  @EnumSource
-  void passAbortsBeforeLiveHeapExceedsBudget(RepairPolicy policy) {
+  @Test
+  void smallHeapChangesNoRewrite() {
     long heapBytes = 64 << 20;
     var exchange = new MeasuringExchange(heapBytes);
 
-    assertThatThrownBy(() -> runPass(policy, exchange))
+    RepairResult result = runPass(RepairPolicy.GUARDED, exchange);
+
+    assertThat(exchange.peakLiveBytes).isLessThan(heapBytes);
+    assertThat(result).isEqualTo(runPass(RepairPolicy.GUARDED, new MeasuringExchange(1L << 30)));
+  }
+
+  @Test
+  void mergeAbortsBeforeLiveHeapExceedsBudget() {
+    long heapBytes = 64 << 20;
+    var exchange = new MeasuringExchange(heapBytes);
+
+    assertThatThrownBy(() -> runPass(RepairPolicy.MERGE, exchange))
         .hasMessageContaining("exceeds the memory budget");
     assertThat(exchange.peakLiveBytes).isLessThan(heapBytes);
   }
 
-  private void runPass(RepairPolicy policy, MeasuringExchange exchange) {
+  @CanIgnoreReturnValue
+  private RepairResult runPass(RepairPolicy policy, MeasuringExchange exchange) {
     var workload = Workloads.createWorkload("insurer", 60_000, 1, Map.of("error-rate", "0.3"));
-    var _ =
-        new WorkloadTable(workload, 1, environment.scheduler())
-            .runJob(context -> {
-              exchange.minLiveBytes = measureLiveBytes();
-              return RepairPass.runFullPass(
-                  new WorkerContext(
-                      context.schema(),
-                      context.rules(),
-                      context.batches(),
-                      exchange,
-                      context.scheduler(),
-                      context.memoryBudgetBytes(),
-                      context.scratchSpace(),
-                      context.phaseListener()),
-                  new RepairOptions(policy, 1, 1));
-            });
+    return new WorkloadTable(workload, 1, environment.scheduler())
+        .runJob(context -> {
+          exchange.minLiveBytes = measureLiveBytes();
+          return RepairPass.runFullPass(
+              new WorkerContext(
+                  context.schema(),
+                  context.rules(),
+                  context.batches(),
+                  exchange,
+                  context.scheduler(),
+                  exchange.heapBytes / 4,
+                  context.scratchSpace(),
+                  context.phaseListener()),
+              new RepairOptions(policy, 1, 1));
+        })
+        .results()
+        .getFirst();
   }
 
   private static long measureLiveBytes() {
@@ -73,8 +85,9 @@ class PassMemoryTest {
     return ManagementFactory.getMemoryMXBean().getHeapMemoryUsage().getUsed();
   }
 
-  /** The exchange of a single worker, which measures the live heap in every tenth round. */
+  /** The exchange of a single worker, which measures the live heap in every twentieth round. */
   private static final class MeasuringExchange implements Exchange {
+    final long heapBytes;
     final MemoryAccount memory;
 
     /** The baseline. The first measurement can still include objects of an earlier test. */
@@ -85,6 +98,7 @@ class PassMemoryTest {
     private int roundCount;
 
     MeasuringExchange(long heapBytes) {
+      this.heapBytes = heapBytes;
       memory = new MemoryBudget(heapBytes).openAccount(MemoryPool.JOBS);
     }
 
@@ -121,7 +135,7 @@ class PassMemoryTest {
     }
 
     private void recordRound() {
-      if (++roundCount % 10 == 0) {
+      if (++roundCount % 20 == 0) {
         long liveBytes = measureLiveBytes();
         minLiveBytes = Math.min(minLiveBytes, liveBytes);
         peakLiveBytes = Math.max(peakLiveBytes, liveBytes - minLiveBytes);

@@ -1,9 +1,12 @@
 package dev.fdrepair.repair.decision;
 
 import dev.fdrepair.core.Value;
+import dev.fdrepair.repair.count.GroupRows;
+import dev.fdrepair.repair.count.GroupSummary;
 import dev.fdrepair.repair.decision.model.RuleIndex;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
+import java.util.function.IntFunction;
 import java.util.function.IntUnaryOperator;
 
 /**
@@ -27,15 +30,20 @@ record BatchPlan(IntList starts, long bytesPerEntry) {
 
   private static final int MAX_SAMPLED_ROW_COUNT = 64;
 
-  /** Plans the entries below {@code entryCount}, whose rows {@code rowsByEntry} returns. */
+  /** Plans the entries below {@code entryCount}, whose rows and groups the functions return. */
   static BatchPlan planBatches(
-      EngineContext context, int entryCount, IntUnaryOperator rowsByEntry) {
+      EngineContext context,
+      int entryCount,
+      IntUnaryOperator rowsByEntry,
+      IntFunction<GroupRows> groupsByEntry) {
     int sampleSize = Math.min(entryCount, MAX_SAMPLED_ROW_COUNT);
     long cellBytes = 0;
     for (long index = 0; index < sampleSize; index++) {
+      int entry = (int) (index * entryCount / sampleSize);
       cellBytes +=
-          countCellBytes(
-              context.rules(), rowsByEntry.applyAsInt((int) (index * entryCount / sampleSize)));
+          Math.max(
+              countCellBytes(context.rules(), rowsByEntry.applyAsInt(entry)),
+              countValueBytes(groupsByEntry.apply(entry).summary()));
     }
     long bytesPerEntry =
         OBJECT_BYTES_PER_ENTRY + CELL_COPY_COUNT * cellBytes / Math.max(1, sampleSize);
@@ -63,6 +71,14 @@ record BatchPlan(IntList starts, long bytesPerEntry) {
 
   long getByteCount(int batch) {
     return bytesPerEntry * (getStart(batch + 1) - getStart(batch));
+  }
+
+  private static int countValueBytes(GroupSummary summary) {
+    return summary.columns().stream()
+        .flatMap(column -> column.topValues().stream())
+        .mapToInt(top -> top.value().getLength())
+        .max()
+        .orElse(0);
   }
 
   /** A row's objects hold few of its cells, so only the longest one under a rule counts. */

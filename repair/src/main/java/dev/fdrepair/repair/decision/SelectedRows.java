@@ -64,7 +64,11 @@ final class SelectedRows implements AutoCloseable {
     Arrays.sort(entries);
     memory.resizeTo((long) Long.BYTES * entries.length);
     BatchPlan plan =
-        BatchPlan.planBatches(context, entries.length, entry -> getRow(entries[entry]));
+        BatchPlan.planBatches(
+            context,
+            entries.length,
+            entry -> getRow(entries[entry]),
+            entry -> groups.get((int) entries[entry]));
     return new SelectedRows(context, groups, entries, plan, memory);
   }
 

@@ -48,7 +48,8 @@ record UnambiguousRepairPhase(
           BatchPlan.planBatches(
               context,
               cells.getFirstEntry(cells.getRowCount()),
-              entry -> cells.getRow(findPosition(cells::getFirstEntry, entry)));
+              entry -> cells.getRow(findPosition(cells::getFirstEntry, entry)),
+              cells::getGroup);
       long batchCount =
           context.exchange().reduceLongs(new long[] {plan.getBatchCount()}, Math::max)[0];
       var result = new Result(new ErrorCounts(), new GroupKeySet(context));

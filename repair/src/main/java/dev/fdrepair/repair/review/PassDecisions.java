@@ -1,6 +1,5 @@
 package dev.fdrepair.repair.review;
 
-import com.google.common.collect.Iterables;
 import dev.fdrepair.core.Hashes;
 import dev.fdrepair.core.exchange.Exchange;
 import dev.fdrepair.core.table.Decision;
@@ -12,6 +11,7 @@ import dev.fdrepair.repair.wire.Outbox;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -22,11 +22,21 @@ import java.util.stream.Stream;
  * returned it.
  */
 public final class PassDecisions {
+  /** So many of a worker's decisions take part in one exchange, which bounds the owners' heap. */
+  private static final int DECISIONS_PER_RANGE = 1 << 18;
+
+  /** The batch index in the position of a withheld decision. */
+  private static final int WITHHELD = -1;
+
+  private final RepairResult result;
   private final int worker;
   private final TotalsTable table;
 
-  /** By index in {@link #table}. */
-  private final List<Decision> representatives = new ArrayList<>();
+  /**
+   * By index in {@link #table}, a batch above the index of a rewrite in it. The rewrites may not
+   * all fit on the heap as objects.
+   */
+  private final LongArrayList representatives = new LongArrayList();
 
   /** A whole decision. */
   public record Summary(long id, Decision representative, DecisionTotals totals) {}
@@ -54,25 +64,35 @@ public final class PassDecisions {
     }
   }
 
-  private PassDecisions(int worker, int capacity) {
+  private PassDecisions(RepairResult result, int worker, int capacity) {
+    this.result = result;
     this.worker = worker;
     this.table = new TotalsTable(capacity);
   }
 
-  /** Sums each decision over the workers, in two rounds. Every worker calls it. */
+  /** Sums each decision over the workers, in three or more rounds. Every worker calls it. */
   public static PassDecisions combineDecisions(RepairResult result, Exchange exchange) {
     int worker = exchange.getWorkerIndex();
-    var decisions =
-        new PassDecisions(worker, result.rewritesByBatch().stream().mapToInt(List::size).sum());
-    for (Rewrite rewrite : Iterables.concat(result.rewritesByBatch())) {
-      decisions.addCell(
-          rewrite.decision().id(), rewrite.decision(), DecisionTotals.ofRewrite(rewrite, worker));
+    int rewriteCount = result.rewritesByBatch().stream().mapToInt(List::size).sum();
+    var decisions = new PassDecisions(result, worker, Math.min(rewriteCount, DECISIONS_PER_RANGE));
+    for (int batch = 0; batch < result.rewritesByBatch().size(); batch++) {
+      int index = 0;
+      for (Rewrite rewrite : result.rewritesByBatch().get(batch)) {
+        decisions.addCell(
+            rewrite.decision().id(), batch, index++, DecisionTotals.ofRewrite(rewrite, worker));
+      }
     }
+    int index = 0;
     for (Decision withheld : result.withheldDecisions()) {
       // Another id, so that it does not lower the confidence of the rewrites that were made.
-      decisions.addCell(~withheld.id(), withheld, DecisionTotals.ofWithheldCell(withheld, worker));
+      decisions.addCell(
+          ~withheld.id(), WITHHELD, index++, DecisionTotals.ofWithheldCell(withheld, worker));
     }
-    decisions.exchangeTotals(exchange);
+    long[] localRangeCount = {Math.ceilDiv(decisions.representatives.size(), DECISIONS_PER_RANGE)};
+    int rangeCount = (int) exchange.reduceLongs(localRangeCount, Math::max)[0];
+    for (int range = 0; range < rangeCount; range++) {
+      decisions.exchangeTotals(exchange, range, rangeCount);
+    }
     return decisions;
   }
 
@@ -84,36 +104,52 @@ public final class PassDecisions {
   /** Returns the decisions that this worker stores, in no particular order. */
   public Stream<Summary> streamOwnDecisions() {
     return IntStream.range(0, representatives.size())
+        .filter(index -> table.totals().get(index).representative().worker() == worker)
         .mapToObj(index ->
             new Summary(
-                table.ids().getLong(index), representatives.get(index), table.totals().get(index)))
-        .filter(summary -> summary.totals().representative().worker() == worker);
+                table.ids().getLong(index),
+                getDecision(representatives.getLong(index)),
+                table.totals().get(index)));
   }
 
-  private void addCell(long id, Decision decision, DecisionTotals cell) {
+  private Decision getDecision(long position) {
+    int batch = (int) (position >> Integer.SIZE);
+    return batch == WITHHELD
+        ? result.withheldDecisions().get((int) position)
+        : result.rewritesByBatch().get(batch).get((int) position).decision();
+  }
+
+  private void addCell(long id, int batch, int indexInBatch, DecisionTotals cell) {
+    long position = ((long) batch << Integer.SIZE) | indexInBatch;
     int index = table.addPart(id, cell);
     if (index == representatives.size()) {
-      representatives.add(decision);
+      representatives.add(position);
     } else if (table.totals().get(index).representative().equals(cell.representative())) {
-      representatives.set(index, decision);
+      representatives.set(index, position);
     }
   }
 
   /** The owner of an id replies in the order of the requests, and only with totals that differ. */
-  private void exchangeTotals(Exchange exchange) {
+  private void exchangeTotals(Exchange exchange, int range, int rangeCount) {
+    int[] indexes =
+        IntStream.range(0, table.ids().size())
+            .filter(index -> Math.floorMod(table.ids().getLong(index), rangeCount) == range)
+            .toArray();
     int[] owners =
-        table.ids().longStream().mapToInt(id -> exchange.getOwner(Hashes.mixBits(id))).toArray();
+        Arrays.stream(indexes)
+            .map(index -> exchange.getOwner(Hashes.mixBits(table.ids().getLong(index))))
+            .toArray();
     var outbox = new Outbox(exchange);
-    for (int index = 0; index < owners.length; index++) {
-      MessageWriter request = outbox.getWriter(owners[index]);
-      request.writeFixedLong(table.ids().getLong(index));
-      table.totals().get(index).writeTo(request);
+    for (int i = 0; i < owners.length; i++) {
+      MessageWriter request = outbox.getWriter(owners[i]);
+      request.writeFixedLong(table.ids().getLong(indexes[i]));
+      table.totals().get(indexes[i]).writeTo(request);
     }
     answerRequests(outbox, owners.length);
     MessageReader[] replies = outbox.exchangeMessages();
-    for (int index = 0; index < owners.length; index++) {
-      if (replies[owners[index]].readBoolean()) {
-        table.totals().set(index, DecisionTotals.readFrom(replies[owners[index]]));
+    for (int i = 0; i < owners.length; i++) {
+      if (replies[owners[i]].readBoolean()) {
+        table.totals().set(indexes[i], DecisionTotals.readFrom(replies[owners[i]]));
       }
     }
   }

@@ -4,6 +4,9 @@ import dev.fdrepair.core.Hashes;
 import dev.fdrepair.core.Schema;
 import dev.fdrepair.core.SequenceValue;
 import dev.fdrepair.core.Value;
+import dev.fdrepair.core.env.Scheduler;
+import dev.fdrepair.core.env.ScratchSpace;
+import dev.fdrepair.core.memory.MemoryAccount;
 import dev.fdrepair.core.rules.ColumnPredicate;
 import dev.fdrepair.core.rules.Condition;
 import dev.fdrepair.core.rules.RuleSet;
@@ -15,12 +18,12 @@ import dev.fdrepair.core.rules.RuleSet.Trust;
 import dev.fdrepair.core.table.Rewrite;
 import dev.fdrepair.core.table.RowBatch;
 import java.math.BigDecimal;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.ToLongFunction;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -34,7 +37,7 @@ public final class WorkingTable {
   private final Snapshot snapshot;
   private final @Nullable TouchedCells touchedCells;
   private final Set<Condition> ignoredValues;
-  private final ChangeLog changeLog = new ChangeLog();
+  private final ChangeLog changeLog;
 
   /** A job that decides nothing needs no exact order, and keeps this one. */
   private ToLongFunction<BigDecimal> latestOrder =
@@ -43,6 +46,20 @@ public final class WorkingTable {
   /** Creates the table of a full pass. */
   public WorkingTable(Schema schema, RuleSet ruleSet, List<? extends RowBatch> batches) {
     this(schema, ruleSet, batches, null);
+  }
+
+  /** Creates a table whose changes are not bounded by a memory budget. */
+  public WorkingTable(
+      Schema schema,
+      RuleSet ruleSet,
+      List<? extends RowBatch> batches,
+      @Nullable TouchedCells touchedCells) {
+    this(
+        schema,
+        ruleSet,
+        batches,
+        touchedCells,
+        new ChangeLog(Long.MAX_VALUE, MemoryAccount.createUnlimited(), ScratchSpace.HEAP));
   }
 
   /**
@@ -54,7 +71,9 @@ public final class WorkingTable {
       Schema schema,
       RuleSet ruleSet,
       List<? extends RowBatch> batches,
-      @Nullable TouchedCells touchedCells) {
+      @Nullable TouchedCells touchedCells,
+      ChangeLog changeLog) {
+    this.changeLog = changeLog;
     this.schema = schema;
     this.ruleSet = ruleSet;
     this.snapshot = new Snapshot(batches);
@@ -131,18 +150,27 @@ public final class WorkingTable {
     if (Objects.equals(newValue, currentValue)) {
       return;
     }
-    boolean wasRewritten = getCause(row, column) != null;
+    boolean wasRewritten = changeLog.isRewrite(findChange(row, column));
     boolean isRestored = wasRewritten && Objects.equals(newValue, snapshot.getValue(row, column));
     changeLog.addChange(row, column, newValue, isRestored ? null : cause);
   }
 
   /** Returns the patch as one list per batch, each ordered by row and column. */
   public List<List<Rewrite>> getRewrites() {
-    List<List<Rewrite>> rewritesByBatch = new ArrayList<>();
-    for (int i = 0; i < snapshot.getBatchCount(); i++) {
-      rewritesByBatch.add(changeLog.listRewrites(snapshot.getBatch(i), snapshot.getFirstRow(i)));
-    }
-    return rewritesByBatch;
+    return IntStream.range(0, snapshot.getBatchCount())
+        .mapToObj(
+            index -> changeLog.listRewrites(snapshot.getBatch(index), snapshot.getFirstRow(index)))
+        .toList();
+  }
+
+  /**
+   * Like {@link #getRewrites}, for the end of a pass. It reserves the memory to stage the patch,
+   * and creates all rewrites once if they fit.
+   */
+  public List<List<Rewrite>> finishPatch(Scheduler scheduler) {
+    return changeLog.reserveStaging()
+        ? scheduler.mapInParallel(getRewrites(), List::copyOf)
+        : getRewrites();
   }
 
   /** Whether {@code column} is neither protected nor part of the primary key. */

@@ -3,6 +3,7 @@ package dev.fdrepair.server.pass;
 import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.ListMultimap;
+import com.google.common.collect.Lists;
 import com.google.protobuf.Empty;
 import com.google.protobuf.UnsafeByteOperations;
 import dev.fdrepair.client.routing.LeaderRouter;
@@ -44,6 +45,10 @@ import java.util.function.Supplier;
 public final class PatchStager {
   private static final Method<ForwardedPatch, Empty> FORWARD_PATCH =
       Method.of("pass.forwardPatch", Role.NODE, ForwardedPatch.parser(), Empty.parser());
+
+  /** The encoder holds so many rewrites as objects at a time. */
+  private static final int REWRITES_PER_CHUNK = 8192;
+
   private static final int MAX_TRY_COUNT = 5;
   private static final Duration RETRY_DELAY = Duration.ofMillis(200);
   private static final Duration FORWARD_TIMEOUT = Duration.ofSeconds(20);
@@ -108,7 +113,9 @@ public final class PatchStager {
         List<EncodedSegment> segments = new ArrayList<>();
         var encoder = new PatchEncoder(openFiles(input, part), segments::add);
         for (int index = 0; index < batches.size(); index++) {
-          encoder.addRewrites(batches.get(index), rewrites.get(index), decisions::getConfidence);
+          for (List<Rewrite> chunk : Lists.partition(rewrites.get(index), REWRITES_PER_CHUNK)) {
+            encoder.addRewrites(batches.get(index), chunk, decisions::getConfidence);
+          }
         }
         encoder.flush();
         return segments;

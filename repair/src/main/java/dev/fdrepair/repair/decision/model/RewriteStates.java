@@ -1,8 +1,11 @@
 package dev.fdrepair.repair.decision.model;
 
+import dev.fdrepair.core.memory.MemoryAccount;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import java.util.HashMap;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** What later iterations must know about the cells that this pass has rewritten. */
@@ -20,12 +23,30 @@ public final class RewriteStates {
   public record State(
       int iteration, long time, boolean isStale, boolean isPinned, int substitutingDeterminant) {}
 
+  private static final long BYTES_PER_CELL = 40;
+  private static final long BYTES_PER_STATE = 64;
+
   private final Long2ObjectMap<State> statesByCell = new Long2ObjectOpenHashMap<>();
   private final IntOpenHashSet rows = new IntOpenHashSet();
 
+  /** Many cells have equal states, which they share. */
+  private final Map<State, State> distinctStates = new HashMap<>();
+
+  private final MemoryAccount memory;
+
+  /** Creates states that never change. */
+  public RewriteStates() {
+    this(MemoryAccount.createUnlimited());
+  }
+
+  public RewriteStates(MemoryAccount memory) {
+    this.memory = memory;
+  }
+
   public void setState(int row, int column, State state) {
+    memory.reserveBytes(BYTES_PER_CELL + (distinctStates.containsKey(state) ? 0 : BYTES_PER_STATE));
     rows.add(row);
-    statesByCell.put(packCell(row, column), state);
+    statesByCell.put(packCell(row, column), distinctStates.computeIfAbsent(state, _ -> state));
   }
 
   public boolean containsRow(int row) {
