@@ -58,10 +58,17 @@ public record WorkerContext(
    * Indexes the snapshot for later passes. Collective.
    *
    * @param indexMemory pays for the construction, and then for the heap that the index keeps
+   * @param otherIndexBytes the heap that the indexes of other tables keep
    */
-  public RetainedIndex buildRetainedIndex(CountOptions options, MemoryAccount indexMemory) {
+  public RetainedIndex buildRetainedIndex(
+      CountOptions options, MemoryAccount indexMemory, long otherIndexBytes) {
     return planCount(new WorkingTable(schema, rules, batches), options, null, indexMemory)
-        .buildRetainedIndex();
+        .buildRetainedIndex(otherIndexBytes);
+  }
+
+  /** Whether few enough rows have changed since {@code index} was built to keep it. Collective. */
+  public boolean isIndexCurrent(RetainedIndex index, CountOptions options) {
+    return planCount(new WorkingTable(schema, rules, batches), options, null).isIndexCurrent(index);
   }
 
   CountPlanner planCount(

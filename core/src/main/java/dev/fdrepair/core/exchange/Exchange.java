@@ -54,6 +54,9 @@ public interface Exchange {
     return 0;
   }
 
+  /** Throws if the attempt is cancelled. Any thread may call it, during a long computation. */
+  default void throwIfCancelled() {}
+
   /** Returns the account from which this worker reserves whatever grows with the table. */
   default MemoryAccount getMemory() {
     return MemoryAccount.createUnlimited();

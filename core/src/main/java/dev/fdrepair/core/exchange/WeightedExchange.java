@@ -76,6 +76,11 @@ public final class WeightedExchange implements Exchange {
   }
 
   @Override
+  public void throwIfCancelled() {
+    delegate.throwIfCancelled();
+  }
+
+  @Override
   public MemoryAccount getMemory() {
     return delegate.getMemory();
   }

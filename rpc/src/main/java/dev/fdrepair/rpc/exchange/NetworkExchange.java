@@ -61,6 +61,11 @@ public final class NetworkExchange implements Exchange, AutoCloseable {
   }
 
   @Override
+  public void throwIfCancelled() {
+    mailbox.checkOpen();
+  }
+
+  @Override
   public MemoryAccount getMemory() {
     return mailbox.getMemory();
   }

@@ -114,6 +114,7 @@ final class FingerprintScan {
   }
 
   private void scanBlock(@Nullable RowHashes storedHashes) {
+    context.exchange().throwIfCancelled();
     for (int i = 0; i < outputs.size(); i++) {
       ScanOutput output = outputs.get(i);
       boolean usesStoredHashes =

@@ -40,10 +40,14 @@ public final class IndexBuilder {
   /** Returns the index of each of {@code groupings}, which have the same trusts. Collective. */
   public static Map<Grouping, KeyIndex> buildIndexes(
       CountContext context, List<Grouping> groupings) {
-    // The index stays for the whole pass, so it must leave heap for the later phases.
+    return buildIndexes(context, groupings, getMaxHeapBytes(context));
+  }
+
+  /** The indexes stay for the whole pass, so they must leave heap for the later phases. */
+  static long getMaxHeapBytes(CountContext context) {
     long budgetBytes = context.options().memoryBudgetBytes();
     boolean isTableLarge = context.maxWorkerRowCount() > budgetBytes / MIN_BUDGET_BYTES_PER_ROW;
-    return buildIndexes(context, groupings, isTableLarge ? 0 : budgetBytes / 2);
+    return isTableLarge ? 0 : budgetBytes / 2;
   }
 
   /** Spills all but {@code maxHeapBytes} of the indexes. */
