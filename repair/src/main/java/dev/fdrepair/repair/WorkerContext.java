@@ -58,11 +58,16 @@ public record WorkerContext(
    * Indexes the snapshot for later passes. Collective.
    *
    * @param indexMemory pays for the construction, and then for the heap that the index keeps
+   * @param indexSpace holds what exceeds the heap, for as long as the index is used
    * @param otherIndexBytes the heap that the indexes of other tables keep
    */
   public RetainedIndex buildRetainedIndex(
-      CountOptions options, MemoryAccount indexMemory, long otherIndexBytes) {
-    return planCount(new WorkingTable(schema, rules, batches), options, null, indexMemory)
+      CountOptions options,
+      MemoryAccount indexMemory,
+      ScratchSpace indexSpace,
+      long otherIndexBytes) {
+    return planCount(
+            new WorkingTable(schema, rules, batches), options, null, indexMemory, indexSpace)
         .buildRetainedIndex(otherIndexBytes);
   }
 
@@ -73,20 +78,21 @@ public record WorkerContext(
 
   CountPlanner planCount(
       WorkingTable table, CountOptions options, @Nullable RetainedIndex retainedIndex) {
-    return planCount(table, options, retainedIndex, exchange.getMemory());
+    return planCount(table, options, retainedIndex, exchange.getMemory(), scratchSpace);
   }
 
   private CountPlanner planCount(
       WorkingTable table,
       CountOptions options,
       @Nullable RetainedIndex retainedIndex,
-      MemoryAccount memory) {
+      MemoryAccount memory,
+      ScratchSpace space) {
     long budgetBytes = Math.min(memoryBudgetBytes, options.memoryBudgetBytes());
     return new CountPlanner(
         table,
         exchange,
         scheduler,
-        new SlabPool(budgetBytes, memory, scratchSpace),
+        new SlabPool(budgetBytes, memory, space),
         new CountOptions(options.seed(), options.splitsHeavyGroups(), budgetBytes),
         retainedIndex);
   }

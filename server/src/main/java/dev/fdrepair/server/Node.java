@@ -28,6 +28,8 @@ import dev.fdrepair.server.operation.OperationCoordinator;
 import dev.fdrepair.server.operation.OperationService;
 import dev.fdrepair.server.operation.Participants;
 import dev.fdrepair.server.operation.RetentionPublisher;
+import dev.fdrepair.server.pass.IndexScheduler;
+import dev.fdrepair.server.pass.IndexWorker;
 import dev.fdrepair.server.pass.InspectionService;
 import dev.fdrepair.server.pass.InspectionWorker;
 import dev.fdrepair.server.pass.LocalSnapshots;
@@ -36,6 +38,7 @@ import dev.fdrepair.server.pass.PassService;
 import dev.fdrepair.server.pass.PatchStager;
 import dev.fdrepair.server.pass.RepairJobRunner;
 import dev.fdrepair.server.pass.RepairWorker;
+import dev.fdrepair.server.pass.RetainedIndexStore;
 import dev.fdrepair.server.raft.GroupId;
 import dev.fdrepair.server.raft.GroupStatus;
 import dev.fdrepair.server.raft.RaftService;
@@ -182,6 +185,11 @@ public final class Node implements AutoCloseable {
         .start(dispatcher, options.dataDirectory(), options.rebuildDelay());
     controller.addLeaderTask(
         "pass-archive", new PassArchiver(controller, options.recentPassCount())::archivePasses);
+    var indexes =
+        new IndexScheduler(
+            environment, controller, jobs, shards, options.minIndexedShardRowCount());
+    indexes.registerHandlers(dispatcher);
+    controller.addLeaderTask("indexes", indexes::maintainIndexes);
     controller.addLeaderTask("operations", operations::driveOperations);
     controller.addLeaderTask(
         "retention", new RetentionPublisher(controller, participants)::publishChanges);
@@ -207,7 +215,10 @@ public final class Node implements AutoCloseable {
     var patches =
         new PatchStager(environment, options.getNodeId(), shards, controllerClient.getRouter());
     patches.registerHandlers(dispatcher);
-    RepairWorker.registerFunction(workers, snapshots, patches);
+    var indexes = new RetainedIndexStore(environment, shards, scratchSpace);
+    indexes.scheduleExpiry();
+    new IndexWorker(snapshots, indexes).registerFunction(workers);
+    RepairWorker.registerFunction(workers, snapshots, indexes, patches);
     InspectionWorker.registerFunctions(workers, snapshots);
     workers.registerHandlers(dispatcher);
     new DelegateService(controllerClient.getRouter()).registerHandlers(dispatcher);

@@ -14,6 +14,7 @@ import java.time.Duration;
  * @param processId shown by the cluster status
  * @param recentPassCount the number of latest passes of a table that the controller never archives
  * @param rebuildDelay the time without a heartbeat after which a node's replicas are rebuilt
+ * @param minIndexedShardRowCount the rows per shard from which a table gets a retained index
  */
 public record NodeOptions(
     ClusterConfig config,
@@ -22,7 +23,11 @@ public record NodeOptions(
     long jobMemoryBytes,
     long processId,
     int recentPassCount,
-    Duration rebuildDelay) {
+    Duration rebuildDelay,
+    long minIndexedShardRowCount) {
+  /** The screen of a smaller table takes under a second. */
+  private static final long DEFAULT_MIN_INDEXED_SHARD_ROW_COUNT = 400_000;
+
   public static final int DEFAULT_RECENT_PASS_COUNT = 1_000;
 
   /** Longer than a restart of the process, which then costs no copying. */
@@ -42,7 +47,8 @@ public record NodeOptions(
         jobMemoryBytes,
         processId,
         recentPassCount,
-        DEFAULT_REBUILD_DELAY);
+        DEFAULT_REBUILD_DELAY,
+        DEFAULT_MIN_INDEXED_SHARD_ROW_COUNT);
   }
 
   public int getNodeId() {

@@ -74,6 +74,11 @@ public final class TableSnapshot {
     });
   }
 
+  /** Whether both come from one opening of one replica's store, and so can share segments. */
+  public boolean hasSameStore(TableSnapshot other) {
+    return files.getCache().equals(other.files.getCache());
+  }
+
   /** Keeps the snapshot readable beyond the caller's lease. It merges like {@link #getBatches}. */
   public FileCache.Pin pinFiles() {
     Set<String> names = new HashSet<>();

@@ -86,6 +86,7 @@ public final class PassJson {
 
   private static void addCosts(Map<String, @Nullable Object> json, PassStatistics statistics) {
     json.put("incremental", statistics.getIncremental());
+    json.put("plan", Strings.emptyToNull(statistics.getPlan()));
     json.put("rounds", statistics.getRounds());
     json.put("bytes_shipped", statistics.getBytesShipped());
     json.put("max_node_bytes_received", statistics.getMaxNodeBytesReceived());

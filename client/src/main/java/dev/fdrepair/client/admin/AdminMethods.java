@@ -17,6 +17,7 @@ import dev.fdrepair.client.admin.proto.OperationStatus;
 import dev.fdrepair.client.admin.proto.Pass;
 import dev.fdrepair.client.admin.proto.PassList;
 import dev.fdrepair.client.admin.proto.PassRequest;
+import dev.fdrepair.client.admin.proto.RetainedIndexStatus;
 import dev.fdrepair.client.admin.proto.RulesVersion;
 import dev.fdrepair.client.admin.proto.ScheduleRequest;
 import dev.fdrepair.client.admin.proto.SetRulesRequest;
@@ -24,6 +25,7 @@ import dev.fdrepair.client.admin.proto.SetRulesResponse;
 import dev.fdrepair.client.admin.proto.StartPassRequest;
 import dev.fdrepair.client.controller.proto.IndexRequest;
 import dev.fdrepair.client.controller.proto.OperationId;
+import dev.fdrepair.client.controller.proto.TableName;
 import dev.fdrepair.rpc.Method;
 import dev.fdrepair.rpc.Role;
 
@@ -51,6 +53,13 @@ public final class AdminMethods {
 
   public static final Method<IndexRequest, Empty> SET_INDEX =
       Method.of("admin.setIndex", Role.ADMIN, IndexRequest.parser(), Empty.parser());
+
+  public static final Method<TableName, RetainedIndexStatus> GET_RETAINED_INDEX_STATUS =
+      Method.of(
+          "admin.getRetainedIndexStatus",
+          Role.READER,
+          TableName.parser(),
+          RetainedIndexStatus.parser());
 
   /** Requires an existing table. */
   public static final Method<BeginLoadRequest, OperationId> BEGIN_LOAD =

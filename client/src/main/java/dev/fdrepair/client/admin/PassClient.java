@@ -10,10 +10,12 @@ import dev.fdrepair.client.admin.proto.Pass;
 import dev.fdrepair.client.admin.proto.PassList;
 import dev.fdrepair.client.admin.proto.PassOptions;
 import dev.fdrepair.client.admin.proto.PassRequest;
+import dev.fdrepair.client.admin.proto.RetainedIndexStatus;
 import dev.fdrepair.client.admin.proto.Review;
 import dev.fdrepair.client.admin.proto.ScheduleRequest;
 import dev.fdrepair.client.admin.proto.StartPassRequest;
 import dev.fdrepair.client.admin.proto.ViolationReport;
+import dev.fdrepair.client.controller.proto.TableName;
 import dev.fdrepair.core.ErrorCode;
 import dev.fdrepair.core.FdRepairException;
 import java.time.Duration;
@@ -123,6 +125,12 @@ public final class PassClient {
     return calls.callLeader(
         AdminMethods.LIST_PASSES,
         ListPassesRequest.newBuilder().setTable(table).setFirstPass(firstPass).build());
+  }
+
+  /** Returns whether the nodes have updated the index that lets a pass skip the unchanged rows. */
+  public RetainedIndexStatus getRetainedIndexStatus(String table) {
+    return calls.callLeader(
+        AdminMethods.GET_RETAINED_INDEX_STATUS, TableName.newBuilder().setName(table).build());
   }
 
   /** Returns all of the table's passes in order. They are fetched during the iteration. */

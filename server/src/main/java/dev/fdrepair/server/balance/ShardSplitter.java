@@ -53,7 +53,7 @@ final class ShardSplitter {
         updateSnapshot(reader.readInt(), snapshot -> snapshot.retainRanges(readRanges(reader))));
     allocatorsByShard.forEach((shard, allocator) ->
         updateSnapshot(shard, snapshot -> snapshot.removeRanges(allocator.getAllocatedRanges())));
-    return new WorkerShare(share.exchange(), List.copyOf(partsByShard.values()), true);
+    return new WorkerShare(share.exchange(), List.copyOf(partsByShard.values()), true, false);
   }
 
   private void allocateRows(Part part, int secondary, List<RowRange> offeredRanges) {

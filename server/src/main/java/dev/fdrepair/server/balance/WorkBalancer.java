@@ -22,6 +22,8 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -50,11 +52,13 @@ public final class WorkBalancer {
    * Calls {@code reader}, unless this worker leaves the job. Every worker calls it. One that runs
    * out of memory with an increased share throws OVERLOADED, because equal shares may fit.
    *
+   * @param fixedShare the share that the worker repeats if all workers of its job can
    * @param isWorthBalancing tests the shards that the coordinator has assigned to this worker
    */
   public <R> Optional<R> readShare(
       JobContext job,
       ViewSelector view,
+      @Nullable FixedShare fixedShare,
       Predicate<List<Part>> isWorthBalancing,
       Function<WorkerShare, R> reader) {
     List<Part> assignedParts =
@@ -63,14 +67,51 @@ public final class WorkBalancer {
                 job.shards().stream()
                     .map(shard -> openPart(job, shard, view, ASSIGNED_MARKER_TIMEOUT))
                     .toList());
+    List<Part> fixedParts =
+        fixedShare == null ? List.of() : openFixedParts(job, view, fixedShare, assignedParts);
+    List<Integer> fixedWorkers =
+        FixedShare.agreeOnWorkers(job.exchange(), fixedParts.isEmpty() ? null : fixedShare);
+    if (fixedWorkers.isEmpty()) {
+      return readBalancedShare(job, view, assignedParts, isWorthBalancing, reader);
+    }
+    int worker = fixedWorkers.indexOf(job.exchange().getWorkerIndex());
+    if (worker < 0) {
+      return Optional.empty();
+    }
+    job.exchange().retainWorkers(fixedWorkers);
+    List<Part> parts = fixedParts.stream().map(part -> part.withPrimaryWorker(worker)).toList();
+    return Optional.of(reader.apply(new WorkerShare(job.exchange(), parts, false, true)));
+  }
+
+  /**
+   * Returns no part unless this node can read all shards of {@code share}, if only as a follower.
+   */
+  private List<Part> openFixedParts(
+      JobContext job, ViewSelector view, FixedShare share, List<Part> assignedParts) {
+    if (share.matchesParts(assignedParts)) {
+      return assignedParts;
+    }
+    assignedParts.forEach(part -> part.shard().updateFollowers());
+    List<Part> parts =
+        Stream.concat(assignedParts.stream(), awaitParts(job, openOtherParts(job, view)).stream())
+            .filter(part -> share.hasShard(part.shardNumber()))
+            .toList();
+    return share.matchesParts(parts) ? parts : List.of();
+  }
+
+  private <R> Optional<R> readBalancedShare(
+      JobContext job,
+      ViewSelector view,
+      List<Part> assignedParts,
+      Predicate<List<Part>> isWorthBalancing,
+      Function<WorkerShare, R> reader) {
     double speed = 0;
     List<Part> otherParts = List.of();
     if (job.exchange().getWorkerCount() > 1 && isWorthBalancing.test(assignedParts)) {
       assignedParts.forEach(part -> part.shard().updateFollowers());
       List<CompletableFuture<Optional<Part>>> openingParts = openOtherParts(job, view);
       speed = scheduler.measureSpeed(PROBE_DURATION);
-      otherParts =
-          job.cancellation().awaitAll(openingParts).stream().flatMap(Optional::stream).toList();
+      otherParts = awaitParts(job, openingParts);
     }
     SortedMap<Integer, Long> rowCounts = new TreeMap<>();
     assignedParts.forEach(
@@ -79,7 +120,7 @@ public final class WorkBalancer {
         new WorkerReport(speed, rowCounts, Lists.transform(otherParts, Part::shardNumber))
             .gatherReports(job.exchange());
     if (reports.stream().allMatch(report -> report.speed() == 0)) {
-      return Optional.of(reader.apply(new WorkerShare(job.exchange(), assignedParts, false)));
+      return Optional.of(reader.apply(new WorkerShare(job.exchange(), assignedParts)));
     }
     var plan = new WorkPlan(reports);
     int worker = job.exchange().getWorkerIndex();
@@ -126,7 +167,7 @@ public final class WorkBalancer {
     }
     exchange.retainWorkers(remainingWorkers);
     double[] weights = remainingWorkers.stream().mapToDouble(plan::getWeight).toArray();
-    var share = new WorkerShare(new WeightedExchange(exchange, weights), parts, false);
+    var share = new WorkerShare(new WeightedExchange(exchange, weights), parts);
     share.mergeOverlays(scheduler);
     return plan.hasSecondaries() ? new ShardSplitter(share, plan).splitShards() : share;
   }
@@ -139,6 +180,11 @@ public final class WorkBalancer {
             openPart(job, shard, view, OTHER_MARKER_TIMEOUT)
                 .handle((part, _) -> Optional.ofNullable(part)))
         .toList();
+  }
+
+  private static List<Part> awaitParts(
+      JobContext job, List<CompletableFuture<Optional<Part>>> parts) {
+    return job.cancellation().awaitAll(parts).stream().flatMap(Optional::stream).toList();
   }
 
   private CompletableFuture<Part> openPart(

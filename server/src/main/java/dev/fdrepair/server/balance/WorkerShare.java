@@ -11,8 +11,15 @@ import java.util.List;
  *
  * @param parts the worker is the primary of the first one
  * @param hasSecondaries whether any shard of the job may have several readers
+ * @param isFixed whether all workers have their {@link FixedShare}
  */
-public record WorkerShare(Exchange exchange, List<Part> parts, boolean hasSecondaries) {
+public record WorkerShare(
+    Exchange exchange, List<Part> parts, boolean hasSecondaries, boolean isFixed) {
+  /** Creates a share of whole shards. */
+  public WorkerShare(Exchange exchange, List<Part> parts) {
+    this(exchange, parts, false, false);
+  }
+
   /**
    * Rows of one shard.
    *

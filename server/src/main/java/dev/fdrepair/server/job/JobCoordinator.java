@@ -138,7 +138,7 @@ public final class JobCoordinator {
   private SortedMap<Integer, List<Integer>> awaitAssignment(
       JobType<?, ?> type, JobAttempt attempt) {
     // In a first attempt, a shard has just appended the marker, so only a heartbeat can be missing.
-    boolean allowsFollowers = type.canReadFollowers() && attempt.number() > 1;
+    boolean allowsFollowers = type.kind() == JobType.Kind.ANY_REPLICA && attempt.number() > 1;
     long deadlineNanos = scheduler.getNanoTime() + attempt.availability().timeout().toNanos();
     while (true) {
       List<NodeStatus> nodes = attempt.leadership().getLiveness().getStatuses();

@@ -19,11 +19,13 @@ import dev.fdrepair.server.job.proto.WorkerStatus;
 import dev.fdrepair.server.job.proto.WorkerTraffic;
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
 import org.slf4j.Logger;
@@ -41,6 +43,7 @@ public final class WorkerService {
   private final ExchangeService exchanges;
   private final Map<String, BiFunction<JobContext, ByteString, Optional<ByteString>>> functions =
       new HashMap<>();
+  private final Set<String> backgroundJobTypes = new HashSet<>();
   private final Map<Long, Worker> workers = new LinkedHashMap<>();
 
   /** A new worker waits for this, so that two attempts of a pass never share the heap. */
@@ -60,6 +63,9 @@ public final class WorkerService {
    */
   public <P extends MessageLite, R extends MessageLite> void registerFunction(
       JobType<P, R> type, BiFunction<JobContext, P, Optional<R>> function) {
+    if (type.kind() == JobType.Kind.BACKGROUND) {
+      backgroundJobTypes.add(type.name());
+    }
     functions.put(
         type.name(),
         (context, bytes) ->
@@ -82,15 +88,32 @@ public final class WorkerService {
         && workers.values().stream().anyMatch(worker -> !worker.getFinalStatus().isDone());
   }
 
+  /** Whether a worker runs for which a client or a schedule waits. */
+  public synchronized boolean hasForegroundWorker() {
+    return workers.values().stream()
+        .anyMatch(
+            worker -> !isBackground(worker.getRequest()) && !worker.getFinalStatus().isDone());
+  }
+
+  private boolean isBackground(StartJobRequest request) {
+    return backgroundJobTypes.contains(request.getJobType());
+  }
+
   synchronized void abortWorkers(FdRepairException reason) {
     List.copyOf(workers.values()).forEach(worker -> worker.abort(reason));
   }
 
   private synchronized CompletableFuture<WorkerStatus> startWorker(StartJobRequest request) {
+    if (isBackground(request) && hasForegroundWorker()) {
+      return CompletableFuture.completedFuture(
+          Worker.createFailureStatus(
+              ErrorCode.UNAVAILABLE, "node " + nodeId + " is running another job"));
+    }
     for (Worker worker : List.copyOf(workers.values())) {
       StartJobRequest other = worker.getRequest();
-      if (other.getSeriesId() == request.getSeriesId()
-          && other.getAttempt() < request.getAttempt()) {
+      boolean isSuperseded =
+          other.getSeriesId() == request.getSeriesId() && other.getAttempt() < request.getAttempt();
+      if (isSuperseded || (isBackground(other) && other.getJobId() != request.getJobId())) {
         finishWorker(other.getJobId());
       }
     }

@@ -11,7 +11,9 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
 
-/** Finds what has changed since a pass's baseline, and decides whether the pass is incremental. */
+/**
+ * Finds what has changed since a pass's baseline, unless broadcasting those keys cannot pay off.
+ */
 final class BaselineChanges {
   /**
    * Above this share of changed rows, less than half of the bytes are saved; see
@@ -21,6 +23,9 @@ final class BaselineChanges {
 
   /** Up to this many changed rows, a pass is incremental in a table of any size. */
   private static final long ALWAYS_INCREMENTAL_ROW_COUNT = 1_000;
+
+  /** Every worker probes every changed key, so above this many rows a retained index is cheaper. */
+  private static final long MAX_ROW_COUNT_BESIDE_INDEX = 100_000;
 
   private BaselineChanges() {}
 
@@ -40,7 +45,7 @@ final class BaselineChanges {
             .flatMap(baseline ->
                 baseline.snapshot().getRowsChangedAfter(baseline.markerPosition()).stream())
             .toList();
-    if (!isIncrementalCheaper(input.context(), changedRows)) {
+    if (!isIncrementalCheaper(input, changedRows)) {
       return Optional.empty();
     }
     if (parameters.getTouchesWholeRows()) {
@@ -79,7 +84,9 @@ final class BaselineChanges {
     return new Baseline(part.snapshot(), log.getMarkerPosition());
   }
 
-  private static boolean isIncrementalCheaper(WorkerContext context, List<BitSet> changedRows) {
+  private static boolean isIncrementalCheaper(
+      LocalSnapshots.WorkerInput input, List<BitSet> changedRows) {
+    WorkerContext context = input.context();
     long[] totals =
         context
             .exchange()
@@ -88,6 +95,9 @@ final class BaselineChanges {
                 LocalSnapshots.countRows(context));
     long changedRowCount = totals[0];
     long rowCount = totals[1];
+    if (input.share().isFixed() && changedRowCount > MAX_ROW_COUNT_BESIDE_INDEX) {
+      return false;
+    }
     return changedRowCount
         <= Math.max(ALWAYS_INCREMENTAL_ROW_COUNT, (long) (rowCount * MAX_INCREMENTAL_SHARE));
   }

@@ -19,17 +19,25 @@ import java.util.Optional;
 import java.util.TreeMap;
 
 /**
- * Translates a pass's options for the repair module. The tuning keys are {@code split-heavy-groups}
- * and {@code balance}, both true or false.
+ * Translates a pass's options for the repair module. The tuning keys are {@code
+ * split-heavy-groups}, {@code balance} and {@code broadcast}, each true or false.
  */
 final class EngineOptions {
   private static final String BALANCE_KEY = "balance";
+  private static final String BROADCAST_KEY = "broadcast";
 
   private EngineOptions() {}
 
   /** Returns whether work is divided by speed, if that is not left to the size of the pass. */
   static Optional<Boolean> findBalanceChoice(PassOptions options) {
     return removeChoice(new TreeMap<>(options.getTuningMap()), BALANCE_KEY, List.of(true, false));
+  }
+
+  /** Whether a pass may broadcast the keys that have changed since its baseline. */
+  static boolean allowsBroadcast(PassOptions options) {
+    return !options.getFull()
+        && removeChoice(new TreeMap<>(options.getTuningMap()), BROADCAST_KEY, List.of(true, false))
+            .orElse(true);
   }
 
   static PassOptions disableBalancing(PassOptions options) {
@@ -69,6 +77,7 @@ final class EngineOptions {
                 .orElse(defaults.splitsHeavyGroups()),
             memoryBudgetBytes);
     var _ = removeChoice(tuning, BALANCE_KEY, List.of(true, false));
+    var _ = removeChoice(tuning, BROADCAST_KEY, List.of(true, false));
     if (!tuning.isEmpty()) {
       throw new FdRepairException(
           ErrorCode.INVALID_INPUT, "unknown tuning keys " + tuning.keySet());

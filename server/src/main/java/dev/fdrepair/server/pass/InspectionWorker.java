@@ -11,11 +11,9 @@ import java.util.function.Function;
 /** The worker functions of verify and check. Only the first worker returns the report. */
 public final class InspectionWorker {
   static final JobType<TableInput, ViolationReport> VERIFY_JOB =
-      new JobType<>(
-          "verify", TableInput.parser(), ViolationReport.parser(), /* canReadFollowers= */ false);
+      new JobType<>("verify", TableInput.parser(), ViolationReport.parser(), JobType.Kind.LEADER);
   static final JobType<TableInput, ViolationReport> CHECK_JOB =
-      new JobType<>(
-          "check", TableInput.parser(), ViolationReport.parser(), /* canReadFollowers= */ false);
+      new JobType<>("check", TableInput.parser(), ViolationReport.parser(), JobType.Kind.LEADER);
 
   private InspectionWorker() {}
 

@@ -29,7 +29,7 @@ record JobRules(RuleSet rules, long referenceFingerprint) {
       FdRepairClient client, TableInput input, Schema schema, Exchange exchange) {
     RuleSet rules =
         RulesParser.parseRules(ControllerService.RULES_SOURCE_NAME, input.getRulesText(), schema);
-    if (rules.listReferenceTables().isEmpty()) {
+    if (rules.listReferenceTables().isEmpty() || input.getOmitsReferenceValues()) {
       return new JobRules(rules, 0);
     }
     var writer = new MessageWriter();

@@ -10,6 +10,7 @@ import dev.fdrepair.core.env.ScratchDirectory;
 import dev.fdrepair.core.env.ScratchSpace;
 import dev.fdrepair.core.table.RowBatch;
 import dev.fdrepair.repair.WorkerContext;
+import dev.fdrepair.server.balance.FixedShare;
 import dev.fdrepair.server.balance.WorkBalancer;
 import dev.fdrepair.server.balance.WorkerShare;
 import dev.fdrepair.server.balance.WorkerShare.Part;
@@ -24,6 +25,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** Opens the snapshots that this node's workers read. Thread-safe. */
 public final class LocalSnapshots {
@@ -86,7 +88,7 @@ public final class LocalSnapshots {
                   job.shards().stream()
                       .map(shard -> openPart(job, shard, input.getView()))
                       .toList());
-      return readShare(job, input, new WorkerShare(job.exchange(), parts, false), reader);
+      return readShare(job, input, new WorkerShare(job.exchange(), parts), reader);
     });
   }
 
@@ -94,6 +96,7 @@ public final class LocalSnapshots {
   <R> Optional<R> readBalancedShare(
       JobContext job,
       TableInput input,
+      @Nullable FixedShare fixedShare,
       Predicate<List<Part>> isWorthBalancing,
       Function<WorkerInput, R> reader) {
     return readUnderLease(() ->
@@ -101,6 +104,7 @@ public final class LocalSnapshots {
             .readShare(
                 job,
                 input.getView(),
+                fixedShare,
                 isWorthBalancing,
                 share -> readShare(job, input, share, reader)));
   }

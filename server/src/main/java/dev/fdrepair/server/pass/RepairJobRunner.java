@@ -110,7 +110,9 @@ public final class RepairJobRunner implements Stager {
     Optional<Pass> baseline =
         history
             .findBaseline()
-            .filter(pass -> !options.getFull() && pass.getStatistics().getWithheldDecisions() == 0);
+            .filter(pass ->
+                EngineOptions.allowsBroadcast(options)
+                    && pass.getStatistics().getWithheldDecisions() == 0);
     TableDescriptor table = operation.getTable();
     var input =
         TableInput.newBuilder()

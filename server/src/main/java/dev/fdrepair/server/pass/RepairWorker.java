@@ -1,11 +1,13 @@
 package dev.fdrepair.server.pass;
 
+import com.google.common.base.Ascii;
 import dev.fdrepair.client.admin.proto.PassStatistics;
 import dev.fdrepair.core.Progress.Phase;
 import dev.fdrepair.repair.RepairOptions;
 import dev.fdrepair.repair.RepairPass;
 import dev.fdrepair.repair.RepairResult;
 import dev.fdrepair.repair.WorkerContext;
+import dev.fdrepair.repair.count.CountPlan;
 import dev.fdrepair.repair.review.PassDecisions;
 import dev.fdrepair.repair.table.TouchedCells;
 import dev.fdrepair.server.balance.WorkerShare;
@@ -16,15 +18,13 @@ import dev.fdrepair.server.pass.proto.RepairParameters;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /** One node's part of one repair attempt: computes its shards' patches and stages them. */
 public final class RepairWorker {
   static final JobType<RepairParameters, PassStatistics> JOB =
       new JobType<>(
-          "repair",
-          RepairParameters.parser(),
-          PassStatistics.parser(),
-          /* canReadFollowers= */ true);
+          "repair", RepairParameters.parser(), PassStatistics.parser(), JobType.Kind.ANY_REPLICA);
 
   /** For fewer rows per worker, measuring the speeds costs more than balancing usually gains. */
   private static final long MIN_BALANCED_ROW_COUNT = 2_000_000;
@@ -32,15 +32,30 @@ public final class RepairWorker {
   private RepairWorker() {}
 
   public static void registerFunction(
-      WorkerService workers, LocalSnapshots snapshots, PatchStager stager) {
+      WorkerService workers,
+      LocalSnapshots snapshots,
+      RetainedIndexStore indexes,
+      PatchStager stager) {
     workers.registerFunction(
         JOB,
         (job, parameters) ->
-            snapshots.readBalancedShare(
-                job,
+            indexes.borrowIndex(
                 parameters.getInput(),
-                parts -> isWorthBalancing(parameters, parts, job.cancellation()),
-                input -> repairShards(parameters, input, stager)));
+                lease -> {
+                  Optional<IndexEntry> index =
+                      lease.findEntry().filter(_ -> !parameters.getOptions().getFull());
+                  return snapshots.readBalancedShare(
+                      job,
+                      parameters.getInput(),
+                      index.map(IndexEntry::share).orElse(null),
+                      parts -> isWorthBalancing(parameters, parts, job.cancellation()),
+                      input ->
+                          repairShards(
+                              parameters,
+                              input,
+                              index.filter(_ -> input.share().isFixed()),
+                              stager));
+                }));
   }
 
   private static boolean isWorthBalancing(
@@ -52,7 +67,10 @@ public final class RepairWorker {
   }
 
   private static PassStatistics repairShards(
-      RepairParameters parameters, LocalSnapshots.WorkerInput input, PatchStager stager) {
+      RepairParameters parameters,
+      LocalSnapshots.WorkerInput input,
+      Optional<IndexEntry> index,
+      PatchStager stager) {
     WorkerContext context = input.context();
     RepairOptions options =
         EngineOptions.createOptions(
@@ -60,14 +78,14 @@ public final class RepairWorker {
                 parameters.getInput().getSeed(),
                 context.memoryBudgetBytes())
             .withGuardedRules(parameters.getInput().getGuardedRulesList());
-    Optional<TouchedCells> touchedCells = BaselineChanges.findTouchedCells(parameters, input);
-    if (touchedCells.isEmpty()) {
+    TouchedCells touchedCells = BaselineChanges.findTouchedCells(parameters, input).orElse(null);
+    if (touchedCells == null) {
       input.prepareFullExchange();
     }
     RepairResult result =
-        touchedCells.isPresent()
-            ? RepairPass.runIncrementalPass(context, options, touchedCells.get())
-            : RepairPass.runFullPass(context, options);
+        index
+            .map(entry -> runIndexedPass(context, options, touchedCells, entry))
+            .orElseGet(() -> RepairPass.runPass(context, options, touchedCells, null));
     context.phaseListener().accept(Phase.STAGE);
     PassDecisions decisions = PassDecisions.combineDecisions(result, context.exchange());
     var counts = new RewriteStatistics(context.schema(), context.rules().rules());
@@ -84,9 +102,28 @@ public final class RepairWorker {
       statistics.addAllSuspectedFalseRules(result.suspectedRules());
     }
     return statistics
-        .setIncremental(touchedCells.isPresent())
+        .setIncremental(result.plan() != CountPlan.FULL)
+        .setPlan(Ascii.toLowerCase(result.plan().name()))
         .setReferenceFingerprint(input.referenceFingerprint())
         .build();
+  }
+
+  /** Damage to the index replaces the result or the exception of a pass that may have read it. */
+  private static RepairResult runIndexedPass(
+      WorkerContext context,
+      RepairOptions options,
+      @Nullable TouchedCells touchedCells,
+      IndexEntry index) {
+    boolean isIndexRead = true;
+    try {
+      RepairResult result = RepairPass.runPass(context, options, touchedCells, index.index());
+      isIndexRead = result.plan() == CountPlan.INDEXED;
+      return result;
+    } finally {
+      if (isIndexRead) {
+        index.resources().scratchSpace().verifyChecksum();
+      }
+    }
   }
 
   private static DecisionRecords collectDecisions(

@@ -10,6 +10,7 @@ import dev.fdrepair.core.ErrorCode;
 import dev.fdrepair.core.FdRepairException;
 import dev.fdrepair.core.UnreadablePageException;
 import dev.fdrepair.core.env.Environment;
+import dev.fdrepair.core.env.Futures;
 import dev.fdrepair.rpc.ClusterConfig;
 import dev.fdrepair.rpc.Dispatcher;
 import dev.fdrepair.rpc.Transport;
@@ -25,6 +26,7 @@ import dev.fdrepair.storage.file.MappingReclaimer;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 
@@ -101,6 +103,19 @@ public final class ShardHost {
   /** Keeps the snapshots that the caller opens from now on readable, until it closes the lease. */
   public MappingReclaimer.Lease openLease() {
     return mappings.openLease();
+  }
+
+  /** Yields about the most rows of a table in one local replica, or 0 if none has the table. */
+  public CompletableFuture<Long> estimateShardRowCount(long tableId) {
+    return Futures.collectResults(
+            replicasByShard.values().stream()
+                .map(replica ->
+                    replica
+                        .readLocalTable(
+                            tableId, table -> Optional.of(table.store().estimateRowCount()))
+                        .handle((rowCount, failure) -> failure == null ? rowCount.orElse(0L) : 0L))
+                .toList())
+        .thenApply(rowCounts -> rowCounts.stream().reduce(0L, Math::max));
   }
 
   /** Returns the local replica of {@code shard}, or throws NOT_LEADER if there is none. */

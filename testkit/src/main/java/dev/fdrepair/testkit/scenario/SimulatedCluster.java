@@ -136,7 +136,8 @@ public final class SimulatedCluster {
                 JOB_MEMORY_BYTES,
                 nodeId,
                 recentPassCount,
-                rebuildDelay));
+                rebuildDelay,
+                /* minIndexedShardRowCount= */ 1));
   }
 
   /** Starts a process whose endpoint id is higher than every node's. */

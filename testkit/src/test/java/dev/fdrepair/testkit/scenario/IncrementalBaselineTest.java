@@ -5,12 +5,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.fdrepair.client.admin.proto.Pass;
 import dev.fdrepair.client.admin.proto.PassOptions;
+import dev.fdrepair.client.admin.proto.RetainedIndexStatus;
 import dev.fdrepair.client.table.Key;
 import dev.fdrepair.client.table.Row;
 import dev.fdrepair.client.table.Scan;
 import dev.fdrepair.client.table.Table;
 import dev.fdrepair.client.table.TableView;
 import dev.fdrepair.server.controller.PassHistory;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -18,10 +20,11 @@ import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
-/** After each random step, an incremental and a full dry run must produce the same table. */
+/** After each random step, the dry runs of all plans must produce the same table. */
 class IncrementalBaselineTest {
   private static final List<String> COLUMNS = List.of("id", "a", "b", "c", "d");
   private static final List<String> RULE_SETS =
@@ -64,21 +67,63 @@ class IncrementalBaselineTest {
             this::abortRepair,
             this::applyDryRun,
             this::undoRepair,
-            this::changeRules);
+            this::changeRules,
+            this::restartNode);
+    List<String> plans = new ArrayList<>();
 
     for (int step = 0; step < STEP_COUNT; step++) {
+      if (random.nextInt(3) == 0) {
+        awaitIndex();
+      }
       steps.get(random.nextInt(steps.size())).run();
-      Pass incremental = runDryRun(false);
-      Pass full = runDryRun(true);
+      Pass incremental = runDryRun(OPTIONS.toBuilder());
+      Pass indexed = runDryRun(OPTIONS.toBuilder().putTuning("broadcast", "false"));
+      Pass full = runDryRun(OPTIONS.toBuilder().setFull(true));
 
-      assertThat(incremental.getStatistics().getIncremental())
+      plans.add(indexed.getStatistics().getPlan());
+      assertThat(incremental.getStatistics().getPlan())
           .as("step %d", step)
-          .isEqualTo(hasBaseline);
+          .isIn(hasBaseline ? List.of("broadcast", "indexed") : List.of("full", "indexed"));
       assertThat(full.getStatistics().getIncremental()).isFalse();
-      assertThat(scanResult(incremental))
-          .as("step %d", step)
-          .containsExactlyInAnyOrderElementsOf(scanResult(full));
+      for (Pass pass : List.of(incremental, indexed)) {
+        assertThat(scanResult(pass))
+            .as("step %d", step)
+            .containsExactlyInAnyOrderElementsOf(scanResult(full));
+      }
     }
+    assertThat(plans).contains("indexed").doesNotContain("broadcast");
+  }
+
+  @Test
+  void passScreensAfterARestartUntilTheIndexIsRebuilt() {
+    fixture = new ClusterFixture(1, 4);
+    random = new SplittableRandom(1);
+    fixture.loadDirtyTable(GROUP_COUNT);
+    awaitIndex();
+    assertThat(runDryRun(OPTIONS.toBuilder()).getStatistics().getPlan()).isEqualTo("indexed");
+
+    restartNode();
+    assertThat(runDryRun(OPTIONS.toBuilder()).getStatistics().getPlan()).isEqualTo("full");
+
+    fixture.simulation.runFor(Duration.ofMinutes(2));
+    Pass pass = fixture.passes.repairTable(TABLE, OPTIONS);
+    assertThat(pass.getStatistics().getPlan()).isEqualTo("indexed");
+    assertThat(pass.getStatistics().getRewrites()).isEqualTo(GROUP_COUNT);
+    assertThat(fixture.countViolations()).isZero();
+  }
+
+  private void awaitIndex() {
+    do {
+      fixture.simulation.runFor(Duration.ofSeconds(1));
+    } while (fixture.passes.getRetainedIndexStatus(TABLE).getState()
+        != RetainedIndexStatus.State.CURRENT);
+  }
+
+  private void restartNode() {
+    int nodeId = random.nextInt(fixture.cluster.getNodeCount());
+    fixture.cluster.getProcess(nodeId).kill();
+    fixture.cluster.startNode(nodeId);
+    fixture.cluster.awaitReady();
   }
 
   private void writeRows() {
@@ -116,7 +161,7 @@ class IncrementalBaselineTest {
   }
 
   private void applyDryRun() {
-    int number = runDryRun(false).getNumber();
+    int number = runDryRun(OPTIONS.toBuilder()).getNumber();
     writeRows();
     recordRepair(fixture.awaitPass(fixture.passes.startApply(TABLE, number)));
   }
@@ -144,10 +189,8 @@ class IncrementalBaselineTest {
     }
   }
 
-  private Pass runDryRun(boolean isFull) {
-    Pass pass =
-        fixture.passes.repairTable(
-            TABLE, OPTIONS.toBuilder().setDryRun(true).setFull(isFull).build());
+  private Pass runDryRun(PassOptions.Builder options) {
+    Pass pass = fixture.passes.repairTable(TABLE, options.setDryRun(true).build());
     assertThat(pass.getAbortReason()).isEmpty();
     return pass;
   }

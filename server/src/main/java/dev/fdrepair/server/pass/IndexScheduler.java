@@ -1,0 +1,181 @@
+package dev.fdrepair.server.pass;
+
+import com.google.common.collect.Comparators;
+import com.google.protobuf.BoolValue;
+import dev.fdrepair.client.admin.AdminMethods;
+import dev.fdrepair.client.admin.proto.RetainedIndexStatus;
+import dev.fdrepair.client.admin.proto.RetainedIndexStatus.State;
+import dev.fdrepair.client.controller.proto.TableDescriptor;
+import dev.fdrepair.client.table.proto.ViewSelector;
+import dev.fdrepair.core.FdRepairException;
+import dev.fdrepair.core.env.Environment;
+import dev.fdrepair.rpc.Dispatcher;
+import dev.fdrepair.server.controller.Controller;
+import dev.fdrepair.server.controller.Leadership;
+import dev.fdrepair.server.controller.PassHistory;
+import dev.fdrepair.server.controller.proto.TableRecord;
+import dev.fdrepair.server.job.JobAttempt;
+import dev.fdrepair.server.job.JobCoordinator;
+import dev.fdrepair.server.pass.proto.TableInput;
+import dev.fdrepair.server.shard.ShardHost;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Runs {@link IndexWorker#JOB} for each large table, one at a time: shortly after the table's last
+ * operation, and periodically for the clients' writes. Any other job cancels it.
+ */
+public final class IndexScheduler {
+  private static final Logger LOGGER = LoggerFactory.getLogger(IndexScheduler.class);
+
+  private static final Duration POLL_INTERVAL = Duration.ofSeconds(1);
+
+  /** A script's next load or pass usually starts sooner. */
+  private static final Duration QUIET_TIME = Duration.ofSeconds(2);
+
+  private static final Duration CHECK_INTERVAL = Duration.ofMinutes(1);
+
+  /** A cancelled build is wasted, so the delay after each is twice the previous one, up to this. */
+  private static final Duration MAX_RETRY_DELAY = Duration.ofMinutes(10);
+
+  private static final JobAttempt.Availability AVAILABILITY =
+      new JobAttempt.Availability(false, Duration.ZERO);
+
+  private final Environment environment;
+  private final Controller controller;
+  private final JobCoordinator jobs;
+  private final ShardHost host;
+  private final long minShardRowCount;
+  private final Map<Long, TableState> statesByTable = new ConcurrentHashMap<>();
+
+  /** Only the leader task writes it. */
+  private static final class TableState {
+    /** The table, with its version and that of its rules, to which {@link #status} applies. */
+    volatile TableDescriptor table = TableDescriptor.getDefaultInstance();
+
+    volatile RetainedIndexStatus status = RetainedIndexStatus.getDefaultInstance();
+    long dueNanos;
+    Duration retryDelay = QUIET_TIME;
+
+    void setState(State state) {
+      status = status.toBuilder().setState(state).build();
+    }
+  }
+
+  /** Indexes the tables that have at least {@code minShardRowCount} rows per shard. */
+  public IndexScheduler(
+      Environment environment,
+      Controller controller,
+      JobCoordinator jobs,
+      ShardHost host,
+      long minShardRowCount) {
+    this.environment = environment;
+    this.controller = controller;
+    this.jobs = jobs;
+    this.host = host;
+    this.minShardRowCount = minShardRowCount;
+  }
+
+  public void registerHandlers(Dispatcher dispatcher) {
+    dispatcher.register(
+        AdminMethods.GET_RETAINED_INDEX_STATUS,
+        name ->
+            controller
+                .readCatalog()
+                .thenApply(catalog -> getStatus(catalog.getTable(name.getName()).getTable())));
+  }
+
+  /** The leader task. */
+  public void maintainIndexes(Leadership leadership) {
+    statesByTable.clear();
+    while (true) {
+      List<TableRecord> tables = List.copyOf(controller.getLocalCatalog().listTables());
+      statesByTable
+          .keySet()
+          .retainAll(tables.stream().map(table -> table.getTable().getTableId()).toList());
+      for (TableRecord table : tables) {
+        TableState state =
+            statesByTable.computeIfAbsent(table.getTable().getTableId(), _ -> new TableState());
+        if (advanceState(table, state)) {
+          updateIndex(leadership, table, state);
+          break;
+        }
+      }
+      leadership.getCancellation().sleep(POLL_INTERVAL);
+    }
+  }
+
+  private RetainedIndexStatus getStatus(TableDescriptor table) {
+    TableState state = statesByTable.getOrDefault(table.getTableId(), new TableState());
+    boolean isOutdated = !state.table.equals(table);
+    RetainedIndexStatus status = state.status;
+    return isOutdated ? status.toBuilder().setState(State.PENDING).build() : status;
+  }
+
+  /** Returns whether the index of {@code table} is due for a check. */
+  private boolean advanceState(TableRecord table, TableState state) {
+    if (table.getLockOperationId() != 0 || !table.getTable().equals(state.table)) {
+      state.setState(State.PENDING);
+      state.table = table.getTable();
+      state.dueNanos = getNanoTime() + state.retryDelay.toNanos();
+    }
+    return getNanoTime() - state.dueNanos >= 0;
+  }
+
+  private void updateIndex(Leadership leadership, TableRecord table, TableState state) {
+    try {
+      long rowCount =
+          leadership
+              .getCancellation()
+              .await(host.estimateShardRowCount(table.getTable().getTableId()));
+      if (table.getRulesCount() == 0 || rowCount < minShardRowCount) {
+        state.setState(State.UNNEEDED);
+      } else {
+        runJob(leadership, table, state);
+        state.setState(State.CURRENT);
+      }
+      state.retryDelay = QUIET_TIME;
+      state.dueNanos = getNanoTime() + CHECK_INTERVAL.toNanos();
+    } catch (FdRepairException failure) {
+      leadership.getCancellation().throwIfCancelled();
+      LOGGER.info(
+          "The index of table {} was not updated: {}",
+          table.getTable().getName(),
+          failure.getCode());
+      state.retryDelay = Comparators.min(state.retryDelay.multipliedBy(2), MAX_RETRY_DELAY);
+      state.dueNanos = getNanoTime() + state.retryDelay.toNanos();
+    }
+  }
+
+  private void runJob(Leadership leadership, TableRecord table, TableState state) {
+    long startNanos = getNanoTime();
+    long seed = environment.random().nextLong();
+    TableInput input =
+        TableInput.newBuilder()
+            .setView(ViewSelector.newBuilder().setTableId(table.getTable().getTableId()))
+            .setSchema(table.getTable().getSchema())
+            .setRulesText(new PassHistory(table).getRules(0).getText())
+            .setSeed(seed)
+            .setOmitsReferenceValues(true)
+            .build();
+    var attempt =
+        new JobAttempt(leadership, seed, 1, AVAILABILITY, leadership.getCancellation(), _ -> {});
+    if (jobs.runJob(IndexWorker.JOB, input, attempt).workerResults().contains(BoolValue.of(true))) {
+      double seconds = (getNanoTime() - startNanos) / 1e9;
+      LOGGER.info("Built the index of table {} in {} s", table.getTable().getName(), seconds);
+      state.status =
+          state.status.toBuilder()
+              .setBuildCount(state.status.getBuildCount() + 1)
+              .setBuildSeconds(seconds)
+              .build();
+    }
+  }
+
+  private long getNanoTime() {
+    return environment.scheduler().getNanoTime();
+  }
+}
