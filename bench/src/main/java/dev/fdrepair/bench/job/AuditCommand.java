@@ -3,6 +3,7 @@ package dev.fdrepair.bench.job;
 import dev.fdrepair.cli.ExitCodes;
 import dev.fdrepair.cli.command.ClusterOption;
 import dev.fdrepair.cli.terminal.Terminal;
+import dev.fdrepair.workload.Workload;
 import java.util.concurrent.Callable;
 import java.util.stream.IntStream;
 import picocli.CommandLine.Command;
@@ -36,14 +37,21 @@ final class AuditCommand implements Callable<Integer> {
           "The source of the rows before the pass; snapshot for a nightly pass. Default: generator.")
   ShardAudit.Baseline baseline = ShardAudit.Baseline.GENERATOR;
 
+  @Option(
+      names = "--feeds",
+      paramLabel = "N",
+      description = "The feeds of a nightly pass. Default: 30.")
+  int feedCount = new NightlyOptions().feedCount;
+
   @Override
   public Integer call() {
     try (var client = cluster.connect()) {
       String table = workload.getTableName();
+      Workload day = WorkloadOptions.createWorkload(workload.toArguments());
       AuditCounts counts =
           ShardAudit.auditShards(
               client.openTable(table),
-              WorkloadOptions.createWorkload(workload.toArguments()),
+              baseline == ShardAudit.Baseline.SNAPSHOT ? new NightlyWorkload(day, feedCount) : day,
               client.getPassClient().getPass(table, passNumber),
               baseline,
               IntStream.of(shards));

@@ -24,7 +24,7 @@ public final class FeedRowProvider implements RowSourceProvider {
   private static final String ERROR_RATE = "error-rate";
 
   /** The share of a feed's rows with an error, which makes 1% of the table's rows wrong. */
-  private static final double DIRTY_SHARE = 0.01 * FeedRows.TABLE_ROWS_PER_FEED_ROW;
+  private static final double DIRTY_SHARE = 0.01 * NightlyWorkload.TABLE_ROWS_PER_FEED_ROW;
 
   private static final int CALIBRATION_ROUND_COUNT = 3;
   private static final int CALIBRATION_ROW_COUNT = 30_000;
@@ -56,7 +56,10 @@ public final class FeedRowProvider implements RowSourceProvider {
     int feed = Integer.parseInt(Objects.requireNonNull(workloadArguments.remove(FEED)));
     int feedCount = Integer.parseInt(Objects.requireNonNull(workloadArguments.remove(FEED_COUNT)));
     return new FeedRows(
-        WorkloadOptions.createWorkload(workloadArguments), feed, feedCount, part, partCount);
+        new NightlyWorkload(WorkloadOptions.createWorkload(workloadArguments), feedCount),
+        feed,
+        part,
+        partCount);
   }
 
   /** Raises the workload's error rate to compensate for the errors in omitted columns. */
@@ -74,8 +77,9 @@ public final class FeedRowProvider implements RowSourceProvider {
   }
 
   private static double sampleDirtyShare(Workload workload, int feedCount) {
+    var night = new NightlyWorkload(workload, feedCount);
     return IntStream.range(0, feedCount)
-        .mapToObj(feed -> new FeedRows(workload, feed, feedCount, 0, 1))
+        .mapToObj(feed -> new FeedRows(night, feed, 0, 1))
         .flatMapToLong(rows ->
             rows.streamIds(0)
                 .limit(Math.ceilDiv(CALIBRATION_ROW_COUNT, feedCount))

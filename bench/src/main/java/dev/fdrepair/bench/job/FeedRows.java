@@ -2,10 +2,8 @@ package dev.fdrepair.bench.job;
 
 import dev.fdrepair.client.load.RowSink;
 import dev.fdrepair.client.load.RowSource;
-import dev.fdrepair.core.Hashes;
 import dev.fdrepair.core.Value;
 import dev.fdrepair.workload.RowBuffer;
-import dev.fdrepair.workload.Workload;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
@@ -14,35 +12,32 @@ import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One part of one nightly feed. The feeds are disjoint, and together hold 5% of a workload's dirty
- * rows: the ids are divided into blocks, and each feed has one random row of each block. A feed
- * with an odd index has only the key and half of the other columns. Immutable.
+ * One part of one feed of a {@link NightlyWorkload}, with its dirty rows. A feed with an odd index
+ * has only the key, the update time and half of the other columns. Immutable.
  */
 final class FeedRows implements RowSource {
-  static final int TABLE_ROWS_PER_FEED_ROW = 20;
-
   private static final int BLOCKS_PER_SPLIT = 50_000;
 
-  private final Workload workload;
+  private final NightlyWorkload workload;
   private final int feed;
-  private final long blockSize;
   private final long firstBlock;
   private final long endBlock;
   private final int[] columns;
 
-  FeedRows(Workload workload, int feed, int feedCount, int part, int partCount) {
+  FeedRows(NightlyWorkload workload, int feed, int part, int partCount) {
     this.workload = workload;
     this.feed = feed;
-    blockSize = (long) feedCount * TABLE_ROWS_PER_FEED_ROW;
-    long blockCount = Math.ceilDiv(workload.getRowCount(), blockSize);
-    firstBlock = blockCount * part / partCount;
-    endBlock = blockCount * (part + 1) / partCount;
-    int columnCount = workload.getSchema().getColumnCount();
-    int rotation = feed * columnCount / feedCount;
+    firstBlock = workload.getBlockCount() * part / partCount;
+    endBlock = workload.getBlockCount() * (part + 1) / partCount;
+    List<String> names = workload.getSchema().columnNames();
+    int rotation = feed * names.size() / workload.getFeedCount();
     columns =
-        IntStream.range(0, columnCount)
+        IntStream.range(0, names.size())
             .filter(column ->
-                column == 0 || feed % 2 == 0 || (column + rotation) % columnCount < columnCount / 2)
+                column == 0
+                    || NightlyWorkload.hasAllColumns(feed)
+                    || names.get(column).equals(NightlyWorkload.UPDATE_TIME_COLUMN)
+                    || (column + rotation) % names.size() < names.size() / 2)
             .toArray();
   }
 
@@ -76,8 +71,7 @@ final class FeedRows implements RowSource {
   LongStream streamIds(int split) {
     long splitStart = firstBlock + (long) split * BLOCKS_PER_SPLIT;
     return LongStream.range(splitStart, Math.min(endBlock, splitStart + BLOCKS_PER_SPLIT))
-        .map(this::selectId)
-        .filter(id -> id < workload.getRowCount());
+        .mapMulti((block, ids) -> workload.visitIds(feed, block, ids));
   }
 
   /** Whether row {@code id} has an error in one of this feed's columns. */
@@ -86,10 +80,5 @@ final class FeedRows implements RowSource {
     @Nullable Value[] cleanRow = workload.getCleanRow(id);
     return Arrays.stream(columns)
         .anyMatch(column -> !Objects.equals(dirtyRow[column], cleanRow[column]));
-  }
-
-  private long selectId(long block) {
-    long rotation = Hashes.mixBits(block) >>> Integer.SIZE;
-    return block * blockSize + (rotation + (long) feed * TABLE_ROWS_PER_FEED_ROW) % blockSize;
   }
 }

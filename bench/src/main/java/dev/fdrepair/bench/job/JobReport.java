@@ -112,7 +112,7 @@ record JobReport(
         Locale.ROOT,
         """
         Table %s %s on %d nodes and %d cores, loaded in %.1f s
-        Pass %d: %,d rewrites, %d rounds, %d attempt(s), %,.0f rows/s per core
+        Pass %d (%s): %,d rewrites, %d rounds, %d attempt(s), %,.0f rows/s per core
         Shipped %.1f bytes per row; the busiest node received %.2f times the mean
         """,
         setup.table(),
@@ -121,6 +121,7 @@ record JobReport(
         setup.cores(),
         setup.loadSeconds(),
         measurement.pass().getNumber(),
+        getStatistics().getPlan(),
         getStatistics().getRewrites(),
         getStatistics().getRounds(),
         measurement.pass().getAttemptCount(),

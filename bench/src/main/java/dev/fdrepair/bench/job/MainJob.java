@@ -54,7 +54,7 @@ final class MainJob {
       } finally {
         clients.stopRequests();
       }
-      return checkPass(setup, measurement, ShardAudit.Baseline.GENERATOR).withTraffic(clients);
+      return checkFirstPass(setup, measurement).withTraffic(clients);
     }
   }
 
@@ -93,16 +93,24 @@ final class MainJob {
             options.clientCount));
   }
 
-  /** Verifies and audits a pass, unless checks are skipped. */
+  JobReport checkFirstPass(JobReport.Setup setup, JobReport.Measurement measurement) {
+    return checkPass(setup, measurement, workload, ShardAudit.Baseline.GENERATOR);
+  }
+
+  /** Verifies a pass and audits it against {@code truth}, unless checks are skipped. */
   JobReport checkPass(
-      JobReport.Setup setup, JobReport.Measurement measurement, ShardAudit.Baseline baseline) {
+      JobReport.Setup setup,
+      JobReport.Measurement measurement,
+      Workload truth,
+      ShardAudit.Baseline baseline) {
     terminal.printNotice(PassText.formatPass(measurement.pass()).lines().findFirst().orElseThrow());
     var uncheckedReport = new JobReport(setup, measurement, Map.of(), null);
     if (options.skipsChecks) {
       return uncheckedReport;
     }
     try {
-      return new JobReport(setup, measurement, Map.of(), checkResult(measurement.pass(), baseline));
+      return new JobReport(
+          setup, measurement, Map.of(), checkResult(measurement.pass(), truth, baseline));
     } catch (FdRepairException failure) {
       uncheckedReport.formatText().lines().forEach(terminal::printNotice);
       throw failure;
@@ -164,28 +172,29 @@ final class MainJob {
     return pass;
   }
 
-  private JobReport.Checks checkResult(Pass pass, ShardAudit.Baseline baseline) {
+  private JobReport.Checks checkResult(Pass pass, Workload truth, ShardAudit.Baseline baseline) {
     Table table = client.openTable(tableName);
     terminal.printNotice("Verifying the rules, the writes and the rewrite log");
     Scheduler scheduler = client.getEnvironment().scheduler();
     CompletableFuture<AuditCounts> audit =
-        scheduler.startTask("audit", () -> auditPass(table, pass, baseline));
+        scheduler.startTask("audit", () -> auditPass(table, pass, truth, baseline));
     ViolationReport verification =
         client.getPassClient().verifyTable(tableName, pass.getNumber(), terminal::printProgress);
     return new JobReport.Checks(
         verification.getViolations(),
         verification.getSeconds(),
-        workload.getRowCount() - verification.getRows(),
+        truth.getRowCount() - verification.getRows(),
         /* lostWrites= */ 0,
         scheduler.await(audit));
   }
 
-  private AuditCounts auditPass(Table table, Pass pass, ShardAudit.Baseline baseline) {
+  private AuditCounts auditPass(
+      Table table, Pass pass, Workload truth, ShardAudit.Baseline baseline) {
     int shardCount =
         Math.clamp(
             Math.ceilDiv(table.getShardCount() * options.auditRowCount, workload.getRowCount()),
             1,
             table.getShardCount());
-    return ShardAudit.auditShards(table, workload, pass, baseline, IntStream.range(0, shardCount));
+    return ShardAudit.auditShards(table, truth, pass, baseline, IntStream.range(0, shardCount));
   }
 }

@@ -7,6 +7,7 @@ import com.google.protobuf.Empty;
 import dev.fdrepair.cli.terminal.Terminal;
 import dev.fdrepair.client.FdRepairClient;
 import dev.fdrepair.client.admin.AdminMethods;
+import dev.fdrepair.client.admin.proto.RetainedIndexStatus;
 import dev.fdrepair.client.load.LoadRequest;
 import dev.fdrepair.client.load.NodeSource;
 import dev.fdrepair.core.FdRepairException;
@@ -23,7 +24,7 @@ import java.util.stream.IntStream;
  * loaded one after another, and a pass with the default options starts at once.
  */
 final class NightlyJob {
-  private static final Duration COMPACTION_POLL_INTERVAL = Duration.ofMillis(200);
+  private static final Duration POLL_INTERVAL = Duration.ofMillis(200);
   private static final Duration STATUS_TIMEOUT = Duration.ofSeconds(10);
 
   private final FdRepairClient client;
@@ -32,6 +33,7 @@ final class NightlyJob {
   private final Duration writeTime;
   private final MainJob mainJob;
   private final List<NodeSource> feeds;
+  private final NightlyWorkload truth;
 
   NightlyJob(
       FdRepairClient client,
@@ -45,6 +47,9 @@ final class NightlyJob {
     writeTime = options.writeTime;
     mainJob = new MainJob(client, terminal, workload, jobOptions);
     feeds = FeedRowProvider.createFeeds(workload.toArguments(), options.feedCount);
+    truth =
+        new NightlyWorkload(
+            WorkloadOptions.createWorkload(workload.toArguments()), options.feedCount);
   }
 
   NightlyReport runJob(int coreCount) {
@@ -55,21 +60,24 @@ final class NightlyJob {
       try {
         JobReport.Measurement measurement = mainJob.measureFirstPass(clients);
         clients.startPeriod("checks");
-        firstPass = mainJob.checkPass(setup, measurement, ShardAudit.Baseline.GENERATOR);
+        firstPass = mainJob.checkFirstPass(setup, measurement);
         waitForCompaction();
+        clients.startPeriod("index");
+        double indexSeconds = waitForIndex(setup.table());
         clients.startPeriod(NightlyReport.IDLE_PERIOD);
         client.getEnvironment().scheduler().sleep(writeTime);
-        night = measureNight(setup.table(), clients);
+        night = measureNight(setup.table(), clients, indexSeconds);
       } finally {
         clients.stopRequests();
       }
-      JobReport nightlyPass = mainJob.checkPass(setup, night.pass(), ShardAudit.Baseline.SNAPSHOT);
+      JobReport nightlyPass =
+          mainJob.checkPass(setup, night.pass(), truth, ShardAudit.Baseline.SNAPSHOT);
       return new NightlyReport(
           firstPass.withLostWrites(clients), nightlyPass.withTraffic(clients), night);
     }
   }
 
-  private NightlyReport.Night measureNight(String table, ClientGroup clients) {
+  private NightlyReport.Night measureNight(String table, ClientGroup clients, double indexSeconds) {
     terminal.printNotice("Merging the feeds");
     clients.startPeriod("merge");
     var mergeTime = Stopwatch.createStarted();
@@ -87,7 +95,24 @@ final class NightlyJob {
     var compactionTime = Stopwatch.createStarted();
     waitForCompaction();
     return new NightlyReport.Night(
-        feeds.size(), rowCount, mergeSeconds, pass, MainJob.getSeconds(compactionTime));
+        indexSeconds,
+        feeds.size(),
+        rowCount,
+        mergeSeconds,
+        pass,
+        MainJob.getSeconds(compactionTime));
+  }
+
+  /** Waits until the nodes have indexed the repaired table, and returns the time of that build. */
+  private double waitForIndex(String table) {
+    while (true) {
+      RetainedIndexStatus status = client.getPassClient().getRetainedIndexStatus(table);
+      if (status.getState() != RetainedIndexStatus.State.PENDING) {
+        return status.getBuildSeconds();
+      }
+      terminal.printProgress("indexing");
+      client.getEnvironment().scheduler().sleep(POLL_INTERVAL);
+    }
   }
 
   /** Waits until each node has been idle once, because live writes keep starting compactions. */
@@ -97,7 +122,7 @@ final class NightlyJob {
     List<Integer> busyNodes = selectCompactingNodes(IntStream.range(0, nodeCount).boxed().toList());
     while (!busyNodes.isEmpty()) {
       terminal.printProgress("compacting on " + busyNodes.size() + " nodes");
-      scheduler.sleep(COMPACTION_POLL_INTERVAL);
+      scheduler.sleep(POLL_INTERVAL);
       busyNodes = selectCompactingNodes(busyNodes);
     }
   }

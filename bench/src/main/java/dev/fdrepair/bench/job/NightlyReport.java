@@ -16,8 +16,14 @@ record NightlyReport(JobReport firstPass, JobReport nightlyPass, Night night) {
   /** The period between the first pass's checks and the merge. */
   static final String IDLE_PERIOD = "daytime";
 
-  /** {@code compactionSeconds} counts from the commit of {@code pass}. */
+  /**
+   * The steps of the night.
+   *
+   * @param indexSeconds the background build of the retained index before the merge, or 0
+   * @param compactionSeconds counts from the commit of {@code pass}
+   */
   record Night(
+      double indexSeconds,
       int feeds,
       long mergedRows,
       double mergeSeconds,
@@ -40,6 +46,7 @@ record NightlyReport(JobReport firstPass, JobReport nightlyPass, Night night) {
     Map<String, Object> json = new LinkedHashMap<>();
     json.put("first_pass", firstPass.toJson());
     json.put("nightly_pass", nightlyPass.toJson());
+    json.put("index_seconds", night.indexSeconds());
     json.put("feeds", night.feeds());
     json.put("merged_rows", night.mergedRows());
     json.put("merge_seconds", night.mergeSeconds());
@@ -52,6 +59,7 @@ record NightlyReport(JobReport firstPass, JobReport nightlyPass, Night night) {
     var table = new TextTable("STEP", "TIME", "READ P99 (ms)", "WRITE P99 (ms)");
     table.addRow("idle", "", formatP99(IDLE_PERIOD, "_reads"), formatP99(IDLE_PERIOD, "_writes"));
     addStep(table, "first pass", "pass", firstPass.measurement().seconds());
+    addStep(table, "index build", "index", night.indexSeconds());
     addStep(table, "merge", "merge", night.mergeSeconds());
     addStep(table, "nightly pass", "nightly_pass", night.pass().seconds());
     addStep(table, "compaction", "compaction", night.compactionSeconds());

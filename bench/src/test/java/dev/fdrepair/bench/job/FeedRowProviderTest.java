@@ -7,11 +7,14 @@ import dev.fdrepair.client.load.RowBuilder;
 import dev.fdrepair.client.load.RowSource;
 import dev.fdrepair.core.Schema;
 import dev.fdrepair.core.Value;
+import dev.fdrepair.core.rules.Rule;
 import dev.fdrepair.workload.Workload;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -29,7 +32,7 @@ class FeedRowProviderTest {
   @ValueSource(strings = {"insurer", "claims"})
   void feedsUpsertFivePercentOfTheRowsAndCorruptOnePercent(String name) {
     var arguments = Map.of("workload", name, "rows", "120000", "seed", "1");
-    Workload workload = WorkloadOptions.createWorkload(arguments);
+    Workload workload = new NightlyWorkload(WorkloadOptions.createWorkload(arguments), 30);
     for (NodeSource feed : FeedRowProvider.createFeeds(arguments, 30)) {
       for (int part = 0; part < PART_COUNT; part++) {
         RowSource source = new FeedRowProvider().openPart(feed.arguments(), part, PART_COUNT);
@@ -40,9 +43,40 @@ class FeedRowProviderTest {
                 countRow(workload, columns, RowBuilder.copyCells(buffer, offsets, lengths)));
       }
     }
-    assertThat(ids).hasSize(6_000);
+    assertThat(ids).hasSize(6_120).filteredOn(id -> id >= 120_000).hasSize(120);
     assertThat(partialRowCount).isEqualTo(3_000);
     assertThat(dirtyRowCount).isBetween(1_100, 1_300);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"insurer", "claims"})
+  void realChangesAndInsertsKeepEveryRule(String name) {
+    Workload day =
+        WorkloadOptions.createWorkload(Map.of("workload", name, "rows", "30000", "seed", "1"));
+    var night = new NightlyWorkload(day, 30);
+    List<Rule> rules = day.parseRules().rules();
+    Map<List<Object>, Optional<Value>> valuesByGroup = new HashMap<>();
+    int changedRowCount = 0;
+    for (long id = 0; id < night.getRowCount(); id++) {
+      Value[] row = night.getCleanRow(id);
+      Value[] oldRow = id < day.getRowCount() ? day.getCleanRow(id) : row;
+      changedRowCount +=
+          rules.stream()
+                  .anyMatch(
+                      rule -> !Objects.equals(row[rule.dependent()], oldRow[rule.dependent()]))
+              ? 1
+              : 0;
+      for (Rule rule : rules) {
+        List<Value> key = rule.determinant().stream().map(column -> row[column]).toList();
+        if (!key.stream().allMatch(Objects::nonNull)) {
+          continue;
+        }
+        Optional<Value> value = Optional.ofNullable(row[rule.dependent()]);
+        assertThat(valuesByGroup.computeIfAbsent(List.of(rule.index(), key), _ -> value))
+            .isEqualTo(value);
+      }
+    }
+    assertThat(changedRowCount).isBetween(15, 45);
   }
 
   private void countRow(Workload workload, List<String> columns, List<@Nullable Value> cells) {

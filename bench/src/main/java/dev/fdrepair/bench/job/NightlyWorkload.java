@@ -1,0 +1,170 @@
+package dev.fdrepair.bench.job;
+
+import com.google.common.graph.GraphBuilder;
+import com.google.common.graph.Graphs;
+import com.google.common.graph.MutableGraph;
+import dev.fdrepair.core.Hashes;
+import dev.fdrepair.core.Schema;
+import dev.fdrepair.core.rules.Rule;
+import dev.fdrepair.workload.RowBuffer;
+import dev.fdrepair.workload.Workload;
+import java.time.Instant;
+import java.util.List;
+import java.util.Set;
+import java.util.function.BiConsumer;
+import java.util.function.LongConsumer;
+
+/**
+ * A workload after one night's feeds, which are disjoint. The ids are divided into blocks, and each
+ * feed has one random row of each block, so that together they have 5% of the rows. A feed sets
+ * {@code updated_at} in each. A feed with an even index has all columns, and also:
+ *
+ * <ul>
+ *   <li>changes some rows for real. Such a row takes from another one all columns that some rules
+ *       connect, as when an invoice moves to another policy, and so agrees with its new groups;
+ *   <li>inserts rows, each with the cells of an existing one.
+ * </ul>
+ *
+ * <p>Each of these affects 0.1% of the rows. Immutable.
+ */
+final class NightlyWorkload implements Workload {
+  static final int TABLE_ROWS_PER_FEED_ROW = 20;
+  static final String UPDATE_TIME_COLUMN = "updated_at";
+
+  private static final int TABLE_ROWS_PER_INSERT = 1_000;
+
+  /** Half of the feeds' rows are in a feed with all columns. */
+  private static final int FULL_FEED_ROWS_PER_CHANGE = 25;
+
+  private static final int NO_FEED = -1;
+  private static final Instant MERGE_START = Instant.parse("2030-01-01T00:00:00Z");
+  private static final int MERGE_SECONDS = 3_600;
+
+  private final Workload day;
+  private final int feedCount;
+  private final int updateTimeColumn;
+  private final List<Set<Integer>> connectedColumns;
+
+  NightlyWorkload(Workload day, int feedCount) {
+    this.day = day;
+    this.feedCount = feedCount;
+    updateTimeColumn = day.getSchema().columnNames().indexOf(UPDATE_TIME_COLUMN);
+    connectedColumns = findConnectedColumns(day.parseRules().rules());
+  }
+
+  static boolean hasAllColumns(int feed) {
+    return feed % 2 == 0;
+  }
+
+  @Override
+  public Schema getSchema() {
+    return day.getSchema();
+  }
+
+  @Override
+  public String getRulesText() {
+    return day.getRulesText();
+  }
+
+  @Override
+  public long getRowCount() {
+    return day.getRowCount() + day.getRowCount() / TABLE_ROWS_PER_INSERT;
+  }
+
+  @Override
+  public void generateCleanRow(long id, RowBuffer row) {
+    generateRow(id, row, day::generateCleanRow);
+  }
+
+  @Override
+  public void generateDirtyRow(long id, RowBuffer row) {
+    generateRow(id, row, day::generateDirtyRow);
+  }
+
+  int getFeedCount() {
+    return feedCount;
+  }
+
+  long getBlockCount() {
+    return Math.ceilDiv(day.getRowCount(), getBlockSize());
+  }
+
+  /** Visits the ids that {@code feed} has in {@code block}. */
+  void visitIds(int feed, long block, LongConsumer visitor) {
+    long id =
+        block * getBlockSize()
+            + (getRotation(block) + (long) feed * TABLE_ROWS_PER_FEED_ROW) % getBlockSize();
+    if (id < day.getRowCount()) {
+      visitor.accept(id);
+    }
+    int fullFeedCount = Math.ceilDiv(feedCount, 2);
+    for (long insert = getFirstInsert(block); insert < getFirstInsert(block + 1); insert++) {
+      if (2 * (insert % fullFeedCount) == feed) {
+        visitor.accept(day.getRowCount() + insert);
+      }
+    }
+  }
+
+  private long getFirstInsert(long block) {
+    return Math.min(day.getRowCount(), block * getBlockSize()) / TABLE_ROWS_PER_INSERT;
+  }
+
+  private long getBlockSize() {
+    return (long) feedCount * TABLE_ROWS_PER_FEED_ROW;
+  }
+
+  private static long getRotation(long block) {
+    return Hashes.mixBits(block) >>> Integer.SIZE;
+  }
+
+  /** Returns the feed that has an old row. */
+  private int findFeed(long id) {
+    long offset = Math.floorMod(id - getRotation(id / getBlockSize()), getBlockSize());
+    return offset % TABLE_ROWS_PER_FEED_ROW == 0
+        ? (int) (offset / TABLE_ROWS_PER_FEED_ROW)
+        : NO_FEED;
+  }
+
+  private void generateRow(long id, RowBuffer row, BiConsumer<Long, RowBuffer> generator) {
+    boolean isInserted = id >= day.getRowCount();
+    int feed = isInserted ? 0 : findFeed(id);
+    if (feed == NO_FEED) {
+      generator.accept(id, row);
+      return;
+    }
+    long hash = Hashes.mixBits(~id) >>> 1;
+    long otherId = hash % day.getRowCount();
+    var ownCells = new RowBuffer();
+    generator.accept(isInserted ? otherId : id, ownCells);
+    var otherCells = new RowBuffer();
+    Set<Integer> changedColumns = Set.of();
+    long choice = Hashes.mixBits(hash) >>> 1;
+    if (!isInserted && hasAllColumns(feed) && choice % FULL_FEED_ROWS_PER_CHANGE == 0) {
+      generator.accept(otherId, otherCells);
+      changedColumns =
+          connectedColumns.get(
+              (int) (choice / FULL_FEED_ROWS_PER_CHANGE % connectedColumns.size()));
+    }
+    row.clear();
+    row.appendDecimal(id, 1).endCell();
+    for (int column = 1; column < ownCells.getCellCount(); column++) {
+      if (column == updateTimeColumn) {
+        row.appendAscii(MERGE_START.plusSeconds(hash % MERGE_SECONDS).toString()).endCell();
+      } else {
+        row.appendCells(changedColumns.contains(column) ? otherCells : ownCells, column, 1);
+      }
+    }
+  }
+
+  private static List<Set<Integer>> findConnectedColumns(List<Rule> rules) {
+    MutableGraph<Integer> graph = GraphBuilder.undirected().allowsSelfLoops(true).build();
+    for (Rule rule : rules) {
+      rule.determinant().forEach(column -> graph.putEdge(column, rule.dependent()));
+      rule.conditions().forEach(condition -> graph.putEdge(condition.column(), rule.dependent()));
+    }
+    return graph.nodes().stream()
+        .<Set<Integer>>map(column -> Graphs.reachableNodes(graph, column))
+        .distinct()
+        .toList();
+  }
+}
