@@ -25,7 +25,7 @@ public final class LossyCopies {
             .<Supplier<SourceFormats>>mapToObj(column ->
                 Suppliers.memoize(() ->
                     new SourceFormats(
-                        sources.values().isEmpty() ? new long[0] : sample.listLoadedFormats(column),
+                        sources.values().isEmpty() ? List.of() : sample.listCells(column),
                         sourceMasks.get(),
                         sources.values().size())))
             .toList();
@@ -52,7 +52,9 @@ public final class LossyCopies {
   public long findReformattingSources(int column, Value value, Value original) {
     SourceFormats columnFormats = formats.get(column).get();
     long sourceMask = columnFormats.findSources(value, original);
-    if (sourceMask == 0) {
+    ValueModel values = sample.getModel(column);
+    if (sourceMask == 0
+        || values.getAnomalyCost(original, true) > values.getAnomalyCost(value, true)) {
       return 0;
     }
     // If each value has the format of half of the sources, the one with less information is the

@@ -1,7 +1,11 @@
 package dev.fdrepair.repair.decision.statistics;
 
 import dev.fdrepair.core.Value;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The sources that write one column in a format of their own, such as upper case, without hyphens
@@ -29,26 +33,34 @@ final class SourceFormats {
   /** A source has a format if it departs from it this many times less often than the others do. */
   private static final double MIN_CONSISTENCY_RATIO = 10;
 
-  /** The cost of a source's sampled cells being as consistent by chance must exceed this. */
+  /** The cost of a source's sampled values being as consistent by chance must exceed this. */
   private static final double MIN_SIGNIFICANCE = 7;
 
-  /** By feature, the sources that write it in nearly all cells, unlike most sources. */
+  /** By feature, the sources that write it in nearly all values, unlike most sources. */
   private final long[] addingSources;
 
-  /** By feature, the sources that write it in nearly no cell, unlike most sources. */
+  /** By feature, the sources that write it in nearly no value, unlike most sources. */
   private final long[] removingSources;
 
   private final long deviatingFeatures;
 
-  /** Learns from the {@code formats} of the sampled rows, which have {@code sourceMasks}. */
-  SourceFormats(long[] formats, long[] sourceMasks, int sourceCount) {
-    int[] cellCounts = new int[sourceCount];
+  /**
+   * Learns from the sampled {@code cells}, whose rows have {@code sourceMasks}. Each value of a
+   * source counts once, because a source with few values of its own has no format of its own.
+   */
+  SourceFormats(List<SampledColumn.Cell> cells, long[] sourceMasks, int sourceCount) {
+    record SourceValue(long sourceMask, @Nullable Value value, long format) {}
+    Set<SourceValue> countedValues = new HashSet<>();
+    int[] valueCounts = new int[sourceCount];
     int[][] countsByFeature = new int[Long.SIZE][sourceCount];
-    for (int row = 0; row < formats.length; row++) {
-      if (formats[row] != 0 && sourceMasks[row] != 0) {
+    for (int row = 0; row < cells.size(); row++) {
+      long format = cells.get(row).computeLoadedFormat();
+      if (format != 0
+          && sourceMasks[row] != 0
+          && countedValues.add(new SourceValue(sourceMasks[row], cells.get(row).value(), format))) {
         int source = Long.numberOfTrailingZeros(sourceMasks[row]);
-        cellCounts[source]++;
-        for (long rest = formats[row]; rest != 0; rest &= rest - 1) {
+        valueCounts[source]++;
+        for (long rest = format; rest != 0; rest &= rest - 1) {
           countsByFeature[Long.numberOfTrailingZeros(rest)][source]++;
         }
       }
@@ -58,11 +70,11 @@ final class SourceFormats {
     long features = 0;
     for (int feature = 0; feature < Long.SIZE; feature++) {
       int[] counts = countsByFeature[feature];
-      removingSources[feature] = findDeviatingSources(cellCounts, counts);
+      removingSources[feature] = findDeviatingSources(valueCounts, counts);
       for (int source = 0; source < sourceCount; source++) {
-        counts[source] = cellCounts[source] - counts[source];
+        counts[source] = valueCounts[source] - counts[source];
       }
-      addingSources[feature] = findDeviatingSources(cellCounts, counts);
+      addingSources[feature] = findDeviatingSources(valueCounts, counts);
       features |= (addingSources[feature] | removingSources[feature]) == 0 ? 0 : 1L << feature;
     }
     deviatingFeatures = features;
@@ -106,20 +118,20 @@ final class SourceFormats {
    * Returns the sources in which an event is significantly rarer than in the others. What more than
    * half of the sources do is the column's convention, and no deviation.
    */
-  private static long findDeviatingSources(int[] cellCounts, int[] eventCounts) {
-    int cellCount = IntStream.of(cellCounts).sum();
+  private static long findDeviatingSources(int[] valueCounts, int[] eventCounts) {
+    int valueCount = IntStream.of(valueCounts).sum();
     int eventCount = IntStream.of(eventCounts).sum();
     long sourceMask = 0;
     int consistentCountLead = 0;
-    for (int source = 0; source < cellCounts.length; source++) {
-      if (cellCounts[source] > 0) {
+    for (int source = 0; source < valueCounts.length; source++) {
+      if (valueCounts[source] > 0) {
         double otherShare =
-            (eventCount - eventCounts[source]) / (cellCount - cellCounts[source] + 1.0);
+            (eventCount - eventCounts[source]) / (valueCount - valueCounts[source] + 1.0);
         boolean isConsistent =
-            MIN_CONSISTENCY_RATIO * eventCounts[source] <= otherShare * cellCounts[source];
+            MIN_CONSISTENCY_RATIO * eventCounts[source] <= otherShare * valueCounts[source];
         consistentCountLead += isConsistent ? 1 : -1;
         if (isConsistent
-            && -StrictMath.log1p(-otherShare) * cellCounts[source] > MIN_SIGNIFICANCE) {
+            && -StrictMath.log1p(-otherShare) * valueCounts[source] > MIN_SIGNIFICANCE) {
           sourceMask |= 1L << source;
         }
       }
