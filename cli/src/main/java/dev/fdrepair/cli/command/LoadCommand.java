@@ -3,7 +3,9 @@ package dev.fdrepair.cli.command;
 import dev.fdrepair.cli.ExitCodes;
 import dev.fdrepair.cli.file.CsvOptions;
 import dev.fdrepair.cli.file.CsvRecords;
+import dev.fdrepair.cli.file.InputFiles;
 import dev.fdrepair.cli.file.NodeFilesProvider;
+import dev.fdrepair.cli.file.TypedColumns;
 import dev.fdrepair.cli.terminal.Terminal;
 import dev.fdrepair.cli.terminal.TerminalText;
 import dev.fdrepair.client.FdRepairClient;
@@ -12,13 +14,21 @@ import dev.fdrepair.client.load.LoadRequest;
 import dev.fdrepair.client.load.LoadResult;
 import dev.fdrepair.client.load.NodeSource;
 import dev.fdrepair.client.load.proto.OnDuplicate;
+import dev.fdrepair.client.table.Row;
+import dev.fdrepair.client.table.Scan;
+import dev.fdrepair.client.table.Table;
 import dev.fdrepair.core.ErrorCode;
 import dev.fdrepair.core.FdRepairException;
+import dev.fdrepair.core.Schema;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.function.LongConsumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -33,6 +43,11 @@ import picocli.CommandLine.Parameters;
       "The first load needs --key and creates the table from the header. Columns match by name."
     })
 final class LoadCommand extends TableCommand {
+  private static final int SAMPLED_KEY_COUNT = 200;
+
+  /** Longer keys are not numbers, times or UUIDs. */
+  private static final int MAX_SAMPLED_KEY_LENGTH = 100;
+
   @Parameters(
       index = "1..*",
       arity = "1..*",
@@ -112,35 +127,66 @@ final class LoadCommand extends TableCommand {
             Objects.requireNonNullElse(
                 onDuplicate, ifNewerColumn == null ? OnDuplicate.ERROR : OnDuplicate.NEWEST),
             Optional.ofNullable(ifNewerColumn));
+    Optional<Table> existingTable = findTable(client);
     CsvOptions options =
-        csv.toCsvOptions().withOption(CsvOptions.OMIT_ROW_INDEX, !storesRowIndex(client));
+        csv.toCsvOptions().withOption(CsvOptions.OMIT_ROW_INDEX, !storesRowIndex(existingTable));
     BulkLoader loader = client.getLoader();
     if (isOnNodes) {
       NodeSource source =
           NodeFilesProvider.createSource(
-              paths, options, client.getControllerClient().getShardMap());
+              paths,
+              options,
+              sampleKeys(existingTable, _ -> true),
+              client.getControllerClient().getShardMap());
       return loader.loadRows(request, source, createProgressListener(terminal));
     }
-    return loader.loadRows(
-        request,
-        CsvInputOptions.openFiles(paths, options, terminal),
-        createProgressListener(terminal));
+    InputFiles files = CsvInputOptions.openFiles(paths, options, terminal);
+    var typedColumns = new TypedColumns(files);
+    typedColumns.checkKeyFormats(sampleKeys(existingTable, typedColumns::isTyped));
+    return loader.loadRows(request, files, createProgressListener(terminal));
   }
 
-  /** Whether the existing table, or else the key of the new one, has the row index column. */
-  private boolean storesRowIndex(FdRepairClient client) {
+  private Optional<Table> findTable(FdRepairClient client) {
     try {
-      return client
-          .openTable(table)
-          .getSchema()
-          .columnNames()
-          .contains(CsvOptions.ROW_INDEX_COLUMN);
+      return Optional.of(client.openTable(table));
     } catch (FdRepairException failure) {
       if (failure.getCode() != ErrorCode.TABLE_NOT_FOUND) {
         throw failure;
       }
-      return CsvRecords.parseColumnNames(keyColumns).contains(CsvOptions.ROW_INDEX_COLUMN);
+      return Optional.empty();
     }
+  }
+
+  /** Whether the existing table, or else the key of the new one, has the row index column. */
+  private boolean storesRowIndex(Optional<Table> existingTable) {
+    return existingTable
+        .map(existing -> existing.getSchema().columnNames())
+        .orElseGet(() -> CsvRecords.parseColumnNames(keyColumns))
+        .contains(CsvOptions.ROW_INDEX_COLUMN);
+  }
+
+  /** Returns some stored values of each key column that passes {@code columnFilter}. */
+  private static Map<String, List<String>> sampleKeys(
+      Optional<Table> existingTable, Predicate<String> columnFilter) {
+    Map<String, List<String>> valuesByColumn = new TreeMap<>();
+    existingTable.ifPresent(existing -> {
+      Schema schema = existing.getSchema();
+      List<String> columns =
+          schema.keyColumns().stream().map(schema::getColumnName).filter(columnFilter).toList();
+      if (columns.isEmpty()) {
+        return;
+      }
+      for (Row row :
+          existing.scan(Scan.ALL.withColumns(columns).withLimit(SAMPLED_KEY_COUNT)).toList()) {
+        for (String column : columns) {
+          String value = Objects.requireNonNull(row.getText(column));
+          if (value.length() <= MAX_SAMPLED_KEY_LENGTH) {
+            valuesByColumn.computeIfAbsent(column, _ -> new ArrayList<>()).add(value);
+          }
+        }
+      }
+    });
+    return valuesByColumn;
   }
 
   private static String formatResult(LoadJson load) {

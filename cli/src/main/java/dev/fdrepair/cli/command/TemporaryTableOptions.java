@@ -75,7 +75,7 @@ final class TemporaryTableOptions {
       KeyedInput input, Path rulesPath, Terminal terminal, Function<FdRepairClient, T> action) {
     RulesFile rules = RulesFile.readFile(rulesPath, rulesEncoding, "--rules-encoding");
     List<KeyedInput> references =
-        openReferences(rules.checkRules(input.getSchema()).listReferenceTables(), terminal);
+        openReferences(input, rules.checkRules(input.getSchema()).listReferenceTables(), terminal);
     try (var directory = new TemporaryDirectory()) {
       LocalCluster cluster = LocalCluster.createTemporary(directory, nodeCount);
       boolean isSmall = input.files().getByteCount() <= MAX_SMALL_INPUT_BYTES;
@@ -94,7 +94,8 @@ final class TemporaryTableOptions {
     }
   }
 
-  private List<KeyedInput> openReferences(List<String> tables, Terminal terminal) {
+  private List<KeyedInput> openReferences(
+      KeyedInput input, List<String> tables, Terminal terminal) {
     for (String table : referencePaths.keySet()) {
       if (!tables.contains(table)) {
         throw new FdRepairException(
@@ -113,7 +114,7 @@ final class TemporaryTableOptions {
       }
       CsvOptions options = csv.toCsvOptions().withOption(CsvOptions.COLUMNS, null);
       references.add(
-          KeyedInput.ofReference(
+          input.createReference(
               table, CsvInputOptions.openFiles(List.of(path), options, terminal)));
     }
     return references;

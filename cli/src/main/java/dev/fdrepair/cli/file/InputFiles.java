@@ -1,6 +1,7 @@
 package dev.fdrepair.cli.file;
 
 import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.Iterables;
 import com.google.common.collect.ListMultimap;
 import dev.fdrepair.client.load.ColumnNames;
 import dev.fdrepair.client.load.ReorderingSink;
@@ -19,6 +20,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.apache.arrow.vector.types.pojo.Field;
 import org.apache.parquet.schema.Type;
 import org.jspecify.annotations.Nullable;
 
@@ -190,17 +192,26 @@ public final class InputFiles implements RowSource {
   }
 
   private void unifyParquetTypes() {
+    boolean haveSameArrowSchema =
+        ParquetFile.haveSameArrowSchema(Iterables.filter(files, ParquetFile.class));
     ListMultimap<Integer, Type> typesByColumn = ArrayListMultimap.create();
+    ListMultimap<Integer, Field> arrowFieldsByColumn = ArrayListMultimap.create();
     for (int index = 0; index < files.size(); index++) {
       if (files.get(index) instanceof ParquetFile file) {
         for (int field = 0; field < file.getColumnNames().size(); field++) {
-          typesByColumn.put(getColumnMapping(index).get(field), file.getType(field));
+          int column = getColumnMapping(index).get(field);
+          typesByColumn.put(column, file.getType(field));
+          if (!haveSameArrowSchema) {
+            file.findArrowField(field).ifPresent(arrowFieldsByColumn.get(column)::add);
+          }
         }
       }
     }
     List<ParquetColumnTypes> columnTypes =
         getColumnMapping(0).stream()
-            .map(column -> ParquetColumnTypes.of(typesByColumn.get(column)))
+            .map(column ->
+                ParquetColumnTypes.of(typesByColumn.get(column))
+                    .withArrowFields(arrowFieldsByColumn.get(column)))
             .toList();
     for (int index = 0; index < files.size(); index++) {
       if (files.get(index) instanceof ParquetFile file) {

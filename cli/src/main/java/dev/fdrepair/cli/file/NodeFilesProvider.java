@@ -27,10 +27,19 @@ public final class NodeFilesProvider implements RowSourceProvider {
   private static final String NODE_ID_VARIABLE = "{node}";
   private static final String PATHS = "paths";
   private static final String HOSTS = "hosts";
+  private static final String STORED_KEYS_PREFIX = "stored-keys.";
   private static final String SEPARATOR = "\0";
 
-  /** Returns the source that reads {@code paths} on each node of {@code shardMap}. */
-  public static NodeSource createSource(List<Path> paths, CsvOptions options, ShardMap shardMap) {
+  /**
+   * Returns the source that reads {@code paths} on each node of {@code shardMap}.
+   *
+   * @param storedKeys see {@link TypedColumns#checkKeyFormats}
+   */
+  public static NodeSource createSource(
+      List<Path> paths,
+      CsvOptions options,
+      Map<String, List<String>> storedKeys,
+      ShardMap shardMap) {
     if (paths.stream().map(path -> path.toString().contains(NODE_ID_VARIABLE)).distinct().count()
         > 1) {
       throw new FdRepairException(
@@ -45,6 +54,8 @@ public final class NodeFilesProvider implements RowSourceProvider {
         IntStream.range(0, shardMap.getNodeCount())
             .mapToObj(nodeId -> shardMap.getAddress(nodeId).host())
             .collect(joining(SEPARATOR)));
+    storedKeys.forEach((column, values) ->
+        arguments.put(STORED_KEYS_PREFIX + column, String.join(SEPARATOR, values)));
     return new NodeSource(NAME, arguments, false);
   }
 
@@ -68,6 +79,7 @@ public final class NodeFilesProvider implements RowSourceProvider {
                 .map(path -> resolvePath(path, part))
                 .toList(),
             new CsvOptions(arguments));
+    new TypedColumns(files).checkKeyFormats(parseStoredKeys(arguments));
     if (paths.contains(NODE_ID_VARIABLE)) {
       return files;
     }
@@ -79,6 +91,18 @@ public final class NodeFilesProvider implements RowSourceProvider {
         files,
         (int) (rank * files.getSplitCount() / hostNodeCount),
         (int) ((rank + 1) * files.getSplitCount() / hostNodeCount));
+  }
+
+  private static Map<String, List<String>> parseStoredKeys(Map<String, String> arguments) {
+    Map<String, List<String>> storedKeys = new TreeMap<>();
+    arguments.forEach((name, values) -> {
+      if (name.startsWith(STORED_KEYS_PREFIX)) {
+        storedKeys.put(
+            name.substring(STORED_KEYS_PREFIX.length()),
+            Splitter.on(SEPARATOR).splitToList(values));
+      }
+    });
+    return storedKeys;
   }
 
   /** The splits of {@code source} from {@code firstSplit} to {@code endSplit}, exclusive. */

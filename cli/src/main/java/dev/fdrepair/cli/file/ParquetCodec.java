@@ -19,12 +19,14 @@ import java.time.temporal.ChronoUnit;
 import java.time.temporal.JulianFields;
 import java.util.Arrays;
 import java.util.HexFormat;
+import java.util.Locale;
 import java.util.UUID;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
 import java.util.function.LongFunction;
 import java.util.function.ToLongFunction;
+import java.util.function.UnaryOperator;
 import org.apache.parquet.column.ColumnReader;
 import org.apache.parquet.io.api.Binary;
 import org.apache.parquet.io.api.RecordConsumer;
@@ -40,13 +42,19 @@ import org.apache.parquet.schema.LogicalTypeAnnotation.TimestampLogicalTypeAnnot
 import org.apache.parquet.schema.LogicalTypeAnnotation.UUIDLogicalTypeAnnotation;
 import org.apache.parquet.schema.PrimitiveType;
 import org.apache.parquet.schema.PrimitiveType.PrimitiveTypeName;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Converts the values of one Parquet type to text and back. Distinct values have distinct text, so
  * a value that a repair copies to another row is written back exactly.
+ *
+ * @param canonicalizer converts any text of a value to the one that is read, and throws if the text
+ *     does not fit the type; null for a string
  */
 record ParquetCodec(
-    Function<ColumnReader, Value> reader, BiConsumer<RecordConsumer, Value> writer) {
+    Function<ColumnReader, Value> reader,
+    BiConsumer<RecordConsumer, Value> writer,
+    @Nullable UnaryOperator<String> canonicalizer) {
   private static final String BINARY_PREFIX = "\\x";
   private static final int INT96_BYTES = 12;
 
@@ -58,7 +66,8 @@ record ParquetCodec(
           JsonLogicalTypeAnnotation _ ->
           new ParquetCodec(
               ParquetCodec::readString,
-              (output, cell) -> output.addBinary(Binary.fromConstantByteArray(cell.getBytes())));
+              (output, cell) -> output.addBinary(Binary.fromConstantByteArray(cell.getBytes())),
+              null);
       case IntLogicalTypeAnnotation integer when !integer.isSigned() -> createUnsignedCodec(type);
       case DecimalLogicalTypeAnnotation decimal -> createDecimalCodec(type, decimal.getScale());
       case DateLogicalTypeAnnotation _ ->
@@ -84,20 +93,33 @@ record ParquetCodec(
     };
   }
 
+  /** Returns a codec that reads each 64-bit integer times {@code factor}. */
+  ParquetCodec multiplyIntegers(long factor) {
+    return factor == 1
+        ? this
+        : new ParquetCodec(
+            input -> Value.of(Long.toString(Math.multiplyExact(input.getLong(), factor))),
+            writer,
+            canonicalizer);
+  }
+
   private static ParquetCodec createPhysicalCodec(PrimitiveType type) {
     return switch (type.getPrimitiveTypeName()) {
       case BOOLEAN ->
           createTextCodec(
               input -> Boolean.toString(input.getBoolean()),
-              (output, text) -> output.addBoolean(Boolean.parseBoolean(text)));
+              (output, text) -> output.addBoolean(parseBoolean(text)),
+              text -> Boolean.toString(parseBoolean(text)));
       case FLOAT ->
           createTextCodec(
               input -> Float.toString(input.getFloat()),
-              (output, text) -> output.addFloat(Float.parseFloat(text)));
+              (output, text) -> output.addFloat(Float.parseFloat(text)),
+              text -> Float.toString(Float.parseFloat(text)));
       case DOUBLE ->
           createTextCodec(
               input -> Double.toString(input.getDouble()),
-              (output, text) -> output.addDouble(parseDoubleExactly(text)));
+              (output, text) -> output.addDouble(parseDoubleExactly(text)),
+              text -> Double.toString(parseDoubleExactly(text)));
       case INT32, INT64 -> createIntegerCodec(type, Long::toString, Long::parseLong);
       case INT96 -> createBinaryCodec(ParquetCodec::formatInt96, ParquetCodec::parseInt96);
       case BINARY, FIXED_LEN_BYTE_ARRAY ->
@@ -163,28 +185,43 @@ record ParquetCodec(
 
   private static ParquetCodec createIntegerCodec(
       PrimitiveType type, LongFunction<String> formatter, ToLongFunction<String> parser) {
+    UnaryOperator<String> canonicalizer = text -> formatter.apply(parser.applyAsLong(text));
     if (isInt32(type)) {
       return createTextCodec(
           input -> formatter.apply(input.getInteger()),
-          (output, text) -> output.addInteger(Math.toIntExact(parser.applyAsLong(text))));
+          (output, text) -> output.addInteger(Math.toIntExact(parser.applyAsLong(text))),
+          canonicalizer);
     }
     return createTextCodec(
         input -> formatter.apply(input.getLong()),
-        (output, text) -> output.addLong(parser.applyAsLong(text)));
+        (output, text) -> output.addLong(parser.applyAsLong(text)),
+        canonicalizer);
   }
 
   private static ParquetCodec createBinaryCodec(
       Function<byte[], String> formatter, Function<String, byte[]> parser) {
     return createTextCodec(
         input -> formatter.apply(input.getBinary().getBytes()),
-        (output, text) -> output.addBinary(Binary.fromConstantByteArray(parser.apply(text))));
+        (output, text) -> output.addBinary(Binary.fromConstantByteArray(parser.apply(text))),
+        text -> formatter.apply(parser.apply(text)));
   }
 
   private static ParquetCodec createTextCodec(
-      Function<ColumnReader, String> reader, BiConsumer<RecordConsumer, String> writer) {
+      Function<ColumnReader, String> reader,
+      BiConsumer<RecordConsumer, String> writer,
+      UnaryOperator<String> canonicalizer) {
     return new ParquetCodec(
         input -> Value.of(reader.apply(input)),
-        (output, cell) -> writer.accept(output, cell.toString()));
+        (output, cell) -> writer.accept(output, cell.toString()),
+        canonicalizer);
+  }
+
+  private static boolean parseBoolean(String text) {
+    return switch (text.toLowerCase(Locale.ROOT)) {
+      case "true", "t", "1" -> true;
+      case "false", "f", "0" -> false;
+      default -> throw new IllegalArgumentException("expected true or false");
+    };
   }
 
   /** Refuses an integer or decimal of another file that a double would round. */

@@ -1,5 +1,6 @@
 package dev.fdrepair.cli.file;
 
+import static java.util.Objects.requireNonNull;
 import static org.apache.parquet.schema.PrimitiveType.PrimitiveTypeName.BINARY;
 import static org.apache.parquet.schema.PrimitiveType.PrimitiveTypeName.DOUBLE;
 import static org.apache.parquet.schema.PrimitiveType.PrimitiveTypeName.FIXED_LEN_BYTE_ARRAY;
@@ -13,6 +14,8 @@ import java.math.BigInteger;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
+import org.apache.arrow.vector.types.pojo.Field;
 import org.apache.parquet.schema.LogicalTypeAnnotation;
 import org.apache.parquet.schema.LogicalTypeAnnotation.DecimalLogicalTypeAnnotation;
 import org.apache.parquet.schema.LogicalTypeAnnotation.IntLogicalTypeAnnotation;
@@ -29,10 +32,13 @@ import org.apache.parquet.schema.Types;
  * integers as doubles in a part that has a NULL, and gives no type to a part that has only NULLs.
  *
  * @param types the distinct types, nullable and with one name
+ * @param durationExponent that of the finest unit, if the files may differ in the unit of a
+ *     duration
  */
-record ParquetColumnTypes(List<Type> types) {
+record ParquetColumnTypes(List<Type> types, Optional<Integer> durationExponent) {
   private static final String NAME = "column";
   private static final int INT64_DIGITS = 20;
+  private static final int MAX_PLAIN_SCALE = 1_000;
   private static final Type STRING = createStringType(NAME);
   private static final Type UNANNOTATED_BINARY = Types.optional(BINARY).named(NAME);
 
@@ -40,7 +46,17 @@ record ParquetColumnTypes(List<Type> types) {
     List<Type> valueTypes = fileTypes.stream().filter(type -> !isUntyped(type)).toList();
     return new ParquetColumnTypes(
         (valueTypes.isEmpty() ? fileTypes : valueTypes)
-            .stream().map(type -> toNullable(type, NAME)).distinct().toList());
+            .stream().map(type -> toNullable(type, NAME)).distinct().toList(),
+        Optional.empty());
+  }
+
+  /** Adds the units that the column has in the files' Arrow schemas. */
+  ParquetColumnTypes withArrowFields(List<Field> fields) {
+    return new ParquetColumnTypes(
+        types,
+        fields.stream()
+            .flatMap(field -> ArrowSchemas.findDurationExponent(field).stream())
+            .max(Integer::compare));
   }
 
   static Type createStringType(String name) {
@@ -78,10 +94,18 @@ record ParquetColumnTypes(List<Type> types) {
       return ParquetCodec.of(STRING.asPrimitiveType());
     }
     ParquetCodec codec = ParquetCodec.of(type);
-    return isNumber(type) && types.stream().filter(ParquetColumnTypes::isNumber).count() > 1
+    if (!isNumber(type)) {
+      return codec;
+    }
+    return types.stream().filter(ParquetColumnTypes::isNumber).count() > 1
         ? new ParquetCodec(
-            codec.reader().andThen(ParquetColumnTypes::normalizeNumber), codec.writer())
-        : codec;
+            codec.reader().andThen(cell -> Value.of(normalizeNumber(cell.toString()))),
+            codec.writer(),
+            ParquetColumnTypes::normalizeNumber)
+        : new ParquetCodec(
+            codec.reader(),
+            codec.writer(),
+            text -> requireNonNull(codec.canonicalizer()).apply(normalizeNumber(text)));
   }
 
   /** Returns a type for the values of all files, or a string if the types are unrelated. */
@@ -140,11 +164,12 @@ record ParquetColumnTypes(List<Type> types) {
         .toList();
   }
 
-  private static Value normalizeNumber(Value number) {
-    String text = number.toString();
-    return isFinite(text)
-        ? Value.of(new BigDecimal(text).stripTrailingZeros().toPlainString())
-        : number;
+  private static String normalizeNumber(String text) {
+    if (text.isEmpty() || !isFinite(text)) {
+      return text;
+    }
+    BigDecimal number = new BigDecimal(text).stripTrailingZeros();
+    return Math.abs((long) number.scale()) > MAX_PLAIN_SCALE ? text : number.toPlainString();
   }
 
   private static boolean isUntyped(Type type) {

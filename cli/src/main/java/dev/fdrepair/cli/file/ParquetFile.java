@@ -1,5 +1,8 @@
 package dev.fdrepair.cli.file;
 
+import com.google.common.base.Suppliers;
+import com.google.common.collect.Streams;
+import com.google.common.math.LongMath;
 import dev.fdrepair.client.load.RowBuilder;
 import dev.fdrepair.client.load.RowSink;
 import dev.fdrepair.core.ErrorCode;
@@ -8,6 +11,10 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
+import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
+import org.apache.arrow.vector.types.pojo.Field;
 import org.apache.parquet.ParquetReadOptions;
 import org.apache.parquet.column.ColumnDescriptor;
 import org.apache.parquet.column.ColumnReader;
@@ -24,7 +31,9 @@ import org.apache.parquet.hadoop.metadata.FileMetaData;
 import org.apache.parquet.hadoop.metadata.ParquetMetadata;
 import org.apache.parquet.io.LocalInputFile;
 import org.apache.parquet.schema.MessageType;
+import org.apache.parquet.schema.PrimitiveType;
 import org.apache.parquet.schema.Type;
+import org.apache.parquet.schema.Type.Repetition;
 import org.jspecify.annotations.Nullable;
 
 /** A Parquet input file with one split per row group. A row's position is its number, from 1. */
@@ -36,6 +45,7 @@ final class ParquetFile implements TableFile {
   private final ParquetMetadata footer;
   private final MessageType schema;
   private final List<ParquetColumnTypes> columnTypes;
+  private final Supplier<List<Field>> arrowFields = Suppliers.memoize(this::parseArrowFields);
 
   private ParquetFile(Path path, ParquetMetadata footer, List<ParquetColumnTypes> columnTypes) {
     this.path = path;
@@ -70,6 +80,46 @@ final class ParquetFile implements TableFile {
 
   ParquetColumnTypes getColumnTypes(int column) {
     return columnTypes.get(column);
+  }
+
+  static boolean haveSameArrowSchema(Iterable<ParquetFile> files) {
+    return Streams.stream(files).map(ParquetFile::findArrowSchema).distinct().count() <= 1;
+  }
+
+  Optional<String> findArrowSchema() {
+    return Optional.ofNullable(
+        footer.getFileMetaData().getKeyValueMetaData().get(ArrowSchemas.METADATA_KEY));
+  }
+
+  Optional<Field> findArrowField(int column) {
+    List<Field> fields = arrowFields.get();
+    // Arrow also ignores a schema with another number of fields.
+    return fields.size() == schema.getFieldCount()
+        ? Optional.of(fields.get(column))
+        : Optional.empty();
+  }
+
+  /** Returns what converts this file's durations in {@code column} to the unit of the input. */
+  long getDurationFactor(int column) {
+    return columnTypes
+        .get(column)
+        .durationExponent()
+        .flatMap(finest ->
+            findArrowField(column)
+                .flatMap(ArrowSchemas::findDurationExponent)
+                .map(own -> LongMath.pow(1_000, finest - own)))
+        .orElse(1L);
+  }
+
+  /** Returns the conversion of any text of a value of {@code column} to the text that is read. */
+  Optional<UnaryOperator<String>> findCanonicalizer(int column) {
+    return getType(column) instanceof PrimitiveType type && !type.isRepetition(Repetition.REPEATED)
+        ? Optional.ofNullable(columnTypes.get(column).createCodec(type).canonicalizer())
+        : Optional.empty();
+  }
+
+  private List<Field> parseArrowFields() {
+    return findArrowSchema().map(text -> ArrowSchemas.parseFields(path, text)).orElse(List.of());
   }
 
   @Override
@@ -158,7 +208,11 @@ final class ParquetFile implements TableFile {
     List<FieldReader> columns = new ArrayList<>();
     int leafIndex = 0;
     for (int column = 0; column < schema.getFieldCount(); column++) {
-      var field = new ParquetField(getType(column), columnTypes.get(column)::createCodec);
+      ParquetColumnTypes types = columnTypes.get(column);
+      long factor = getDurationFactor(column);
+      var field =
+          new ParquetField(
+              getType(column), type -> types.createCodec(type).multiplyIntegers(factor));
       columns.add(
           new FieldReader(
               field, List.copyOf(leaves.subList(leafIndex, leafIndex + field.getLeafCount()))));

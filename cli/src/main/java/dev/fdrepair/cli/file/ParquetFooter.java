@@ -17,7 +17,10 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
+import org.apache.arrow.vector.types.pojo.Field;
 import org.apache.parquet.bytes.BytesUtils;
 import org.apache.parquet.format.ColumnChunk;
 import org.apache.parquet.format.ColumnMetaData;
@@ -90,6 +93,23 @@ record ParquetFooter(Path file, FileMetaData metadata, List<List<SchemaElement>>
       }
     }
     return new ParquetFooter(file, copy, newFields);
+  }
+
+  /** Stores {@code arrowFields} as the Arrow schema, or no schema if a field is missing. */
+  void replaceArrowSchema(List<Field> arrowFields) {
+    List<KeyValue> entries =
+        new ArrayList<>(requireNonNullElse(metadata.getKey_value_metadata(), List.of()));
+    entries.removeIf(entry -> ArrowSchemas.METADATA_KEY.equals(entry.getKey()));
+    if (arrowFields.size() == fields.size()) {
+      // Arrow reads the other entries from the copy in its schema.
+      Map<String, String> copies = new TreeMap<>();
+      entries.forEach(
+          entry -> copies.put(entry.getKey(), requireNonNullElse(entry.getValue(), "")));
+      entries.add(
+          new KeyValue(ArrowSchemas.METADATA_KEY)
+              .setValue(ArrowSchemas.encodeSchema(arrowFields, copies)));
+    }
+    metadata.setKey_value_metadata(entries);
   }
 
   void addRowGroup(RowGroup group) {

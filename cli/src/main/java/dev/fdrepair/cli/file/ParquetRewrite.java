@@ -16,7 +16,11 @@ import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
+import java.util.stream.IntStream;
+import org.apache.arrow.vector.types.pojo.ArrowType.ArrowTypeID;
+import org.apache.arrow.vector.types.pojo.Field;
 import org.apache.parquet.format.ColumnChunk;
 import org.apache.parquet.format.FieldRepetitionType;
 import org.apache.parquet.format.RowGroup;
@@ -41,6 +45,18 @@ public final class ParquetRewrite implements FileFormat {
     List<SchemaElement> getSchemaElements(int column) {
       int field = fieldIndexes.get(column);
       return field < 0 ? List.of() : footer.getSchemaElements(field);
+    }
+
+    long getDurationFactor(int column) {
+      return file.getDurationFactor(fieldIndexes.get(column));
+    }
+
+    /** Returns the column's Arrow field, if the file stores the column as {@code parquetType}. */
+    Optional<Field> findArrowField(int column, Type parquetType) {
+      int field = fieldIndexes.get(column);
+      return field >= 0 && hasType(file.getType(field), parquetType)
+          ? file.findArrowField(field)
+          : Optional.empty();
     }
   }
 
@@ -70,7 +86,13 @@ public final class ParquetRewrite implements FileFormat {
       String name = columnNames.get(column);
       if (storedTypes.contains(List.<SchemaElement>of())) {
         encodedTypes.put(column, ParquetColumnTypes.createStringType(name));
-      } else if (storedTypes.size() > 1 || rewrittenColumns.contains(columns.get(column))) {
+      } else if (storedTypes.size() > 1
+          || sources.stream()
+                  .map(source -> source.getDurationFactor(outputColumn))
+                  .distinct()
+                  .count()
+              > 1
+          || rewrittenColumns.contains(columns.get(column))) {
         encodedTypes.put(
             column, sources.getFirst().file.getColumnTypes(column).getCommonType(name));
       }
@@ -158,8 +180,8 @@ public final class ParquetRewrite implements FileFormat {
       Type type = encodedTypes.get(column);
       if (type != null) {
         if (elements.isEmpty()
-            || !type.equals(
-                ParquetColumnTypes.toNullable(first.file.getType(column), type.getName()))) {
+            || !hasType(first.file.getType(column), type)
+            || first.getDurationFactor(column) != 1) {
           retypedColumns.add(type.getName());
           elements = part.getSchemaElements(partField);
         } else if (elements.getFirst().getRepetition_type() == FieldRepetitionType.REQUIRED) {
@@ -170,7 +192,61 @@ public final class ParquetRewrite implements FileFormat {
       }
       fields.add(elements);
     }
-    return first.footer.createEmptyCopy(fields, retypedColumns);
+    ParquetFooter footer = first.footer.createEmptyCopy(fields, retypedColumns);
+    boolean keepsArrowSchema =
+        retypedColumns.isEmpty()
+            && fields.equals(first.footer.fields())
+            && ParquetFile.haveSameArrowSchema(Lists.transform(sources, Source::file));
+    if (!keepsArrowSchema) {
+      footer.replaceArrowSchema(
+          IntStream.range(0, columnCount)
+              .mapToObj(this::findArrowField)
+              .flatMap(Optional::stream)
+              .toList());
+    }
+    return footer;
+  }
+
+  /** Returns the Arrow field that describes the output's {@code column}. */
+  private Optional<Field> findArrowField(int column) {
+    if (sources.stream().noneMatch(source -> source.file.findArrowSchema().isPresent())) {
+      return Optional.empty();
+    }
+    ParquetFile firstFile = sources.getFirst().file;
+    Type encodedType = encodedTypes.get(column);
+    Type type = encodedType == null ? firstFile.getType(column) : encodedType;
+    List<Field> fields =
+        sources.stream().flatMap(source -> source.findArrowField(column, type).stream()).toList();
+    if (fields.stream()
+            .map(field ->
+                List.of(
+                    field.getType().getTypeID() == ArrowTypeID.Duration,
+                    ArrowSchemas.listNestedDurationUnits(field)))
+            .distinct()
+            .count()
+        > 1) {
+      throw FileErrors.createError(
+          firstFile.getPath(),
+          "the files differ in the durations of the column \"%s\"; write a directory instead"
+              .formatted(type.getName()));
+    }
+    return ArrowSchemas.findFinestField(fields)
+        .map(field -> encodedType == null ? field : toEncodedField(field, column, type.getName()))
+        .or(() -> ArrowSchemas.convertCommonType(type));
+  }
+
+  /** An encoded duration has the finest unit of the whole input, not only that of the sources. */
+  private Field toEncodedField(Field field, int column, String name) {
+    ParquetFile file = sources.getFirst().file;
+    return ArrowSchemas.findDurationExponent(field)
+        .flatMap(_ -> file.getColumnTypes(column).durationExponent())
+        .map(exponent -> ArrowSchemas.createDurationField(name, exponent))
+        .orElseGet(() -> ArrowSchemas.toNullable(field, name));
+  }
+
+  private static boolean hasType(Type storedType, Type type) {
+    return ParquetColumnTypes.toNullable(storedType, type.getName())
+        .equals(ParquetColumnTypes.toNullable(type, type.getName()));
   }
 
   private RowGroup mergeRowGroup(

@@ -1,6 +1,7 @@
 package dev.fdrepair.cli.run;
 
 import dev.fdrepair.cli.file.InputFiles;
+import dev.fdrepair.cli.file.TypedColumns;
 import dev.fdrepair.client.load.LoadRequest;
 import dev.fdrepair.client.load.RowSource;
 import dev.fdrepair.core.ErrorCode;
@@ -23,8 +24,8 @@ public record KeyedInput(InputFiles files, RowSource rows, LoadRequest loadReque
     return new KeyedInput(files, rows, LoadRequest.of(TABLE_NAME, key, List.of()));
   }
 
-  /** Returns the reference table {@code name}, whose rows are numbered. */
-  public static KeyedInput ofReference(String name, InputFiles files) {
+  /** Returns this input's reference table {@code name}, whose rows are numbered. */
+  public KeyedInput createReference(String name, InputFiles referenceFiles) {
     if (name.equals(TABLE_NAME)) {
       throw new FdRepairException(
           ErrorCode.INVALID_INPUT,
@@ -32,9 +33,12 @@ public record KeyedInput(InputFiles files, RowSource rows, LoadRequest loadReque
               + TABLE_NAME
               + "\" is reserved for --input; rename the reference table");
     }
-    var rows = new NumberedRows(files);
+    var referenceRows =
+        new NumberedRows(new ConvertedRows(referenceFiles, new TypedColumns(files)));
     return new KeyedInput(
-        files, rows, LoadRequest.of(name, List.of(rows.getColumnNames().getLast()), List.of()));
+        referenceFiles,
+        referenceRows,
+        LoadRequest.of(name, List.of(referenceRows.getColumnNames().getLast()), List.of()));
   }
 
   public String getTableName() {

@@ -21,6 +21,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.IntStream;
+import org.apache.arrow.vector.types.TimeUnit;
+import org.apache.arrow.vector.types.pojo.ArrowType;
+import org.apache.arrow.vector.types.pojo.Field;
 import org.apache.parquet.bytes.BytesInput;
 import org.apache.parquet.column.Encoding;
 import org.apache.parquet.column.ParquetProperties;
@@ -266,6 +269,64 @@ class ParquetFileTest {
     assertThat(ParquetFooter.readFooter(output).metadata().getKey_value_metadata().toString())
         .contains("kept", "Int64")
         .doesNotContain("Int32");
+  }
+
+  @Test
+  void mergedArrowSchemaDescribesTheCommonTypesAndTheFinestDuration()
+      throws SQLException, IOException {
+    Field zone = Field.nullable("t", new ArrowType.Timestamp(TimeUnit.MICROSECOND, "Asia/Tokyo"));
+    Field millis = Field.nullable("d", new ArrowType.Duration(TimeUnit.MILLISECOND));
+    writeArrowPart(
+        "a.parquet",
+        "5::BIGINT AS d, 1.5::DECIMAL(5, 1) AS v",
+        Field.nullable("d", new ArrowType.Duration(TimeUnit.SECOND)),
+        Field.nullable("v", new ArrowType.Decimal(5, 1, 128)),
+        zone);
+    writeArrowPart(
+        "b.parquet",
+        "5000::BIGINT AS d, 12.345::DECIMAL(7, 3) AS v",
+        millis,
+        Field.nullable("v", new ArrowType.Decimal(7, 3, 128)),
+        zone);
+    Path output = directory.resolve("output.parquet");
+
+    rewriteFiles(directory, output, Set.of());
+
+    ParquetFile merged = ParquetFile.openFile(output);
+    assertThat(ArrowSchemas.parseFields(output, merged.findArrowSchema().orElseThrow()))
+        .containsExactly(millis, Field.nullable("v", new ArrowType.Decimal(7, 3, 128)), zone);
+    assertThat(readWithDuckDb(output)).containsExactly("BIGINT 5000", "BIGINT 5000");
+  }
+
+  private void writeArrowPart(String name, String columns, Field... fields)
+      throws SQLException, IOException {
+    String options =
+        "snappy, KV_METADATA {'ARROW:schema': '%s'}"
+            .formatted(ArrowSchemas.encodeSchema(List.of(fields), Map.of()));
+    Files.move(
+        writeWithDuckDb("SELECT " + columns + ", TIMESTAMPTZ '2026-01-01 00:00:00Z' AS t", options),
+        directory.resolve(name));
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "DOUBLE, 5.00, 5.0",
+    "DOUBLE, 9007199254740993, 9007199254740993",
+    "BIGINT, 10.0, 10",
+    "BIGINT, 007, 7",
+    "BIGINT, 1.5, 1.5",
+    "BIGINT, n/a, n/a",
+    "'DECIMAL(5, 2)', 1.5, 1.50",
+    "BOOLEAN, TRUE, true",
+    "TIME, 08:30, 08:30:00",
+    "VARCHAR, 5.00, 5.00"
+  })
+  void convertsOtherTextOfAValueToThatOfTheColumn(String type, String text, String expected)
+      throws SQLException {
+    Path file = writeWithDuckDb("SELECT NULL::" + type + " AS v", "snappy");
+    var columns = new TypedColumns(new InputFiles(List.of(file), CsvOptions.DEFAULT));
+
+    assertThat(columns.createConverter("V").apply(text)).isEqualTo(expected);
   }
 
   @Test

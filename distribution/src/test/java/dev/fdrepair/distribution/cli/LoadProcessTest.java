@@ -3,6 +3,12 @@ package dev.fdrepair.distribution.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.DriverManager;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.extension.RegisterExtension;
@@ -84,6 +90,30 @@ class LoadProcessTest {
 
     assertThat(CLUSTER.readOutput("export late")).containsExactly("1,Bonn,2026-06-01");
     CLUSTER.runJson("drop late --yes");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"", " --on-nodes"})
+  void refusesAKeyTypeThatSpellsStoredKeysDifferently(String option)
+      throws IOException, SQLException {
+    CLUSTER.writeFile("typed/stored.csv", "id,plan\n1,basic\n");
+    Path feed = CLUSTER.resolvePath("typed");
+    try (Connection duckDb = DriverManager.getConnection("jdbc:duckdb:");
+        Statement statement = duckDb.createStatement()) {
+      for (String type : List.of("DOUBLE", "INTEGER")) {
+        statement.execute(
+            "COPY (SELECT 1::%s AS id, 'gold' AS plan) TO '%s/%s.parquet'"
+                .formatted(type, feed, type));
+      }
+    }
+    CLUSTER.runJson("load typed DIR/typed/stored.csv --key id");
+
+    assertThat(CLUSTER.runCommand(2, "load typed DIR/typed/DOUBLE.parquet" + option).stderr())
+        .contains("'1' in the key column \"id\"", "'1.0'");
+    CLUSTER.runJson("load typed DIR/typed/INTEGER.parquet" + option);
+
+    assertThat(CLUSTER.readOutput("export typed")).containsExactly("1,gold");
+    CLUSTER.runJson("drop typed --yes");
   }
 
   @Test

@@ -70,6 +70,24 @@ class RunProcessTest {
   }
 
   @Test
+  void comparesAReferenceWithParquetNumbersByValue() throws IOException, SQLException {
+    Files.writeString(directory.resolve("rules.fd"), "product -> price from products");
+    Files.writeString(directory.resolve("products.csv"), "product,price\n10,5.00\n11.0,1.50\n");
+    try (Connection duckDb = DriverManager.getConnection("jdbc:duckdb:");
+        Statement statement = duckDb.createStatement()) {
+      statement.execute(
+          "COPY (FROM (VALUES (10, 5::DOUBLE), (11, 2)) t(product, price)) TO '%s/in.parquet'"
+              .formatted(directory));
+    }
+
+    runRepair(
+        "--input DIR/in.parquet --rules DIR/rules.fd --reference products=DIR/products.csv"
+            + " --output DIR/out.csv --nodes 1");
+
+    assertThat(directory.resolve("out.csv")).hasContent("product,price\n10,5.0\n11,1.5\n");
+  }
+
+  @Test
   void keepsTheNamesAndTypesOfParquetFiles() throws IOException, SQLException {
     Files.createDirectory(directory.resolve("in"));
     Files.writeString(directory.resolve("rules.fd"), "plan -> premium, since");

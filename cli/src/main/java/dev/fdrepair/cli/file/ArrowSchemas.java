@@ -1,0 +1,119 @@
+package dev.fdrepair.cli.file;
+
+import static java.util.Objects.requireNonNull;
+
+import java.nio.ByteBuffer;
+import java.nio.file.Path;
+import java.util.Base64;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.stream.Stream;
+import org.apache.arrow.vector.types.FloatingPointPrecision;
+import org.apache.arrow.vector.types.TimeUnit;
+import org.apache.arrow.vector.types.pojo.ArrowType;
+import org.apache.arrow.vector.types.pojo.Field;
+import org.apache.arrow.vector.types.pojo.FieldType;
+import org.apache.arrow.vector.types.pojo.Schema;
+import org.apache.parquet.schema.LogicalTypeAnnotation.DecimalLogicalTypeAnnotation;
+import org.apache.parquet.schema.LogicalTypeAnnotation.StringLogicalTypeAnnotation;
+import org.apache.parquet.schema.LogicalTypeAnnotation.TimestampLogicalTypeAnnotation;
+import org.apache.parquet.schema.PrimitiveType.PrimitiveTypeName;
+import org.apache.parquet.schema.Type;
+
+/**
+ * The schema that Arrow's writers add to a Parquet footer. Its readers trust it over the Parquet
+ * types, and only it has the unit of a duration.
+ */
+final class ArrowSchemas {
+  static final String METADATA_KEY = "ARROW:schema";
+
+  private static final int MAX_DECIMAL128_PRECISION = 38;
+
+  private ArrowSchemas() {}
+
+  static List<Field> parseFields(Path file, String encodedSchema) {
+    try {
+      return Schema.deserializeMessage(ByteBuffer.wrap(Base64.getDecoder().decode(encodedSchema)))
+          .getFields();
+    } catch (RuntimeException _) {
+      throw FileErrors.createError(file, "the metadata " + METADATA_KEY + " cannot be read");
+    }
+  }
+
+  static String encodeSchema(List<Field> fields, Map<String, String> metadata) {
+    return Base64.getEncoder().encodeToString(new Schema(fields, metadata).serializeAsMessage());
+  }
+
+  /** Returns the number of times that a second is divided by 1,000 to give a duration's unit. */
+  static Optional<Integer> findDurationExponent(Field field) {
+    return field.getType() instanceof ArrowType.Duration
+        ? Optional.of(getUnitExponent(field))
+        : Optional.empty();
+  }
+
+  /** Returns the units of the durations in {@code field}, except that of the field itself. */
+  static List<TimeUnit> listNestedDurationUnits(Field field) {
+    return field.getChildren().stream()
+        .flatMap(child ->
+            child.getType() instanceof ArrowType.Duration duration
+                ? Stream.of(duration.getUnit())
+                : listNestedDurationUnits(child).stream())
+        .toList();
+  }
+
+  /** Returns the first of those fields that have the finest time unit. */
+  static Optional<Field> findFinestField(List<Field> fields) {
+    return fields.stream().min(Comparator.comparingInt(field -> -getUnitExponent(field)));
+  }
+
+  static Field createDurationField(String name, int exponent) {
+    return Field.nullable(name, new ArrowType.Duration(TimeUnit.fromFlatbufID((short) exponent)));
+  }
+
+  static Field toNullable(Field field, String name) {
+    return new Field(
+        name,
+        new FieldType(true, field.getType(), field.getDictionary(), field.getMetadata()),
+        field.getChildren());
+  }
+
+  /** Returns the field for one of the types into which {@link ParquetColumnTypes} converts. */
+  static Optional<Field> convertCommonType(Type type) {
+    if (!type.isPrimitive()) {
+      return Optional.empty();
+    }
+    PrimitiveTypeName physicalType = type.asPrimitiveType().getPrimitiveTypeName();
+    ArrowType arrowType =
+        switch (type.getLogicalTypeAnnotation()) {
+          case StringLogicalTypeAnnotation _ -> ArrowType.Utf8.INSTANCE;
+          case DecimalLogicalTypeAnnotation decimal ->
+              new ArrowType.Decimal(
+                  decimal.getPrecision(),
+                  decimal.getScale(),
+                  decimal.getPrecision() <= MAX_DECIMAL128_PRECISION ? 128 : 256);
+          case TimestampLogicalTypeAnnotation timestamp ->
+              new ArrowType.Timestamp(
+                  TimeUnit.valueOf(timestamp.getUnit().name().replaceFirst("S$", "SECOND")),
+                  timestamp.isAdjustedToUTC() ? "UTC" : null);
+          case null ->
+              switch (physicalType) {
+                case INT64 -> new ArrowType.Int(Long.SIZE, true);
+                case DOUBLE -> new ArrowType.FloatingPoint(FloatingPointPrecision.DOUBLE);
+                default -> null;
+              };
+          default -> null;
+        };
+    return Optional.ofNullable(arrowType).map(known -> Field.nullable(type.getName(), known));
+  }
+
+  private static int getUnitExponent(Field field) {
+    return switch (requireNonNull(field.getType())) {
+      case ArrowType.Duration duration -> duration.getUnit().getFlatbufID();
+      case ArrowType.Timestamp timestamp -> timestamp.getUnit().getFlatbufID();
+      case ArrowType.Time time -> time.getUnit().getFlatbufID();
+      default -> 0;
+    };
+  }
+}

@@ -1,0 +1,51 @@
+package dev.fdrepair.cli.run;
+
+import dev.fdrepair.cli.file.TypedColumns;
+import dev.fdrepair.client.load.RowBuilder;
+import dev.fdrepair.client.load.RowSink;
+import dev.fdrepair.client.load.RowSource;
+import dev.fdrepair.core.Value;
+import java.util.List;
+import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
+
+/** The rows of a reference file, with the text that their values have in the input's columns. */
+record ConvertedRows(RowSource source, TypedColumns inputColumns) implements RowSource {
+  @Override
+  public List<String> getColumnNames() {
+    return source.getColumnNames();
+  }
+
+  @Override
+  public int getSplitCount() {
+    return source.getSplitCount();
+  }
+
+  @Override
+  public void readSplit(int split, RowSink sink) {
+    List<UnaryOperator<String>> converters =
+        getColumnNames().stream().map(inputColumns::createConverter).toList();
+    var row = new RowBuilder(converters.size());
+    source.readSplit(
+        split,
+        (buffer, offsets, lengths, position) -> {
+          List<@Nullable Value> cells = RowBuilder.copyCells(buffer, offsets, lengths);
+          for (int column = 0; column < cells.size(); column++) {
+            Value cell = cells.get(column);
+            row.addCell(
+                cell == null ? null : Value.of(converters.get(column).apply(cell.toString())));
+          }
+          row.emitRow(sink, position);
+        });
+  }
+
+  @Override
+  public String describePosition(int split, long position) {
+    return source.describePosition(split, position);
+  }
+
+  @Override
+  public String describeHeader() {
+    return source.describeHeader();
+  }
+}
