@@ -2,7 +2,6 @@ package dev.fdrepair.storage;
 
 import com.google.common.base.Suppliers;
 import com.google.protobuf.Empty;
-import dev.fdrepair.core.Timestamps;
 import dev.fdrepair.core.Value;
 import dev.fdrepair.storage.column.CodedColumn;
 import dev.fdrepair.storage.file.FileKind;
@@ -75,7 +74,9 @@ final class DuplicateResolver {
           ifNewerColumn.isEmpty()
               ? 0
               : compareTimestamps(
-                  timestamps.get().getValue(row), timestamps.get().getValue(otherRow));
+                  builder.getKeyValues(row),
+                  timestamps.get().getValue(row),
+                  timestamps.get().getValue(otherRow));
       if (isWinner(
           builder.getKeyValues(row),
           timeOrder,
@@ -116,6 +117,7 @@ final class DuplicateResolver {
         ifNewerColumn.isEmpty()
             ? 0
             : compareTimestamps(
+                addedSegment.getKey(row).values(),
                 addedSegment.getColumn(ifNewerColumn.getAsInt()).getValue(row),
                 earlierSegment.getColumn(ifNewerColumn.getAsInt()).getValue(earlierRow));
     if (isWinner(
@@ -129,8 +131,9 @@ final class DuplicateResolver {
     }
   }
 
-  private static int compareTimestamps(@Nullable Value first, @Nullable Value second) {
-    return Long.compare(Timestamps.parseTimestamp(first), Timestamps.parseTimestamp(second));
+  private static int compareTimestamps(
+      List<Value> key, @Nullable Value first, @Nullable Value second) {
+    return IfNewerCondition.compareCells(key, first, second, "another input row");
   }
 
   private boolean isWinner(List<Value> key, int timeOrder, long sourceTag, long otherSourceTag) {

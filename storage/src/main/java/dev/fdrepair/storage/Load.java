@@ -1,13 +1,12 @@
 package dev.fdrepair.storage;
 
-import dev.fdrepair.core.Timestamps;
 import dev.fdrepair.core.table.CellOrigin;
 import dev.fdrepair.storage.history.WriteStamp;
 import dev.fdrepair.storage.segment.PrimaryKey;
 import it.unimi.dsi.fastutil.ints.Int2ObjectArrayMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import java.util.BitSet;
-import java.util.OptionalInt;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -16,11 +15,11 @@ import org.jspecify.annotations.Nullable;
  * A staged or committed bulk load. Immutable.
  *
  * @param columns the columns that it writes; the others are NULL in {@code rows}
- * @param ifNewerColumn see {@link LoadOptions}
  */
-record Load(SegmentList rows, BitSet columns, OptionalInt ifNewerColumn) implements Overlay {
+record Load(SegmentList rows, BitSet columns, Optional<IfNewerCondition> condition)
+    implements Overlay {
   Load withCommit(WriteStamp commit) {
-    return new Load(rows.withCommit(commit), columns, ifNewerColumn);
+    return new Load(rows.withCommit(commit), columns, condition);
   }
 
   @Override
@@ -116,11 +115,10 @@ record Load(SegmentList rows, BitSet columns, OptionalInt ifNewerColumn) impleme
    * equal the row's.
    */
   private boolean updateRow(MergedRow row, RowLocation loaded, BitSet changedColumns) {
-    if (ifNewerColumn.isPresent()) {
-      int column = ifNewerColumn.getAsInt();
+    if (condition.isPresent()) {
+      int column = condition.get().column();
       if (!changedColumns.get(column)
-          || Timestamps.parseTimestamp(loaded.getValue(column))
-              <= Timestamps.parseTimestamp(row.getValue(column))) {
+          || !condition.get().isNewer(loaded.getValue(column), row.getValue(column))) {
         return false;
       }
     }

@@ -3,6 +3,7 @@ package dev.fdrepair.storage;
 import dev.fdrepair.core.ErrorCode;
 import dev.fdrepair.core.FdRepairException;
 import dev.fdrepair.core.Schema;
+import dev.fdrepair.core.Value;
 import dev.fdrepair.storage.column.ColumnBuilder;
 import dev.fdrepair.storage.file.ReadScope;
 import dev.fdrepair.storage.history.WriteStamp;
@@ -15,6 +16,7 @@ import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Writes one shard's part of a bulk load as segment files, on one thread at a time.
@@ -94,6 +96,34 @@ public final class LoadWriter implements AutoCloseable {
     if (builder.getRowCount() > 0) {
       writeSegment();
     }
+  }
+
+  /**
+   * Returns the number of keys whose row is not newer than the one in {@code store}, or throws
+   * INVALID_INPUT if the two cannot be ordered. All rows must have been added.
+   */
+  public long countSkippedRows(TableStore store) {
+    if (options.ifNewerColumn().isEmpty()) {
+      return 0;
+    }
+    flushSegment();
+    int column = options.ifNewerColumn().getAsInt();
+    return ReadScope.readVerified(() ->
+        duplicates.getSegments().stream()
+            .mapToLong(rows ->
+                rows.getLiveRows().stream()
+                    .filter(row -> isSkipped(store, rows, row, column))
+                    .count())
+            .sum());
+  }
+
+  private static boolean isSkipped(TableStore store, TableSegment rows, int row, int column) {
+    List<Value> key = rows.segment().getKey(row).values();
+    List<@Nullable Value> stored = store.getRow(key, List.of(column));
+    return stored != null
+        && IfNewerCondition.compareCells(
+                key, rows.getColumn(column).getValue(row), stored.getFirst(), "the stored row")
+            <= 0;
   }
 
   /**

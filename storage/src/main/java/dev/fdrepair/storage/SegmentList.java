@@ -47,7 +47,7 @@ record SegmentList(
   /** Writes and fsyncs the list of a load, and returns its name. */
   static String writeLoad(TableFiles files, List<TableSegment> segments, LoadOptions options) {
     SegmentListMetadata.Builder metadata =
-        encodeSegments(segments).addAllLoadColumns(options.columns());
+        encodeSegments(segments).addAllLoadColumns(options.columns()).setExactOrder(true);
     options.ifNewerColumn().ifPresent(metadata::setIfNewerColumn);
     return files.writeMetadataFile(FileKind.SEGMENT_LIST, metadata.build());
   }

@@ -14,7 +14,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.OptionalInt;
+import java.util.Optional;
 
 /**
  * Opens list files without reading their rows. A segment or a delta that several lists share is
@@ -48,12 +48,12 @@ final class SegmentListReader {
     for (int column : metadata.getLoadColumnsList()) {
       columns.set(Objects.checkIndex(column, files.getSchema().getColumnCount()));
     }
-    OptionalInt ifNewerColumn =
+    Optional<IfNewerCondition> condition =
         metadata.hasIfNewerColumn()
-            ? OptionalInt.of(metadata.getIfNewerColumn())
-            : OptionalInt.empty();
-    var load =
-        new Load(new SegmentList(fileName, WriteStamp.NONE, segments), columns, ifNewerColumn);
+            ? Optional.of(
+                new IfNewerCondition(metadata.getIfNewerColumn(), metadata.getExactOrder()))
+            : Optional.empty();
+    var load = new Load(new SegmentList(fileName, WriteStamp.NONE, segments), columns, condition);
     return commit.position() == 0 ? load : load.withCommit(commit);
   }
 

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.fdrepair.core.ErrorCode;
+import dev.fdrepair.core.Value;
 import dev.fdrepair.core.table.RowBatch;
 import dev.fdrepair.storage.file.FileKind;
 import java.util.ArrayList;
@@ -58,6 +59,59 @@ class LoadWriterTest {
         fixture.writeLoad(new LoadOptions(fixture.allColumns, policy, OptionalInt.of(2)), rows));
 
     assertThat(fixture.scanLiveRows()).containsExactly(createRow("key", expectedTag, "2027-01-19"));
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "1767225600000000001, 1767225600000000002",
+    "2020-01-01T00:00:00Z, 2026-03-01 10:00:00 UTC",
+    "0000-00-00 00:00:00, 1970-01-01",
+    "F/FF, 10/0"
+  })
+  void ifNewerComparesExactlyWithStoredAndWithDuplicateRows(String older, String newer) {
+    fixture.loadRows(List.of(createRow("a", "stored", older), createRow("b", "stored", newer)));
+
+    fixture.commitLoad(
+        fixture.writeLoad(
+            createIfNewerOptions(),
+            List.of(
+                createRow("a", "new", newer),
+                createRow("a", "old", older),
+                createRow("b", "old", older))));
+
+    assertThat(fixture.scanLiveRows())
+        .containsExactly(createRow("a", "new", newer), createRow("b", "stored", newer));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"soon", "1767225600000"})
+  void storedCellWithoutAnOrderFailsTheCheckAndSurvivesALoadThatPassedIt(String stored) {
+    fixture.loadRows(List.of(createRow("a", "stored", "2026-01-02")));
+    try (var writer = new LoadWriter(fixture.files, createIfNewerOptions(), _ -> {})) {
+      StoreFixture.addRow(writer, createRow("a", "loaded", "2026-01-01"), 0);
+      StoreFixture.addRow(writer, createRow("b", "loaded", "2026-01-01"), 1);
+      assertThat(writer.countSkippedRows(fixture.store)).isEqualTo(1);
+
+      fixture.putCell("a", 2, stored);
+
+      assertThatThrownBy(() -> writer.countSkippedRows(fixture.store))
+          .hasMessageContaining("'" + stored + "' of the stored row with the key [a]");
+      fixture.commitLoad(writer.finish());
+    }
+    assertThat(fixture.scanLiveRows()).contains(createRow("a", "stored", stored));
+  }
+
+  @Test
+  void loadOfAnEarlierFormatKeepsItsOrder() {
+    var condition = new IfNewerCondition(0, false);
+
+    assertThat(condition.isNewer(Value.of("1"), Value.of("2026-03-01 10:00:00 UTC"))).isTrue();
+    assertThat(condition.isNewer(Value.of("1767225600000000002"), Value.of("1767225600000000001")))
+        .isFalse();
+  }
+
+  private LoadOptions createIfNewerOptions() {
+    return new LoadOptions(fixture.allColumns, DuplicatePolicy.NEWEST, OptionalInt.of(2));
   }
 
   @Test

@@ -139,6 +139,9 @@ class RandomHistoryTest {
           Stream.concat(key.stream(), Stream.generate(this::drawValue))
               .limit(columns.size())
               .toList();
+      if (ifNewer && !hasOrder(row.get(columns.indexOf(0)))) {
+        continue;
+      }
       rows.add(StoreFixture.toStrings(row));
       winners.merge(
           key,
@@ -168,7 +171,8 @@ class RandomHistoryTest {
     List<String> existing = live.getRow(key);
     if (options.ifNewerColumn().isEmpty()
         || existing == null
-        || parseTime(row.get(columns.indexOf(0))) > parseTime(existing.getFirst())) {
+        || (hasOrder(existing.getFirst())
+            && parseTime(row.get(columns.indexOf(0))) > parseTime(existing.getFirst()))) {
       List<Cell> cells =
           IntStream.range(0, row.size())
               .mapToObj(i -> new Cell(columns.get(i), row.get(i)))
@@ -177,8 +181,13 @@ class RandomHistoryTest {
     }
   }
 
+  /** The empty and the very long values of {@link #drawValue} are no numbers. */
+  private static boolean hasOrder(Object cell) {
+    return cell == null || cell.toString().matches("\\d{1,200}");
+  }
+
   private static int parseTime(Object cell) {
-    return cell == null || cell.toString().isEmpty() ? -1 : Integer.parseInt(cell.toString());
+    return cell == null ? -1 : Integer.parseInt(cell.toString());
   }
 
   private void stagePass() {

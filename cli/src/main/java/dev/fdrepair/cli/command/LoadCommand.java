@@ -73,7 +73,7 @@ final class LoadCommand extends TableCommand {
   @Option(
       names = "--if-newer",
       paramLabel = "COLUMN",
-      description = "Replace a stored row only if this ISO 8601 time or number is greater.")
+      description = "Replace a stored row only if this ISO 8601 time, number or LSN is greater.")
   @Nullable String ifNewerColumn;
 
   @Option(
@@ -104,6 +104,7 @@ final class LoadCommand extends TableCommand {
             table,
             result.rowCount(),
             result.duplicateRowCount(),
+            result.skippedRowCount(),
             result.table().getVersion(),
             (System.nanoTime() - startNanos) / 1e9);
     terminal.printResult(json, formatResult(json));
@@ -194,13 +195,20 @@ final class LoadCommand extends TableCommand {
         load.duplicates() == 0
             ? ""
             : " and dropped " + TerminalText.formatCount(load.duplicates(), "duplicate");
-    return "Loaded %s into %s%s in %s."
+    String skipped =
+        load.skipped() == 0
+            ? ""
+            : " Skipped %s not newer than the stored."
+                .formatted(TerminalText.formatCount(load.skipped(), "row"));
+    return "Loaded %s into %s%s in %s.%s"
         .formatted(
-            TerminalText.formatCount(load.rows() - load.duplicates(), "row"),
+            TerminalText.formatCount(load.rows() - load.duplicates() - load.skipped(), "row"),
             TerminalText.escapeControls(load.table()),
             duplicates,
-            TerminalText.formatSeconds(load.seconds()));
+            TerminalText.formatSeconds(load.seconds()),
+            skipped);
   }
 
-  record LoadJson(String table, long rows, long duplicates, long version, double seconds) {}
+  record LoadJson(
+      String table, long rows, long duplicates, long skipped, long version, double seconds) {}
 }

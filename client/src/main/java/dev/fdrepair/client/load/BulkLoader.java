@@ -61,7 +61,9 @@ public final class BulkLoader {
           new ShardStager(calls, controller, input, progressListener).stageAllShards(plan.build());
       long rowCount = shards.stream().mapToLong(FinishShardResponse::getRowCount).sum();
       long keyCount = shards.stream().mapToLong(FinishShardResponse::getStagedRowCount).sum();
-      return new LoadResult(operation.commit(), rowCount, rowCount - keyCount);
+      long skippedRowCount =
+          shards.stream().mapToLong(FinishShardResponse::getSkippedRowCount).sum();
+      return new LoadResult(operation.commit(), rowCount, rowCount - keyCount, skippedRowCount);
     }
   }
 

@@ -8,5 +8,7 @@ import dev.fdrepair.client.controller.proto.TableDescriptor;
  * @param table the table with its new version
  * @param rowCount the number of rows in the source
  * @param duplicateRowCount the rows that lost to another row of the source with the same key
+ * @param skippedRowCount the other rows that were not newer than their stored row before the commit
  */
-public record LoadResult(TableDescriptor table, long rowCount, long duplicateRowCount) {}
+public record LoadResult(
+    TableDescriptor table, long rowCount, long duplicateRowCount, long skippedRowCount) {}

@@ -7,7 +7,7 @@ import dev.fdrepair.client.table.wire.RowLimits;
 import dev.fdrepair.core.ErrorCode;
 import dev.fdrepair.core.FdRepairException;
 import dev.fdrepair.core.Schema;
-import dev.fdrepair.core.Timestamps;
+import dev.fdrepair.core.SequenceValue;
 import dev.fdrepair.core.Value;
 import java.util.Arrays;
 import java.util.List;
@@ -68,11 +68,15 @@ public final class RowPartitioner {
       int cell = ifNewerCell.getAsInt();
       Value time =
           Value.wrap(Arrays.copyOfRange(buffer, offsets[cell], offsets[cell] + lengths[cell]));
-      if (Timestamps.parseTimestamp(time) == Timestamps.NONE) {
+      if (SequenceValue.tryParse(time).isEmpty()) {
         throw new FdRepairException(
             ErrorCode.INVALID_INPUT,
-            "%s: expected an ISO 8601 time or a number in the --if-newer column \"%s\", but got '%s'"
-                .formatted(location.get(), cellNames.get(cell), time));
+            "%s: expected %s in the --if-newer column \"%s\", but got %s"
+                .formatted(
+                    location.get(),
+                    SequenceValue.SUPPORTED_FORMATS,
+                    cellNames.get(cell),
+                    SequenceValue.quoteCell(time)));
       }
     }
     return checkSize(lengths, location);

@@ -70,12 +70,17 @@ class LoadProcessTest {
     CLUSTER.writeFile("local-date.csv", "id,updated\n1,01/07/2026\n");
     CLUSTER.runJson("load upserts DIR/old.csv --key id");
 
-    CLUSTER.runJson("load upserts DIR/new.csv --if-newer updated");
+    assertThat(
+            CLUSTER.runJson("load upserts DIR/new.csv --if-newer updated").get("skipped").asInt())
+        .isEqualTo(1);
 
     assertThat(CLUSTER.runCommand(2, "load upserts DIR/local-date.csv --if-newer updated").stderr())
         .contains("local-date.csv:2: expected an ISO 8601 time");
     assertThat(CLUSTER.readOutput("export upserts"))
         .containsExactly("1,Ana,Jena,2026-06-01", "2,Tom,Ulm,2026-05-01", "3,,Hof,2026-04-01");
+    CLUSTER.runJson("put upserts id=2 updated=soon");
+    assertThat(CLUSTER.runCommand(2, "load upserts DIR/new.csv --if-newer updated").stderr())
+        .contains("'soon' of the stored row with the key [2]");
   }
 
   @ParameterizedTest

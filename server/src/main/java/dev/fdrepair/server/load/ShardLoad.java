@@ -139,7 +139,8 @@ final class ShardLoad {
             } else {
               checkRowCount(request.getExpectedRowCount());
             }
-            stageFiles(openWriter.finish());
+            long skippedRowCount = openWriter.countSkippedRows(store);
+            stageFiles(openWriter.finish(), skippedRowCount);
           }));
     }
     return LongPoll.awaitResult(context.getScheduler(), outcome, () -> createProgress().build())
@@ -261,7 +262,7 @@ final class ShardLoad {
     }
   }
 
-  private void stageFiles(StagedLoad load) {
+  private void stageFiles(StagedLoad load, long skippedRowCount) {
     // From here on, the shard releases the files.
     unstagedFiles.clear();
     closeWriter();
@@ -269,7 +270,11 @@ final class ShardLoad {
         shard.stageLoad(plan.getId().getTableId(), plan.getId().getOperationId(), load),
         (_, failure) -> {
           if (failure == null) {
-            outcome.complete(createProgress().setStagedRowCount(load.rowCount()).build());
+            outcome.complete(
+                createProgress()
+                    .setStagedRowCount(load.rowCount())
+                    .setSkippedRowCount(skippedRowCount)
+                    .build());
           } else {
             // Staging again is safe whatever the outcome was, and the next attempt detects an
             // abort.

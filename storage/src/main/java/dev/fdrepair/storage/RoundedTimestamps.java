@@ -1,6 +1,7 @@
-package dev.fdrepair.core;
+package dev.fdrepair.storage;
 
 import com.google.common.primitives.Doubles;
+import dev.fdrepair.core.Value;
 import java.time.OffsetDateTime;
 import java.time.format.DateTimeFormatter;
 import java.time.format.DateTimeFormatterBuilder;
@@ -11,12 +12,12 @@ import java.util.Locale;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Maps cells that hold a time onto signed longs, of which the greater is newer. Numbers and
- * timestamps (as seconds since the epoch) are compared with the precision of a double.
+ * The order of the conditional loads in storage files of format versions 1 and 2. A committed load
+ * is evaluated on each read until it is compacted, so it must keep the order under which it
+ * committed. Numbers and timestamps are rounded to doubles, and any other text is the oldest.
  */
-public final class Timestamps {
-  /** The result for a cell that holds no time. It is less than every other result. */
-  public static final long NONE = Long.MIN_VALUE;
+final class RoundedTimestamps {
+  private static final long NONE = Long.MIN_VALUE;
 
   private static final DateTimeFormatter TIMESTAMP_FORMAT =
       new DateTimeFormatterBuilder()
@@ -36,13 +37,13 @@ public final class Timestamps {
           .toFormatter(Locale.ROOT)
           .withResolverStyle(ResolverStyle.STRICT);
 
-  private Timestamps() {}
+  private RoundedTimestamps() {}
 
-  /**
-   * Parses a number, or an ISO 8601 date or timestamp whose default offset is UTC. Returns {@link
-   * #NONE} for NULL and for any other text.
-   */
-  public static long parseTimestamp(@Nullable Value timestamp) {
+  static boolean isNewer(@Nullable Value loaded, @Nullable Value stored) {
+    return parseTimestamp(loaded) > parseTimestamp(stored);
+  }
+
+  private static long parseTimestamp(@Nullable Value timestamp) {
     if (timestamp == null) {
       return NONE;
     }
