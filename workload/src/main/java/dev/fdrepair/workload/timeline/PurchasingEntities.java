@@ -1,5 +1,7 @@
 package dev.fdrepair.workload.timeline;
 
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -39,6 +41,9 @@ final class PurchasingEntities {
       List.of("DE EUR", "CZ CZK", "FR EUR", "PL PLN", "IT EUR", "CH CHF", "SE SEK", "AT EUR");
   private static final List<String> TERMS = List.of("net 30", "net 60", "net 45", "2/10 net 30");
 
+  private static final int INITIAL_COUNT = 26;
+
+  private final Multiset<String> buyerSurnames = HashMultiset.create();
   private final Sampler random;
   private final List<Entity> countries;
   private final List<Entity> commodities;
@@ -191,9 +196,19 @@ final class PurchasingEntities {
         .toList();
   }
 
+  /** A buyer's name is unique, so a surname can occur only once for each initial. */
+  private String drawBuyerSurname() {
+    String surname = random.drawName(3_000);
+    while (buyerSurnames.count(surname) == INITIAL_COUNT) {
+      surname = random.drawName(3_000);
+    }
+    buyerSurnames.add(surname);
+    return surname;
+  }
+
   private Entity createBuyer() {
     return new Entity()
-        .setCell("buyer", random.drawUniqueCode("?. " + random.drawName(3_000)))
+        .setCell("buyer", random.drawUniqueCode("?. " + drawBuyerSurname()))
         .setCell("buyer_phone", random.drawCode("+49 711 555 ####"))
         .setCell("cost_center", drawCostCenter());
   }

@@ -9,6 +9,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -39,6 +40,12 @@ class TimelineTest {
     assertThat(Timeline.generate(name, 1_000, 2, 1).events())
         .isEqualTo(Timeline.generate(name, 1_000, 2, 1).events())
         .isNotEqualTo(Timeline.generate(name, 1_000, 2, 2).events());
+  }
+
+  @Test
+  @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+  void buyerNamesSufficeForALargeTable() {
+    assertThat(new PurchasingEntities(400_000, new Sampler(1)).createOrderLines()).isNotEmpty();
   }
 
   @Test
