@@ -111,6 +111,32 @@ class FalseRuleGuardTest {
         _ -> "pending");
   }
 
+  /** The smaller table has few groups of mistyped keys; in the larger they outnumber the others. */
+  @ParameterizedTest
+  @ValueSource(ints = {10_000, 100_000})
+  void groupsOfMistypedKeysNeitherCountNorHideAFalseRule(int rowCount) {
+    var random = new SplittableRandom(rowCount);
+    var table =
+        new TextTable("area zone carrier", "area -> zone", "area -> carrier")
+            .addRows(
+                rowCount,
+                _ -> {
+                  int area = random.nextInt(40);
+                  boolean isException = area < 15 && random.nextDouble() < 0.3;
+                  String key =
+                      random.nextDouble() < 0.03
+                          ? "X" + (area / 2 * 25 + random.nextInt(25))
+                          : "A" + area;
+                  return key
+                      + " "
+                      + createName(area)
+                      + " "
+                      + createName(isException ? ~area : area);
+                });
+
+    assertThat(findSuspectedRules(table)).singleElement().asString().contains("area -> carrier");
+  }
+
   @Test
   void rowsOfOneEntityCountOnce() {
     var table =

@@ -22,7 +22,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -53,17 +52,20 @@ record BimodalGroup(int ruleIndex, long hash, List<Value> key, Mode first, Mode 
   record Mode(Value value, long rowCount) {}
 
   /**
-   * Returns, by rule index, the bimodal groups of all workers that have the least hashes, in
-   * ascending order of hash. It takes one round. Collective.
+   * Returns, by rule index, the covered bimodal groups of all workers that have the least hashes,
+   * in ascending order of hash. It takes one round. Collective.
    */
   static Map<Integer, List<BimodalGroup>> drawSamples(
-      WorkerContext context, WorkingTable table, Set<Integer> ruleIndexes, List<GroupRows> groups) {
+      WorkerContext context,
+      WorkingTable table,
+      Map<Integer, Coverage> coverages,
+      List<GroupRows> groups) {
     List<List<BimodalGroup>> sliceSamples =
         context
             .scheduler()
             .mapInParallel(
                 Lists.partition(groups, GROUPS_PER_TASK),
-                slice -> sampleSlice(table, ruleIndexes, slice));
+                slice -> sampleSlice(table, coverages, slice));
     return SAMPLE_UNION
         .reduceAll(context.exchange(), selectSample(sliceSamples.stream().flatMap(List::stream)))
         .stream()
@@ -80,17 +82,25 @@ record BimodalGroup(int ruleIndex, long hash, List<Value> key, Mode first, Mode 
         : (SAMPLE_SIZE - 1) * ((double) Long.MAX_VALUE / sample.getLast().hash);
   }
 
+  /** Returns the number of rows that hold either value. */
+  long countRows() {
+    return first.rowCount + second.rowCount;
+  }
+
   Value encodeId() {
     return GroupIds.encodeGroup(ruleIndex, key);
   }
 
   private static List<BimodalGroup> sampleSlice(
-      WorkingTable table, Set<Integer> ruleIndexes, List<GroupRows> groups) {
+      WorkingTable table, Map<Integer, Coverage> coverages, List<GroupRows> groups) {
     List<BimodalGroup> bimodalGroups = new ArrayList<>();
     for (GroupRows group : groups) {
       GroupSummary summary = group.summary();
       for (Rule rule : group.determinant().rules()) {
-        if (ruleIndexes.contains(rule.index()) && summary.isViolated(rule.dependent())) {
+        Coverage coverage = coverages.get(rule.index());
+        if (coverage != null
+            && summary.rowCount() >= coverage.minGroupSize()
+            && summary.isViolated(rule.dependent())) {
           detectModes(table, rule, group, summary.decodeColumn(rule.dependent()).topValues())
               .ifPresent(bimodalGroups::add);
         }

@@ -3,6 +3,7 @@ package dev.fdrepair.repair.check;
 import static java.util.stream.Collectors.joining;
 
 import com.google.common.base.Ascii;
+import com.google.common.collect.Maps;
 import dev.fdrepair.core.Value;
 import dev.fdrepair.core.rules.Rule;
 import dev.fdrepair.core.rules.RuleSet;
@@ -12,8 +13,6 @@ import dev.fdrepair.repair.WorkerContext;
 import dev.fdrepair.repair.count.GroupCounter;
 import dev.fdrepair.repair.count.Violations;
 import dev.fdrepair.repair.table.WorkingTable;
-import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -27,16 +26,16 @@ import java.util.stream.Collectors;
  * the exceptions of a false rule do. So a rule is suspected if, in a large enough share of its
  * groups, independent entities confirm a second and dissimilar value.
  *
- * <p>The guard reads the snapshot before any rewrite, and does not depend on the repair policy. Its
- * three steps cost more and more, and each runs only for the rules that the previous one left:
- * {@link BimodalGroup}, {@link GroupCountEstimator} and {@link ConfirmedGroups}.
+ * <p>The guard reads the snapshot before any rewrite, and does not depend on the repair policy. It
+ * estimates each rule's {@link Coverage} and samples its {@link BimodalGroup}s. Only if those are
+ * significant does it read their rows, to select the {@link ConfirmedGroups}.
  */
 public final class FalseRuleGuard {
   /** The minimum sample: a rule with fewer confirmed groups is never suspected. */
   public static final int MIN_GROUP_COUNT = 10;
 
-  /** The least share of confirmed groups among the groups of several rows; see journal/guard.md. */
-  private static final double MIN_GROUP_SHARE = 0.015;
+  /** The confirmed groups' least share of the covered groups and rows; see journal/guard.md. */
+  private static final double MIN_SHARE = 0.015;
 
   /** The standard deviations by which a second value must exceed what errors would produce. */
   private static final double MIN_Z_SCORE = 3;
@@ -53,13 +52,20 @@ public final class FalseRuleGuard {
    *
    * @param groupsPerSample how many groups of the table each of {@code sample} stands for
    */
-  private record Suspect(List<BimodalGroup> sample, double groupsPerSample) {
-    double estimateCount() {
+  private record Suspect(Coverage coverage, List<BimodalGroup> sample, double groupsPerSample) {
+    Suspect withSample(List<BimodalGroup> remainingGroups) {
+      return new Suspect(coverage, remainingGroups, groupsPerSample);
+    }
+
+    double estimateGroupCount() {
       return sample.size() * groupsPerSample;
     }
 
-    boolean isSignificant(double groupCount) {
-      return sample.size() >= MIN_GROUP_COUNT && estimateCount() >= MIN_GROUP_SHARE * groupCount;
+    boolean isSignificant() {
+      double rowCount = groupsPerSample * sample.stream().mapToLong(BimodalGroup::countRows).sum();
+      return sample.size() >= MIN_GROUP_COUNT
+          && estimateGroupCount() >= MIN_SHARE * coverage.groupCount()
+          && rowCount >= MIN_SHARE * coverage.rowCount();
     }
   }
 
@@ -77,46 +83,39 @@ public final class FalseRuleGuard {
    * @param violations all violations of the table
    */
   public List<String> findSuspectedRules(List<Integer> ruleIndexes, Violations violations) {
-    // The violating groups are a lower bound of the groups of several rows.
-    double[] groupCounts = Arrays.stream(violations.groupCountsByRule()).asDoubleStream().toArray();
     Set<Integer> examinedRules =
         ruleIndexes.stream()
-            .filter(index -> groupCounts[index] >= MIN_GROUP_COUNT && !expectsSeveralValues(index))
+            .filter(index ->
+                violations.groupCountsByRule()[index] >= MIN_GROUP_COUNT
+                    && !expectsSeveralValues(index))
             .collect(Collectors.toSet());
     if (examinedRules.isEmpty()) {
       return List.of();
     }
+    Map<Integer, Coverage> coverages =
+        Coverage.estimateByRule(table, counter, context.exchange(), examinedRules);
     Map<Integer, Suspect> suspects = new TreeMap<>();
-    BimodalGroup.drawSamples(context, table, examinedRules, violations.localGroups())
+    BimodalGroup.drawSamples(context, table, coverages, violations.localGroups())
         .forEach((index, sample) ->
             suspects.put(
                 index,
                 new Suspect(
-                    dropCoincidences(sample), BimodalGroup.estimateCount(sample) / sample.size())));
-    if (!retainSignificant(suspects, groupCounts)) {
+                    Objects.requireNonNull(coverages.get(index)),
+                    dropCoincidences(sample),
+                    BimodalGroup.estimateCount(sample) / sample.size())));
+    suspects.values().removeIf(suspect -> !suspect.isSignificant());
+    if (suspects.isEmpty()) {
       return List.of();
     }
-    double[] estimates =
-        GroupCountEstimator.estimateGroupCounts(
-            table, counter, context.exchange(), suspects.keySet());
-    Arrays.setAll(groupCounts, index -> Math.max(groupCounts[index], estimates[index]));
-    if (!retainSignificant(suspects, groupCounts)) {
-      return List.of();
-    }
-    Map<Integer, List<BimodalGroup>> samples = new TreeMap<>();
-    suspects.forEach((index, suspect) -> samples.put(index, suspect.sample()));
     Map<Integer, List<BimodalGroup>> confirmedGroups =
-        ConfirmedGroups.selectGroups(context, table, samples);
-    List<String> messages = new ArrayList<>();
-    suspects.forEach((index, suspect) -> {
-      var confirmed =
-          new Suspect(
-              Objects.requireNonNull(confirmedGroups.get(index)), suspect.groupsPerSample());
-      if (confirmed.isSignificant(groupCounts[index])) {
-        messages.add(describeRule(index, confirmed, groupCounts[index]));
-      }
-    });
-    return messages;
+        ConfirmedGroups.selectGroups(
+            context, table, Maps.transformValues(suspects, Suspect::sample));
+    suspects.replaceAll(
+        (index, suspect) -> suspect.withSample(Objects.requireNonNull(confirmedGroups.get(index))));
+    return suspects.entrySet().stream()
+        .filter(entry -> entry.getValue().isSignificant())
+        .map(entry -> describeRule(entry.getKey(), entry.getValue()))
+        .toList();
   }
 
   /** Whether the rules name what decides between two values: a reference table or a timestamp. */
@@ -127,14 +126,6 @@ public final class FalseRuleGuard {
             .anyMatch(preference ->
                 preference instanceof RuleSet.PreferLatest
                     && preference.column() == rule.dependent());
-  }
-
-  /** Removes the insignificant suspects, and returns whether any remains. */
-  private static boolean retainSignificant(Map<Integer, Suspect> suspects, double[] groupCounts) {
-    suspects
-        .entrySet()
-        .removeIf(entry -> !entry.getValue().isSignificant(groupCounts[entry.getKey()]));
-    return !suspects.isEmpty();
   }
 
   /**
@@ -153,8 +144,7 @@ public final class FalseRuleGuard {
                   .toList();
           double frequency =
               Math.max(computeFrequency(group, sample), computeFrequency(group, sameFirstValue));
-          long rowCount = group.first().rowCount() + group.second().rowCount();
-          double mean = rowCount * RepairOptions.DEFAULT_MAX_REWRITE_SHARE * frequency;
+          double mean = group.countRows() * RepairOptions.DEFAULT_MAX_REWRITE_SHARE * frequency;
           return group.second().rowCount() - 1 > mean + MIN_Z_SCORE * Math.sqrt(mean);
         })
         .toList();
@@ -167,14 +157,15 @@ public final class FalseRuleGuard {
     return (count - 1.0) / groups.size();
   }
 
-  private String describeRule(int ruleIndex, Suspect suspect, double groupCount) {
+  private String describeRule(int ruleIndex, Suspect suspect) {
+    double groupCount = Math.max(suspect.coverage().groupCount(), suspect.estimateGroupCount());
     Rule rule = context.rules().rules().get(ruleIndex);
     return String.format(
         Locale.ROOT,
         "%s looks false: in about %,.0f of its %,.0f groups of several rows, independent rows confirm a second value (%s)."
             + " If it holds for most rows only, declare it as `%s`. To enforce it, review a dry run and apply it, or pass --max-rewrite-share 1",
         rule.toMessageSubject(),
-        Math.min(groupCount, suspect.estimateCount()),
+        suspect.estimateGroupCount(),
         groupCount,
         suspect.sample().stream()
             .limit(EXAMPLE_COUNT)
