@@ -2,6 +2,7 @@ package dev.fdrepair.repair.decision.cost;
 
 import dev.fdrepair.core.table.RewriteReason;
 import dev.fdrepair.repair.decision.model.CellRepair;
+import dev.fdrepair.repair.decision.model.Conflict;
 import dev.fdrepair.repair.decision.model.RowTimeline;
 import dev.fdrepair.repair.table.Recency;
 
@@ -60,20 +61,27 @@ record HistoryTerm() implements CostTerm {
   }
 
   /**
-   * Charges a repair that starts at a cell that the last pass accepted, although a later write
-   * caused the conflict.
+   * Returns the cost of resolving a conflict in a cell that the last pass accepted, although a
+   * later write caused it. A cell that only follows another repair costs nothing.
    */
-  private double computeUnchangedCellCost(Claim claim) {
-    CellRepair first = claim.repairs().getFirst();
+  private static double computeUnchangedCellCost(Claim claim) {
     RowTimeline timeline = claim.candidate().getRow().getTimeline();
-    if (first.isStale() || timeline.getHistory(first.column()).isNew()) {
-      return 0;
+    double cost = 0;
+    for (int index = 0; index < claim.repairs().size(); index++) {
+      CellRepair repair = claim.repairs().get(index);
+      Conflict conflict = repair.conflict();
+      if (conflict.dispute() == null
+          || repair.isStale()
+          || timeline.getHistory(repair.column()).isNew()) {
+        continue;
+      }
+      if (repair.reason() != RewriteReason.VOTE) {
+        return UNCHANGED_KEY_COST;
+      }
+      if (!timeline.wasConsistent(conflict.group().getDeterminant(), repair.column())) {
+        cost = UNCHANGED_CELL_COST;
+      }
     }
-    if (first.reason() != RewriteReason.VOTE) {
-      return UNCHANGED_KEY_COST;
-    }
-    return timeline.wasConsistent(first.conflict().group().getDeterminant(), first.column())
-        ? 0
-        : UNCHANGED_CELL_COST;
+    return cost;
   }
 }

@@ -115,28 +115,26 @@ final class SourceFormats {
   }
 
   /**
-   * Returns the sources in which an event is significantly rarer than in the others. What more than
-   * half of the sources do is the column's convention, and no deviation.
+   * Returns the sources in which an event is significantly rarer than in the median of the others.
+   * What more than half of the sources do is therefore no deviation.
    */
   private static long findDeviatingSources(int[] valueCounts, int[] eventCounts) {
-    int valueCount = IntStream.of(valueCounts).sum();
-    int eventCount = IntStream.of(eventCounts).sum();
+    double[] shares =
+        IntStream.range(0, valueCounts.length)
+            .filter(source -> valueCounts[source] > 0)
+            .mapToDouble(source -> eventCounts[source] / (valueCounts[source] + 0.1))
+            .sorted()
+            .toArray();
+    // The lower median of the others, given that the tested source is below it.
+    double usualShare = shares.length == 0 ? 0 : shares[shares.length / 2];
     long sourceMask = 0;
-    int consistentCountLead = 0;
     for (int source = 0; source < valueCounts.length; source++) {
-      if (valueCounts[source] > 0) {
-        double otherShare =
-            (eventCount - eventCounts[source]) / (valueCount - valueCounts[source] + 1.0);
-        boolean isConsistent =
-            MIN_CONSISTENCY_RATIO * eventCounts[source] <= otherShare * valueCounts[source];
-        consistentCountLead += isConsistent ? 1 : -1;
-        if (isConsistent
-            && -StrictMath.log1p(-otherShare) * valueCounts[source] > MIN_SIGNIFICANCE) {
-          sourceMask |= 1L << source;
-        }
+      if (MIN_CONSISTENCY_RATIO * eventCounts[source] <= usualShare * valueCounts[source]
+          && -StrictMath.log1p(-usualShare) * valueCounts[source] > MIN_SIGNIFICANCE) {
+        sourceMask |= 1L << source;
       }
     }
-    return consistentCountLead > 0 ? 0 : sourceMask;
+    return sourceMask;
   }
 
   private static int classifyByte(int code) {
