@@ -83,7 +83,7 @@ public final class ChangeLog {
   }
 
   /** Returns the latest change to {@code row}, or {@link #NO_CHANGE}. */
-  int findLatestChange(int row) {
+  public int findLatestChange(int row) {
     return changedRows.get(row) ? latestChangesByRow.get(row) : NO_CHANGE;
   }
 
@@ -120,6 +120,19 @@ public final class ChangeLog {
       change = previousChanges.getInt(change);
     }
     return change;
+  }
+
+  /** Like {@link #findCellChange}, for any of {@code columnSet}. */
+  public int findColumnChange(int rowChange, BitSet columnSet) {
+    int change = rowChange;
+    while (change != NO_CHANGE && !columnSet.get(columns.getInt(change))) {
+      change = previousChanges.getInt(change);
+    }
+    return change;
+  }
+
+  public int getRow(int change) {
+    return rows.getInt(change);
   }
 
   public @Nullable Value getValue(int change) {

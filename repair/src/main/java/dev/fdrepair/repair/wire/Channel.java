@@ -28,6 +28,10 @@ public final class Channel {
   private final MessageWriter broadcastWriter = new MessageWriter();
   private List<ReceivedMessage> receivedMessages = new ArrayList<>();
   private boolean needsNextRound;
+  private @Nullable MessageWriter lastWriter;
+
+  /** The total size of the writers other than {@link #lastWriter}. */
+  private long queuedBytes;
 
   /** The job's account, once this channel has taken part in a round. */
   private @Nullable MemoryAccount jobMemory;
@@ -54,7 +58,17 @@ public final class Channel {
       writer = new MessageWriter(memory);
       writers.put(destination, writer);
     }
+    queuedBytes = getQueuedBytes() - writer.getSize();
+    lastWriter = writer;
     return writer;
+  }
+
+  /**
+   * Returns the size of the next round's messages without the broadcasts, if no writer has been
+   * used after a later call of {@link #getWriter}.
+   */
+  public long getQueuedBytes() {
+    return queuedBytes + (lastWriter == null ? 0 : lastWriter.getSize());
   }
 
   /** Returns the bytes that the next round appends to the message of every destination. */
@@ -86,7 +100,7 @@ public final class Channel {
         (destination, message) -> writeLabeled(label, message, carrier.getWriter(destination)));
     writeLabeled(label, broadcastWriter, carrier.broadcastWriter);
     carrier.needsNextRound |= needsNextRound;
-    writers.clear();
+    clearWriters();
     broadcastWriter.releaseBuffer();
     needsNextRound = false;
   }
@@ -135,6 +149,12 @@ public final class Channel {
     return isRoundRequested;
   }
 
+  private void clearWriters() {
+    writers.clear();
+    lastWriter = null;
+    queuedBytes = 0;
+  }
+
   private static void writeLabeled(byte[] label, MessageWriter message, MessageWriter target) {
     target.writeByteString(label);
     target.writeByteString(message);
@@ -166,7 +186,7 @@ public final class Channel {
           writers[destination].writeByteString(message);
           message.releaseBuffer();
         });
-    channels.forEach(channel -> channel.writers.clear());
+    channels.forEach(Channel::clearWriters);
     var payloads = new byte[workerCount][];
     Arrays.fill(payloads, broadcasts);
     for (int destination = 0; destination < workerCount; destination++) {

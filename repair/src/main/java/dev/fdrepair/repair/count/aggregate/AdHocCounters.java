@@ -72,13 +72,11 @@ final class AdHocCounters {
         (label, counter) -> counter.getChannel().moveMessagesTo(labeledChannel, label.getBytes()));
   }
 
-  /** Returns the new counters of all workers, with their messages. They are shared from now on. */
-  List<LookupCounter> receiveLabeledMessages() {
+  /** Passes their messages to the new counters of all workers, which are shared from now on. */
+  void receiveLabeledMessages() {
     labeledChannel.dispatchMessages(label -> getLabeledCounter(label).getChannel());
-    List<LookupCounter> counters = List.copyOf(newCounters.values());
+    sharedCounters.addAll(newCounters.values());
     newCounters.clear();
-    sharedCounters.addAll(counters);
-    return counters;
   }
 
   /** Returns the number of keys that need a broadcast despite a retained counter. */

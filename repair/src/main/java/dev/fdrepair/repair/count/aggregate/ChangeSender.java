@@ -8,15 +8,18 @@ import dev.fdrepair.repair.table.WorkingTable;
 import dev.fdrepair.repair.wire.ByteSlice;
 import dev.fdrepair.repair.wire.MessageReader;
 import dev.fdrepair.repair.wire.MessageWriter;
+import it.unimi.dsi.fastutil.ints.IntArrays;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongList;
+import java.util.Arrays;
 import java.util.Objects;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Adds up changes to the tallies of variants, and sends them to the resolvers in one message for
- * each key. One thread at a time uses it.
+ * each key. Many rewrites take several rounds. One thread at a time uses it.
  */
 final class ChangeSender {
   static final long NO_ADDRESS = -1;
@@ -24,12 +27,24 @@ final class ChangeSender {
   /** Keeps the pending changes in the CPU cache, and still merges those of a frequent key. */
   private static final int MAX_PENDING_GROUP_COUNT = 1 << 12;
 
+  /** The rewritten rows between two tests of the round's size each get this much of its limit. */
+  private static final int BYTES_PER_ROW = 1 << 10;
+
   private final GroupingChannel channel;
   private final @Nullable RowLocator locator;
   private final @Nullable SplitGroups splitGroups;
   private final LongArrayList addresses = new LongArrayList();
   private final long[] tally;
   private final GroupStore changes;
+  private Consumer<ByteSlice> keyListener = _ -> {};
+
+  // The rewrites of the current call.
+  private int[] rewrittenRows = IntArrays.EMPTY_ARRAY;
+  private int sentRowCount;
+  private int countedVersion;
+
+  /** Whether the current round has had {@link MessageType#MORE_CHANGES}. */
+  private boolean hasReceivedBacklog;
 
   /** Creates a sender for a grouping without split groups, whose rows no search selects. */
   ChangeSender(GroupingChannel channel) {
@@ -75,9 +90,54 @@ final class ChangeSender {
         .findChangedRows(channel.getGrouping().listColumns(), oldVersion);
   }
 
-  /** Sends all rewrites since {@code oldVersion}, and any other queued change. */
+  /** Makes {@code listener} receive the old and the new key of each rewrite. */
+  void setKeyListener(Consumer<ByteSlice> listener) {
+    keyListener = listener;
+  }
+
+  /** Starts to send the rewrites since {@code oldVersion}, and sends any other queued change. */
   void sendRewrites(int oldVersion) {
-    moveRows(findChangedRows(oldVersion), oldVersion, _ -> true);
+    rewrittenRows = findChangedRows(oldVersion);
+    sentRowCount = 0;
+    countedVersion = oldVersion;
+    sendChanges();
+    sendBacklog();
+  }
+
+  /** Is called for {@link MessageType#MORE_CHANGES}. */
+  void handleBacklog() {
+    hasReceivedBacklog = true;
+  }
+
+  /**
+   * Sends further rewrites, and returns whether the next round brings any worker's. The result is
+   * equal on all workers.
+   */
+  boolean finishRound() {
+    sendBacklog();
+    boolean expectsChanges = hasReceivedBacklog;
+    hasReceivedBacklog = false;
+    return expectsChanges;
+  }
+
+  private void sendBacklog() {
+    int sliceSize = Math.clamp(channel.getMaxRoundBytes() / BYTES_PER_ROW, 1, 1 << 16);
+    while (sentRowCount < rewrittenRows.length) {
+      int start = sentRowCount;
+      sentRowCount = Math.min(rewrittenRows.length, start + sliceSize);
+      moveRows(
+          Arrays.copyOfRange(rewrittenRows, start, sentRowCount),
+          countedVersion,
+          key -> {
+            keyListener.accept(key);
+            return true;
+          });
+      if (sentRowCount < rewrittenRows.length && channel.isFull()) {
+        var _ = channel.startBroadcast(MessageType.MORE_CHANGES);
+        return;
+      }
+    }
+    rewrittenRows = IntArrays.EMPTY_ARRAY;
   }
 
   /**
@@ -94,7 +154,7 @@ final class ChangeSender {
     while (cursor.advanceRow()) {
       int latestChange = latestChanges[cursor.getIndex()];
       long weight = format.measureRow(format.getWeightMeasure(), table, cursor.getRow());
-      long address = locator == null ? NO_ADDRESS : locator.moveRow(cursor.getRow());
+      long address = locator == null ? NO_ADDRESS : locator.getRewrittenAddress(latestChange);
       if (cursor.encodeTuple(log.findChangeInVersion(latestChange, oldVersion))
           && filter.test(cursor.getKey())) {
         rowTally[TallyFormat.ROW_COUNT] = -1;

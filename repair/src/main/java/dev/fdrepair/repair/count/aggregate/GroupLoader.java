@@ -23,6 +23,11 @@ interface GroupLoader {
   /** Acts on the messages of a round, and returns whether a later round brings snapshot rows. */
   boolean finishRound();
 
+  /** Whether this worker has requests that it answers in a later round. */
+  default boolean hasBacklog() {
+    return false;
+  }
+
   /**
    * Returns this worker's term of the checksum of all snapshot rows that the counts should have.
    */

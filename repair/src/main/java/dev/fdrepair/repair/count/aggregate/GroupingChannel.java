@@ -13,6 +13,11 @@ import java.util.function.ToLongFunction;
 
 /** The formats of one grouping, and the messages of its counters. One thread at a time uses it. */
 final class GroupingChannel {
+  /** The bulk messages of one grouping and round take one part in this many of the budget. */
+  private static final int ROUNDS_PER_BUDGET = 128;
+
+  private static final int MIN_ROUND_BYTES = 1 << 10;
+
   private final CountContext context;
   private final Grouping grouping;
   private final ToLongFunction<ByteSlice> keyHasher;
@@ -56,6 +61,15 @@ final class GroupingChannel {
 
   Channel getChannel() {
     return channel;
+  }
+
+  /** Returns the size above which a sender keeps its remaining messages for a later round. */
+  long getMaxRoundBytes() {
+    return Math.max(MIN_ROUND_BYTES, context.options().memoryBudgetBytes() / ROUNDS_PER_BUDGET);
+  }
+
+  boolean isFull() {
+    return channel.getQueuedBytes() >= getMaxRoundBytes();
   }
 
   long hashKey(ByteSlice key) {

@@ -53,7 +53,9 @@ enum MessageType {
   /** To the requester of a routed lookup: its request id, a signed row count and a wire value. */
   PARTIAL_ANSWER(14),
   /** To all workers: a key that has too many rows for a routed lookup. */
-  REJECTED_KEY(15);
+  REJECTED_KEY(15),
+  /** To all workers, without fields: the sender has further rewrites for the next round. */
+  MORE_CHANGES(16);
 
   private static final List<MessageType> TYPES = List.of(values());
 
@@ -86,6 +88,7 @@ enum MessageType {
           SPLIT_VALUES,
           PARTIAL_SUMMARY,
           SPLIT_UPDATE,
+          MORE_CHANGES,
           ROUTED_LOOKUP ->
           true;
       case CHANGES,

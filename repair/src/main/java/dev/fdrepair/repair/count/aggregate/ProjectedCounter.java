@@ -80,15 +80,17 @@ final class ProjectedCounter implements LookupCounter {
     return getChannel().hasReceivedMessages() || !receivedRequests.isEmpty() || !hasProjected;
   }
 
-  /** Before the first call, the source must have received the rewrites of the same round. */
+  /** The source must have received the messages of the same round. */
   @Override
   public void receiveMessages() {
     channel.readMessages(this::handleMessage);
-    if (!hasProjected) {
-      source.listStores().forEach(this::projectTuples);
-      sender.sendChanges();
+    if (sender.finishRound() || !hasProjected) {
+      if (!hasProjected && !source.expectsChanges()) {
+        source.listStores().forEach(this::projectTuples);
+        sender.sendChanges();
+        hasProjected = true;
+      }
       getChannel().requestFollowUpRound();
-      hasProjected = true;
       return;
     }
     for (Lookups.Request request : receivedRequests) {
@@ -103,6 +105,7 @@ final class ProjectedCounter implements LookupCounter {
       case CHANGES ->
           sender.readChanges(
               reader, peer, resolver.getStore(), resolver.openGroup(reader.readSlice()));
+      case MORE_CHANGES -> sender.handleBacklog();
       case LOOKUP -> receivedRequests.add(Lookups.Request.readFrom(reader, peer));
       case ANSWER -> lookups.handleAnswer(reader);
       default -> throw type.createUnexpectedError();

@@ -10,6 +10,7 @@ final class Resolver {
   /** Every worker may look up a group with so many rows, so its summary is cached. */
   private static final int MIN_CACHED_ROW_COUNT = 64;
 
+  private final GroupingChannel channel;
   private final GroupStore store;
   private final GroupSummarizer summarizer;
   private final Int2ObjectMap<ByteSlice> cachedSummaries = new Int2ObjectOpenHashMap<>();
@@ -18,6 +19,7 @@ final class Resolver {
   private final BitSet candidateGroups = new BitSet();
 
   Resolver(GroupingChannel channel) {
+    this.channel = channel;
     store = new GroupStore(channel.getTallyFormat(), channel.getContext().slabs());
     summarizer = new GroupSummarizer(channel.getGrouping(), channel.getTallyFormat());
   }
@@ -49,8 +51,11 @@ final class Resolver {
     return summary;
   }
 
-  /** Passes each of the groups {@code [start, end)} that may violate a rule to {@code search}. */
-  void searchGroups(ViolationSearch search, int start, int end) {
+  /**
+   * Passes each of the groups {@code [start, end)} that may violate a rule to {@code search}, until
+   * the round is full. Returns the group at which the next call must start.
+   */
+  int searchGroups(ViolationSearch search, int start, int end) {
     for (int group = candidateGroups.nextSetBit(start);
         group >= 0 && group < end;
         group = candidateGroups.nextSetBit(group + 1)) {
@@ -58,8 +63,11 @@ final class Resolver {
           || !search.examineGroup(
               store, group, summarizer.summarizeGroup(store, group), /* isSplit= */ false)) {
         candidateGroups.clear(group);
+      } else if (channel.isFull()) {
+        return group + 1;
       }
     }
+    return end;
   }
 
   private boolean hasSeveralTuples(int group) {

@@ -140,10 +140,16 @@ final class RoutedCounter implements LookupCounter {
    */
   @Override
   public void receiveMessages() {
-    List<Lookups.Request> earlierRequests = List.copyOf(forwardedRequests);
-    forwardedRequests.clear();
+    int earlierRequestCount = forwardedRequests.size();
     channel.readMessages(this::handleMessage);
-    earlierRequests.forEach(this::sendChangedValues);
+    if (!sender.finishRound()) {
+      List<Lookups.Request> earlierRequests = forwardedRequests.subList(0, earlierRequestCount);
+      earlierRequests.forEach(this::sendChangedValues);
+      earlierRequests.clear();
+    }
+    if (!forwardedRequests.isEmpty()) {
+      getChannel().requestFollowUpRound();
+    }
     sendIndexedValues();
     if (!hasSentEarlierChanges) {
       route.visitChanges(
@@ -159,6 +165,7 @@ final class RoutedCounter implements LookupCounter {
     switch (type) {
       case CHANGES ->
           sender.readChanges(reader, peer, changes, changes.findOrAddGroup(reader.readSlice()));
+      case MORE_CHANGES -> sender.handleBacklog();
       case LOOKUP -> forwardRequest(Lookups.Request.readFrom(reader, peer));
       case ROUTED_LOOKUP -> addRowRequests(reader);
       case PARTIAL_ANSWER -> {
@@ -194,7 +201,6 @@ final class RoutedCounter implements LookupCounter {
       request.forwardTo(writer);
     }
     forwardedRequests.add(request);
-    getChannel().requestFollowUpRound();
   }
 
   private void addRowRequests(MessageReader reader) {

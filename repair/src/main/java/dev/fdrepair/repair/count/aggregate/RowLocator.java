@@ -1,7 +1,5 @@
 package dev.fdrepair.repair.count.aggregate;
 
-import static com.google.common.base.Preconditions.checkState;
-
 import dev.fdrepair.core.table.RowBatch;
 import dev.fdrepair.repair.count.Determinant;
 import dev.fdrepair.repair.count.GroupRows;
@@ -10,6 +8,7 @@ import dev.fdrepair.repair.count.index.CountContext;
 import dev.fdrepair.repair.count.index.KeyIndex;
 import dev.fdrepair.repair.count.index.SegmentTuples;
 import dev.fdrepair.repair.spill.SpillableLongList;
+import dev.fdrepair.repair.table.ChangeLog;
 import dev.fdrepair.repair.table.Snapshot;
 import dev.fdrepair.repair.wire.ByteSlice;
 import dev.fdrepair.repair.wire.MessageReader;
@@ -30,19 +29,18 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Follows addresses to the rows that a search selects, across workers, and collects this worker's.
- * A resolver keeps the address of a row that has left a variant, so the locator counts each row's
- * moves, and ignores an address from before the last. One thread at a time uses it.
+ * A resolver keeps the address of a row that has left a variant, so the locator ignores an address
+ * from before the last rewrite of the row's tuple. One thread at a time uses it.
  */
 final class RowLocator {
-  private static final int BYTES_PER_MOVED_ROW = 16;
-
   /** Grouping all rows of a segment costs about as much as this many scans for one tuple. */
   private static final int MAX_TUPLE_SCAN_COUNT = 32;
 
   private final GroupingChannel channel;
   private final CountContext context;
   private final @Nullable KeyIndex index;
-  private final Int2IntOpenHashMap moveCountsByRow = new Int2IntOpenHashMap();
+  private final ChangeLog changeLog;
+  private final BitSet columns;
 
   /** The stored lists, each of which starts with its length. */
   private final SpillableLongList lists;
@@ -63,20 +61,20 @@ final class RowLocator {
     this.channel = channel;
     this.index = index;
     context = channel.getContext();
+    changeLog = context.table().getChangeLog();
+    columns = channel.getGrouping().listColumns();
     lists = new SpillableLongList(context.slabs());
     selectedGroups = new SelectedGroups(channel);
     previousGroups = new SelectedGroups(channel);
   }
 
-  /** Records that the tuple of {@code row} has changed, and returns the row's new address. */
-  long moveRow(int row) {
-    int moveCount = moveCountsByRow.addTo(row, 1) + 1;
-    if (moveCount == 1 && Integer.bitCount(moveCountsByRow.size()) == 1) {
-      context.slabs().reserveBytes((long) BYTES_PER_MOVED_ROW * moveCountsByRow.size());
-    }
-    checkState(moveCount < RowAddresses.QUALIFIER_LIMIT, "a row was rewritten %s times", moveCount);
+  /** Returns the address of a row whose tuple has been rewritten, given the row's latest change. */
+  long getRewrittenAddress(int rowChange) {
     return RowAddresses.createAddress(
-        context.getWorkerIndex(), RowAddresses.Kind.ROW, moveCount, row);
+        context.getWorkerIndex(),
+        RowAddresses.Kind.CHANGE,
+        0,
+        changeLog.findColumnChange(rowChange, columns));
   }
 
   /** Returns one address for all of {@code addresses}, which are this worker's. */
@@ -131,7 +129,8 @@ final class RowLocator {
   private void resolveAddress(long address, int sender, LongList addresses) {
     int addressIndex = RowAddresses.getIndex(address);
     switch (RowAddresses.getKind(address)) {
-      case ROW -> addRow(addressIndex, RowAddresses.getQualifier(address));
+      case ROW -> addSnapshotRow(addressIndex);
+      case CHANGE -> addRow(changeLog.getRow(addressIndex), addressIndex);
       case LIST -> {
         for (int i = 1; i <= lists.get(addressIndex); i++) {
           addresses.add(lists.get(addressIndex + i));
@@ -143,9 +142,9 @@ final class RowLocator {
           channel.getChannel().requestFollowUpRound();
         }
       }
-      case ENTRY -> getIndex().resolveEntry(address, row -> addRow(row, 0), addresses);
+      case ENTRY -> getIndex().resolveEntry(address, this::addSnapshotRow, addresses);
       case REPRESENTATIVE -> getIndex().resolveRepresentative(address, sender, addresses);
-      case DUPLICATES -> getIndex().resolveDuplicates(address, row -> addRow(row, 0));
+      case DUPLICATES -> getIndex().resolveDuplicates(address, this::addSnapshotRow);
     }
   }
 
@@ -153,8 +152,12 @@ final class RowLocator {
     return Objects.requireNonNull(index);
   }
 
-  private void addRow(int row, int moveCount) {
-    if (moveCountsByRow.get(row) == moveCount) {
+  private void addSnapshotRow(int row) {
+    addRow(row, ChangeLog.NO_CHANGE);
+  }
+
+  private void addRow(int row, int tupleChange) {
+    if (changeLog.findColumnChange(changeLog.findLatestChange(row), columns) == tupleChange) {
       localRows.add(row);
     }
   }
@@ -178,7 +181,7 @@ final class RowLocator {
                         snapshot, batchIndex, channel.getGrouping().listColumns()));
     rows.intStream()
         .filter(batchRow -> !changedRows.get(batchRow))
-        .forEach(batchRow -> addRow(firstRow + batchRow, 0));
+        .forEach(batchRow -> addSnapshotRow(firstRow + batchRow));
   }
 
   private Int2ObjectMap<IntList> groupSegmentRows(int batchIndex) {

@@ -1,5 +1,7 @@
 package dev.fdrepair.repair.count.aggregate;
 
+import com.google.common.collect.Lists;
+import com.google.common.primitives.Longs;
 import dev.fdrepair.repair.count.Determinant;
 import dev.fdrepair.repair.count.GroupKey;
 import dev.fdrepair.repair.count.GroupRows;
@@ -19,8 +21,8 @@ import java.util.List;
  * summaries. One thread adds them, and any thread may then read the list.
  */
 final class SelectedGroups {
-  /** A {@link Group}, and its references in the lists of the result. */
-  private static final int BYTES_PER_GROUP = 40;
+  /** A group's element in the order of the result. */
+  private static final int BYTES_PER_GROUP = Long.BYTES;
 
   private final SlabPool pool;
   private final SummaryFormat summaryFormat;
@@ -83,9 +85,8 @@ final class SelectedGroups {
     long[] order = new long[heads.getSize()];
     Arrays.setAll(order, group -> packInts(getRow(heads.get(group)), group));
     Arrays.sort(order);
-    return Arrays.stream(order)
-        .<GroupRows>mapToObj(element -> new Group(this, determinant, (int) element))
-        .toList();
+    return Lists.transform(
+        Longs.asList(order), element -> new Group(this, determinant, element.intValue()));
   }
 
   /** Ends the reservation of the listed groups. They remain readable. */

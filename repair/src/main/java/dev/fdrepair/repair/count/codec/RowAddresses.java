@@ -10,16 +10,13 @@ import java.util.List;
  * sort by worker.
  */
 public final class RowAddresses {
-  /** The exclusive upper bound of the qualifiers. */
-  public static final int QUALIFIER_LIMIT = 1 << 13;
-
   private static final int KIND_BITS = 3;
   private static final int WORKER_SHIFT = 48;
   private static final List<Kind> KINDS = List.of(Kind.values());
 
   /** What the index refers to. */
   public enum Kind {
-    /** A row, if the qualifier is still the number of times that its tuple has changed. */
+    /** A row, unless the pass has rewritten its tuple. */
     ROW(0),
     /** A list of addresses on the same worker. */
     LIST(1),
@@ -27,12 +24,14 @@ public final class RowAddresses {
     SEGMENT_TUPLE(2),
     /** A variant at its owner. */
     VARIANT(3),
-    /** An entry at its holder. The qualifier of this and the remaining kinds is a partition. */
+    /** An entry at its holder. The qualifier of this and the next two kinds is a partition. */
     ENTRY(4),
     /** The sender's entry of a representative, at the owner that knows its duplicates. */
     REPRESENTATIVE(5),
     /** An entry of duplicate rows at its holder. */
-    DUPLICATES(6);
+    DUPLICATES(6),
+    /** The row of a change in the pass's log, unless a later change has rewritten its tuple. */
+    CHANGE(7);
 
     private final int code;
 
