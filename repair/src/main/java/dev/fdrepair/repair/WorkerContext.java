@@ -58,17 +58,13 @@ public record WorkerContext(
    * Indexes the snapshot for later passes. Collective.
    *
    * @param indexMemory pays for the construction, and then for the heap that the index keeps
-   * @param indexSpace holds what exceeds the heap, for as long as the index is used
-   * @param otherIndexBytes the heap that the indexes of other tables keep
+   * @param indexSpace holds the index, which leaves the heap to other jobs
    */
   public RetainedIndex buildRetainedIndex(
-      CountOptions options,
-      MemoryAccount indexMemory,
-      ScratchSpace indexSpace,
-      long otherIndexBytes) {
+      CountOptions options, MemoryAccount indexMemory, ScratchSpace indexSpace) {
     return planCount(
             new WorkingTable(schema, rules, batches), options, null, indexMemory, indexSpace)
-        .buildRetainedIndex(otherIndexBytes);
+        .buildRetainedIndex();
   }
 
   /** Whether few enough rows have changed since {@code index} was built to keep it. Collective. */

@@ -165,7 +165,7 @@ final class CounterComparison {
       RetainedIndex index =
           indexedBatches == null
               ? null
-              : plannerFactory.apply(createIndexedTable(firstBatch), null).buildRetainedIndex(0);
+              : plannerFactory.apply(createIndexedTable(firstBatch), null).buildRetainedIndex();
       CountPlanner planner = plannerFactory.apply(table, index);
       plans.add(planner.getPlan());
       var counter = new DistributedGroupCounter(planner);

@@ -11,7 +11,7 @@ import java.util.List;
 import java.util.zip.CRC32C;
 
 /**
- * The spilled arrays of a retained index. They stay on the disk for hours, so they have a checksum.
+ * The arrays of a retained index. They stay on the disk for hours, so they have a checksum.
  * Thread-safe.
  */
 final class IndexScratchSpace implements ScratchSpace, AutoCloseable {

@@ -73,8 +73,7 @@ public final class IndexWorker {
             .buildRetainedIndex(
                 CountOptions.createDefault(input.getSeed()),
                 resources.memory(),
-                resources.scratchSpace(),
-                indexes.countStoredHeapBytes());
+                resources.scratchSpace());
     resources.scratchSpace().recordChecksum();
     var share =
         new FixedShare(input.getSeed(), local.job().exchange().getWorkerCount(), local.parts());

@@ -105,13 +105,6 @@ public final class RetainedIndexStore {
         memory.openAccount(MemoryPool.JOBS), new IndexScratchSpace(scratchDirectory.openSpace()));
   }
 
-  /** Returns the heap of the indexes that no job has borrowed. */
-  synchronized long countStoredHeapBytes() {
-    return entriesByTable.values().stream()
-        .mapToLong(stored -> stored.entry.resources().memory().getReservedBytes())
-        .sum();
-  }
-
   /** From now on releases the indexes that are idle, or whose table has been dropped. */
   public void scheduleExpiry() {
     scheduler.schedule(

@@ -1,6 +1,7 @@
 package dev.fdrepair.repair.count.index;
 
 import com.google.common.base.Suppliers;
+import dev.fdrepair.repair.spill.SpillableStore.StoredArray;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
@@ -20,7 +21,7 @@ final class CountedSources {
   private final IndexSpec spec;
   private final long[] fingerprints;
   private final int[] lastSources;
-  private final int @Nullable [] previousSources;
+  private final @Nullable StoredArray previousSources;
   private final Supplier<Long2ObjectOpenHashMap<IntList>> sourcesByFingerprint =
       Suppliers.memoize(this::scanSources);
 
@@ -29,7 +30,7 @@ final class CountedSources {
       IndexSpec spec,
       long[] fingerprints,
       int[] lastSources,
-      int @Nullable [] previousSources) {
+      @Nullable StoredArray previousSources) {
     this.context = context;
     this.spec = spec;
     this.fingerprints = fingerprints;
@@ -60,7 +61,7 @@ final class CountedSources {
       } else {
         for (int source = lastSources[countedIndex];
             source != PartialAggregator.NO_SOURCE;
-            source = previousSources[source]) {
+            source = previousSources.getInt(source)) {
           realSources.add(source);
         }
       }

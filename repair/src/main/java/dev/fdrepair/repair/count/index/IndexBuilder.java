@@ -40,14 +40,10 @@ public final class IndexBuilder {
   /** Returns the index of each of {@code groupings}, which have the same trusts. Collective. */
   public static Map<Grouping, KeyIndex> buildIndexes(
       CountContext context, List<Grouping> groupings) {
-    return buildIndexes(context, groupings, getMaxHeapBytes(context));
-  }
-
-  /** The indexes stay for the whole pass, so they must leave heap for the later phases. */
-  static long getMaxHeapBytes(CountContext context) {
+    // The indexes stay for the whole pass, so they must leave heap for the later phases.
     long budgetBytes = context.options().memoryBudgetBytes();
     boolean isTableLarge = context.maxWorkerRowCount() > budgetBytes / MIN_BUDGET_BYTES_PER_ROW;
-    return isTableLarge ? 0 : budgetBytes / 2;
+    return buildIndexes(context, groupings, isTableLarge ? 0 : budgetBytes / 2);
   }
 
   /** Spills all but {@code maxHeapBytes} of the indexes. */

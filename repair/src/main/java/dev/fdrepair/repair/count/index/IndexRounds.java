@@ -105,7 +105,8 @@ final class IndexRounds {
           new KeyIndex(
               context,
               output,
-              IndexLayout.chooseLayout(output, recordCounts[i], context.getWorkerCount())));
+              IndexLayout.chooseLayout(output, recordCounts[i], context.getWorkerCount()),
+              indexStore));
     }
     context
         .scheduler()

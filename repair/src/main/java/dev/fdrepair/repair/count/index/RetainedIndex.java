@@ -35,10 +35,8 @@ public final class RetainedIndex {
    * Indexes every determinant without a {@code prefer} time, which is a maximum, so that a removed
    * row cannot be subtracted from it, and the {@link SizeIndexes}. The slabs of {@code context}
    * must outlive the result. Collective.
-   *
-   * @param otherIndexBytes the heap that the indexes of other tables keep
    */
-  public static RetainedIndex buildIndex(CountContext context, long otherIndexBytes) {
+  public static RetainedIndex buildIndex(CountContext context) {
     List<Grouping> groupings =
         Stream.concat(
                 Determinant.listDeterminants(context.table().getRuleSet()).stream()
@@ -48,8 +46,7 @@ public final class RetainedIndex {
                 grouping -> !new TallyFormat(context.table().getRuleSet(), grouping).hasRecencies())
             .toList();
     Map<Grouping, KeyIndex> indexes =
-        IndexBuilder.buildIndexes(
-            context, groupings, IndexBuilder.getMaxHeapBytes(context) - otherIndexBytes);
+        IndexBuilder.buildIndexes(context, groupings, /* maxHeapBytes= */ 0);
     indexes.values().stream()
         .map(index -> index.getSpec().representatives())
         .filter(Objects::nonNull)

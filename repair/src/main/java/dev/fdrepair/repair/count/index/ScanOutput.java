@@ -26,7 +26,7 @@ final class ScanOutput {
   private final LongArrayList countedFingerprints = new LongArrayList();
   private final LongArrayList countedTallies = new LongArrayList();
   private final IntArrayList lastCountedSources = new IntArrayList();
-  private final int @Nullable [] previousSources;
+  private int @Nullable [] previousSources;
   private long recordCount;
   private long checksum;
 
@@ -62,13 +62,16 @@ final class ScanOutput {
     return previousSources;
   }
 
-  CountedSources createCountedSources(CountContext context) {
+  /** Moves the links between the counted sources to {@code indexStore}. */
+  CountedSources drainCountedSources(CountContext context, SpillableStore indexStore) {
+    StoredArray links = null;
+    if (previousSources != null) {
+      links = indexStore.storeInts(previousSources, previousSources.length);
+      context.slabs().releaseBytes((long) Integer.BYTES * previousSources.length);
+      previousSources = null;
+    }
     return new CountedSources(
-        context,
-        spec,
-        countedFingerprints.toLongArray(),
-        lastCountedSources.toIntArray(),
-        previousSources);
+        context, spec, countedFingerprints.toLongArray(), lastCountedSources.toIntArray(), links);
   }
 
   /** Sets each of {@code values} to the measure of the real or counted source at the same index. */
