@@ -25,6 +25,7 @@ import picocli.CommandLine.Option;
     description = "Run scheduled passes under writes on three nodes, and measure what grows.")
 public final class AgeingCommand implements Callable<Integer> {
   private static final int NODE_COUNT = 3;
+  private static final int GROUP_COUNT = 100;
   private static final NodeOptions NODE_OPTIONS = NodeOptions.TEMPORARY.withHeapBytes(256 << 20);
 
   @Mixin Terminal terminal = new Terminal();
@@ -63,6 +64,7 @@ public final class AgeingCommand implements Callable<Integer> {
   record Stage(
       Passes passes,
       NodeUsage usage,
+      long heapBytes,
       double rowHistorySeconds,
       int rowHistoryLength,
       double rebuildSeconds,
@@ -81,7 +83,7 @@ public final class AgeingCommand implements Callable<Integer> {
               passes.secondsPerPass() * 1e3,
               passes.cpuSecondsPerPass() * 1e3,
               usage.threadCount(),
-              usage.heapBytes() / 1e6,
+              heapBytes / 1e6,
               usage.fileCount(),
               usage.diskBytes() / 1e6,
               idleUsage.fileCount(),
@@ -101,7 +103,7 @@ public final class AgeingCommand implements Callable<Integer> {
       LocalCluster cluster = LocalCluster.createTemporary(directory, NODE_COUNT);
       cluster.start(NODE_OPTIONS);
       try (var client = FdRepairClient.connect(directory.getPath(), Role.ADMIN)) {
-        var table = new AgeingTable(client);
+        var table = new AgeingTable(client, GROUP_COUNT);
         List<Stage> stages = new ArrayList<>();
         for (int passCount : passCounts) {
           stages.add(measureStage(cluster, client, table, runPasses(cluster, table, passCount)));
@@ -136,6 +138,7 @@ public final class AgeingCommand implements Callable<Integer> {
       throws IOException {
     double rowHistorySeconds = measureSeconds(table::readRowHistory);
     NodeUsage usage = NodeUsage.measureNode(cluster.getNode(0));
+    long heapBytes = NodeUsage.measureHeapBytes(cluster.getNode(0));
     LocalNode emptiedNode = cluster.getNode(1);
     emptiedNode.kill();
     client.getEnvironment().disk().deleteRecursively(emptiedNode.getDataDirectory());
@@ -146,6 +149,7 @@ public final class AgeingCommand implements Callable<Integer> {
     return new Stage(
         passes,
         usage,
+        heapBytes,
         rowHistorySeconds,
         table.readRowHistory(),
         rebuildSeconds,

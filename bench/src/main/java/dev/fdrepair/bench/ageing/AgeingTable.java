@@ -7,8 +7,10 @@ import dev.fdrepair.client.FdRepairClient;
 import dev.fdrepair.client.admin.PassClient;
 import dev.fdrepair.client.admin.proto.Pass;
 import dev.fdrepair.client.admin.proto.PassOptions;
+import dev.fdrepair.client.load.BulkLoader;
 import dev.fdrepair.client.load.LoadRequest;
 import dev.fdrepair.client.table.Key;
+import dev.fdrepair.client.table.Scan;
 import dev.fdrepair.client.table.Table;
 import dev.fdrepair.core.env.Scheduler;
 import dev.fdrepair.testkit.history.ListRowSource;
@@ -17,15 +19,16 @@ import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.SplittableRandom;
+import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 
 /**
- * A small table under a schedule and writes. Its first pass repairs one row in each of the first
- * groups. The writes go to the other groups, so that pass stays fully undoable.
+ * A table under a schedule and writes. Its first pass repairs one row in each of the first groups.
+ * The writes go to the other groups, so that pass stays fully undoable.
  */
 final class AgeingTable {
   private static final String NAME = "ageing";
-  private static final int GROUP_COUNT = 100;
+
   private static final int GROUP_SIZE = 20;
   private static final int INITIALLY_DIRTY_GROUP_COUNT = 20;
   private static final int FIRST_WRITTEN_ROW = INITIALLY_DIRTY_GROUP_COUNT * GROUP_SIZE;
@@ -33,20 +36,24 @@ final class AgeingTable {
   private static final Duration WRITE_INTERVAL = Duration.ofMillis(10);
   private static final int WRITES_PER_PROGRESS_CHECK = 25;
 
+  private final int rowCount;
+  private final BulkLoader loader;
   private final Scheduler scheduler;
   private final PassClient passes;
   private final Table table;
   private final SplittableRandom random = new SplittableRandom(1);
   private int lastPassNumber;
 
-  AgeingTable(FdRepairClient client) {
+  AgeingTable(FdRepairClient client, int groupCount) {
+    rowCount = groupCount * GROUP_SIZE;
+    loader = client.getLoader();
     scheduler = client.getEnvironment().scheduler();
     passes = client.getPassClient();
     var rows =
         new ListRowSource(
             List.of("id", "zip", "city", "note"),
-            IntStream.range(0, GROUP_COUNT * GROUP_SIZE).mapToObj(AgeingTable::createRow).toList());
-    client.getLoader().loadRows(LoadRequest.of(NAME, List.of("id"), List.of()), rows, _ -> {});
+            IntStream.range(0, rowCount).mapToObj(AgeingTable::createRow).toList());
+    loader.loadRows(LoadRequest.of(NAME, List.of("id"), List.of()), rows, _ -> {});
     client.getAdminClient().setRules(NAME, "zip -> city\nprotect zip\n");
     table = client.openTable(NAME);
     lastPassNumber = passes.repairTable(NAME, PassOptions.getDefaultInstance()).getNumber();
@@ -58,9 +65,35 @@ final class AgeingTable {
 
   /** Writes under a schedule until the table has had {@code passCount} passes. */
   void runSchedule(Duration interval, int passCount) {
+    setSchedule(interval);
+    writeWhile(() -> lastPassNumber < passCount);
+    setSchedule(Duration.ZERO);
+  }
+
+  void setSchedule(Duration interval) {
     passes.setSchedule(NAME, interval);
+  }
+
+  /** Loads new notes into up to {@code count} random rows. */
+  void loadNotes(int count) {
+    List<List<String>> rows =
+        random.ints(count, 0, rowCount).distinct().boxed().toList().stream()
+            .map(row -> List.of(row.toString(), Integer.toString(random.nextInt())))
+            .toList();
+    loader.loadRows(
+        LoadRequest.of(NAME, List.of("id"), List.of()),
+        new ListRowSource(List.of("id", "note"), rows),
+        _ -> {});
+  }
+
+  void scanRows() {
+    int scannedCount = table.scan(Scan.ALL).toList().size();
+    checkState(scannedCount == rowCount, "expected %s rows, but got %s", rowCount, scannedCount);
+  }
+
+  void writeWhile(BooleanSupplier condition) {
     long nextWriteNanos = scheduler.getNanoTime();
-    while (lastPassNumber < passCount) {
+    while (condition.getAsBoolean()) {
       for (int i = 0; i < WRITES_PER_PROGRESS_CHECK; i++) {
         writeRandomRow();
         nextWriteNanos += WRITE_INTERVAL.toNanos();
@@ -69,7 +102,6 @@ final class AgeingTable {
       lastPassNumber =
           passes.listPasses(NAME, lastPassNumber).getPassesList().getLast().getNumber();
     }
-    passes.setSchedule(NAME, Duration.ZERO);
   }
 
   /** Summarizes the rewrite counts of the passes that have any. */
@@ -101,7 +133,7 @@ final class AgeingTable {
   }
 
   private void writeRandomRow() {
-    int row = random.nextInt(FIRST_WRITTEN_ROW, GROUP_COUNT * GROUP_SIZE);
+    int row = random.nextInt(FIRST_WRITTEN_ROW, rowCount);
     table.put(
         createKey(row),
         random.nextDouble() < VIOLATING_WRITE_SHARE

@@ -1,6 +1,7 @@
 package dev.fdrepair.bench.job;
 
 import dev.fdrepair.bench.ageing.AgeingCommand;
+import dev.fdrepair.bench.ageing.SoakCommand;
 import dev.fdrepair.bench.engine.EngineBenchmarks;
 import dev.fdrepair.bench.quality.QualityCommand;
 import dev.fdrepair.bench.timeline.TimelineCommand;
@@ -30,6 +31,7 @@ import picocli.CommandLine.Option;
       ContinuousCommand.class,
       LookupCommand.class,
       QualityCommand.class,
+      SoakCommand.class,
       TimelineCommand.class,
       ChurnCommand.class,
       EngineBenchmarks.class
