@@ -3,7 +3,9 @@ package dev.fdrepair.storage.column;
 import dev.fdrepair.core.Value;
 import dev.fdrepair.core.table.ColumnVector;
 import dev.fdrepair.core.table.ValueDecoder;
+import dev.fdrepair.storage.file.ReadBlocks;
 import dev.fdrepair.storage.file.SectionReader;
+import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /** A column that is read directly from its encoded section. Immutable and thread-safe. */
@@ -28,22 +30,25 @@ public final class EncodedColumn implements ColumnVector {
    * steps has a short loop of its own, in which the misses of different columns overlap.
    */
   public static @Nullable Value[] readRow(EncodedColumn[] columns, int row) {
+    var reads = new ReadBlocks[columns.length];
+    Arrays.setAll(reads, i -> columns[i].dictionary.getReads());
     int[] codes = new int[columns.length];
     for (int i = 0; i < columns.length; i++) {
-      codes[i] = columns[i].rowCodes.get(row);
+      codes[i] = columns[i].rowCodes.get(row, reads[i]);
     }
     long[] ranges = new long[columns.length];
     for (int i = 0; i < columns.length; i++) {
-      ranges[i] = columns[i].dictionary.locateEntry(codes[i]);
+      ranges[i] = columns[i].dictionary.locateEntry(codes[i], reads[i]);
     }
     long[] firstWords = new long[columns.length];
     for (int i = 0; i < columns.length; i++) {
-      firstWords[i] = columns[i].dictionary.loadFirstWord(ranges[i]);
+      firstWords[i] = columns[i].dictionary.loadFirstWord(ranges[i], reads[i]);
     }
     @Nullable Value[] values = new Value[columns.length];
     for (int i = 0; i < columns.length; i++) {
       if (codes[i] != NULL_CODE) {
-        values[i] = Value.wrap(columns[i].dictionary.decodeEntry(ranges[i], firstWords[i]));
+        values[i] =
+            Value.wrap(columns[i].dictionary.decodeEntry(ranges[i], firstWords[i], reads[i]));
       }
     }
     return values;
@@ -56,7 +61,7 @@ public final class EncodedColumn implements ColumnVector {
 
   @Override
   public int getCode(int row) {
-    return rowCodes.get(row);
+    return rowCodes.get(row, dictionary.getReads());
   }
 
   @Override

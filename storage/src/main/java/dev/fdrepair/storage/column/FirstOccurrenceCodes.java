@@ -47,8 +47,7 @@ final class FirstOccurrenceCodes implements RowCodes {
   }
 
   @Override
-  public int get(int row) {
-    ReadBlocks reads = repeatBitmap.getReads();
+  public int get(int row, ReadBlocks reads) {
     long word = loadWord(row, reads);
     int repeatCount = countRepeatsBefore(row, word, reads);
     boolean isRepeat = (word & (1L << row)) != 0;
@@ -83,13 +82,19 @@ final class FirstOccurrenceCodes implements RowCodes {
   /** Reads the repeats in a loop of their own, so that the first loop has no branch. */
   @Override
   public void gatherValues(int[] rows, int count, int[] output) {
-    ReadBlocks reads = repeatBitmap.getReads();
     for (int i = 0; i < count; i++) {
       int row = rows[i];
-      long word = loadWord(row, reads);
-      int repeatCount = countRepeatsBefore(row, word, reads);
+      long word = repeatBitmap.readUnrecordedLong(getWordOffset(row));
+      int repeatCount =
+          repeatsBeforeWord.getUnrecorded(row >>> WORD_SHIFT)
+              + Long.bitCount(word & ((1L << row) - 1));
       int repeatMask = -((int) (word >>> row) & 1);
       output[i] = (row + 1 - repeatCount) ^ repeatMask;
+    }
+    ReadBlocks reads = repeatBitmap.getReads();
+    for (int i = 0; i < count && !reads.isFull(); i++) {
+      repeatBitmap.recordWord(getWordOffset(rows[i]), reads);
+      repeatsBeforeWord.recordRead(rows[i] >>> WORD_SHIFT, reads);
     }
     for (int i = 0; i < count; i++) {
       if (output[i] < 0) {
@@ -104,6 +109,10 @@ final class FirstOccurrenceCodes implements RowCodes {
   }
 
   private long loadWord(int row, ReadBlocks reads) {
-    return repeatBitmap.readLong((long) (row >>> WORD_SHIFT) * Long.BYTES, reads);
+    return repeatBitmap.readLong(getWordOffset(row), reads);
+  }
+
+  private static long getWordOffset(int row) {
+    return (long) (row >>> WORD_SHIFT) * Long.BYTES;
   }
 }

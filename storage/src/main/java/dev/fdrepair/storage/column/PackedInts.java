@@ -48,18 +48,16 @@ public final class PackedInts implements RowCodes {
     output.appendLong(0);
   }
 
-  @Override
-  public int get(int index) {
-    return get(index, getReads());
-  }
-
   /** See {@link SectionSlice#getReads}. */
   public ReadBlocks getReads() {
     return words.getReads();
   }
 
+  @Override
   public int get(int index, ReadBlocks reads) {
-    return (int) loadBits(index, reads) & mask;
+    int value = getUnrecorded(index);
+    recordRead(index, reads);
+    return value;
   }
 
   /** Returns the greatest value that an element can have. */
@@ -69,7 +67,23 @@ public final class PackedInts implements RowCodes {
 
   /** Returns the element {@code index} in the low half and its successor in the high half. */
   public long getPair(int index, ReadBlocks reads) {
-    long bits = loadBits(index, reads);
+    long pair = getUnrecordedPair(index);
+    recordRead(index, reads);
+    return pair;
+  }
+
+  /** See {@link SectionSlice#readUnrecordedLong}. */
+  int getUnrecorded(int index) {
+    return (int) loadUnrecordedBits(index) & mask;
+  }
+
+  /** Records the read of the element or the pair at {@code index}. */
+  void recordRead(int index, ReadBlocks reads) {
+    words.recordWord((long) index * bitWidth >>> 3, reads);
+  }
+
+  long getUnrecordedPair(int index) {
+    long bits = loadUnrecordedBits(index);
     return (bits & mask) | (((bits >>> bitWidth) & mask) << Integer.SIZE);
   }
 
@@ -82,7 +96,7 @@ public final class PackedInts implements RowCodes {
       readCount = readPairs(first, count, output);
     }
     for (int i = readCount; i < count; i++) {
-      output[i] = (int) loadUnrecordedBits(first + i) & mask;
+      output[i] = getUnrecorded(first + i);
     }
     long firstByte = (long) first * bitWidth / Byte.SIZE;
     long endByte = Math.ceilDiv((long) (first + count) * bitWidth, Byte.SIZE);
@@ -91,9 +105,12 @@ public final class PackedInts implements RowCodes {
 
   @Override
   public void gatherValues(int[] indexes, int count, int[] output) {
-    ReadBlocks reads = getReads();
     for (int i = 0; i < count; i++) {
-      output[i] = get(indexes[i], reads);
+      output[i] = getUnrecorded(indexes[i]);
+    }
+    ReadBlocks reads = getReads();
+    for (int i = 0; i < count && !reads.isFull(); i++) {
+      recordRead(indexes[i], reads);
     }
   }
 
@@ -117,11 +134,6 @@ public final class PackedInts implements RowCodes {
       output[i + 1] = (int) (bits >>> bitWidth) & mask;
     }
     return end;
-  }
-
-  private long loadBits(int index, ReadBlocks reads) {
-    long bitOffset = (long) index * bitWidth;
-    return words.readLong(bitOffset >>> 3, reads) >>> (bitOffset & 7);
   }
 
   private long loadUnrecordedBits(int index) {

@@ -1,8 +1,10 @@
 package dev.fdrepair.storage.column;
 
+import dev.fdrepair.storage.file.ReadBlocks;
+
 /** The dictionary code of each row of a column. Immutable. */
 interface RowCodes {
-  int get(int row);
+  int get(int row, ReadBlocks reads);
 
   /** Writes the codes of {@code count} rows from {@code first} to the start of {@code output}. */
   void readRange(int first, int count, int[] output);

@@ -85,16 +85,22 @@ final class ValueDictionary {
   }
 
   byte[] decodeEntry(int code) {
-    long range = locateEntry(Objects.checkIndex(code, size));
-    return decodeEntry(range, loadFirstWord(range));
+    ReadBlocks reads = getReads();
+    long range = locateEntry(Objects.checkIndex(code, size), reads);
+    return decodeEntry(range, loadFirstWord(range, reads), reads);
+  }
+
+  /** See {@link SectionSlice#getReads}. */
+  ReadBlocks getReads() {
+    return entryBytes.getReads();
   }
 
   /** Returns the first 8 stored bytes of the entry that {@link #locateEntry} has located. */
-  long loadFirstWord(long range) {
-    return entryBytes.readLong(getOffset(range), entryBytes.getReads());
+  long loadFirstWord(long range, ReadBlocks reads) {
+    return entryBytes.readLong(getOffset(range), reads);
   }
 
-  byte[] decodeEntry(long range, long firstWord) {
+  byte[] decodeEntry(long range, long firstWord, ReadBlocks reads) {
     int length = getCheckedLength(range);
     byte[] stored = new byte[length];
     if (length <= Long.BYTES) {
@@ -102,7 +108,7 @@ final class ValueDictionary {
         stored[i] = (byte) (firstWord >>> (Byte.SIZE * i));
       }
     } else {
-      entryBytes.copyBytes(getOffset(range), stored, length, entryBytes.getReads());
+      entryBytes.copyBytes(getOffset(range), stored, length, reads);
     }
     if (symbols.isEmpty()) {
       return stored;
@@ -118,14 +124,22 @@ final class ValueDictionary {
   }
 
   /** Returns an entry's offset in the high half and its stored length in the low half. */
-  long locateEntry(int code) {
-    return locateEntry(code, entryBytes.getReads());
+  long locateEntry(int code, ReadBlocks reads) {
+    long range = locateUnrecordedEntry(code);
+    recordLocation(code, reads);
+    return range;
   }
 
-  private long locateEntry(int code, ReadBlocks reads) {
+  private void recordLocation(int code, ReadBlocks reads) {
     int block = code >>> BLOCK_SHIFT;
-    long bounds = relativeOffsets.getPair(code + block, reads);
-    int offset = getBlockOffset(block, reads) + (int) bounds;
+    relativeOffsets.recordRead(code + block, reads);
+    blockOffsets.recordWord((long) block * Integer.BYTES, reads);
+  }
+
+  private long locateUnrecordedEntry(int code) {
+    int block = code >>> BLOCK_SHIFT;
+    long bounds = relativeOffsets.getUnrecordedPair(code + block);
+    int offset = blockOffsets.readUnrecordedInt((long) block * Integer.BYTES) + (int) bounds;
     int length = (int) (bounds >>> Integer.SIZE) - (int) bounds;
     return ((long) offset << Integer.SIZE) | length;
   }
@@ -208,7 +222,10 @@ final class ValueDictionary {
     private int locateEntries(int[] codes, int start, int end, ReadBlocks reads) {
       int maxCount = Math.min(CHUNK_ENTRY_COUNT, end - start);
       for (int i = 0; i < maxCount; i++) {
-        ranges[i] = locateEntry(codes[start + i], reads);
+        ranges[i] = locateUnrecordedEntry(codes[start + i]);
+      }
+      for (int i = 0; i < maxCount && !reads.isFull(); i++) {
+        recordLocation(codes[start + i], reads);
       }
       int byteCount = 0;
       int count = 0;
@@ -227,12 +244,15 @@ final class ValueDictionary {
         int target = entryOffsets[i];
         do {
           int secondSource = Math.min(source + Long.BYTES, (int) lastWordOffset);
-          ByteStrings.storeWord(stored, target, entryBytes.readLong(source, reads));
+          ByteStrings.storeWord(stored, target, entryBytes.readUnrecordedLong(source));
           ByteStrings.storeWord(
-              stored, target + Long.BYTES, entryBytes.readLong(secondSource, reads));
+              stored, target + Long.BYTES, entryBytes.readUnrecordedLong(secondSource));
           source += COPY_STEP_BYTES;
           target += COPY_STEP_BYTES;
         } while (target < entryOffsets[i + 1]);
+      }
+      for (int i = 0; i < entryCount && !reads.isFull(); i++) {
+        entryBytes.recordRange(getOffset(ranges[i]), getLength(ranges[i]), reads);
       }
     }
 

@@ -15,16 +15,34 @@ public final class ReadBlocks {
   private static final VarHandle WORDS = MethodHandles.arrayElementVarHandle(long[].class);
   private static final int WORD_SHIFT = 6;
 
+  /** Verifying a block costs less than recording its reads, so a well-filled set becomes full. */
+  private static final int FULL_SHARE_DIVISOR = 8;
+
+  private static final int MIN_FULL_BLOCK_COUNT = 32;
+
+  private final int blockCount;
   private final long[] words;
 
+  /** A lost update only delays {@link #isFull}. */
+  private int addedCount;
+
+  /** If true, the set has every block, whatever {@link #words} says. */
+  private boolean isFull;
+
   ReadBlocks(int blockCount) {
+    this.blockCount = blockCount;
     words = new long[Math.ceilDiv(blockCount, Long.SIZE)];
+    isFull = blockCount == 0;
+  }
+
+  /** Whether the reads that precede this call need no record. */
+  public boolean isFull() {
+    return isFull;
   }
 
   void addBlock(int block) {
-    int index = block >>> WORD_SHIFT;
-    if (index < words.length && (words[index] & (1L << block)) == 0) {
-      addBits(index, 1L << block);
+    if (!isFull && (words[block >>> WORD_SHIFT] & (1L << block)) == 0) {
+      addNewBlock(block);
     }
   }
 
@@ -33,11 +51,18 @@ public final class ReadBlocks {
     for (long word : words) {
       bits |= word;
     }
-    return bits == 0;
+    return bits == 0 && !isFull;
   }
 
   /** Removes each block and then passes it to {@code action}. If that throws, the block stays. */
   void drainBlocks(IntConsumer action) {
+    addedCount = 0;
+    if (isFull) {
+      isFull = false;
+      for (int first = 0; first < blockCount; first += Long.SIZE) {
+        addBits(first >>> WORD_SHIFT, -1L >>> Math.max(0, first + Long.SIZE - blockCount));
+      }
+    }
     for (int index = 0; index < words.length; index++) {
       if (words[index] == 0) {
         continue;
@@ -52,6 +77,14 @@ public final class ReadBlocks {
           addBits(index, bits);
         }
       }
+    }
+  }
+
+  private void addNewBlock(int block) {
+    addBits(block >>> WORD_SHIFT, 1L << block);
+    if (++addedCount
+        >= Math.min(blockCount, Math.max(MIN_FULL_BLOCK_COUNT, blockCount / FULL_SHARE_DIVISOR))) {
+      isFull = true;
     }
   }
 

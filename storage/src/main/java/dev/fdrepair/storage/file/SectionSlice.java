@@ -30,13 +30,13 @@ public final class SectionSlice {
 
   public int readInt(long offset, ReadBlocks reads) {
     int value = bytes.get(LittleEndian.INT, offset);
-    reads.addBlock(getBlock(offset));
+    recordWord(offset, reads);
     return value;
   }
 
   public long readLong(long offset, ReadBlocks reads) {
     long value = bytes.get(LittleEndian.LONG, offset);
-    reads.addBlock(getBlock(offset));
+    recordWord(offset, reads);
     return value;
   }
 
@@ -46,13 +46,26 @@ public final class SectionSlice {
     recordRange(offset, length, reads);
   }
 
-  /** For a sequential loop, which must call {@link #recordRange} before it uses the values. */
+  /**
+   * For a hot loop, in which a record would keep the compiler from hoisting the bounds checks. A
+   * second loop must record the reads before any value is used, unless {@link ReadBlocks#isFull}.
+   */
   public long readUnrecordedLong(long offset) {
     return bytes.get(LittleEndian.LONG, offset);
   }
 
+  /** See {@link #readUnrecordedLong}. */
+  public int readUnrecordedInt(long offset) {
+    return bytes.get(LittleEndian.INT, offset);
+  }
+
+  /** Records the read of an integer of up to 8 bytes. */
+  public void recordWord(long offset, ReadBlocks reads) {
+    reads.addBlock(getBlock(offset));
+  }
+
   public void recordRange(long offset, long length, ReadBlocks reads) {
-    int lastBlock = length > 0 ? getBlock(offset + length - 1) : -1;
+    int lastBlock = length > 0 && !reads.isFull() ? getBlock(offset + length - 1) : -1;
     for (int block = getBlock(offset); block <= lastBlock; block++) {
       reads.addBlock(block);
     }
