@@ -73,8 +73,12 @@ record CellWrites(
     return first.column();
   }
 
+  @Nullable Value getLastValue() {
+    return laterEdits.isEmpty() ? first.value() : laterEdits.getLast().newValue();
+  }
+
   CellWrites withWrite(@Nullable Value value, WriteStamp stamp) {
-    Value oldValue = laterEdits.isEmpty() ? first.value() : laterEdits.getLast().newValue();
+    Value oldValue = getLastValue();
     if (Objects.equals(value, oldValue)) {
       return new CellWrites(first, firstStamp, laterEdits, lastEditPosition, stamp.position());
     }

@@ -2,8 +2,13 @@ package dev.fdrepair.storage;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.fdrepair.core.table.ColumnIndex;
 import dev.fdrepair.storage.file.FileCache;
+import dev.fdrepair.storage.index.HashIndex;
+import dev.fdrepair.storage.segment.Segment;
 import java.lang.ref.WeakReference;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -13,7 +18,10 @@ import org.jspecify.annotations.Nullable;
  * that none of the others has. Thread-safe.
  */
 final class LazyMerge {
+  private record SegmentColumn(Segment segment, int column) {}
+
   private final Overlay overlay;
+  private final Map<SegmentColumn, ColumnIndex> indexes = new ConcurrentHashMap<>();
   private volatile Supplier<@Nullable SegmentList> result = () -> null;
   private volatile boolean isReleased;
   private volatile @Nullable FileCache cache;
@@ -24,6 +32,13 @@ final class LazyMerge {
 
   Overlay getOverlay() {
     return overlay;
+  }
+
+  /** Returns the index of one of the overlay's segments, for the lookups before the merge. */
+  ColumnIndex getIndex(Segment segment, int column) {
+    return indexes.computeIfAbsent(
+        new SegmentColumn(segment, column),
+        _ -> HashIndex.buildInMemory(segment.getColumn(column), segment.getRowCount()));
   }
 
   /** Returns the result if it is available at once, and keeps its temporary files mapped. */
@@ -60,6 +75,7 @@ final class LazyMerge {
    */
   void releaseResult() {
     isReleased = true;
+    indexes.clear();
     result = new WeakReference<>(result.get())::get;
   }
 }

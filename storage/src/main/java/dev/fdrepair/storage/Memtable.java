@@ -3,6 +3,7 @@ package dev.fdrepair.storage;
 import static com.google.common.base.Preconditions.checkState;
 
 import dev.fdrepair.core.Schema;
+import dev.fdrepair.core.Value;
 import dev.fdrepair.storage.file.FileKind;
 import dev.fdrepair.storage.file.FramedFile;
 import dev.fdrepair.storage.history.WriteStamp;
@@ -17,6 +18,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -164,6 +166,20 @@ final class Memtable implements Overlay {
       keys.sort(Comparator.comparingInt(stored -> stored.location().row()));
       keys.forEach(stored -> mergeRow(merger, stored.key(), stored.location()));
     }
+  }
+
+  /**
+   * Calls {@code action} for the keys whose last write of {@code column} has one of {@code values}.
+   */
+  void forEachKeyWithValue(int column, Set<Value> values, Consumer<PrimaryKey> action) {
+    int keyIndex = schema.keyColumns().indexOf(column);
+    getWrites()
+        .forEach((key, writes) -> {
+          Value value = keyIndex >= 0 ? key.values().get(keyIndex) : writes.findLastValue(column);
+          if (value != null && values.contains(value)) {
+            action.accept(key);
+          }
+        });
   }
 
   /** Returns the greatest time of a cell's first write. */

@@ -26,7 +26,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class PatchFormat {
   private static final int OLD_VALUE_COLUMN = 0;
-  private static final int NEW_VALUE_COLUMN = 1;
+  static final int NEW_VALUE_COLUMN = 1;
   private static final int IDS_COLUMN = 2;
   private static final int CAUSE_COLUMN = 3;
   private static final int VOTES_COLUMN = 4;

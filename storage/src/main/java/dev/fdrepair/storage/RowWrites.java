@@ -2,6 +2,7 @@ package dev.fdrepair.storage;
 
 import com.google.common.collect.Lists;
 import dev.fdrepair.core.Schema;
+import dev.fdrepair.core.Value;
 import dev.fdrepair.storage.history.WriteStamp;
 import dev.fdrepair.storage.proto.StoredRowDelta;
 import dev.fdrepair.storage.segment.PrimaryKey;
@@ -72,6 +73,16 @@ record RowWrites(boolean deletesOlderRow, WriteStamp firstPut, List<CellWrites> 
       cell.applyWrites(result, insertsRow && cell.firstStamp().position() == firstPut.position());
     }
     return result;
+  }
+
+  /** Returns null also if {@code column} has no write. */
+  @Nullable Value findLastValue(int column) {
+    for (CellWrites cell : cells) {
+      if (cell.getColumn() == column) {
+        return cell.getLastValue();
+      }
+    }
+    return null;
   }
 
   long estimateHeapBytes() {

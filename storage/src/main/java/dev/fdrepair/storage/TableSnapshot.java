@@ -21,6 +21,7 @@ import java.util.BitSet;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
@@ -109,6 +110,16 @@ public final class TableSnapshot {
    */
   public List<RowBatch> getBatches() {
     return List.copyOf(getSegments());
+  }
+
+  /**
+   * Returns at least the rows that have one of {@code values} in {@code column}, if {@link
+   * #getBatches} would have to merge a large overlay and the rows are few. They have only their
+   * keys and {@code readColumns}.
+   */
+  public Optional<List<RowBatch>> findUnmergedRows(
+      int column, Set<Value> values, BitSet readColumns) {
+    return UnmergedLookup.findRows(files, layers, column, values, readColumns);
   }
 
   /**

@@ -22,6 +22,7 @@ import java.util.stream.IntStream;
 /** Compares everything that a scan of a snapshot can read with a {@link TableModel}. */
 record SnapshotChecker(StoreFixture fixture, TableModel expected, SplittableRandom random) {
   void checkSnapshot(TableSnapshot snapshot) {
+    checkUnmergedLookups(snapshot);
     // Selected first, so that it cannot reuse the merges of the whole snapshot.
     TableSnapshot selection = snapshot.selectSegments(0.4, fixture.position % 2 == 0);
     List<RowRange> offeredRanges = selection.listDurableRanges();
@@ -42,6 +43,26 @@ record SnapshotChecker(StoreFixture fixture, TableModel expected, SplittableRand
           .isTrue();
     }
     assertThat(keys).hasSize(expected.rows.size());
+  }
+
+  private void checkUnmergedLookups(TableSnapshot snapshot) {
+    List<List<String>> rows = expected.rows.keySet().stream().map(expected::getRow).toList();
+    var allColumns = new BitSet();
+    allColumns.set(0, fixture.allColumns.size());
+    for (int column : rows.isEmpty() ? List.<Integer>of() : fixture.allColumns) {
+      String value = rows.get((int) (fixture.position + column) % rows.size()).get(column);
+      if (value == null) {
+        continue;
+      }
+      snapshot
+          .findUnmergedRows(column, Set.of(Value.of(value)), allColumns)
+          .ifPresent(batches ->
+              assertThat(fixture.scanRows(batches))
+                  .doesNotHaveDuplicates()
+                  .isSubsetOf(rows)
+                  .containsAll(
+                      rows.stream().filter(row -> value.equals(row.get(column))).toList()));
+    }
   }
 
   /** Returns the keys of the snapshot's batches. */

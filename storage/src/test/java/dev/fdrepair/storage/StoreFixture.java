@@ -188,7 +188,11 @@ final class StoreFixture implements StoreHost {
   }
 
   List<List<String>> scanRows(TableSnapshot snapshot) {
-    return snapshot.getBatches().stream()
+    return scanRows(snapshot.getBatches());
+  }
+
+  List<List<String>> scanRows(List<RowBatch> batches) {
+    return batches.stream()
         .flatMap(batch -> streamLiveRows(batch).mapToObj(row -> readRow(batch, row)))
         .toList();
   }

@@ -7,12 +7,15 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
 import dev.fdrepair.core.ErrorCode;
+import dev.fdrepair.core.Value;
 import dev.fdrepair.core.table.CellHistory;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Collections;
 import java.util.List;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
@@ -284,5 +287,35 @@ class TableStoreTest {
     long passId = fixture.addMarker();
     fixture.stagePatch(passId, CITY, "New York");
     return passId;
+  }
+
+  @Test
+  void lookupReadsThroughALargeLoadAndAPatchWithoutMergingThem() {
+    var table = new StoreFixture();
+    table.loadRows(
+        IntStream.range(0, 40).mapToObj(id -> createRow("k" + id, "z" + id, "old")).toList());
+    long passId = table.addMarker();
+    table.stagePatch(passId, 2, "repaired");
+    table.commitOperation(passId);
+    table.loadRows(
+        IntStream.range(20, 60).mapToObj(id -> createRow("k" + id, "z" + id % 20, "new")).toList());
+    table.putCell("k7", 1, "z3");
+    table.store.deleteRow(createKey("k43"));
+    TableSnapshot snapshot = table.store.openLive();
+    long unmergedRowCount = snapshot.estimateRowCount();
+    var columns = new BitSet();
+    columns.set(1, 3);
+
+    assertThat(
+            table.scanRows(
+                snapshot.findUnmergedRows(1, Set.of(Value.of("z3")), columns).orElseThrow()))
+        .containsExactlyInAnyOrder(
+            createRow("k3", "z3", "repaired"),
+            createRow("k7", "z3", "repaired"),
+            createRow("k23", "z3", "new"));
+    assertThat(snapshot.estimateRowCount())
+        .isEqualTo(unmergedRowCount)
+        .isGreaterThan(snapshot.getRowCount());
+    assertThat(snapshot.findUnmergedRows(1, Set.of(Value.of("z3")), columns)).isEmpty();
   }
 }

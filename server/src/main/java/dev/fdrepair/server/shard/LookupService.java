@@ -61,17 +61,17 @@ final class LookupService {
             table -> {
               long version = table.store().getVersion();
               TableSnapshot snapshot = table.store().openLive();
-              return () ->
-                  readRows(snapshot.getBatches(), table.getSchema(), scan, version, memory);
+              return () -> readRows(snapshot, table.getSchema(), scan, version, memory);
             });
   }
 
   private static Optional<ShardRows> readRows(
-      List<RowBatch> batches, Schema schema, ScanRequest scan, long version, MemoryAccount memory) {
+      TableSnapshot snapshot, Schema schema, ScanRequest scan, long version, MemoryAccount memory) {
     RowFilter filter = RowFilter.compile(scan.getFilter(), schema);
     List<RowBatch> matchingBatches = new ArrayList<>();
     int rowCount = 0;
-    for (RowBatch batch : batches) {
+    for (RowBatch batch :
+        SnapshotScanner.findUnmergedRows(snapshot, schema, scan).orElseGet(snapshot::getBatches)) {
       BitSet rows = filter.findCandidateRows(batch);
       if (rows == null && batch.getRowCount() <= MAX_UNINDEXED_ROW_COUNT) {
         rows = filter.findMatchingRows(batch);

@@ -1,5 +1,6 @@
 package dev.fdrepair.server.shard;
 
+import com.google.common.collect.Sets;
 import com.google.protobuf.ByteString;
 import dev.fdrepair.client.table.proto.FilterExpression;
 import dev.fdrepair.client.table.proto.FilterExpression.Operator;
@@ -9,10 +10,17 @@ import dev.fdrepair.core.Value;
 import dev.fdrepair.core.table.ColumnIndex;
 import dev.fdrepair.core.table.ColumnVector;
 import dev.fdrepair.core.table.RowBatch;
+import dev.fdrepair.storage.TableSnapshot;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -37,6 +45,24 @@ public sealed interface RowFilter {
     rows.andNot(batch.getDeletedRows());
     retainMatchingRows(batch, rows);
     return rows;
+  }
+
+  /** Returns, for some columns, a superset of the values that a matching row can have. */
+  default Map<Integer, Set<Value>> findPossibleValues() {
+    return Map.of();
+  }
+
+  /**
+   * Returns batches with at least the matching rows, in {@code columns} and those of the filter, if
+   * a selective equality spares the wait for a merge. They are in memory, and need no pin.
+   */
+  default Optional<List<RowBatch>> findUnmergedRows(TableSnapshot snapshot, List<Integer> columns) {
+    var readColumns = new BitSet();
+    Stream.concat(streamColumns(), columns.stream()).forEach(readColumns::set);
+    return findPossibleValues().entrySet().stream()
+        .flatMap(entry ->
+            snapshot.findUnmergedRows(entry.getKey(), entry.getValue(), readColumns).stream())
+        .findFirst();
   }
 
   /** Returns the columns that the filter tests, possibly with repetitions. */
@@ -122,15 +148,21 @@ public sealed interface RowFilter {
   /** A term that only some listed values match, so that the column's index finds its rows. */
   final class EqualityTerm implements RowFilter {
     private final Term term;
+    private final Set<Value> values;
     private final int[] valueHashes;
 
     private EqualityTerm(Term term, List<ByteString> values) {
       this.term = term;
-      valueHashes =
+      this.values =
           values.stream()
-              .mapToInt(value -> ColumnIndex.hashValue(Value.wrap(value.toByteArray())))
-              .distinct()
-              .toArray();
+              .map(value -> Value.wrap(value.toByteArray()))
+              .collect(Collectors.toUnmodifiableSet());
+      valueHashes = this.values.stream().mapToInt(ColumnIndex::hashValue).distinct().toArray();
+    }
+
+    @Override
+    public Map<Integer, Set<Value>> findPossibleValues() {
+      return Map.of(term.column(), values);
     }
 
     @Override
@@ -163,6 +195,20 @@ public sealed interface RowFilter {
   /** Matches the rows that every operand matches. */
   record Conjunction(List<RowFilter> operands) implements RowFilter {
     @Override
+    public Map<Integer, Set<Value>> findPossibleValues() {
+      Map<Integer, Set<Value>> valuesByColumn = new TreeMap<>();
+      operands.forEach(operand ->
+          operand
+              .findPossibleValues()
+              .forEach((column, values) ->
+                  valuesByColumn.merge(
+                      column,
+                      values,
+                      (first, second) -> Set.copyOf(Sets.intersection(first, second)))));
+      return valuesByColumn;
+    }
+
+    @Override
     public @Nullable BitSet findCandidateRows(RowBatch batch) {
       return operands.stream()
           .flatMap(operand -> Stream.ofNullable(operand.findCandidateRows(batch)))
@@ -188,6 +234,18 @@ public sealed interface RowFilter {
 
   /** Matches the rows that at least one operand matches. */
   record Disjunction(List<RowFilter> operands) implements RowFilter {
+    @Override
+    public Map<Integer, Set<Value>> findPossibleValues() {
+      List<Map<Integer, Set<Value>>> alternatives =
+          operands.stream().map(RowFilter::findPossibleValues).toList();
+      Map<Integer, Set<Value>> valuesByColumn = new TreeMap<>();
+      alternatives.forEach(alternative ->
+          alternative.forEach((column, values) ->
+              valuesByColumn.computeIfAbsent(column, _ -> new HashSet<>()).addAll(values)));
+      alternatives.forEach(alternative -> valuesByColumn.keySet().retainAll(alternative.keySet()));
+      return valuesByColumn;
+    }
+
     @Override
     public @Nullable BitSet findCandidateRows(RowBatch batch) {
       var rows = new BitSet();

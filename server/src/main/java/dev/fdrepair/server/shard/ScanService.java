@@ -7,18 +7,23 @@ import dev.fdrepair.client.table.proto.ScanRequest;
 import dev.fdrepair.client.table.wire.RowMethods;
 import dev.fdrepair.core.ErrorCode;
 import dev.fdrepair.core.FdRepairException;
+import dev.fdrepair.core.Schema;
 import dev.fdrepair.core.env.Environment;
 import dev.fdrepair.core.env.Scheduler;
 import dev.fdrepair.core.memory.MemoryAccount;
 import dev.fdrepair.core.memory.MemoryPool;
+import dev.fdrepair.core.table.RowBatch;
 import dev.fdrepair.rpc.Dispatcher;
 import dev.fdrepair.storage.TableSnapshot;
 import dev.fdrepair.storage.file.FileCache;
 import java.time.Duration;
 import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Optional;
 import java.util.SequencedMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntFunction;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -42,6 +47,8 @@ final class ScanService {
   private static final Duration EVICTION_TIMEOUT = Duration.ofSeconds(5);
 
   private static final Duration IDLE_TIMEOUT = Duration.ofMinutes(30);
+
+  private static final FileCache.Pin NO_PIN = () -> {};
 
   private final Environment environment;
   private final int nodeId;
@@ -84,19 +91,27 @@ final class ScanService {
               request.getView().hasBeforeOperationId() || request.getView().hasAfterOperationId();
           long writeCount = isImmutable ? 0 : table.multiRowWriteCount().get();
           return () -> {
-            var scanner = new SnapshotScanner(snapshot.getBatches(), table.getSchema(), request);
-            return readFirstPage(new Cursor(replica, scanner, writeCount), snapshot, request);
+            Schema schema = table.getSchema();
+            Optional<List<RowBatch>> unmergedRows =
+                SnapshotScanner.findUnmergedRows(snapshot, schema, request);
+            var scanner =
+                new SnapshotScanner(unmergedRows.orElseGet(snapshot::getBatches), schema, request);
+            return readFirstPage(
+                new Cursor(replica, scanner, writeCount),
+                unmergedRows.isPresent() ? () -> NO_PIN : snapshot::pinFiles,
+                request);
           };
         });
   }
 
-  private ScanPage readFirstPage(Cursor cursor, TableSnapshot snapshot, ScanRequest request) {
+  private ScanPage readFirstPage(
+      Cursor cursor, Supplier<FileCache.Pin> pinner, ScanRequest request) {
     ScanPage page = cursor.readPage(0);
     cursor.retainedPageBytes = page.getSerializedSize();
     if (page.hasNextPage()) {
       admitCursor(
           cursor,
-          snapshot,
+          pinner,
           CURSOR_OVERHEAD_BYTES
               + RequestMemory.estimateHeapBytes(request)
               + page.getSerializedSize());
@@ -105,7 +120,8 @@ final class ScanService {
   }
 
   /** Evicts idle cursors until {@code byteCount} fits, so abandoned scans block nobody. */
-  private synchronized void admitCursor(Cursor cursor, TableSnapshot snapshot, long byteCount) {
+  private synchronized void admitCursor(
+      Cursor cursor, Supplier<FileCache.Pin> pinner, long byteCount) {
 
     while (!cursors.isEmpty() && cursorMemory.getReservedBytes() + byteCount > maxCursorBytes) {
       Cursor oldest = cursors.sequencedValues().getFirst();
@@ -119,7 +135,7 @@ final class ScanService {
       removeCursor(oldest.id);
     }
     cursor.memory.forceReserveBytes(byteCount);
-    cursor.pin = snapshot.pinFiles();
+    cursor.pin = pinner.get();
     retainCursor(cursor);
   }
 
@@ -175,7 +191,7 @@ final class ScanService {
     private final SnapshotScanner scanner;
     private final long multiRowWriteCount;
     private Scheduler.Timer idleTimer = () -> {};
-    private FileCache.Pin pin = () -> {};
+    private FileCache.Pin pin = NO_PIN;
     private long lastUseNanos;
     private long retainedPageBytes;
     private int pageBytes = FIRST_PAGE_BYTES;

@@ -7,10 +7,12 @@ import dev.fdrepair.client.table.proto.ScanRequest;
 import dev.fdrepair.core.Schema;
 import dev.fdrepair.core.table.ColumnVector;
 import dev.fdrepair.core.table.RowBatch;
+import dev.fdrepair.storage.TableSnapshot;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -52,6 +54,14 @@ final class SnapshotScanner {
     this.columns = request.getColumnsList();
     this.vectors = new ColumnVector[columns.size()];
     this.remainingLimit = request.getLimit();
+  }
+
+  /** See {@link RowFilter#findUnmergedRows}. */
+  static Optional<List<RowBatch>> findUnmergedRows(
+      TableSnapshot snapshot, Schema schema, ScanRequest request) {
+    ColumnIndexes.checkColumns(schema, request.getColumnsList());
+    return RowFilter.compile(request.getFilter(), schema)
+        .findUnmergedRows(snapshot, request.getColumnsList());
   }
 
   /**

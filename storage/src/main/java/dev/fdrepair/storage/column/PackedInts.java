@@ -79,7 +79,7 @@ public final class PackedInts implements RowCodes {
 
   /** Records the read of the element or the pair at {@code index}. */
   void recordRead(int index, ReadBlocks reads) {
-    words.recordWord((long) index * bitWidth >>> 3, reads);
+    words.recordWord(((long) index * bitWidth) >>> 3, reads);
   }
 
   long getUnrecordedPair(int index) {
