@@ -19,7 +19,8 @@ or more rows and a tenth of the rows, among the groups of several rows.
 | True, on liquor sales, well production and complaints | 0 to 0.9% |
 | `zip -> city`: food stores, addresses, rental listings, electric vehicles | 2.4%, 2.3%, 4.3%, 9.8% |
 | `zip -> city` on liquor sales, where the second cities look like errors | 1.7%, in 8 groups |
-| `city -> state`, `quad -> county`, `flight -> destination` | 3 to 20% |
+| `city -> state`, `quad -> county`, `flight -> destination` | 1 to 20% |
+| False rules whose exceptions are single rows, such as `phone -> name` | under 1% |
 
 The first guess was a threshold of 5%, which misses most real address tables. 1.5% is the geometric
 mean of 0.9% and 2.4%. It is below the rate of shared keys and copied records in the test tables (1.3 and 2.9%), so
