@@ -47,7 +47,7 @@ public final class Value implements Comparable<Value> {
 
   @Override
   public boolean equals(@Nullable Object other) {
-    return other instanceof Value value && Arrays.equals(bytes, value.bytes);
+    return this == other || (other instanceof Value value && Arrays.equals(bytes, value.bytes));
   }
 
   @Override

@@ -206,7 +206,9 @@ record DecisionWriter(
     if (repair.time() != Recency.NONE) {
       return rules.prefersNewest(repair.column())
           ? "newest value under a prefer directive"
-          : "a client's edit is newer";
+          : Recency.toEditTime(repair.time()) != 0
+              ? "a client's edit is newer"
+              : "a load has replaced the old value";
     }
     if (decision.isTie()) {
       return "tie, broken by row order";

@@ -156,8 +156,7 @@ record UnambiguousRepairPhase(
         group = new Group(determinant, counted.key(), counted.summary());
         row.addGroup(group);
       }
-      Value value = cells.getValue(entry);
-      row.cacheValue(column, value);
+      Value value = row.getValue(column);
       Support own = group.getCountedSupport(column, value).withSource(row.getSourceMask());
       if (row.getTimeline().hasNewLoadedValue(determinant, column)) {
         own = own.asLoadedChange();

@@ -1,6 +1,5 @@
 package dev.fdrepair.repair.decision.model;
 
-import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import com.google.common.primitives.Ints;
 import dev.fdrepair.core.Value;
@@ -14,7 +13,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A candidate repair of one row. It claims that the changed row is right, and that the rows which
- * still conflict with it are wrong. Immutable.
+ * still conflict with it are wrong. It describes the groups as they were known when it was created.
+ * One thread at a time may use the candidates of a row.
  */
 public final class Candidate implements RowCells {
   /** A change of the row's group under one determinant. Either group may be absent. */
@@ -24,55 +24,142 @@ public final class Candidate implements RowCells {
   private final DisputedRow row;
   private final List<Conflict> initialConflicts;
   private final List<CellRepair> repairs;
-  private final List<Move> moves = new ArrayList<>();
-  private final List<Conflict> conflicts = new ArrayList<>();
-  private final List<Group> unknownGroups = new ArrayList<>();
+  private final List<Move> moves;
+  private final List<Conflict> conflicts;
+  private List<Group> unknownGroups = List.of();
   private final long correlatedRowCount;
   private final long maxCorrelatedRowCount;
 
   /** Has bit {@code column % 64} for each repaired column. */
   private final long columnFilter;
 
-  /**
-   * Creates the candidate that makes {@code repairs} to a row that has {@code initialConflicts}.
-   */
-  public Candidate(
-      RuleIndex rules, DisputedRow row, List<Conflict> initialConflicts, List<CellRepair> repairs) {
+  /** Has bit {@code determinant % 64} for each move. */
+  private long moveFilter;
+
+  private boolean hasUnknownTarget;
+
+  // The extensions that withRepairs has created, as a linked list.
+  private @Nullable Candidate firstChild;
+  private @Nullable Candidate nextSibling;
+
+  // The costs, which are NaN until the search has computed them.
+  private double ownCost = Double.NaN;
+  private double rivalCost = Double.NaN;
+  private double harmCost = Double.NaN;
+
+  /** Creates the candidate that leaves a row with {@code initialConflicts} unchanged. */
+  public Candidate(RuleIndex rules, DisputedRow row, List<Conflict> initialConflicts) {
     this.rules = rules;
     this.row = row;
     this.initialConflicts = initialConflicts;
-    this.repairs = repairs;
-    long filter = 0;
-    for (CellRepair repair : repairs) {
-      filter |= 1L << repair.column();
-    }
-    columnFilter = filter;
-    long rowCount = 1;
-    for (CellRepair repair : repairs) {
+    repairs = List.of();
+    moves = List.of();
+    conflicts = initialConflicts;
+    correlatedRowCount = 1;
+    maxCorrelatedRowCount = 1;
+    columnFilter = 0;
+  }
+
+  private Candidate(Candidate parent, List<CellRepair> furtherRepairs) {
+    rules = parent.rules;
+    row = parent.row;
+    initialConflicts = parent.initialConflicts;
+    repairs = new ArrayList<>(parent.repairs.size() + furtherRepairs.size());
+    repairs.addAll(parent.repairs);
+    moves = new ArrayList<>(parent.moves.size());
+    conflicts = new ArrayList<>(0);
+    long changedFilter = 0;
+    long rowCount = parent.correlatedRowCount;
+    for (int i = 0; i < furtherRepairs.size(); i++) {
+      CellRepair repair = furtherRepairs.get(i);
+      repairs.add(repair);
+      changedFilter |= 1L << repair.column();
       rowCount = Math.max(rowCount, repair.support().rowCount());
-      addMoves(repair.column());
     }
+    columnFilter = parent.columnFilter | changedFilter;
     correlatedRowCount = rowCount;
-    maxCorrelatedRowCount = Math.max(rowCount, boundCorrelatedRows());
-    for (Conflict conflict : initialConflicts) {
-      if (!resolvesConflict(conflict)) {
-        conflicts.add(conflict);
+    maxCorrelatedRowCount =
+        Math.max(
+            rowCount,
+            parent.repairs.isEmpty() ? boundCorrelatedRows() : parent.maxCorrelatedRowCount);
+    for (int i = 0; i < repairs.size(); i++) {
+      addMoves(repairs.get(i).column(), parent, changedFilter);
+    }
+    for (int i = 0; i < initialConflicts.size(); i++) {
+      if (!resolvesConflict(initialConflicts.get(i))) {
+        conflicts.add(initialConflicts.get(i));
       }
     }
-    for (Move move : moves) {
-      addConflictsOfTarget(move);
+    for (int i = 0; i < moves.size(); i++) {
+      Move move = moves.get(i);
+      addConflictsOfTarget(
+          move, parent, move.equals(parent.findMove(move.determinant())) ? changedFilter : -1L);
     }
-    for (CellRepair repair : repairs) {
-      addPropagations(repair);
+    for (int i = 0; i < repairs.size(); i++) {
+      addPropagations(repairs.get(i));
     }
   }
 
-  /** Returns this candidate with further repairs, of other columns. */
+  /**
+   * Returns this candidate with further repairs, of other columns. It returns an earlier result,
+   * with its costs, unless one of that candidate's unknown groups has become known.
+   */
   public Candidate withRepairs(List<CellRepair> furtherRepairs) {
-    List<CellRepair> combined = new ArrayList<>(repairs.size() + furtherRepairs.size());
-    combined.addAll(repairs);
-    combined.addAll(furtherRepairs);
-    return new Candidate(rules, row, initialConflicts, combined);
+    for (Candidate child = firstChild; child != null; child = child.nextSibling) {
+      if (child.endsWith(repairs.size(), furtherRepairs) && child.isCurrent()) {
+        return child;
+      }
+    }
+    var child = new Candidate(this, furtherRepairs);
+    child.nextSibling = firstChild;
+    firstChild = child;
+    return child;
+  }
+
+  /**
+   * Drops the extensions that a lookup would outdate, so that a waiting row does not retain them.
+   */
+  public void discardIncompleteChildren() {
+    Candidate kept = null;
+    for (Candidate child = firstChild, next; child != null; child = next) {
+      next = child.nextSibling;
+      if (child.unknownGroups.isEmpty()) {
+        child.discardIncompleteChildren();
+        child.nextSibling = kept;
+        kept = child;
+      }
+    }
+    firstChild = kept;
+  }
+
+  /** Returns the cost of the errors that this candidate claims in its own row. */
+  public double getOwnCost() {
+    return ownCost;
+  }
+
+  public void setOwnCost(double cost) {
+    ownCost = cost;
+  }
+
+  /**
+   * Sets the remaining costs.
+   *
+   * @param rivalCost the cost of the errors that it claims in the rows that still conflict with it
+   * @param harmCost the logarithm of the harm that it does if it is wrong
+   */
+  public void setOtherCosts(double rivalCost, double harmCost) {
+    this.rivalCost = rivalCost;
+    this.harmCost = harmCost;
+  }
+
+  /** Returns the negative log probability, up to a constant that a row's candidates share. */
+  public double getErrorCost() {
+    return ownCost + rivalCost;
+  }
+
+  /** Returns the cost by which a repair is chosen. */
+  public double getTotalCost() {
+    return ownCost + rivalCost + harmCost;
   }
 
   public DisputedRow getRow() {
@@ -116,7 +203,7 @@ public final class Candidate implements RowCells {
 
   /** Whether the row enters a group whose values are unknown. */
   public boolean hasUnknownTarget() {
-    return Iterables.any(moves, move -> move.target() != null && !move.target().isKnown());
+    return hasUnknownTarget;
   }
 
   /** Returns the number of rows, this one included, that would make the same repair. */
@@ -151,8 +238,11 @@ public final class Candidate implements RowCells {
 
   /** Returns the first repair of an input of the moved {@code determinant}. */
   public CellRepair getKeyRepair(int determinant) {
-    return Iterables.find(
-        repairs, repair -> Ints.contains(rules.getInputs(determinant), repair.column()));
+    int index = 0;
+    while (!Ints.contains(rules.getInputs(determinant), repairs.get(index).column())) {
+      index++;
+    }
+    return repairs.get(index);
   }
 
   /** Returns the group that the row leaves for {@code target}, if any. */
@@ -178,7 +268,7 @@ public final class Candidate implements RowCells {
 
   /** Whether both candidates give the row the same cells. */
   public boolean hasSameResult(Candidate other) {
-    if (repairs.size() != other.repairs.size()) {
+    if (columnFilter != other.columnFilter || repairs.size() != other.repairs.size()) {
       return false;
     }
     for (CellRepair repair : repairs) {
@@ -216,36 +306,90 @@ public final class Candidate implements RowCells {
         : group.getSummary().getColumn(column).topValues().getLast().rowCount();
   }
 
+  private boolean endsWith(int prefixLength, List<CellRepair> suffix) {
+    if (repairs.size() != prefixLength + suffix.size()) {
+      return false;
+    }
+    for (int i = 0; i < suffix.size(); i++) {
+      CellRepair repair = repairs.get(prefixLength + i);
+      CellRepair other = suffix.get(i);
+      if (repair.column() != other.column()
+          || repair.reason() != other.reason()
+          || repair.conflict().group() != other.conflict().group()
+          || !repair.equals(other)) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  private boolean isCurrent() {
+    for (int i = 0; i < unknownGroups.size(); i++) {
+      if (unknownGroups.get(i).isKnown()) {
+        return false;
+      }
+    }
+    return true;
+  }
+
   private boolean hasMove(int determinant) {
-    for (int i = 0; i < moves.size(); i++) {
+    return (moveFilter & (1L << determinant)) != 0
+        && (rules.getDeterminantCount() <= Long.SIZE || findMove(determinant) != null);
+  }
+
+  private @Nullable Move findMove(int determinant) {
+    for (int i = 0; (moveFilter & (1L << determinant)) != 0 && i < moves.size(); i++) {
       if (moves.get(i).determinant() == determinant) {
-        return true;
+        return moves.get(i);
       }
     }
-    return false;
+    return null;
   }
 
-  private void addMoves(int column) {
+  /** A move is that of {@code parent} unless {@code changedFilter} has one of its inputs. */
+  private void addMoves(int column, Candidate parent, long changedFilter) {
     for (int determinant : rules.getDeterminantsWithInput(column)) {
-      if (!hasMove(determinant)) {
-        Group source = row.findGroup(determinant, row);
-        Group target = row.findGroup(determinant, this);
-        if (source != target) {
-          moves.add(new Move(determinant, source, target));
-          requireGroup(source);
-          requireGroup(target);
-        }
+      if (hasMove(determinant)) {
+        continue;
+      }
+      boolean hasChangedInput = false;
+      for (int input : rules.getInputs(determinant)) {
+        hasChangedInput |= (changedFilter & (1L << input)) != 0;
+      }
+      Move move =
+          hasChangedInput
+              ? new Move(
+                  determinant, row.findGroup(determinant, row), row.findGroup(determinant, this))
+              : parent.findMove(determinant);
+      if (move != null && move.source() != move.target()) {
+        moves.add(move);
+        moveFilter |= 1L << determinant;
+        requireGroup(move.source());
+        requireGroup(move.target());
+        hasUnknownTarget |= move.target() != null && !move.target().isKnown();
       }
     }
   }
 
-  /** An approximate rule does not constrain a row that enters its group; the next vote does. */
-  private void addConflictsOfTarget(Move move) {
+  /**
+   * An approximate rule does not constrain a row that enters its group; the next vote does. The
+   * columns outside {@code changedFilter} have the conflicts that they have in {@code parent}.
+   */
+  private void addConflictsOfTarget(Move move, Candidate parent, long changedFilter) {
     Group group = move.target();
     if (group == null || !group.isKnown()) {
       return;
     }
     for (int column : rules.getDependents(move.determinant())) {
+      if ((changedFilter & (1L << column)) == 0) {
+        for (int i = 0; i < parent.conflicts.size(); i++) {
+          Conflict conflict = parent.conflicts.get(i);
+          if (conflict.group() == group && conflict.column() == column) {
+            conflicts.add(conflict);
+          }
+        }
+        continue;
+      }
       Rule rule = rules.getRule(move.determinant(), column);
       Value reference = rules.findReferenceValue(group, column);
       if (rule.isApproximate()
@@ -302,6 +446,7 @@ public final class Candidate implements RowCells {
 
   private void requireGroup(@Nullable Group group) {
     if (group != null && !group.isKnown()) {
+      unknownGroups = unknownGroups.isEmpty() ? new ArrayList<>(4) : unknownGroups;
       unknownGroups.add(group);
     }
   }

@@ -2,19 +2,19 @@ package dev.fdrepair.repair.decision.statistics;
 
 import dev.fdrepair.core.Value;
 import dev.fdrepair.core.env.Scheduler;
+import dev.fdrepair.core.memory.MemoryAccount;
 import dev.fdrepair.repair.count.GroupRows;
 import dev.fdrepair.repair.count.GroupSummary;
 import dev.fdrepair.repair.decision.model.RuleIndex;
 import dev.fdrepair.repair.table.RowCells;
 import dev.fdrepair.repair.table.RowOrder;
+import dev.fdrepair.repair.table.WorkingTable;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.function.Function;
 import java.util.stream.IntStream;
-import org.jspecify.annotations.Nullable;
 
 /**
  * This worker's cells that lack the undisputed value of one of their groups, in flat arrays. An
@@ -25,11 +25,16 @@ public final class MinorityCells {
 
   private static final int ROWS_PER_TASK = 8192;
 
+  /**
+   * An entry in the lists of the tasks, in their concatenation and its order, and in the result.
+   */
+  private static final long BYTES_PER_ENTRY = 56;
+
+  private final WorkingTable table;
   private final Scheduler scheduler;
   private final List<GroupRows> groups;
   private final int[] groupIndexes;
   private final int[] columns;
-  private final @Nullable Value[] values;
 
   /** The distinct rows, ascending, and the first entry of each. */
   private final IntArrayList rows = new IntArrayList();
@@ -37,18 +42,16 @@ public final class MinorityCells {
   private final IntArrayList firstEntries = new IntArrayList();
 
   /** The cells that one task has found, in the order of their groups. */
-  private record Chunk(
-      IntArrayList rows,
-      IntArrayList groupIndexes,
-      IntArrayList columns,
-      List<@Nullable Value> values) {
+  private record Chunk(IntArrayList rows, IntArrayList groupIndexes, IntArrayList columns) {
     Chunk() {
-      this(new IntArrayList(), new IntArrayList(), new IntArrayList(), new ArrayList<>());
+      this(new IntArrayList(), new IntArrayList(), new IntArrayList());
     }
   }
 
   /** Reads the violated columns of the selected rows of {@code groups}. */
-  public MinorityCells(RuleIndex rules, List<GroupRows> groups, Scheduler scheduler) {
+  public MinorityCells(
+      RuleIndex rules, List<GroupRows> groups, Scheduler scheduler, MemoryAccount memory) {
+    table = rules.getTable();
     this.scheduler = scheduler;
     this.groups = groups;
     var all = new Chunk();
@@ -56,27 +59,26 @@ public final class MinorityCells {
         IntStream.range(0, Math.ceilDiv(groups.size(), GROUPS_PER_TASK))
             .mapToObj(task -> task * GROUPS_PER_TASK)
             .toList();
-    for (Chunk chunk : scheduler.mapInParallel(starts, start -> readChunk(rules, groups, start))) {
+    for (Chunk chunk :
+        scheduler.mapInParallel(starts, start -> readChunk(rules, groups, start, memory))) {
       all.rows.addAll(chunk.rows);
       all.groupIndexes.addAll(chunk.groupIndexes);
       all.columns.addAll(chunk.columns);
-      all.values.addAll(chunk.values);
     }
     RowOrder order = RowOrder.sortRows(all.rows.toIntArray());
     groupIndexes = new int[all.rows.size()];
     columns = new int[groupIndexes.length];
-    values = new Value[groupIndexes.length];
     for (int entry = 0; entry < groupIndexes.length; entry++) {
       int index = order.originalIndexes()[entry];
       groupIndexes[entry] = all.groupIndexes.getInt(index);
       columns[entry] = all.columns.getInt(index);
-      values[entry] = all.values.get(index);
       if (rows.isEmpty() || rows.topInt() != order.rows()[entry]) {
         rows.add(order.rows()[entry]);
         firstEntries.add(entry);
       }
     }
     firstEntries.add(groupIndexes.length);
+    memory.releaseBytes((BYTES_PER_ENTRY - 4L * Integer.BYTES) * groupIndexes.length);
   }
 
   /** Applies {@code function} to the positions of all rows in several arrays, on all cores. */
@@ -113,10 +115,6 @@ public final class MinorityCells {
     return columns[entry];
   }
 
-  public @Nullable Value getValue(int entry) {
-    return values[entry];
-  }
-
   /** Returns the minority columns of the row at {@code position}. */
   public BitSet getColumns(int position) {
     var result = new BitSet();
@@ -132,18 +130,13 @@ public final class MinorityCells {
     return position < 0 ? new BitSet() : getColumns(position);
   }
 
-  /** Returns the row at {@code position}, of which only the minority cells may be read. */
+  /** Returns the cells of the row at {@code position}. */
   public RowCells getCells(int position) {
-    return column -> {
-      int entry = getFirstEntry(position);
-      while (columns[entry] != column) {
-        entry++;
-      }
-      return values[entry];
-    };
+    return column -> table.getValue(getRow(position), column);
   }
 
-  private static Chunk readChunk(RuleIndex rules, List<GroupRows> groups, int start) {
+  private static Chunk readChunk(
+      RuleIndex rules, List<GroupRows> groups, int start, MemoryAccount memory) {
     var chunk = new Chunk();
     for (int index = start; index < Math.min(groups.size(), start + GROUPS_PER_TASK); index++) {
       GroupRows group = groups.get(index);
@@ -156,11 +149,11 @@ public final class MinorityCells {
             chunk.rows.add(rows[i]);
             chunk.groupIndexes.add(index);
             chunk.columns.add(column);
-            chunk.values.add(value);
           }
         }
       }
     }
+    memory.reserveBytes(BYTES_PER_ENTRY * chunk.rows.size());
     return chunk;
   }
 }

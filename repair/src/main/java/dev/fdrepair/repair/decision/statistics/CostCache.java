@@ -1,0 +1,34 @@
+package dev.fdrepair.repair.decision.statistics;
+
+import dev.fdrepair.core.Hashes;
+import java.util.concurrent.atomic.AtomicLongArray;
+
+/**
+ * A direct-mapped cache of costs by a 64-bit hash, which allocates nothing. Thread-safe: a slot
+ * holds the cost and its exclusive or with the hash, so that a racing write reads as a miss.
+ */
+final class CostCache {
+  private static final int SLOT_COUNT = 256;
+
+  private final AtomicLongArray slots = new AtomicLongArray(2 * SLOT_COUNT);
+
+  /** Returns NaN if the cost is absent. */
+  double getCost(long hash) {
+    int index = getIndex(hash);
+    long bits = slots.getOpaque(index);
+    return (slots.getOpaque(index + 1) ^ bits) == (hash | 1)
+        ? Double.longBitsToDouble(bits)
+        : Double.NaN;
+  }
+
+  void putCost(long hash, double cost) {
+    int index = getIndex(hash);
+    long bits = Double.doubleToRawLongBits(cost);
+    slots.setOpaque(index, bits);
+    slots.setOpaque(index + 1, bits ^ (hash | 1));
+  }
+
+  private static int getIndex(long hash) {
+    return 2 * Hashes.getBucket(hash, SLOT_COUNT);
+  }
+}
