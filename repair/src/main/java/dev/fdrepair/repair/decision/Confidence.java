@@ -1,46 +1,118 @@
 package dev.fdrepair.repair.decision;
 
+import dev.fdrepair.core.Value;
 import dev.fdrepair.core.table.RewriteReason;
+import dev.fdrepair.repair.decision.cost.CostFunction;
 import dev.fdrepair.repair.decision.model.CellRepair;
-import dev.fdrepair.repair.decision.model.InferenceParameters;
+import dev.fdrepair.repair.decision.model.Conflict;
+import dev.fdrepair.repair.decision.model.DisputedRow;
 import dev.fdrepair.repair.decision.model.NullMarkers;
-import dev.fdrepair.repair.decision.model.Parameter;
 import dev.fdrepair.repair.decision.model.RuleIndex;
+import dev.fdrepair.repair.decision.statistics.ValueModel;
 import dev.fdrepair.repair.table.Recency;
 
-/** Estimates how probably the values that a repair overwrites were right. Thread-safe. */
-record Confidence(RuleIndex rules, InferenceParameters parameters) {
+/**
+ * Estimates how probably the values that a repair overwrites were right. The cost gaps assume that
+ * the model has every kind of error, so each kind of repair also has least odds of being wrong,
+ * which no gap lowers. Thread-safe.
+ */
+record Confidence(RuleIndex rules, CostFunction costs) {
+  /** The least odds against spreading a single edit. They fall with up to 4 edits. */
+  private static final double MIN_SPREAD_EDIT_ERROR_ODDS = 0.06;
+
+  private static final int MAX_COUNTED_EDIT_COUNT = 4;
+
+  /** Even a mistaken edit shows that the value has changed. */
+  private static final double MIN_REVERTED_EDIT_ERROR_ODDS = 0.5;
+
+  /** A plausible value may be right, and either the key or the other dependents wrong instead. */
+  private static final double MIN_UNCONFIRMED_KEY_ERROR_ODDS = 0.08;
+
+  /** Dependents that share so much information with the group confirm its key. */
+  private static final double MIN_CONFIRMING_INFORMATION = 4;
+
+  /** A plausible value that a load has written may be a real change. */
+  private static final double MIN_LOADED_VALUE_ERROR_ODDS = 0.03;
+
+  /** The other rows may repeat one error. The odds are this multiple of the ratio of the rows. */
+  private static final double MIN_REPEATED_ERROR_ODDS = 0.06;
+
   /**
-   * Returns the probability that the row was right, instead of or beside the other rows.
+   * Returns the probability that {@code row} was right, instead of or beside the other rows.
    *
    * @param margin the log odds by which the row lost the closest dispute that {@code best} resolves
    */
-  double estimateOldValueProbability(Proposal best, double margin) {
+  double estimateOldValueProbability(DisputedRow row, Proposal best, double margin) {
     double odds = 0;
+    Conflict lastBounded = null;
     for (CellRepair repair : best.repairs()) {
-      if (repair.reason() == RewriteReason.VOTE
-          && repair.newValue() == null
-          && !repair.isStale()
-          && NullMarkers.isRealValue(rules.getTable(), repair.column(), repair.oldValue())) {
+      if (repair.overrulesEdit() && repair.getNewSupport().time() == Recency.NONE) {
+        odds = Math.max(odds, MIN_REVERTED_EDIT_ERROR_ODDS);
+      } else if (repair.isStale()) {
+        odds = Math.max(odds, boundSpreadEditOdds(best, repair));
+      } else if (erasesValue(repair)) {
         // Omissions are seldom independent, so a few NULLs say little against a value.
         odds = Math.max(odds, 1.0 / Math.max(1, repair.getNewSupport().rowCount()));
-      }
-      if (repair.overrulesEdit() && repair.getNewSupport().time() == Recency.NONE) {
-        odds = Math.max(odds, parameters.get(Parameter.OVERRULED_EDIT_DOUBT));
-      } else if (repair.isStale() && !rules.prefersNewest(repair.column())) {
-        odds =
-            Math.max(
-                odds,
-                parameters.get(Parameter.SPREAD_EDIT_DOUBT)
-                    / Math.clamp(best.repairs().getFirst().getNewSupport().editCount(), 1, 4));
+      } else if ((lastBounded == null || lastBounded.group() != repair.conflict().group())
+          && replacesPlausibleValue(repair)) {
+        lastBounded = repair.conflict();
+        odds = Math.max(odds, boundPlausibleValueOdds(row, repair));
       }
     }
-    double temperature = parameters.get(Parameter.CONFIDENCE_TEMPERATURE);
-    odds +=
-        margin == Double.POSITIVE_INFINITY
-            ? 0
-            : StrictMath.exp(-margin / temperature)
-                + StrictMath.exp(best.exceptionGap() / temperature);
+    if (margin != Double.POSITIVE_INFINITY) {
+      odds +=
+          StrictMath.exp(-margin)
+              + (mayBeException(best) ? StrictMath.exp(best.exceptionGap()) : 0);
+    }
     return 1 - 1 / (1 + odds);
+  }
+
+  /** An edit explains the violation of an exact rule, however many rows have yet to follow it. */
+  private boolean mayBeException(Proposal best) {
+    return best.repairs().getFirst().time() == Recency.NONE
+        || rules.getRule(best.getCause()).isApproximate();
+  }
+
+  private double boundSpreadEditOdds(Proposal best, CellRepair repair) {
+    long editCount = best.repairs().getFirst().getNewSupport().editCount();
+    return rules.prefersNewest(repair.column())
+        ? 0
+        : MIN_SPREAD_EDIT_ERROR_ODDS / Math.clamp(editCount, 1, MAX_COUNTED_EDIT_COUNT);
+  }
+
+  private boolean erasesValue(CellRepair repair) {
+    return repair.reason() == RewriteReason.VOTE
+        && repair.newValue() == null
+        && NullMarkers.isRealValue(rules.getTable(), repair.column(), repair.oldValue());
+  }
+
+  /** Whether only the other rows, and nothing about the old value itself, show that it is wrong. */
+  private boolean replacesPlausibleValue(CellRepair repair) {
+    Value oldValue = repair.oldValue();
+    Value newValue = repair.newValue();
+    if (oldValue == null
+        || newValue == null
+        || repair.conflict().dispute() == null
+        || repair.conflict().getDispute().isPrescribed()
+        || repair.support().isDegraded()
+        || !NullMarkers.isRealValue(rules.getTable(), repair.column(), oldValue)) {
+      return false;
+    }
+    ValueModel values = costs.getErrorModel().getValueModel(repair.column());
+    return values.getSimilarityCost(oldValue, newValue) < ValueModel.MIN_VARIANT_SIMILARITY
+        && values.getAnomalyCost(oldValue) == 0;
+  }
+
+  private double boundPlausibleValueOdds(DisputedRow row, CellRepair repair) {
+    Conflict conflict = repair.conflict();
+    if (repair.reason() != RewriteReason.VOTE
+        || costs.measureAgreement(row, conflict) < MIN_CONFIRMING_INFORMATION) {
+      return MIN_UNCONFIRMED_KEY_ERROR_ODDS;
+    }
+    double rowRatio =
+        (double) repair.support().rowCount() / Math.max(1, repair.getNewSupport().rowCount());
+    return Math.max(
+        repair.support().loadedRowCount() > 0 ? MIN_LOADED_VALUE_ERROR_ODDS : 0,
+        MIN_REPEATED_ERROR_ODDS * Math.min(1, rowRatio));
   }
 }

@@ -29,7 +29,7 @@ record DetachCut(RuleIndex rules, HarmModel harms) {
     boolean spreadsNull =
         !dispute.getRule().isApproximate()
             && (input == RuleIndex.NONE
-                || (!determinesProtectedColumn(column)
+                || (canSpreadNull(column)
                     && harms.getWeight(column) * valueCount
                         <= computeCutWeight(input) * nulls.support().rowCount()
                     && !Iterables.any(
@@ -49,16 +49,24 @@ record DetachCut(RuleIndex rules, HarmModel harms) {
         .orElse(RuleIndex.NONE);
   }
 
-  /** A row that contradicts a protected dependent takes no unchanged row out of the group. */
-  private boolean determinesProtectedColumn(int column) {
+  /**
+   * A NULL does not spread in a column with several independent determinants, where it would
+   * violate their groups in turn. Nor does it take unchanged rows out of the group of a protected
+   * dependent.
+   */
+  private boolean canSpreadNull(int column) {
+    int independentCount = 0;
+    for (int determinant : rules.getDeterminantsOf(column)) {
+      independentCount += rules.isImplied(determinant, column) ? 0 : 1;
+    }
     for (int determinant : rules.getDeterminantsWithInput(column)) {
       for (int dependent : rules.getDependents(determinant)) {
         if (!rules.isRewritable(dependent)) {
-          return true;
+          return false;
         }
       }
     }
-    return false;
+    return independentCount == 1;
   }
 
   /**

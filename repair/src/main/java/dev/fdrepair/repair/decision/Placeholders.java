@@ -41,6 +41,9 @@ final class Placeholders {
   /** A key with so many distinct dependent values is as probably shared as it is a placeholder. */
   private static final double SHARED_KEY_VALUE_COUNT = 8;
 
+  /** A placeholder may stand for a real key, which NULL does not restore. */
+  private static final double MIN_ERROR_PROBABILITY = 0.05;
+
   private static final Comparator<Condition> ORDER =
       Comparator.comparingInt(Condition::column).thenComparing(Condition::value);
   private static final RecordCodec<Condition> CODEC =
@@ -144,7 +147,7 @@ final class Placeholders {
         StrictMath.pow(
             group.summary().getColumn(rule.dependent()).distinctCount() / SHARED_KEY_VALUE_COUNT,
             2);
-    float doubt = (float) (1 / (1 + odds));
+    float doubt = (float) Math.max(MIN_ERROR_PROBABILITY, 1 / (1 + odds));
     var decision =
         new Decision(
             id,

@@ -61,7 +61,8 @@ record EntityTerm(RuleIndex rules, ErrorModel errors, KeyAgreement agreement) im
         && rules.getRule(first.conflict()).referenceTable() == null
         && first.time() == Recency.NONE
         && !first.overrulesEdit()
-        && !first.followsLoad();
+        && !first.followsLoad()
+        && first.support().loadedRowCount() == 0;
   }
 
   private double computeBlockCost(Candidate candidate, int start, int end) {
@@ -72,7 +73,8 @@ record EntityTerm(RuleIndex rules, ErrorModel errors, KeyAgreement agreement) im
             * agreement.estimateIndependence(candidate, group);
     if (sameEntityProbability < 1 && hasCopiedKey(candidate, group)) {
       double information =
-          agreement.measureInformation(candidate, group, candidate.getMaxCorrelatedRowCount());
+          agreement.measureInformation(
+              candidate.getRow(), candidate, group, candidate.getMaxCorrelatedRowCount());
       sameEntityProbability =
           Math.clamp(information / MIN_COPY_INFORMATION, sameEntityProbability, 1);
     }

@@ -4,9 +4,11 @@ import com.google.common.primitives.Ints;
 import dev.fdrepair.core.Value;
 import dev.fdrepair.repair.decision.model.Candidate;
 import dev.fdrepair.repair.decision.model.Conflict;
+import dev.fdrepair.repair.decision.model.DisputedRow;
 import dev.fdrepair.repair.decision.model.Group;
 import dev.fdrepair.repair.decision.model.RuleIndex;
 import dev.fdrepair.repair.decision.statistics.ErrorModel;
+import dev.fdrepair.repair.table.RowCells;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -61,20 +63,21 @@ final class KeyAgreement {
   }
 
   /**
-   * Returns the information of the dependents that {@code candidate} keeps and that the rows of
-   * {@code group} have too, without {@code excludedRowCount} rows that are no independent evidence.
+   * Returns the information of the dependents that {@code version} of {@code row} keeps and that
+   * the rows of {@code group} have too, without {@code excludedRowCount} rows that are no
+   * independent evidence.
    */
-  double measureInformation(Candidate candidate, Group group, long excludedRowCount) {
+  double measureInformation(DisputedRow row, RowCells version, Group group, long excludedRowCount) {
     double information = 0;
     int determinant = group.getDeterminant();
     for (int column : rules.getDependents(determinant)) {
-      long agreeingCount = countAgreeingRows(candidate, group, column) - excludedRowCount;
+      long agreeingCount = countAgreeingRows(row, version, group, column) - excludedRowCount;
       if (agreeingCount > 0) {
         double agreeingShare = (double) agreeingCount / (group.getRowCount() - excludedRowCount);
         information +=
             Math.max(
                 0,
-                errors.getValueModel(column).getFrequencyCost(candidate.getRow().getValue(column))
+                errors.getValueModel(column).getFrequencyCost(row.getValue(column))
                     + (agreeingShare == 1 ? 0 : StrictMath.log(agreeingShare)));
       }
     }
@@ -88,7 +91,8 @@ final class KeyAgreement {
     for (int column : rules.getDependents(determinant)) {
       double weight = identifierWeights[determinant][column];
       if (weight > 0
-          && countAgreeingRows(candidate, group, column) > candidate.getMaxCorrelatedRowCount()) {
+          && countAgreeingRows(candidate.getRow(), candidate, group, column)
+              > candidate.getMaxCorrelatedRowCount()) {
         count += weight;
       }
     }
@@ -119,15 +123,14 @@ final class KeyAgreement {
   }
 
   /** Returns 0 if the cell is NULL or rewritten, or if its agreement is no evidence. */
-  private long countAgreeingRows(Candidate candidate, Group group, int column) {
+  private long countAgreeingRows(DisputedRow row, RowCells version, Group group, int column) {
     int determinant = group.getDeterminant();
-    if (candidate.findRepair(column) != null
-        || rules.isImplied(determinant, column)
-        || candidate.getRow().getTimeline().hasMoved(determinant, column)) {
-      return 0;
-    }
-    Value value = candidate.getRow().getValue(column);
-    return value == null ? 0 : group.countRows(column, value);
+    Value value = rules.isImplied(determinant, column) ? null : row.getValue(column);
+    return value == null
+            || !value.equals(version.getValue(column))
+            || row.getTimeline().hasMoved(determinant, column)
+        ? 0
+        : group.countRows(column, value);
   }
 
   private double[] computeIdentifierWeights(int determinant) {
