@@ -6,6 +6,7 @@ import com.google.common.io.Closer;
 import com.google.protobuf.DoubleValue;
 import dev.fdrepair.client.FdRepairClient;
 import dev.fdrepair.client.admin.AdminMethods;
+import dev.fdrepair.client.admin.proto.NodeStatus;
 import dev.fdrepair.core.ErrorCode;
 import dev.fdrepair.core.FdRepairException;
 import dev.fdrepair.core.env.Environment;
@@ -111,7 +112,8 @@ public final class NodeProcess implements AutoCloseable {
         environment,
         options.dataDirectory(),
         options.jobMemoryBytes(),
-        node.getWorkers()::hasRunningWorker);
+        () -> node.getStatus().getState() == NodeStatus.State.UP,
+        node.getWorkers()::hasForegroundWorker);
     client = FdRepairClient.create(environment, transport, node.getControllerClient());
 
     var listeners = new Listeners(cluster, options.config().getNode(options.getNodeId()).address());

@@ -82,7 +82,7 @@ public final class WorkerService {
         JobMethods.FINISH, job -> CompletableFuture.completedFuture(finishWorker(job.getId())));
   }
 
-  public synchronized boolean hasRunningWorker() {
+  synchronized boolean hasRunningWorker() {
     // The heap that a cancelled worker still holds is no reason to abort its successor.
     return cancelledWorkersEnded.isDone()
         && workers.values().stream().anyMatch(worker -> !worker.getFinalStatus().isDone());

@@ -6,18 +6,20 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.function.IntFunction;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /** Chooses the witnesses of a fence by their zones and hosts. */
 public record WitnessPlanner(Supplier<ShardMap> shardMap, int localNode)
     implements WitnessSelector {
-  private static final int WITNESS_COUNT = 3;
-
   /**
    * The first witness must survive the loss of the other holders' zone or host, so that the fence
-   * can be lifted. The rest should survive that of the fenced node's and the local node's host.
+   * can be lifted. The rest should survive that of the fenced node's and the local node's host. The
+   * last one completes a majority of some shard, so that the holders cannot all be lost for good in
+   * a cluster that otherwise recovers.
    */
   @Override
   public List<Integer> selectWitnesses(
@@ -25,9 +27,11 @@ public record WitnessPlanner(Supplier<ShardMap> shardMap, int localNode)
     ShardMap map = shardMap.get();
     IntFunction<String> getHost = node -> map.getAddress(node).host();
     List<Integer> holders = new ArrayList<>(memberHolders);
-    Comparator<Integer> restartPreference =
+    Comparator<Integer> hostPreference =
         preferOutside(List.of(fencedNode), getHost)
-            .thenComparing(preferOutside(List.of(localNode), getHost))
+            .thenComparing(preferOutside(List.of(localNode), getHost));
+    Comparator<Integer> restartPreference =
+        hostPreference
             .thenComparing(preferOutside(List.of(fencedNode), map::getZone))
             .thenComparing(preferOutside(holders, getHost))
             .thenComparingInt(node -> Math.abs(node - memberHolders.getFirst()));
@@ -35,14 +39,29 @@ public record WitnessPlanner(Supplier<ShardMap> shardMap, int localNode)
         preferOutside(memberHolders, map::getZone)
             .thenComparing(preferOutside(memberHolders, getHost))
             .thenComparing(restartPreference);
-    for (int i = 0; i < WITNESS_COUNT; i++) {
-      IntStream.range(0, map.getNodeCount())
-          .boxed()
-          .filter(node -> !excludedNodes.contains(node) && !holders.contains(node))
-          .min(i == 0 ? liftPreference : restartPreference)
-          .ifPresent(holders::add);
-    }
+    Consumer<Comparator<Integer>> addWitness =
+        preference ->
+            IntStream.range(0, map.getNodeCount())
+                .boxed()
+                .filter(node -> !excludedNodes.contains(node) && !holders.contains(node))
+                .min(preference)
+                .ifPresent(holders::add);
+    addWitness.accept(liftPreference);
+    addWitness.accept(restartPreference);
+    Set<Integer> completingNodes = findNodesThatCompleteAMajority(map, holders);
+    addWitness.accept(
+        hostPreference
+            .thenComparing(node -> !completingNodes.contains(node))
+            .thenComparing(restartPreference));
     return List.copyOf(holders.subList(memberHolders.size(), holders.size()));
+  }
+
+  private static Set<Integer> findNodesThatCompleteAMajority(ShardMap map, List<Integer> holders) {
+    return IntStream.range(0, map.getShardCount())
+        .mapToObj(map::getReplicas)
+        .filter(nodes -> nodes.stream().filter(holders::contains).count() >= nodes.size() / 2)
+        .flatMap(List::stream)
+        .collect(Collectors.toSet());
   }
 
   private static Comparator<Integer> preferOutside(

@@ -60,7 +60,8 @@ final class FileMaintenance {
     return context
         .environment()
         .scheduler()
-        .startTask("verify-files", () -> names.stream().filter(this::isPresentAndCorrupt).toList());
+        .startBackgroundTask(
+            "verify-files", () -> names.stream().filter(this::isPresentAndCorrupt).toList());
   }
 
   /** Reads a whole file. Thread-safe. */

@@ -323,6 +323,8 @@ final class RaftInstance<R> implements MessageSender.Owner {
   private void onReport(RaftNodeReport report) {
     if (report.getReason() == RaftNodeReportReason.INSTALL_SNAPSHOT) {
       logMemory.recordInstalledSnapshot();
+      // The next snapshot may replace this one before a garbage collection sees its references.
+      parts.files().releaseLocally(EntryCodec.listFiles(log.getSnapshot()));
     }
     if (report.getReason() == RaftNodeReportReason.TAKE_SNAPSHOT) {
       logMemory.truncateAfterSnapshot(node.state().log());

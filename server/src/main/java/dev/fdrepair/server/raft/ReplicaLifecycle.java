@@ -38,11 +38,15 @@ final class ReplicaLifecycle<R> implements RaftInstance.Listener {
   private static final Logger LOGGER = LoggerFactory.getLogger(ReplicaLifecycle.class);
   private static final Duration MIN_RESTART_DELAY = Duration.ofMillis(250);
   private static final Duration MAX_RESTART_DELAY = Duration.ofSeconds(8);
+  private static final Duration MAX_VERIFICATION_DELAY = Duration.ofSeconds(10);
 
   private final ReplicaParts<R> parts;
   private final GroupContext context;
   private final Consumer<GroupStatus> statusListener;
   private final FileMaintenance fileMaintenance;
+
+  /** Completes once the group has a leader, because reading all files would delay the election. */
+  private final CompletableFuture<Void> verificationStart = new CompletableFuture<>();
 
   private volatile Phase<R> phase = new Stopped<>();
   private Duration restartDelay = MIN_RESTART_DELAY;
@@ -169,7 +173,11 @@ final class ReplicaLifecycle<R> implements RaftInstance.Listener {
   @Override
   public void onStatusChange() {
     if (phase instanceof Running<R>(var instance)) {
-      runOrFail(() -> statusListener.accept(instance.getStatus(areFilesVerified)));
+      GroupStatus status = instance.getStatus(areFilesVerified);
+      runOrFail(() -> statusListener.accept(status));
+      if (status.leader().isPresent()) {
+        verificationStart.complete(null);
+      }
     }
   }
 
@@ -227,7 +235,9 @@ final class ReplicaLifecycle<R> implements RaftInstance.Listener {
     log = new LogStore(context.disk(), parts.directory(), parts.files(), initialMembers);
     var fetching = new FetchingFiles<R>(log);
     phase = fetching;
-    verifyFilesOnce(parts.files().listCompleteFiles());
+    List<String> names = parts.files().listCompleteFiles();
+    context.onCompletion(verificationStart, (_, _) -> verifyFilesOnce(names));
+    context.schedule(MAX_VERIFICATION_DELAY, () -> verificationStart.complete(null));
     context.onCompletion(
         parts.files().fetchFiles(log.getReferencedFiles(), parts.peers().getOtherNodes()),
         (_, failure) -> {

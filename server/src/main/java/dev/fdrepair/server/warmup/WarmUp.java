@@ -62,11 +62,15 @@ public final class WarmUp {
     this.hasRunningJob = hasRunningJob;
   }
 
-  /** Waits in the background until {@code dataDirectory} is large, and then warms up once. */
+  /**
+   * Waits in the background until the node has recovered and {@code dataDirectory} is large, and
+   * then warms up once.
+   */
   public static void start(
       Environment environment,
       Path dataDirectory,
       long jobMemoryBytes,
+      BooleanSupplier isNodeUp,
       BooleanSupplier hasRunningJob) {
     if (jobMemoryBytes < MIN_JOB_MEMORY_BYTES) {
       return;
@@ -78,7 +82,8 @@ public final class WarmUp {
             .startBackgroundTask(
                 "warm-up",
                 () -> {
-                  while (measureBytes(dataDirectory.toFile()) < MIN_DATA_BYTES) {
+                  while (!isNodeUp.getAsBoolean()
+                      || measureBytes(dataDirectory.toFile()) < MIN_DATA_BYTES) {
                     environment.scheduler().sleep(POLL_INTERVAL);
                   }
                   return warmUp.runPasses(ROW_COUNT, PASS_COUNT);

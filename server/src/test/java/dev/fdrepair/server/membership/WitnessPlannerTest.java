@@ -2,13 +2,18 @@ package dev.fdrepair.server.membership;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.Collections2;
 import dev.fdrepair.client.controller.ShardMap;
 import dev.fdrepair.rpc.ClusterConfig;
 import dev.fdrepair.rpc.NodeAddress;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Node 0 fences node 2, and node 1 is the other member. */
 class WitnessPlannerTest {
@@ -36,15 +41,52 @@ class WitnessPlannerTest {
         .noneMatch(node -> node % 3 == 2);
   }
 
+  /** Losing all holders then loses a shard, so the fence causes no outage of its own. */
+  @ParameterizedTest
+  @CsvSource({
+    "4, 4, 1",
+    "24, 24, 3",
+    "9, 9, 1",
+    "64, 64, 1",
+    "64, 64, 3",
+    "30, 30, 5",
+    "16, 4, 1",
+    "40, 8, 2",
+    "12, 3, 1"
+  })
+  void holdersIncludeAMajorityOfSomeShard(int nodeCount, int hostCount, int zoneCount) {
+    ShardMap shardMap =
+        createShardMap(nodeCount, hostCount, node -> node % hostCount * zoneCount / hostCount);
+    List<List<Integer>> shards =
+        IntStream.range(0, shardMap.getShardCount()).mapToObj(shardMap::getReplicas).toList();
+
+    for (List<Integer> shard : shards) {
+      for (List<Integer> members : Collections2.permutations(shard)) {
+        List<Integer> holders = new ArrayList<>(members.subList(2, 3));
+        holders.addAll(
+            new WitnessPlanner(() -> shardMap, members.get(0))
+                .selectWitnesses(members.get(1), members.subList(2, 3), Set.copyOf(members)));
+
+        assertThat(shards)
+            .as("the holders %s of the members %s", holders, members)
+            .anyMatch(nodes -> nodes.stream().filter(holders::contains).count() >= 2);
+      }
+    }
+  }
+
   private static List<Integer> selectWitnesses(int nodeCount, int hostCount, int zoneCount) {
+    ShardMap shardMap = createShardMap(nodeCount, hostCount, node -> node % zoneCount);
+    return new WitnessPlanner(() -> shardMap, 0).selectWitnesses(2, List.of(1), Set.of(0, 1, 2));
+  }
+
+  private static ShardMap createShardMap(int nodeCount, int hostCount, IntUnaryOperator getZone) {
     List<ClusterConfig.NodeConfig> nodes =
         IntStream.range(0, nodeCount)
             .mapToObj(node ->
                 new ClusterConfig.NodeConfig(
                     new NodeAddress("host" + node % hostCount, 1000 + 10 * node),
-                    "zone" + node % zoneCount))
+                    "zone" + getZone.applyAsInt(node)))
             .toList();
-    ShardMap shardMap = ShardMap.createInitial(ClusterConfig.of("test", nodes));
-    return new WitnessPlanner(() -> shardMap, 0).selectWitnesses(2, List.of(1), Set.of(0, 1, 2));
+    return ShardMap.createInitial(ClusterConfig.of("test", nodes));
   }
 }

@@ -32,6 +32,9 @@ public final class FramedFile {
   private static final int ENTRY_BYTES = 8;
   private static final int TRAILER_BYTES = 8;
 
+  /** Covers the entries and the trailer of a file with up to 2,047 sections. */
+  private static final int LOADED_TAIL_BYTES = 1 << 14;
+
   /** Fits into the L1 cache. */
   private static final int CHECKSUM_CHUNK_BYTES = 1 << 14;
 
@@ -111,6 +114,7 @@ public final class FramedFile {
   public SectionReader openSection(int index) {
     Section section = openSections.get(index);
     if (section == null) {
+      Section.checkPages(path, () -> loadPages(sliceSection(index)));
       // Of two threads that race, both must use the instance whose reads will be verified.
       openSections.compareAndSet(
           index,
@@ -158,6 +162,8 @@ public final class FramedFile {
   private Frame readFrame() {
     long size = content.byteSize();
     checkFormat(size >= HEADER_BYTES + TRAILER_BYTES, "it is shorter than a header and a trailer");
+    loadPages(content.asSlice(0, HEADER_BYTES));
+    loadPages(content.asSlice(Math.max(0, size - LOADED_TAIL_BYTES)));
     checkFormat(content.get(LittleEndian.INT, 0) == MAGIC, "wrong magic number at offset 0");
     int version = content.get(LittleEndian.SHORT, VERSION_OFFSET);
     checkFormat(
@@ -185,6 +191,18 @@ public final class FramedFile {
         checksum == content.get(LittleEndian.INT, checksumOffset),
         "checksum mismatch in the frame at offset " + entriesOffset);
     return frame;
+  }
+
+  /**
+   * Reads only the pages of {@code range} into the page cache. A page fault would read the device's
+   * whole read-ahead window, which can be 8 MiB, and so delay a restart by seconds.
+   */
+  @CanIgnoreReturnValue
+  private static MemorySegment loadPages(MemorySegment range) {
+    if (range.isMapped()) {
+      range.load();
+    }
+    return range;
   }
 
   private long getEntriesOffset(int sectionCount) {

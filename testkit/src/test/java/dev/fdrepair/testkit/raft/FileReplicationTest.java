@@ -13,6 +13,7 @@ import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -141,6 +142,23 @@ class FileReplicationTest {
     cluster.waitUntil(() -> cluster.getStatus(1).state() == ReplicaState.ACTIVE);
 
     assertThat(cluster.replicas[1].readFile(name)).isEqualTo(content);
+  }
+
+  @Test
+  void verificationAtTheStartWaitsForALeader() {
+    cluster.commitFile(content);
+    cluster.assertConvergence();
+    List.of(1, 2).forEach(node -> cluster.processes[node].kill());
+    cluster.startNode(1);
+    var verificationCount = new AtomicInteger();
+    cluster.replicas[1].verificationHook = verificationCount::incrementAndGet;
+
+    cluster.runForSeconds(3);
+    assertThat(verificationCount).hasValue(0);
+
+    cluster.startNode(2);
+    cluster.runForSeconds(3);
+    assertThat(verificationCount).hasPositiveValue();
   }
 
   @Test
