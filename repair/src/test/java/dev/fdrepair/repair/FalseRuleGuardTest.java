@@ -15,10 +15,12 @@ import dev.fdrepair.repair.count.GroupCounter;
 import dev.fdrepair.repair.count.RowSelection;
 import dev.fdrepair.repair.table.WorkingTable;
 import dev.fdrepair.testkit.local.HeapRowBatch;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.SplittableRandom;
 import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -50,6 +52,22 @@ class FalseRuleGuardTest {
         .startsWith("rule \"zip -> city\" looks false: in about 20 of its 200 groups")
         .containsPattern("for 'Z\\d*0', city is '\\w+' in 4 rows and '\\w+' in 2")
         .contains("`zip ~> city`");
+  }
+
+  @Test
+  void anIncrementalPassReachesTheVerdictOfAFullOne() {
+    TextTable table = createAddresses(RULE);
+    table.setWorkerCount(1);
+    var touchedRows = new BitSet();
+    IntStream.range(0, ROW_COUNT).filter(FalseRuleGuardTest::isSecond).forEach(touchedRows::set);
+    RepairOptions options =
+        new RepairOptions(RepairPolicy.MERGE, 0.1, 1).withGuardedRules(List.of(0));
+
+    List<RepairResult> results =
+        table.runJob(
+            context -> RepairPass.runIncrementalPass(context, options, (_, _) -> touchedRows));
+
+    assertThat(results.getFirst().suspectedRules()).hasSize(1).isEqualTo(findSuspectedRules(table));
   }
 
   @Test
