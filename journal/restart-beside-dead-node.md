@@ -69,10 +69,12 @@ every 0.9 s, and replaces the fence if one fails. So A stays cut off from a retu
 all witnesses are lost within about 2 s, and only until one of them is back or replaced. The witnesses
 are chosen so that they never all share B's host or zone if another is available.
 
-That is the one sequence that the earlier design survived in a group and this one does not: four
-machines lost at once while a fifth is silent. With one node per machine and up to 8 nodes, four lost
-nodes destroy some shard's majority anyway. Some such sequence must exist, by the next section with
-"B" read as "B and the witnesses".
+Some such sequence must exist, by the next section with "B" read as "B and the witnesses". It need not be one from which
+a cluster without fences recovers, though. The last witness is chosen so that the holders include two replicas of some
+shard. Either one of them returns, which lifts the fence, or that shard has lost its majority anyway.
+
+Over 216 layouts of 4 to 64 nodes, the holders lacked such a majority in 5,440 of 42,336 cases before that rule, and in
+32 with it. Those have four nodes in three zones, where the only possible witness shares no shard with B.
 
 ## Three nodes: impossible after a crash
 
@@ -156,13 +158,37 @@ A few hundred seeds on one machine had missed the last two.
 | `9d54563` | 2 of 10,000 | **Lost entries.** A checkpoint's failed directory fsync discarded the pending rename of a sealed log. After a power loss that replica counted as damaged, beside one with an old disk. The rename now has its own fsync |
 | `2c862db`, `d9e4d50` | None | |
 
-## Open, found by reading
+## Five faults found by reading
 
-- The rename's own fsync narrows the last fault without closing it. A checkpoint's fsync can still fail between the
-  rename and that fsync, and likewise in `LogStore.createLogFile`. A writer should fail if any fsync of its directory
-  has failed since before its change.
-- `FileMaintenance.isPresentAndCorrupt` treats any I/O error as an intact file, and should do so only for a missing one.
-- `ReplicaLifecycle.finishVerification` can quarantine a file that was fetched again during the scan.
-- `StaleDiskGuard` filters former members per report instead of per member list. A disk copied between a removal and
-  the next snapshot therefore cannot use its fence.
-- `BeginLoadRequest` has no table id, and `IndexRequest` no request id, so their late duplicates still take effect.
+| Fault | Fix |
+|---|---|
+| One writer's failed directory fsync discards another's pending rename, whose own fsync then succeeds | Each writer opens the directory before its change, and fsyncs that descriptor. Linux reports a writeback error through every descriptor that was open at the time. A counter in the process was the alternative, but it needs a lock around all fsyncs of a directory. Tested only on the simulated disk. |
+| Verification took any I/O error for an intact file | It is repeated after 8 s, and the node stays `recovering`. Taking the error for corruption would let a shortage of descriptors quarantine intact files on all replicas. |
+| Verification could quarantine a file that was fetched again meanwhile | One verification runs at a time, and nothing is collected until it ends. |
+| A disk from between a removal and the next snapshot could not use its fence | Reports carry each member list, and the guard skips the lists before the fence's. |
+| Late duplicates of `BeginLoadRequest` and `IndexRequest` took effect | They carry a table id and a request id. A first load has no table id, because it may create the table; its duplicate only holds the lock until its lease expires. |
+
+One case remains: a process is killed between a rename and its fsync, and the next start's fsync of that directory
+fails. The file can then be missing after a power loss, which makes that replica the group's one damaged disk.
+
+## 13 s on 64 machines
+
+A rebooted node beside a destroyed one took 13 s to accept writes on 64 machines, and 7 s on nine.
+
+Wrong guess: the liveness timeouts grow with the node count. They are 3.14 s against 3.0 s, and no election waits for
+them. What grows is the data per node. Before its replicas had leaders, a node read all of its files: six verification
+tasks ran at full priority, the warm-up compiled beside them, and each first access to a file faulted in the device's
+read-ahead window of 8 MiB.
+
+Five processes held 20 million rows, 2.6 GB per node, under 1,500 writes/s. One was paused. Another was killed 10 s
+later, and started on two cores with its files evicted from the page cache. The machine was oversubscribed, so the bytes
+are more reliable than the times. Each row has three runs that alternated with the first version's.
+
+| Version | Read until its replicas ran | CPU-seconds until then | Last leader after |
+|---|---|---|---|
+| Before (five runs) | 2.8 to 2.9 GB | 10.1 to 12.0 | 7.3 to 11.3 s |
+| Verification waits for a leader and has low priority; the warm-up waits for it | 1.2 to 1.7 GB | 7.6 to 9.6 | 6.6 to 7.2 s |
+| ... and files load only the pages of their frame and of each opened section | 0.2 to 1.2 GB | 4.6 to 10.7 | 4.8 to 10.2 s |
+
+With 0.8 GB per node the first version took 4.7 s. Without the start-up cache, the first two versions took 11.1 and
+9.6 s, in one run each. `fdrepair node` does not create that cache, so a machine needs one other command first.

@@ -91,6 +91,10 @@ resume B. A and B are in the state of R1, and go on without the write.
 | Announce the promotion to B first | Not built. B can die just before the announcement, which is the same wait. |
 | Record the promotion in the controller or on witnesses' disks | Unsafe: a node outside the group may have an old disk too, and the controller cannot be its own witness. |
 | Witnesses that hold it in memory | Unsafe. A lost fence makes a replica wait, but a lost promotion would let it proceed. |
+| Record it in another group's log, and read that record at every start beside a silent learner | Not built. It escapes the proof, because that group keeps the record despite an old disk. But a start would then wait for a second group, and the controller and the shards for each other. |
+
+The last option would recover only an idle group whose second voter dies in the last 1.8 s of a rebuild that takes over a
+minute. If that voter dies any earlier, every release waits for it, and no release loses data.
 
 ## Two damaged replicas waited for each other
 
