@@ -9,7 +9,7 @@ one member list that is safe, because an election needs one more than half. It i
 2. B is elected by B, C and D. Before D has an entry of the new term, B and C are cut off from A and D.
 3. B commits with C: two of four. A's list is A, B and D, so D's vote elects it. Both sides acknowledge writes.
 
-Every move to a running node passes through four voters, or six for the controller. The controller also has four after
+Every move away from a running node passes through four voters, or six for the controller. The controller also has four after
 the removal of a dead member. The fault was found by reading; a script lost a write in 8 of 10 seeds.
 
 ## Options
