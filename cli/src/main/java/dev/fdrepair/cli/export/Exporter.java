@@ -16,7 +16,9 @@ public final class Exporter {
   private static final int PROGRESS_ROW_COUNT = 4096;
 
   /** A Parquet row group with its dictionaries, and the pages of the scan. */
-  private static final long WRITER_BYTES = 64 << 20;
+  private static final long MIN_WRITER_BYTES = 64 << 20;
+
+  private static final int MAX_WRITER_COUNT = 4;
 
   private final Scheduler scheduler;
   private final ShardedRows rows;
@@ -40,7 +42,7 @@ public final class Exporter {
   public void writeFile(Path file) {
     try (StagedOutput output = StagedOutput.createFile(file)) {
       List<Path> parts = output.getPartFiles(rows.shardCount());
-      scheduler.runInParallel(parts.size(), shard -> writeShard(shard, parts.get(shard)));
+      scheduler.runInParallel(parts.size(), shard -> writeShard(shard, format, parts.get(shard)));
       output.commitParts(parts, format, rows.columnNames());
     }
   }
@@ -49,13 +51,16 @@ public final class Exporter {
     try (StagedOutput output = StagedOutput.createDirectory(directory)) {
       scheduler.runInParallel(
           rows.shardCount(),
-          shard -> writeShard(shard, output.getPath().resolve(getPartName(shard))));
+          shard -> writeShard(shard, format, output.getPath().resolve(getPartName(shard))));
       output.commit();
     }
   }
 
   /** Adds the files of {@code shards} to a directory in which other nodes may write theirs. */
   void writeShards(Path directory, List<Integer> shards, MemoryAccount memory) {
+    long limitBytes = memory.getLimitBytes();
+    long writerBytes =
+        Math.min(limitBytes, Math.max(MIN_WRITER_BYTES, limitBytes / MAX_WRITER_COUNT));
     scheduler.runInParallel(
         shards.size(),
         index -> {
@@ -63,16 +68,15 @@ public final class Exporter {
           try (MemoryAccount writerMemory = memory.openChild();
               StagedOutput output =
                   StagedOutput.createFile(directory.resolve(getPartName(shard)))) {
-            writerMemory.awaitBytes(
-                Math.min(WRITER_BYTES, memory.getLimitBytes()), scheduler::sleep);
-            writeShard(shard, output.getPath());
+            writerMemory.awaitBytes(writerBytes, scheduler::sleep);
+            writeShard(shard, format.limitBuffers(writerBytes), output.getPath());
             output.commit();
           }
         });
   }
 
-  private void writeShard(int shard, Path file) {
-    try (RowWriter writer = format.createWriter(file, rows.columnNames())) {
+  private void writeShard(int shard, FileFormat shardFormat, Path file) {
+    try (RowWriter writer = shardFormat.createWriter(file, rows.columnNames())) {
       rows.reader()
           .readShard(
               shard,

@@ -12,6 +12,11 @@ public interface FileFormat {
   /** Creates {@code file} and writes its header. */
   RowWriter createWriter(Path file, List<String> columnNames);
 
+  /** Returns this format with writers that buffer at most about {@code heapBytes}. */
+  default FileFormat limitBuffers(long heapBytes) {
+    return this;
+  }
+
   /** Creates {@code target} with the rows of {@code parts}, and deletes the parts. */
   void mergeFiles(List<Path> parts, Path target, List<String> columnNames) throws IOException;
 }

@@ -13,7 +13,7 @@ import java.util.Objects;
 /** Chooses a file's format from its name or its magic number. */
 public final class FileFormats {
   /** Parquet in which every column is a string. */
-  public static final FileFormat PARQUET = new ParquetFormat();
+  public static final FileFormat PARQUET = new ParquetFormat(Long.MAX_VALUE);
 
   private static final List<String> TSV_EXTENSIONS = List.of(".tsv", ".tsv.gz");
   private static final List<String> CSV_EXTENSIONS = List.of(".csv", ".csv.gz", ".tsv", ".tsv.gz");

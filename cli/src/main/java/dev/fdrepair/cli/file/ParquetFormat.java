@@ -29,6 +29,20 @@ final class ParquetFormat implements FileFormat {
   private static final long ROW_GROUP_BYTES = 32L << 20;
   private static final String SCHEMA_NAME = "table";
 
+  /** A dictionary entry of a few bytes takes about a hundred on the heap. */
+  private static final int HEAP_BYTES_PER_DICTIONARY_BYTE = 24;
+
+  private final long maxBufferBytes;
+
+  ParquetFormat(long maxBufferBytes) {
+    this.maxBufferBytes = maxBufferBytes;
+  }
+
+  @Override
+  public FileFormat limitBuffers(long heapBytes) {
+    return new ParquetFormat(heapBytes);
+  }
+
   @Override
   public String getExtension() {
     return ".parquet";
@@ -36,15 +50,26 @@ final class ParquetFormat implements FileFormat {
 
   @Override
   public RowWriter createWriter(Path file, List<String> columnNames) {
-    return createTypedWriter(file, createStringTypes(columnNames), ROW_GROUP_BYTES);
+    return createWriter(
+        file,
+        createStringTypes(columnNames),
+        Math.min(ROW_GROUP_BYTES, maxBufferBytes / 4),
+        maxBufferBytes / HEAP_BYTES_PER_DICTIONARY_BYTE / columnNames.size());
   }
 
   static RowWriter createTypedWriter(Path file, List<Type> columnTypes, long rowGroupBytes) {
+    return createWriter(file, columnTypes, rowGroupBytes, Long.MAX_VALUE);
+  }
+
+  private static RowWriter createWriter(
+      Path file, List<Type> columnTypes, long rowGroupBytes, long maxDictionaryBytes) {
     try {
       return new ParquetRowWriter(
           new WriterBuilder(file, new MessageType(SCHEMA_NAME, columnTypes))
               .withCompressionCodec(CompressionCodecName.SNAPPY)
               .withRowGroupSize(rowGroupBytes)
+              .withDictionaryPageSize(
+                  Math.clamp(maxDictionaryBytes, 1, ParquetProperties.DEFAULT_DICTIONARY_PAGE_SIZE))
               // By default, 100 to 10,000 rows of any size are buffered between two checks.
               .withMinRowCountForPageSizeCheck(1)
               .withMaxRowCountForPageSizeCheck(100)

@@ -2,6 +2,7 @@ package dev.fdrepair.repair.classes;
 
 import dev.fdrepair.core.Value;
 import dev.fdrepair.core.exchange.Exchange;
+import dev.fdrepair.core.memory.MemoryAccount;
 import dev.fdrepair.repair.collective.Reduction;
 import dev.fdrepair.repair.wire.MessageWriter;
 import dev.fdrepair.repair.wire.Outbox;
@@ -20,7 +21,11 @@ import org.jspecify.annotations.Nullable;
 final class ClassLabeler {
   private static final int ABSENT = -1;
 
+  /** The two endpoints, and their entries in the maps of a contraction phase. */
+  private static final long BYTES_PER_EDGE = 100;
+
   private final Exchange exchange;
+  private final MemoryAccount memory;
   private final int cellCount;
   private final int rangeCount;
   private final UnionFind localClasses;
@@ -31,9 +36,15 @@ final class ClassLabeler {
     @Nullable Value getKey(int cell);
   }
 
+  @FunctionalInterface
+  private interface RangeAction {
+    void processRange(KeyFunction keyFunction, int range, MemoryAccount keyMemory);
+  }
+
   /** Keys are processed in {@code rangeCount} hash ranges, which is equal on all workers. */
-  ClassLabeler(Exchange exchange, int cellCount, int rangeCount) {
+  ClassLabeler(Exchange exchange, MemoryAccount memory, int cellCount, int rangeCount) {
     this.exchange = exchange;
+    this.memory = memory;
     this.cellCount = cellCount;
     this.rangeCount = rangeCount;
     localClasses = new UnionFind(cellCount);
@@ -41,27 +52,36 @@ final class ClassLabeler {
 
   /** Returns a label for each cell. Labels are equal across workers exactly within a component. */
   long[] computeLabels(List<KeyFunction> keyFunctions) {
-    for (KeyFunction keyFunction : keyFunctions) {
-      for (int range = 0; range < rangeCount; range++) {
-        visitKeys(keyFunction, range, (_, _) -> {});
-      }
-    }
+    forEachRange(
+        keyFunctions,
+        (keyFunction, range, keyMemory) -> visitKeys(keyFunction, range, keyMemory, (_, _) -> {}));
     var contraction =
         new StarContraction(exchange, cellCount, StarContraction.DEFAULT_MAX_GATHERED_EDGES);
-    for (KeyFunction keyFunction : keyFunctions) {
-      for (int range = 0; range < rangeCount; range++) {
-        linkWorkers(keyFunction, range, contraction);
-      }
-    }
+    forEachRange(
+        keyFunctions,
+        (keyFunction, range, keyMemory) -> linkWorkers(keyFunction, range, keyMemory, contraction));
     long[] rootLabels = contraction.computeLabels();
     return IntStream.range(0, cellCount)
         .mapToLong(cell -> rootLabels[localClasses.findRoot(cell)])
         .toArray();
   }
 
+  private void forEachRange(List<KeyFunction> keyFunctions, RangeAction action) {
+    for (KeyFunction keyFunction : keyFunctions) {
+      for (int range = 0; range < rangeCount; range++) {
+        try (MemoryAccount keyMemory = memory.openChild()) {
+          action.processRange(keyFunction, range, keyMemory);
+        }
+      }
+    }
+  }
+
   /** Unites the local cells of each key in the range, and reports each key's first cell. */
   private void visitKeys(
-      KeyFunction keyFunction, int range, ObjIntConsumer<Value> firstCellListener) {
+      KeyFunction keyFunction,
+      int range,
+      MemoryAccount keyMemory,
+      ObjIntConsumer<Value> firstCellListener) {
     var firstCells = new Object2IntOpenHashMap<Value>();
     firstCells.defaultReturnValue(ABSENT);
     for (int cell = 0; cell < cellCount; cell++) {
@@ -71,6 +91,7 @@ final class ClassLabeler {
       }
       int firstCell = firstCells.putIfAbsent(key, cell);
       if (firstCell == ABSENT) {
+        keyMemory.reserveBytes(ColumnMerger.estimateEntryBytes(key));
         firstCellListener.accept(key, cell);
       } else {
         localClasses.uniteSets(firstCell, cell);
@@ -79,11 +100,13 @@ final class ClassLabeler {
   }
 
   /** Each key's owner adds edges between the local components that hold the key. */
-  private void linkWorkers(KeyFunction keyFunction, int range, StarContraction contraction) {
+  private void linkWorkers(
+      KeyFunction keyFunction, int range, MemoryAccount keyMemory, StarContraction contraction) {
     var outbox = new Outbox(exchange);
     visitKeys(
         keyFunction,
         range,
+        keyMemory,
         (key, cell) -> {
           MessageWriter writer = outbox.getWriter(Reduction.getOwner(key, exchange));
           writer.writeValue(key);
@@ -96,6 +119,7 @@ final class ClassLabeler {
       long vertex = StarContraction.packVertex(sender, reader.readInt());
       long firstVertex = firstVertices.putIfAbsent(key, vertex);
       if (firstVertex != ABSENT) {
+        memory.reserveBytes(BYTES_PER_EDGE);
         contraction.addEdge(firstVertex, vertex);
       }
     });

@@ -4,6 +4,7 @@ import com.google.common.primitives.Longs;
 import dev.fdrepair.core.Hashes;
 import dev.fdrepair.core.Value;
 import dev.fdrepair.core.exchange.Exchange;
+import dev.fdrepair.core.memory.MemoryAccount;
 import dev.fdrepair.core.rules.Rule;
 import dev.fdrepair.repair.collective.GroupIds;
 import dev.fdrepair.repair.collective.Reduction;
@@ -23,6 +24,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Merges the groups of some rules with one dependent into classes, and gives each class the value
@@ -30,8 +32,19 @@ import java.util.stream.IntStream;
  * distinct values overloads none of them.
  */
 public final class ColumnMerger {
-  /** Bounds the rows per worker whose keys or tallies are on the heap at once. */
-  private static final int MAX_ROWS_PER_RANGE = 1 << 20;
+  /** The keys or tallies of one hash range take this fraction of a job's memory limit. */
+  private static final int RANGE_MEMORY_DIVISOR = 4;
+
+  private static final long MAX_RANGE_BYTES = 512 << 20;
+
+  /** A row's index, label and vertex, and its entries in the union-find and in pointer jumping. */
+  private static final long BYTES_PER_ROW = 80;
+
+  /** The map entries and tallies of one value or key, on its sender and on its owner. */
+  private static final long BYTES_PER_ENTRY = 500;
+
+  /** A value is in a map's key, a tally and a message, on its sender and on its owner. */
+  private static final long VALUE_COPY_COUNT = 8;
 
   private final WorkingTable table;
   private final GroupCounter counter;
@@ -68,13 +81,37 @@ public final class ColumnMerger {
   }
 
   private void repairClasses(List<ClassLabeler.KeyFunction> keyFunctions, IntPredicate isDetached) {
-    long maxRowCount = exchange.reduceLongs(new long[] {rows.length}, Math::max)[0];
-    int rangeCount = (int) Math.ceilDiv(maxRowCount, MAX_ROWS_PER_RANGE);
-    labels = new ClassLabeler(exchange, rows.length, rangeCount).computeLabels(keyFunctions);
-    for (int range = 0; range < rangeCount; range++) {
-      int[] members = selectMembers(range, rangeCount);
-      applyWinners(members, tallyClasses(members, isDetached));
+    try (MemoryAccount memory = exchange.getMemory().openChild()) {
+      memory.reserveBytes(BYTES_PER_ROW * rows.length);
+      int rangeCount = countRanges(keyFunctions, memory.getLimitBytes());
+      labels =
+          new ClassLabeler(exchange, memory, rows.length, rangeCount).computeLabels(keyFunctions);
+      for (int range = 0; range < rangeCount; range++) {
+        try (MemoryAccount rangeMemory = memory.openChild()) {
+          int[] members = selectMembers(range, rangeCount);
+          applyWinners(members, tallyClasses(members, isDetached, rangeMemory));
+        }
+      }
     }
+  }
+
+  /** Returns the number of hash ranges whose values and keys fit on every worker. Collective. */
+  private int countRanges(List<ClassLabeler.KeyFunction> keyFunctions, long limitBytes) {
+    long byteCount = 0;
+    for (int i = 0; i < rows.length; i++) {
+      long entryBytes = estimateEntryBytes(table.getValue(rows[i], column));
+      for (ClassLabeler.KeyFunction keyFunction : keyFunctions) {
+        entryBytes = Math.max(entryBytes, estimateEntryBytes(keyFunction.getKey(i)));
+      }
+      byteCount += entryBytes;
+    }
+    long rangeBytes = Math.clamp(limitBytes / RANGE_MEMORY_DIVISOR, 1, MAX_RANGE_BYTES);
+    long[] rangeCount = {Math.ceilDiv(byteCount, rangeBytes)};
+    return (int) exchange.reduceLongs(rangeCount, Math::max)[0];
+  }
+
+  static long estimateEntryBytes(@Nullable Value value) {
+    return BYTES_PER_ENTRY + (value == null ? 0 : VALUE_COPY_COUNT * value.getLength());
   }
 
   private int[] listLiveRows() {
@@ -108,7 +145,8 @@ public final class ColumnMerger {
   }
 
   /** Returns the complete tally of each member's class, by encoded label. */
-  private Map<Value, ClassTally> tallyClasses(int[] members, IntPredicate isDetached) {
+  private Map<Value, ClassTally> tallyClasses(
+      int[] members, IntPredicate isDetached, MemoryAccount memory) {
     Map<Value, ClassTally> talliesByValue = new HashMap<>();
     Map<Value, ClassTally> talliesByClass = new HashMap<>();
     var keyWriter = new MessageWriter();
@@ -118,10 +156,15 @@ public final class ColumnMerger {
       keyWriter.writeFixedLong(labels[member]);
       keyWriter.writeValue(value);
       long recency = isDetached.test(row) ? ClassTally.DETACHED_RECENCY : getRecency(row);
+      int entryCount = talliesByValue.size();
       talliesByValue.merge(
           Value.wrap(keyWriter.drainBytes()),
           ClassTally.ofCell(value, table.getWeight(row), table.hashPrimaryKey(row), recency),
           ClassTally::addSameValue);
+      // One class with many distinct values can exceed the share of its range.
+      if (talliesByValue.size() > entryCount) {
+        memory.reserveBytes(estimateEntryBytes(value));
+      }
       talliesByClass.put(encodeLabel(labels[member]), ClassTally.EMPTY);
     }
     new Reduction<>(ClassTally.CODEC, ClassTally::addSameValue)

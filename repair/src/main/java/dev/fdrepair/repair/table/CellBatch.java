@@ -8,6 +8,7 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.ObjIntConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,15 +29,28 @@ public final class CellBatch {
   public static @Nullable Value[] readValues(WorkingTable table, int[] rows, int column) {
     @Nullable Value[] values = new Value[rows.length];
     RowOrder order = RowOrder.sortRows(rows);
+    visitValues(
+        table,
+        order.rows(),
+        column,
+        (value, index) -> values[order.originalIndexes()[index]] = value);
+    return values;
+  }
+
+  /**
+   * Passes the current cell of each of the ascending {@code rows}, with its index, to {@code
+   * visitor}.
+   */
+  public static void visitValues(
+      WorkingTable table, int[] rows, int column, ObjIntConsumer<@Nullable Value> visitor) {
     var columns = new BitSet();
     columns.set(column);
-    var cursor = new RowCursor(table.getSnapshot(), columns, order.rows());
+    var cursor = new RowCursor(table.getSnapshot(), columns, rows);
     RowCells snapshotCells = cursor::getValue;
     while (cursor.advanceRow()) {
-      values[order.originalIndexes()[cursor.getIndex()]] =
-          table.applyPatch(cursor.getRow(), snapshotCells).getValue(column);
+      visitor.accept(
+          table.applyPatch(cursor.getRow(), snapshotCells).getValue(column), cursor.getIndex());
     }
-    return values;
   }
 
   /** Queues a cell, whose value {@link #readCells} passes to {@code receiver}. */

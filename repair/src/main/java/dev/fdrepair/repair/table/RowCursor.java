@@ -17,6 +17,9 @@ import org.jspecify.annotations.Nullable;
 public final class RowCursor {
   private static final int MAX_CHUNK_SIZE = 512;
 
+  /** A larger chunk of several rows is read again with fewer rows. */
+  private static final int MAX_CHUNK_BYTES = 1 << 20;
+
   private final Snapshot snapshot;
   private final int[] rows;
   private final BitSet columns;
@@ -28,6 +31,7 @@ public final class RowCursor {
 
   private final IntArrayList cellOffsets = new IntArrayList();
   private final int[] firstCellsByColumn;
+  private int chunkRowLimit;
   private int chunkStart;
   private int chunkEnd;
   private int index = -1;
@@ -39,6 +43,7 @@ public final class RowCursor {
     this.columns = columns;
     batchRows = new int[Math.min(rows.length, MAX_CHUNK_SIZE)];
     codes = new int[batchRows.length];
+    chunkRowLimit = batchRows.length;
     firstCellsByColumn = new int[columns.length()];
   }
 
@@ -76,33 +81,52 @@ public final class RowCursor {
     return getEncodedValue(column).openReader().readValue();
   }
 
-  /** Reads as many rows as fit in a chunk and are in the same batch. */
   private void readChunk() {
+    while (!tryReadChunk()) {
+      chunkRowLimit = Math.ceilDiv(chunkEnd - chunkStart, 4);
+    }
+    if (cells.getSize() < MAX_CHUNK_BYTES / 4) {
+      chunkRowLimit = Math.min(2 * chunkRowLimit, batchRows.length);
+    }
+  }
+
+  /**
+   * Reads up to {@link #chunkRowLimit} rows of one batch, or returns false if they are too large.
+   */
+  private boolean tryReadChunk() {
     int batchIndex = snapshot.findBatchIndex(rows[index]);
     int firstRow = snapshot.getFirstRow(batchIndex);
     int endRow = snapshot.getFirstRow(batchIndex + 1);
-    int maxChunkEnd = Math.min(rows.length, index + batchRows.length);
-    for (chunkStart = index; chunkEnd < maxChunkEnd && rows[chunkEnd] < endRow; chunkEnd++) {
+    int maxChunkEnd = Math.min(rows.length, index + chunkRowLimit);
+    chunkStart = index;
+    for (chunkEnd = index; chunkEnd < maxChunkEnd && rows[chunkEnd] < endRow; chunkEnd++) {
       batchRows[chunkEnd - chunkStart] = rows[chunkEnd] - firstRow;
     }
     cells.clear();
     cellOffsets.clear();
     for (int column = columns.nextSetBit(0); column >= 0; column = columns.nextSetBit(column + 1)) {
       firstCellsByColumn[column] = cellOffsets.size();
-      appendCells(snapshot.getBatch(batchIndex).getColumn(column), chunkEnd - chunkStart);
+      if (!tryAppendCells(snapshot.getBatch(batchIndex).getColumn(column), chunkEnd - chunkStart)) {
+        return false;
+      }
     }
     cellOffsets.add(cells.getSize());
+    return true;
   }
 
-  private void appendCells(ColumnVector vector, int rowCount) {
+  private boolean tryAppendCells(ColumnVector vector, int rowCount) {
     vector.gatherCodes(batchRows, rowCount, codes);
     ValueDecoder decoder = vector.createDecoder();
     int start = 0;
     while (start < rowCount) {
+      if (rowCount > 1 && cells.getSize() > MAX_CHUNK_BYTES) {
+        return false;
+      }
       int entryCount = decoder.decodeChunk(codes, start, rowCount);
       appendEntries(decoder.getBytes(), decoder.getOffsets(), start, entryCount);
       start += entryCount;
     }
+    return true;
   }
 
   private void appendEntries(byte[] bytes, int[] offsets, int firstCodeIndex, int entryCount) {

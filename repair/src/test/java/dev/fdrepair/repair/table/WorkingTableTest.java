@@ -12,7 +12,10 @@ import dev.fdrepair.core.table.Rewrite;
 import dev.fdrepair.core.table.RewriteReason;
 import dev.fdrepair.testkit.local.HeapRowBatch;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
+import java.util.function.IntFunction;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 final class WorkingTableTest {
@@ -88,6 +91,27 @@ final class WorkingTableTest {
         .isGreaterThan(table.getRecency(1, CITY))
         .isLessThan(Recency.fromEditTime(1));
     assertThat(table.getRecency(2, CITY)).isEqualTo(Recency.NONE);
+  }
+
+  @Test
+  void cursorReadsLongRowsInSmallChunks() {
+    IntFunction<String> getCity = row -> row + "x".repeat(row % 50 < 20 ? 200_000 : 1);
+    int[] rows = IntStream.range(0, 200).toArray();
+    var snapshot =
+        new Snapshot(
+            List.of(
+                createBatch(
+                    Arrays.stream(rows)
+                        .mapToObj(row -> row + ",0," + getCity.apply(row) + ",0")
+                        .toArray(String[]::new))));
+    var cursor = new RowCursor(snapshot, BitSet.valueOf(new long[] {0b1111}), rows);
+
+    for (int row : rows) {
+      assertThat(cursor.advanceRow()).isTrue();
+      assertThat(cursor.getValue(CITY)).isEqualTo(Value.of(getCity.apply(row)));
+      assertThat(cursor.getEncodedValue(CITY).array().length).isLessThan(3 << 20);
+    }
+    assertThat(cursor.advanceRow()).isFalse();
   }
 
   private static HeapRowBatch createBatch(String... lines) {

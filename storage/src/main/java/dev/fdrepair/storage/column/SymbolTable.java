@@ -57,6 +57,37 @@ final class SymbolTable {
     }
   }
 
+  int computeDecodedLength(byte[] input, int length) {
+    int decodedLength = 0;
+    int offset = 0;
+    while (offset < length) {
+      int code = Byte.toUnsignedInt(input[offset]);
+      decodedLength += code == ESCAPE_CODE ? 1 : lengths[code];
+      offset += code == ESCAPE_CODE ? 2 : 1;
+    }
+    return decodedLength;
+  }
+
+  /**
+   * Decodes {@code input[start..end)} to {@code outputStart}, and returns the end of the output.
+   *
+   * @param output has {@link Symbol#MAX_LENGTH} bytes of room after that end
+   */
+  int decodeString(byte[] input, int start, int end, byte[] output, int outputStart) {
+    int outputOffset = outputStart;
+    int offset = start;
+    while (offset < end) {
+      int code = Byte.toUnsignedInt(input[offset++]);
+      if (code == ESCAPE_CODE) {
+        output[outputOffset++] = input[offset++];
+      } else {
+        ByteStrings.storeWord(output, outputOffset, words[code]);
+        outputOffset += lengths[code];
+      }
+    }
+    return outputOffset;
+  }
+
   /** Returns the offset of the first escape code from {@code start} on, or {@code end}. */
   private int decodeSymbols(byte[] input, int start, int end, byte[] output, int[] outputOffsets) {
     long[] symbolWords = words;

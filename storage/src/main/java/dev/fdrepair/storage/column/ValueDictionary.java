@@ -22,6 +22,9 @@ final class ValueDictionary {
   private static final int COPY_STEP_BYTES = 2 * Long.BYTES;
   private static final int MAX_CHUNK_BYTES = 1 << 16;
 
+  /** Decoding in one pass takes 12 bytes for each stored byte, so longer input takes two passes. */
+  private static final int MAX_ONE_PASS_BYTES = 1 << 14;
+
   private static final int MIN_COMPRESSED_BYTES = 1024;
   private static final double MAX_COMPRESSED_SHARE = 0.9;
 
@@ -113,6 +116,10 @@ final class ValueDictionary {
     if (symbols.isEmpty()) {
       return stored;
     }
+    if (length > MAX_ONE_PASS_BYTES) {
+      byte[] text = new byte[symbols.computeDecodedLength(stored, length) + Symbol.MAX_LENGTH];
+      return Arrays.copyOf(text, symbols.decodeString(stored, 0, length, text, 0));
+    }
     byte[] decoded = new byte[length * Symbol.MAX_LENGTH];
     int[] decodedOffsets = new int[length + 1];
     symbols.decodeBytes(stored, length, decoded, decodedOffsets);
@@ -176,9 +183,8 @@ final class ValueDictionary {
     public int decodeChunk(int[] codes, int start, int end) {
       ReadBlocks reads = entryBytes.getReads();
       int entryCount = BLOCK_ENTRY_COUNT;
-      if (startsWithWholeBlock(codes, start, end)) {
-        copyBlock(codes[start] >>> BLOCK_SHIFT, reads);
-      } else {
+      if (!startsWithWholeBlock(codes, start, end)
+          || !tryCopyBlock(codes[start] >>> BLOCK_SHIFT, reads)) {
         entryCount = locateEntries(codes, start, end, reads);
         copyEntries(entryCount, reads);
       }
@@ -208,14 +214,19 @@ final class ValueDictionary {
       return count == BLOCK_ENTRY_COUNT;
     }
 
-    private void copyBlock(int block, ReadBlocks reads) {
+    /** Returns false if the block is too large for one chunk. */
+    private boolean tryCopyBlock(int block, ReadBlocks reads) {
       int offset = getBlockOffset(block, reads);
       relativeOffsets.readRange(
           block * (BLOCK_ENTRY_COUNT + 1), BLOCK_ENTRY_COUNT + 1, entryOffsets);
       int length = entryOffsets[BLOCK_ENTRY_COUNT];
+      if (length > MAX_CHUNK_BYTES) {
+        return false;
+      }
       Objects.checkFromIndexSize(offset, length, entryBytes.getByteCount());
       stored = ByteArrays.grow(stored, length + COPY_STEP_BYTES, 0);
       entryBytes.copyBytes(offset, stored, length, reads);
+      return true;
     }
 
     /** Returns the number of entries in the chunk. */
@@ -258,11 +269,26 @@ final class ValueDictionary {
 
     private void expandSymbols(int entryCount) {
       int length = entryOffsets[entryCount];
+      if (length > MAX_ONE_PASS_BYTES) {
+        expandLongEntries(entryCount);
+        return;
+      }
       decoded = ByteArrays.grow(decoded, length * Symbol.MAX_LENGTH + COPY_STEP_BYTES, 0);
       decodedOffsets = IntArrays.grow(decodedOffsets, length + 1, 0);
       symbols.decodeBytes(stored, length, decoded, decodedOffsets);
       for (int i = 0; i <= entryCount; i++) {
         entryOffsets[i] = decodedOffsets[entryOffsets[i]];
+      }
+    }
+
+    private void expandLongEntries(int entryCount) {
+      int decodedLength = symbols.computeDecodedLength(stored, entryOffsets[entryCount]);
+      decoded = ByteArrays.ensureCapacity(decoded, decodedLength + COPY_STEP_BYTES, 0);
+      int start = 0;
+      for (int i = 0; i < entryCount; i++) {
+        int end = entryOffsets[i + 1];
+        entryOffsets[i + 1] = symbols.decodeString(stored, start, end, decoded, entryOffsets[i]);
+        start = end;
       }
     }
   }

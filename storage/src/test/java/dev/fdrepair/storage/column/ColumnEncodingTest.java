@@ -75,6 +75,22 @@ class ColumnEncodingTest {
   }
 
   @Test
+  void decoderOfLongEntriesBuffersLittleMoreThanOne() {
+    int entryBytes = 300_000;
+    EncodedColumn column =
+        encodeColumn(
+            IntStream.range(0, 64)
+                .mapToObj(row -> Value.of("%06d".formatted(row).repeat(entryBytes / 6)))
+                .toList());
+    int[] codes = IntStream.range(0, column.getDictionarySize()).toArray();
+
+    column.visitValues(
+        codes,
+        codes.length,
+        (_, bytes, _, _) -> assertThat(bytes.length).isLessThan(3 * entryBytes));
+  }
+
+  @Test
   void uniqueTenDigitIdentifiersTakeUnderEightBytesPerRow() {
     int rowCount = 50_000;
     encodeColumn(
