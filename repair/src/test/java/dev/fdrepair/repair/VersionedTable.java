@@ -16,6 +16,7 @@ import dev.fdrepair.core.table.Decision;
 import dev.fdrepair.core.table.Rewrite;
 import dev.fdrepair.core.table.RowBatch;
 import dev.fdrepair.core.table.RowHistory;
+import dev.fdrepair.repair.table.WorkingTable;
 import dev.fdrepair.testkit.local.HeapRowBatch;
 import dev.fdrepair.testkit.local.InMemoryCluster;
 import java.util.ArrayList;
@@ -29,9 +30,10 @@ import java.util.stream.IntStream;
 
 /**
  * A table with write history, on which tests interleave edits, loads and passes. A row is a line of
- * cells separated by spaces, in which "-" is NULL. The primary key {@code id} is the row's index.
+ * cells separated by spaces, in which "-" is NULL and two adjacent spaces enclose the empty string.
+ * The primary key {@code id} is the row's index.
  */
-final class VersionedTable {
+public final class VersionedTable {
   private static final int WORKER_COUNT = 3;
   private static final long WRITE_INTERVAL_MILLIS = 5000;
 
@@ -41,26 +43,26 @@ final class VersionedTable {
   private RuleSet rules;
   private long time;
 
-  VersionedTable(String header, String... ruleLines) {
+  public VersionedTable(String header, String... ruleLines) {
     schema = Schema.of(Splitter.on(' ').splitToList("id " + header), List.of("id"), List.of());
     rules = RulesParser.parseRules("rules", String.join("\n", ruleLines), schema);
   }
 
   @CanIgnoreReturnValue
-  VersionedTable addRows(String... lines) {
+  public VersionedTable addRows(String... lines) {
     for (String line : lines) {
       rows.add(
           Splitter.on(' ')
               .splitToStream(rows.size() + " " + line)
               .map(VersionedTable::parseCell)
               .toArray(Value[]::new));
-      histories.add(RowHistory.LOADED);
+      histories.add(RowHistory.ofInsert(CellOrigin.LOAD, time));
     }
     return this;
   }
 
   @CanIgnoreReturnValue
-  VersionedTable addRows(int count, IntFunction<String> lineFunction) {
+  public VersionedTable addRows(int count, IntFunction<String> lineFunction) {
     return addRows(IntStream.range(0, count).mapToObj(lineFunction).toArray(String[]::new));
   }
 
@@ -75,13 +77,40 @@ final class VersionedTable {
   }
 
   /** Writes {@code assignments}, such as "zip=10001 city=Oslo", to one row. */
-  void writeCells(CellOrigin origin, int row, String assignments) {
+  public void writeCells(CellOrigin origin, int row, String assignments) {
     time += WRITE_INTERVAL_MILLIS;
     Splitter.on(' ')
         .withKeyValueSeparator('=')
         .split(assignments)
         .forEach((column, cell) ->
             changeCell(row, schema.columnNames().indexOf(column), parseCell(cell), origin, time));
+  }
+
+  /** Sets {@code column} of several rows in one load. */
+  void loadCells(String column, Map<Integer, String> cellsByRow) {
+    time += WRITE_INTERVAL_MILLIS;
+    int index = schema.columnNames().indexOf(column);
+    cellsByRow.forEach((row, cell) -> {
+      if (!Objects.equals(parseCell(cell), rows.get(row)[index])) {
+        changeCell(row, index, parseCell(cell), CellOrigin.LOAD, time);
+      }
+    });
+  }
+
+  int getRowCount() {
+    return rows.size();
+  }
+
+  String getCell(int row, String column) {
+    return Objects.toString(rows.get(row)[schema.columnNames().indexOf(column)], "-");
+  }
+
+  /** Returns the rows with their histories as the table of a single worker. */
+  public WorkingTable createWorkingTable() {
+    return new WorkingTable(
+        schema,
+        rules,
+        List.of(HeapRowBatch.of(schema.getColumnCount(), rows).withHistories(histories::get)));
   }
 
   /** Returns the cells of {@code row}, without its id. */
@@ -98,7 +127,7 @@ final class VersionedTable {
 
   /** Runs and commits a pass. Returns the decision of each rewrite, and those that it withheld. */
   @CanIgnoreReturnValue
-  List<Decision> runPass() {
+  public List<Decision> runPass() {
     List<Decision> decisions = new ArrayList<>();
     List<RepairResult> results = runWorkers();
     for (int worker = 0; worker < WORKER_COUNT; worker++) {

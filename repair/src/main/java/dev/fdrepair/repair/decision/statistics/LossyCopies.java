@@ -45,16 +45,15 @@ public final class LossyCopies {
     }
     return ValueSimilarity.isReformatted(value, original)
         && (values.getShapeShare(value) < values.getShapeShare(original)
-            || values.getAnomalyCost(value, true) > values.getAnomalyCost(original, true));
+            || (values.getShapeShare(value) == values.getShapeShare(original)
+                && values.getAnomalyCost(value) >= values.getAnomalyCost(original)));
   }
 
   /** Returns the mask of the sources whose own format turns {@code original} into {@code value}. */
   public long findReformattingSources(int column, Value value, Value original) {
     SourceFormats columnFormats = formats.get(column).get();
     long sourceMask = columnFormats.findSources(value, original);
-    ValueModel values = sample.getModel(column);
-    if (sourceMask == 0
-        || values.getAnomalyCost(original, true) > values.getAnomalyCost(value, true)) {
+    if (sourceMask == 0) {
       return 0;
     }
     // If each value has the format of half of the sources, the one with less information is the

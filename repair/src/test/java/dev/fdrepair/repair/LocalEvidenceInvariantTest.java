@@ -1,0 +1,107 @@
+package dev.fdrepair.repair;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.fdrepair.core.table.CellOrigin;
+import dev.fdrepair.repair.RandomCatalog.LabelKind;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/** Table-wide statistics neither overturn a clear majority nor revert a plausible edit. */
+class LocalEvidenceInvariantTest {
+  private static final int ITEM_COUNT = 12;
+
+  @ParameterizedTest
+  @MethodSource("dev.fdrepair.repair.RandomCatalog#listCases")
+  void clearMajorityWinsHoweverUnusualItsValueIs(long seed, LabelKind kind) {
+    var catalog = new RandomCatalog(seed, kind);
+    catalog.addBackground(seed % 2 == 0);
+    Map<List<Integer>, String> expectedLabels = new LinkedHashMap<>();
+    for (int item = 0; item < ITEM_COUNT; item++) {
+      String frequent = catalog.drawFrequentLabel();
+      String unusual =
+          switch (item % 3) {
+            case 0 -> catalog.drawNewLabel();
+            case 1 -> "#" + item + "?x";
+            default -> (char) ('m' + item) + frequent.substring(1);
+          };
+      int minorityCount = catalog.random.nextInt(1, 3);
+      List<String> labels = new ArrayList<>(Collections.nCopies(minorityCount, frequent));
+      labels.addAll(Collections.nCopies(6 * minorityCount + catalog.random.nextInt(3), unusual));
+      int sourceCount = catalog.random.nextInt(1, RandomCatalog.NOISY_SOURCE);
+      expectedLabels.put(
+          catalog.addItem(labels, index -> index < minorityCount ? 0 : 1 + index % sourceCount),
+          unusual);
+    }
+
+    catalog.table.runPass();
+
+    expectedLabels.forEach(
+        (rows, label) -> assertThat(catalog.listLabels(rows)).containsOnly(label));
+  }
+
+  @ParameterizedTest
+  @MethodSource("dev.fdrepair.repair.RandomCatalog#listCases")
+  void editToAWellFormedValueIsKeptHoweverRareItIs(long seed, LabelKind kind) {
+    var catalog = new RandomCatalog(seed, kind);
+    catalog.addBackground(seed % 2 == 0);
+    Map<List<Integer>, String> expectedLabels = new LinkedHashMap<>();
+    for (int item = 0; item < ITEM_COUNT; item++) {
+      List<String> labels =
+          Collections.nCopies(catalog.random.nextInt(2, 10), catalog.drawFrequentLabel());
+      expectedLabels.put(catalog.addItem(labels, index -> index % 4), catalog.drawNewLabel());
+    }
+    catalog.table.runPass();
+    expectedLabels.forEach((rows, label) ->
+        catalog.table.writeCells(CellOrigin.EDIT, rows.getFirst(), "label=" + label));
+
+    catalog.table.runPass();
+
+    expectedLabels.forEach(
+        (rows, label) -> assertThat(catalog.listLabels(rows)).containsOnly(label));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"->, 3", "->, 6", "~>, 6"})
+  void majorityBeatsTheValueOfAllOtherGroups(String arrow, int rowCount) {
+    var table =
+        new VersionedTable("zip state", "zip " + arrow + " state")
+            .addRows(rowCount, _ -> "19456 PA")
+            .addRows("19456 CA")
+            .addRows(600, i -> (90_000 + i / 3 * 37) + " CA");
+
+    table.runPass();
+
+    assertThat(table.getRows().subList(0, rowCount)).containsOnly("19456 PA");
+  }
+
+  @Test
+  void editOfAKeyThatTwoEntitiesShareIsKept() {
+    var table =
+        new VersionedTable("book crate depot", "book -> crate, depot", "crate -> depot")
+            .addRows(18, i -> "B" + i / 9 + " 512/100003 D7");
+    var random = new SplittableRandom(1);
+    for (int book = 2; book < 400; book++) {
+      String line =
+          "B%d %d/%d D%d"
+              .formatted(
+                  book, random.nextInt(100, 1000), random.nextInt(100_000, 1_000_000), book % 200);
+      table.addRows(random.nextInt(1, 7), _ -> line);
+    }
+    table.runPass();
+    table.writeCells(CellOrigin.EDIT, 0, "crate=731/846295");
+
+    table.runPass();
+
+    assertThat(table.getRows().subList(0, 9)).containsOnly("B0 731/846295 D7");
+    assertThat(table.getRows().subList(9, 18)).containsOnly("B1 512/100003 D7");
+  }
+}
