@@ -9,7 +9,6 @@ import dev.fdrepair.storage.delta.DeltaBuilder;
 import dev.fdrepair.storage.delta.SegmentDelta;
 import dev.fdrepair.storage.file.FileKind;
 import dev.fdrepair.storage.file.FramedFile;
-import dev.fdrepair.storage.file.ReadScope;
 import dev.fdrepair.storage.history.WriteStamp;
 import dev.fdrepair.storage.proto.DeltaReference;
 import dev.fdrepair.storage.segment.SegmentBuilder;
@@ -62,16 +61,13 @@ final class LayerMerger {
   }
 
   static SegmentList mergeOverlay(TableFiles files, SegmentList input, Overlay overlay) {
-    return ReadScope.readVerified(() -> new LayerMerger(files, input).applyOverlay(overlay));
-  }
-
-  private SegmentList applyOverlay(Overlay overlay) {
+    var merger = new LayerMerger(files, input);
     if (overlay instanceof Memtable) { // The write backlog limits the size of all memtables.
-      inMemoryCapacity = Long.MAX_VALUE;
+      merger.inMemoryCapacity = Long.MAX_VALUE;
     }
-    overlay.mergeInto(this);
-    joinTransientSegments();
-    return getSegments();
+    overlay.mergeInto(merger);
+    merger.joinTransientSegments();
+    return merger.getSegments();
   }
 
   /** Returns the segments with all changes so far. */

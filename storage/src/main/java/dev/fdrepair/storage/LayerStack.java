@@ -48,11 +48,7 @@ record LayerStack(SegmentList base, List<LazyMerge> merges, List<RepairMarker> r
   /** Returns the rows of all layers. It belongs in a task. */
   SegmentList mergeLayers(TableFiles files) {
     LayerStack remainder = skipMergedLayers();
-    SegmentList merged = remainder.base;
-    for (LazyMerge merge : remainder.merges) {
-      merged = merge.computeResult(files, merged);
-    }
-    return merged;
+    return LazyMerge.computeResults(files, remainder.merges, remainder.base);
   }
 
   /** Returns an equivalent stack for readers, whose base is the highest merge that is available. */

@@ -1,14 +1,20 @@
 package dev.fdrepair.storage;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElseGet;
 
 import dev.fdrepair.core.table.ColumnIndex;
 import dev.fdrepair.storage.file.FileCache;
+import dev.fdrepair.storage.file.ReadScope;
 import dev.fdrepair.storage.index.HashIndex;
 import dev.fdrepair.storage.segment.Segment;
 import java.lang.ref.WeakReference;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.locks.Lock;
+import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -21,6 +27,7 @@ final class LazyMerge {
   private record SegmentColumn(Segment segment, int column) {}
 
   private final Overlay overlay;
+  private final Lock computationLock = new ReentrantLock();
   private final Map<SegmentColumn, ColumnIndex> indexes = new ConcurrentHashMap<>();
   private volatile Supplier<@Nullable SegmentList> result = () -> null;
   private volatile boolean isReleased;
@@ -52,22 +59,41 @@ final class LazyMerge {
   }
 
   /**
-   * Returns the result, given the merge of the layers below. It waits for a thread that is
-   * computing it.
+   * Returns the result of the last of the consecutive {@code merges}, given the merge of the layers
+   * below them. It waits for threads that are computing any. The new results are verified together
+   * before they are published, because overlays of scattered rows read mostly the same blocks.
    */
-  synchronized SegmentList computeResult(TableFiles files, SegmentList below) {
-    SegmentList merged = findResult();
-    if (merged == null) {
-      SegmentList computed = LayerMerger.mergeOverlay(files, below, overlay);
-      cache = files.getCache();
-      result = () -> computed;
-      // Other readers can have the result from now on, so a sweep must see another access.
-      merged = requireNonNull(findResult());
-      if (isReleased) {
-        releaseResult();
+  static SegmentList computeResults(TableFiles files, List<LazyMerge> merges, SegmentList below) {
+    List<LazyMerge> lockedMerges = new ArrayList<>();
+    try {
+      List<SegmentList> results = new ArrayList<>(List.of(below));
+      ReadScope.runVerified(() -> {
+        for (LazyMerge merge : merges) {
+          merge.computationLock.lock();
+          lockedMerges.add(merge);
+          results.add(
+              requireNonNullElseGet(
+                  merge.findResult(),
+                  () -> LayerMerger.mergeOverlay(files, results.getLast(), merge.overlay)));
+        }
+      });
+      for (int i = 0; i < merges.size(); i++) {
+        merges.get(i).publishResult(files.getCache(), results.get(i + 1));
       }
+      return results.getLast();
+    } finally {
+      lockedMerges.forEach(merge -> merge.computationLock.unlock());
     }
-    return merged;
+  }
+
+  private void publishResult(FileCache fileCache, SegmentList merged) {
+    cache = fileCache;
+    result = () -> merged;
+    // Other readers can have the result from now on, so a sweep must see another access.
+    var _ = findResult();
+    if (isReleased) {
+      releaseResult();
+    }
   }
 
   /**

@@ -128,7 +128,10 @@ public final class TableSnapshot {
    */
   public TableSnapshot selectSegments(double rowShare, boolean startsAtEnd) {
     return new TableSnapshot(
-        files, layers, mergeOnFirstUse(layers, () -> mergeSegments(rowShare, startsAtEnd)));
+        files,
+        layers,
+        mergeOnFirstUse(
+            layers, () -> ReadScope.readVerified(() -> mergeSegments(rowShare, startsAtEnd))));
   }
 
   private SegmentList mergeSegments(double rowShare, boolean startsAtEnd) {
@@ -218,8 +221,9 @@ public final class TableSnapshot {
 
   /** Like {@link #estimateRowCount}, for the rows of {@link #getRowsChangedAfter}. */
   public long estimateRowsChangedAfter(long position) {
-    return estimateRows(segment ->
-        segment.findRowsAfter(HistoryColumn.Summary::changePosition, position).cardinality());
+    return ReadScope.readVerified(() ->
+        estimateRows(segment ->
+            segment.findRowsAfter(HistoryColumn.Summary::changePosition, position).cardinality()));
   }
 
   private long estimateRows(ToLongFunction<TableSegment> rowCounter) {

@@ -16,9 +16,10 @@ import org.jspecify.annotations.Nullable;
 public final class ReadScope {
   private static final ThreadLocal<@Nullable ReadScope> CURRENT = new ThreadLocal<>();
 
-  private final Map<Section, ReadBlocks> readsBySection = new LinkedHashMap<>();
-  private @Nullable Section lastSection;
-  private ReadBlocks lastReads = ReadBlocks.UNTRACKED;
+  private final Map<Section, SectionReads> readsBySection = new LinkedHashMap<>();
+
+  /** What one scope has read of one section. */
+  record SectionReads(ReadScope scope, ReadBlocks blocks) {}
 
   private ReadScope() {}
 
@@ -51,14 +52,9 @@ public final class ReadScope {
     return CURRENT.get();
   }
 
-  @SuppressWarnings("ReferenceEquality") // A section has no other identity.
-  ReadBlocks getReads(Section section) {
-    if (section != lastSection) {
-      lastSection = section;
-      lastReads =
-          readsBySection.computeIfAbsent(section, key -> new ReadBlocks(key.getBlockCount()));
-    }
-    return lastReads;
+  SectionReads getReads(Section section) {
+    return readsBySection.computeIfAbsent(
+        section, key -> new SectionReads(this, new ReadBlocks(key.getBlockCount())));
   }
 
   private void verifyReads() {
@@ -66,7 +62,12 @@ public final class ReadScope {
       return;
     }
     byte[] buffer = new byte[Section.BLOCK_BUFFER_BYTES];
-    readsBySection.forEach((section, reads) -> section.verifyBlocks(reads, buffer));
+    try {
+      readsBySection.forEach((section, reads) -> section.verifyBlocks(reads.blocks(), buffer));
+    } finally {
+      // A section still refers to its latest scope, which must not retain the others.
+      readsBySection.clear();
+    }
     UnreadablePageException.checkPastReads();
   }
 }

@@ -9,6 +9,7 @@ import java.lang.foreign.ValueLayout;
 import java.nio.file.Path;
 import java.util.function.Supplier;
 import java.util.zip.CRC32C;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -31,6 +32,9 @@ final class Section {
   private final MemorySegment.Scope mappingScope;
   private final int[] blockChecksums;
   private final ReadBlocks sharedReads;
+
+  /** Spares the scope's hash lookup. Threads race for it, and each checks that it is its own. */
+  private ReadScope.@Nullable SectionReads latestScopeReads;
 
   private Section(Path path, String description, MemorySegment content, MemorySegment.Scope scope) {
     this.path = path;
@@ -87,7 +91,15 @@ final class Section {
       throw createUnmappedException();
     }
     ReadScope scope = ReadScope.findCurrent();
-    return scope == null ? sharedReads : scope.getReads(this);
+    if (scope == null) {
+      return sharedReads;
+    }
+    ReadScope.SectionReads reads = latestScopeReads;
+    if (reads == null || !scope.equals(reads.scope())) {
+      reads = scope.getReads(this);
+      latestScopeReads = reads;
+    }
+    return reads.blocks();
   }
 
   /** Verifies the blocks that any thread has read outside a {@link ReadScope}. */
