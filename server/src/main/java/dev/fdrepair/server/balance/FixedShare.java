@@ -1,11 +1,7 @@
 package dev.fdrepair.server.balance;
 
-import com.google.common.collect.ArrayListMultimap;
-import com.google.common.collect.ListMultimap;
-import com.google.common.primitives.Bytes;
+import com.google.common.collect.Streams;
 import dev.fdrepair.core.exchange.Exchange;
-import dev.fdrepair.repair.wire.MessageReader;
-import dev.fdrepair.repair.wire.MessageWriter;
 import dev.fdrepair.server.balance.WorkerShare.Part;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -17,8 +13,11 @@ import org.jspecify.annotations.Nullable;
  * @param workerCount the number of those workers
  */
 public record FixedShare(long jobId, int workerCount, List<Part> parts) {
-  public boolean hasShard(int shardNumber) {
-    return parts.stream().anyMatch(part -> part.shardNumber() == shardNumber);
+  /** Whether the workers are exactly those of one earlier job. Every worker calls it. */
+  public static boolean isRepeatedByAll(Exchange exchange, @Nullable FixedShare share) {
+    List<WorkerReport> reports =
+        WorkerReport.describeWorker(0, List.of(), List.of(), share).gatherReports(exchange);
+    return WorkerReport.findFixedWorkers(reports).size() == reports.size();
   }
 
   /**
@@ -26,33 +25,16 @@ public record FixedShare(long jobId, int workerCount, List<Part> parts) {
    * restored has closed its old store, whose snapshots are then unreadable.
    */
   public boolean matchesParts(List<Part> laterParts) {
-    return laterParts.size() == parts.size()
-        && laterParts.stream()
-            .allMatch(later ->
-                parts.stream().anyMatch(part -> part.snapshot().hasSameStore(later.snapshot())));
+    return laterParts.size() == parts.size() && laterParts.stream().allMatch(this::hasStoreOf);
   }
 
-  /**
-   * Returns, ascending, the workers that offer their shares of one job, or none unless all of that
-   * job's workers do. Every worker calls it, and gets the same result in one round.
-   */
-  public static List<Integer> agreeOnWorkers(Exchange exchange, @Nullable FixedShare offer) {
-    var writer = new MessageWriter();
-    if (offer != null) {
-      writer.writeFixedLong(offer.jobId);
-      writer.writeVarint(offer.workerCount);
-      writer.writeVarint(exchange.getWorkerIndex());
-    }
-    var reader = new MessageReader(exchange.reduceAll(writer.toByteArray(), Bytes::concat));
-    ListMultimap<Long, Integer> workersByJob = ArrayListMultimap.create();
-    while (reader.hasRemaining()) {
-      List<Integer> workers = workersByJob.get(reader.readFixedLong());
-      int expectedCount = reader.readInt();
-      workers.add(reader.readInt());
-      if (workers.size() == expectedCount) {
-        return List.copyOf(workers);
-      }
-    }
-    return List.of();
+  /** Returns no part unless {@code readableParts} match all of this share's. */
+  List<Part> selectParts(Iterable<Part> readableParts) {
+    List<Part> selected = Streams.stream(readableParts).filter(this::hasStoreOf).toList();
+    return selected.size() == parts.size() ? selected : List.of();
+  }
+
+  private boolean hasStoreOf(Part later) {
+    return parts.stream().anyMatch(part -> part.snapshot().hasSameStore(later.snapshot()));
   }
 }

@@ -1,7 +1,6 @@
 package dev.fdrepair.server.balance;
 
 import com.google.common.collect.Iterables;
-import com.google.common.collect.Lists;
 import dev.fdrepair.client.table.proto.ViewSelector;
 import dev.fdrepair.core.ErrorCode;
 import dev.fdrepair.core.FdRepairException;
@@ -17,12 +16,9 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
-import java.util.SortedMap;
-import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.Predicate;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -40,6 +36,9 @@ public final class WorkBalancer {
   /** A follower that lags by more than this is no secondary. */
   private static final Duration OTHER_MARKER_TIMEOUT = Duration.ofMillis(300);
 
+  /** Below this share of the median speed, a worker costs more time than a retained index saves. */
+  private static final double MIN_FIXED_SHARE_SPEED = 0.33;
+
   private final Scheduler scheduler;
   private final ShardHost host;
 
@@ -52,7 +51,8 @@ public final class WorkBalancer {
    * Calls {@code reader}, unless this worker leaves the job. Every worker calls it. One that runs
    * out of memory with an increased share throws OVERLOADED, because equal shares may fit.
    *
-   * @param fixedShare the share that the worker repeats if all workers of its job can
+   * @param fixedShare the share that the worker repeats if all workers of its job can, and none is
+   *     very slow
    * @param isWorthBalancing tests the shards that the coordinator has assigned to this worker
    */
   public <R> Optional<R> readShare(
@@ -67,63 +67,69 @@ public final class WorkBalancer {
                 job.shards().stream()
                     .map(shard -> openPart(job, shard, view, ASSIGNED_MARKER_TIMEOUT))
                     .toList());
-    List<Part> fixedParts =
-        fixedShare == null ? List.of() : openFixedParts(job, view, fixedShare, assignedParts);
-    List<Integer> fixedWorkers =
-        FixedShare.agreeOnWorkers(job.exchange(), fixedParts.isEmpty() ? null : fixedShare);
-    if (fixedWorkers.isEmpty()) {
-      return readBalancedShare(job, view, assignedParts, isWorthBalancing, reader);
+    boolean isBalanced =
+        job.exchange().getWorkerCount() > 1 && isWorthBalancing.test(assignedParts);
+    List<CompletableFuture<Optional<Part>>> openingParts = List.of();
+    if (isBalanced || (fixedShare != null && !fixedShare.matchesParts(assignedParts))) {
+      assignedParts.forEach(part -> part.shard().updateFollowers());
+      openingParts = openOtherParts(job, view);
     }
-    int worker = fixedWorkers.indexOf(job.exchange().getWorkerIndex());
+    double speed = isBalanced ? scheduler.measureSpeed(PROBE_DURATION) : 0;
+    List<Part> otherParts =
+        job.cancellation().awaitAll(openingParts).stream().flatMap(Optional::stream).toList();
+    List<Part> fixedParts =
+        fixedShare == null
+            ? List.of()
+            : fixedShare.selectParts(Iterables.concat(assignedParts, otherParts));
+    WorkerReport report =
+        WorkerReport.describeWorker(
+            speed, assignedParts, otherParts, fixedParts.isEmpty() ? null : fixedShare);
+    List<WorkerReport> reports = report.gatherReports(job.exchange());
+    List<Integer> fixedWorkers = WorkerReport.findFixedWorkers(reports);
+    if (!fixedWorkers.isEmpty() && hasStraggler(reports)) {
+      // Giving up the fixed shares is expensive, and one probe can hit a short stall.
+      reports =
+          report
+              .withSpeed(isBalanced ? Math.max(speed, scheduler.measureSpeed(PROBE_DURATION)) : 0)
+              .gatherReports(job.exchange());
+    }
+    return fixedWorkers.isEmpty() || hasStraggler(reports)
+        ? readBalancedShare(job, view, assignedParts, otherParts, reports, reader)
+        : readFixedShare(job.exchange(), fixedWorkers, fixedParts, reader);
+  }
+
+  private static boolean hasStraggler(List<WorkerReport> reports) {
+    double[] speeds = WorkerReport.sortMeasuredSpeeds(reports);
+    return speeds.length > 0 && speeds[0] < MIN_FIXED_SHARE_SPEED * speeds[speeds.length / 2];
+  }
+
+  private static <R> Optional<R> readFixedShare(
+      NetworkExchange exchange,
+      List<Integer> workers,
+      List<Part> parts,
+      Function<WorkerShare, R> reader) {
+    int worker = workers.indexOf(exchange.getWorkerIndex());
     if (worker < 0) {
       return Optional.empty();
     }
-    job.exchange().retainWorkers(fixedWorkers);
-    List<Part> parts = fixedParts.stream().map(part -> part.withPrimaryWorker(worker)).toList();
-    return Optional.of(reader.apply(new WorkerShare(job.exchange(), parts, false, true)));
-  }
-
-  /**
-   * Returns no part unless this node can read all shards of {@code share}, if only as a follower.
-   */
-  private List<Part> openFixedParts(
-      JobContext job, ViewSelector view, FixedShare share, List<Part> assignedParts) {
-    if (share.matchesParts(assignedParts)) {
-      return assignedParts;
-    }
-    assignedParts.forEach(part -> part.shard().updateFollowers());
-    List<Part> parts =
-        Stream.concat(assignedParts.stream(), awaitParts(job, openOtherParts(job, view)).stream())
-            .filter(part -> share.hasShard(part.shardNumber()))
-            .toList();
-    return share.matchesParts(parts) ? parts : List.of();
+    exchange.retainWorkers(workers);
+    List<Part> ownParts = parts.stream().map(part -> part.withPrimaryWorker(worker)).toList();
+    return Optional.of(reader.apply(new WorkerShare(exchange, ownParts, false, true)));
   }
 
   private <R> Optional<R> readBalancedShare(
       JobContext job,
       ViewSelector view,
       List<Part> assignedParts,
-      Predicate<List<Part>> isWorthBalancing,
+      List<Part> otherParts,
+      List<WorkerReport> reports,
       Function<WorkerShare, R> reader) {
-    double speed = 0;
-    List<Part> otherParts = List.of();
-    if (job.exchange().getWorkerCount() > 1 && isWorthBalancing.test(assignedParts)) {
-      assignedParts.forEach(part -> part.shard().updateFollowers());
-      List<CompletableFuture<Optional<Part>>> openingParts = openOtherParts(job, view);
-      speed = scheduler.measureSpeed(PROBE_DURATION);
-      otherParts = awaitParts(job, openingParts);
-    }
-    SortedMap<Integer, Long> rowCounts = new TreeMap<>();
-    assignedParts.forEach(
-        part -> rowCounts.put(part.shardNumber(), part.snapshot().estimateRowCount()));
-    List<WorkerReport> reports =
-        new WorkerReport(speed, rowCounts, Lists.transform(otherParts, Part::shardNumber))
-            .gatherReports(job.exchange());
     if (reports.stream().allMatch(report -> report.speed() == 0)) {
       return Optional.of(reader.apply(new WorkerShare(job.exchange(), assignedParts)));
     }
     var plan = new WorkPlan(reports);
     int worker = job.exchange().getWorkerIndex();
+    double speed = reports.get(worker).speed();
     if (plan.getWeight(worker) == 0) {
       LOGGER.info(
           "Operation {}: this node has speed {} and reads no rows",
@@ -180,11 +186,6 @@ public final class WorkBalancer {
             openPart(job, shard, view, OTHER_MARKER_TIMEOUT)
                 .handle((part, _) -> Optional.ofNullable(part)))
         .toList();
-  }
-
-  private static List<Part> awaitParts(
-      JobContext job, List<CompletableFuture<Optional<Part>>> parts) {
-    return job.cancellation().awaitAll(parts).stream().flatMap(Optional::stream).toList();
   }
 
   private CompletableFuture<Part> openPart(

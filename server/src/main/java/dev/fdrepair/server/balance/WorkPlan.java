@@ -164,12 +164,7 @@ final class WorkPlan {
   }
 
   private void weighWorkers(List<WorkerReport> reports) {
-    double[] speeds =
-        reports.stream()
-            .mapToDouble(WorkerReport::speed)
-            .filter(speed -> speed > 0)
-            .sorted()
-            .toArray();
+    double[] speeds = WorkerReport.sortMeasuredSpeeds(reports);
     Arrays.fill(weights, 1);
     if (speeds.length == 0) {
       return;

@@ -55,8 +55,7 @@ public final class IndexWorker {
       Optional<IndexEntry> entry, WorkerInput local, TableInput input) {
     FixedShare share =
         entry.map(IndexEntry::share).filter(old -> old.matchesParts(local.parts())).orElse(null);
-    int agreeingCount = FixedShare.agreeOnWorkers(local.job().exchange(), share).size();
-    return agreeingCount == local.job().exchange().getWorkerCount()
+    return FixedShare.isRepeatedByAll(local.job().exchange(), share)
         && local
             .context()
             .isIndexCurrent(

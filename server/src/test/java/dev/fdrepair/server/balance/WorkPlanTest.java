@@ -68,7 +68,9 @@ class WorkPlanTest {
           new WorkerReport(
               speeds[worker],
               new TreeMap<>(Map.of(shard, 1_000L, shard + 1, 1_000L)),
-              areFollowersReadable ? otherShards : List.of()));
+              areFollowersReadable ? otherShards : List.of(),
+              0,
+              0));
     }
     return new WorkPlan(reports);
   }

@@ -112,6 +112,21 @@ class IncrementalBaselineTest {
     assertThat(fixture.countViolations()).isZero();
   }
 
+  @Test
+  void indexIsRebuiltForNewRulesButNotForAnUnchangedTable() {
+    fixture = new ClusterFixture(1, 3);
+    fixture.loadDirtyTable(GROUP_COUNT);
+    awaitIndex();
+    fixture.admin.setRules(TABLE, "zip -> city\ncity -> zip");
+
+    assertThat(runDryRun(OPTIONS.toBuilder()).getStatistics().getPlan()).isEqualTo("full");
+    awaitIndex();
+    assertThat(fixture.passes.getRetainedIndexStatus(TABLE).getBuildCount()).isEqualTo(2);
+    assertThat(runDryRun(OPTIONS.toBuilder()).getStatistics().getPlan()).isEqualTo("indexed");
+    awaitIndex();
+    assertThat(fixture.passes.getRetainedIndexStatus(TABLE).getBuildCount()).isEqualTo(2);
+  }
+
   private void awaitIndex() {
     do {
       fixture.simulation.runFor(Duration.ofSeconds(1));

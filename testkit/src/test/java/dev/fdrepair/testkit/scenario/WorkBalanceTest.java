@@ -55,6 +55,19 @@ class WorkBalanceTest {
     assertRepairedInOneAttempt(nextPass, 6 * GROUP_COUNT);
   }
 
+  @ParameterizedTest
+  @CsvSource({"0.5, indexed, 6", "0.25, full, 5"})
+  void onlyAVerySlowNodePreventsTheUseOfTheIndex(double speed, String plan, int workerCount) {
+    fixture.simulation.runFor(Duration.ofSeconds(10));
+    setSpeed(SLOW_NODE, speed);
+
+    Pass pass = fixture.passes.repairTable(TABLE, BALANCED);
+
+    assertThat(pass.getStatistics().getPlan()).isEqualTo(plan);
+    assertThat(pass.getStatistics().getWorkerCount()).isEqualTo(workerCount);
+    assertRepairedInOneAttempt(pass, 5 * GROUP_COUNT);
+  }
+
   @Test
   void losingANodeThatHasLeftCostsNoAttempt() {
     setSpeed(SLOW_NODE, 0.25);
