@@ -35,7 +35,7 @@ final class ChangeSender {
   private final @Nullable SplitGroups splitGroups;
   private final LongArrayList addresses = new LongArrayList();
   private final long[] tally;
-  private final GroupStore changes;
+  private GroupStore changes;
   private Consumer<ByteSlice> keyListener = _ -> {};
 
   // The rewrites of the current call.
@@ -68,7 +68,8 @@ final class ChangeSender {
       changes.addAddress(variant, address);
     }
     if (changes.getGroupCount() > MAX_PENDING_GROUP_COUNT) {
-      sendChanges();
+      sendPendingGroups();
+      changes.clear();
     }
   }
 
@@ -170,7 +171,16 @@ final class ChangeSender {
     sendChanges();
   }
 
+  /** Sends the queued changes, and releases their memory. */
   void sendChanges() {
+    if (changes.getGroupCount() > 0) {
+      sendPendingGroups();
+    }
+    changes.releaseMemory();
+    changes = new GroupStore(channel.getTallyFormat(), channel.getContext().slabs());
+  }
+
+  private void sendPendingGroups() {
     for (int group = 0; group < changes.getGroupCount(); group++) {
       ByteSlice key = changes.getKey(group);
       long keyHash = channel.hashKey(key);
@@ -180,7 +190,6 @@ final class ChangeSender {
         sendGroup(key, group, channel.getContext().getOwner(keyHash));
       }
     }
-    changes.clear();
   }
 
   /** Reads the changes that follow the key in a {@link MessageType#CHANGES} message. */

@@ -8,8 +8,8 @@ interface GroupLoader {
   /** Is called before this worker sends a change or a lookup to the owner of {@code key}. */
   void announceKey(ByteSlice key);
 
-  /** Is called on the owner when it receives the first change of a group. */
-  void loadGroup(ByteSlice key);
+  /** Is called on the owner when it receives the first change of a group of its resolver. */
+  void loadGroup(int group);
 
   /**
    * Is called on the owner for a key that its resolver does not have. Returns whether another

@@ -134,6 +134,15 @@ final class GroupStore {
     }
   }
 
+  /** Ends the reservation of a store that is about to become unreachable. */
+  void releaseMemory() {
+    keys.releaseMemory();
+    values.releaseMemory();
+    firstVariants.releaseMemory();
+    variantFields.releaseMemory();
+    addresses.releaseMemory();
+  }
+
   void clear() {
     keys.clear();
     values.clear();

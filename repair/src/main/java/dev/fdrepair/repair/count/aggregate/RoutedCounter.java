@@ -44,7 +44,7 @@ final class RoutedCounter implements LookupCounter {
   private boolean hasSentEarlierChanges;
 
   // The state of the current call as a requester.
-  private final GroupStore parts;
+  private GroupStore parts;
   private final long[] tally = new long[1];
   private Lookups lookups;
 
@@ -118,7 +118,8 @@ final class RoutedCounter implements LookupCounter {
                 ? null
                 : ByteSlice.of(
                     summarizer.summarizeGroup(parts, parts.findGroup(key)).toByteArray()));
-    parts.clear();
+    parts.releaseMemory();
+    parts = new GroupStore(channel.getTallyFormat(), channel.getContext().slabs());
     lookups = new Lookups(channel);
     return summaries;
   }
