@@ -153,7 +153,8 @@ public final class MessageReader {
     skipBytes(Math.max(0, readInt() - 1));
   }
 
-  private ByteSlice readRawBytes(int length) {
+  /** Reads {@code length} bytes without copying them. */
+  public ByteSlice readRawBytes(int length) {
     skipBytes(length);
     return new ByteSlice(message, position - length, position);
   }

@@ -72,7 +72,7 @@ final class LookupCostTest {
     List<GroupKey> keys =
         List.of(createReverseKey(STREET, "unknown"), createReverseKey(STREET, "street1500"));
 
-    assertThat(countAddedRounds(comparison, () -> comparison.lookUpGroups(keys))).isEqualTo(6);
+    assertThat(countAddedRounds(comparison, () -> comparison.lookUpGroups(keys))).isEqualTo(7);
     assertThat(countAddedRounds(comparison, () -> comparison.lookUpGroups(keys))).isEqualTo(3);
   }
 

@@ -1,6 +1,8 @@
 package dev.fdrepair.repair.count.aggregate;
 
+import com.google.common.collect.Iterables;
 import dev.fdrepair.core.Value;
+import dev.fdrepair.repair.count.Determinant;
 import dev.fdrepair.repair.count.GroupKey;
 import dev.fdrepair.repair.count.Grouping;
 import dev.fdrepair.repair.count.codec.GroupingCodec;
@@ -28,6 +30,7 @@ import org.jspecify.annotations.Nullable;
 final class AdHocCounters {
   private final CountContext context;
   private final List<GroupingCounter> indexedCounters;
+  private final List<Route> routes;
   private final Channel labeledChannel = new Channel();
 
   /** The counters that all workers know, in the same order on all of them. */
@@ -44,14 +47,23 @@ final class AdHocCounters {
 
   private @Nullable SlabPool broadcastSlabs;
 
-  /** {@code indexedCounters} must have completed a call. */
+  /** {@code indexedCounters} must have completed a call before the first lookup. */
   AdHocCounters(CountContext context, List<GroupingCounter> indexedCounters) {
     this.context = context;
     this.indexedCounters = indexedCounters;
+    routes =
+        indexedCounters.stream()
+            .flatMap(counter -> Stream.ofNullable(counter.getIndex()))
+            .map(index -> new Route(context, index))
+            .toList();
   }
 
   Channel getLabeledChannel() {
     return labeledChannel;
+  }
+
+  List<Route> getRoutes() {
+    return routes;
   }
 
   /** Returns the counters that have channels of their own. */
@@ -75,6 +87,9 @@ final class AdHocCounters {
   /** Passes their messages to the new counters of all workers, which are shared from now on. */
   void receiveLabeledMessages() {
     labeledChannel.dispatchMessages(label -> getLabeledCounter(label).getChannel());
+    for (RoutedCounter counter : Iterables.filter(newCounters.values(), RoutedCounter.class)) {
+      counter.trackColumns(Determinant.listDeterminants(context.table().getRuleSet()));
+    }
     sharedCounters.addAll(newCounters.values());
     newCounters.clear();
   }
@@ -119,10 +134,7 @@ final class AdHocCounters {
         return Optional.of(new ProjectedCounter(context, grouping, source));
       }
     }
-    return RoutedCounter.chooseRoute(
-            context,
-            grouping,
-            indexedCounters.stream().flatMap(counter -> Stream.ofNullable(counter.getIndex())))
+    return RoutedCounter.chooseRoute(context, grouping, routes)
         .map(route -> new RoutedCounter(context, grouping, route));
   }
 

@@ -48,7 +48,10 @@ enum MessageType {
   SPLIT_SUMMARY(11),
   /** To all workers, without fields: the sender has changed a split group. */
   SPLIT_UPDATE(12),
-  /** To the holder of an entry of a route: its address, a requester, a key and its request id. */
+  /**
+   * To the worker of an entry or a changed row of a route: its address, a requester, a key and its
+   * request id.
+   */
   ROUTED_LOOKUP(13),
   /** To the requester of a routed lookup: its request id, a signed row count and a wire value. */
   PARTIAL_ANSWER(14),

@@ -1,5 +1,6 @@
 package dev.fdrepair.repair.count.aggregate;
 
+import dev.fdrepair.repair.count.Determinant;
 import dev.fdrepair.repair.count.GroupKey;
 import dev.fdrepair.repair.count.GroupSummary;
 import dev.fdrepair.repair.count.Grouping;
@@ -13,76 +14,90 @@ import dev.fdrepair.repair.wire.ByteSlice;
 import dev.fdrepair.repair.wire.Channel;
 import dev.fdrepair.repair.wire.MessageReader;
 import dev.fdrepair.repair.wire.MessageWriter;
-import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
-import java.util.stream.Stream;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Counts a reverse grouping through a <em>route</em>: the index of some of its key columns, whose
- * groups are small. A lookup goes to the owner of that part of its key, and on to the holders. They
- * send the requester the values of their matching rows, as indexed. The owner sends it the changes
- * since then, which it collects for all keys. The requester adds up the parts.
+ * Counts a reverse grouping through the {@link Route} of some of its key columns. A lookup goes to
+ * the owner of that part of its key, and on to the workers of the indexed and the changed rows.
+ * They send the values of the matching rows to the requester, which adds them up.
  */
 final class RoutedCounter implements LookupCounter {
   /** An index whose groups have more rows on average is no route. */
   private static final int MAX_MEAN_ROW_COUNT = 256;
 
-  /** Each requester would receive the values of all rows, so a larger group is rejected. */
-  private static final int MAX_ROW_COUNT = 4096;
-
   private final GroupingChannel channel;
-  private final KeyIndex route;
-  private final ChangeSender sender;
+  private final Route route;
   private final GroupSummarizer summarizer;
-  private final GroupStore changes;
   private final ByteStringInterner rejectedKeys;
-  private boolean hasSentEarlierChanges;
 
   // The state of the current call as a requester.
-  private GroupStore parts;
   private final long[] tally = new long[1];
+  private GroupStore parts;
   private Lookups lookups;
 
   // The state of the current call as an owner.
-  private final List<Lookups.Request> forwardedRequests = new ArrayList<>();
-  private final LongArrayList entries = new LongArrayList();
+  private final List<Lookups.Request> receivedRequests = new ArrayList<>();
+  private final LongArrayList addresses = new LongArrayList();
 
   // The state of the current round as a holder.
-  private final IntArrayList requestedRows = new IntArrayList();
-  private final List<RowRequest> rowRequests = new ArrayList<>();
+  private final List<RowRequest> indexedRows = new ArrayList<>();
+  private final List<RowRequest> snapshotRows = new ArrayList<>();
 
-  /** One indexed row, which stands for {@code rowCount} equal ones. */
-  private record RowRequest(Lookups.Request lookup, long rowCount) {}
+  /**
+   * A row whose value counts for {@code lookup} if it has its key.
+   *
+   * @param rowCount how often the row's cells count without any rewrite
+   * @param latestChange unless {@link ChangeLog#NO_CHANGE}, the cells after it count once too
+   */
+  private record RowRequest(Lookups.Request lookup, int row, long rowCount, int latestChange) {}
 
-  RoutedCounter(CountContext context, Grouping grouping, KeyIndex route) {
+  /** {@code route} must track the columns of {@code grouping} before the first request arrives. */
+  RoutedCounter(CountContext context, Grouping grouping, Route route) {
     this.route = route;
     channel =
         new GroupingChannel(
-            context, grouping, context.hasher().createKeyHasher(grouping, route.getGrouping()));
-    sender = new ChangeSender(channel);
+            context,
+            grouping,
+            context.hasher().createKeyHasher(grouping, route.getIndex().getGrouping()));
     summarizer = new GroupSummarizer(grouping, channel.getTallyFormat());
-    changes = new GroupStore(channel.getTallyFormat(), context.slabs());
     parts = new GroupStore(channel.getTallyFormat(), context.slabs());
     rejectedKeys = new ByteStringInterner(context.slabs());
     lookups = new Lookups(channel);
   }
 
   /** Returns the most selective route of {@code grouping}, which is the same on all workers. */
-  static Optional<KeyIndex> chooseRoute(
-      CountContext context, Grouping grouping, Stream<KeyIndex> indexes) {
-    return indexes
-        .filter(index ->
-            grouping.isReverse()
-                && grouping.getKeyColumns().containsAll(index.getGrouping().getKeyColumns())
-                && grouping.getConditions().containsAll(index.getGrouping().getConditions())
-                && index.coversColumns(grouping.listColumns())
-                && index.estimateKeyCount() * MAX_MEAN_ROW_COUNT >= context.tableRowCount())
-        .max(Comparator.comparingLong(KeyIndex::estimateKeyCount));
+  static Optional<Route> chooseRoute(CountContext context, Grouping grouping, List<Route> routes) {
+    return routes.stream()
+        .filter(route -> canRoute(context, grouping, route.getIndex()))
+        .max(Comparator.comparingLong(route -> route.getIndex().estimateKeyCount()));
+  }
+
+  /**
+   * Makes the route track the columns of each of {@code determinants} that has all of this
+   * grouping's, so that its other reverse groupings need no further round. All workers call this
+   * between the same rounds.
+   */
+  void trackColumns(List<Determinant> determinants) {
+    BitSet ownColumns = channel.getGrouping().listColumns();
+    route.trackColumns(ownColumns);
+    for (Determinant determinant : determinants) {
+      BitSet columns = determinant.grouping().listColumns();
+      if (ownColumns.stream().allMatch(columns::get)
+          && determinant
+              .grouping()
+              .getKeyColumns()
+              .containsAll(channel.getGrouping().getValueColumns())
+          && route.getIndex().coversColumns(columns)) {
+        route.trackColumns(columns);
+      }
+    }
   }
 
   @Override
@@ -90,10 +105,9 @@ final class RoutedCounter implements LookupCounter {
     return channel.getChannel();
   }
 
+  /** The route sends them. */
   @Override
-  public void sendRewrites(int oldVersion) {
-    sender.sendRewrites(oldVersion);
-  }
+  public void sendRewrites(int oldVersion) {}
 
   @Override
   public boolean acceptsKey(GroupKey key) {
@@ -131,44 +145,38 @@ final class RoutedCounter implements LookupCounter {
 
   @Override
   public boolean hasWork() {
-    return getChannel().hasReceivedMessages()
-        || !forwardedRequests.isEmpty()
-        || !hasSentEarlierChanges;
+    return getChannel().hasReceivedMessages() || !receivedRequests.isEmpty();
   }
 
-  /**
-   * An owner sends its part one round after a request, because the first call has yet to get it.
-   */
+  /** The route must have received the messages of the same round. */
   @Override
   public void receiveMessages() {
-    int earlierRequestCount = forwardedRequests.size();
     channel.readMessages(this::handleMessage);
-    if (!sender.finishRound()) {
-      List<Lookups.Request> earlierRequests = forwardedRequests.subList(0, earlierRequestCount);
-      earlierRequests.forEach(this::sendChangedValues);
-      earlierRequests.clear();
-    }
-    if (!forwardedRequests.isEmpty()) {
+    if (!route.isUpdating()) {
+      receivedRequests.forEach(this::forwardRequest);
+      receivedRequests.clear();
+    } else if (!receivedRequests.isEmpty()) {
       getChannel().requestFollowUpRound();
     }
-    sendIndexedValues();
-    if (!hasSentEarlierChanges) {
-      route.visitChanges(
-          channel.getGrouping(),
-          (key, values, rowTally, _) ->
-              sender.addChange(key, values, rowTally, ChangeSender.NO_ADDRESS));
-      sender.sendRewrites(ChangeLog.SNAPSHOT_VERSION);
-      hasSentEarlierChanges = true;
-    }
+    sendValues(indexedRows, rows -> route.getIndex().openCursor(channel.getGrouping(), rows));
+    sendValues(snapshotRows, channel::openCursor);
   }
 
-  private void handleMessage(MessageType type, MessageReader reader, int peer) {
+  private static boolean canRoute(CountContext context, Grouping grouping, KeyIndex index) {
+    return grouping.isReverse()
+        && grouping.getKeyColumns().containsAll(index.getGrouping().getKeyColumns())
+        && grouping.getConditions().containsAll(index.getGrouping().getConditions())
+        && index.coversColumns(grouping.listColumns())
+        && index.estimateKeyCount() * MAX_MEAN_ROW_COUNT >= context.tableRowCount();
+  }
+
+  private void handleMessage(MessageType type, MessageReader reader, int sender) {
     switch (type) {
-      case CHANGES ->
-          sender.readChanges(reader, peer, changes, changes.findOrAddGroup(reader.readSlice()));
-      case MORE_CHANGES -> sender.handleBacklog();
-      case LOOKUP -> forwardRequest(Lookups.Request.readFrom(reader, peer));
-      case ROUTED_LOOKUP -> addRowRequests(reader);
+      case LOOKUP -> receivedRequests.add(Lookups.Request.readFrom(reader, sender));
+      case ROUTED_LOOKUP ->
+          addRowRequests(
+              RowAddresses.readAddress(reader, channel.getContext().getWorkerIndex()),
+              Lookups.Request.readForwarded(reader));
       case PARTIAL_ANSWER -> {
         int group = parts.findOrAddGroup(lookups.getKey(reader.readInt()));
         GroupingChannel.readTally(reader, tally);
@@ -186,67 +194,67 @@ final class RoutedCounter implements LookupCounter {
   }
 
   private void forwardRequest(Lookups.Request request) {
-    entries.clear();
-    if (!route.tryListEntries(channel.hashKey(request.key()), MAX_ROW_COUNT, entries)) {
-      if (!isRejected(request.key())) {
-        var _ = rejectedKeys.internString(request.key());
-        channel.startBroadcast(MessageType.REJECTED_KEY).writeByteString(request.key());
-      }
+    if (isRejected(request.key())) {
       return;
     }
-    for (int i = 0; i < entries.size(); i++) {
-      long entry = entries.getLong(i);
+    if (!route.tryListAddresses(channel.hashKey(request.key()), addresses)) {
+      var _ = rejectedKeys.internString(request.key());
+      channel.startBroadcast(MessageType.REJECTED_KEY).writeByteString(request.key());
+      return;
+    }
+    for (int i = 0; i < addresses.size(); i++) {
+      long address = addresses.getLong(i);
       MessageWriter writer =
-          channel.startMessage(MessageType.ROUTED_LOOKUP, RowAddresses.getWorker(entry));
-      RowAddresses.writeAddress(entry, writer);
+          channel.startMessage(MessageType.ROUTED_LOOKUP, RowAddresses.getWorker(address));
+      RowAddresses.writeAddress(address, writer);
       request.forwardTo(writer);
     }
-    forwardedRequests.add(request);
   }
 
-  private void addRowRequests(MessageReader reader) {
-    long entry = RowAddresses.readAddress(reader, channel.getContext().getWorkerIndex());
-    Lookups.Request request = Lookups.Request.readForwarded(reader);
-    route.visitIndexedRows(
-        entry,
-        (row, rowCount) -> {
-          requestedRows.add(row);
-          rowRequests.add(new RowRequest(request, rowCount));
-        });
-  }
-
-  private void sendIndexedValues() {
-    if (rowRequests.isEmpty()) {
+  private void addRowRequests(long address, Lookups.Request lookup) {
+    if (RowAddresses.getKind(address) == RowAddresses.Kind.ENTRY) {
+      route
+          .getIndex()
+          .visitIndexedRows(
+              address,
+              (row, rowCount) ->
+                  indexedRows.add(new RowRequest(lookup, row, rowCount, ChangeLog.NO_CHANGE)));
       return;
     }
-    RowOrder order = RowOrder.sortRows(requestedRows.toIntArray());
-    TupleCursor cursor = route.openCursor(channel.getGrouping(), order.rows());
+    int row = RowAddresses.getIndex(address);
+    switch (Route.Change.fromAddress(address)) {
+      case REMOVED -> indexedRows.add(new RowRequest(lookup, row, -1, ChangeLog.NO_CHANGE));
+      case ADDED -> snapshotRows.add(new RowRequest(lookup, row, 1, ChangeLog.NO_CHANGE));
+      case REWRITTEN -> {
+        int latestChange = channel.getContext().table().getChangeLog().findLatestChange(row);
+        snapshotRows.add(new RowRequest(lookup, row, -1, latestChange));
+      }
+    }
+  }
+
+  /** Answers and removes {@code requests}. */
+  private void sendValues(List<RowRequest> requests, Function<int[], TupleCursor> cursorOpener) {
+    if (requests.isEmpty()) {
+      return;
+    }
+    RowOrder order = RowOrder.sortRows(requests.stream().mapToInt(RowRequest::row).toArray());
+    TupleCursor cursor = cursorOpener.apply(order.rows());
     while (cursor.advanceRow()) {
-      RowRequest request = rowRequests.get(order.originalIndexes()[cursor.getIndex()]);
-      if (cursor.encodeTuple(ChangeLog.NO_CHANGE)
-          && cursor.getKey().hasSameBytes(request.lookup.key())) {
-        sendPart(request.lookup, request.rowCount, cursor.getValues());
+      RowRequest request = requests.get(order.originalIndexes()[cursor.getIndex()]);
+      sendValue(request.lookup, cursor, ChangeLog.NO_CHANGE, request.rowCount);
+      if (request.latestChange != ChangeLog.NO_CHANGE) {
+        sendValue(request.lookup, cursor, request.latestChange, 1);
       }
     }
-    requestedRows.clear();
-    rowRequests.clear();
+    requests.clear();
   }
 
-  private void sendChangedValues(Lookups.Request request) {
-    int group = changes.findGroup(request.key());
-    for (int variant = group == GroupStore.NONE ? GroupStore.NONE : changes.getFirstVariant(group);
-        variant != GroupStore.NONE;
-        variant = changes.getNextVariant(variant)) {
-      if (changes.getRowCount(variant) != 0) {
-        sendPart(request, changes.getRowCount(variant), changes.getValues(variant));
-      }
+  private void sendValue(Lookups.Request lookup, TupleCursor cursor, int rowChange, long rowCount) {
+    if (cursor.encodeTuple(rowChange) && cursor.getKey().hasSameBytes(lookup.key())) {
+      MessageWriter writer = channel.startMessage(MessageType.PARTIAL_ANSWER, lookup.requester());
+      writer.writeVarint(lookup.requestId());
+      writer.writeSignedVarint(rowCount);
+      writer.writeRawBytes(cursor.getValues());
     }
-  }
-
-  private void sendPart(Lookups.Request request, long rowCount, ByteSlice value) {
-    MessageWriter writer = channel.startMessage(MessageType.PARTIAL_ANSWER, request.requester());
-    writer.writeVarint(request.requestId());
-    writer.writeSignedVarint(rowCount);
-    writer.writeRawBytes(value);
   }
 }

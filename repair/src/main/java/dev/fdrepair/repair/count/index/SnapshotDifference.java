@@ -64,8 +64,12 @@ final class SnapshotDifference {
   }
 
   RowChanges findChanges(Grouping grouping) {
+    return findChanges(listInputColumns(grouping));
+  }
+
+  RowChanges findChanges(BitSet columns) {
     var oldRows = new BitSet();
-    listInputColumns(grouping).stream()
+    columns.stream()
         .forEach(column -> Arrays.stream(changedRowsByColumn.get(column)).forEach(oldRows::set));
     int[] addedRows =
         IntStream.concat(oldRows.stream().map(mapping::findNewRow), Arrays.stream(insertedRows))
