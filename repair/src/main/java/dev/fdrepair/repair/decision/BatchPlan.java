@@ -28,7 +28,7 @@ record BatchPlan(IntList starts, long bytesPerEntry) {
   /** Bounds the number of batches, each of which takes its own rounds. */
   private static final long MIN_BATCH_BYTES = 1 << 20;
 
-  private static final int MAX_SAMPLED_ROW_COUNT = 64;
+  private static final int MAX_SAMPLED_ROW_COUNT = 16;
 
   /** Plans the entries below {@code entryCount}, whose rows and groups the functions return. */
   static BatchPlan planBatches(
@@ -85,8 +85,7 @@ record BatchPlan(IntList starts, long bytesPerEntry) {
   private static int countCellBytes(RuleIndex rules, int row) {
     int maxLength = 0;
     for (int column = 0; column < rules.getColumnCount(); column++) {
-      if (rules.getDeterminantsOf(column).length + rules.getDeterminantsWithInput(column).length
-          > 0) {
+      if (rules.isUnderRule(column)) {
         Value cell = rules.getTable().getValue(row, column);
         maxLength = Math.max(maxLength, cell == null ? 0 : cell.getLength());
       }

@@ -12,6 +12,7 @@ import dev.fdrepair.repair.decision.model.Parameter;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
@@ -48,6 +49,7 @@ final class VotingIteration implements AutoCloseable {
       boolean hasNonVoter,
       int batchCount,
       long[] editFilter,
+      Map<MajoritySamples.Majority, Long> sampledMajorities,
       KeyedAggregation.Route route) {}
 
   /** This worker's result, besides its rewrites. */
@@ -69,6 +71,7 @@ final class VotingIteration implements AutoCloseable {
   private final int iteration;
   private final SelectedRows rows;
   private final SupportAggregator supports;
+  private final MajoritySamples samples;
   private final SearchRunner searches;
 
   VotingIteration(EngineContext context, DecisionModel model, int iteration, SelectedRows rows) {
@@ -77,6 +80,7 @@ final class VotingIteration implements AutoCloseable {
     this.iteration = iteration;
     this.rows = rows;
     supports = new SupportAggregator(context);
+    samples = new MajoritySamples(context, model.costs().getErrorModel());
     searches = new SearchRunner(context);
   }
 
@@ -90,6 +94,7 @@ final class VotingIteration implements AutoCloseable {
     for (int batch = 0; batch < rows.getBatchCount(); batch++) {
       DisputeSet disputes = loadBatch(batch);
       supports.addBatch(disputes);
+      samples.addBatch(disputes);
       OverruledEdits.addDisputedEdits(disputes, editFilter);
       hasDispute |= !disputes.getDisputes().isEmpty();
       hasExactDispute |=
@@ -105,6 +110,7 @@ final class VotingIteration implements AutoCloseable {
     Supplier<Boolean> anyNonVoter = reduction.addDisjunction(hasNonVoter);
     Supplier<long[]> batchCount = reduction.addMaximums(rows.getBatchCount());
     Supplier<long[]> sharedFilter = reduction.addMaximums(editFilter);
+    Supplier<Map<MajoritySamples.Majority, Long>> majorities = samples.shareMajorities(reduction);
     Supplier<KeyedAggregation.Route> route = supports.getAggregation().chooseRoute(reduction);
     reduction.reduceAll(context.exchange());
     return new Status(
@@ -115,12 +121,14 @@ final class VotingIteration implements AutoCloseable {
         anyNonVoter.get(),
         (int) batchCount.get()[0],
         sharedFilter.get(),
+        majorities.get(),
         route.get());
   }
 
   /** Searches, votes and rewrites. */
   Result decideDisputes(Status status, ProtectedDetachLimit detachLimit) {
     KeyedAggregation.Route route = aggregateSupport(status);
+    samples.drawSamples(status.sampledMajorities);
     endPhase("support");
     var result = new Result(context);
     try (var votes = new VoteAggregator(context);
@@ -210,6 +218,7 @@ final class VotingIteration implements AutoCloseable {
   private DisputeSet loadSides(int batch, Result result) {
     DisputeSet disputes = loadBatch(batch);
     supports.setSides(batch, disputes);
+    samples.setSamples(disputes);
     var cut = new DetachCut(context.rules(), model.harms());
     for (Dispute dispute : disputes.getDisputes()) {
       cut.prescribeValue(dispute);

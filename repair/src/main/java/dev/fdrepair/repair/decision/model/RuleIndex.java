@@ -181,6 +181,11 @@ public final class RuleIndex {
     return preferences[column] != null && !(preferences[column] instanceof RuleSet.PreferMajority);
   }
 
+  /** Whether {@code column} is an input or the dependent of a rule. */
+  public boolean isUnderRule(int column) {
+    return determinantsByInput[column].length + determinantsByDependent[column].length > 0;
+  }
+
   public boolean isRewritable(int column) {
     return rewritableColumns.get(column);
   }

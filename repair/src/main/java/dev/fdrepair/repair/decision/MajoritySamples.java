@@ -1,0 +1,200 @@
+package dev.fdrepair.repair.decision;
+
+import dev.fdrepair.core.Value;
+import dev.fdrepair.repair.collective.RecordCodec;
+import dev.fdrepair.repair.collective.Reduction;
+import dev.fdrepair.repair.collective.ReductionBatch;
+import dev.fdrepair.repair.decision.model.Conflict;
+import dev.fdrepair.repair.decision.model.Dispute;
+import dev.fdrepair.repair.decision.model.DisputedRow;
+import dev.fdrepair.repair.decision.model.Group;
+import dev.fdrepair.repair.decision.model.Support;
+import dev.fdrepair.repair.decision.statistics.ErrorModel;
+import dev.fdrepair.repair.decision.statistics.TableSample;
+import dev.fdrepair.repair.wire.MessageReader;
+import dev.fdrepair.repair.wire.MessageWriter;
+import java.util.Collections;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.BinaryOperator;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Samples the large majorities that may hold a lossy copy or a stale value. Such a majority loses
+ * only if all of its rows show that, so one sampled row that does not saves reading the others. The
+ * pass task owns an instance for one iteration.
+ */
+final class MajoritySamples {
+  /** The least expected number of sampled rows of a majority. */
+  private static final int SAMPLE_SIZE = 16;
+
+  /** A smaller majority is always read instead. */
+  private static final int MIN_SAMPLED_ROW_COUNT = 256;
+
+  /** Reading a selected row costs about as much as testing so many rows for membership. */
+  private static final int TESTS_PER_READ = 10;
+
+  private static final Reduction<Map<Majority, Long>> UNION =
+      createReduction(
+          new RecordCodec<>(
+              (rowCount, writer) -> writer.writeVarint(rowCount), MessageReader::readVarint),
+          Math::max);
+
+  private static final Reduction<Map<Majority, Support>> SUM =
+      createReduction(new RecordCodec<>(Support::writeTo, Support::readFrom), Support::plus);
+
+  /** The rows of one group that have {@code value}. */
+  record Majority(int determinant, List<Value> key, int column, @Nullable Value value) {
+    static Majority of(Dispute dispute) {
+      Group group = dispute.getGroup();
+      return new Majority(
+          group.getDeterminant(),
+          group.getKey().values(),
+          dispute.getColumn(),
+          group.getPluralityValue(dispute.getColumn()));
+    }
+
+    static Majority readFrom(MessageReader reader) {
+      return new Majority(
+          reader.readInt(),
+          reader.readList(reader::readNonNullValue),
+          reader.readInt(),
+          reader.readValue());
+    }
+
+    void writeTo(MessageWriter writer) {
+      writer.writeVarint(determinant);
+      writer.writeList(key, writer::writeValue);
+      writer.writeVarint(column);
+      writer.writeValue(value);
+    }
+  }
+
+  private final EngineContext context;
+  private final ErrorModel errors;
+  private final Map<Majority, Long> localRowCounts = new ConcurrentHashMap<>();
+  private Map<Majority, Support> samples = Map.of();
+
+  MajoritySamples(EngineContext context, ErrorModel errors) {
+    this.context = context;
+    this.errors = errors;
+  }
+
+  /**
+   * Returns the size beyond which a majority is sampled. There, reading its rows costs as much as
+   * finding its sample among all rows of the table.
+   */
+  static long getMaxUnsampledRowCount(long tableRowCount) {
+    return Math.max(
+        MIN_SAMPLED_ROW_COUNT,
+        (long) Math.sqrt((double) tableRowCount * SAMPLE_SIZE / TESTS_PER_READ));
+  }
+
+  /** Notes the majorities that a row of the next batch may challenge. */
+  void addBatch(DisputeSet disputes) {
+    context.runInParallel(
+        disputes.getRows().size(), index -> addRow(disputes.getRows().get(index)));
+  }
+
+  /** Adds the majorities that any worker has noted, with their sizes, to {@code reduction}. */
+  Supplier<Map<Majority, Long>> shareMajorities(ReductionBatch reduction) {
+    return reduction.addRecord(UNION, localRowCounts);
+  }
+
+  /** Takes one round, unless {@code rowCountsByMajority} is empty. Collective. */
+  void drawSamples(Map<Majority, Long> rowCountsByMajority) {
+    if (rowCountsByMajority.isEmpty()) {
+      return;
+    }
+    int[] rows =
+        TableSample.selectRows(
+            context.getTable(), Collections.min(rowCountsByMajority.values()), SAMPLE_SIZE);
+    List<List<Integer>> determinantsAndColumns =
+        rowCountsByMajority.keySet().stream()
+            .map(majority -> List.of(majority.determinant, majority.column))
+            .distinct()
+            .toList();
+    Map<Majority, Support> supports = new ConcurrentHashMap<>();
+    context.runInParallel(
+        rows.length,
+        index -> {
+          var row = new DisputedRow(context.rules(), context.rewrites(), rows[index]);
+          row.setSourceMask(errors.getSources().findMask(row));
+          for (List<Integer> pair : determinantsAndColumns) {
+            int determinant = pair.getFirst();
+            int column = pair.getLast();
+            Group group = row.hasException(column) ? null : row.findGroup(determinant, row);
+            if (group != null) {
+              var majority =
+                  new Majority(determinant, group.getKey().values(), column, row.getValue(column));
+              if (rowCountsByMajority.containsKey(majority)) {
+                supports.merge(majority, row.createSupport(determinant, column), Support::plus);
+              }
+            }
+          }
+        });
+    samples = SUM.reduceAll(context.exchange(), supports);
+  }
+
+  /** Gives each dispute of a batch the sample of its majority, if there is one. */
+  void setSamples(DisputeSet disputes) {
+    for (int index = 0; !samples.isEmpty() && index < disputes.getDisputes().size(); index++) {
+      Dispute dispute = disputes.getDisputes().get(index);
+      dispute.setMajoritySample(samples.get(Majority.of(dispute)));
+    }
+  }
+
+  private void addRow(DisputedRow row) {
+    long maxUnsampledRowCount = getMaxUnsampledRowCount(context.counter().getTableRowCount());
+    for (Dispute dispute : row.getDisputes()) {
+      Group group = dispute.getGroup();
+      int column = dispute.getColumn();
+      Value plurality = group.getPluralityValue(column);
+      Value value = row.getValue(column);
+      long rowCount = group.countRows(column, plurality);
+      if (rowCount > maxUnsampledRowCount && !Objects.equals(value, plurality)) {
+        var conflict =
+            new Conflict(
+                group,
+                column,
+                new Dispute.Side(value, row.createSupport(group.getDeterminant(), column)),
+                new Dispute.Side(plurality, group.getCountedSupport(column, plurality)),
+                dispute,
+                false);
+        if (row.getTimeline().isAccepted(group.getDeterminant(), column)
+            || new LoadedChanges(context.rules(), errors).mayBeDegraded(conflict, false)) {
+          localRowCounts.put(Majority.of(dispute), rowCount);
+        }
+      }
+    }
+  }
+
+  private static <T> Reduction<Map<Majority, T>> createReduction(
+      RecordCodec<T> codec, BinaryOperator<T> combiner) {
+    return new Reduction<>(
+        new RecordCodec<>(
+            (map, writer) ->
+                writer.writeList(
+                    map.entrySet(),
+                    entry -> {
+                      entry.getKey().writeTo(writer);
+                      codec.encoder().accept(entry.getValue(), writer);
+                    }),
+            reader -> {
+              Map<Majority, T> map = new LinkedHashMap<>();
+              for (int remaining = reader.readElementCount(); remaining > 0; remaining--) {
+                map.put(Majority.readFrom(reader), codec.decoder().apply(reader));
+              }
+              return map;
+            }),
+        (left, right) -> {
+          Map<Majority, T> union = new LinkedHashMap<>(left);
+          right.forEach((majority, value) -> union.merge(majority, value, combiner));
+          return union;
+        });
+  }
+}
