@@ -4,6 +4,7 @@ import com.google.common.math.IntMath;
 import com.google.common.primitives.ImmutableIntArray;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
+import dev.fdrepair.rpc.FanOut;
 import dev.fdrepair.rpc.Messages;
 import dev.fdrepair.rpc.proto.ExchangeBundle;
 import java.util.ArrayList;
@@ -45,6 +46,19 @@ final class BundleRouter {
 
   int getHopCount() {
     return bundlesByHop.size();
+  }
+
+  /**
+   * Starts to connect to the receivers of all hops. Each hop would otherwise find its broken links,
+   * by a timeout, only after the previous one has.
+   */
+  void connectReceivers() {
+    if (getHopCount() > 1) {
+      List<Bundle> bundles = bundlesByHop.stream().flatMap(List::stream).toList();
+      FanOut.startCalls(
+          bundles.size(),
+          index -> sender.connectWorker(workers.getPeerIndex(bundles.get(index).distance())));
+    }
   }
 
   /**

@@ -72,6 +72,7 @@ public final class ExchangeService {
     var chunks = new ChunkSender(scheduler, transport, mailbox);
     var exchange =
         new NetworkExchange(workers, new MessageSender(scheduler, workers, chunks), mailbox);
+    exchange.connectBundleReceivers();
     exchange.scheduleSenderPings(scheduler);
     return exchange;
   }

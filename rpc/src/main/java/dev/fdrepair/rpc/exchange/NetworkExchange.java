@@ -109,6 +109,10 @@ public final class NetworkExchange implements Exchange, AutoCloseable {
     }
   }
 
+  void connectBundleReceivers() {
+    router.connectReceivers();
+  }
+
   /**
    * Pings the senders of awaited messages until the exchange closes. The coordinator does not poll
    * a worker that has ended, and its node may die before it has repeated a lost message.
