@@ -65,3 +65,19 @@ unless a count is given.
   wrong decisions of that kind.
 - The cost of the other side's errors has no `EntityTerm`, because a row does not know that side's other cells. The two leads
   of a dispute can therefore differ by about 3.
+
+## Ablation of the constants
+
+Each constant was neutralized alone, on `ent`, `gen`, `random` (20 seeds), the other workloads and the four public tables.
+
+| Constant | Without it | Outcome |
+|---|---|---|
+| The factor on a key's frequency (0.7); a slack of 0.3 in the entropy of an identifier; a cheaper recovery of a key with 100 rows, and that threshold; the NULLs expected per determinant of a detached cell | No score fell by more than .003 | Removed |
+| The cap on one row's cost | `random` .907 to .829 | Kept |
+| The cost of each group of a block | `claims` 1.000 to .934 | Kept |
+| The evidence of a shared key | Tax .738 to .646 | Kept |
+| A category as half an identifier | `logistics` .974 to .966, `insurer` .995 to .991 | Kept |
+| The caps on confirmation, on that of a recovered key, on the groups of a block and on a key's frequency | .002 to .009 on one table | Kept |
+| The factor on a key's agreement (0.8); the cost of a propagation; a recovery that costs more than a detach | No score changed by more than .003, but three small tests of bridge rows and addresses failed | Kept |
+| The weights of `HarmModel` | No score changed by more than .006 | Kept: the scores count every cell as 1, and these weights are the objective |
+| The cap on the entities that share a key | No score changed | Kept: without it the evidence grows with the number of typos in a huge group |

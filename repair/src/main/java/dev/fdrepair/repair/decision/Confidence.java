@@ -98,6 +98,10 @@ record Confidence(RuleIndex rules, CostFunction costs) {
         || !NullMarkers.isRealValue(rules.getTable(), repair.column(), oldValue)) {
       return false;
     }
+    if (repair.reason() == RewriteReason.KEY_RECOVERY) {
+      // The other rows have the old key too.
+      return true;
+    }
     ValueModel values = costs.getErrorModel().getValueModel(repair.column());
     return values.getSimilarityCost(oldValue, newValue) < ValueModel.MIN_VARIANT_SIMILARITY
         && values.getAnomalyCost(oldValue) == 0;

@@ -14,8 +14,6 @@ import java.util.Comparator;
  * most the groups of its own row.
  */
 record DetachCut(RuleIndex rules, HarmModel harms) {
-  private static final int NULLS_PER_DETERMINANT = 3;
-
   /** Decides {@code dispute} if one of its sides is a detached NULL. */
   void prescribeValue(Dispute dispute) {
     Dispute.Side nulls = dispute.findSide(null);
@@ -31,7 +29,7 @@ record DetachCut(RuleIndex rules, HarmModel harms) {
             && (input == RuleIndex.NONE
                 || (canSpreadNull(column)
                     && harms.getWeight(column) * valueCount
-                        <= computeCutWeight(input) * nulls.support().rowCount()
+                        <= harms.getWeight(input) * nulls.support().rowCount()
                     && !Iterables.any(
                         dispute.getSides(),
                         side -> side.value() != null && side.support().isPinned())));
@@ -45,7 +43,7 @@ record DetachCut(RuleIndex rules, HarmModel harms) {
    */
   int chooseInput(int determinant) {
     return rules.listDetachableInputs(determinant).stream()
-        .min(Comparator.comparingDouble(this::computeCutWeight))
+        .min(Comparator.comparingDouble(harms::getWeight))
         .orElse(RuleIndex.NONE);
   }
 
@@ -67,14 +65,5 @@ record DetachCut(RuleIndex rules, HarmModel harms) {
       }
     }
     return independentCount == 1;
-  }
-
-  /**
-   * A NULL in a dependent causes further ones, in this row or in others, for each of its
-   * determinants.
-   */
-  private double computeCutWeight(int column) {
-    return harms.getWeight(column)
-        * (1 + NULLS_PER_DETERMINANT * rules.getDeterminantsOf(column).length);
   }
 }

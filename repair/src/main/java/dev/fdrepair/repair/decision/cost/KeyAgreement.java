@@ -22,11 +22,8 @@ final class KeyAgreement {
   /** The sample cannot measure a greater entropy, because it then has almost no repeated value. */
   private static final double MAX_ENTROPY = 9;
 
-  /** A column that has up to this much less entropy than the key is an identifier. */
-  private static final double MAX_IDENTIFIER_ENTROPY_GAP = 0.3;
-
   /** A column that has this much less entropy than the key is a category. */
-  private static final double MIN_CATEGORY_ENTROPY_GAP = 2.3;
+  private static final double MIN_CATEGORY_ENTROPY_GAP = 2.5;
 
   /** Agreement is a copy if the row's other entity has this many more identifiers. */
   private static final double MIN_COPY_IDENTIFIER_SURPLUS = 2;
@@ -143,10 +140,7 @@ final class KeyAgreement {
             rules.getDeterminantsOf(column).length == 0
                 ? 0
                 : Math.clamp(
-                    (MIN_CATEGORY_ENTROPY_GAP - keyEntropy + getEntropy(column))
-                        / (MIN_CATEGORY_ENTROPY_GAP - MAX_IDENTIFIER_ENTROPY_GAP),
-                    0,
-                    1))
+                    1 - (keyEntropy - getEntropy(column)) / MIN_CATEGORY_ENTROPY_GAP, 0, 1))
         .toArray();
   }
 

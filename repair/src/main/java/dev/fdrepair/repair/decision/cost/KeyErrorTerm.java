@@ -1,5 +1,6 @@
 package dev.fdrepair.repair.decision.cost;
 
+import dev.fdrepair.core.Value;
 import dev.fdrepair.core.table.RewriteReason;
 import dev.fdrepair.repair.decision.model.CellRepair;
 import dev.fdrepair.repair.decision.model.Conflict;
@@ -17,11 +18,6 @@ record KeyErrorTerm(RuleIndex rules) implements CostTerm {
 
   /** The cost if other rows have the right key. */
   private static final double RECOVERED_KEY_COST = 3.5;
-
-  /** The same for a key that many rows have, which is a category and easily chosen by mistake. */
-  private static final double RECOVERED_CATEGORY_COST = 2.5;
-
-  private static final int MIN_CATEGORY_ROW_COUNT = 100;
 
   /** A key that n minority values contradict is cheaper to clear by up to this multiple of ln n. */
   private static final double SHARED_KEY_FACTOR = 3;
@@ -72,15 +68,11 @@ record KeyErrorTerm(RuleIndex rules) implements CostTerm {
     return group.getSummary().getColumn(column).distinctCount() - 1;
   }
 
+  /** Restoring the key that a write has replaced claims nothing but that the write was wrong. */
   private static double computeRecoveryCost(CellRepair repair, DisputedRow row) {
-    if (repair.overrulesEdit()
-        || Objects.equals(
-            repair.newValue(), row.getTimeline().findPreviousValue(repair.column()))) {
-      return 0;
-    }
-    return repair.support().rowCount() == 1
-            && repair.conflict().group().getRowCount() >= MIN_CATEGORY_ROW_COUNT
-        ? RECOVERED_CATEGORY_COST
+    Value previousKey = row.getTimeline().findPreviousValue(repair.column());
+    return repair.overrulesEdit() || Objects.equals(repair.newValue(), previousKey)
+        ? 0
         : RECOVERED_KEY_COST;
   }
 
