@@ -2,28 +2,23 @@ package dev.fdrepair.server.warmup;
 
 import dev.fdrepair.core.ErrorCode;
 import dev.fdrepair.core.FdRepairException;
-import dev.fdrepair.core.Schema;
-import dev.fdrepair.core.env.Disk;
 import dev.fdrepair.core.env.Environment;
 import dev.fdrepair.core.env.Futures;
 import dev.fdrepair.core.env.ScratchSpace;
 import dev.fdrepair.core.exchange.Exchange;
+import dev.fdrepair.core.memory.MemoryAccount;
 import dev.fdrepair.core.table.RowBatch;
 import dev.fdrepair.repair.RepairOptions;
 import dev.fdrepair.repair.RepairPass;
 import dev.fdrepair.repair.RepairPolicy;
 import dev.fdrepair.repair.RepairResult;
 import dev.fdrepair.repair.WorkerContext;
-import dev.fdrepair.storage.column.Compression;
-import dev.fdrepair.storage.file.FileKind;
-import dev.fdrepair.storage.file.FramedFile;
-import dev.fdrepair.storage.segment.Segment;
-import dev.fdrepair.storage.segment.SegmentBuilder;
-import dev.fdrepair.storage.segment.SegmentLimits;
+import dev.fdrepair.repair.count.CountOptions;
+import dev.fdrepair.repair.count.index.RetainedIndex;
+import dev.fdrepair.repair.review.PassDecisions;
 import dev.fdrepair.workload.Workload;
 import dev.fdrepair.workload.Workloads;
 import java.io.File;
-import java.lang.foreign.Arena;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Arrays;
@@ -33,13 +28,14 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.BinaryOperator;
 import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * Repairs a small generated table a few times, as soon as a node stores enough data for the speed
- * of its first pass to matter. It touches no table and no other node, and ends when a real job
- * starts.
+ * of its first pass to matter: first as it was loaded, and then after feeds and edits. It touches
+ * no table and no other node, and abandons a pass when a real job starts.
  */
 public final class WarmUp {
   private static final Logger LOGGER = LoggerFactory.getLogger(WarmUp.class);
@@ -48,8 +44,13 @@ public final class WarmUp {
   private static final long MIN_JOB_MEMORY_BYTES = 256L << 20;
   private static final Duration POLL_INTERVAL = Duration.ofSeconds(2);
   private static final int ROW_COUNT = 200_000;
-  private static final SegmentLimits SEGMENT_LIMITS = new SegmentLimits(ROW_COUNT / 4, 96L << 20);
-  private static final int PASS_COUNT = 6;
+  private static final int PASS_COUNT = 4;
+
+  /** A feed has one row in so many. The first feeds leave the table's index worth using. */
+  private static final int ROWS_PER_FEED_ROW = 100;
+
+  /** A feed inserts one row, and is followed by one edit, for so many rows of the table. */
+  private static final int ROWS_PER_INSERT = 1000;
 
   private final Environment environment;
   private final Path directory;
@@ -95,54 +96,93 @@ public final class WarmUp {
                 "The warm-up {}", failure == null ? "is complete" : "has stopped: " + failure));
   }
 
-  /** Returns the rewrites of all passes, or throws ABORTED if a job starts. */
+  /**
+   * Runs {@code passCount} first passes and twice as many after feeds, and counts their rewrites.
+   */
   long runPasses(int rowCount, int passCount) {
-    try (Arena arena = Arena.ofShared()) {
-      return runPasses(rowCount, passCount, arena);
+    int feedCount = 2 * passCount;
+    int insertCount = rowCount / ROWS_PER_INSERT;
+    Workload initialRows = createWorkload(rowCount + feedCount * insertCount, "0.02");
+    Workload feedRows = createWorkload(rowCount + feedCount * insertCount, "0.5");
+    awaitIdleNode();
+    try (var table = new WarmUpTable(environment, directory, initialRows.getSchema())) {
+      table.loadRows(IntStream.range(0, rowCount), initialRows::generateDirtyRow);
+      long rewriteCount = 0;
+      for (int pass = 0; pass < passCount; pass++) {
+        rewriteCount += runPass(table, initialRows, null, pass);
+      }
+      awaitIdleNode();
+
+      table.loadRows(
+          IntStream.range(0, rowCount)
+              .filter(
+                  id -> !Arrays.equals(initialRows.getDirtyRow(id), initialRows.getCleanRow(id))),
+          initialRows::generateCleanRow);
+      table.acceptRows();
+      RetainedIndex index =
+          createContext(initialRows, table.listBatches(), () -> {})
+              .buildRetainedIndex(
+                  CountOptions.createDefault(0),
+                  MemoryAccount.createUnlimited(),
+                  ScratchSpace.HEAP);
+      for (int feed = 0; feed < feedCount; feed++) {
+        int firstInsertedId = rowCount + feed * insertCount;
+        table.loadRows(
+            IntStream.concat(
+                IntStream.iterate(feed, id -> id < rowCount, id -> id + ROWS_PER_FEED_ROW),
+                IntStream.range(firstInsertedId, firstInsertedId + insertCount)),
+            feedRows::generateDirtyRow);
+        for (int id = feedCount + feed; id < rowCount; id += ROWS_PER_INSERT) {
+          table.editRow(feedRows, id);
+        }
+        rewriteCount += runPass(table, feedRows, index, feed);
+      }
+      return rewriteCount;
     }
   }
 
-  private long runPasses(int rowCount, int passCount, Arena arena) {
-    Workload workload =
-        Workloads.createWorkload("insurer", rowCount, 1, Map.of("placeholder-share", "0.005"));
-    List<RowBatch> batches =
-        GeneratedSegments.buildBatches(
-            workload,
-            IntStream.range(0, rowCount),
-            SEGMENT_LIMITS,
-            builder -> writeSegment(builder, workload.getSchema(), arena));
-    long rewriteCount = 0;
-    for (int pass = 0; pass < passCount; pass++) {
-      var context =
-          new WorkerContext(
-              workload.getSchema(),
-              workload.parseRules(),
-              batches,
-              new LoopbackExchange(),
-              environment.scheduler(),
-              MIN_JOB_MEMORY_BYTES,
-              ScratchSpace.HEAP,
-              _ -> {});
+  private static Workload createWorkload(int rowCount, String errorRate) {
+    return Workloads.createWorkload(
+        "insurer", rowCount, 1, Map.of("placeholder-share", "0.005", "error-rate", errorRate));
+  }
+
+  /** Returns the number of rewrites, or 0 if a job starts meanwhile. */
+  private long runPass(
+      WarmUpTable table, Workload workload, @Nullable RetainedIndex index, long seed) {
+    awaitIdleNode();
+    WorkerContext context = createContext(workload, table.listBatches(), this::checkNoJob);
+    try {
       RepairResult result =
-          RepairPass.runFullPass(context, new RepairOptions(RepairPolicy.GUARDED, 1, pass));
-      rewriteCount += result.rewritesByBatch().stream().mapToInt(List::size).sum();
+          RepairPass.runPass(
+              context, new RepairOptions(RepairPolicy.GUARDED, 1, seed), null, index);
+      LOGGER.debug("A warm-up pass has used the plan {}", result.plan());
+      var _ = PassDecisions.combineDecisions(result, context.exchange());
+      table.encodePatch(context.batches(), result);
+      return result.rewritesByBatch().stream().mapToInt(List::size).sum();
+    } catch (FdRepairException failure) {
+      if (failure.getCode() != ErrorCode.ABORTED) {
+        throw failure;
+      }
+      return 0;
     }
-    return rewriteCount;
   }
 
-  /** The compiler specializes the accessors for mapped memory only if they see no other. */
-  private Segment writeSegment(SegmentBuilder builder, Schema schema, Arena arena) {
-    checkNoJob();
-    Disk disk = environment.disk();
-    disk.deleteRecursively(directory);
-    disk.createDirectories(directory);
-    Path path = directory.resolve("segment");
-    try (var writer = new FramedFile.Writer(disk, path, FileKind.SEGMENT)) {
-      writer.finishTemporarily(builder.writeSegment(writer, Compression.SYMBOL_TABLE));
-      FramedFile file = FramedFile.open(disk, path, FileKind.SEGMENT, arena);
-      return Segment.readSegments(file, GeneratedSegments.createLayout(schema)).getFirst();
-    } finally {
-      disk.deleteRecursively(directory);
+  private WorkerContext createContext(
+      Workload workload, List<RowBatch> batches, Runnable roundListener) {
+    return new WorkerContext(
+        workload.getSchema(),
+        workload.parseRules(),
+        batches,
+        new LoopbackExchange(roundListener),
+        environment.scheduler(),
+        MIN_JOB_MEMORY_BYTES,
+        ScratchSpace.HEAP,
+        _ -> {});
+  }
+
+  private void awaitIdleNode() {
+    while (hasRunningJob.getAsBoolean()) {
+      environment.scheduler().sleep(POLL_INTERVAL);
     }
   }
 
@@ -161,8 +201,13 @@ public final class WarmUp {
   }
 
   /** The exchange of a job with one worker. */
-  private final class LoopbackExchange implements Exchange {
+  private static final class LoopbackExchange implements Exchange {
+    private final Runnable roundListener;
     private int roundCount;
+
+    LoopbackExchange(Runnable roundListener) {
+      this.roundListener = roundListener;
+    }
 
     @Override
     public int getWorkerIndex() {
@@ -176,7 +221,7 @@ public final class WarmUp {
 
     @Override
     public byte[][] exchangeAll(byte[][] outgoing) {
-      checkNoJob();
+      roundListener.run();
       roundCount++;
       return outgoing;
     }

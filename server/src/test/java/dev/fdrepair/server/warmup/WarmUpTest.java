@@ -1,7 +1,6 @@
 package dev.fdrepair.server.warmup;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.fdrepair.core.env.Environment;
 import java.nio.file.Path;
@@ -23,13 +22,14 @@ final class WarmUpTest {
   }
 
   @Test
-  void endsInTheRoundAfterAJobStarts(@TempDir Path directory) {
+  void abandonsOnlyThePassDuringWhichAJobStarts(@TempDir Path directory) {
+    long uninterruptedCount = new WarmUp(environment, directory, () -> false).runPasses(5_000, 1);
     var checkCount = new AtomicInteger();
-    var warmUp =
-        new WarmUp(
-            environment, directory.resolve("warm-up"), () -> checkCount.incrementAndGet() >= 5);
 
-    assertThatThrownBy(() -> warmUp.runPasses(5_000, 1)).hasMessageContaining("a job has started");
-    assertThat(checkCount).hasValue(5);
+    long rewriteCount =
+        new WarmUp(environment, directory, () -> checkCount.incrementAndGet() == 5)
+            .runPasses(5_000, 1);
+
+    assertThat(rewriteCount).isPositive().isLessThan(uninterruptedCount);
   }
 }
