@@ -1,0 +1,16 @@
+# A held-out timeline, written without the engine
+
+The engine was tuned on `billing`, and `purchasing` had been run often enough to be known. Final figures
+needed a table with independent keys, large and small entities, copied keys, a feed's own format and an
+implied rule. `rental` was written before its author had read the engine or its documentation, and was frozen in
+the commit that added it. Until the final figures, it ran only with its report discarded, to detect crashes and aborts.
+
+- **Changes are drawn for each entity, and mistakes for each row.** Drawing changes by row would put most of them on the
+  few entities of 300 rows, so that a handful of decisions would make the score.
+- **The broker has 1.5% of the initial rows.** Each of its rows has four reformatted cells. By estimate, 8% would have
+  made those most of the wrong cells.
+- **Recall** is the share of the cells that are wrong without passes and right with them, at the end. Counting the wrong
+  cells before each pass would give each engine its own denominator, and reward one that undoes its own wrong rewrites.
+
+To score an earlier engine, copy the packages `dev.fdrepair.workload.timeline` and `dev.fdrepair.bench.timeline`
+into its checkout. They compile unchanged in `bac4071`.
