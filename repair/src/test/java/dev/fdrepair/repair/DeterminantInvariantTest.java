@@ -135,6 +135,31 @@ class DeterminantInvariantTest {
     }
   }
 
+  /** Through the subsumed rule, a berth seems to determine the ship and so to be a witness. */
+  @Test
+  void subsumedRuleAddsNoWitnessesAgainstAnEdit() {
+    var random = new SplittableRandom(1);
+    var table =
+        new VersionedTable(
+            "ship signal berth pier",
+            "ship -> signal",
+            "signal -> ship",
+            "berth -> pier",
+            "pier -> berth",
+            "ship, berth -> signal");
+    for (int ship = 0; ship < SHIP_COUNT; ship++) {
+      String prefix = "V" + ship + " " + drawName(random);
+      table.addRows(30, row -> prefix + " Q" + row + " P" + row);
+    }
+    table.runPass();
+    String signal = drawName(random);
+    table.writeCells(CellOrigin.EDIT, 0, "signal=" + signal);
+
+    table.runPass();
+
+    assertThat(getColumn(table, 1).subList(0, 30)).containsOnly(signal);
+  }
+
   /**
    * Gives some rows of every fifth ship one wrong port: another ship's, a new one, a typo, a marker
    * or NULL. They may be a minority, half or a majority.

@@ -25,7 +25,7 @@ public final class RuleGraph {
     }
     for (Rule rule : rules) {
       rulesByDependent.get(rule.dependent()).add(rule);
-      getInputs(rule).forEach(input -> rulesByInput.get(input).add(rule));
+      collectInputs(rule).forEach(input -> rulesByInput.get(input).add(rule));
       rule.conditions().stream()
           .filter(condition -> condition.matchesCell(null))
           .forEach(condition -> rulesByInput.get(condition.column()).add(rule));

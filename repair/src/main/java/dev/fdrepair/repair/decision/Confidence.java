@@ -104,7 +104,7 @@ record Confidence(RuleIndex rules, CostFunction costs) {
     }
     ValueModel values = costs.getErrorModel().getValueModel(repair.column());
     return values.getSimilarityCost(oldValue, newValue) < ValueModel.MIN_VARIANT_SIMILARITY
-        && values.getAnomalyCost(oldValue) == 0;
+        && (repair.support().loadedRowCount() > 0 || values.getAnomalyCost(oldValue) == 0);
   }
 
   private double boundPlausibleValueOdds(DisputedRow row, CellRepair repair) {

@@ -24,6 +24,10 @@ public final class RuleIndex {
 
   private final WorkingTable table;
   private final RuleGraph graph;
+
+  /** The graph without the subsumed rules, whose further key columns determine nothing. */
+  private final RuleGraph paths;
+
   private final ImpliedRules impliedRules;
   private final List<Determinant> determinants;
   private final int[][] keyColumns;
@@ -44,6 +48,12 @@ public final class RuleIndex {
     int count = determinants.size();
     graph = new RuleGraph(columnCount, table.getRuleSet().rules());
     impliedRules = new ImpliedRules(table.getRuleSet().rules());
+    paths =
+        new RuleGraph(
+            columnCount,
+            table.getRuleSet().rules().stream()
+                .filter(rule -> !impliedRules.isSubsumed(rule))
+                .toList());
     keyColumns = new int[count][];
     inputs = new int[count][];
     dependents = new int[count][];
@@ -192,12 +202,12 @@ public final class RuleIndex {
 
   /** Whether a chain of rules leads from {@code source} to {@code target}. */
   public boolean hasPath(int source, int target) {
-    return graph.hasPath(source, target);
+    return paths.hasPath(source, target);
   }
 
   private boolean reachesColumn(int determinant, int column) {
     return Arrays.stream(dependents[determinant])
-        .anyMatch(dependent -> dependent == column || graph.hasPath(dependent, column));
+        .anyMatch(dependent -> dependent == column || paths.hasPath(dependent, column));
   }
 
   /** Chooses the coarsest determinant of a key column that is not equivalent to this one. */
