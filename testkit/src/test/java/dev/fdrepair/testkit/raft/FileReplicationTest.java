@@ -121,6 +121,21 @@ class FileReplicationTest {
   }
 
   @Test
+  void bitThatFlipsDuringATransferDoesNotReachTheReceiver() {
+    cluster.simulation.getNetwork().isolateEndpoint(2);
+    String name = cluster.commitFile(content);
+    cluster.simulation.getNetwork().healPartition();
+    cluster.waitUntil(() -> !cluster.listFiles(2, "~partial").isEmpty());
+
+    cluster.disks[0].flipBit(
+        cluster.replicas[0].getPath(name), (long) Byte.SIZE * content.length - 1);
+    cluster.waitUntil(() -> !cluster.listFiles(2, name).isEmpty());
+
+    assertThat(cluster.replicas[2].readFile(name)).isEqualTo(content);
+    cluster.assertConvergence();
+  }
+
+  @Test
   void scrubberRepairsAFollowersFileThatNothingReads() {
     String name = cluster.commitFile(content);
     cluster.assertConvergence();

@@ -138,7 +138,8 @@ class AgeingTest {
 
   @Test
   void deletingManyPassesFreesTheirFilesWithFewConcurrentTasks() {
-    int passCount = 4 * RECENT_PASS_COUNT;
+    // After exactly 40, each unarchived patch would still be an overlay, which cannot be freed.
+    int passCount = 4 * RECENT_PASS_COUNT + 4;
     for (int count = 0; count < passCount; count++) {
       loadAndRepair(GROUP_COUNT);
     }
@@ -156,8 +157,8 @@ class AgeingTest {
     assertThat(listFiles(".archive")).isEmpty();
     assertThat(listFiles(".patch")).hasSizeLessThan(initialPatchCount);
     assertThat(schedulers)
-        .allSatisfy(
-            scheduler -> assertThat(scheduler.getPeakTaskCount()).isBetween(1, passCount / 2));
+        .allSatisfy(scheduler ->
+            assertThat(scheduler.getPeakTaskCount()).isBetween(1, 2 * RECENT_PASS_COUNT));
   }
 
   @Test
