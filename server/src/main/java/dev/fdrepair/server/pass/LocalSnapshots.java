@@ -19,6 +19,7 @@ import dev.fdrepair.server.job.JobContext;
 import dev.fdrepair.server.pass.proto.TableInput;
 import dev.fdrepair.server.shard.LocalShard;
 import dev.fdrepair.server.shard.ShardHost;
+import dev.fdrepair.storage.file.CorruptFileException;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -117,8 +118,28 @@ public final class LocalSnapshots {
       return reader.apply(openInput(job, input, share, scratchSpace));
     } finally {
       scheduler.startDetachedTask("free-scratch", scratchSpace::close);
-      scheduler.runInParallel(
-          share.parts().size(), index -> share.parts().get(index).snapshot().verifyReads());
+      verifyReads(share.parts());
+    }
+  }
+
+  /** Has every corrupt file replaced, because a pass has only a few attempts. */
+  private void verifyReads(List<Part> parts) {
+    List<CorruptFileException> failures =
+        scheduler.mapInParallel(parts, LocalSnapshots::findCorruption).stream()
+            .flatMap(Optional::stream)
+            .toList();
+    failures.stream().skip(1).forEach(host::reportReadFailure);
+    if (!failures.isEmpty()) {
+      throw failures.getFirst();
+    }
+  }
+
+  private static Optional<CorruptFileException> findCorruption(Part part) {
+    try {
+      part.snapshot().verifyReads();
+      return Optional.empty();
+    } catch (CorruptFileException failure) {
+      return Optional.of(failure);
     }
   }
 

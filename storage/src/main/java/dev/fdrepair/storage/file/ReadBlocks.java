@@ -15,8 +15,8 @@ public final class ReadBlocks {
   private static final VarHandle WORDS = MethodHandles.arrayElementVarHandle(long[].class);
   private static final int WORD_SHIFT = 6;
 
-  /** Verifying a block costs less than recording its reads, so a well-filled set becomes full. */
-  private static final int FULL_SHARE_DIVISOR = 8;
+  /** A set that is half full becomes full, which spares a scan the rest of its records. */
+  private static final int FULL_SHARE_DIVISOR = 2;
 
   private static final int MIN_FULL_BLOCK_COUNT = 32;
 

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.fdrepair.client.admin.proto.Pass;
 import dev.fdrepair.client.admin.proto.PassOptions;
+import dev.fdrepair.client.admin.proto.RetainedIndexStatus;
 import dev.fdrepair.client.load.LoadRequest;
 import dev.fdrepair.client.table.Filter;
 import dev.fdrepair.client.table.Key;
@@ -22,8 +23,10 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -49,6 +52,7 @@ class LiveCorruptionTest {
   private static final int STEPS_PER_POSITION = 6;
 
   private final Map<String, List<String>> expectedRows = new TreeMap<>();
+  private final Set<String> plans = new TreeSet<>();
   private ClusterFixture fixture;
   private Table table;
   private SplittableRandom random;
@@ -72,6 +76,7 @@ class LiveCorruptionTest {
         runWithFlippedBit(random.nextInt(NODE_COUNT));
       }
     }
+    assertThat(plans).contains("full", "broadcast", "indexed");
     assertThat(loggedErrors).noneMatch(error -> error.contains("unmapped"));
   }
 
@@ -96,6 +101,10 @@ class LiveCorruptionTest {
 
   /** The first step has every section verified once, which alone would not find later damage. */
   private void runWithFlippedBit(int nodeId) {
+    do {
+      fixture.simulation.runFor(Duration.ofSeconds(1));
+    } while (fixture.passes.getRetainedIndexStatus(TABLE).getState()
+        != RetainedIndexStatus.State.CURRENT);
     runStep();
     fixture.simulation.schedule(
         Duration.ofMillis(random.nextInt(300)), () -> flipBit(fixture.cluster.getDisk(nodeId)));
@@ -134,7 +143,7 @@ class LiveCorruptionTest {
     List<String> expectedRewrites = IntStream.range(0, 4).mapToObj(_ -> writeTypo()).toList();
     writeConditionally();
     loadRows(random.ints(60, 0, ROW_COUNT).distinct().filter(row -> row % GROUP_SIZE > 1));
-    Pass pass = runPass(random.nextBoolean(), expectedRewrites);
+    Pass pass = runPass(random.nextInt(3) == 0, expectedRewrites);
     if (random.nextInt(4) == 0) {
       Pass undo = fixture.awaitPass(fixture.passes.startUndo(TABLE, pass.getNumber()));
       assertThat(undo.getStatistics().getRewrites()).isEqualTo(expectedRewrites.size());
@@ -181,7 +190,12 @@ class LiveCorruptionTest {
   }
 
   private Pass runPass(boolean isFull, List<String> expectedRewrites) {
-    Pass pass = fixture.passes.repairTable(TABLE, PassOptions.newBuilder().setFull(isFull).build());
+    PassOptions.Builder options = PassOptions.newBuilder().setFull(isFull);
+    if (random.nextBoolean()) {
+      options.putTuning("broadcast", "false");
+    }
+    Pass pass = fixture.passes.repairTable(TABLE, options.build());
+    plans.add(pass.getStatistics().getPlan());
     assertThat(pass.getState()).as(pass.getAbortReason()).isEqualTo(Pass.State.COMMITTED);
     assertThat(table.getRewriteLog().readPass(pass.getNumber()))
         .map(entry ->
