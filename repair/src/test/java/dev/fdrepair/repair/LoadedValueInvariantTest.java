@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -170,6 +171,35 @@ class LoadedValueInvariantTest {
     catalog.table.runPass();
 
     assertThat(catalog.listLabels(rows)).containsOnly(edited);
+  }
+
+  @Test
+  void defaultThatAlsoFillsOtherGroupsIsNoChange() {
+    var catalog = new RandomCatalog(1, LabelKind.CODE);
+    catalog.addBackground(false);
+    List<Integer> rows = addConsistentItems(catalog, 5, 4).getFirst();
+    String label = catalog.table.getCell(rows.getFirst(), "label");
+    Map<Integer, String> defaults =
+        new HashMap<>(Maps.toMap(rows.subList(0, 4), _ -> "Kx9999-100"));
+    IntStream.range(0, 40).forEach(index -> defaults.put(20 * index, "Kx9999-100"));
+    catalog.table.loadCells("label", defaults);
+
+    catalog.table.runPass();
+
+    assertThat(catalog.listLabels(rows)).containsOnly(label);
+  }
+
+  @Test
+  void loadThatCorrectsAnAcceptedFormatIsNoCopy() {
+    var catalog = new RandomCatalog(1, LabelKind.TEXT);
+    catalog.addBackground(false);
+    List<Integer> rows = catalog.addItem(Collections.nCopies(4, "SALEM-HARBOR"), index -> index);
+    catalog.table.runPass();
+    catalog.table.loadCells("label", Maps.toMap(rows.subList(0, 3), _ -> "Salem-Harbor"));
+
+    catalog.table.runPass();
+
+    assertThat(catalog.listLabels(rows)).containsOnly("Salem-Harbor");
   }
 
   /** Adds items whose rows come from {@code sourceCount} sources in turn, and runs a pass. */

@@ -11,9 +11,6 @@ record HistoryTerm() implements CostTerm {
   /** The cost of claiming that a client's edit to a plausible value is a mistake. */
   static final double MISTAKEN_EDIT_COST = 4.5;
 
-  /** The same for each further edited cell of the row. */
-  private static final double FURTHER_MISTAKEN_EDIT_COST = 2.5;
-
   /** The cost of claiming that a whole edit was meant for another row. */
   private static final double WRONG_ROW_EDIT_COST = 6;
 
@@ -24,7 +21,7 @@ record HistoryTerm() implements CostTerm {
   private static final int EXPECTED_STALE_CELL_COUNT = 4;
 
   /** The cost of each further stale cell. */
-  private static final double FURTHER_STALE_CELL_COST = 1;
+  private static final double FURTHER_STALE_CELL_COST = 0.4;
 
   /**
    * The cost of blaming a cell that the last pass accepted instead of one that has changed since.
@@ -49,7 +46,7 @@ record HistoryTerm() implements CostTerm {
       hasRewrittenCell |=
           !repair.isStale() && !repair.overrulesEdit() && repair.support().isRewritten();
       if (repair.overrulesEdit()) {
-        cost += cost == 0 ? MISTAKEN_EDIT_COST : FURTHER_MISTAKEN_EDIT_COST;
+        cost += MISTAKEN_EDIT_COST;
       }
     }
     // An edit of the wrong row is one mistake, however many cells it has.

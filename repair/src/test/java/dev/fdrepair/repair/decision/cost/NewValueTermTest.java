@@ -1,0 +1,60 @@
+package dev.fdrepair.repair.decision.cost;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
+
+import dev.fdrepair.core.table.CellOrigin;
+import dev.fdrepair.repair.VersionedTable;
+import dev.fdrepair.repair.decision.model.CellRepair;
+import dev.fdrepair.repair.decision.model.Conflict;
+import dev.fdrepair.repair.decision.model.Dispute;
+import java.util.List;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class NewValueTermTest {
+  /** A write gives row 0 a plate, whose sharing evidence is negative if no other vehicle has it. */
+  @ParameterizedTest(name = "{0}")
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          revert an untested edit       | EDIT | 530917462853 | 0  | 0 | 0
+          revert another entity's value | EDIT | 530917462853 | 4  | 0 | -7.2
+          revert a unique edit          | EDIT | 530917462853 | -4 | 0 | 1.5
+          revert a malformed edit       | EDIT | see_note     | -4 | 0 | 0
+          follow an untested load       | LOAD | 530917462853 | 0  | 1 | 0.5
+          follow a unique load          | LOAD | 530917462853 | -3 | 1 | -2.5
+          the same with more evidence   | LOAD | 530917462853 | -9 | 1 | -3.5
+          follow another entity's value | LOAD | 530917462853 | 3  | 1 | 3.5
+          follow a malformed load       | LOAD | see_note     | -3 | 1 | 0.5
+          """)
+  void computesCost(
+      String description,
+      CellOrigin origin,
+      String plate,
+      double sharingEvidence,
+      int row,
+      double expectedCost) {
+    VersionedTable table = FleetTable.createTable("");
+    table.runPass();
+    table.writeCells(origin, 0, "plate=" + plate);
+    var fixture = new TermFixture(table);
+    Claim claim = fixture.createClaim(row, "plate");
+    Conflict conflict = claim.repairs().getFirst().conflict();
+    Dispute.Side own = addEvidence(conflict.own(), row == 0 ? sharingEvidence : 0);
+    Dispute.Side other = addEvidence(conflict.rival(), row == 0 ? 0 : sharingEvidence);
+    var tested =
+        new Conflict(conflict.group(), conflict.column(), own, other, conflict.dispute(), false);
+    List<CellRepair> repairs = List.of(CellRepair.ofVote(tested, own, other, false));
+
+    assertThat(
+            new NewValueTerm(fixture.getErrors())
+                .computeCost(new Claim(claim.candidate(), repairs, true)))
+        .isCloseTo(expectedCost, within(0.01));
+  }
+
+  private static Dispute.Side addEvidence(Dispute.Side side, double sharingEvidence) {
+    return new Dispute.Side(side.value(), side.support().withSharingEvidence(sharingEvidence));
+  }
+}
