@@ -5,6 +5,17 @@ package dev.fdrepair.repair.count;
  * each call, so that a large result consists of few objects. Any thread may read it.
  */
 public interface GroupRows {
+  /** The result of {@link #majorityWorker} if no worker has most of the selected rows. */
+  int NO_WORKER = -1;
+
+  /**
+   * Returns the worker that probably has most of the group's selected rows, or {@link #NO_WORKER}.
+   * It is equal on all workers, but depends on the placement.
+   */
+  default int majorityWorker() {
+    return NO_WORKER;
+  }
+
   Determinant determinant();
 
   GroupKey key();

@@ -8,6 +8,7 @@ import dev.fdrepair.core.memory.MemoryAccount;
 import dev.fdrepair.repair.collective.RecordCodec;
 import dev.fdrepair.repair.collective.Reduction;
 import dev.fdrepair.repair.collective.ReductionBatch;
+import dev.fdrepair.repair.count.GroupRows;
 import dev.fdrepair.repair.decision.model.Dispute;
 import dev.fdrepair.repair.spill.SlabPool;
 import dev.fdrepair.repair.spill.SpillableLongList;
@@ -34,7 +35,7 @@ import org.jspecify.annotations.Nullable;
  * The pass task owns an instance.
  *
  * <p>Few requests are <em>gathered</em> on all workers, within a reduction. Otherwise each goes to
- * the owner of its key, in two rounds for each <em>key range</em>.
+ * its <em>resolver</em>, in two rounds for each <em>key range</em>.
  */
 final class KeyedAggregation<T> implements AutoCloseable {
   /** A reduction of so many bytes takes less time than a further round. */
@@ -96,12 +97,14 @@ final class KeyedAggregation<T> implements AutoCloseable {
 
   // By request.
   private final SpillableLongList keyHashes;
+  private final SpillableLongList majorityWorkers;
   private final SpillableLongList replyIndexes;
 
   /** The first request of each batch. */
   private final IntArrayList batchStarts = new IntArrayList();
 
   private long requestBytes;
+  private boolean usesHashOwners;
 
   /**
    * Creates an aggregation without requests.
@@ -118,6 +121,7 @@ final class KeyedAggregation<T> implements AutoCloseable {
     slabs = context.slabs().openChild();
     requests = new SpillableStringList(slabs);
     replies = new SpillableStringList(slabs);
+    majorityWorkers = new SpillableLongList(slabs);
     keyHashes = new SpillableLongList(slabs);
     replyIndexes = new SpillableLongList(slabs);
   }
@@ -150,9 +154,17 @@ final class KeyedAggregation<T> implements AutoCloseable {
                 encodeRequest(
                     disputes.getDisputes().get(index).getId(), combiner.apply(lists.get(index))))
         .forEach(this::addRequest);
+    disputes
+        .getDisputes()
+        .forEach(dispute -> majorityWorkers.add(dispute.getGroup().getMajorityWorker()));
   }
 
-  /** Adds a record that belongs to no batch. */
+  /** Sends every request to its hash owner. All workers call this if any may add a record. */
+  void useHashOwners() {
+    usesHashOwners = true;
+  }
+
+  /** Adds a record that belongs to no batch, after {@link #useHashOwners}. */
   void addRecord(Value disputeId, T record) {
     addRequest(encodeRequest(disputeId, List.of(record)));
   }
@@ -216,9 +228,7 @@ final class KeyedAggregation<T> implements AutoCloseable {
     for (int index = 0; index < requests.getSize(); index++) {
       if (Integer.remainderUnsigned((int) keyHashes.get(index), rangeCount) == range) {
         sentRequests.add(index);
-        outbox
-            .getWriter(exchange.getOwner(keyHashes.get(index)))
-            .writeRawBytes(requests.getString(index));
+        outbox.getWriter(getResolver(index)).writeRawBytes(requests.getString(index));
       }
     }
     try (MemoryAccount memory = context.memory().openChild()) {
@@ -247,8 +257,18 @@ final class KeyedAggregation<T> implements AutoCloseable {
     }
     // An owner replies in the order of the requests, so a reply does not repeat its key.
     MessageReader[] messages = outbox.exchangeMessages();
-    sentRequests.forEach(
-        index -> addReply(index, messages[exchange.getOwner(keyHashes.get(index))].readSlice()));
+    sentRequests.forEach(index -> addReply(index, messages[getResolver(index)].readSlice()));
+  }
+
+  /**
+   * Returns the worker that has half of the selected rows of the dispute, or else its hash owner.
+   * That caps the load: a resolver of the first kind aggregates about twice its own rows at most.
+   */
+  private int getResolver(int request) {
+    int worker = usesHashOwners ? GroupRows.NO_WORKER : (int) majorityWorkers.get(request);
+    return worker == GroupRows.NO_WORKER
+        ? context.exchange().getOwner(keyHashes.get(request))
+        : worker;
   }
 
   private static OwnedKey readRequest(MessageReader reader, Map<Value, OwnedKey> keys) {

@@ -1,5 +1,6 @@
 package dev.fdrepair.repair.decision;
 
+import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import dev.fdrepair.core.Value;
 import dev.fdrepair.core.memory.MemoryAccount;
@@ -138,6 +139,10 @@ final class SelectedRows implements AutoCloseable {
     RuleIndex rules = context.rules();
     int determinant = groupRows.determinant().index();
     var group = new Group(determinant, groupRows.key(), groupRows.summary());
+    // The rows that only contradict a reference table do not know that worker.
+    if (Iterables.all(groupRows.determinant().rules(), rule -> rule.referenceTable() == null)) {
+      group.setMajorityWorker(groupRows.majorityWorker());
+    }
     List<Dispute> disputes = new ArrayList<>(1);
     for (int column : rules.getDependents(determinant)) {
       Value reference = rules.findReferenceValue(group, column);

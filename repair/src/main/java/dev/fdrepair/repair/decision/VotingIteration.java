@@ -202,6 +202,7 @@ final class VotingIteration implements AutoCloseable {
     KeyedAggregation<Dispute.Side> aggregation = supports.getAggregation();
     KeyedAggregation.Route route = status.route;
     if (Longs.max(status.editFilter) != 0) {
+      aggregation.useHashOwners();
       OverruledEdits.emitEdits(
           context.rules(), context.rewrites(), status.editFilter, aggregation::addRecord);
       route = route.isGathered() ? aggregation.chooseRoute() : route;

@@ -25,6 +25,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BiFunction;
@@ -53,6 +54,8 @@ final class CounterComparison {
   private final int workerCount;
   private final List<Consumer<Part>> steps = new ArrayList<>();
   private final Set<CountPlan> plans = ConcurrentHashMap.newKeySet();
+  private final List<Runnable> replayListeners = new ArrayList<>();
+  private Map<GroupKey, Integer> majorityWorkersByKey = Map.of();
   private TouchedCells touchedCells;
   private List<RowBatch> indexedBatches;
   private ScratchSpace scratchSpace = ScratchSpace.HEAP;
@@ -96,6 +99,11 @@ final class CounterComparison {
     return plans;
   }
 
+  /** Returns the majority workers of the last search in the last replay. */
+  Map<GroupKey, Integer> getMajorityWorkers() {
+    return majorityWorkersByKey;
+  }
+
   void setScratchSpace(ScratchSpace scratchSpace) {
     this.scratchSpace = scratchSpace;
   }
@@ -116,12 +124,19 @@ final class CounterComparison {
   Violations findViolations(
       List<Integer> columns, RowSelection selection, List<GroupKey> completeGroups) {
     Violations expected = reference.findViolations(columns, selection, completeGroups);
+    Map<GroupKey, Integer> workersByKey = new ConcurrentHashMap<>();
+    majorityWorkersByKey = workersByKey;
+    replayListeners.add(workersByKey::clear);
     steps.add(part -> {
       Violations actual =
           part.counter().findViolations(columns, selection, selectShare(part, completeGroups));
       assertThat(actual.groupCountsByRule()).isEqualTo(expected.groupCountsByRule());
       assertThat(actual.selectedRowCount()).isGreaterThanOrEqualTo(expected.selectedRowCount());
       assertEqualRows(part, actual.localGroups(), expected.localGroups());
+      for (GroupRows group : actual.localGroups()) {
+        assertThat(workersByKey.computeIfAbsent(group.key(), _ -> group.majorityWorker()))
+            .isEqualTo(group.majorityWorker());
+      }
     });
     return expected;
   }
@@ -149,6 +164,7 @@ final class CounterComparison {
 
   /** Asserts that every worker gets its part of each recorded result. */
   InMemoryCluster replayCalls(Scheduler scheduler, CountOptions options) {
+    replayListeners.forEach(Runnable::run);
     var cluster = new InMemoryCluster(scheduler, workerCount);
     cluster.runJob(exchange -> {
       int firstBatch = exchange.getWorkerIndex() * BATCHES_PER_WORKER;

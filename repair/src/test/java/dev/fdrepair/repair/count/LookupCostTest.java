@@ -106,6 +106,21 @@ final class LookupCostTest {
         .isBetween(12, 60);
   }
 
+  @Test
+  void groupHasAMajorityWorkerOnlyIfThatHasHalfOfItsSelectedRows() {
+    CounterComparison comparison = createComparison(8, row -> "street" + row / ROWS_PER_CUSTOMER);
+    List.of(3_000, 3_004, 5_000)
+        .forEach(row -> comparison.setValue(row, CUSTOMER, Value.of("customer0")));
+    List.of(4_000, 6_000, 7_000)
+        .forEach(row -> comparison.setValue(row, CUSTOMER, Value.of("customer1")));
+    comparison.findViolations(DEPENDENTS, RowSelection.DISSENTING);
+
+    var _ = replayCalls(comparison, CountOptions.DEFAULT_MEMORY_BUDGET_BYTES);
+
+    assertThat(comparison.getMajorityWorkers().values())
+        .containsExactlyInAnyOrder(3, GroupRows.NO_WORKER);
+  }
+
   /** Records a lookup, and returns the row counts that the replay must find. */
   private static List<Long> countRows(CounterComparison comparison, List<GroupKey> keys) {
     comparison.lookUpGroups(keys);

@@ -33,7 +33,10 @@ enum MessageType {
   ROW_REQUEST(6),
   /** To the owner, or to all if the key is split: a key all of whose rows the search selects. */
   COMPLETE_GROUP(7),
-  /** To the worker of some addresses: a key, its summary, and the number and list of addresses. */
+  /**
+   * To the worker of some addresses: a key, its summary, 1 plus its majority worker, and the number
+   * and list of addresses.
+   */
   SELECTION(8),
   /**
    * To the worker that counts some values of a split group: a key, a position, and a byte string

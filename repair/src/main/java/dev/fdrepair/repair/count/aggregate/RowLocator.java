@@ -90,17 +90,26 @@ final class RowLocator {
   void handleSelection(MessageReader reader, int sender) {
     ByteSlice key = reader.readSlice();
     ByteSlice summary = reader.readSlice();
+    int majorityWorker = reader.readInt() - 1;
     var addresses = new LongArrayList();
     for (int remaining = reader.readElementCount(); remaining > 0; remaining--) {
       addresses.add(RowAddresses.readAddress(reader, context.getWorkerIndex()));
     }
-    selectRows(key, summary, addresses, sender);
+    resolveAddresses(addresses, sender);
+    distributeRows(key, summary, majorityWorker);
   }
 
   /**
-   * Selects the rows at {@code addresses}, which come from {@code sender}. It extends that list.
+   * Selects the rows at {@code addresses}, and extends that list.
+   *
+   * @param isSplit whether other workers start selections of the same group
    */
-  void selectRows(ByteSlice key, ByteSlice summary, LongList addresses, int sender) {
+  void selectRows(ByteSlice key, ByteSlice summary, LongList addresses, boolean isSplit) {
+    resolveAddresses(addresses, context.getWorkerIndex());
+    distributeRows(key, summary, isSplit ? GroupRows.NO_WORKER : findMajorityWorker());
+  }
+
+  private void resolveAddresses(LongList addresses, int sender) {
     int receivedCount = addresses.size();
     for (int i = 0; i < addresses.size(); i++) {
       long address = addresses.getLong(i);
@@ -110,11 +119,30 @@ final class RowLocator {
         remoteAddresses.add(address);
       }
     }
+    Arrays.sort(remoteAddresses.elements(), 0, remoteAddresses.size());
+  }
+
+  /** Counts each remote address as one row. */
+  private int findMajorityWorker() {
+    int count = localRows.size() + remoteAddresses.size();
+    if (2 * localRows.size() >= count) {
+      return context.getWorkerIndex();
+    }
+    int worker = RowAddresses.getWorker(remoteAddresses.getLong(remoteAddresses.size() / 2));
+    long workerCount =
+        remoteAddresses
+            .longStream()
+            .filter(address -> RowAddresses.getWorker(address) == worker)
+            .count();
+    return 2 * workerCount >= count ? worker : GroupRows.NO_WORKER;
+  }
+
+  private void distributeRows(ByteSlice key, ByteSlice summary, int majorityWorker) {
     if (!localRows.isEmpty()) {
-      selectedGroups.addRows(key, summary, localRows);
+      selectedGroups.addRows(key, summary, majorityWorker, localRows);
       localRows.clear();
     }
-    forwardAddresses(key, summary);
+    forwardAddresses(key, summary, majorityWorker);
   }
 
   /** Returns the groups that have been selected since the last call. */
@@ -198,9 +226,8 @@ final class RowLocator {
     return rowsByFirstRow;
   }
 
-  private void forwardAddresses(ByteSlice key, ByteSlice summary) {
+  private void forwardAddresses(ByteSlice key, ByteSlice summary, int majorityWorker) {
     long[] addresses = remoteAddresses.elements();
-    Arrays.sort(addresses, 0, remoteAddresses.size());
     for (int start = 0; start < remoteAddresses.size(); ) {
       int worker = RowAddresses.getWorker(addresses[start]);
       int end = start + 1;
@@ -210,6 +237,7 @@ final class RowLocator {
       MessageWriter writer = channel.startMessage(MessageType.SELECTION, worker);
       writer.writeByteString(key);
       writer.writeByteString(summary);
+      writer.writeVarint(majorityWorker + 1L);
       writer.writeVarint(end - start);
       for (; start < end; start++) {
         RowAddresses.writeAddress(addresses[start], writer);

@@ -28,6 +28,7 @@ final class SelectedGroups {
   private final SummaryFormat summaryFormat;
   private final ByteStringInterner keys;
   private final SpillableStringList summaries;
+  private final SpillableLongList majorityWorkers;
 
   /** For each group, its least row above the index of its latest selection. */
   private final SpillableLongList heads;
@@ -39,6 +40,11 @@ final class SelectedGroups {
 
   private record Group(SelectedGroups groups, Determinant determinant, int index)
       implements GroupRows {
+    @Override
+    public int majorityWorker() {
+      return (int) groups.majorityWorkers.get(index);
+    }
+
     @Override
     public GroupKey key() {
       return GroupKey.readFrom(groups.keys.getString(index).openReader(), determinant.grouping());
@@ -60,14 +66,16 @@ final class SelectedGroups {
     summaryFormat = channel.getSummaryFormat();
     keys = new ByteStringInterner(pool);
     summaries = new SpillableStringList(pool);
+    majorityWorkers = new SpillableLongList(pool);
     heads = new SpillableLongList(pool);
     selections = new SpillableLongList(pool);
   }
 
-  void addRows(ByteSlice key, ByteSlice summary, IntList groupRows) {
+  void addRows(ByteSlice key, ByteSlice summary, int majorityWorker, IntList groupRows) {
     int group = keys.internString(key);
     if (group == summaries.getSize()) {
       summaries.addString(summary);
+      majorityWorkers.add(majorityWorker);
       heads.add(packInts(Integer.MAX_VALUE, selections.getSize()));
     }
     long head = heads.get(group);
@@ -94,6 +102,7 @@ final class SelectedGroups {
     pool.releaseBytes((long) BYTES_PER_GROUP * heads.getSize());
     keys.releaseMemory();
     summaries.releaseMemory();
+    majorityWorkers.releaseMemory();
     heads.releaseMemory();
     selections.releaseMemory();
   }

@@ -75,8 +75,7 @@ final class ViolationSearch {
     }
     if (endPosition > 0) {
       selectVariants(store, group, summary, endPosition, isSplit);
-      locator.selectRows(
-          store.getKey(group), encodedSummary, addresses, channel.getContext().getWorkerIndex());
+      locator.selectRows(store.getKey(group), encodedSummary, addresses, isSplit);
     }
     return isViolated;
   }

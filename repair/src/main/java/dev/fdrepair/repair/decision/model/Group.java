@@ -3,6 +3,7 @@ package dev.fdrepair.repair.decision.model;
 import dev.fdrepair.core.Value;
 import dev.fdrepair.repair.count.ColumnSummary;
 import dev.fdrepair.repair.count.GroupKey;
+import dev.fdrepair.repair.count.GroupRows;
 import dev.fdrepair.repair.count.GroupSummary;
 import dev.fdrepair.repair.count.PreferredValue;
 import dev.fdrepair.repair.count.ValueTally;
@@ -18,6 +19,7 @@ public final class Group {
   private final int determinant;
   private final GroupKey key;
   private @Nullable GroupSummary summary;
+  private int majorityWorker = GroupRows.NO_WORKER;
 
   /**
    * Creates a group of {@code determinant}, which is {@link RuleIndex#NONE} for a reverse lookup.
@@ -34,6 +36,15 @@ public final class Group {
 
   public GroupKey getKey() {
     return key;
+  }
+
+  /** Returns {@link GroupRows#majorityWorker} of a selected group. */
+  public int getMajorityWorker() {
+    return majorityWorker;
+  }
+
+  public void setMajorityWorker(int worker) {
+    majorityWorker = worker;
   }
 
   public boolean isKnown() {
