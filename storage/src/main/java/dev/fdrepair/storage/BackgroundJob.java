@@ -1,9 +1,7 @@
 package dev.fdrepair.storage;
 
 import dev.fdrepair.core.FdRepairException;
-import dev.fdrepair.core.UnreadablePageException;
 import dev.fdrepair.core.env.Futures;
-import dev.fdrepair.storage.file.CorruptFileException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -92,11 +90,7 @@ final class BackgroundJob {
     LOGGER.warn(
         "The {} failed and will be retried in {} s", name, RETRY_DELAY.toSeconds(), failure);
     files.getScheduler().schedule(RETRY_DELAY, this::resumeSteps);
-    if (failure instanceof CorruptFileException corruption) {
-      host.reportCorruptFile(corruption.getFileName());
-    } else if (failure instanceof UnreadablePageException) {
-      host.reportCorruptFile(UnreadablePageException.UNKNOWN_FILE_NAME);
-    }
+    host.reportReadFailure(failure);
   }
 
   private void resumeSteps() {

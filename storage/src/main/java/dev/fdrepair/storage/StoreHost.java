@@ -1,5 +1,7 @@
 package dev.fdrepair.storage;
 
+import dev.fdrepair.core.UnreadablePageException;
+import dev.fdrepair.storage.file.CorruptFileException;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
@@ -8,8 +10,17 @@ import java.util.concurrent.CompletableFuture;
  * thread, and never blocks.
  */
 public interface StoreHost {
-  /** Reports that a background task has found the file to be corrupt. */
+  /** Reports that a read has found the file to be corrupt. */
   void reportCorruptFile(String name);
+
+  /** Calls {@link #reportCorruptFile} if a file is the cause of {@code failure}. */
+  default void reportReadFailure(RuntimeException failure) {
+    if (failure instanceof CorruptFileException corruption) {
+      reportCorruptFile(corruption.getFileName());
+    } else if (failure instanceof UnreadablePageException) {
+      reportCorruptFile(UnreadablePageException.UNKNOWN_FILE_NAME);
+    }
+  }
 
   /** Permits the deletion of files that the store wrote, as soon as nothing references them. */
   void releaseFiles(List<String> names);

@@ -111,6 +111,9 @@ public final class TableStore implements AutoCloseable {
         }
         return row == null ? null : row.getValues(columns);
       });
+    } catch (RuntimeException failure) {
+      host.reportReadFailure(failure);
+      throw failure;
     }
   }
 

@@ -172,6 +172,17 @@ class CorruptionTest {
     assertThat(fixture.compactionLog).as("only the begin command").hasSize(1);
   }
 
+  @Test
+  void pointReadReportsDamageThatOccursAfterTheFirstRead() {
+    List<String> segments =
+        originalFiles.keySet().stream().filter(FileKind.SEGMENT::matchesName).toList();
+    segments.forEach(name -> clearKeyIndex(fixture.disk.contents.get(name)));
+
+    assertThatThrownBy(() -> fixture.store.getRow(createKey("1"), fixture.allColumns))
+        .isInstanceOf(CorruptFileException.class);
+    assertThat(fixture.corruptFiles).hasSize(1).isSubsetOf(segments);
+  }
+
   /** The row hashes and the metadata follow the key index. */
   private static void clearKeyIndex(byte[] file) {
     ByteBuffer buffer = ByteBuffer.wrap(file).order(ByteOrder.LITTLE_ENDIAN);

@@ -55,7 +55,7 @@ class ReadVerificationTest {
                 List.of(
                     "k" + id, "z" + random.nextInt(3_000), "city" + random.nextInt(10 * ROW_COUNT)))
             .toList());
-    IntStream.range(0, 600).forEach(id -> fixture.putCell("k" + 20 * id, 1, "z" + id));
+    IntStream.range(0, 1_200).forEach(id -> fixture.putCell("k" + 10 * id, 1, "z" + id));
     fixture.store.setIndexedColumns(List.of(1));
     fixture.scheduler.runTasks();
     fixture.deleteUnreferencedFiles();

@@ -125,7 +125,7 @@ public final class ShardHost {
 
   /**
    * Has the file replaced if {@code failure}, which the reader of a local snapshot has caught, is
-   * caused by a corrupt file. It accesses the disk.
+   * caused by a corrupt file.
    */
   public void reportReadFailure(Throwable failure) {
     FdRepairException cause = FdRepairException.from(failure);
@@ -134,9 +134,7 @@ public final class ShardHost {
     } else if (cause instanceof CorruptFileException corruption) {
       for (ShardReplica replica : replicasByShard.values()) {
         RaftGroup<?> group = replica.getGroup();
-        if (environment
-            .disk()
-            .exists(group.getFiles().getDirectory().resolve(corruption.getFileName()))) {
+        if (corruption.isInDirectory(group.getFiles().getDirectory())) {
           group.reportCorruptFile(corruption.getFileName());
         }
       }

@@ -79,24 +79,31 @@ public final class ChangedCells {
 
   /** Returns the index of the cell of {@code row}, or -1. */
   int findCell(int row) {
-    int cell = findCeiling(row, 0);
-    return getRow(cell) == row ? cell : -1;
+    ReadBlocks reads = rows.getReads();
+    int cell = findCeiling(row, 0, reads);
+    return getRow(cell, reads) == row ? cell : -1;
   }
 
   /** Returns the first index from {@code start} on whose row is at least {@code row}. */
   int findCeiling(int row, int start) {
-    ReadBlocks reads = rows.getReads();
+    return findCeiling(row, start, rows.getReads());
+  }
+
+  private int findCeiling(int row, int start, ReadBlocks reads) {
     int low = start;
     // Rows are distinct, which bounds the search for a nearby row.
     int high = Math.clamp((long) start + row - getRow(start, reads), start, count);
     while (low < high) {
       int middle = (low + high) >>> 1;
-      if (getRow(middle, reads) < row) {
+      if ((rows.readUnrecordedInt((long) middle * Integer.BYTES) & Segment.MAX_ROW_COUNT) < row) {
         low = middle + 1;
       } else {
         high = middle;
       }
     }
+    // The rows ascend, so the result is right if the two probes beside it were.
+    rows.recordWord((long) Math.max(0, low - 1) * Integer.BYTES, reads);
+    rows.recordWord((long) Math.min(low, count - 1) * Integer.BYTES, reads);
     return low;
   }
 }

@@ -28,6 +28,14 @@ public final class ReadScope {
    * CorruptFileException} replaces its result or its exception.
    */
   public static <T extends @Nullable Object> T readVerified(Callable<T> reader) {
+    try {
+      return callInScope(reader);
+    } catch (InternalError failure) {
+      throw FdRepairException.from(failure);
+    }
+  }
+
+  private static <T extends @Nullable Object> T callInScope(Callable<T> reader) {
     ReadScope enclosingScope = CURRENT.get();
     var scope = new ReadScope();
     CURRENT.set(scope);

@@ -29,6 +29,7 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
@@ -78,6 +79,39 @@ class LiveCorruptionTest {
     }
     assertThat(plans).contains("full", "broadcast", "indexed");
     assertThat(loggedErrors).noneMatch(error -> error.contains("unmapped"));
+  }
+
+  @Test
+  void conditionalLoadOutlastsADamagedLeader() {
+    try (var cluster = new ClusterFixture(1, NODE_COUNT)) {
+      List<String> columns = List.of("id", "version");
+      cluster.loadRows(columns, createVersions(1));
+      cluster.simulation.runFor(Duration.ofSeconds(7));
+      SimulatedDisk disk = cluster.cluster.getDisk(0);
+      for (Path file : disk.listFiles()) {
+        if (FileKind.SEGMENT.matchesName(file.toString())) {
+          disk.flipBit(file, 1_000);
+        }
+      }
+
+      var _ =
+          cluster
+              .client
+              .getLoader()
+              .loadRows(
+                  LoadRequest.of(TABLE, List.of("id"), List.of()).withIfNewerColumn("version"),
+                  new ListRowSource(columns, createVersions(2)),
+                  _ -> {});
+
+      assertThat(cluster.client.openTable(TABLE).count(Filter.equalTo("version", "2")))
+          .isEqualTo(ROW_COUNT);
+    }
+  }
+
+  private static List<List<String>> createVersions(int version) {
+    return IntStream.range(0, ROW_COUNT)
+        .mapToObj(id -> List.of(Integer.toString(id), Integer.toString(version)))
+        .toList();
   }
 
   private void createTables() {
