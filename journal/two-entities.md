@@ -81,3 +81,16 @@ Each constant was neutralized alone, on `ent`, `gen`, `random` (20 seeds), the o
 | The factor on a key's agreement (0.8); the cost of a propagation; a recovery that costs more than a detach | No score changed by more than .003, but three small tests of bridge rows and addresses failed | Kept |
 | The weights of `HarmModel` | No score changed by more than .006 | Kept: the scores count every cell as 1, and these weights are the objective |
 | The cap on the entities that share a key | No score changed | Kept: without it the evidence grows with the number of typos in a huge group |
+
+## Implied rules, again
+
+Removing the implied rules from the tuning timelines showed that they still changed the result.
+
+- A subsumed rule `a, c -> x` with `x -> a` made a path from c to a. The distinct values of c then counted as entities against
+  an edit of a's rows, and correct edits were reverted. Without that path, `gen` (16 new seeds) went from .942/.797 to .946/.822,
+  exactly its score without the rule.
+- A rule that follows from a chain cost `chain` .007/.068, mostly when an entity moved to another parent. Its dispute now waits for
+  that of the chain's first link in the same group: .975/.880, against .970/.818 before and .977/.886 without the rule. No other score
+  changed by more than .001.
+- Ignoring such rules in the first two iterations recovered the rest, and .011 of recall on `gen`. It was not kept: `random` lost
+  .009/.010, and every table with a NULL in a chain needs further iterations.

@@ -135,6 +135,19 @@ class DeterminantInvariantTest {
     }
   }
 
+  @Test
+  void impliedRuleIsEnforcedWhereANullBreaksItsChain() {
+    var table =
+        new VersionedTable("ship port country", "ship -> port, country", "port -> country")
+            .addRows(9, _ -> "V1 - Norway")
+            .addRows("V1 - Norwya", "V2 Bergen Norwya")
+            .addRows(9, _ -> "V2 Oslo Norway");
+
+    table.runPass();
+
+    assertThat(table.getRows()).containsOnly("V1 - Norway", "V2 Oslo Norway");
+  }
+
   /** Through the subsumed rule, a berth seems to determine the ship and so to be a witness. */
   @Test
   void subsumedRuleAddsNoWitnessesAgainstAnEdit() {

@@ -146,7 +146,7 @@ final class SelectedRows implements AutoCloseable {
     List<Dispute> disputes = new ArrayList<>(1);
     for (int column : rules.getDependents(determinant)) {
       Value reference = rules.findReferenceValue(group, column);
-      if (group.getSummary().isViolated(column)
+      if (rules.isDisputed(determinant, column, group.getSummary())
           || (reference != null && group.countRows(column, reference) == 0)) {
         var dispute = new Dispute(rules, group, column);
         if (reference != null) {

@@ -7,6 +7,7 @@ import dev.fdrepair.core.rules.Rule;
 import dev.fdrepair.core.rules.RuleGraph;
 import dev.fdrepair.core.rules.RuleSet;
 import dev.fdrepair.repair.count.Determinant;
+import dev.fdrepair.repair.count.GroupSummary;
 import dev.fdrepair.repair.table.WorkingTable;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -38,6 +39,7 @@ public final class RuleIndex {
   private final int[][] determinantsByDependent;
   private final int[] descendantCounts;
   private final int[] parents;
+  private final int[][][] chainLinks;
   private final RuleSet.@Nullable Preference[] preferences;
   private final BitSet rewritableColumns = new BitSet();
 
@@ -92,6 +94,12 @@ public final class RuleIndex {
     determinantsByInput = invertIndex(inputs, columnCount);
     determinantsByDependent = invertIndex(dependents, columnCount);
     parents = IntStream.range(0, count).map(this::chooseParent).toArray();
+    chainLinks = new int[count][columnCount][];
+    for (int index = 0; index < count; index++) {
+      for (int dependent : dependents[index]) {
+        chainLinks[index][dependent] = listChainLinks(index, dependent);
+      }
+    }
     preferences = new RuleSet.Preference[columnCount];
     table
         .getRuleSet()
@@ -155,6 +163,22 @@ public final class RuleIndex {
     return impliedRules.isImplied(getRule(determinant, dependent));
   }
 
+  /**
+   * Whether a group must now decide {@code dependent}. A violation of an implied rule waits for
+   * those of the first links of its chains, whose repair usually removes it.
+   */
+  public boolean isDisputed(int determinant, int dependent, GroupSummary summary) {
+    if (!summary.isViolated(dependent)) {
+      return false;
+    }
+    for (int link : chainLinks[determinant][dependent]) {
+      if (summary.isViolated(link)) {
+        return false;
+      }
+    }
+    return true;
+  }
+
   public Rule getRule(Conflict conflict) {
     return getRule(conflict.group().getDeterminant(), conflict.column());
   }
@@ -208,6 +232,15 @@ public final class RuleIndex {
   private boolean reachesColumn(int determinant, int column) {
     return Arrays.stream(dependents[determinant])
         .anyMatch(dependent -> dependent == column || paths.hasPath(dependent, column));
+  }
+
+  /** Returns the other dependents through which exact rules imply {@code dependent}, if any. */
+  private int[] listChainLinks(int determinant, int dependent) {
+    return Arrays.stream(dependents[determinant])
+        .filter(link -> isImplied(determinant, dependent) && !isImplied(determinant, link))
+        .filter(link -> !getRule(determinant, link).isApproximate())
+        .filter(link -> hasPath(link, dependent) && !hasPath(link, keyColumns[determinant][0]))
+        .toArray();
   }
 
   /** Chooses the coarsest determinant of a key column that is not equivalent to this one. */

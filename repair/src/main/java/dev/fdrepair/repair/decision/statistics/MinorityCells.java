@@ -142,8 +142,10 @@ public final class MinorityCells {
       GroupRows group = groups.get(index);
       GroupSummary summary = group.summary();
       int[] rows = group.rows();
-      for (int column : rules.getDependents(group.determinant().index())) {
-        for (int i = 0; summary.isViolated(column) && i < rows.length; i++) {
+      int determinant = group.determinant().index();
+      for (int column : rules.getDependents(determinant)) {
+        boolean isDisputed = rules.isDisputed(determinant, column, summary);
+        for (int i = 0; isDisputed && i < rows.length; i++) {
           Value value = rules.getTable().getValue(rows[i], column);
           if (summary.isDissenting(column, value)) {
             chunk.rows.add(rows[i]);
