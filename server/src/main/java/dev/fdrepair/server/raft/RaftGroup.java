@@ -75,6 +75,6 @@ public interface RaftGroup<R> {
    */
   void reportCorruptFile(String name);
 
-  /** Verifies all files in the background, and reports the first corrupt one. */
+  /** Verifies the files that the log names in the background, and reports the first corrupt one. */
   void startFileVerification();
 }

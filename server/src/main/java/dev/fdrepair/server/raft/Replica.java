@@ -3,17 +3,14 @@ package dev.fdrepair.server.raft;
 import com.google.protobuf.ByteString;
 import dev.fdrepair.core.ErrorCode;
 import dev.fdrepair.core.FdRepairException;
-import dev.fdrepair.core.env.Futures;
 import dev.fdrepair.core.env.Scheduler;
 import dev.fdrepair.server.files.FileOwner;
 import dev.fdrepair.server.files.FileService;
 import dev.fdrepair.server.files.FileStore;
-import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
-import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -31,7 +28,6 @@ final class Replica<R> implements RaftGroup<R>, FileOwner {
   private final RequestBatcher<ReadBarrier.Read<?>> reads;
   private final RequestBatcher<Proposal<R>> proposals;
 
-  private final AtomicBoolean isVerifyingFiles = new AtomicBoolean();
   private final ReplicaLifecycle<R> lifecycle;
   private volatile GroupStatus status;
 
@@ -140,15 +136,7 @@ final class Replica<R> implements RaftGroup<R>, FileOwner {
 
   @Override
   public void startFileVerification() {
-    if (isVerifyingFiles.compareAndSet(false, true)) {
-      // A failure is a corrupt file, which has been reported.
-      Futures.onCompletion(
-          context
-              .environment()
-              .scheduler()
-              .startTask("verify-files", Executors.callable(this::verifyAllFiles)),
-          (_, _) -> isVerifyingFiles.set(false));
-    }
+    context.executor().execute(lifecycle::verifyReferencedFiles);
   }
 
   @Override
@@ -167,17 +155,6 @@ final class Replica<R> implements RaftGroup<R>, FileOwner {
       reportCorruptFile(name);
       throw new FdRepairException(
           ErrorCode.CORRUPT_DATA, "%s is corrupt on node %d".formatted(name, context.localNode()));
-    }
-  }
-
-  private void verifyAllFiles() {
-    for (String name : files.listCompleteFiles()) {
-      try {
-        verifyFile(name);
-      } catch (UncheckedIOException failure) {
-        // The usual cause is that the file has been collected since it was listed.
-        LOGGER.info("{} cannot verify {}: {}", getId(), name, failure.getMessage());
-      }
     }
   }
 

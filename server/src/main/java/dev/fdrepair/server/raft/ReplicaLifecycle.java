@@ -54,6 +54,7 @@ final class ReplicaLifecycle<R> implements RaftInstance.Listener {
   private boolean isDamaged;
   private boolean canDiscardLog;
   private boolean areFilesVerified;
+  private boolean isVerifyingReferencedFiles;
 
   /**
    * The last verification of all files. Until it ends no file is collected or quarantined, because
@@ -164,6 +165,24 @@ final class ReplicaLifecycle<R> implements RaftInstance.Listener {
     } else if (isDamaged) {
       checkIfPeersHaveAllCommits();
     }
+  }
+
+  /** Fails the replica if its log names a corrupt file. Any other file may still be incomplete. */
+  void verifyReferencedFiles() {
+    if (log == null || isVerifyingReferencedFiles) {
+      return;
+    }
+    isVerifyingReferencedFiles = true;
+    context.onCompletion(
+        fileMaintenance.findCorruptFiles(List.copyOf(log.getReferencedFiles())),
+        (corruptNames, failure) -> {
+          isVerifyingReferencedFiles = false;
+          if (failure != null) {
+            LOGGER.warn("{} cannot verify its files: {}", context.group(), failure.getMessage());
+          } else if (!corruptNames.isEmpty()) {
+            onCorruptFile(corruptNames.getFirst());
+          }
+        });
   }
 
   void onCorruptFile(String name) {

@@ -71,6 +71,33 @@ class DeviceErrorTest {
     assertThat(cluster.listFiles(1, ".sealedlog")).contains(sealedLog);
   }
 
+  /** An unreadable page starts this verification in every replica of the node. */
+  @Test
+  void verificationSkipsAFileThatIsStillBeingWritten() {
+    Path file = cluster.replicas[0].getPath(cluster.replicas[0].writeFile("data", new byte[100]));
+    cluster.corruptFile(0, file);
+    int term = cluster.getStatus(0).term();
+
+    cluster.replicas[0].group.startFileVerification();
+    cluster.runForSeconds(5);
+
+    assertThat(cluster.disks[0].listFiles()).contains(file);
+    assertThat(cluster.getStatus(0).term()).isEqualTo(term);
+  }
+
+  @Test
+  void verificationHasACorruptCommittedFileReplaced() {
+    String name = cluster.commitFile(new byte[100]);
+    cluster.assertConvergence();
+    cluster.replicas[1].isBusy = true;
+    cluster.corruptFile(1, cluster.replicas[1].getPath(name));
+
+    cluster.replicas[1].group.startFileVerification();
+    cluster.runForSeconds(5);
+
+    assertThat(cluster.replicas[1].readFile(name)).isEqualTo(new byte[100]);
+  }
+
   /** The only replica of a group cannot fetch a file that it has lost. */
   @ParameterizedTest
   @ValueSource(ints = {0, 1, 2, 3, 4, 5, 6, 7, 8, 9})
