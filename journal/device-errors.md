@@ -40,7 +40,8 @@ a miss in 21 tries, on a shared machine:
 | `Thread.yield` | 700 to 800 ns | |
 
 The error does not name a file. A shard's read stops that replica, which verifies all of its files. A job reads
-several shards, so each verifies its files in the background and only the damaged one stops.
+several shards, so each verifies in the background the files that its log names, and only the damaged one stops. At first
+it verified its whole directory, and took a file that was still being written for a corrupt one.
 
 ## DNS
 

@@ -2,12 +2,15 @@ package dev.fdrepair.server.pass;
 
 import com.google.common.base.Ascii;
 import dev.fdrepair.client.admin.proto.PassStatistics;
+import dev.fdrepair.core.ErrorCode;
+import dev.fdrepair.core.FdRepairException;
 import dev.fdrepair.core.Progress.Phase;
 import dev.fdrepair.repair.RepairOptions;
 import dev.fdrepair.repair.RepairPass;
 import dev.fdrepair.repair.RepairResult;
 import dev.fdrepair.repair.WorkerContext;
 import dev.fdrepair.repair.count.CountPlan;
+import dev.fdrepair.repair.count.RecheckException;
 import dev.fdrepair.repair.review.PassDecisions;
 import dev.fdrepair.repair.table.TouchedCells;
 import dev.fdrepair.server.balance.WorkerShare;
@@ -19,9 +22,13 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** One node's part of one repair attempt: computes its shards' patches and stages them. */
 public final class RepairWorker {
+  private static final Logger LOGGER = LoggerFactory.getLogger(RepairWorker.class);
+
   static final JobType<RepairParameters, PassStatistics> JOB =
       new JobType<>(
           "repair", RepairParameters.parser(), PassStatistics.parser(), JobType.Kind.ANY_REPLICA);
@@ -108,7 +115,10 @@ public final class RepairWorker {
         .build();
   }
 
-  /** Damage to the index replaces the result or the exception of a pass that may have read it. */
+  /**
+   * Throws CORRUPT_DATA if the index is damaged or the recheck fails, so that the index is released
+   * and the next attempt runs without it.
+   */
   private static RepairResult runIndexedPass(
       WorkerContext context,
       RepairOptions options,
@@ -119,6 +129,10 @@ public final class RepairWorker {
       RepairResult result = RepairPass.runPass(context, options, touchedCells, index.index());
       isIndexRead = result.plan() == CountPlan.INDEXED;
       return result;
+    } catch (RecheckException failure) {
+      String message = "a pass with a retained index failed its recheck";
+      LOGGER.error(message);
+      throw new FdRepairException(ErrorCode.CORRUPT_DATA, message, failure);
     } finally {
       if (isIndexRead) {
         index.resources().scratchSpace().verifyChecksum();

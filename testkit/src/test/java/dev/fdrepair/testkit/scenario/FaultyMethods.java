@@ -6,6 +6,7 @@ import dev.fdrepair.core.Value;
 import dev.fdrepair.core.env.Disk;
 import dev.fdrepair.repair.count.codec.TupleCursor;
 import dev.fdrepair.repair.table.ChangeLog;
+import dev.fdrepair.repair.wire.ByteSlice;
 import dev.fdrepair.rpc.Method;
 import dev.fdrepair.rpc.Transport;
 import dev.fdrepair.server.shard.LocalShard;
@@ -59,6 +60,9 @@ public final class FaultyMethods {
   public static boolean encodeTuple(Object cursor, int rowChange) {
     return rowChange == ChangeLog.NO_CHANGE && ((TupleCursor) cursor).encodeTuple(rowChange);
   }
+
+  public static void visitChange(
+      Object visitor, ByteSlice key, ByteSlice values, long[] tally, int row) {}
 
   public static void visitCandidates(Object index, IntConsumer visitor) {}
 

@@ -34,6 +34,10 @@ class IncrementalBaselineTest {
   private static final int STEP_COUNT = 20;
   private static final PassOptions OPTIONS = PassOptions.newBuilder().setMaxRewriteShare(1).build();
 
+  /** A pass logs an error, and repeats its work without the index, if that fails the recheck. */
+  private final List<String> loggedErrors = new ArrayList<>();
+
+  private final ErrorLogCollector errorCollector = new ErrorLogCollector(loggedErrors);
   private ClusterFixture fixture;
   private SplittableRandom random;
   private Table table;
@@ -44,6 +48,8 @@ class IncrementalBaselineTest {
   @AfterEach
   void stopCluster() {
     fixture.close();
+    errorCollector.close();
+    assertThat(loggedErrors).isEmpty();
   }
 
   static LongStream listSeeds() {

@@ -18,6 +18,8 @@ enum PlantedBug {
       "dev.fdrepair.server.shard.ShardTable", "OperationParticipant#findInDoubtOperation"),
   LOSE_REWRITTEN_TUPLES(
       "dev.fdrepair.repair.count.aggregate.ChangeSender", "TupleCursor#encodeTuple"),
+  LOSE_SNAPSHOT_CHANGES(
+      "dev.fdrepair.repair.count.index.RowChanges", "TupleChangeVisitor#visitChange"),
   MISS_CANDIDATE_GROUPS("dev.fdrepair.repair.count.", "KeyIndex#visitCandidates"),
   MISS_VIOLATED_COLUMNS("dev.fdrepair.repair.count.aggregate.", "GroupSummary#isViolated"),
   SKIP_ONE_SHARDS_PATCH("dev.fdrepair.server.pass.", "LocalShard#stagePatch"),

@@ -1,7 +1,11 @@
 package dev.fdrepair.testkit.scenario;
 
+import static dev.fdrepair.testkit.scenario.ClusterFixture.TABLE;
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.fdrepair.client.admin.proto.PassOptions;
+import dev.fdrepair.client.table.Key;
 import dev.fdrepair.core.Schema;
 import dev.fdrepair.core.Value;
 import dev.fdrepair.core.env.Environment;
@@ -15,13 +19,17 @@ import dev.fdrepair.repair.RepairPolicy;
 import dev.fdrepair.repair.WorkerContext;
 import dev.fdrepair.testkit.local.HeapRowBatch;
 import dev.fdrepair.testkit.local.InMemoryCluster;
+import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
-/** Plants bugs that leave the counts free of violations, and expects the pass to abort. */
+/** Plants bugs that leave the counts free of violations, which the recheck must find. */
 class RecheckTest {
   @ParameterizedTest
   @CsvSource({
@@ -31,14 +39,47 @@ class RecheckTest {
   })
   void passAbortsIfItsCountsAreWrong(PlantedBug bug, String expectedMessage)
       throws ReflectiveOperationException {
-    var pass =
-        (Runnable)
-            new IsolatedClassLoader(bug::transformClass)
-                .loadClass(Pass.class.getName())
-                .getConstructor()
-                .newInstance();
+    Runnable pass = loadWithBug(Pass.class, bug);
 
     assertThatThrownBy(pass::run).hasMessageContainingAll(expectedMessage, "zip -> city");
+  }
+
+  @Test
+  void passScreensAllRowsIfItsRetainedIndexFailsTheRecheck() throws ReflectiveOperationException {
+    loadWithBug(IndexedPass.class, PlantedBug.LOSE_SNAPSHOT_CHANGES).run();
+  }
+
+  private static Runnable loadWithBug(Class<? extends Runnable> type, PlantedBug bug)
+      throws ReflectiveOperationException {
+    return (Runnable)
+        new IsolatedClassLoader(bug::transformClass)
+            .loadClass(type.getName())
+            .getConstructor()
+            .newInstance();
+  }
+
+  /** Repairs a table that has changed since its index was built, on a simulated cluster. */
+  public static final class IndexedPass implements Runnable {
+    private static final int GROUP_COUNT = 12;
+
+    @Override
+    public void run() {
+      List<String> loggedErrors = new ArrayList<>();
+      try (var fixture = new ClusterFixture(1, 3);
+          var _ = new ErrorLogCollector(loggedErrors)) {
+        fixture.loadDirtyTable(GROUP_COUNT);
+        fixture.simulation.runFor(Duration.ofSeconds(10));
+        fixture.client.openTable(TABLE).put(Key.of("0"), Map.of("city", "city0"));
+
+        var pass = fixture.passes.repairTable(TABLE, PassOptions.getDefaultInstance());
+
+        assertThat(pass.getAbortReason()).isEmpty();
+        assertThat(pass.getStatistics().getPlan()).isEqualTo("full");
+        assertThat(pass.getStatistics().getRewrites()).isEqualTo(GROUP_COUNT - 1);
+        assertThat(fixture.countViolations()).isZero();
+      }
+      assertThat(loggedErrors).anyMatch(error -> error.contains("retained index"));
+    }
   }
 
   /** Repairs a table with one wrong cell on three workers. */

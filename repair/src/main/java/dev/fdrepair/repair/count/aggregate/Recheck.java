@@ -1,13 +1,12 @@
 package dev.fdrepair.repair.count.aggregate;
 
-import dev.fdrepair.core.ErrorCode;
-import dev.fdrepair.core.FdRepairException;
 import dev.fdrepair.core.Hashes;
 import dev.fdrepair.core.Value;
 import dev.fdrepair.core.exchange.Exchange;
 import dev.fdrepair.core.rules.Rule;
 import dev.fdrepair.repair.count.Determinant;
 import dev.fdrepair.repair.count.GroupSummary;
+import dev.fdrepair.repair.count.RecheckException;
 import dev.fdrepair.repair.count.ValueTally;
 import dev.fdrepair.repair.count.codec.TupleCursor;
 import dev.fdrepair.repair.count.index.TupleHasher;
@@ -199,8 +198,7 @@ final class Recheck {
     return true;
   }
 
-  private static FdRepairException createFailure(String finding, Rule rule) {
-    return new FdRepairException(
-        ErrorCode.ABORTED, "the recheck found %s rule \"%s\"".formatted(finding, rule.text()));
+  private static RecheckException createFailure(String finding, Rule rule) {
+    return new RecheckException("the recheck found %s rule \"%s\"".formatted(finding, rule.text()));
   }
 }
