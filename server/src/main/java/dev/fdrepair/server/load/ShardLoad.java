@@ -60,6 +60,14 @@ final class ShardLoad {
   private static final int CELL_OVERHEAD_BYTES = 8;
 
   /**
+   * One column of long cells can make up a whole segment. Encoding copies it to a dictionary, a
+   * compressed dictionary and a section, each with spare capacity.
+   */
+  private static final long LONG_CELL_EXTRA_COPY_COUNT = 5;
+
+  private static final int MIN_LONG_CELL_BYTES = 128;
+
+  /**
    * A compaction holds several copies of a row, so a load may grow one to this part of the heap.
    */
   private static final int ROW_HEAP_DIVISOR = 32;
@@ -85,6 +93,9 @@ final class ShardLoad {
 
   /** The estimated size of the rows since the last early flush. */
   private long segmentBytes;
+
+  /** What encoding their long cells needs in addition. */
+  private long encodingBytes;
 
   ShardLoad(LoadContext context, OpenShardRequest request, LocalShard shard, TableStore store) {
     this.context = context;
@@ -221,11 +232,16 @@ final class ShardLoad {
       return;
     }
     long rowBytes = ROW_OVERHEAD_BYTES;
+    int maxLength = 0;
     for (int length : lengths) {
       rowBytes += CELL_OVERHEAD_BYTES + 2L * length;
+      maxLength = Math.max(maxLength, length);
     }
+    long rowEncodingBytes =
+        maxLength < MIN_LONG_CELL_BYTES ? 0 : LONG_CELL_EXTRA_COPY_COUNT * maxLength;
+    encodingBytes += rowEncodingBytes;
     segmentBytes += rowBytes;
-    long missingBytes = segmentBytes - writerMemory.getReservedBytes();
+    long missingBytes = segmentBytes + encodingBytes - writerMemory.getReservedBytes();
     long growthBytes = Math.max(missingBytes, WRITER_RESERVATION_BYTES);
     // Growing writers leave room for the first reservations of other loads.
     if (missingBytes > 0
@@ -233,6 +249,7 @@ final class ShardLoad {
         && (writerMemory.isPoolNearlyFull() || !writerMemory.tryReserveBytes(growthBytes))) {
       openWriter.flushSegment();
       segmentBytes = rowBytes;
+      encodingBytes = rowEncodingBytes;
     }
   }
 

@@ -1,12 +1,13 @@
 package dev.fdrepair.server.raft;
 
+import com.google.common.collect.Iterables;
 import dev.fdrepair.core.FdRepairException;
 import dev.fdrepair.core.UnreadablePageException;
 import dev.fdrepair.core.env.Futures;
 import dev.fdrepair.server.files.Quorums;
 import dev.fdrepair.server.raft.proto.TermCheck;
 import java.time.Duration;
-import java.util.ArrayList;
+import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
@@ -54,15 +55,20 @@ final class ReadBarrier {
     this.hedgeTimer = new HedgeTimer(context.environment().scheduler());
   }
 
-  /** Starts one round trip for all of {@code reads}, and returns its future. */
+  /**
+   * Starts one round trip for all of {@code reads}, and returns its future. Empties {@code reads},
+   * because a completed read holds its response, which is no longer reserved.
+   */
   CompletableFuture<?> confirmLeadership(List<Read<?>> reads) {
+    Queue<Read<?>> pendingReads = new ArrayDeque<>(reads);
+    reads.clear();
     GroupStatus status = statusSupplier.get();
     CompletableFuture<Void> confirmation = checkTerm(status);
     Futures.onCompletion(
         confirmation,
         (_, failure) -> {
-          List<Read<?>> remainingReads = new ArrayList<>();
-          for (Read<?> read : reads) {
+          Queue<Read<?>> remainingReads = new ArrayDeque<>();
+          for (Read<?> read : Iterables.consumingIterable(pendingReads)) {
             if (failure != null || !tryReadConcurrently(read, status.term())) {
               remainingReads.add(read);
             }
@@ -104,9 +110,9 @@ final class ReadBarrier {
   }
 
   /** The local replica counts towards the majority, so it too must still be in {@code term}. */
-  private void completeReads(List<Read<?>> reads, int term, boolean isConfirmed) {
+  private void completeReads(Queue<Read<?>> reads, int term, boolean isConfirmed) {
     if (isConfirmed && isLeaderInTerm(term)) {
-      reads.forEach(ReadBarrier::runReader);
+      Iterables.consumingIterable(reads).forEach(ReadBarrier::runReader);
     } else {
       FdRepairException failure = context.createNotLeaderError();
       reads.forEach(read -> read.result().completeExceptionally(failure));

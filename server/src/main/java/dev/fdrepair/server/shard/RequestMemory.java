@@ -1,6 +1,10 @@
 package dev.fdrepair.server.shard;
 
 import com.google.protobuf.MessageLite;
+import dev.fdrepair.client.table.proto.FilterExpression;
+import dev.fdrepair.client.table.proto.LookupRequest;
+import dev.fdrepair.client.table.proto.ScanRequest;
+import dev.fdrepair.client.table.proto.WriteRequest;
 import dev.fdrepair.core.memory.MemoryAccount;
 import dev.fdrepair.core.memory.MemoryBudget;
 import dev.fdrepair.core.memory.MemoryPool;
@@ -16,11 +20,31 @@ record RequestMemory(MemoryBudget budget) {
   /** A request exists as a message, as decoded cells, as a log entry and in two appends. */
   private static final long REQUEST_COPY_COUNT = 5;
 
+  /** The objects of one value of a filter, in the message and in the compiled filter's sets. */
+  private static final long FILTER_VALUE_BYTES = 160;
+
   /** A page and the buffers in which it is encoded. */
   private static final long PAGE_BYTES = 2 << 20;
 
   static long estimateHeapBytes(MessageLite request) {
-    return REQUEST_OVERHEAD_BYTES + REQUEST_COPY_COUNT * request.getSerializedSize();
+    return REQUEST_OVERHEAD_BYTES
+        + REQUEST_COPY_COUNT * request.getSerializedSize()
+        + FILTER_VALUE_BYTES * countFilterValues(request);
+  }
+
+  private static long countFilterValues(MessageLite message) {
+    return switch (message) {
+      case ScanRequest scan -> countFilterValues(scan.getFilter());
+      case LookupRequest lookup -> countFilterValues(lookup.getScan());
+      case WriteRequest write ->
+          write.getMutationsList().stream()
+              .mapToLong(mutation -> countFilterValues(mutation.getCondition()))
+              .sum();
+      case FilterExpression filter ->
+          filter.getValuesCount()
+              + filter.getOperandsList().stream().mapToLong(RequestMemory::countFilterValues).sum();
+      default -> 0;
+    };
   }
 
   /** {@code handler} reserves its response from the account that it receives. */

@@ -88,10 +88,9 @@ public sealed interface RowFilter {
     Operator operator = expression.getOperator();
     if (operator != Operator.AND && operator != Operator.OR) {
       ColumnIndexes.checkColumns(schema, List.of(expression.getColumn()));
-      var term = new Term(expression.getColumn(), CellPredicate.compile(expression));
       return operator == Operator.IN && !expression.getNumeric()
-          ? new EqualityTerm(term, expression.getValuesList())
-          : term;
+          ? new EqualityTerm(expression.getColumn(), expression.getValuesList())
+          : new Term(expression.getColumn(), CellPredicate.compile(expression));
     }
     List<RowFilter> operands =
         expression.getOperandsList().stream().map(operand -> compileNode(operand, schema)).toList();
@@ -151,12 +150,12 @@ public sealed interface RowFilter {
     private final Set<Value> values;
     private final int[] valueHashes;
 
-    private EqualityTerm(Term term, List<ByteString> values) {
-      this.term = term;
+    private EqualityTerm(int column, List<ByteString> values) {
       this.values =
           values.stream()
               .map(value -> Value.wrap(value.toByteArray()))
               .collect(Collectors.toUnmodifiableSet());
+      term = new Term(column, cell -> cell != null && this.values.contains(cell));
       valueHashes = this.values.stream().mapToInt(ColumnIndex::hashValue).distinct().toArray();
     }
 

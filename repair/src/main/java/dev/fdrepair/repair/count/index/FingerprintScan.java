@@ -1,5 +1,6 @@
 package dev.fdrepair.repair.count.index;
 
+import dev.fdrepair.core.memory.MemoryAccount;
 import dev.fdrepair.core.table.RowBatch;
 import dev.fdrepair.core.table.RowHashes;
 import dev.fdrepair.repair.spill.SpillableStore;
@@ -29,18 +30,20 @@ final class FingerprintScan {
   private final RowHasher hasher;
   private final RecordBuffer records;
 
-  private FingerprintScan(CountContext context, List<ScanOutput> outputs, int threadCount) {
+  private FingerprintScan(
+      CountContext context, List<ScanOutput> outputs, int threadCount, MemoryAccount memory) {
     this.context = context;
     this.outputs = outputs;
     List<IndexSpec> specs = outputs.stream().map(ScanOutput::getSpec).toList();
     Sources sources = specs.getFirst().sources();
     aggregators =
         outputs.stream()
-            .map(output -> new PartialAggregator(output, sources.getCount() / threadCount))
+            .map(output -> new PartialAggregator(output, sources.getCount() / threadCount, memory))
             .toList();
     hasher =
         new RowHasher(
             context, sources, specs.stream().map(IndexSpec::grouping).toList(), threadCount);
+    memory.reserveBytes(hasher.estimateBlockBytes());
     records = new RecordBuffer(hasher.getBlock().getCapacity());
   }
 
@@ -75,7 +78,11 @@ final class FingerprintScan {
         .scheduler()
         .runInParallel(
             threadCount,
-            _ -> new FingerprintScan(context, outputs, threadCount).scanRanges(ranges));
+            _ -> {
+              try (MemoryAccount memory = context.exchange().getMemory().openChild()) {
+                new FingerprintScan(context, outputs, threadCount, memory).scanRanges(ranges);
+              }
+            });
     outputs.forEach(ScanOutput::finishScan);
     return outputs;
   }

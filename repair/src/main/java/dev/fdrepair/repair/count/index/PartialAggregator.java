@@ -2,6 +2,7 @@ package dev.fdrepair.repair.count.index;
 
 import com.google.common.math.IntMath;
 import com.google.common.primitives.Longs;
+import dev.fdrepair.core.memory.MemoryAccount;
 import dev.fdrepair.repair.count.codec.TallyFormat;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
@@ -63,7 +64,7 @@ final class PartialAggregator {
   private boolean hasOccupiedSlot;
   private long checksum;
 
-  PartialAggregator(ScanOutput output, int threadSourceCount) {
+  PartialAggregator(ScanOutput output, int threadSourceCount, MemoryAccount memory) {
     spec = output.getSpec();
     previousSources = output.getPreviousSources();
     long keyCount = spec.statistics().keyCount();
@@ -85,6 +86,8 @@ final class PartialAggregator {
                 MIN_RUN_LENGTH,
                 MAX_RUN_LENGTH)
             : MAX_RUN_LENGTH;
+    memory.reserveBytes(
+        (long) Long.BYTES * slotCount * (SLOT_LENGTH + spec.tallyFormat().getWidth()));
     slots = new long[slotCount * SLOT_LENGTH];
     otherMeasures = new long[slotCount * (spec.tallyFormat().getWidth() - 1)];
     for (int slot = 0; slot < slots.length; slot += SLOT_LENGTH) {

@@ -26,9 +26,13 @@ final class RowHasher {
 
   private static final int BUDGET_BYTES_PER_BLOCK_CELL = 128;
 
+  /** An index and a hash, in an array whose length is a power of two. */
+  private static final long HEAP_BYTES_PER_BLOCK_CELL = 20;
+
   private final CountContext context;
   private final RowBlock block;
   private final BitSet keyColumns = new BitSet();
+  private final BitSet hashedColumns = new BitSet();
   private final @Nullable ColumnHasher[] columnHashers;
   private final long[] keyHashes;
   private final long[] fingerprints;
@@ -47,8 +51,13 @@ final class RowHasher {
                 2 * affordableSize / Math.max(2, threadCount), MAX_CHUNK_SIZE, MAX_BLOCK_SIZE));
     block = new RowBlock(context.getSnapshot(), sources, capacity);
     groupings.forEach(grouping -> grouping.getKeyColumns().forEach(keyColumns::set));
+    groupings.forEach(grouping -> hashedColumns.or(grouping.listColumns()));
     keyHashes = new long[Math.min(capacity, MAX_CHUNK_SIZE)];
     fingerprints = new long[keyHashes.length];
+  }
+
+  long estimateBlockBytes() {
+    return HEAP_BYTES_PER_BLOCK_CELL * block.getCapacity() * hashedColumns.cardinality();
   }
 
   RowBlock getBlock() {

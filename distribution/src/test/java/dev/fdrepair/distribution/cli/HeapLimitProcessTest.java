@@ -1,0 +1,152 @@
+package dev.fdrepair.distribution.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.base.Ascii;
+import com.google.common.base.Splitter;
+import com.google.common.collect.Iterables;
+import dev.fdrepair.cli.cluster.LocalCluster;
+import dev.fdrepair.cli.cluster.LocalNode;
+import dev.fdrepair.cli.cluster.NodeOptions;
+import dev.fdrepair.client.FdRepairClient;
+import dev.fdrepair.client.load.LoadRequest;
+import dev.fdrepair.client.table.Key;
+import dev.fdrepair.client.table.Table;
+import dev.fdrepair.core.ErrorCode;
+import dev.fdrepair.core.FdRepairException;
+import dev.fdrepair.distribution.cli.LimitRequests.Request;
+import dev.fdrepair.distribution.cli.LimitTable.Shape;
+import dev.fdrepair.rpc.Role;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.OptionalInt;
+import java.util.Random;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/**
+ * Sends every kind of request and job, at the documented limits, to nodes with small heaps. A node
+ * may refuse any of them, but must not end. {@code -Dfuzz.seed} selects the data and the order, and
+ * {@code -Dheap.shapes} the tables: {@code all}, or names separated by commas.
+ */
+class HeapLimitProcessTest {
+  private static final String DONE = "succeeded";
+  private static final long SEED = Long.getLong("fuzz.seed", 1);
+  private static final long HEAP_BYTES = Long.getLong("heap.mebibytes", 128) << 20;
+  private static final Duration REQUEST_TIMEOUT = Duration.ofMinutes(3);
+
+  @TempDir Path directory;
+  private final List<String> outcomes = new ArrayList<>();
+
+  static Stream<Shape> listShapes() {
+    String names = System.getProperty("heap.shapes", "SHARED_DEPENDENT");
+    return names.equals("all")
+        ? Stream.of(Shape.values())
+        : Splitter.on(',').splitToStream(names).map(Shape::valueOf);
+  }
+
+  @ParameterizedTest
+  @MethodSource("listShapes")
+  void noRequestEndsANode(Shape shape) throws IOException {
+    var random = new Random(SEED + shape.name().hashCode());
+    LimitTable data = LimitTable.createTable(shape, SEED);
+    Path clusterPath = directory.resolve("cluster");
+    try (LocalCluster cluster = LocalCluster.create(clusterPath, 3, OptionalInt.empty())) {
+      cluster.start(NodeOptions.TEMPORARY.withHeapBytes(HEAP_BYTES));
+      try (var client = FdRepairClient.connect(clusterPath, Role.ADMIN)) {
+        runRequest(cluster, new Request("load", 1, () -> createTable(client, data)));
+        assertThat(client.getAdminClient().getRules(LimitRequests.TABLE).getText())
+            .as("the rules after %s", outcomes)
+            .isEqualTo(data.rules());
+
+        var requests = new LimitRequests(directory, client, data, random);
+        List<Request> otherRequests = new ArrayList<>(requests.listOtherRequests());
+        Collections.shuffle(otherRequests, random);
+        for (Request request : Iterables.concat(requests.listPassRequests(), otherRequests)) {
+          runRequest(cluster, request);
+        }
+
+        Table table = client.openTable(LimitRequests.TABLE);
+        table.put(Key.of("last"), Map.of("c1", "served"));
+        assertThat(table.get(Key.of("last"), "c1").orElseThrow().getText("c1")).isEqualTo("served");
+        assertThat(outcomes)
+            .filteredOn(outcome -> outcome.contains(DONE))
+            .hasSizeGreaterThan(outcomes.size() / 4);
+        checkNodes(cluster);
+      }
+    } finally {
+      System.out.println(shape + ":\n" + String.join("\n", outcomes));
+    }
+  }
+
+  private static void createTable(FdRepairClient client, LimitTable data) {
+    if (data.rules().contains(" from ")) {
+      loadTable(client, LimitTable.REFERENCE_NAME, LimitTable.REFERENCE);
+    }
+    loadTable(client, LimitRequests.TABLE, data);
+    client.getAdminClient().setRules(LimitRequests.TABLE, data.rules());
+  }
+
+  private static void loadTable(FdRepairClient client, String name, LimitTable data) {
+    client.getLoader().loadRows(LoadRequest.of(name, List.of("id"), List.of()), data, _ -> {});
+  }
+
+  private void runRequest(LocalCluster cluster, Request request) throws IOException {
+    long startNanos = System.nanoTime();
+    List<CompletableFuture<String>> clients =
+        Stream.generate(() ->
+                CompletableFuture.supplyAsync(
+                    () -> describeOutcome(request), Thread::startVirtualThread))
+            .limit(request.clientCount())
+            .toList();
+    CompletableFuture<?> all = CompletableFuture.allOf(clients.toArray(CompletableFuture[]::new));
+    outcomes.add(request.name());
+    while (!all.isDone()) {
+      all.copy().completeOnTimeout(null, 1, TimeUnit.SECONDS).join();
+      checkNodes(cluster);
+      assertThat(Duration.ofNanos(System.nanoTime() - startNanos))
+          .as(request.name())
+          .isLessThan(REQUEST_TIMEOUT);
+    }
+    outcomes.add(
+        "%s, %d ms: %s"
+            .formatted(
+                outcomes.removeLast(),
+                (System.nanoTime() - startNanos) / 1_000_000,
+                clients.stream().map(CompletableFuture::join).distinct().toList()));
+  }
+
+  private static String describeOutcome(Request request) {
+    try {
+      request.action().run();
+      return DONE;
+    } catch (FdRepairException | SQLException | IOException refusal) {
+      if (refusal instanceof FdRepairException failure && failure.getCode() == ErrorCode.INTERNAL) {
+        throw failure;
+      }
+      return Ascii.truncate(refusal.getMessage(), 200, "...");
+    }
+  }
+
+  private void checkNodes(LocalCluster cluster) throws IOException {
+    for (LocalNode node : cluster.getNodes()) {
+      String log = Files.readString(node.getLogFile());
+      assertThat(node.isRunning() && !log.contains("OutOfMemoryError"))
+          .as(
+              "node %d during %s; its log: %s",
+              node.nodeId(), outcomes.getLast(), log.substring(Math.max(0, log.length() - 3_000)))
+          .isTrue();
+    }
+  }
+}
