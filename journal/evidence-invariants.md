@@ -64,7 +64,7 @@ A fourth case remains by design: all five rows arrive in one load, and only an u
 | The bound covers a NULL majority | `claims` recall 0.980 | 0.977; 0.980 if one source's NULLs count once, which was chosen |
 | A malformed majority is clear from 6:1, not 3:1 | `repeated` recall 0.943 | 0.946 |
 | One changed digit of a long number is a typo | *keys* 0.920 / 0.833 | 0.931 / 0.845 |
-| A further stale cell costs 0.4, not 1 | *chains* 0.971 / 0.814 | 0.974 / 0.854; with 0, 0.954 / 0.833 |
+| A further stale cell costs 0.4, not 1, after a written key | *chains* 0.928 / 0.739, 1.3% of correct edits reverted | 0.933 / 0.765, 0.3%. Applied also to keys that the pass rewrote, it took `repeated` from 0.970 to 0.952 |
 | A source's format | 256 part numbers lost their hyphen in one of three catalogs | None; no workload's score changed |
 
 The bound as a whole costs `repeated` 0.009 of recall (measured before the malformed majority's 6:1), because errors

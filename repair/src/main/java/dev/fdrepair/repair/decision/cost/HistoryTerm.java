@@ -20,8 +20,11 @@ record HistoryTerm() implements CostTerm {
   /** A real change of a key makes about so many of the row's cells stale. */
   private static final int EXPECTED_STALE_CELL_COUNT = 4;
 
-  /** The cost of each further stale cell. */
+  /** The cost of each further stale cell in a row that follows a written key. */
   private static final double FURTHER_STALE_CELL_COST = 0.4;
+
+  /** The same in a row that only this pass has moved, which is less certain. */
+  private static final double FURTHER_DISPLACED_CELL_COST = 1;
 
   /**
    * The cost of blaming a cell that the last pass accepted instead of one that has changed since.
@@ -49,10 +52,13 @@ record HistoryTerm() implements CostTerm {
         cost += MISTAKEN_EDIT_COST;
       }
     }
+    boolean followsWrite =
+        staleCount > movedCount || claim.candidate().getRow().getTimeline().hasNewEdit();
     // An edit of the wrong row is one mistake, however many cells it has.
     return Math.min(cost, WRONG_ROW_EDIT_COST)
         + (staleCount > 0 ? STALE_VALUE_COST : 0)
-        + Math.max(0, movedCount - EXPECTED_STALE_CELL_COUNT) * FURTHER_STALE_CELL_COST
+        + Math.max(0, movedCount - EXPECTED_STALE_CELL_COUNT)
+            * (followsWrite ? FURTHER_STALE_CELL_COST : FURTHER_DISPLACED_CELL_COST)
         + (hasRewrittenCell ? REVISION_COST : 0)
         + (claim.isOwn() ? computeUnchangedCellCost(claim) : 0);
   }
