@@ -13,6 +13,7 @@ import dev.fdrepair.repair.count.GroupCounter;
 import dev.fdrepair.repair.count.aggregate.CountPlanner;
 import dev.fdrepair.repair.count.aggregate.DistributedGroupCounter;
 import dev.fdrepair.repair.count.index.RetainedIndex;
+import dev.fdrepair.repair.count.index.SegmentTupleCache;
 import dev.fdrepair.repair.spill.SlabPool;
 import dev.fdrepair.repair.table.WorkingTable;
 import java.util.List;
@@ -24,6 +25,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param batches this worker's part of the snapshot
  * @param memoryBudgetBytes the heap that the job's messages and hash tables may occupy
+ * @param tupleCache may be shared with earlier and later jobs
  * @param phaseListener receives each phase when it starts, on the calling task
  */
 public record WorkerContext(
@@ -34,7 +36,30 @@ public record WorkerContext(
     Scheduler scheduler,
     long memoryBudgetBytes,
     ScratchSpace scratchSpace,
+    SegmentTupleCache tupleCache,
     Consumer<Phase> phaseListener) {
+
+  /** Creates the input of a job that has a cache of its own. */
+  public WorkerContext(
+      Schema schema,
+      RuleSet rules,
+      List<RowBatch> batches,
+      Exchange exchange,
+      Scheduler scheduler,
+      long memoryBudgetBytes,
+      ScratchSpace scratchSpace,
+      Consumer<Phase> phaseListener) {
+    this(
+        schema,
+        rules,
+        batches,
+        exchange,
+        scheduler,
+        memoryBudgetBytes,
+        scratchSpace,
+        new SegmentTupleCache(exchange.getMemory(), memoryBudgetBytes),
+        phaseListener);
+  }
 
   /** Returns the same job with other rules and rows. */
   public WorkerContext withTable(RuleSet otherRules, List<RowBatch> otherBatches) {
@@ -46,6 +71,7 @@ public record WorkerContext(
         scheduler,
         memoryBudgetBytes,
         scratchSpace,
+        tupleCache,
         phaseListener);
   }
 
@@ -89,6 +115,7 @@ public record WorkerContext(
         exchange,
         scheduler,
         new SlabPool(budgetBytes, memory, space),
+        tupleCache,
         new CountOptions(options.seed(), options.splitsHeavyGroups(), budgetBytes),
         retainedIndex);
   }

@@ -4,9 +4,11 @@ import com.google.common.primitives.Longs;
 import dev.fdrepair.core.Hashes;
 import dev.fdrepair.core.env.Scheduler;
 import dev.fdrepair.core.env.ScratchSpace;
+import dev.fdrepair.core.memory.MemoryAccount;
 import dev.fdrepair.core.rules.RuleSet;
 import dev.fdrepair.core.table.RowBatch;
 import dev.fdrepair.repair.WorkerContext;
+import dev.fdrepair.repair.count.index.SegmentTupleCache;
 import dev.fdrepair.server.warmup.GeneratedSegments;
 import dev.fdrepair.storage.column.Compression;
 import dev.fdrepair.storage.segment.SegmentLimits;
@@ -24,6 +26,8 @@ public final class WorkloadTable {
 
   private static final long MEMORY_BUDGET_BYTES = 1L << 30;
 
+  private final SegmentTupleCache tupleCache =
+      new SegmentTupleCache(MemoryAccount.createUnlimited(), Long.MAX_VALUE);
   private final Workload workload;
   private final Scheduler scheduler;
   private final List<List<RowBatch>> batchesByWorker;
@@ -69,6 +73,7 @@ public final class WorkloadTable {
                     scheduler,
                     MEMORY_BUDGET_BYTES,
                     ScratchSpace.HEAP,
+                    tupleCache,
                     _ -> {})));
     return new JobOutcome<>(
         results,

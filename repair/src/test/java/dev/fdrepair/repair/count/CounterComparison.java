@@ -16,6 +16,7 @@ import dev.fdrepair.core.table.RowBatch;
 import dev.fdrepair.repair.count.aggregate.CountPlanner;
 import dev.fdrepair.repair.count.aggregate.DistributedGroupCounter;
 import dev.fdrepair.repair.count.index.RetainedIndex;
+import dev.fdrepair.repair.count.index.SegmentTupleCache;
 import dev.fdrepair.repair.spill.SlabPool;
 import dev.fdrepair.repair.table.RewriteCause;
 import dev.fdrepair.repair.table.TouchedCells;
@@ -176,6 +177,7 @@ final class CounterComparison {
                   exchange,
                   scheduler,
                   new SlabPool(options.memoryBudgetBytes(), exchange.getMemory(), scratchSpace),
+                  new SegmentTupleCache(exchange.getMemory(), options.memoryBudgetBytes()),
                   options,
                   index);
       RetainedIndex index =

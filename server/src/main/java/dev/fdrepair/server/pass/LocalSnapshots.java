@@ -8,8 +8,10 @@ import dev.fdrepair.core.Schema;
 import dev.fdrepair.core.env.Scheduler;
 import dev.fdrepair.core.env.ScratchDirectory;
 import dev.fdrepair.core.env.ScratchSpace;
+import dev.fdrepair.core.memory.MemoryPool;
 import dev.fdrepair.core.table.RowBatch;
 import dev.fdrepair.repair.WorkerContext;
+import dev.fdrepair.repair.count.index.SegmentTupleCache;
 import dev.fdrepair.server.balance.FixedShare;
 import dev.fdrepair.server.balance.WorkBalancer;
 import dev.fdrepair.server.balance.WorkerShare;
@@ -38,6 +40,7 @@ public final class LocalSnapshots {
   private final ShardHost host;
   private final long memoryBudgetBytes;
   private final ScratchDirectory scratchDirectory;
+  private final SegmentTupleCache tupleCache;
 
   /** {@code context.batches()} is the concatenation of the batches of the parts. */
   record WorkerInput(
@@ -67,6 +70,9 @@ public final class LocalSnapshots {
     this.host = host;
     this.memoryBudgetBytes = memoryBudgetBytes;
     this.scratchDirectory = scratchDirectory;
+    tupleCache =
+        new SegmentTupleCache(
+            client.getEnvironment().memory().openAccount(MemoryPool.JOBS), memoryBudgetBytes);
   }
 
   /** Returns what this node would send in the largest round of a job over its largest table. */
@@ -177,6 +183,7 @@ public final class LocalSnapshots {
             scheduler,
             memoryBudgetBytes,
             scratchSpace,
+            tupleCache,
             job.phaseListener());
     return new WorkerInput(context, share, job, rules.referenceFingerprint());
   }

@@ -1,8 +1,5 @@
 package dev.fdrepair.repair.count.index;
 
-import com.google.common.cache.CacheBuilder;
-import com.google.common.cache.CacheLoader;
-import com.google.common.cache.LoadingCache;
 import dev.fdrepair.core.Hashes;
 import dev.fdrepair.core.table.ColumnVector;
 import dev.fdrepair.core.table.RowBatch;
@@ -16,26 +13,17 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.IntPredicate;
 
 /**
- * The distinct tuples of one base segment under a grouping with few keys, by probe hash. They are
- * cached for as long as the segment exists, so that an incremental pass counts a large group
- * without reading its rows. Immutable.
+ * The distinct tuples of one base segment under a grouping with few keys, by probe hash. A {@link
+ * SegmentTupleCache} keeps them, so that an incremental pass counts a large group without reading
+ * its rows. Immutable.
  */
 public final class SegmentTuples {
   /** With smaller groups, reading their rows costs no more than the cache saves. */
   public static final int MIN_ROWS_PER_TUPLE = 16;
-
-  /** The keys are compared by identity. The collector frees the values if the heap is short. */
-  private static final LoadingCache<RowBatch, Map<Grouping, Optional<SegmentTuples>>> CACHE =
-      CacheBuilder.newBuilder()
-          .weakKeys()
-          .softValues()
-          .build(CacheLoader.from(_ -> new ConcurrentHashMap<>()));
 
   private static final int CHUNK_SIZE = 4096;
 
@@ -57,13 +45,17 @@ public final class SegmentTuples {
   }
 
   /** Returns the tuples of {@code base}, unless they are too many. */
-  public static Optional<SegmentTuples> findTuples(RowBatch base, Grouping grouping) {
+  static Optional<SegmentTuples> countTuples(RowBatch base, Grouping grouping) {
     if (grouping.listColumns().stream()
         .anyMatch(column ->
             base.getColumn(column).getDictionarySize() > base.getRowCount() / MIN_ROWS_PER_TUPLE)) {
       return Optional.empty();
     }
-    return CACHE.getUnchecked(base).computeIfAbsent(grouping, _ -> countTuples(base, grouping));
+    return scanTuples(base, grouping);
+  }
+
+  long getHeapBytes() {
+    return 2L * Long.BYTES * tuples.length;
   }
 
   /**
@@ -127,7 +119,7 @@ public final class SegmentTuples {
         });
   }
 
-  private static Optional<SegmentTuples> countTuples(RowBatch base, Grouping grouping) {
+  private static Optional<SegmentTuples> scanTuples(RowBatch base, Grouping grouping) {
     var tuplesByHash = new Long2LongOpenHashMap(0, Long2LongOpenHashMap.VERY_FAST_LOAD_FACTOR);
     List<ColumnVector> columns = grouping.listColumns().stream().mapToObj(base::getColumn).toList();
     int[] codes = new int[CHUNK_SIZE];
