@@ -25,8 +25,13 @@ pinned scan. The price is one more round for an equality filter that is not sele
 In a node's profile, finding and encoding the rows was a quarter, and the compilers a seventh. The rest was
 mostly sockets and thread wake-ups, which every node pays for every lookup at any cluster size.
 
+## After a large load
+
+A lookup read the merged rows, so it waited 9 to 19 s for the merge of a load that updated 3 million rows. While 8,192 or
+more keys of loads and patches are unmerged, it now collects the keys that have the value in any layer, and reads those rows
+by key. A segment of a load or a patch gets an index in memory on first use. The slowest lookup took 0.31 and 0.57 s in two
+runs. The first version gained nothing for SQL, whose `phone = ?` arrives as a disjunction of one operand.
+
 ## Not built
 
 - A node's two shards have different followers, so they cannot share the leader's confirmation.
-- The first lookup after a commit waits for the merge of the patch, about 0.7 s for 5 million rows. Probing
-  the patch by value instead would need an index on it.
