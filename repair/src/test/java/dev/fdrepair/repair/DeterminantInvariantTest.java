@@ -12,6 +12,7 @@ import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -133,6 +134,19 @@ class DeterminantInvariantTest {
         assertThat(extended.getRows()).as(rule).isEqualTo(table.getRows());
       }
     }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"200, 0", "260, 1"})
+  void detachingManyRowsThatAgreeOnAProtectedValueExceedsTheLimit(int rowCount, int expectedCount) {
+    var table =
+        new TextTable("plan premium", "plan -> premium", "protect premium")
+            .addRows(rowCount, _ -> "L0 1764")
+            .addRows(5000, row -> "L" + row % 5 + " " + (1200 + 120 * (row % 5)));
+
+    assertThat(table.runPass(RepairPolicy.GUARDED, 0.5).getFirst().limitBreaches())
+        .hasSize(expectedCount)
+        .allMatch(message -> message.contains("agree on a protected value"));
   }
 
   @Test

@@ -49,6 +49,28 @@ class EntityInvariantTest {
     assertThat(dropColumns(table.getRows(), 2)).isEqualTo(expected);
   }
 
+  /** The error model learns from the rows with an agreeing tax number that blocks are common. */
+  @ParameterizedTest
+  @MethodSource("listSeeds")
+  void frequentBlocksOfErrorsElsewhereMergeNoEntities(long seed) {
+    var random = new SplittableRandom(seed);
+    var table =
+        new VersionedTable("person tax phone street mail", "person -> tax, phone, street, mail");
+    for (int person = 0; person < 400; person++) {
+      String prefix = "P" + person + " " + drawIdentifiers(random, 1) + " ";
+      String line = prefix + drawIdentifiers(random, 3);
+      table.addRows(random.nextInt(8, 14), _ -> line);
+      table.addRows(person % 8 == 7 ? 1 : 0, _ -> prefix + drawIdentifiers(random, 3));
+    }
+    int firstRow = table.getRowCount();
+    table.addRows(PAIR_COUNT, person -> "P" + person + " " + drawIdentifiers(random, 4));
+    List<String> expected = dropColumns(table.getRows(), 1).subList(firstRow, table.getRowCount());
+
+    table.runPass();
+
+    assertThat(dropColumns(table.getRows(), 1)).endsWith(expected.toArray(String[]::new));
+  }
+
   @ParameterizedTest
   @MethodSource("listSeeds")
   void entitiesThatShareACopiedPartStayTwo(long seed) {

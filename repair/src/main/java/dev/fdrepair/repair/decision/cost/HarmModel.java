@@ -1,7 +1,6 @@
 package dev.fdrepair.repair.decision.cost;
 
 import dev.fdrepair.repair.decision.model.CellRepair;
-import dev.fdrepair.repair.decision.model.InferenceParameters;
 import dev.fdrepair.repair.decision.model.RuleIndex;
 import dev.fdrepair.repair.decision.statistics.TableSample;
 import java.util.Arrays;
@@ -28,7 +27,7 @@ public final class HarmModel {
   private final double[] weights;
 
   /** Weights each column by its information, because a rare value is the hardest to restore. */
-  public HarmModel(RuleIndex rules, InferenceParameters parameters, TableSample sample) {
+  public HarmModel(RuleIndex rules, TableSample sample) {
     double[] entropies =
         IntStream.range(0, rules.getColumnCount())
             .mapToDouble(column ->

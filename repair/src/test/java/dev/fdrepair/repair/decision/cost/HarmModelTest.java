@@ -4,7 +4,6 @@ import static dev.fdrepair.repair.decision.cost.FleetTable.ADDED_ROW;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
-import dev.fdrepair.repair.decision.model.InferenceParameters;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -22,7 +21,7 @@ class HarmModelTest {
           """)
   void computesHarm(String description, String rows, String repairs, double expectedHarm) {
     var fixture = new TermFixture(FleetTable.createTable(rows));
-    var harms = new HarmModel(fixture.getRules(), InferenceParameters.DEFAULT, fixture.getSample());
+    var harms = new HarmModel(fixture.getRules(), fixture.getSample());
 
     assertThat(harms.computeHarm(fixture.createClaim(ADDED_ROW, repairs).repairs()))
         .isCloseTo(expectedHarm, within(expectedHarm / 20));

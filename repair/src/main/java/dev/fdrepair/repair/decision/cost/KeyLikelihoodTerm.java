@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  * Independent rows that share a key and rare dependents with the row confirm that key. A repair
  * pays for the confirmations that it loses, and is credited with those that it gains.
  */
-record ConfirmationTerm(
+record KeyLikelihoodTerm(
     RuleIndex rules, ErrorModel errors, PriorBound priors, KeyAgreement agreement)
     implements CostTerm {
   /** Scales the information of a key's agreeing dependents, which are not independent. */

@@ -8,7 +8,7 @@ import dev.fdrepair.repair.VersionedTable;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
-class ConfirmationTermTest {
+class KeyLikelihoodTermTest {
   /** A color that a quarter of the rows have is worth 0.8 ln 4, and an identifier 0.8 ln 200. */
   @ParameterizedTest(name = "{0}")
   @CsvSource(
@@ -40,7 +40,7 @@ class ConfirmationTermTest {
   private static double computeCost(VersionedTable table, String repairs) {
     var fixture = new TermFixture(table);
     var term =
-        new ConfirmationTerm(
+        new KeyLikelihoodTerm(
             fixture.getRules(),
             fixture.getErrors(),
             new PriorBound(fixture.getRules(), fixture.getErrors()),
