@@ -97,6 +97,9 @@ Two versions were wrong in ways that no small case showed:
   trigram, so property tests failed on plausible edits. Using only shapes and fixed lengths everywhere gained `billing`
   0.001, but a regression check showed `purchasing` falling from 0.906 to 0.892. Only `PriorBound` has the narrow test
   now. That is one decision for which `purchasing` was not held out.
+- The similarity cost was taken to recognize every typo. In a column whose values all resemble each other (`Springfield 17`)
+  it is near zero, so typos counted as plausible edits and spread; `bench soak` showed it, and no quality workload did.
+  The bound now compares the two texts directly.
 - Refusing large repairs of low confidence looked like the least damage. Of 4,300 cells in decisions of 40 or more cells
   below 0.2, 3,900 were right: the confidence was wrong, because it compared the blast radius with an exception.
 - Linear counting with 64 bits was trusted up to a full mask. It put 343 policies near 220, and six edits repriced them.

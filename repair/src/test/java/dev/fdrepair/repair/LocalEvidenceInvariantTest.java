@@ -14,6 +14,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Table-wide statistics neither overturn a clear majority nor revert a plausible edit. */
 class LocalEvidenceInvariantTest {
@@ -81,6 +82,27 @@ class LocalEvidenceInvariantTest {
     table.runPass();
 
     assertThat(table.getRows().subList(0, rowCount)).containsOnly("19456 PA");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {3, 20})
+  void typoIsNoPlausibleEditAlthoughAllValuesResembleEachOther(int rowsPerGroup) {
+    var table =
+        new VersionedTable("zip city", "zip -> city")
+            .addRows(
+                300 * rowsPerGroup, i -> i / rowsPerGroup + " Springfield_" + i / rowsPerGroup);
+    List<String> expected = table.getRows();
+    table.runPass();
+    var random = new SplittableRandom(1);
+    for (int group = 15; group < 300; group += 10) {
+      var city = new StringBuilder("Springfield_" + group);
+      city.insert(random.nextInt(city.length()), (char) random.nextInt('a', 'z'));
+      table.writeCells(CellOrigin.EDIT, group * rowsPerGroup, "city=" + city);
+    }
+
+    table.runPass();
+
+    assertThat(table.getRows()).isEqualTo(expected);
   }
 
   @Test
