@@ -31,6 +31,12 @@ final class VotingIteration implements AutoCloseable {
   /** In so many iterations, a row that wins one dispute gives up no key and no edit in another. */
   private static final int DEFERRING_ITERATION_COUNT = 2;
 
+  /**
+   * From this iteration on, a few rows in a million remain. No column waits for another one, and a
+   * search has one batch of lookups.
+   */
+  private static final int TAIL_ITERATION = 3;
+
   /** Of a majority with more rows, about so many search and vote. The others only add support. */
   private static final int VOTER_SAMPLE_SIZE = 256;
 
@@ -142,7 +148,7 @@ final class VotingIteration implements AutoCloseable {
       }
       endPhase("search");
       votes.countVotes(route);
-      boolean defersColumns = 2 * iteration < context.parameters().get(Parameter.MAX_ITERATIONS);
+      boolean defersColumns = iteration < TAIL_ITERATION;
       for (int batch = 0; batch < status.batchCount; batch++) {
         DisputeSet disputes = onlyBatch != null ? onlyBatch.disputes : loadSides(batch, result);
         Dispute.@Nullable Verdict[] verdicts = votes.listVerdicts(batch, disputes, defersColumns);
@@ -343,6 +349,9 @@ final class VotingIteration implements AutoCloseable {
   }
 
   private int getMaxLookupBatchCount() {
+    if (iteration >= TAIL_ITERATION) {
+      return 1;
+    }
     return (int)
         context
             .parameters()

@@ -117,19 +117,22 @@ public final class Candidate implements RowCells {
   }
 
   /**
-   * Drops the extensions that a lookup would outdate, so that a waiting row does not retain them.
+   * Drops the extensions that a lookup would outdate, and all but {@code maxCount} of the others,
+   * so that a waiting row does not retain them. Returns the number that remain.
    */
-  public void discardIncompleteChildren() {
+  public int retainExtensions(int maxCount) {
+    int count = 0;
     Candidate kept = null;
     for (Candidate child = firstChild, next; child != null; child = next) {
       next = child.nextSibling;
-      if (child.unknownGroups.isEmpty()) {
-        child.discardIncompleteChildren();
+      if (child.unknownGroups.isEmpty() && count < maxCount) {
+        count += 1 + child.retainExtensions(maxCount - count - 1);
         child.nextSibling = kept;
         kept = child;
       }
     }
     firstChild = kept;
+    return count;
   }
 
   /** Returns the cost of the errors that this candidate claims in its own row. */
