@@ -3,21 +3,25 @@ package dev.fdrepair.repair.count;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.Lists;
+import com.google.common.primitives.Longs;
 import dev.fdrepair.core.Schema;
 import dev.fdrepair.core.Value;
 import dev.fdrepair.core.env.Environment;
+import dev.fdrepair.core.rules.RuleSet;
 import dev.fdrepair.core.rules.RulesParser;
 import dev.fdrepair.core.table.RowBatch;
 import dev.fdrepair.testkit.local.HeapRowBatch;
 import dev.fdrepair.testkit.local.InMemoryCluster;
 import java.util.List;
 import java.util.function.IntFunction;
+import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Every replay also compares each worker's results with the reference. */
 final class LookupCostTest {
@@ -28,6 +32,8 @@ final class LookupCostTest {
   private static final List<Integer> DEPENDENTS = List.of(STREET, FEE);
   private static final Schema SCHEMA =
       Schema.of(List.of("id", "customer", "street", "plan", "fee"), List.of("id"), List.of());
+  private static final RuleSet RULES =
+      RulesParser.parseRules("rules", "customer -> street\nplan -> fee", SCHEMA);
   private static final int ROWS_PER_WORKER = 1_000;
   private static final int ROWS_PER_CUSTOMER = 4;
   private static final int ROWS_PER_PLAN = 100;
@@ -121,6 +127,30 @@ final class LookupCostTest {
         .containsExactlyInAnyOrder(3, GroupRows.NO_WORKER);
   }
 
+  /** The key "customer0" has four equal rows in the index, and gains a quarter of the table. */
+  @ParameterizedTest
+  @ValueSource(longs = {0, CountOptions.DEFAULT_MEMORY_BUDGET_BYTES})
+  void keyThatGainsManyTuplesAfterItWasIndexedIsSplit(long budgetBytes) {
+    IntFunction<String> streets = row -> "street" + row / ROWS_PER_CUSTOMER;
+    var comparison =
+        new CounterComparison(
+            SCHEMA,
+            RULES,
+            createBatches(16, row -> row % 4 == 3 ? 0 : row / ROWS_PER_CUSTOMER, streets));
+    comparison.setIndexedBatches(createBatches(16, row -> row / ROWS_PER_CUSTOMER, streets));
+    comparison.findViolations(DEPENDENTS, RowSelection.ALL);
+    comparison.lookUpGroups(List.of(createReverseKey(STREET, "street0")));
+    IntStream.range(1, 4 * ROWS_PER_WORKER)
+        .forEach(customer -> comparison.setValue(4 * customer + 3, CUSTOMER, null));
+    comparison.recheckTable();
+
+    InMemoryCluster cluster = replayCalls(comparison, budgetBytes);
+
+    assertThat(comparison.getPlans()).containsExactly(CountPlan.INDEXED);
+    assertThat((double) Longs.max(cluster.getReceivedByteCounts()))
+        .isLessThan(1.5 * (double) cluster.getTotalByteCount() / 16);
+  }
+
   /** Records a lookup, and returns the row counts that the replay must find. */
   private static List<Long> countRows(CounterComparison comparison, List<GroupKey> keys) {
     comparison.lookUpGroups(keys);
@@ -165,28 +195,29 @@ final class LookupCostTest {
   }
 
   private static CounterComparison createComparison(int workerCount, IntFunction<String> streets) {
+    var comparison =
+        new CounterComparison(
+            SCHEMA, RULES, createBatches(workerCount, row -> row / ROWS_PER_CUSTOMER, streets));
+    comparison.findViolations(DEPENDENTS, RowSelection.DISSENTING);
+    return comparison;
+  }
+
+  private static List<RowBatch> createBatches(
+      int workerCount, IntUnaryOperator customers, IntFunction<String> streets) {
     List<Value[]> rows =
         IntStream.range(0, workerCount * ROWS_PER_WORKER)
             .mapToObj(row ->
                 Stream.of(
                         "id" + row,
-                        "customer" + row / ROWS_PER_CUSTOMER,
+                        "customer" + customers.applyAsInt(row),
                         streets.apply(row),
                         "plan" + row / ROWS_PER_PLAN,
                         "fee" + row / ROWS_PER_PLAN)
                     .map(Value::of)
                     .toArray(Value[]::new))
             .toList();
-    List<RowBatch> batches =
-        Lists.partition(rows, ROWS_PER_WORKER / CounterComparison.BATCHES_PER_WORKER).stream()
-            .<RowBatch>map(batchRows -> HeapRowBatch.of(SCHEMA.getColumnCount(), batchRows))
-            .toList();
-    var comparison =
-        new CounterComparison(
-            SCHEMA,
-            RulesParser.parseRules("rules", "customer -> street\nplan -> fee", SCHEMA),
-            batches);
-    comparison.findViolations(DEPENDENTS, RowSelection.DISSENTING);
-    return comparison;
+    return Lists.partition(rows, ROWS_PER_WORKER / CounterComparison.BATCHES_PER_WORKER).stream()
+        .<RowBatch>map(batchRows -> HeapRowBatch.of(SCHEMA.getColumnCount(), batchRows))
+        .toList();
   }
 }

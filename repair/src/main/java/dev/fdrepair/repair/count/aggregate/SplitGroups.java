@@ -220,6 +220,11 @@ final class SplitGroups {
     return remainingUpdateRoundCount > 0;
   }
 
+  /** Makes all workers wait for the changes that this one sends in the next round. */
+  void announceUpdate() {
+    var _ = channel.startBroadcast(MessageType.SPLIT_UPDATE);
+  }
+
   /** Acts on the messages of a round. */
   void finishRound() {
     remainingUpdateRoundCount = Math.max(0, remainingUpdateRoundCount - 1);
@@ -232,7 +237,7 @@ final class SplitGroups {
   /** Takes every pending change one step further. */
   void sendMessages() {
     if (!valueCounters.isEmpty() && valueCounters.getFirst().unsentChanges.getGroupCount() > 0) {
-      var _ = channel.startBroadcast(MessageType.SPLIT_UPDATE);
+      announceUpdate();
     }
     for (ValueCounter counter : valueCounters) {
       counter.sendChanges();

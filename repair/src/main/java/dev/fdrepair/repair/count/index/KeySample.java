@@ -37,9 +37,9 @@ final class KeySample {
   private static final int FINGERPRINT_BITS = 20;
 
   /** A key is split if it has more variants than this share of one worker's rows. */
-  private static final double MAX_VARIANT_SHARE = 0.002;
+  static final double MAX_VARIANT_SHARE = 0.002;
 
-  private static final int MIN_SPLIT_VARIANT_COUNT = 6;
+  static final int MIN_SPLIT_VARIANT_COUNT = 6;
   private static final int FREQUENT_KEY_SIZE = 3;
 
   private static final Reduction<Counts> SUM =

@@ -1,11 +1,16 @@
 package dev.fdrepair.repair.count.index;
 
 import com.google.common.collect.Maps;
+import dev.fdrepair.core.Value;
 import dev.fdrepair.repair.count.Determinant;
 import dev.fdrepair.repair.count.Grouping;
+import dev.fdrepair.repair.count.codec.GroupingCodec;
 import dev.fdrepair.repair.count.codec.TallyFormat;
 import dev.fdrepair.repair.table.RowMapping;
 import dev.fdrepair.repair.table.Snapshot;
+import it.unimi.dsi.fastutil.longs.LongSet;
+import java.util.Comparator;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -73,14 +78,18 @@ public final class RetainedIndex {
             context.table().getSchema().keyColumns(),
             Math.max(ALWAYS_JOINED_ROW_COUNT, snapshot.getLiveRowCount() / MIN_ROWS_PER_JOINED_ROW))
         .map(mapping ->
-            new Update(new SnapshotDifference(context, passContext, mapping, indexes.keySet())));
+            new Update(
+                passContext,
+                new SnapshotDifference(context, passContext, mapping, indexes.keySet())));
   }
 
   /** The index together with the changes that lead to one pass's snapshot. */
   public final class Update {
+    private final CountContext passContext;
     private final SnapshotDifference difference;
 
-    private Update(SnapshotDifference difference) {
+    private Update(CountContext passContext, SnapshotDifference difference) {
+      this.passContext = passContext;
       this.difference = difference;
     }
 
@@ -89,14 +98,19 @@ public final class RetainedIndex {
       return indexes.keySet().stream().mapToLong(difference::estimateChangeCount).sum();
     }
 
-    /** Returns the pass's index of each retained grouping. */
+    /** Returns the pass's index of each retained grouping. Collective. */
     public Map<Grouping, KeyIndex> createIndexes() {
-      return Maps.uniqueIndex(
-          context
-              .scheduler()
-              .mapInParallel(
-                  List.copyOf(indexes.values()), index -> new KeyIndex(index, difference)),
-          index -> index.getSpec().grouping());
+      List<KeyIndex> originals =
+          indexes.values().stream()
+              .sorted(
+                  Comparator.comparing(
+                      index -> Value.wrap(GroupingCodec.encodeGrouping(index.getGrouping()))))
+              .toList();
+      List<KeyIndex> passIndexes =
+          context.scheduler().mapInParallel(originals, index -> new KeyIndex(index, difference));
+      Iterator<LongSet> heavyKeys = ChangeSample.findHeavyKeys(passContext, passIndexes).iterator();
+      passIndexes.forEach(index -> index.setLateSplitKeys(heavyKeys.next()));
+      return Maps.uniqueIndex(passIndexes, KeyIndex::getGrouping);
     }
   }
 }

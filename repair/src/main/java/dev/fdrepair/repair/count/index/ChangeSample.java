@@ -1,0 +1,106 @@
+package dev.fdrepair.repair.count.index;
+
+import dev.fdrepair.repair.collective.RecordCodec;
+import dev.fdrepair.repair.collective.Reduction;
+import dev.fdrepair.repair.collective.ReductionBatch;
+import dev.fdrepair.repair.count.Grouping;
+import dev.fdrepair.repair.count.codec.TupleCursor;
+import dev.fdrepair.repair.table.ChangeLog;
+import dev.fdrepair.repair.wire.MessageReader;
+import dev.fdrepair.repair.wire.MessageWriter;
+import it.unimi.dsi.fastutil.longs.Long2LongMap;
+import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+
+/**
+ * Finds the keys that have gained too many tuples for one resolver since a snapshot was indexed,
+ * such as a placeholder that a feed has loaded. {@link KeySample} finds those of the snapshot.
+ */
+final class ChangeSample {
+  /** About so many changed rows of each grouping are read on each worker. */
+  private static final int SAMPLE_SIZE = 2048;
+
+  /** A worker does not report a key with fewer distinct tuples in its sample. */
+  private static final int MIN_REPORTED_TUPLE_COUNT = 3;
+
+  /** Adds up the estimated numbers of tuples by key hash. */
+  private static final Reduction<Long2LongMap> SUM =
+      new Reduction<>(
+          new RecordCodec<>(ChangeSample::writeCounts, ChangeSample::readCounts),
+          (left, right) -> {
+            var sums = new Long2LongOpenHashMap(left);
+            right.forEach(sums::addTo);
+            return sums;
+          });
+
+  private ChangeSample() {}
+
+  /**
+   * Returns the key hashes to split in each of {@code indexes}. A collective call of one reduction.
+   */
+  static List<LongSet> findHeavyKeys(CountContext context, List<KeyIndex> indexes) {
+    if (!context.options().splitsHeavyGroups() || context.getWorkerCount() == 1) {
+      return Collections.nCopies(indexes.size(), LongSet.of());
+    }
+    var batch = new ReductionBatch();
+    List<Supplier<Long2LongMap>> sums =
+        context.scheduler().mapInParallel(indexes, index -> countTuples(context, index)).stream()
+            .map(counts -> batch.addRecord(SUM, counts))
+            .toList();
+    batch.reduceAll(context.exchange());
+    double minTupleCount =
+        Math.max(
+            KeySample.MIN_SPLIT_VARIANT_COUNT,
+            KeySample.MAX_VARIANT_SHARE * (double) context.maxWorkerRowCount());
+    List<LongSet> heavyKeys = new ArrayList<>();
+    for (Supplier<Long2LongMap> sum : sums) {
+      Long2LongMap counts = sum.get();
+      counts.values().removeIf(count -> count < minTupleCount);
+      heavyKeys.add(counts.keySet());
+    }
+    return heavyKeys;
+  }
+
+  private static Long2LongMap countTuples(CountContext context, KeyIndex index) {
+    int[] addedRows = index.listAddedRows();
+    int stride = Math.max(1, addedRows.length / SAMPLE_SIZE);
+    int[] rows =
+        IntStream.range(0, addedRows.length / stride).map(i -> addedRows[i * stride]).toArray();
+    Grouping grouping = index.getGrouping();
+    var cursor = new TupleCursor(context.table(), context.exceptions(), grouping, rows);
+    var fingerprints = new LongOpenHashSet();
+    var counts = new Long2LongOpenHashMap();
+    while (cursor.advanceRow()) {
+      if (cursor.encodeTuple(ChangeLog.NO_CHANGE)
+          && fingerprints.add(
+              context.hasher().computeFingerprint(grouping, cursor.getKey(), cursor.getValues()))) {
+        counts.addTo(context.hasher().hashKey(grouping, cursor.getKey()), stride);
+      }
+    }
+    counts.values().removeIf(count -> count < (long) MIN_REPORTED_TUPLE_COUNT * stride);
+    counts.keySet().removeIf(index::isSplit);
+    return counts;
+  }
+
+  private static void writeCounts(Long2LongMap counts, MessageWriter writer) {
+    writer.writeVarint(counts.size());
+    counts.forEach((keyHash, count) -> {
+      writer.writeFixedLong(keyHash);
+      writer.writeVarint(count);
+    });
+  }
+
+  private static Long2LongMap readCounts(MessageReader reader) {
+    var counts = new Long2LongOpenHashMap();
+    for (int remaining = reader.readElementCount(); remaining > 0; remaining--) {
+      counts.put(reader.readFixedLong(), reader.readVarint());
+    }
+    return counts;
+  }
+}
