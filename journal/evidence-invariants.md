@@ -100,6 +100,8 @@ Two versions were wrong in ways that no small case showed:
 - The similarity cost was taken to recognize every typo. In a column whose values all resemble each other (`Springfield 17`)
   it is near zero, so typos counted as plausible edits and spread; `bench soak` showed it, and no quality workload did.
   The bound now compares the two texts directly.
+- Every load was taken to supersede the value that it replaced. One stale row, loaded after a real change of 190 rows, then
+  made that change stale. A load that restores an earlier value, or that is a cell's newest write, now supersedes nothing.
 - Refusing large repairs of low confidence looked like the least damage. Of 4,300 cells in decisions of 40 or more cells
   below 0.2, 3,900 were right: the confidence was wrong, because it compared the blast radius with an exception.
 - Linear counting with 64 bits was trusted up to a full mask. It put 343 policies near 220, and six edits repriced them.

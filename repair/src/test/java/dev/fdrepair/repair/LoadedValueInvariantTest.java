@@ -174,6 +174,21 @@ class LoadedValueInvariantTest {
   }
 
   @Test
+  void staleLoadOfOneRowDoesNotUndoAChange() {
+    var catalog = new RandomCatalog(1, LabelKind.CODE);
+    catalog.addBackground(false);
+    List<Integer> rows = addConsistentItems(catalog, 9, 4).getFirst();
+    String oldLabel = catalog.table.getCell(rows.getFirst(), "label");
+    String label = catalog.drawNewLabel();
+    catalog.table.loadCells("label", Maps.toMap(rows.subList(0, 7), _ -> label));
+    catalog.table.loadCells("label", Map.of(rows.getFirst(), oldLabel));
+
+    catalog.table.runPass();
+
+    assertThat(catalog.listLabels(rows)).containsOnly(label);
+  }
+
+  @Test
   void defaultThatAlsoFillsOtherGroupsIsNoChange() {
     var catalog = new RandomCatalog(1, LabelKind.CODE);
     catalog.addBackground(false);
