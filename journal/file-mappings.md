@@ -35,3 +35,6 @@ An idle node had 12 file mappings, and 12 after 150 s. `docs/retention.md` has t
 
 Small merge results and in-memory indexes are native memory that a collection still frees. They are no mappings, and the
 JVM's limit on direct memory bounds them. An arena for each would interrupt every thread once per lookup.
+
+One of 180 simulator seeds found the one reader that was missed: a load keeps its store, and read it after the replica had
+restarted and the files were gone. A closed store now refuses reads with `UNAVAILABLE`, and the load is repeated.

@@ -53,6 +53,9 @@ public final class TableStore implements AutoCloseable {
   private final List<BackgroundJob> jobs;
   private final Executor flushExecutor;
 
+  /** Guarded by the store's lock. */
+  private boolean isClosed;
+
   private TableStore(TableFiles files, StoreHost host, TableState state) {
     this.files = files;
     this.host = host;
@@ -107,6 +110,7 @@ public final class TableStore implements AutoCloseable {
       return ReadScope.<@Nullable List<@Nullable Value>>readVerified(() -> {
         MergedRow row;
         synchronized (state) {
+          checkOpen();
           row = state.live.findRow(primaryKey);
         }
         return row == null ? null : row.getValues(columns);
@@ -384,6 +388,7 @@ public final class TableStore implements AutoCloseable {
   /** Returns the current rows. */
   public TableSnapshot openLive() {
     synchronized (state) {
+      checkOpen();
       return state.live.openSnapshot();
     }
   }
@@ -391,6 +396,7 @@ public final class TableStore implements AutoCloseable {
   /** Returns the rows just before the commit that ended {@code version}, or the current rows. */
   public TableSnapshot openVersion(long version) {
     synchronized (state) {
+      checkOpen();
       if (version == state.version) {
         return openLive();
       }
@@ -491,10 +497,11 @@ public final class TableStore implements AutoCloseable {
     }
   }
 
-  /** Starts no further background work. Snapshots stay readable under their leases and pins. */
+  /** Refuses further reads and background work. Leases and pins keep open snapshots readable. */
   @Override
   public void close() {
     synchronized (state) {
+      isClosed = true;
       jobs.forEach(BackgroundJob::close);
     }
     files.getCache().setReferences(Set::of);
@@ -567,7 +574,17 @@ public final class TableStore implements AutoCloseable {
     return operation;
   }
 
+  /** The files of a closed store may have been unmapped before the caller's lease began. */
+  private void checkOpen() {
+    if (isClosed) {
+      throw new FdRepairException(
+          ErrorCode.UNAVAILABLE,
+          "the replica has restarted or moved, or the table has been dropped");
+    }
+  }
+
   private LayerStack getSnapshotLayers(long operationId) {
+    checkOpen();
     return findOperation(operationId)
         .map(operation -> operation.snapshot)
         .orElseThrow(() ->

@@ -35,12 +35,15 @@ class MappingReleaseTest {
   }
 
   @Test
-  void closedStoreKeepsNoMapping() {
+  void closedStoreKeepsNoMappingAndRefusesReads() {
     var _ = fixture.scanLiveRows();
     fixture.store.close();
     fixture.unmapUnusedFiles();
 
     assertThat(fixture.disk.listMappedNames()).isEmpty();
+    assertThatThrownBy(() -> fixture.store.getRow(StoreFixture.createKey("k1"), fixture.allColumns))
+        .hasMessageContaining("has restarted");
+    assertThatThrownBy(fixture.store::openLive).hasMessageContaining("has restarted");
   }
 
   @Test

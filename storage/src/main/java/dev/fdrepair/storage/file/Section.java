@@ -125,7 +125,7 @@ final class Section {
 
   private FdRepairException createUnmappedException() {
     var failure = new FdRepairException(ErrorCode.UNAVAILABLE, path + " has been unmapped");
-    LOGGER.error("A reader has neither a lease nor a pin, or its store is closed", failure);
+    LOGGER.error("A reader has neither a lease nor a pin", failure);
     return failure;
   }
 
