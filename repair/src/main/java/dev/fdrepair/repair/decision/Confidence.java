@@ -42,7 +42,7 @@ record Confidence(RuleIndex rules, CostFunction costs) {
    *
    * @param margin the log odds by which the row lost the closest dispute that {@code best} resolves
    */
-  double estimateOldValueProbability(DisputedRow row, Proposal best, double margin) {
+  double estimateOldValueProbability(DisputedRow row, RepairPlan best, double margin) {
     double odds = 0;
     Conflict lastBounded = null;
     for (CellRepair repair : best.repairs()) {
@@ -68,12 +68,12 @@ record Confidence(RuleIndex rules, CostFunction costs) {
   }
 
   /** An edit explains the violation of an exact rule, however many rows have yet to follow it. */
-  private boolean mayBeException(Proposal best) {
+  private boolean mayBeException(RepairPlan best) {
     return best.repairs().getFirst().time() == Recency.NONE
         || rules.getRule(best.getCause()).isApproximate();
   }
 
-  private double boundSpreadEditOdds(Proposal best, CellRepair repair) {
+  private double boundSpreadEditOdds(RepairPlan best, CellRepair repair) {
     long editCount = best.repairs().getFirst().getNewSupport().editCount();
     return rules.prefersNewest(repair.column())
         ? 0

@@ -76,9 +76,9 @@ record DecisionWriter(
   }
 
   /** Records the states of the rewrites of {@code choice} for later iterations. */
-  void recordStates(RowAssessment.Choice choice, int iteration) {
+  void recordStates(RowEvaluation.Choice choice, int iteration) {
     int row = choice.row().getIndex();
-    for (CellRepair repair : choice.proposal().repairs()) {
+    for (CellRepair repair : choice.plan().repairs()) {
       rewrites.setState(
           row,
           repair.column(),
@@ -94,11 +94,11 @@ record DecisionWriter(
   }
 
   /** Any thread may call this. */
-  RowRewrites createRewrites(RowAssessment.Choice choice) {
+  RowRewrites createRewrites(RowEvaluation.Choice choice) {
     int row = choice.row().getIndex();
     Decision decision = createDecision(choice);
     List<CellRewrite> cells = new ArrayList<>();
-    for (CellRepair repair : choice.proposal().repairs()) {
+    for (CellRepair repair : choice.plan().repairs()) {
       Group group = repair.conflict().group();
       Rule rule = rules.getRule(repair.conflict());
       long classId =
@@ -135,10 +135,10 @@ record DecisionWriter(
   }
 
   /** The rows that give up the same value of the same group in the same way share a decision id. */
-  Decision createDecision(RowAssessment.Choice choice) {
-    Proposal proposal = choice.proposal();
-    List<CellRepair> repairs = proposal.repairs();
-    Conflict cause = proposal.getCause();
+  Decision createDecision(RowEvaluation.Choice choice) {
+    RepairPlan plan = choice.plan();
+    List<CellRepair> repairs = plan.repairs();
+    Conflict cause = plan.getCause();
     Rule rule = rules.getRule(cause);
     List<Value> key = cause.group().getKey().values();
     long id =
@@ -151,14 +151,13 @@ record DecisionWriter(
             * (Iterables.any(repairs, DecisionWriter::writesDetachedNull)
                 ? MAX_DETACH_CONFIDENCE
                 : 1);
-    boolean isKeepingSecondBest =
-        proposal.gap() >= Math.min(choice.margin(), -proposal.exceptionGap());
+    boolean isKeepingSecondBest = plan.gap() >= Math.min(choice.margin(), -plan.exceptionGap());
     return new Decision(
         id,
         rule.index(),
         key,
         listValues(repairs, true),
-        isKeepingSecondBest ? listValues(repairs, false) : listValues(proposal.secondBest(), true),
+        isKeepingSecondBest ? listValues(repairs, false) : listValues(plan.secondBest(), true),
         (float) confidence,
         (float) ((1 - confidence) * harms.computeHarm(repairs) / repairs.size()),
         (float) choice.oldValueProbability(),

@@ -20,32 +20,32 @@ record SearchRunner(EngineContext context) {
    * @param consumer receives each search that completes, on any thread
    */
   void completeSearches(
-      List<RowAssessment> waiting, int maxBatchCount, Consumer<RowAssessment> consumer) {
-    waiting.removeIf(RowAssessment::isComplete);
+      List<RowEvaluation> waiting, int maxBatchCount, Consumer<RowEvaluation> consumer) {
+    waiting.removeIf(RowEvaluation::isComplete);
     for (int batch = 0; batch < maxBatchCount && lookUpGroups(listRequests(waiting)); batch++) {
       advanceSearches(waiting, consumer);
-      waiting.removeIf(RowAssessment::isComplete);
+      waiting.removeIf(RowEvaluation::isComplete);
     }
   }
 
   /** Advances each incomplete search with the groups that it knows. */
-  void advanceSearches(List<RowAssessment> assessments, Consumer<RowAssessment> consumer) {
+  void advanceSearches(List<RowEvaluation> evaluations, Consumer<RowEvaluation> consumer) {
     context.runInParallel(
-        assessments.size(),
+        evaluations.size(),
         index -> {
-          RowAssessment assessment = assessments.get(index);
-          if (!assessment.isComplete()) {
-            assessment.advanceSearch();
-            if (assessment.isComplete()) {
-              consumer.accept(assessment);
+          RowEvaluation evaluation = evaluations.get(index);
+          if (!evaluation.isComplete()) {
+            evaluation.advanceSearch();
+            if (evaluation.isComplete()) {
+              consumer.accept(evaluation);
             }
           }
         });
   }
 
-  static List<Group> listRequests(List<RowAssessment> assessments) {
+  static List<Group> listRequests(List<RowEvaluation> evaluations) {
     List<Group> groups = new ArrayList<>();
-    assessments.forEach(assessment -> groups.addAll(assessment.getRequests()));
+    evaluations.forEach(evaluation -> groups.addAll(evaluation.getRequests()));
     return groups;
   }
 

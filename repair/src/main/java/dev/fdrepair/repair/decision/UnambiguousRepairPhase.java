@@ -76,37 +76,37 @@ record UnambiguousRepairPhase(
   /** Returns the outcome of each position from {@code start} to before {@code end}. Collective. */
   private @Nullable Outcome[] evaluateRows(int start, int end) {
     var outcomes = new @Nullable Outcome[end - start];
-    List<RowAssessment> waiting = new ArrayList<>();
-    List<@Nullable RowAssessment> assessments =
-        context.<@Nullable RowAssessment>mapInParallel(
+    List<RowEvaluation> waiting = new ArrayList<>();
+    List<@Nullable RowEvaluation> evaluations =
+        context.<@Nullable RowEvaluation>mapInParallel(
             outcomes.length,
             index -> {
-              RowAssessment assessment = createAssessment(start + index);
-              if (assessment != null) {
-                assessment.advanceSearch();
-                if (!assessment.isComplete()) {
-                  return assessment;
+              RowEvaluation evaluation = createEvaluation(start + index);
+              if (evaluation != null) {
+                evaluation.advanceSearch();
+                if (!evaluation.isComplete()) {
+                  return evaluation;
                 }
-                outcomes[index] = createOutcome(assessment, start + index);
+                outcomes[index] = createOutcome(evaluation, start + index);
               }
               return null;
             });
-    assessments.stream().filter(Objects::nonNull).forEach(waiting::add);
-    assessments.clear();
+    evaluations.stream().filter(Objects::nonNull).forEach(waiting::add);
+    evaluations.clear();
     new SearchRunner(context)
         .completeSearches(
             waiting,
             getMaxLookupBatchCount(),
-            assessment -> {
-              int position = findPosition(cells::getRow, assessment.getRow().getIndex());
-              outcomes[position - start] = createOutcome(assessment, position);
+            evaluation -> {
+              int position = findPosition(cells::getRow, evaluation.getRow().getIndex());
+              outcomes[position - start] = createOutcome(evaluation, position);
             });
     return outcomes;
   }
 
-  private Outcome createOutcome(RowAssessment assessment, int position) {
-    List<GroupKey> groupsToLoad = assessment.listChallengedGroups();
-    RowAssessment.Choice choice = assessment.findClearChoice();
+  private Outcome createOutcome(RowEvaluation evaluation, int position) {
+    List<GroupKey> groupsToLoad = evaluation.listGroupsToLoad();
+    RowEvaluation.Choice choice = evaluation.findUnambiguousChoice();
     return new Outcome(
         choice == null || !leavesTiedGroups(choice, position)
             ? null
@@ -141,7 +141,7 @@ record UnambiguousRepairPhase(
   /**
    * Returns null if the row needs a vote, because it has only ties or a reference table applies.
    */
-  private @Nullable RowAssessment createAssessment(int position) {
+  private @Nullable RowEvaluation createEvaluation(int position) {
     RuleIndex rules = context.rules();
     var row = new DisputedRow(rules, context.rewrites(), cells.getRow(position));
     row.setSourceMask(costs.getErrorModel().getSources().findMask(row));
@@ -179,14 +179,14 @@ record UnambiguousRepairPhase(
     }
     return row.getDisputes().isEmpty()
         ? null
-        : new RowAssessment(context, costs, row, false, getMaxLookupBatchCount());
+        : new RowEvaluation(context, costs, row, false, getMaxLookupBatchCount());
   }
 
   /**
    * In a large table, unrelated rows have the same mistyped key. Their ties end when they get the
    * right ones.
    */
-  private boolean leavesTiedGroups(RowAssessment.Choice choice, int position) {
+  private boolean leavesTiedGroups(RowEvaluation.Choice choice, int position) {
     for (int entry = cells.getFirstEntry(position);
         entry < cells.getFirstEntry(position + 1);
         entry++) {
@@ -198,7 +198,7 @@ record UnambiguousRepairPhase(
                   dispute.getGroup().getDeterminant() == determinant
                       && dispute.getColumn() == column)
           && !Iterables.any(
-              choice.proposal().repairs(),
+              choice.plan().repairs(),
               repair -> Ints.contains(context.rules().getInputs(determinant), repair.column()))) {
         return false;
       }

@@ -60,11 +60,11 @@ final class VoteAggregator implements AutoCloseable {
             / 2;
   }
 
-  /** Adds the votes of the next batch, whose rows have {@code assessments}. */
-  void addBatch(DisputeSet disputes, List<RowAssessment> assessments) {
+  /** Adds the votes of the next batch, whose rows have {@code evaluations}. */
+  void addBatch(DisputeSet disputes, List<RowEvaluation> evaluations) {
     aggregation.addBatch(
         disputes,
-        (index, collector) -> castVotes(assessments.get(index), collector),
+        (index, collector) -> castVotes(evaluations.get(index), collector),
         VoteAggregator::selectTopVotes);
   }
 
@@ -126,19 +126,19 @@ final class VoteAggregator implements AutoCloseable {
     }
   }
 
-  private static void castVotes(RowAssessment assessment, BiConsumer<Dispute, Vote> collector) {
+  private static void castVotes(RowEvaluation evaluation, BiConsumer<Dispute, Vote> collector) {
     for (int index = 0;
-        assessment.isComplete() && index < assessment.getConflicts().size();
+        evaluation.isComplete() && index < evaluation.getConflicts().size();
         index++) {
-      Conflict conflict = assessment.getConflicts().get(index);
+      Conflict conflict = evaluation.getConflicts().get(index);
       Dispute dispute = conflict.getDispute();
-      if (!dispute.hasUnreadMajority() || assessment.challengesMajority(index)) {
+      if (!dispute.hasUnreadMajority() || evaluation.requiresMajorityRows(index)) {
         collector.accept(
             dispute,
             new Vote(
                 conflict.own().value(),
-                Math.round(assessment.getLead(index) * LEAD_SCALE),
-                assessment.getRow().hashPrimaryKey()));
+                Math.round(evaluation.getLead(index) * LEAD_SCALE),
+                evaluation.getRow().hashPrimaryKey()));
       }
     }
   }

@@ -3,12 +3,14 @@ package dev.fdrepair.repair.decision;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import com.google.common.primitives.Longs;
+import dev.fdrepair.core.memory.MemoryAccount;
 import dev.fdrepair.core.table.Decision;
 import dev.fdrepair.repair.collective.ReductionBatch;
 import dev.fdrepair.repair.decision.model.Dispute;
 import dev.fdrepair.repair.decision.model.DisputedRow;
 import dev.fdrepair.repair.decision.model.Group;
 import dev.fdrepair.repair.decision.model.Parameter;
+import dev.fdrepair.repair.table.RewriteCodec;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -62,15 +64,17 @@ final class VotingIteration implements AutoCloseable {
   static final class Result {
     final GroupKeySet groupsToLoad;
     final List<Decision> withheldDecisions = new ArrayList<>();
+    final MemoryAccount withheldMemory;
     boolean hasDeferredRow;
 
     Result(EngineContext context) {
       groupsToLoad = new GroupKeySet(context);
+      withheldMemory = context.memory().openChild();
     }
   }
 
-  /** A batch with one assessment for each row. */
-  private record AssessedBatch(DisputeSet disputes, List<RowAssessment> assessments) {}
+  /** A batch with one evaluation for each row. */
+  private record EvaluatedBatch(DisputeSet disputes, List<RowEvaluation> evaluations) {}
 
   private final EngineContext context;
   private final DecisionModel model;
@@ -139,12 +143,12 @@ final class VotingIteration implements AutoCloseable {
     var result = new Result(context);
     try (var votes = new VoteAggregator(context);
         var pending = new PendingRewrites(context)) {
-      AssessedBatch onlyBatch = null;
+      EvaluatedBatch onlyBatch = null;
       for (int batch = 0; batch < status.batchCount; batch++) {
         DisputeSet disputes = loadSides(batch, result);
-        AssessedBatch assessed = searchRows(disputes, status, this::isVoter);
-        votes.addBatch(disputes, assessed.assessments);
-        onlyBatch = status.batchCount == 1 ? assessed : null;
+        EvaluatedBatch evaluated = searchRows(disputes, status, this::isVoter);
+        votes.addBatch(disputes, evaluated.evaluations);
+        onlyBatch = status.batchCount == 1 ? evaluated : null;
       }
       endPhase("search");
       votes.countVotes(route);
@@ -152,13 +156,13 @@ final class VotingIteration implements AutoCloseable {
       for (int batch = 0; batch < status.batchCount; batch++) {
         DisputeSet disputes = onlyBatch != null ? onlyBatch.disputes : loadSides(batch, result);
         Dispute.@Nullable Verdict[] verdicts = votes.listVerdicts(batch, disputes, defersColumns);
-        AssessedBatch assessed =
+        EvaluatedBatch evaluated =
             onlyBatch != null
                 ? onlyBatch
                 : searchRows(disputes, status, row -> isVoter(row) && hasLost(row, verdicts));
         if (status.hasNonVoter) {
-          List<RowAssessment> losers =
-              selectRows(assessed.assessments, row -> !isVoter(row) && hasLost(row, verdicts));
+          List<RowEvaluation> losers =
+              selectRows(evaluated.evaluations, row -> !isVoter(row) && hasLost(row, verdicts));
           searches.advanceSearches(losers, _ -> {});
           searches.completeSearches(losers, getMaxLookupBatchCount(), _ -> {});
         }
@@ -169,7 +173,7 @@ final class VotingIteration implements AutoCloseable {
             result.groupsToLoad.addKey(dispute.getGroup().getKey());
           }
         }
-        chooseRepairs(assessed.assessments, pending, result);
+        chooseRepairs(evaluated.evaluations, pending, result);
       }
       pending.applyRewrites();
     }
@@ -242,23 +246,23 @@ final class VotingIteration implements AutoCloseable {
    * rounds with those of {@link SharedValues}, whose evidence then reopens a search that it
    * affects.
    */
-  private AssessedBatch searchRows(
+  private EvaluatedBatch searchRows(
       DisputeSet disputes, Status status, Predicate<DisputedRow> filter) {
     var loadedChanges = new LoadedChanges(context.rules(), model.costs().getErrorModel());
     List<Dispute> disputeList = disputes.getDisputes();
     context.runInParallel(
         disputeList.size(), index -> loadedChanges.markDegradedCopies(disputeList.get(index)));
-    List<RowAssessment> assessments =
+    List<RowEvaluation> evaluations =
         context.mapInParallel(
             disputes.getRows().size(),
             index ->
-                new RowAssessment(
+                new RowEvaluation(
                     context,
                     model.costs(),
                     disputes.getRows().get(index),
                     true,
                     getMaxLookupBatchCount()));
-    List<RowAssessment> waiting = selectRows(assessments, filter);
+    List<RowEvaluation> waiting = selectRows(evaluations, filter);
     searches.advanceSearches(waiting, _ -> {});
     int remainingBatchCount = getMaxLookupBatchCount();
     if (status.hasNewChange) {
@@ -270,39 +274,40 @@ final class VotingIteration implements AutoCloseable {
       sharedValues.markNewValues();
       context.runInParallel(
           disputeList.size(), index -> loadedChanges.markMajorityChange(disputeList.get(index)));
-      context.runInParallel(assessments.size(), index -> assessments.get(index).refreshConflicts());
+      context.runInParallel(evaluations.size(), index -> evaluations.get(index).refreshConflicts());
       searches.advanceSearches(waiting, _ -> {});
     }
     searches.completeSearches(waiting, remainingBatchCount, _ -> {});
-    return new AssessedBatch(disputes, assessments);
+    return new EvaluatedBatch(disputes, evaluations);
   }
 
   private void chooseRepairs(
-      List<RowAssessment> assessments, PendingRewrites pending, Result result) {
+      List<RowEvaluation> evaluations, PendingRewrites pending, Result result) {
     DecisionWriter writer = model.writer();
     List<DecisionWriter.@Nullable RowRewrites> rewrites =
         context.<DecisionWriter.@Nullable RowRewrites>mapInParallel(
-            assessments.size(),
+            evaluations.size(),
             index -> {
-              RowAssessment assessment = assessments.get(index);
-              assessment.chooseRepair(iteration < DEFERRING_ITERATION_COUNT);
-              RowAssessment.Choice choice = assessment.getChoice();
+              RowEvaluation evaluation = evaluations.get(index);
+              evaluation.chooseRepair(iteration < DEFERRING_ITERATION_COUNT);
+              RowEvaluation.Choice choice = evaluation.getChoice();
               return choice == null ? null : writer.createRewrites(choice);
             });
-    for (int index = 0; index < assessments.size(); index++) {
-      RowAssessment assessment = assessments.get(index);
-      result.hasDeferredRow |= assessment.isDeferred();
-      RowAssessment.Choice withheld = assessment.getWithheldChoice();
+    for (int index = 0; index < evaluations.size(); index++) {
+      RowEvaluation evaluation = evaluations.get(index);
+      result.hasDeferredRow |= evaluation.isDeferred();
+      RowEvaluation.Choice withheld = evaluation.getWithheldChoice();
       if (withheld != null) {
+        Decision decision = writer.createDecision(withheld);
+        result.withheldMemory.reserveBytes(RewriteCodec.estimateHeapBytes(decision));
         result.withheldDecisions.addAll(
-            Collections.nCopies(
-                withheld.proposal().repairs().size(), writer.createDecision(withheld)));
+            Collections.nCopies(withheld.plan().repairs().size(), decision));
       }
-      RowAssessment.Choice choice = assessment.getChoice();
+      RowEvaluation.Choice choice = evaluation.getChoice();
       if (choice != null) {
         writer.recordStates(choice, iteration);
         pending.addRow(Objects.requireNonNull(rewrites.get(index)));
-        for (Group group : choice.proposal().affectedGroups()) {
+        for (Group group : choice.plan().affectedGroups()) {
           if (group.getRowCount() <= MAX_PREFETCHED_ROW_COUNT) {
             result.groupsToLoad.addKey(group.getKey());
           }
@@ -342,10 +347,10 @@ final class VotingIteration implements AutoCloseable {
     return false;
   }
 
-  private static List<RowAssessment> selectRows(
-      List<RowAssessment> assessments, Predicate<DisputedRow> filter) {
+  private static List<RowEvaluation> selectRows(
+      List<RowEvaluation> evaluations, Predicate<DisputedRow> filter) {
     return Lists.newArrayList(
-        Iterables.filter(assessments, assessment -> filter.test(assessment.getRow())));
+        Iterables.filter(evaluations, evaluation -> filter.test(evaluation.getRow())));
   }
 
   private int getMaxLookupBatchCount() {

@@ -1,16 +1,19 @@
 /**
- * The decision engine of policy {@code guarded}. {@code docs/quality.md} describes its model.
+ * The decision engine of policy {@code guarded}. {@code docs/quality.md} describes its model, and
+ * {@code docs/inference.md} its execution.
  *
- * <p>{@code ClearRepairs} first repairs the rows that need no vote. Then each iteration of {@link
- * dev.fdrepair.repair.decision.DecisionEngine} has these steps:
+ * <p>{@link dev.fdrepair.repair.decision.DecisionEngine} estimates the statistics, and {@code
+ * UnambiguousRepairPhase} repairs the rows that need no vote. Each {@code VotingIteration} then has
+ * these steps:
  *
  * <ol>
- *   <li>{@code DisputeSet} collects the violated columns of the violating groups, and their rows.
- *   <li>{@code SupportAggregator} adds up the witnesses and the history of each disputed value.
- *   <li>{@code RowSearch} prices the repairs that {@code CandidateGenerator} proposes for a row,
- *       and {@code SearchRunner} looks up the groups that they lead into.
+ *   <li>{@code SelectedRows} loads the rows of the violating groups, one batch at a time.
+ *   <li>{@code SupportAggregator} adds up the support and the history of each disputed value, and
+ *       {@code MajoritySamples} samples the large majorities that are in doubt.
+ *   <li>{@code RowSearch} computes the costs of the repairs that {@code CandidateGenerator}
+ *       proposes for a row, and {@code SearchRunner} looks up the groups that they lead into.
  *   <li>{@code VoteAggregator} gives each dispute to the value that is most expensive to give up.
- *   <li>{@code DecisionWriter} applies each losing row's cheapest repair.
+ *   <li>{@code DecisionWriter} turns each losing row's cheapest repair into rewrites.
  * </ol>
  *
  * <p>{@code DetachFallback} removes any violation that the iterations leave. Rows never travel: the

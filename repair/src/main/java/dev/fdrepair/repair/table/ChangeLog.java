@@ -179,6 +179,10 @@ public final class ChangeLog {
     valueWriter.writeValue(value);
     values.addString(valueWriter.asSlice());
     valueBytes += valueWriter.getSize();
+    if (getStagedBytes() > memory.getLimitBytes()) {
+      // The patch can never be staged, so this aborts the pass before it computes the rest.
+      memory.reserveBytes(getStagedBytes());
+    }
     if (cause != null && !cause.equals(lastCause)) {
       causes.add(cause);
       lastCause = cause;
@@ -200,8 +204,7 @@ public final class ChangeLog {
    * as objects.
    */
   boolean reserveStaging() {
-    memory.reserveBytes(
-        STAGED_BYTES_PER_REWRITE * getVersion() + STAGED_VALUE_COPY_COUNT * valueBytes);
+    memory.reserveBytes(getStagedBytes());
     return !causes.hasEncodedElements() && pool.tryReserveBytes(BYTES_PER_REWRITE * getVersion());
   }
 
@@ -214,6 +217,10 @@ public final class ChangeLog {
     BitSet editedRows =
         changes.isEmpty() ? new BitSet() : batch.findRowsWithHistory(RowHistory.Feature.EDIT);
     return Lists.transform(changes, change -> createRewrite(change, batch, firstRow, editedRows));
+  }
+
+  private long getStagedBytes() {
+    return STAGED_BYTES_PER_REWRITE * getVersion() + STAGED_VALUE_COPY_COUNT * valueBytes;
   }
 
   private IntList listFinalChanges(int firstRow, int endRow) {

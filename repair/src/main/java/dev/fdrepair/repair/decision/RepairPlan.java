@@ -14,7 +14,7 @@ import java.util.List;
  * @param exceptionGap the cost of the repairs less that of an exception to the rules
  * @param affectedGroups the groups that the repaired row violates
  */
-record Proposal(
+record RepairPlan(
     List<CellRepair> repairs,
     List<CellRepair> secondBest,
     double gap,

@@ -26,7 +26,7 @@ import org.jspecify.annotations.Nullable;
  * One row's part in an iteration: its leads before the vote, and its repair after it. Not
  * thread-safe.
  */
-final class RowAssessment {
+final class RowEvaluation {
 
   /**
    * A repair that a row makes.
@@ -35,9 +35,9 @@ final class RowAssessment {
    * @param oldValueProbability the probability that the row was right, instead of or beside its
    *     rivals
    */
-  record Choice(DisputedRow row, Proposal proposal, double margin, double oldValueProbability) {
+  record Choice(DisputedRow row, RepairPlan plan, double margin, double oldValueProbability) {
     double getConfidence() {
-      return (1 - oldValueProbability) * proposal.probability();
+      return (1 - oldValueProbability) * plan.probability();
     }
   }
 
@@ -66,11 +66,11 @@ final class RowAssessment {
   private boolean isLeftToVote;
 
   private @Nullable RowSearch suspendedSearch;
-  private @Nullable Proposal proposal;
+  private @Nullable RepairPlan plan;
   private @Nullable Choice choice;
   private @Nullable Choice withheldChoice;
 
-  RowAssessment(
+  RowEvaluation(
       EngineContext context,
       CostFunction costs,
       DisputedRow row,
@@ -141,7 +141,7 @@ final class RowAssessment {
    * Whether the conflict with {@code index} is too close to decide without the rows of its
    * majority.
    */
-  boolean challengesMajority(int index) {
+  boolean requiresMajorityRows(int index) {
     Conflict conflict = conflicts.get(index);
     if (isLeftToVote) {
       return false;
@@ -223,10 +223,10 @@ final class RowAssessment {
   }
 
   /** Returns the groups to read for the first vote, which samples the large ones itself. */
-  List<GroupKey> listChallengedGroups() {
+  List<GroupKey> listGroupsToLoad() {
     List<GroupKey> keys = new ArrayList<>(0);
     for (int index = 0; index < leads.length; index++) {
-      if (!isSampled(conflicts.get(index)) && challengesMajority(index)) {
+      if (!isSampled(conflicts.get(index)) && requiresMajorityRows(index)) {
         keys.add(conflicts.get(index).group().getKey());
       }
     }
@@ -236,24 +236,24 @@ final class RowAssessment {
   /**
    * Returns the row's repair if it is so clear that no vote and no reverse lookup would change it.
    */
-  @Nullable Choice findClearChoice() {
-    if (proposal == null
-        || proposal.gap() < parameters.get(Parameter.CLEAR_REPAIR_GAP)
+  @Nullable Choice findUnambiguousChoice() {
+    if (plan == null
+        || plan.gap() < parameters.get(Parameter.CLEAR_REPAIR_GAP)
         || lacksReverseLookup
-        || !proposal.affectedGroups().isEmpty()
-        || mayBeUnreadMajority(proposal.getCause())
-        || Iterables.any(proposal.repairs(), repair -> repair.isDetach() || repair.isStale())) {
+        || !plan.affectedGroups().isEmpty()
+        || mayBeUnreadMajority(plan.getCause())
+        || Iterables.any(plan.repairs(), repair -> repair.isDetach() || repair.isStale())) {
       return null;
     }
     for (int index = 0; index < leads.length; index++) {
       Conflict conflict = conflicts.get(index);
-      if (challengesMajority(index)
+      if (requiresMajorityRows(index)
           || row.getTimeline().needsVote(conflict.group().getDeterminant(), conflict.column())) {
         return null;
       }
       conflict.getDispute().setVerdict(new Dispute.Verdict(conflict.rival().value(), 0));
     }
-    Choice best = createChoice(proposal);
+    Choice best = createChoice(plan);
     return isWithheld(best) ? null : best;
   }
 
@@ -320,7 +320,7 @@ final class RowAssessment {
 
   private void takeResult(RowSearch search) {
     Arrays.setAll(leads, index -> search.computeLead(conflicts.get(index)));
-    proposal = search.createProposal();
+    plan = search.createPlan();
   }
 
   /** Chooses the repair of the disputes that the row has lost. */
@@ -346,8 +346,8 @@ final class RowAssessment {
     // The rivals that the row has beaten may follow it, which makes the detach unnecessary.
     if (defersDetach
         && Iterables.any(
-            best.proposal().repairs(), repair -> repair.isDetach() || repair.overrulesEdit())
-        && Iterables.any(conflicts, RowAssessment::isWon)) {
+            best.plan().repairs(), repair -> repair.isDetach() || repair.overrulesEdit())
+        && Iterables.any(conflicts, RowEvaluation::isWon)) {
       isDeferred = true;
       return;
     }
@@ -367,9 +367,9 @@ final class RowAssessment {
 
   private boolean isWithheld(Choice best) {
     return Iterables.any(
-            best.proposal().repairs(), repair -> rules.getRule(repair.conflict()).isApproximate())
+            best.plan().repairs(), repair -> rules.getRule(repair.conflict()).isApproximate())
         && (best.getConfidence() < Rule.MIN_APPROXIMATE_CONFIDENCE
-            || Iterables.any(best.proposal().repairs(), CellRepair::isDetach));
+            || Iterables.any(best.plan().repairs(), CellRepair::isDetach));
   }
 
   /**
@@ -386,16 +386,16 @@ final class RowAssessment {
     if (lostConflicts.isEmpty()) {
       return null;
     }
-    Proposal best = proposal;
+    RepairPlan best = plan;
     if (!lostConflicts.equals(conflicts)) {
       var search = new RowSearch(rules, parameters, costs, row, lostConflicts);
       search.searchRepairs(false);
-      best = search.createProposal();
+      best = search.createPlan();
     }
     return best == null ? null : createChoice(best);
   }
 
-  private Choice createChoice(Proposal best) {
+  private Choice createChoice(RepairPlan best) {
     double margin = Double.POSITIVE_INFINITY;
     for (CellRepair repair : best.repairs()) {
       Dispute dispute = repair.conflict().dispute();

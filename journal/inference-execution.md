@@ -1,0 +1,75 @@
+# The execution of the decision engine
+
+## Problem
+
+On 64 two-core machines with 10 million rows each, the nightly pass's inference took 39 s and 174 rounds, about 240 µs of CPU
+time per dirty row against a budget of 20. All selected rows were objects at once, so 30% dirty rows or one challenged group of
+millions of rows aborted the pass.
+
+## Method
+
+An in-process harness, which is not in the repository: 4 or 6 million insurer rows on 2 workers and 4 threads, with the history
+of a load on 1% of the rows, and the nodes' collector settings. Times are process CPU per rewritten row in warm passes, divided
+by async-profiler's stacks. The machine had a load average of 20 to 60 on 32 cores, so a difference under 10% is noise; most
+figures are the mean of three passes in one process, with both variants running at the same time. A digest of all rewrites,
+with their decisions, was compared with the previous commit on seven tables. *Wrong* counts the wrong rewrites of the
+workloads with time.
+
+## Steps
+
+| Change | Its own effect | Rewrites |
+|---|---|---|
+| Batches; small aggregations within a reduction; the lookups of new values in the search's first batch; no closing empty lookup | 116 rounds became 95; no CPU time saved | Identical, also with a budget of 4 MB on 3 workers |
+| Candidates derived from their parent and kept with their costs; rival costs once per row | Search 124 → 90 µs; 65 → 47 KB allocated | Identical |
+| Dominance for each independent error of a row, not only the most upstream one | Search 88 → 80 µs | Scores equal to 0.0001 |
+| Cost caches of primitives, histories in arrays, models built in parallel | Search 80 → 63 µs | Identical |
+| No search and no lookup for one restored cell | All of inference 198 → 181 µs | 587 → 575 wrong of 63,600 |
+| The previous version's groups in the first batch | Not distinguishable from noise; kept because a block then needs one batch instead of two | 575 → 583 wrong |
+| A close majority is read only up to six times the minority | Allocation 5% lower at a limit of 4 rows; CPU time within the noise | Precision 0.931 → 0.938 on tables with time |
+| Five iterations instead of eight, and one batch from the fourth | 133 → 100 rounds at 5% dirty rows | No score changed |
+| A warm-up on a stored table, with feeds and edits | Optimizing compiler during a nightly inference on three local nodes: 3.8 → 1.4 CPU-seconds, in single runs that also differ by the restored cells and their size | |
+
+In all, the harness went from about 240 to 145 µs per row. Of these the search is 55, the rest of the engine 40, the count 25 and
+the collector 18. **The budget of 20 µs and the target of 60 rounds are missed.** The profile is flat, with no method above 3%.
+Reading a row's history and cells from storage alone takes over 20 µs, and the model evaluates both values of every conflict.
+A lookup takes three rounds, because a key's owner has only hashes, and the 12 batches of the first two phases are 36 rounds.
+
+## Large majorities
+
+On a second night with 160 million rows, one iteration read a majority of millions of rows and took 19 s. The probable cause was
+that a row which the pass had just moved into that group counted as accepted there, so the majority might have been its lossy
+copy. Such a row no longer counts. Independently, a lossy or stale majority needs *all* its rows to agree, so one sampled row
+refutes it. The sample is therefore only a filter, and no cost term sees scaled counts. Finding 16 rows of a group of n tests
+16/n of the table, and reading the group costs about 10 tests per row, which gives the square-root threshold.
+
+## Memory
+
+Causes as objects cost about 700 bytes per rewrite. Always encoding them would make each of the four readers of the rewrites
+decode them, so they are objects while they fit and encoded beyond that. Three nodes with 1 GiB each reverted one edit in a
+group of 30 million rows in 4.6 s. About 200 bytes per rewrite still cannot spill: with 128 MiB per node, 500,000 rewrites per
+node abort cleanly.
+
+## What failed
+
+- **Looking up a greedy repair's groups before any cost** gained 2 µs and cost rounds.
+- **Skipping the search for typos** on a first pass gained 2%, and was removed. Without history, most rows with one conflict
+  already evaluate only two or three candidates.
+- **Three or four batches before the first vote,** leaving longer chains to it, saved 9 rounds, but raised the wrong rewrites by
+  8% on one table and by 28% on long chains. Four or five batches in both phases changed them by -1 to +4%, so six stay.
+- **Not reading a majority for a value that may be novel,** until the lookup has shown that, lowered the recall on tables with
+  time from 0.835 to 0.817.
+- **Reading majorities only up to four rows** lowered the precision on Flights from 0.875 to 0.818, so noisy columns keep the
+  limit of 100. At three times the minority, an implied rule changed the repair in 5 of 41 random tables.
+- **Recreating a waiting row after each batch,** to spare the collector, was estimated at 30 µs per batch for its reads, more than
+  it saves, and was not built.
+- **One evaluation per distinct tuple** was not built. The rows of a group are scattered over the nodes and differ in their other
+  columns, on which the costs depend. Sampling the voters bounds the same work.
+
+## Wrong guesses
+
+- Rows with one conflict were expected to dominate the search. The 2% of the rows with four or more searches took 31% of it.
+- Reading a close majority was expected to help always. Reading fewer raised the precision.
+- The compiler was overlooked at first. It was a quarter of a node's CPU time in the nightly pass, because the warm-up and the
+  first pass never take a branch that concerns write history.
+- On the first 4 million rows of a table of 4 billion, where keys are nearly unique, a first pass is no cheaper than before: 670
+  to 860 µs per row against 610. A block of wrong cells has no group to be recovered from there, so its search runs to its limits.
