@@ -27,6 +27,35 @@ Equal shares need no communication, but an owner's few groups are lumpy: it reje
 far below its cap overall. That cost 7% even on 100,000 clustered groups. One reduction of eight
 numbers per worker removes the loss, so the second variant is the one in use.
 
+## Resolving a conflict where its rows are
+
+The strategies above were removed, because they saved no time. The decision engine then got two aggregations of its own
+per iteration, the support and the votes of each dispute, which went to the dispute's hash owner.
+
+Now the group's resolver, which knows the addresses of the selected rows, names the worker that has at least half of
+them. That needs no round and no list of loads: such a worker aggregates at most about twice its own rows, and searching
+one of those costs far more. Any other dispute stays with its hash owner. `c3dda8f` is the last commit with hash owners only.
+
+3.2 million insurer rows on 16 in-process workers, 1% changed by a load; per worker, last three of five passes:
+
+| Rows | Resolver | Aggregation, KB | Busiest, KB | Inference, KB | Inference, CPU ms |
+|---|---|--:|--:|--:|---|
+| Scattered | Hash owner | 229 | 241 | 3,061 | 408, 413, 404 |
+| Scattered | Majority worker | 189 | 222 | 3,022 | 406, 407, 410 |
+| By `customer_id` | Hash owner | 81 | 90 | 2,639 | 447, 440, 433 |
+| By `customer_id` | Majority worker | 18 | 24 | 2,576 | 456, 456, 435 |
+
+The majority worker is the default because it ships less and takes the same rounds. It gains no measurable time, as
+before: extrapolated to 100,000 dirty rows it saves 2 to 3 MB per node, or under 0.1 s. There is no switch, because nobody gains by one.
+
+- We expected more on scattered rows, where most conflicts have one minority row. But those are repaired before any vote,
+  and the remaining ones mostly have their whole group selected.
+- The table has no client edits. With a disputed edit, any worker may contribute an overruled one without knowing the
+  majority worker, so the support then uses hash owners. Forwarding those edits would cost a round.
+- Moving a group's counts, so that lookups become local, was not built. A requester cannot know that it holds a whole
+  group without asking the owner, and the lookups' bytes differ little with the placement (677 and 550 KB), because most
+  are of groups such as zips that every worker has.
+
 ## Split groups
 
 The criterion is the number of distinct tuples, not of rows. Rows would split the hot zip, which local

@@ -44,8 +44,10 @@ public interface GroupCounter {
    * groups may be uniform, absent or held by other workers only.
    *
    * <p>A grouping is <em>indexed</em> if it is a determinant's, or that one {@link
-   * Grouping#withValueColumns with fewer value columns}. Its keys cost a few messages each. Any
-   * other grouping costs a column index probe or a scan in every batch, and its keys are broadcast.
+   * Grouping#withValueColumns with fewer value columns}. Its keys cost a few messages each. So do,
+   * except in an incremental pass, those of a {@linkplain Grouping#createReverse reverse} or
+   * {@linkplain Grouping#createSizeOnly size-only} grouping with selective columns. Any other
+   * grouping costs a column index probe or a scan in every batch, and its keys are broadcast.
    */
   default List<GroupSummary> lookUpGroups(List<GroupKey> keys) {
     return lookUpGroupsIfAny(keys).orElse(List.of());

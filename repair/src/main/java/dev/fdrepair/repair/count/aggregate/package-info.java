@@ -4,8 +4,8 @@
  * <h2>States of a group</h2>
  *
  * <ul>
- *   <li><em>Not loaded.</em> The group is uniform, and no rewrite has touched it. No worker has its
- *       values in memory.
+ *   <li><em>Not loaded.</em> The group is uniform, and no rewrite or lookup has touched it. No
+ *       worker has its values in memory.
  *   <li><em>Loaded.</em> The owner of its key, as its <em>resolver</em>, keeps the key and the
  *       variants: each distinct tuple with a tally and the addresses of its rows. A rewrite reaches
  *       it as a change to two variants.
@@ -18,7 +18,11 @@
  * <h2>Calls</h2>
  *
  * <p>A call runs rounds until no message needs a follow-up. {@code MessageType} specifies the
- * messages. A worker has one {@code GroupingCounter} for each grouping, which passes them to its
- * parts.
+ * messages. A worker has one {@code GroupingCounter} for each determinant and size index, which
+ * passes them to its parts. {@code AdHocCounters} serves any other grouping, by a {@code
+ * ProjectedCounter}, a {@code RoutedCounter} or a broadcast.
+ *
+ * <p>A sender whose channel is full continues in the next round. A search examines a group once no
+ * worker has further rewrites and the group has its snapshot rows.
  */
 package dev.fdrepair.repair.count.aggregate;
