@@ -59,7 +59,15 @@ public final class IndexScheduler {
 
     volatile RetainedIndexStatus status = RetainedIndexStatus.getDefaultInstance();
     long dueNanos;
+
+    /** The time before which no job follows a failed one, whatever the table's operations. */
+    long retryNanos;
+
     Duration retryDelay = QUIET_TIME;
+
+    TableState(long nowNanos) {
+      retryNanos = nowNanos;
+    }
 
     void setState(State state) {
       status = status.toBuilder().setState(state).build();
@@ -99,7 +107,8 @@ public final class IndexScheduler {
           .retainAll(tables.stream().map(table -> table.getTable().getTableId()).toList());
       for (TableRecord table : tables) {
         TableState state =
-            statesByTable.computeIfAbsent(table.getTable().getTableId(), _ -> new TableState());
+            statesByTable.computeIfAbsent(
+                table.getTable().getTableId(), _ -> new TableState(getNanoTime()));
         if (advanceState(table, state)) {
           updateIndex(leadership, table, state);
           break;
@@ -110,7 +119,8 @@ public final class IndexScheduler {
   }
 
   private RetainedIndexStatus getStatus(TableDescriptor table) {
-    TableState state = statesByTable.getOrDefault(table.getTableId(), new TableState());
+    TableState state =
+        statesByTable.getOrDefault(table.getTableId(), new TableState(getNanoTime()));
     boolean isOutdated = !state.table.equals(table);
     RetainedIndexStatus status = state.status;
     return isOutdated ? status.toBuilder().setState(State.PENDING).build() : status;
@@ -121,9 +131,9 @@ public final class IndexScheduler {
     if (table.getLockOperationId() != 0 || !table.getTable().equals(state.table)) {
       state.setState(State.PENDING);
       state.table = table.getTable();
-      state.dueNanos = getNanoTime() + state.retryDelay.toNanos();
+      state.dueNanos = getNanoTime() + QUIET_TIME.toNanos();
     }
-    return getNanoTime() - state.dueNanos >= 0;
+    return getNanoTime() - state.dueNanos >= 0 && getNanoTime() - state.retryNanos >= 0;
   }
 
   private void updateIndex(Leadership leadership, TableRecord table, TableState state) {
@@ -147,7 +157,7 @@ public final class IndexScheduler {
           table.getTable().getName(),
           failure.getCode());
       state.retryDelay = Comparators.min(state.retryDelay.multipliedBy(2), MAX_RETRY_DELAY);
-      state.dueNanos = getNanoTime() + state.retryDelay.toNanos();
+      state.retryNanos = getNanoTime() + state.retryDelay.toNanos();
     }
   }
 

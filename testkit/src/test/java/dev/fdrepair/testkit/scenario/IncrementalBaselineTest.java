@@ -17,6 +17,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterEach;
@@ -131,6 +132,35 @@ class IncrementalBaselineTest {
     assertThat(runDryRun(OPTIONS.toBuilder()).getStatistics().getPlan()).isEqualTo("indexed");
     awaitIndex();
     assertThat(fixture.passes.getRetainedIndexStatus(TABLE).getBuildCount()).isEqualTo(2);
+  }
+
+  @Test
+  void failedBuildsDoNotLengthenThePauseThatALaterOneNeeds() {
+    fixture = new ClusterFixture(1, 3);
+    fixture.loadDirtyTable(GROUP_COUNT);
+    for (int failureCount = 0; failureCount < 4; failureCount++) {
+      var hasStarted = new AtomicBoolean();
+      fixture.runOnNextRequest(
+          "job.start",
+          () -> {
+            hasStarted.set(true);
+            fixture.cluster.getProcess(2).kill();
+          });
+      while (!hasStarted.get()) {
+        fixture.simulation.runFor(Duration.ofMillis(100));
+      }
+      fixture.cluster.startNode(2);
+      fixture.cluster.awaitReady();
+    }
+    for (int second = 0; second < 90; second++) {
+      fixture.loadDirtyTable(GROUP_COUNT);
+      fixture.simulation.runFor(Duration.ofSeconds(1));
+    }
+    assertThat(fixture.passes.getRetainedIndexStatus(TABLE).getBuildCount()).isZero();
+
+    fixture.simulation.runFor(Duration.ofSeconds(5));
+
+    assertThat(fixture.passes.getRetainedIndexStatus(TABLE).getBuildCount()).isOne();
   }
 
   private void awaitIndex() {
