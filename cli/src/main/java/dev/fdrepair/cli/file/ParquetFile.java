@@ -27,6 +27,7 @@ import org.apache.parquet.conf.PlainParquetConfiguration;
 import org.apache.parquet.example.DummyRecordConverter;
 import org.apache.parquet.hadoop.ParquetFileReader;
 import org.apache.parquet.hadoop.metadata.BlockMetaData;
+import org.apache.parquet.hadoop.metadata.ColumnChunkMetaData;
 import org.apache.parquet.hadoop.metadata.FileMetaData;
 import org.apache.parquet.hadoop.metadata.ParquetMetadata;
 import org.apache.parquet.io.LocalInputFile;
@@ -40,6 +41,11 @@ import org.jspecify.annotations.Nullable;
 final class ParquetFile implements TableFile {
   /** A column's dictionary and one page, both uncompressed. */
   private static final long COLUMN_BUFFER_BYTES = 2 << 20;
+
+  private static final long VALUES_PER_PAGE_CHECK = 100;
+
+  /** A page is copied for its checksum, by the decompressor and for the column's reader. */
+  private static final long PAGE_COPY_COUNT = 3;
 
   private final Path path;
   private final ParquetMetadata footer;
@@ -177,7 +183,16 @@ final class ParquetFile implements TableFile {
     }
     BlockMetaData group = footer.getBlocks().get(split);
     return group.getCompressedSize()
-        + Math.min(group.getTotalByteSize(), COLUMN_BUFFER_BYTES * schema.getFieldCount());
+        + group.getColumns().stream().mapToLong(ParquetFile::estimatePageBytes).sum();
+  }
+
+  /** The footer has no page sizes, but writers check a page's size only every so many values. */
+  private static long estimatePageBytes(ColumnChunkMetaData chunk) {
+    long byteCount = chunk.getTotalUncompressedSize();
+    long valueCount = chunk.getValueCount() - Math.max(0, chunk.getStatistics().getNumNulls());
+    long longPageBytes =
+        byteCount * VALUES_PER_PAGE_CHECK / Math.max(VALUES_PER_PAGE_CHECK, valueCount);
+    return Math.max(Math.min(byteCount, COLUMN_BUFFER_BYTES), PAGE_COPY_COUNT * longPageBytes);
   }
 
   @Override

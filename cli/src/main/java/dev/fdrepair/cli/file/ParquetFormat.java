@@ -1,6 +1,7 @@
 package dev.fdrepair.cli.file;
 
 import blue.strategic.parquet.ParquetReader;
+import dev.fdrepair.client.table.wire.RowLimits;
 import dev.fdrepair.core.FdRepairException;
 import dev.fdrepair.core.Value;
 import java.io.IOException;
@@ -54,7 +55,7 @@ final class ParquetFormat implements FileFormat {
         file,
         createStringTypes(columnNames),
         Math.min(ROW_GROUP_BYTES, maxBufferBytes / 4),
-        maxBufferBytes / HEAP_BYTES_PER_DICTIONARY_BYTE / columnNames.size());
+        maxBufferBytes);
   }
 
   static RowWriter createTypedWriter(Path file, List<Type> columnTypes, long rowGroupBytes) {
@@ -62,7 +63,8 @@ final class ParquetFormat implements FileFormat {
   }
 
   private static RowWriter createWriter(
-      Path file, List<Type> columnTypes, long rowGroupBytes, long maxDictionaryBytes) {
+      Path file, List<Type> columnTypes, long rowGroupBytes, long maxBufferBytes) {
+    long maxDictionaryBytes = maxBufferBytes / HEAP_BYTES_PER_DICTIONARY_BYTE / columnTypes.size();
     try {
       return new ParquetRowWriter(
           new WriterBuilder(file, new MessageType(SCHEMA_NAME, columnTypes))
@@ -72,7 +74,8 @@ final class ParquetFormat implements FileFormat {
                   Math.clamp(maxDictionaryBytes, 1, ParquetProperties.DEFAULT_DICTIONARY_PAGE_SIZE))
               // By default, 100 to 10,000 rows of any size are buffered between two checks.
               .withMinRowCountForPageSizeCheck(1)
-              .withMaxRowCountForPageSizeCheck(100)
+              .withMaxRowCountForPageSizeCheck(
+                  Math.clamp(maxBufferBytes / RowLimits.MAX_ROW_BYTES, 1, 100))
               .build());
     } catch (IOException failure) {
       throw FileErrors.createAccessError(file, failure);

@@ -65,7 +65,7 @@ class HeapLimitProcessTest {
     try (LocalCluster cluster = LocalCluster.create(clusterPath, 3, OptionalInt.empty())) {
       cluster.start(NodeOptions.TEMPORARY.withHeapBytes(HEAP_BYTES));
       try (var client = FdRepairClient.connect(clusterPath, Role.ADMIN)) {
-        runRequest(cluster, new Request("load", 1, () -> createTable(client, data)));
+        runRequests(cluster, List.of(new Request("load", 1, () -> createTable(client, data))));
         assertThat(client.getAdminClient().getRules(LimitRequests.TABLE).getText())
             .as("the rules after %s", outcomes)
             .isEqualTo(data.rules());
@@ -74,8 +74,10 @@ class HeapLimitProcessTest {
         List<Request> otherRequests = new ArrayList<>(requests.listOtherRequests());
         Collections.shuffle(otherRequests, random);
         for (Request request : Iterables.concat(requests.listPassRequests(), otherRequests)) {
-          runRequest(cluster, request);
+          runRequests(cluster, List.of(request));
         }
+        // The pools share the heap, so their consumers must also fit together.
+        runRequests(cluster, otherRequests);
 
         Table table = client.openTable(LimitRequests.TABLE);
         table.put(Key.of("last"), Map.of("c1", "served"));
@@ -102,21 +104,25 @@ class HeapLimitProcessTest {
     client.getLoader().loadRows(LoadRequest.of(name, List.of("id"), List.of()), data, _ -> {});
   }
 
-  private void runRequest(LocalCluster cluster, Request request) throws IOException {
+  private void runRequests(LocalCluster cluster, List<Request> requests) throws IOException {
+    String name = requests.size() == 1 ? requests.getFirst().name() : "all requests at once";
     long startNanos = System.nanoTime();
     List<CompletableFuture<String>> clients =
-        Stream.generate(() ->
+        requests.stream()
+            .flatMap(request ->
+                Collections.nCopies(requests.size() == 1 ? request.clientCount() : 1, request)
+                    .stream())
+            .map(request ->
                 CompletableFuture.supplyAsync(
                     () -> describeOutcome(request), Thread::startVirtualThread))
-            .limit(request.clientCount())
             .toList();
     CompletableFuture<?> all = CompletableFuture.allOf(clients.toArray(CompletableFuture[]::new));
-    outcomes.add(request.name());
+    outcomes.add(name);
     while (!all.isDone()) {
       all.copy().completeOnTimeout(null, 1, TimeUnit.SECONDS).join();
       checkNodes(cluster);
       assertThat(Duration.ofNanos(System.nanoTime() - startNanos))
-          .as(request.name())
+          .as(name)
           .isLessThan(REQUEST_TIMEOUT);
     }
     outcomes.add(

@@ -237,8 +237,9 @@ final class LimitRequests {
   }
 
   private void copyThroughFilesOnNodes() {
-    runCommand("export t --on-nodes --format parquet --output DIR/parts");
-    runCommand("load copy DIR/parts --key id --on-nodes");
+    String path = "DIR/parts" + random.nextInt(Integer.MAX_VALUE);
+    runCommand("export t --on-nodes --format parquet --output " + path);
+    runCommand("load copy " + path + " --key id --on-nodes");
     runCommand("drop copy --yes");
   }
 
