@@ -34,7 +34,9 @@ share one arena, which is closed when the job ends.
 An idle node had 12 file mappings, and 12 after 150 s. `docs/retention.md` has the soak.
 
 Small merge results and in-memory indexes are native memory that a collection still frees. They are no mappings, and the
-JVM's limit on direct memory bounds them. An arena for each would interrupt every thread once per lookup.
+JVM's limit on direct memory bounds them. An arena for each would interrupt every thread once per lookup. They are the
+probable reason why resident memory was not flat in either of two soaks: from minute 9 to 30 it rose by 92 and by 160 MB, and
+in the second the JVM's "Other" native memory grew by 21 MB in about 9 minutes. No run was long enough to reach the limit.
 
 One of 180 simulator seeds found the one reader that was missed: a load keeps its store, and read it after the replica had
 restarted and the files were gone. A closed store now refuses reads with `UNAVAILABLE`, and the load is repeated.
