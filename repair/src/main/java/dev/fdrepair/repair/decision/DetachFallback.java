@@ -59,21 +59,27 @@ record DetachFallback(
    */
   void detachMinorities(DisputeSet disputes, int iteration) {
     for (DisputedRow row : disputes.getRows()) {
-      for (Dispute dispute : row.getDisputes()) {
+      // A row reads its cells lazily, so all of them are compared before the first one is cleared.
+      List<Dispute> lostDisputes =
+          row.getDisputes().stream().filter(dispute -> hasLost(row, dispute)).toList();
+      for (Dispute dispute : lostDisputes) {
         int column = dispute.getColumn();
         Dispute.Verdict verdict = dispute.getVerdict();
-        Value winner =
-            verdict != null ? verdict.value() : dispute.getGroup().getPluralityValue(column);
-        if (!dispute.getRule().isApproximate() && !Objects.equals(winner, row.getValue(column))) {
-          boolean takesNull = verdict != null && winner == null && row.isRewritable(column);
-          clearCell(
-              row.getIndex(),
-              takesNull ? column : cut.chooseInput(dispute.getGroup().getDeterminant()),
-              dispute,
-              iteration);
-        }
+        boolean takesNull = verdict != null && verdict.value() == null && row.isRewritable(column);
+        clearCell(
+            row.getIndex(),
+            takesNull ? column : cut.chooseInput(dispute.getGroup().getDeterminant()),
+            dispute,
+            iteration);
       }
     }
+  }
+
+  private static boolean hasLost(DisputedRow row, Dispute dispute) {
+    int column = dispute.getColumn();
+    Dispute.Verdict verdict = dispute.getVerdict();
+    Value winner = verdict != null ? verdict.value() : dispute.getGroup().getPluralityValue(column);
+    return !dispute.getRule().isApproximate() && !Objects.equals(winner, row.getValue(column));
   }
 
   private void clearCell(int row, int column, Dispute dispute, int iteration) {
