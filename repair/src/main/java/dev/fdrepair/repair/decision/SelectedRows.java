@@ -93,6 +93,7 @@ final class SelectedRows implements AutoCloseable {
 
   @Override
   public void close() {
+    loadedDisputes = null;
     memory.close();
   }
 

@@ -68,6 +68,7 @@ record UnambiguousRepairPhase(
           }
         }
       }
+      memory.resizeTo(0);
       pending.applyRewrites();
       return result;
     }

@@ -175,6 +175,7 @@ final class VotingIteration implements AutoCloseable {
         }
         chooseRepairs(evaluated.evaluations, pending, result);
       }
+      rows.close();
       pending.applyRewrites();
     }
     endPhase("vote");

@@ -23,6 +23,9 @@ public final class SlabPool {
 
   private static final int MIN_SLABS_PER_BUDGET = 64;
 
+  /** Arrays that can spill leave this share of the jobs' limit to the structures that cannot. */
+  private static final int HEADROOM_DIVISOR = 4;
+
   private final long budgetBytes;
   private final MemoryAccount memory;
   private final ScratchSpace scratchSpace;
@@ -59,6 +62,8 @@ public final class SlabPool {
   /** Reserves heap for an array that the caller can do without or can spill. */
   public synchronized boolean tryReserveBytes(long byteCount) {
     return byteCount - overdraftBytes <= budgetBytes - memory.getReservedBytes()
+        && (overdraftBytes > 0
+            || memory.getAvailableBytes() - byteCount >= memory.getLimitBytes() / HEADROOM_DIVISOR)
         && memory.tryReserveBytes(byteCount);
   }
 
