@@ -34,8 +34,7 @@ public final class TimelineCommand implements Callable<Integer> {
   @Option(
       names = "--workload",
       paramLabel = "NAME",
-      description =
-          "billing (the default), or purchasing or rental, which are held out from tuning.")
+      description = "billing (the default), purchasing, or rental, which is held out from tuning.")
   String workloadName = "billing";
 
   @Option(names = "--rows", paramLabel = "N", description = "Default: ${DEFAULT-VALUE}.")
