@@ -26,6 +26,8 @@ sooner and wrote it to a file, so scans failed on a full disk. Only loads count 
 
 ## Not done
 
+- With 2,000 rules, the candidates of one `RowSearch` are not reserved. They held about 60 MiB and ended a node of
+  128 MiB during `check` (`-Dheap.shapes=MOST_RULES -Dfuzz.seed=3`).
 - Several passes on these tables abort through `HeapMonitor`, not through a reservation.
 - A request is parsed before its objects are charged, and followers do not charge the filter of a conditional write.
 - The symbol tables and slices of open segments, about 3 KB per column, are outside the budget.

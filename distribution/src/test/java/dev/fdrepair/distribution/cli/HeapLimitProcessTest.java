@@ -33,6 +33,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /**
@@ -89,6 +90,24 @@ class HeapLimitProcessTest {
       }
     } finally {
       System.out.println(shape + ":\n" + String.join("\n", outcomes));
+    }
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"LONG_VALUE_WINS_A_LARGE_GROUP", "LARGEST_REFERENCE"})
+  void passWhoseRewritesOutgrowTheHeapEndsNoNode(Shape shape) throws IOException {
+    LimitTable data = LimitTable.createTable(shape, SEED);
+    Path clusterPath = directory.resolve("cluster");
+    try (LocalCluster cluster = LocalCluster.create(clusterPath, 3, OptionalInt.empty())) {
+      cluster.start(NodeOptions.TEMPORARY.withHeapBytes(HEAP_BYTES));
+      try (var client = FdRepairClient.connect(clusterPath, Role.ADMIN)) {
+        createTable(client, data);
+        var requests = new LimitRequests(directory, client, data, new Random(SEED));
+
+        runRequests(cluster, List.of(requests.listPassRequests().getFirst()));
+
+        assertThat(outcomes.getLast()).containsAnyOf(DONE, "memory budget", "timeout");
+      }
     }
   }
 
