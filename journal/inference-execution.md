@@ -49,6 +49,12 @@ decode them, so they are objects while they fit and encoded beyond that. Three n
 group of 30 million rows in 4.6 s. About 200 bytes per rewrite still cannot spill: with 128 MiB per node, 500,000 rewrites per
 node abort cleanly.
 
+**30% dirty rows are not yet shown to finish on nodes.** In one process, 2 million rows finish within the budget of a 720 MiB
+heap. Three nodes with that many rows and 768 MiB each aborted twice. First the arrays that can spill had filled the budget, so
+they now leave a quarter of it. Then the live heap reached 80%, because it exceeds the reservations: by 90 MB at 400,000 rows and
+by 170 MB at 1 million. About 25 MB of the 90 were decoded causes, whose estimate has since been corrected. The rest is not
+diagnosed, and the run was not repeated.
+
 ## What failed
 
 - **Looking up a greedy repair's groups before any cost** gained 2 µs and cost rounds.

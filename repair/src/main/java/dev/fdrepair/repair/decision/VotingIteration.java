@@ -325,12 +325,13 @@ final class VotingIteration implements AutoCloseable {
     for (Dispute dispute : row.getDisputes()) {
       Group group = dispute.getGroup();
       int column = dispute.getColumn();
-      if (group.getRowCount() <= VOTER_SAMPLE_SIZE
+      long rowCount = group.countRows(column, row.getValue(column));
+      if (rowCount <= VOTER_SAMPLE_SIZE
           || dispute.getRule().referenceTable() != null
           || group.getSummary().isDissenting(column, row.getValue(column))
           || Long.compareUnsigned(
                   row.hashPrimaryKey() - Long.MIN_VALUE,
-                  Long.divideUnsigned(-1L, group.getRowCount()) * VOTER_SAMPLE_SIZE)
+                  Long.divideUnsigned(-1L, rowCount) * VOTER_SAMPLE_SIZE)
               < 0) {
         return true;
       }

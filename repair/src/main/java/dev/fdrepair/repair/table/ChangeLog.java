@@ -265,8 +265,10 @@ public final class ChangeLog {
         overrulesEdit);
   }
 
+  /** An equal decision that was decoded separately takes its own heap. */
+  @SuppressWarnings("ReferenceEquality")
   private long estimateHeapBytes(RewriteCause cause) {
-    boolean sharesDecision = lastCause != null && lastCause.decision().equals(cause.decision());
+    boolean sharesDecision = lastCause != null && lastCause.decision() == cause.decision();
     return RewriteCodec.estimateHeapBytes(cause)
         + (sharesDecision ? 0 : RewriteCodec.estimateHeapBytes(cause.decision()));
   }

@@ -78,10 +78,11 @@ public final class RewriteCodec {
         reader.readInt(),
         RewriteReason.valueOf(reader.readNonNullValue().toString()),
         new Explanation(
-            reader.readNonNullValue().toString(),
-            reader.readList(reader::readInt),
+            reader.readNonNullValue().toString().intern(),
+            List.copyOf(reader.readList(reader::readInt)),
             reader.readVarint(),
-            reader.readList(() -> new ValueCount(reader.readValue(), reader.readVarint()))),
+            List.copyOf(
+                reader.readList(() -> new ValueCount(reader.readValue(), reader.readVarint())))),
         readDecision(reader),
         reader.readVarint());
   }
@@ -103,7 +104,7 @@ public final class RewriteCodec {
     return new Decision(
         reader.readFixedLong(),
         reader.readInt(),
-        reader.readList(reader::readNonNullValue),
+        List.copyOf(reader.readList(reader::readNonNullValue)),
         readCells(reader),
         readCells(reader),
         Float.intBitsToFloat(reader.readFixedInt()),
@@ -123,6 +124,7 @@ public final class RewriteCodec {
   }
 
   private static List<Decision.ColumnValue> readCells(MessageReader reader) {
-    return reader.readList(() -> new Decision.ColumnValue(reader.readInt(), reader.readValue()));
+    return List.copyOf(
+        reader.readList(() -> new Decision.ColumnValue(reader.readInt(), reader.readValue())));
   }
 }
