@@ -46,3 +46,9 @@ scans, which call nodes directly.
 
 A route has at most one relay. If no candidate connects two workers for 45 s, the
 attempt fails and the pass starts another.
+
+## Finding the broken links of all hops at once
+
+A job found each broken link by a timeout when it first used it: first those of the reduction tree, then those of each bundle hop.
+`BrokenLinkTest`'s bound of 20 s had held for its seed by chance: seeds 1 to 4 took 17.3, 20.2, 21.0 and 17.6 s at `bac4071`. A worker now
+connects to the receivers of all hops when it starts, and they take 12.0 to 13.2 s.

@@ -92,3 +92,16 @@ runs on a busy machine, in ns per entry:
 | Polynomial over symbols | 22.8 | 56.8 | 25.1 |
 
 It was slower, probably because each entry's loop ends in a mispredicted branch, and it was not committed.
+
+## The young generation under the batched engine
+
+Sixteen of 64 machines per setting, in one nightly pass at `12243d2`. The figures are ranges over the nodes, for the inference.
+
+| Young generation | Collector CPU, s | Sum of pauses, s | Longest pause, ms |
+|---|---|---|---|
+| **32 MB** | 3.2-5.8 | 1.9-3.3 | 33-67 |
+| 128 MB | 3.7-5.6 | 1.5-2.6 | 86-222 |
+| 256 MB, `MaxTenuringThreshold=1` | 5.2-7.0 | 2.1-2.7 | 173-281 |
+| 512 MB | 2.6-4.8 | 1.2-1.8 | 207-334 |
+
+A batch's objects outlive any of these, so the largest saves under a second of pauses. The mixed cluster's write p99 was 88 ms, against 43 and 52 ms in two passes with the default.

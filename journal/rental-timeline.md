@@ -14,3 +14,12 @@ the commit that added it. Until the final figures, it ran only with its report d
 
 To score an earlier engine, copy the packages `dev.fdrepair.workload.timeline` and `dev.fdrepair.bench.timeline`
 into its checkout. They compile unchanged in `bac4071`.
+
+## The result
+
+It was scored once, at `6ea8000`; [docs/quality.md](../docs/quality.md#a-held-out-table) has each seed. Over the three seeds the
+engine makes 1,025 wrong rewrites against 1,068 with `bac4071`: 4% fewer, where the goal was a third, and two of the three
+seeds are worse. Recall is 0.829 against 0.834. Rewrites above a confidence of 0.99 are right 99.3% of the time, and were 99.1%.
+
+Wrong guess: the timelines that were written for tuning invariant 7 had shown 42 to 53% fewer wrong rewrites, and we expected
+that to carry over. Nobody has looked at the wrong rewrites on `rental`, so the cause is unknown and the table is still held out.

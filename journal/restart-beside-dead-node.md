@@ -192,3 +192,7 @@ are more reliable than the times. Each row has three runs that alternated with t
 
 With 0.8 GB per node the first version took 4.7 s. Without the start-up cache, the first two versions took 11.1 and
 9.6 s, in one run each. `fdrepair node` does not create that cache, so a machine needs one other command first.
+
+On 64 separate machines with 10 million rows each and 3,200 writes/s, at `372257a`, one machine was destroyed and its neighbor lost
+power 10 s later. That node started with an empty page cache and the start-up cache. All shards took writes 5.9 s after its start,
+none of 320,059 writes failed, and P1 to P5 held. It is one run.

@@ -104,3 +104,11 @@ Each was reproduced by a test before its fix.
 | A worker ended, and its node died before repeating a lost message. Nothing polled it, so the pass waited for its timeout | Every 10 s, a worker pings the senders that it awaits. Polling ended workers would restart passes that need nothing from them |
 | A repeated chunk was reserved again in the job's memory account | Duplicates are discarded first |
 | A worker with more keys, but no moved rows, aborted the pass when it ran out of memory | It also causes an attempt with equal shares |
+
+## On 64 machines
+
+Alternating full passes over a repaired table at `372257a`, on warm nodes: 22.3 and 20.6 s balanced, 22.5 and 27.0 s with equal shares.
+
+Wrong guess: first passes directly after the load had screens of 31 and 42 s, against 18 s with equal shares later, so balancing
+seemed to do harm. That comparison was never made under equal conditions. The probe ranged from 25 to 159 after the load, and four
+nodes left that pass. Their code was then uncompiled in the nightly pass, in which they used two to three times the others' compiler time.
