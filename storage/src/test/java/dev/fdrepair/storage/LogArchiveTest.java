@@ -120,8 +120,15 @@ class LogArchiveTest {
     String flagsName = listFiles(FileKind.SUPERSEDED).getFirst();
     byte[] content = fixture.disk.contents.get(flagsName);
     for (int offset = 0; offset < content.length; offset++) {
-      fixture.unmapUnusedFiles();
+      assertThat(fixture.readLog(passId)).isEqualTo(expectedLogs.get(passId));
       content[offset] ^= 1;
+      // A mapped file's header and footer are not read again, so damage there changes no result.
+      try {
+        assertThat(fixture.readLog(passId)).isEqualTo(expectedLogs.get(passId));
+      } catch (CorruptFileException corruption) {
+        assertThat(corruption).hasMessageContaining(flagsName);
+      }
+      fixture.unmapUnusedFiles();
       assertThatThrownBy(() -> fixture.readLog(passId))
           .isInstanceOf(CorruptFileException.class)
           .hasMessageContaining(flagsName);
