@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -53,8 +54,20 @@ record LayerStack(SegmentList base, List<LazyMerge> merges, List<RepairMarker> r
 
   /** Returns an equivalent stack for readers, whose base is the highest merge that is available. */
   LayerStack skipMergedLayers() {
+    return skipLayers(LazyMerge::findResult);
+  }
+
+  /**
+   * Like {@link #skipMergedLayers}, but ignores the weakly referenced merges. Estimates use it, so
+   * that no decision depends on the timing of the garbage collector.
+   */
+  LayerStack skipRetainedMerges() {
+    return skipLayers(LazyMerge::findRetainedResult);
+  }
+
+  private LayerStack skipLayers(Function<LazyMerge, @Nullable SegmentList> resultLookup) {
     for (int count = merges.size(); count > 0; count--) {
-      SegmentList merged = merges.get(count - 1).findResult();
+      SegmentList merged = resultLookup.apply(merges.get(count - 1));
       if (merged != null) {
         return new LayerStack(merged, List.copyOf(merges.subList(count, merges.size())), repairs);
       }

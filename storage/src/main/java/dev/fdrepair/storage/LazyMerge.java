@@ -58,6 +58,11 @@ final class LazyMerge {
         : null;
   }
 
+  /** Like {@link #findResult}, but null after {@link #releaseResult}. */
+  @Nullable SegmentList findRetainedResult() {
+    return isReleased ? null : findResult();
+  }
+
   /**
    * Returns the result of the last of the consecutive {@code merges}, given the merge of the layers
    * below them. It waits for threads that are computing any. The new results are verified together

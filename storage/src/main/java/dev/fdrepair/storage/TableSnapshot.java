@@ -227,7 +227,7 @@ public final class TableSnapshot {
   }
 
   private long estimateRows(ToLongFunction<TableSegment> rowCounter) {
-    LayerStack remainder = layers.skipMergedLayers();
+    LayerStack remainder = layers.skipRetainedMerges();
     return remainder.base().segments().stream().mapToLong(rowCounter).sum()
         + remainder.overlays().stream().mapToLong(Overlay::estimateKeyCount).sum();
   }

@@ -290,6 +290,21 @@ class TableStoreTest {
   }
 
   @Test
+  void estimateIgnoresAMergeThatTheGarbageCollectorMayFree() {
+    var table = new StoreFixture();
+    table.loadRows(IntStream.range(0, 40).mapToObj(id -> createRow("k" + id, "z", "old")).toList());
+    table.loadRows(IntStream.range(0, 40).mapToObj(id -> createRow("k" + id, "z", "new")).toList());
+    TableSnapshot snapshot = table.store.openLive();
+    assertThat(snapshot.getRowCount()).isEqualTo(40);
+    assertThat(snapshot.estimateRowCount()).isEqualTo(40);
+
+    table.putCell("k0", CITY, "x");
+    table.scheduler.runTasks();
+
+    assertThat(snapshot.estimateRowCount()).isEqualTo(80);
+  }
+
+  @Test
   void lookupReadsThroughALargeLoadAndAPatchWithoutMergingThem() {
     var table = new StoreFixture();
     table.loadRows(
