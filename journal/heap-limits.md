@@ -24,10 +24,27 @@ was reserved correctly; only a heap dump showed who retained it.
 Counting the copies of long cells in `SegmentBuilder` itself was wrong. Merges of memtables then filled a segment
 sooner and wrote it to a file, so scans failed on a full disk. Only loads count them.
 
+## The candidates of a search
+
+With 2,000 rules, the candidates of one `RowSearch` held about 60 MiB and ended a node of 128 MiB during `check`
+(`-Dheap.shapes=MOST_RULES -Dfuzz.seed=3`). The fault depends on timing: a repeated run of the same code ended no node.
+
+Each candidate now reports an estimate of its bytes to `SearchMemory`. A running search reserves in steps of 64 KiB,
+and a suspended one reserves what it retains above 2 KiB, so small searches never lock the shared account. A large
+search thus also notices that its job was aborted. Dropping retained candidates under memory pressure was rejected,
+because nothing proves that a recomputed candidate has the same costs, and no result may depend on the load.
+
+| One worker, in one process | Before | After |
+|---|---|---|
+| Reserved at the peak of the live heap (50 MiB), 667 rows under 2,000 rules | 21 MiB | 44 MiB |
+| Peak reservation, 1 million insurer rows, error rate 1% | 61 MiB | 61 MiB |
+| CPU of that pass, mean of the last 5 of 14 passes in 2 processes | 3.1 s | 3.0 s |
+
+The rewrites were identical, also for 10 million rows, whose pass reserved at most 1.2 GiB of a heap of 3.6 GB.
+On nodes of 128 MiB, the guarded passes under 2,000 rules still abort through `HeapMonitor`.
+
 ## Not done
 
-- With 2,000 rules, the candidates of one `RowSearch` are not reserved. They held about 60 MiB and ended a node of
-  128 MiB during `check` (`-Dheap.shapes=MOST_RULES -Dfuzz.seed=3`).
 - Several passes on these tables abort through `HeapMonitor`, not through a reservation.
 - A request is parsed before its objects are charged, and followers do not charge the filter of a conditional write.
 - The symbol tables and slices of open segments, about 3 KB per column, are outside the budget.

@@ -2,6 +2,7 @@ package dev.fdrepair.repair.decision;
 
 import com.google.common.collect.Iterables;
 import dev.fdrepair.core.Value;
+import dev.fdrepair.core.memory.MemoryAccount;
 import dev.fdrepair.core.rules.Rule;
 import dev.fdrepair.repair.count.GroupKey;
 import dev.fdrepair.repair.decision.cost.CostFunction;
@@ -49,6 +50,7 @@ final class RowEvaluation {
   private final RuleIndex rules;
   private final InferenceParameters parameters;
   private final CostFunction costs;
+  private final MemoryAccount memory;
   private final DisputedRow row;
   private final boolean allowsReverseLookups;
   private final int maxLookupBatchCount;
@@ -78,6 +80,7 @@ final class RowEvaluation {
       int maxLookupBatchCount) {
     rules = context.rules();
     parameters = context.parameters();
+    memory = context.memory();
     this.costs = costs;
     this.row = row;
     this.allowsReverseLookups = allowsReverseLookups;
@@ -103,7 +106,10 @@ final class RowEvaluation {
     List<Conflict> current = listConflicts(_ -> true);
     if (!current.equals(conflicts)) {
       conflicts = current;
-      suspendedSearch = null;
+      if (suspendedSearch != null) {
+        suspendedSearch.releaseMemory();
+        suspendedSearch = null;
+      }
       leads = new double[conflicts.size()];
       isComplete = false;
     }
@@ -288,7 +294,7 @@ final class RowEvaluation {
     RowSearch search =
         suspendedSearch != null
             ? suspendedSearch
-            : new RowSearch(rules, parameters, costs, row, conflicts);
+            : new RowSearch(rules, parameters, costs, memory, row, conflicts);
     suspendedSearch = null;
     if (lookupBatchCount == 1) {
       if (search.tryRestoration()) {
@@ -297,6 +303,7 @@ final class RowEvaluation {
       }
       List<Group> groups = search.listPredictedLookups();
       if (canLookUp && !groups.isEmpty()) {
+        search.releaseMemory();
         return groups;
       }
     }
@@ -321,6 +328,7 @@ final class RowEvaluation {
   private void takeResult(RowSearch search) {
     Arrays.setAll(leads, index -> search.computeLead(conflicts.get(index)));
     plan = search.createPlan();
+    search.releaseMemory();
   }
 
   /** Chooses the repair of the disputes that the row has lost. */
@@ -388,9 +396,10 @@ final class RowEvaluation {
     }
     RepairPlan best = plan;
     if (!lostConflicts.equals(conflicts)) {
-      var search = new RowSearch(rules, parameters, costs, row, lostConflicts);
+      var search = new RowSearch(rules, parameters, costs, memory, row, lostConflicts);
       search.searchRepairs(false);
       best = search.createPlan();
+      search.releaseMemory();
     }
     return best == null ? null : createChoice(best);
   }

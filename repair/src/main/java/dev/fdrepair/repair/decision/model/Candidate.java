@@ -9,6 +9,7 @@ import dev.fdrepair.repair.table.RowCells;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,7 +21,15 @@ public final class Candidate implements RowCells {
   /** A change of the row's group under one determinant. Either group may be absent. */
   public record Move(int determinant, @Nullable Group source, @Nullable Group target) {}
 
+  // Estimates of the heap: a candidate with its empty lists, and the objects that it can create.
+  private static final int CANDIDATE_BYTES = 256;
+  private static final int LIST_ELEMENT_BYTES = 6;
+  private static final int REPAIR_BYTES = 64;
+  private static final int MOVE_BYTES = 32;
+  private static final int CONFLICT_BYTES = 256;
+
   private final RuleIndex rules;
+  private final LongConsumer allocationListener;
   private final DisputedRow row;
   private final List<Conflict> initialConflicts;
   private final List<CellRepair> repairs;
@@ -37,6 +46,7 @@ public final class Candidate implements RowCells {
   private long moveFilter;
 
   private boolean hasUnknownTarget;
+  private int heapBytes;
 
   // The extensions that withRepairs has created, as a linked list.
   private @Nullable Candidate firstChild;
@@ -47,8 +57,17 @@ public final class Candidate implements RowCells {
   private double rivalCost = Double.NaN;
   private double harmCost = Double.NaN;
 
-  /** Creates the candidate that leaves a row with {@code initialConflicts} unchanged. */
-  public Candidate(RuleIndex rules, DisputedRow row, List<Conflict> initialConflicts) {
+  /**
+   * Creates the candidate that leaves a row with {@code initialConflicts} unchanged.
+   *
+   * @param allocationListener receives the estimated bytes of each new extension, at any depth
+   */
+  public Candidate(
+      RuleIndex rules,
+      DisputedRow row,
+      List<Conflict> initialConflicts,
+      LongConsumer allocationListener) {
+    this.allocationListener = allocationListener;
     this.rules = rules;
     this.row = row;
     this.initialConflicts = initialConflicts;
@@ -62,6 +81,7 @@ public final class Candidate implements RowCells {
 
   private Candidate(Candidate parent, List<CellRepair> furtherRepairs) {
     rules = parent.rules;
+    allocationListener = parent.allocationListener;
     row = parent.row;
     initialConflicts = parent.initialConflicts;
     repairs = new ArrayList<>(parent.repairs.size() + furtherRepairs.size());
@@ -98,6 +118,11 @@ public final class Candidate implements RowCells {
     for (int i = 0; i < repairs.size(); i++) {
       addPropagations(repairs.get(i));
     }
+    heapBytes +=
+        CANDIDATE_BYTES
+            + REPAIR_BYTES * furtherRepairs.size()
+            + MOVE_BYTES * moves.size()
+            + LIST_ELEMENT_BYTES * (repairs.size() + conflicts.size() + unknownGroups.size());
   }
 
   /**
@@ -111,6 +136,7 @@ public final class Candidate implements RowCells {
       }
     }
     var child = new Candidate(this, furtherRepairs);
+    allocationListener.accept(child.heapBytes);
     child.nextSibling = firstChild;
     firstChild = child;
     return child;
@@ -133,6 +159,15 @@ public final class Candidate implements RowCells {
     }
     firstChild = kept;
     return count;
+  }
+
+  /** Returns the estimated bytes of the retained extensions, at any depth. */
+  public long estimateExtensionBytes() {
+    long byteCount = 0;
+    for (Candidate child = firstChild; child != null; child = child.nextSibling) {
+      byteCount += child.heapBytes + child.estimateExtensionBytes();
+    }
+    return byteCount;
   }
 
   /** Returns the cost of the errors that this candidate claims in its own row. */
@@ -406,6 +441,7 @@ public final class Candidate implements RowCells {
             getKeyRepair(move.determinant())
                 .support()
                 .withHistoryOf(row.createSupport(move.determinant(), column));
+        heapBytes += CONFLICT_BYTES;
         conflicts.add(
             new Conflict(
                 group,
@@ -434,6 +470,7 @@ public final class Candidate implements RowCells {
           && group.countRows(column, repair.oldValue())
               > (repair.reason() == RewriteReason.VOTE ? correlatedRowCount : maxCorrelatedRowCount)
           && Objects.equals(group.getPluralityValue(column), repair.oldValue())) {
+        heapBytes += CONFLICT_BYTES;
         conflicts.add(
             new Conflict(
                 group,

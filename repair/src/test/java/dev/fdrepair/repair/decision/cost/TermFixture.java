@@ -41,7 +41,7 @@ import java.util.stream.IntStream;
  * Builds the claims of a table's rows for tests of single cost terms. Every group is known and all
  * its rows are read. The error model has seen no error, so every column has the same error cost.
  */
-final class TermFixture {
+public final class TermFixture {
   private final WorkingTable table;
   private final RuleIndex rules;
   private final RewriteStates rewrites = new RewriteStates();
@@ -51,7 +51,7 @@ final class TermFixture {
 
   private record Models(TableSample sample, ErrorModel errors) {}
 
-  TermFixture(VersionedTable rows) {
+  public TermFixture(VersionedTable rows) {
     table = rows.createWorkingTable();
     rules = new RuleIndex(table, Determinant.listDeterminants(table.getRuleSet()));
     rowCount = table.getSnapshot().getLiveRowCount();
@@ -60,15 +60,15 @@ final class TermFixture {
     errors = models.errors();
   }
 
-  RuleIndex getRules() {
+  public RuleIndex getRules() {
     return rules;
   }
 
-  TableSample getSample() {
+  public TableSample getSample() {
     return sample;
   }
 
-  ErrorModel getErrors() {
+  public ErrorModel getErrors() {
     return errors;
   }
 
@@ -104,7 +104,7 @@ final class TermFixture {
     }
   }
 
-  private Candidate createUnchangedCandidate(int index) {
+  public Candidate createUnchangedCandidate(int index) {
     var row = new DisputedRow(rules, rewrites, index);
     List<Conflict> conflicts = new ArrayList<>();
     for (int determinant = 0; determinant < rules.getDeterminantCount(); determinant++) {
@@ -130,7 +130,7 @@ final class TermFixture {
         }
       }
     }
-    return new Candidate(rules, row, conflicts);
+    return new Candidate(rules, row, conflicts, _ -> {});
   }
 
   private CellRepair parseRepair(Candidate candidate, String text) {
