@@ -23,6 +23,26 @@ with fsync disabled.
 It does not cover full or corrupt disks, which the process suite does, nor schedules, policy `merge`,
 `--if-newer`, `--on-nodes`, `--trust-disk`, a replacement at another address, or backups.
 
+## The third checker
+
+Another recorder and judge, again written apart from the product and not in this repository, ran at `de1da78`, after
+the changes to Raft's quorum, the verification of stored blocks and the retained index. The judge found 17 of 17
+corruptions of a real record.
+
+Six machines ran with TLS for 300 s, under three power losses, two pauses, a destroyed machine whose neighbour then
+rebooted, and a partition during the replica moves. Every check held.
+
+| Operation | Count |
+|---|--:|
+| Applied writes through the Java client; through JDBC | 205,265; 16,821 |
+| JDBC writes with `OUTCOME_UNKNOWN` | 8 |
+| Loads; with `--if-newer` | 40; 20 |
+| Committed passes; undos; dry runs | 58; 10; 20 |
+| Plans: indexed; broadcast; full | 32; 30; 16 |
+| Comparisons with a full pass, all equal: indexed; broadcast | 9; 6 |
+
+It does not cover rule clauses, `reject`, policy `merge`, SQL transactions, backups, or full and corrupt disks.
+
 ## Earlier runs with `testkit`'s checker
 
 These precede the speed work.
