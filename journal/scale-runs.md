@@ -113,3 +113,27 @@ so every change to it needs a run on 16 machines.
 Not compared yet: balancing against equal shares on warm nodes, and the screen's overlapped exchange (76 rounds)
 against one batch (16). The untried remedies are in decision-engine.md, count-merge.md, cell-deltas.md and
 work-balancing.md.
+
+## The bounded engine and the retained index on 16 to 400 machines
+
+10 million insurer rows and 50 writes/s per machine. Single runs. The feeds of `9df086e` are the earlier, milder ones.
+
+| Commit | Machines | First pass | Nightly pass | Remarks |
+|---|--:|--:|--:|---|
+| `9df086e` | 16 | 83.8 s | 59.8 s | Verified |
+| `1822790` | 16 | | 49.6 s | A second night took 72.6 s, because a large majority's rows were read. They are now sampled |
+| `7e8d918` | 64 | 102.5 s | 55.2 s | A second night took 57.2 s |
+| `12243d2` | 64 | | 66.0 s | A third night on that table, with different collector options among the nodes |
+| `372257a` | 64, the same | 83.3 s | 44.5 s | Indexed plan. The lost-write check is void; see below |
+| `de1da78` | 16 | 66.7 s | 29.9 s | Indexed plan. Verified |
+| `de1da78` | 16, `claims` | 60.6 s | 28.2 s | Indexed plan. Verified |
+| `de1da78` | 400 | 140.5 s | 69.5 s | Indexed plan. Verified. Other runs used about 190 more cores meanwhile |
+
+- **The guard's first version aborted a pass** on 160 million rows. No test on small tables showed it.
+- **The mistake.** On 64 machines we started a second benchmark on the same table before the first had read its writes
+  back. The first reported 40,852 lost writes. Its check cannot tell a lost write from one that another client has
+  overwritten, so the figure proves nothing either way. The three runs at `de1da78` had one benchmark each and reported 0.
+- **A node's work is nearly flat in the cluster size, and the waiting is not.** In the nightly inference the mean node is busy for
+  11.9, 11.6 and 13.6 s on 16, 64 and 400 machines. The slowest is busy for 13.9, 22.2 and 33.8 s, and the phase takes 17.9, 28.2
+  and 45.0 s in 109, 134 and 145 rounds. A pass of 12 s therefore needs less work per row, fewer barriers, and work that moves
+  away from slow machines; none of them suffices alone.
