@@ -127,7 +127,7 @@ work-balancing.md.
 | `372257a` | 64, the same | 83.3 s | 44.5 s | Indexed plan. The lost-write check is void; see below |
 | `de1da78` | 16 | 66.7 s | 29.9 s | Indexed plan. Verified |
 | `de1da78` | 16, `claims` | 60.6 s | 28.2 s | Indexed plan. Verified |
-| `de1da78` | 400 | 140.5 s | 69.5 s | Indexed plan. Verified. Other runs used about 190 more cores meanwhile |
+| `de1da78` | 400 | 140.5 s | 69.5 s | Indexed plan. Verified. The two runs above and simulator runs were active meanwhile |
 
 - **The guard's first version aborted a pass** on 160 million rows. No test on small tables showed it.
 - **The mistake.** On 64 machines we started a second benchmark on the same table before the first had read its writes
