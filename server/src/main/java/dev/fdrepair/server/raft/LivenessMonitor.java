@@ -8,6 +8,7 @@ import io.microraft.impl.state.LeaderState;
 import io.microraft.impl.state.RaftState;
 import io.microraft.report.RaftTerm;
 import java.time.Duration;
+import java.util.Collection;
 import java.util.Objects;
 
 /**
@@ -64,20 +65,27 @@ final class LivenessMonitor {
     }
   }
 
-  /** MicroRaft counts learners too, so its leader can stay although it cannot commit. */
+  /**
+   * MicroRaft counts learners too, so its leader can stay although it cannot commit. A voter whose
+   * promotion is uncommitted does not suffice either, because it gets that entry only after another
+   * follower ({@link MembershipReconciler#isPrematurePromotion}).
+   */
   void stepDownWithoutMajority() {
     RaftState state = node.state();
     if (state.leaderState() == null) {
       return;
     }
     long oldestRaftMillis = clock.millis() - RaftTiming.toRaftMillis(RaftTiming.FAILURE_TIMEOUT);
+    Collection<RaftEndpoint> committedVoters = node.getCommittedMembers().getVotingMembers();
     int responsiveCount = 1;
+    boolean canCommitPromotion = committedVoters.size() == 1 || state.votingMemberCount() == 1;
     for (RaftEndpoint voter : state.remoteVotingMembers()) {
       if (state.leaderState().getFollowerState(voter).responseTimestamp() > oldestRaftMillis) {
         responsiveCount++;
+        canCommitPromotion |= committedVoters.contains(voter);
       }
     }
-    if (responsiveCount < state.logReplicationQuorumSize()) {
+    if (responsiveCount < state.logReplicationQuorumSize() || !canCommitPromotion) {
       node.toFollower(state.term());
     }
   }

@@ -115,6 +115,28 @@ class PlacementChangeTest {
     cluster.assertConvergence(third);
   }
 
+  /** Node 4 answers the leader, but cannot get its promotion before node 3 has it. */
+  @Test
+  void promotionSurvivesTheDiskLossOfTheOnlyOtherVoter() {
+    Placement first = cluster.initialPlacement.replaceReplica(2, 3);
+    cluster.assertConvergence(first);
+    cluster.processes[1].kill();
+    cluster.processes[4].kill();
+    Placement second = first.replaceReplica(1, 4);
+    cluster.awaitResult(cluster.announcePlacement(0, second));
+    cluster.waitUntil(() -> cluster.getStatus(0).voters().size() == 2);
+    cluster.startNode(4);
+    cluster.waitUntil(() -> cluster.getStatus(0).voters().size() == 3);
+
+    cluster.processes[3].kill();
+    cluster.disks[3] = cluster.simulation.createDisk();
+    Placement third = second.replaceReplica(2, 3);
+    cluster.awaitResult(cluster.announcePlacement(0, third));
+    List.of(1, 3).forEach(cluster::startNode);
+
+    cluster.assertConvergence(third);
+  }
+
   /** Node 3 misses the removal, so as a candidate it would count a second vote of node 4. */
   @Test
   void removedVoterDoesNotResumeInATermInWhichItMayHaveVoted() {
