@@ -30,12 +30,8 @@ public final class HarmModel {
   public HarmModel(RuleIndex rules, TableSample sample) {
     double[] entropies =
         IntStream.range(0, rules.getColumnCount())
-            .mapToDouble(column ->
-                rules.getDeterminantsOf(column).length
-                            + rules.getDeterminantsWithInput(column).length
-                        == 0
-                    ? 0
-                    : sample.getModel(column).getEntropy())
+            .mapToDouble(
+                column -> rules.isUnderRule(column) ? sample.getModel(column).getEntropy() : 0)
             .toArray();
     double maxEntropy = Math.max(MIN_IDENTIFIER_ENTROPY, Arrays.stream(entropies).max().orElse(0));
     weights =
