@@ -62,7 +62,6 @@ final class RowEvaluation {
   private int lookupBatchCount;
   private boolean lacksReverseLookup;
   private boolean isDeferred;
-  private boolean hasTestedKey;
 
   /** Whether the key is suspect, whose reverse lookups only an iteration with a vote makes. */
   private boolean isLeftToVote;
@@ -273,9 +272,9 @@ final class RowEvaluation {
     if (conflicts.isEmpty()) {
       return List.of();
     }
+    boolean isFirstBatch = lookupBatchCount == 0;
     boolean canLookUp = lookupBatchCount++ < maxLookupBatchCount;
-    if (!hasTestedKey) {
-      hasTestedKey = true;
+    if (isFirstBatch) {
       List<Group> lookups =
           new CandidateGenerator(rules, parameters, costs.getErrorModel())
               .listSuspectKeyLookups(row, conflicts);
@@ -296,7 +295,7 @@ final class RowEvaluation {
             ? suspendedSearch
             : new RowSearch(rules, parameters, costs, memory, row, conflicts);
     suspendedSearch = null;
-    if (lookupBatchCount == 1) {
+    if (isFirstBatch) {
       if (search.tryRestoration()) {
         takeResult(search);
         return List.of();
@@ -310,7 +309,7 @@ final class RowEvaluation {
     search.searchRepairs(canLookUp);
     if (canLookUp) {
       List<Group> groups = search.listUnknownGroups();
-      if (allowsReverseLookups && (groups.isEmpty() || lookupBatchCount > 1)) {
+      if (allowsReverseLookups && (groups.isEmpty() || !isFirstBatch)) {
         groups.addAll(search.listReverseLookups());
       }
 
