@@ -13,7 +13,6 @@ import dev.fdrepair.repair.decision.model.RowTimeline;
 import dev.fdrepair.repair.decision.model.RuleIndex;
 import dev.fdrepair.repair.decision.model.Support;
 import dev.fdrepair.repair.table.Snapshot;
-import java.util.Arrays;
 import java.util.Objects;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
@@ -56,9 +55,6 @@ final class OverruledEdits {
       RewriteStates rewrites,
       long[] filter,
       BiConsumer<Value, Dispute.Side> consumer) {
-    if (Arrays.stream(filter, 0, FILTER_LENGTH).allMatch(time -> time == 0)) {
-      return;
-    }
     Snapshot snapshot = rules.getTable().getSnapshot();
     for (int batchIndex = 0; batchIndex < snapshot.getBatchCount(); batchIndex++) {
       RowBatch batch = snapshot.getBatch(batchIndex);
