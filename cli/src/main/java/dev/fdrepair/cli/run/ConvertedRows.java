@@ -10,15 +10,12 @@ import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** The rows of a reference file, with the text that their values have in the input's columns. */
-record ConvertedRows(RowSource source, TypedColumns inputColumns) implements RowSource {
-  @Override
-  public List<String> getColumnNames() {
-    return source.getColumnNames();
-  }
+final class ConvertedRows extends ForwardingRows {
+  private final TypedColumns inputColumns;
 
-  @Override
-  public int getSplitCount() {
-    return source.getSplitCount();
+  ConvertedRows(RowSource source, TypedColumns inputColumns) {
+    super(source);
+    this.inputColumns = inputColumns;
   }
 
   @Override
@@ -37,15 +34,5 @@ record ConvertedRows(RowSource source, TypedColumns inputColumns) implements Row
           }
           row.emitRow(sink, position);
         });
-  }
-
-  @Override
-  public String describePosition(int split, long position) {
-    return source.describePosition(split, position);
-  }
-
-  @Override
-  public String describeHeader() {
-    return source.describeHeader();
   }
 }

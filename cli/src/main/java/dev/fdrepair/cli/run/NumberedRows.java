@@ -11,10 +11,9 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** Appends a column that numbers the rows of a source from 1, to serve as its key. */
-final class NumberedRows implements RowSource {
+final class NumberedRows extends ForwardingRows {
   private static final String PREFERRED_COLUMN_NAME = "row";
 
-  private final RowSource source;
   private final List<String> columnNames;
 
   /** For each split, the number of rows in the splits before it. */
@@ -22,7 +21,7 @@ final class NumberedRows implements RowSource {
 
   /** Reads all but the last split once, to count their rows. */
   NumberedRows(RowSource source) {
-    this.source = source;
+    super(source);
     columnNames =
         Stream.concat(
                 source.getColumnNames().stream(),
@@ -42,11 +41,6 @@ final class NumberedRows implements RowSource {
   }
 
   @Override
-  public int getSplitCount() {
-    return source.getSplitCount();
-  }
-
-  @Override
   public void readSplit(int split, RowSink sink) {
     var row = new RowBuilder(columnNames.size());
     var rowNumber = new AtomicLong(precedingRowCounts[split]);
@@ -59,16 +53,6 @@ final class NumberedRows implements RowSource {
           row.addCell(Value.of(Long.toString(rowNumber.incrementAndGet())));
           row.emitRow(sink, position);
         });
-  }
-
-  @Override
-  public String describePosition(int split, long position) {
-    return source.describePosition(split, position);
-  }
-
-  @Override
-  public String describeHeader() {
-    return source.describeHeader();
   }
 
   private static String chooseColumnName(List<String> usedNames) {
