@@ -96,6 +96,16 @@ resume B. A and B are in the state of R1, and go on without the write.
 The last option would recover only an idle group whose second voter dies in the last 1.8 s of a rebuild that takes over a
 minute. If that voter dies any earlier, every release waits for it, and no release loses data.
 
+### A withheld promotion kept the leader in office
+
+Seeds 1298 and 7685 of 10,000 failed at `de1da78`: a group never became ready. Voter B lost its disk while leader A
+withheld L's promotion until B had stored it. L already counted as a voter, so its answers kept A in office. A therefore never
+requested the vote that recreates B's replica, and the group committed nothing although it showed a leader. No write was lost.
+
+We first took it for the wait above, but B's node was running. A leader now steps down unless another voter of the committed
+list answers. Until B's node returns, A is re-elected about every 2 s; the group cannot commit then in any case.
+`PlacementChangeTest` has the case, and fails without the change.
+
 ## Two damaged replicas waited for each other
 
 One of 10,000 simulator seeds left a shard without a leader. Node 0 restarted with corrupt segments
