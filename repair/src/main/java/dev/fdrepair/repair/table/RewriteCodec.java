@@ -17,8 +17,6 @@ import org.jspecify.annotations.Nullable;
  * The format is private to one process.
  */
 public final class RewriteCodec {
-  public static final RecordCodec<Decision> DECISIONS =
-      new RecordCodec<>(RewriteCodec::writeDecision, RewriteCodec::readDecision);
   public static final RecordCodec<RewriteCause> CAUSES =
       new RecordCodec<>(RewriteCodec::writeCause, RewriteCodec::readCause);
 

@@ -123,13 +123,6 @@ public final class MessageReader {
     return new ByteSlice(message, start, position);
   }
 
-  /** Like {@link #readEncodedValue}, but does not advance. */
-  public ByteSlice peekEncodedValue() {
-    ByteSlice value = readEncodedValue();
-    position = value.start();
-    return value;
-  }
-
   public boolean isNextValueNull() {
     return message[Objects.checkIndex(position, end)] == 0;
   }
