@@ -18,8 +18,6 @@ import org.jspecify.annotations.Nullable;
  * @param confidence the probability that the decision is right, or NaN if it is unknown
  * @param expectedDamage {@code 1 - confidence} times the harm of this one rewrite if it is wrong,
  *     where an ordinary cell counts 1
- * @param oldValueProbability the probability that the values it overwrites were right, be it
- *     instead of the chosen ones or beside them, as an exception to the rule
  * @param isTie whether the two cheapest repairs cost the same
  * @param isConfirmed whether independent rows, or a reference table, confirm the chosen values
  */
@@ -31,7 +29,6 @@ public record Decision(
     List<ColumnValue> secondBest,
     float confidence,
     float expectedDamage,
-    float oldValueProbability,
     boolean isTie,
     boolean isConfirmed) {
   /** A value, or NULL, for one column. */
@@ -46,7 +43,6 @@ public record Decision(
         List.of(new ColumnValue(column, value)),
         List.of(),
         Float.NaN,
-        0,
         0,
         false,
         false);

@@ -166,7 +166,6 @@ record ClassTally(
         secondBest,
         1 - doubt,
         doubt,
-        doubt,
         isTie(),
         winnerWeight > 1);
   }

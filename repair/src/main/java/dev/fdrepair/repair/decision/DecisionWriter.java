@@ -160,7 +160,6 @@ record DecisionWriter(
         isKeepingSecondBest ? listValues(repairs, false) : listValues(plan.secondBest(), true),
         (float) confidence,
         (float) ((1 - confidence) * harms.computeHarm(repairs) / repairs.size()),
-        (float) choice.oldValueProbability(),
         choice.margin() < TIE_MARGIN,
         cause.rival().support().rowCount() > 1
             || rules.findReferenceValue(cause.group(), cause.column()) != null);

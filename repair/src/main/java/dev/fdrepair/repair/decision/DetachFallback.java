@@ -98,7 +98,6 @@ record DetachFallback(
             List.of(new Decision.ColumnValue(column, table.getValue(row, column))),
             0,
             (float) cut.harms().getWeight(column),
-            0.5f,
             false,
             false);
     table.setValue(

@@ -157,7 +157,6 @@ final class Placeholders {
             List.of(new Decision.ColumnValue(column, key.getFirst())),
             1 - doubt,
             (float) (doubt * harm),
-            doubt,
             false,
             false);
     return new RewriteCause(

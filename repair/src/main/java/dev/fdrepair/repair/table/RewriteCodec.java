@@ -93,7 +93,6 @@ public final class RewriteCodec {
     writeCells(decision.secondBest(), writer);
     writer.writeFixedInt(Float.floatToIntBits(decision.confidence()));
     writer.writeFixedInt(Float.floatToIntBits(decision.expectedDamage()));
-    writer.writeFixedInt(Float.floatToIntBits(decision.oldValueProbability()));
     writer.writeBoolean(decision.isTie());
     writer.writeBoolean(decision.isConfirmed());
   }
@@ -105,7 +104,6 @@ public final class RewriteCodec {
         List.copyOf(reader.readList(reader::readNonNullValue)),
         readCells(reader),
         readCells(reader),
-        Float.intBitsToFloat(reader.readFixedInt()),
         Float.intBitsToFloat(reader.readFixedInt()),
         Float.intBitsToFloat(reader.readFixedInt()),
         reader.readBoolean(),

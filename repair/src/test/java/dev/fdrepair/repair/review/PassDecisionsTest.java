@@ -86,7 +86,6 @@ class PassDecisionsTest {
         List.of(),
         confidence,
         1 - confidence,
-        0,
         false,
         false);
   }
