@@ -68,10 +68,11 @@ final class LookupService {
   private static Optional<ShardRows> readRows(
       TableSnapshot snapshot, Schema schema, ScanRequest scan, long version, MemoryAccount memory) {
     RowFilter filter = RowFilter.compile(scan.getFilter(), schema);
+    ColumnIndexes.checkColumns(schema, scan.getColumnsList());
     List<RowBatch> matchingBatches = new ArrayList<>();
     int rowCount = 0;
     for (RowBatch batch :
-        SnapshotScanner.findUnmergedRows(snapshot, schema, scan).orElseGet(snapshot::getBatches)) {
+        filter.findUnmergedRows(snapshot, scan.getColumnsList()).orElseGet(snapshot::getBatches)) {
       BitSet rows = filter.findCandidateRows(batch);
       if (rows == null && batch.getRowCount() <= MAX_UNINDEXED_ROW_COUNT) {
         rows = filter.findMatchingRows(batch);
@@ -92,7 +93,7 @@ final class LookupService {
       return Optional.of(result.build());
     }
     memory.reserveBytes(PAGE_HEAP_BYTES);
-    var scanner = new SnapshotScanner(matchingBatches, schema, scan);
+    var scanner = new SnapshotScanner(matchingBatches, filter, scan);
     return Optional.of(
             result.addAllChunks(scanner.readPage(MAX_BYTES_PER_SHARD).getChunksList()).build())
         .filter(rows -> !scanner.advanceToRow() && rows.getSerializedSize() <= MAX_BYTES_PER_SHARD);

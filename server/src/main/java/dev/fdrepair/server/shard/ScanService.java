@@ -92,10 +92,12 @@ final class ScanService {
           long writeCount = isImmutable ? 0 : table.multiRowWriteCount().get();
           return () -> {
             Schema schema = table.getSchema();
+            ColumnIndexes.checkColumns(schema, request.getColumnsList());
+            RowFilter filter = RowFilter.compile(request.getFilter(), schema);
             Optional<List<RowBatch>> unmergedRows =
-                SnapshotScanner.findUnmergedRows(snapshot, schema, request);
+                filter.findUnmergedRows(snapshot, request.getColumnsList());
             var scanner =
-                new SnapshotScanner(unmergedRows.orElseGet(snapshot::getBatches), schema, request);
+                new SnapshotScanner(unmergedRows.orElseGet(snapshot::getBatches), filter, request);
             return readFirstPage(
                 new Cursor(replica, scanner, writeCount),
                 unmergedRows.isPresent() ? () -> NO_PIN : snapshot::pinFiles,

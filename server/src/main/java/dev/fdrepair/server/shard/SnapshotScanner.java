@@ -4,15 +4,12 @@ import dev.fdrepair.client.table.proto.ColumnChunk;
 import dev.fdrepair.client.table.proto.RowChunk;
 import dev.fdrepair.client.table.proto.ScanPage;
 import dev.fdrepair.client.table.proto.ScanRequest;
-import dev.fdrepair.core.Schema;
 import dev.fdrepair.core.table.ColumnVector;
 import dev.fdrepair.core.table.RowBatch;
-import dev.fdrepair.storage.TableSnapshot;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Iterator;
 import java.util.List;
-import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -47,21 +44,13 @@ final class SnapshotScanner {
   private int chunkRowLimit = INITIAL_CHUNK_ROWS;
   private long remainingLimit;
 
-  SnapshotScanner(List<RowBatch> batches, Schema schema, ScanRequest request) {
-    ColumnIndexes.checkColumns(schema, request.getColumnsList());
+  /** The caller has validated the columns of {@code request}, and compiled its {@code filter}. */
+  SnapshotScanner(List<RowBatch> batches, RowFilter filter, ScanRequest request) {
     this.batches = batches.iterator();
-    this.filter = RowFilter.compile(request.getFilter(), schema);
+    this.filter = filter;
     this.columns = request.getColumnsList();
     this.vectors = new ColumnVector[columns.size()];
     this.remainingLimit = request.getLimit();
-  }
-
-  /** See {@link RowFilter#findUnmergedRows}. */
-  static Optional<List<RowBatch>> findUnmergedRows(
-      TableSnapshot snapshot, Schema schema, ScanRequest request) {
-    ColumnIndexes.checkColumns(schema, request.getColumnsList());
-    return RowFilter.compile(request.getFilter(), schema)
-        .findUnmergedRows(snapshot, request.getColumnsList());
   }
 
   /**
