@@ -4,6 +4,7 @@ import dev.fdrepair.client.FdRepairClient;
 import dev.fdrepair.client.admin.AdminClient;
 import dev.fdrepair.client.admin.PassClient;
 import dev.fdrepair.client.admin.proto.Pass;
+import dev.fdrepair.client.admin.proto.RetainedIndexStatus;
 import dev.fdrepair.client.load.LoadRequest;
 import dev.fdrepair.server.NodeOptions;
 import dev.fdrepair.testkit.history.ListRowSource;
@@ -70,6 +71,13 @@ final class ClusterFixture implements AutoCloseable {
 
   Pass awaitPass(int number) {
     return passes.awaitPass(TABLE, number, _ -> {});
+  }
+
+  /** Advances the simulation by at least one second, until the retained index is current. */
+  void awaitRetainedIndex() {
+    do {
+      simulation.runFor(Duration.ofSeconds(1));
+    } while (passes.getRetainedIndexStatus(TABLE).getState() != RetainedIndexStatus.State.CURRENT);
   }
 
   /** Runs {@code action} once, directly after the next request for {@code methodName} is sent. */

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.fdrepair.client.admin.proto.Pass;
 import dev.fdrepair.client.admin.proto.PassOptions;
-import dev.fdrepair.client.admin.proto.RetainedIndexStatus;
 import dev.fdrepair.client.table.Key;
 import dev.fdrepair.client.table.Row;
 import dev.fdrepair.client.table.Scan;
@@ -80,7 +79,7 @@ class IncrementalBaselineTest {
 
     for (int step = 0; step < STEP_COUNT; step++) {
       if (random.nextInt(3) == 0) {
-        awaitIndex();
+        fixture.awaitRetainedIndex();
       }
       steps.get(random.nextInt(steps.size())).run();
       Pass incremental = runDryRun(OPTIONS.toBuilder());
@@ -106,7 +105,7 @@ class IncrementalBaselineTest {
     fixture = new ClusterFixture(1, 4);
     random = new SplittableRandom(1);
     fixture.loadDirtyTable(GROUP_COUNT);
-    awaitIndex();
+    fixture.awaitRetainedIndex();
     assertThat(runDryRun(OPTIONS.toBuilder()).getStatistics().getPlan()).isEqualTo("indexed");
 
     restartNode();
@@ -123,14 +122,14 @@ class IncrementalBaselineTest {
   void indexIsRebuiltForNewRulesButNotForAnUnchangedTable() {
     fixture = new ClusterFixture(1, 3);
     fixture.loadDirtyTable(GROUP_COUNT);
-    awaitIndex();
+    fixture.awaitRetainedIndex();
     fixture.admin.setRules(TABLE, "zip -> city\ncity -> zip");
 
     assertThat(runDryRun(OPTIONS.toBuilder()).getStatistics().getPlan()).isEqualTo("full");
-    awaitIndex();
+    fixture.awaitRetainedIndex();
     assertThat(fixture.passes.getRetainedIndexStatus(TABLE).getBuildCount()).isEqualTo(2);
     assertThat(runDryRun(OPTIONS.toBuilder()).getStatistics().getPlan()).isEqualTo("indexed");
-    awaitIndex();
+    fixture.awaitRetainedIndex();
     assertThat(fixture.passes.getRetainedIndexStatus(TABLE).getBuildCount()).isEqualTo(2);
   }
 
@@ -161,13 +160,6 @@ class IncrementalBaselineTest {
     fixture.simulation.runFor(Duration.ofSeconds(5));
 
     assertThat(fixture.passes.getRetainedIndexStatus(TABLE).getBuildCount()).isOne();
-  }
-
-  private void awaitIndex() {
-    do {
-      fixture.simulation.runFor(Duration.ofSeconds(1));
-    } while (fixture.passes.getRetainedIndexStatus(TABLE).getState()
-        != RetainedIndexStatus.State.CURRENT);
   }
 
   private void restartNode() {

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.fdrepair.client.admin.proto.Pass;
 import dev.fdrepair.client.admin.proto.PassOptions;
-import dev.fdrepair.client.admin.proto.RetainedIndexStatus;
 import dev.fdrepair.client.load.LoadRequest;
 import dev.fdrepair.client.table.Filter;
 import dev.fdrepair.client.table.Key;
@@ -135,10 +134,7 @@ class LiveCorruptionTest {
 
   /** The first step has every section verified once, which alone would not find later damage. */
   private void runWithFlippedBit(int nodeId) {
-    do {
-      fixture.simulation.runFor(Duration.ofSeconds(1));
-    } while (fixture.passes.getRetainedIndexStatus(TABLE).getState()
-        != RetainedIndexStatus.State.CURRENT);
+    fixture.awaitRetainedIndex();
     runStep();
     fixture.simulation.schedule(
         Duration.ofMillis(random.nextInt(300)), () -> flipBit(fixture.cluster.getDisk(nodeId)));
