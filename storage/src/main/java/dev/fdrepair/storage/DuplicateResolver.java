@@ -70,18 +70,13 @@ final class DuplicateResolver {
       if (otherRow == Segment.NO_ROW) {
         continue;
       }
+      List<Value> key = builder.getKeyValues(row);
       int timeOrder =
           ifNewerColumn.isEmpty()
               ? 0
               : compareTimestamps(
-                  builder.getKeyValues(row),
-                  timestamps.get().getValue(row),
-                  timestamps.get().getValue(otherRow));
-      if (isWinner(
-          builder.getKeyValues(row),
-          timeOrder,
-          sourceTags.getLong(row),
-          sourceTags.getLong(otherRow))) {
+                  key, timestamps.get().getValue(row), timestamps.get().getValue(otherRow));
+      if (isWinner(key, timeOrder, sourceTags.getLong(row), sourceTags.getLong(otherRow))) {
         losingRows.set(winners.put(row, row));
       } else {
         losingRows.set(row);
@@ -113,18 +108,15 @@ final class DuplicateResolver {
     if (earlierRow == Segment.NO_ROW || earlier.rows().deletedRows().get(earlierRow)) {
       return;
     }
+    List<Value> key = addedSegment.getKey(row).values();
     int timeOrder =
         ifNewerColumn.isEmpty()
             ? 0
             : compareTimestamps(
-                addedSegment.getKey(row).values(),
+                key,
                 addedSegment.getColumn(ifNewerColumn.getAsInt()).getValue(row),
                 earlierSegment.getColumn(ifNewerColumn.getAsInt()).getValue(earlierRow));
-    if (isWinner(
-        addedSegment.getKey(row).values(),
-        timeOrder,
-        added.getSourceTag(row),
-        earlier.getSourceTag(earlierRow))) {
+    if (isWinner(key, timeOrder, added.getSourceTag(row), earlier.getSourceTag(earlierRow))) {
       earlier.rows().deletedRows().set(earlierRow);
     } else {
       added.rows().deletedRows().set(row);
