@@ -9,7 +9,6 @@ import dev.fdrepair.storage.segment.PrimaryKey;
 import dev.fdrepair.storage.segment.Segment;
 import dev.fdrepair.storage.segment.SegmentBuilder;
 import dev.fdrepair.storage.segment.SegmentLayout;
-import java.util.Arrays;
 import java.util.BitSet;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -107,8 +106,7 @@ final class UnmergedLookup {
     for (int row = rows.nextSetBit(0);
         row >= 0 && !hasTooManyKeys();
         row = rows.nextSetBit(row + 1)) {
-      Value value = cells.getValue(row);
-      if (value != null && values.contains(value) && isEligible.test(row)) {
+      if (isMatch(cells.getValue(row)) && isEligible.test(row)) {
         keys.add(segment.getKey(row));
       }
     }
@@ -121,11 +119,11 @@ final class UnmergedLookup {
   }
 
   private BitSet scanRows(ColumnVector cells, int rowCount) {
-    var matchingCodes = new BitSet();
-    cells.visitDictionary((code, bytes, offset, length) ->
-        matchingCodes.set(
-            code, values.contains(Value.wrap(Arrays.copyOfRange(bytes, offset, offset + length)))));
-    return cells.findRows(matchingCodes, rowCount);
+    return cells.findRows(cells.findCodes(this::isMatch), rowCount);
+  }
+
+  private boolean isMatch(@Nullable Value value) {
+    return value != null && values.contains(value);
   }
 
   private boolean hasTooManyKeys() {

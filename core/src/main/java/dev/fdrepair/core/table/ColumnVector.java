@@ -3,6 +3,7 @@ package dev.fdrepair.core.table;
 import dev.fdrepair.core.Value;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -63,6 +64,18 @@ public interface ColumnVector {
             }
           });
     }
+  }
+
+  /** Returns the codes whose entries satisfy {@code predicate}, which is also tested with NULL. */
+  default BitSet findCodes(Predicate<@Nullable Value> predicate) {
+    var codes = new BitSet();
+    codes.set(NULL_CODE, predicate.test(null));
+    visitDictionary((code, bytes, offset, length) -> {
+      if (predicate.test(Value.wrap(Arrays.copyOfRange(bytes, offset, offset + length)))) {
+        codes.set(code);
+      }
+    });
+    return codes;
   }
 
   /** Returns the rows below {@code rowCount} that have one of {@code matchingCodes}. */

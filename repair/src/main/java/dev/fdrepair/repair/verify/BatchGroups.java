@@ -1,6 +1,5 @@
 package dev.fdrepair.repair.verify;
 
-import dev.fdrepair.core.Value;
 import dev.fdrepair.core.rules.ColumnPredicate;
 import dev.fdrepair.core.table.ColumnVector;
 import dev.fdrepair.core.table.RowBatch;
@@ -151,14 +150,12 @@ final class BatchGroups {
       rowCounts[ColumnVector.NULL_CODE] = 0;
       return;
     }
-    var rejectedCodes = new BitSet();
-    rejectedCodes.set(ColumnVector.NULL_CODE, !filter.matchesCell(null));
-    if (!rejectsOnlyNull) {
-      column.visitDictionary((code, bytes, offset, length) -> {
-        if (!filter.matchesCell(Value.wrap(Arrays.copyOfRange(bytes, offset, offset + length)))) {
-          rejectedCodes.set(code);
-        }
-      });
+    BitSet rejectedCodes;
+    if (rejectsOnlyNull) {
+      rejectedCodes = new BitSet();
+      rejectedCodes.set(ColumnVector.NULL_CODE);
+    } else {
+      rejectedCodes = column.findCodes(cell -> !filter.matchesCell(cell));
     }
     if (groupIdCount < rowCount / MIN_ROWS_PER_RANDOM_READ) {
       for (int id = 0; id < groupIdCount; id++) {

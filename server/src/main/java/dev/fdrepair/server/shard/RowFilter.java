@@ -11,7 +11,6 @@ import dev.fdrepair.core.table.ColumnIndex;
 import dev.fdrepair.core.table.ColumnVector;
 import dev.fdrepair.core.table.RowBatch;
 import dev.fdrepair.storage.TableSnapshot;
-import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Comparator;
 import java.util.HashSet;
@@ -115,16 +114,11 @@ public sealed interface RowFilter {
         return;
       }
       ColumnVector vector = batch.getColumn(column);
-      var matchingCodes = new BitSet();
       if (rows.cardinality() > batch.getRowCount() / 2) {
-        matchingCodes.set(ColumnVector.NULL_CODE, predicate.matches(null));
-        vector.visitDictionary((code, bytes, offset, length) ->
-            matchingCodes.set(
-                code,
-                predicate.matches(Value.wrap(Arrays.copyOfRange(bytes, offset, offset + length)))));
-        rows.and(vector.findRows(matchingCodes, batch.getRowCount()));
+        rows.and(vector.findRows(vector.findCodes(predicate::matches), batch.getRowCount()));
         return;
       }
+      var matchingCodes = new BitSet();
       var testedCodes = new BitSet();
       for (int row = rows.nextSetBit(0); row >= 0; row = rows.nextSetBit(row + 1)) {
         int code = vector.getCode(row);
