@@ -12,6 +12,7 @@ import dev.fdrepair.repair.count.GroupRows;
 import dev.fdrepair.repair.count.GroupSummary;
 import dev.fdrepair.repair.count.Grouping;
 import dev.fdrepair.repair.table.ChangeLog;
+import dev.fdrepair.repair.table.RowLists;
 import dev.fdrepair.repair.table.Snapshot;
 import dev.fdrepair.repair.table.WorkingTable;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
@@ -96,6 +97,7 @@ final class ReferenceViolations {
         rows.addElements(rows.size(), selectedRows);
       }
     }
+    rowsByKey.values().forEach(RowLists::sortDistinct);
     Iterator<GroupSummary> summaries =
         counter.lookUpGroups(List.copyOf(rowsByKey.keySet())).iterator();
     rowsByKey.forEach((key, rows) ->
@@ -105,18 +107,9 @@ final class ReferenceViolations {
                     determinants, determinant -> determinant.grouping().equals(key.grouping())),
                 key,
                 summaries.next(),
-                sortDistinctRows(rows))));
+                rows.toIntArray())));
     combined.sort(Comparator.comparingInt(group -> group.determinant().index()));
     return combined;
-  }
-
-  private static int[] sortDistinctRows(IntArrayList rows) {
-    int[] sortedRows = rows.toIntArray();
-    Arrays.sort(sortedRows);
-    return IntStream.range(0, sortedRows.length)
-        .filter(i -> i == 0 || sortedRows[i] != sortedRows[i - 1])
-        .map(i -> sortedRows[i])
-        .toArray();
   }
 
   private IntArrayList createRowList(GroupKey key) {

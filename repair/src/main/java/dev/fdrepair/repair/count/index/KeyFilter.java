@@ -6,13 +6,13 @@ import dev.fdrepair.core.table.ColumnIndex;
 import dev.fdrepair.core.table.ColumnVector;
 import dev.fdrepair.core.table.RowBatch;
 import dev.fdrepair.repair.count.Grouping;
+import dev.fdrepair.repair.table.RowLists;
 import dev.fdrepair.repair.wire.ByteSlice;
 import dev.fdrepair.repair.wire.MessageReader;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
-import java.util.Arrays;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
@@ -132,7 +132,7 @@ public final class KeyFilter {
       if (index != null && hashes.size() <= estimateScanCost(batch, scannedPosition)) {
         var rows = new IntArrayList();
         index.visitCandidateRows(hashes.toIntArray(), hashes.size(), (_, row) -> rows.add(row));
-        sortDistinct(rows);
+        RowLists.sortDistinct(rows);
         return rows;
       }
     }
@@ -148,18 +148,6 @@ public final class KeyFilter {
     return dictionarySize
         + (double) batch.getRowCount() / ROWS_PER_PROBE
         + batch.getRowCount() * Math.min(1, cellHashes.get(position).size() / dictionarySize);
-  }
-
-  private static void sortDistinct(IntArrayList rows) {
-    int[] elements = rows.elements();
-    Arrays.sort(elements, 0, rows.size());
-    int count = 0;
-    for (int i = 0; i < rows.size(); i++) {
-      if (count == 0 || elements[i] != elements[count - 1]) {
-        elements[count++] = elements[i];
-      }
-    }
-    rows.size(count);
   }
 
   private IntArrayList scanColumn(RowBatch batch, int position) {
