@@ -192,11 +192,13 @@ final class ReplicaLifecycle<R> implements RaftInstance.Listener {
   @Override
   public void onStatusChange() {
     if (phase instanceof Running<R>(var instance)) {
-      GroupStatus status = instance.getStatus(areFilesVerified);
-      runOrFail(() -> statusListener.accept(status));
-      if (status.leader().isPresent()) {
-        verificationStart.complete(null);
-      }
+      runOrFail(() -> {
+        GroupStatus status = instance.getStatus(areFilesVerified);
+        statusListener.accept(status);
+        if (status.leader().isPresent()) {
+          verificationStart.complete(null);
+        }
+      });
     }
   }
 
