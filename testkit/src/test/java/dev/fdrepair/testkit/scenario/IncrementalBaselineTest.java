@@ -59,22 +59,9 @@ class IncrementalBaselineTest {
   @ParameterizedTest
   @MethodSource("listSeeds")
   void incrementalPassEqualsFullPass(long seed) {
-    random = new SplittableRandom(seed);
-    fixture = new ClusterFixture(seed, random.nextInt(1, 4));
-    fixture.loadRows(COLUMNS, IntStream.range(0, ROW_COUNT).mapToObj(this::generateRow).toList());
-    table = fixture.client.openTable(TABLE);
-    changeRules();
-    commitRepair();
-    List<Runnable> steps =
-        List.of(
-            this::writeRows,
-            this::loadRows,
-            this::commitRepair,
-            this::abortRepair,
-            this::applyDryRun,
-            this::undoRepair,
-            this::changeRules,
-            this::restartNode);
+    loadRepairedTable(seed);
+    List<Runnable> steps = new ArrayList<>(listSteps());
+    steps.add(this::restartNode);
     List<String> plans = new ArrayList<>();
 
     for (int step = 0; step < STEP_COUNT; step++) {
@@ -98,6 +85,27 @@ class IncrementalBaselineTest {
       }
     }
     assertThat(plans).contains("indexed").doesNotContain("broadcast");
+  }
+
+  /** The steps leave no pause for an index build, so only the baseline determines the plan. */
+  @ParameterizedTest
+  @MethodSource("listSeeds")
+  void passIsIncrementalExactlyIfItHasABaseline(long seed) {
+    loadRepairedTable(seed);
+    List<Runnable> steps = listSteps();
+
+    for (int step = 0; step < STEP_COUNT; step++) {
+      steps.get(random.nextInt(steps.size())).run();
+      Pass incremental = runDryRun(OPTIONS.toBuilder());
+      Pass full = runDryRun(OPTIONS.toBuilder().setFull(true));
+
+      assertThat(incremental.getStatistics().getPlan())
+          .as("step %d", step)
+          .isEqualTo(hasBaseline ? "broadcast" : "full");
+      assertThat(scanResult(incremental))
+          .as("step %d", step)
+          .containsExactlyInAnyOrderElementsOf(scanResult(full));
+    }
   }
 
   @Test
@@ -160,6 +168,26 @@ class IncrementalBaselineTest {
     fixture.simulation.runFor(Duration.ofSeconds(5));
 
     assertThat(fixture.passes.getRetainedIndexStatus(TABLE).getBuildCount()).isOne();
+  }
+
+  private void loadRepairedTable(long seed) {
+    random = new SplittableRandom(seed);
+    fixture = new ClusterFixture(seed, random.nextInt(1, 4));
+    fixture.loadRows(COLUMNS, IntStream.range(0, ROW_COUNT).mapToObj(this::generateRow).toList());
+    table = fixture.client.openTable(TABLE);
+    changeRules();
+    commitRepair();
+  }
+
+  private List<Runnable> listSteps() {
+    return List.of(
+        this::writeRows,
+        this::loadRows,
+        this::commitRepair,
+        this::abortRepair,
+        this::applyDryRun,
+        this::undoRepair,
+        this::changeRules);
   }
 
   private void restartNode() {
