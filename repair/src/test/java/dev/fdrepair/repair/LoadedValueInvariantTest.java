@@ -13,9 +13,11 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.function.UnaryOperator;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -66,6 +68,30 @@ class LoadedValueInvariantTest {
 
       assertLabels(catalog, expectedLabels);
     }
+  }
+
+  /** A history forgets a replaced value of over 512 bytes, and the sample omits one of over 256. */
+  @ParameterizedTest
+  @CsvSource({"20, false", "20, true", "300, false", "300, true", "600, false", "600, true"})
+  void valueFillsThreeGapsWhateverItsLength(int length, boolean isReloaded) {
+    String text = "x".repeat(length);
+    var table =
+        new VersionedTable("product text", "product -> text")
+            .addRows(1000, row -> "P" + row + " " + (row % 50 == 0 ? "-" : row + text));
+    table.runPass();
+    if (isReloaded) {
+      table.loadCells(
+          "text",
+          IntStream.range(0, 1000)
+              .filter(row -> row % 50 != 0)
+              .boxed()
+              .collect(Collectors.toMap(row -> row, row -> (row + 1) + text)));
+    }
+    table.addRows("Q 777" + text, "Q -", "Q -", "Q -");
+
+    table.runPass();
+
+    assertThat(table.getRows().subList(1000, 1004)).containsOnly("Q 777" + text);
   }
 
   @Test

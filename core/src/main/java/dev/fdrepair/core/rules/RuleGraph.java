@@ -3,6 +3,9 @@ package dev.fdrepair.core.rules;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
@@ -11,13 +14,14 @@ import java.util.stream.Stream;
  * Instances are immutable, and callers must not modify the returned lists.
  */
 public final class RuleGraph {
-  private final List<List<Integer>> inputsByRule;
+  private final Map<Integer, List<Integer>> inputsByRuleIndex;
   private final List<List<Rule>> rulesByDependent = new ArrayList<>();
   private final List<List<Rule>> rulesByInput = new ArrayList<>();
   private final List<BitSet> reachableColumns = new ArrayList<>();
 
   public RuleGraph(int columnCount, List<Rule> rules) {
-    inputsByRule = rules.stream().map(RuleGraph::collectInputs).toList();
+    inputsByRuleIndex =
+        rules.stream().collect(Collectors.toMap(Rule::index, RuleGraph::collectInputs));
     for (int column = 0; column < columnCount; column++) {
       rulesByDependent.add(new ArrayList<>());
       rulesByInput.add(new ArrayList<>());
@@ -40,7 +44,7 @@ public final class RuleGraph {
    * all inputs but those under {@code is null}.
    */
   public List<Integer> getInputs(Rule rule) {
-    return inputsByRule.get(rule.index());
+    return Objects.requireNonNull(inputsByRuleIndex.get(rule.index()), "rule is not in the graph");
   }
 
   /** Returns the rules whose dependent is {@code column}, in rule order. */

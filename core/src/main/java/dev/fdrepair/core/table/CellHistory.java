@@ -70,6 +70,15 @@ public record CellHistory(
     return null;
   }
 
+  /**
+   * Whether the {@linkplain CellChange#oldValue old value} of the change at {@code index} is
+   * certain. A NULL in the earliest retained change may stand for a value that was {@linkplain
+   * #isTooLong too long}.
+   */
+  public boolean isOldValueKnown(int index) {
+    return changes.get(index).oldValue() != null || index < changes.size() - 1;
+  }
+
   /** Returns the history after {@code change}. */
   public CellHistory withChange(CellChange change) {
     List<CellChange> retained = new ArrayList<>();

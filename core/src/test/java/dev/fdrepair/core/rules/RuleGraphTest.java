@@ -35,6 +35,15 @@ class RuleGraphTest {
     assertThat(graph.computeLevels()).containsExactly(List.of(1), List.of(2));
   }
 
+  @Test
+  void graphOfSomeRulesHasTheirInputs() {
+    List<Rule> rules = List.of(createRule(1, 0, 1), createRule(3, 1, 2));
+
+    var graph = new RuleGraph(3, rules);
+
+    assertThat(rules).map(graph::getInputs).containsExactly(List.of(0), List.of(1));
+  }
+
   private static Rule createRule(int index, int determinant, int dependent) {
     return new Rule(index, List.of(determinant), dependent, List.of(), "");
   }

@@ -25,6 +25,7 @@ record SampledColumn(List<Cell> cells) {
   /**
    * One cell.
    *
+   * @param isMinority whether the cell contradicts a group, or its history has forgotten the value
    * @param isOmitted whether the value is too long to be sampled
    * @param loadedFormat the {@linkplain SourceFormats format} in which the row's source last wrote
    *     the cell, or -1 if it wrote {@code value}
@@ -42,11 +43,16 @@ record SampledColumn(List<Cell> cells) {
     boolean isReloaded =
         history.isNew() && !history.changes().isEmpty() && history.getOrigin() == CellOrigin.LOAD;
     Value sampled = isReloaded ? history.changes().getFirst().oldValue() : value;
-    boolean isOmitted = sampled != null && sampled.getLength() > TableSample.MAX_VALUE_LENGTH;
+    // A NULL that may stand for a forgotten value counts as a long value if one replaced it.
+    // Otherwise it is disregarded, like the NULL of a minority cell.
+    boolean isUnknown = isReloaded && !history.isOldValueKnown(0);
+    Value measured = isUnknown ? value : sampled;
+    boolean isOmitted = measured != null && measured.getLength() > TableSample.MAX_VALUE_LENGTH;
     Value loaded = findLoadedValue(value, history);
     boolean hasLoadedFormat = !Objects.equals(loaded, sampled);
+    boolean isDisputed = isReloaded ? isUnknown && !isOmitted : isMinority;
     writer.writeVarint(
-        (isMinority && !isReloaded ? IS_MINORITY : 0)
+        (isDisputed ? IS_MINORITY : 0)
             | (isOmitted ? IS_OMITTED : 0)
             | (hasLoadedFormat ? HAS_LOADED_FORMAT : 0));
     writer.writeValue(isOmitted ? null : sampled);
