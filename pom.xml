@@ -36,7 +36,10 @@
     <nullaway.options>-Xep:NullAway:ERROR -XepOpt:NullAway:AnnotatedPackages=dev.fdrepair -XepOpt:NullAway:JSpecifyMode=true -XepOpt:NullAway:ExcludedFieldAnnotations=picocli.CommandLine.Option,picocli.CommandLine.Parameters,picocli.CommandLine.Mixin,picocli.CommandLine.Spec,picocli.CommandLine.ArgGroup</nullaway.options>
     <!-- Test JVMs end before the optimizing compiler pays off, so a second JVM uses its core. -->
     <test.jvm.options>-XX:TieredStopAtLevel=1 -XX:ReservedCodeCacheSize=240m -XX:+UseSerialGC</test.jvm.options>
-    <forkCount>2</forkCount>
+    <!-- test.sh raises these two with the number of cores. -->
+    <test.module.jvm.count>2</test.module.jvm.count>
+    <test.cluster.count>1</test.cluster.count>
+    <forkCount>${test.module.jvm.count}</forkCount>
   </properties>
 
   <dependencyManagement>
@@ -293,6 +296,7 @@
         <configuration>
           <argLine>${test.jvm.options} -Xmx3g --enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow</argLine>
           <failIfNoSpecifiedTests>false</failIfNoSpecifiedTests>
+          <runOrder>alphabetical</runOrder>
         </configuration>
       </plugin>
       <plugin>

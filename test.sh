@@ -24,5 +24,11 @@ run_checker black --quiet --check --diff "${python_files[@]}"
 run_checker pyflakes3 "${python_files[@]}"
 run_checker mypy --strict --cache-dir=/dev/null "${python_files[@]}"
 
+# Each test JVM gets four cores, and each cluster of node processes eight.
+core_count=$(nproc)
+jvm_count=$((core_count < 8 ? 2 : core_count / 4))
+cluster_count=$((core_count < 8 ? 1 : core_count / 8))
+
 # Without clean, classes that ./fdrepair compiled would escape the static checks.
-./mvnw -B -T2 --no-transfer-progress clean spotless:check verify "$@"
+./mvnw -B "-T$jvm_count" --no-transfer-progress "-Dtest.module.jvm.count=$jvm_count" \
+  "-Dtest.cluster.count=$cluster_count" clean spotless:check verify "$@"

@@ -10,8 +10,8 @@
   <description>The runnable class path, the tarball and the tests on real processes.</description>
 
   <properties>
-    <!-- Each process test runs a whole cluster, so they run one at a time. -->
-    <forkCount>1</forkCount>
+    <!-- Each process test runs a whole cluster, so fewer of them run at a time. -->
+    <forkCount>${test.cluster.count}</forkCount>
     <test.jvm.options/>
   </properties>
 

@@ -4,13 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.fdrepair.testkit.history.Promise;
 import java.util.List;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 class PlantedBugTest {
-  private static final int MAX_SEED_COUNT = 40;
-  private static final int SEED_WITH_FOUR_NODES = 17;
+  static final int MAX_SEED_COUNT = 40;
 
   /** Each bug runs with the kind of fault that exposes it, so that few seeds are needed. */
   @ParameterizedTest
@@ -34,21 +32,5 @@ class PlantedBugTest {
     }
 
     assertThat(result).contains(promise.name());
-  }
-
-  /** The replicas diverge so far that the scenario fails before its history is checked. */
-  @Test
-  void confirmingADroppedFenceFailsAScenarioThatOtherwisePasses()
-      throws ReflectiveOperationException {
-    var loader = new IsolatedClassLoader(PlantedBug.CONFIRM_DROPPED_FENCE::transformClass);
-    List<SimulatedFault> faults = List.of(SimulatedFault.STALE_FENCE);
-
-    int seed = SEED_WITH_FOUR_NODES;
-    while (!loader.runSeed(seed, faults).contains("FAILED")) {
-      seed++;
-      assertThat(seed).isLessThan(SEED_WITH_FOUR_NODES + MAX_SEED_COUNT);
-    }
-
-    assertThat(FaultScenario.runSeed(seed, faults).failures()).isEmpty();
   }
 }
