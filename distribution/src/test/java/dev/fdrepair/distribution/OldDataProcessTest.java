@@ -47,7 +47,7 @@ class OldDataProcessTest {
   @TempDir Path directory;
 
   @ParameterizedTest
-  @ValueSource(strings = {"0.2.0", "bac4071"})
+  @ValueSource(strings = {"0.2.0", "bac4071", "87a2dff"})
   void rowsRulesLogAndUndoSurviveAnUpgrade(String release) throws IOException {
     try (LocalCluster cluster = restoreCluster(release)) {
       cluster.start(NodeOptions.TEMPORARY);
@@ -79,7 +79,7 @@ class OldDataProcessTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"0.2.0", "bac4071"})
+  @ValueSource(strings = {"0.2.0", "bac4071", "87a2dff"})
   void editBeforeAnUpgradeBeatsLoadedCellsAndLosesToALaterEdit(String release) throws IOException {
     try (LocalCluster cluster = restoreCluster(release)) {
       cluster.start(NodeOptions.TEMPORARY);
@@ -97,7 +97,7 @@ class OldDataProcessTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = "bac4071")
+  @ValueSource(strings = {"bac4071", "87a2dff"})
   void decisionsExceptionsIndexesAndScheduleSurviveAnUpgrade(String release) throws IOException {
     try (LocalCluster cluster = restoreCluster(release)) {
       cluster.start(NodeOptions.TEMPORARY);
