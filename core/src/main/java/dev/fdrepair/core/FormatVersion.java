@@ -10,9 +10,10 @@ package dev.fdrepair.core;
  */
 public enum FormatVersion {
   /**
-   * The layout of a node's data directory. An earlier release checks this before any other file.
+   * The layout of a node's data directory. An earlier release checks this before any other file, so
+   * it is raised together with every other format, and with the protocol.
    */
-  DATA_DIRECTORY(2),
+  DATA_DIRECTORY(3),
   /** A frame of a Raft log, of a replica's metadata, of a placement or of the shard map. */
   RAFT_FRAME(2),
   /** A shard's commands and checkpoints. */
