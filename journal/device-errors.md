@@ -16,10 +16,30 @@ The other writes of the server:
 | Write | After a failure |
 |---|---|
 | Segments, patches, memtables | Already right: the file is deleted and written again. |
-| A download | The directory's fsync could fail after the rename, and an existing file counted as durable. It is now deleted. |
-| A new directory | The same. |
+| A download | The directory's fsync could fail after the rename, and an existing file counted as durable. See the next section. |
+| A new directory | It is deleted if its parent's fsync fails. |
 | Log metadata | A reopened store sealed the previous log file on the word of metadata that might not be durable. It now writes the metadata again first. |
 | Placement, shard map | Already right: the value in memory changes only after a success. |
+
+## A kill before the directory's fsync
+
+A download and a sealed log get their names by a rename, and a name that exists counts as durable. The writer undid the
+rename if the fsync failed. A killed writer cannot, so each start fsynced the directory. If that fsync failed, it
+discarded the rename, the next one succeeded, and a later power loss took the file.
+
+| Option | Result |
+|---|---|
+| After a failed fsync at the start, rename every file away and back | Not built. A second kill forgets the failure. |
+| Do so at every start | Not built. Two renames per file, and peers see files disappear. |
+| A marker file during the rename, whose file the next start deletes | Unsafe. The marker's deletion can be discarded too, and it then condemns a file that was acknowledged. |
+| Rename to a staged name, fsync, and only then rename to the final one | Chosen. A visible final name implies a durable staged one, whatever happens next. Each start repeats both steps for the staged names that it finds. It costs one more directory fsync per file. |
+
+`DeviceErrorTest` kills the process at each disk write of a download and of a snapshot, and fails the first fsync of
+the next start. Before the change, one kill point of each lost its file.
+
+The metadata and the active log are written again at each start, and the record of a removal before each attempt to
+delete the replica. A new directory's entry, whose creator was killed before the parent's fsync, relies on the file
+system's journal, which commits it before any file inside it. The simulated disk has the same property.
 
 ## An unreadable page
 

@@ -168,8 +168,7 @@ A few hundred seeds on one machine had missed the last two.
 | A disk from between a removal and the next snapshot could not use its fence | Reports carry each member list, and the guard skips the lists before the fence's. |
 | Late duplicates of `BeginLoadRequest` and `IndexRequest` took effect | They carry a table id and a request id. A first load has no table id, because it may create the table; its duplicate only holds the lock until its lease expires. |
 
-One case remains: a process is killed between a rename and its fsync, and the next start's fsync of that directory
-fails. The file can then be missing after a power loss, which makes that replica the group's one damaged disk.
+A sixth, a kill between a rename and its fsync, is in [device-errors.md](device-errors.md#a-kill-before-the-directorys-fsync).
 
 ## 13 s on 64 machines
 

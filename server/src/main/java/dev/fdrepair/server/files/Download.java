@@ -7,7 +7,6 @@ import dev.fdrepair.core.FdRepairException;
 import dev.fdrepair.core.env.Disk;
 import dev.fdrepair.server.files.proto.Chunk;
 import dev.fdrepair.server.files.proto.ChunkRequest;
-import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -39,31 +38,18 @@ record Download(
 
   void run() {
     Disk disk = context.disk();
-    Path file = context.resolveName(name);
     Chunk firstChunk = awaitChunk(requestChunk(0), 0);
     checkFreeSpace(firstChunk.getFileSize());
     // A random name is distinct from any expired leftover that the garbage collector is deleting.
     String randomName = HexFormat.of().toHexDigits(context.environment().random().nextLong());
-    Path partialFile = file.resolveSibling(randomName + PARTIAL_SUFFIX);
+    Path partialFile = context.directory().resolve(randomName + PARTIAL_SUFFIX);
     try (Disk.OutputFile output = disk.createFile(partialFile)) {
       output.append(firstChunk.getData().asReadOnlyByteBuffer());
       copyRemainingChunks(firstChunk.getFileSize(), partialFile, output);
       output.sync();
-      renameDurably(partialFile, file);
+      new FilePublisher(context).publishFile(partialFile, name);
     } finally {
       disk.deleteRecursively(partialFile);
-    }
-  }
-
-  private void renameDurably(Path partialFile, Path file) {
-    Disk disk = context.disk();
-    try (Disk.Directory directory = disk.openDirectory(context.directory())) {
-      disk.renameFile(partialFile, file);
-      directory.sync();
-    } catch (UncheckedIOException failure) {
-      // A file that exists counts as durable.
-      disk.deleteRecursively(file);
-      throw failure;
     }
   }
 

@@ -37,10 +37,10 @@ public final class FileStore implements ReplicatedFiles {
     this.downloads = new DownloadQueue(context);
   }
 
-  /** Creates the directory, and makes the renames of a killed process durable. */
+  /** Creates the directory, and names the files whose publication was interrupted. */
   public void prepareDirectory() {
     context.disk().createDirectories(context.directory());
-    context.disk().syncDirectory(context.directory());
+    new FilePublisher(context).publishStagedFiles();
     garbageCollector.shortenLeases(listFiles());
   }
 
@@ -76,6 +76,14 @@ public final class FileStore implements ReplicatedFiles {
     for (int node : getOtherVoters()) {
       context.transport().send(node, FileMethods.RELEASE, createFileList(names));
     }
+  }
+
+  /**
+   * Durably renames an fsynced file. After a failure it may have neither name until {@link
+   * #prepareDirectory}.
+   */
+  public void renameFile(String oldName, String newName) {
+    new FilePublisher(context).publishFile(context.resolveName(oldName), newName);
   }
 
   /** Whether all of {@code names} are durable in the local directory. */

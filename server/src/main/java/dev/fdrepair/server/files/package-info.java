@@ -9,6 +9,7 @@
  *
  * <ul>
  *   <li>{@code ~partial}: a download in progress
+ *   <li>{@code ~staged}: a complete file that is about to get the name before its first tilde
  *   <li>{@code ~corrupt}: a file that failed its checksum, kept until the replica runs again
  *   <li>{@code ~deleted}: garbage that a background task is about to unlink
  * </ul>

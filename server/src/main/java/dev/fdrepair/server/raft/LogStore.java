@@ -17,7 +17,6 @@ import io.microraft.model.log.SnapshotChunk;
 import io.microraft.model.persistence.RaftEndpointPersistentState;
 import io.microraft.model.persistence.RaftTermPersistentState;
 import io.microraft.persistence.RaftStore;
-import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
@@ -278,26 +277,12 @@ final class LogStore implements RaftStore, AutoCloseable {
         + files.createName(LogFile.SEALED_EXTENSION);
   }
 
-  /**
-   * Durably renames the previous file. The metadata describes the rename only until the next
-   * snapshot, and another writer's failed fsync of the directory could discard a pending one.
-   */
+  /** Durably renames the previous file, which the metadata names only until the next snapshot. */
   private void sealPreviousFile() {
     if (!hasPreviousFile()) {
       return;
     }
-    Path previousFile = files.getDirectory().resolve(metadata.getPreviousLogFile());
-    Path sealedFile = previousFile.resolveSibling(metadata.getPreviousSealedName());
-    try (Disk.Directory directory = disk.openDirectory(files.getDirectory())) {
-      disk.renameFile(previousFile, sealedFile);
-      try {
-        directory.sync();
-      } catch (UncheckedIOException failure) {
-        // The restart repeats the rename.
-        disk.renameFile(sealedFile, previousFile);
-        throw failure;
-      }
-    }
+    files.renameFile(metadata.getPreviousLogFile(), metadata.getPreviousSealedName());
     files.releaseLocally(List.of(metadata.getPreviousSealedName()));
   }
 

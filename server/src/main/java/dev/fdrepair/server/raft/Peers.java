@@ -52,17 +52,20 @@ final class Peers {
     return placement;
   }
 
-  /** Durably keeps the members in {@code leaderReport}, before the local replica is deleted. */
+  /**
+   * Durably keeps the members in {@code leaderReport}, before the local replica is deleted. It
+   * always writes, because a killed process may have stored them without the fsync.
+   */
   void recordRemoval(Report leaderReport) {
-    if (leaderReport.getMemberListPosition() > removalReport.getMemberListPosition()) {
-      writeState(
-          placement,
-          Report.newBuilder()
-              .setMemberListPosition(leaderReport.getMemberListPosition())
-              .addAllVoterNodes(leaderReport.getVoterNodesList())
-              .addAllPossibleMembers(leaderReport.getPossibleMembersList())
-              .build());
-    }
+    writeState(
+        placement,
+        leaderReport.getMemberListPosition() > removalReport.getMemberListPosition()
+            ? Report.newBuilder()
+                .setMemberListPosition(leaderReport.getMemberListPosition())
+                .addAllVoterNodes(leaderReport.getVoterNodesList())
+                .addAllPossibleMembers(leaderReport.getPossibleMembersList())
+                .build()
+            : removalReport);
   }
 
   /** Returns {@code report} with the members of {@link #recordRemoval}, if those are newer. */

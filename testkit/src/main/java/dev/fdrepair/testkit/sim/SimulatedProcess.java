@@ -12,7 +12,8 @@ public final class SimulatedProcess {
   private final SimulatedTransport transport;
   private final Dispatcher dispatcher = new Dispatcher();
   private final Environment environment;
-  private long diskWritesUntilPowerLoss = Long.MAX_VALUE;
+  private long diskWritesUntilCrash = Long.MAX_VALUE;
+  private Runnable crash = this::losePower;
 
   SimulatedProcess(Simulation simulation, int endpointId, SimulatedDisk disk) {
     this.endpointId = endpointId;
@@ -69,12 +70,19 @@ public final class SimulatedProcess {
    * Loses power in the middle of a callback or task, after {@code writeCount} more disk changes.
    */
   public void losePowerAfterDiskWrites(int writeCount) {
-    diskWritesUntilPowerLoss = writeCount;
+    diskWritesUntilCrash = writeCount;
+    crash = this::losePower;
+  }
+
+  /** Like {@link #losePowerAfterDiskWrites}, for a {@link #kill}. */
+  public void killAfterDiskWrites(int writeCount) {
+    diskWritesUntilCrash = writeCount;
+    crash = this::kill;
   }
 
   private void checkDiskWrite() {
-    if (isAlive() && diskWritesUntilPowerLoss-- == 0) {
-      losePower();
+    if (isAlive() && diskWritesUntilCrash-- == 0) {
+      crash.run();
     }
     if (!isAlive()) {
       throw new ProcessKilledError();

@@ -12,11 +12,13 @@ import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Arrays;
+import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class DeviceErrorTest {
@@ -115,6 +117,55 @@ class DeviceErrorTest {
 
       single.assertConvergence();
     }
+  }
+
+  static IntStream listKillPoints() {
+    return IntStream.range(0, 30);
+  }
+
+  /** The kill points cover the last command before a snapshot, and the sealing of its log file. */
+  @ParameterizedTest
+  @MethodSource("listKillPoints")
+  void sealedLogSurvivesAKillAndAFailedFsyncAtTheRestart(int writeCount) {
+    try (var single = new RaftCluster(1, 1)) {
+      single.commitCommands(RaftCluster.SNAPSHOT_INTERVAL - 2);
+      single.processes[0].killAfterDiskWrites(writeCount);
+      while (single.processes[0].isAlive()) {
+        var _ = single.proposeCommand(0);
+        single.simulation.runFor(Duration.ofMillis(50));
+      }
+
+      single.disks[0].failSyncAfter(0);
+      single.startNode(0);
+      single.runForSeconds(5);
+      single.commitCommands(RaftCluster.SNAPSHOT_INTERVAL);
+      single.runForSeconds(1);
+      List<Path> sealedLogs = single.listFiles(0, ".sealedlog");
+      single.processes[0].losePower();
+      single.startNode(0);
+      single.runForSeconds(1);
+
+      assertThat(single.listFiles(0, ".sealedlog")).isNotEmpty().containsAll(sealedLogs);
+      single.assertConvergence();
+    }
+  }
+
+  /** A download creates, writes, fsyncs and renames its file, and fsyncs the directory. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2, 3, 4, 5, 6, 7})
+  void downloadSurvivesAKillAndAFailedFsyncAtTheRestart(int writeCount) {
+    cluster.processes[1].killAfterDiskWrites(writeCount);
+    String name = cluster.commitFile(new byte[] {1, 2, 3});
+    cluster.waitUntil(() -> !cluster.processes[1].isAlive());
+
+    cluster.disks[1].failSyncAfter(0);
+    cluster.startNode(1);
+    cluster.assertConvergence();
+    Arrays.stream(cluster.processes).forEach(SimulatedProcess::losePower);
+    cluster.startNode(1);
+    cluster.runForSeconds(1);
+
+    assertThat(cluster.replicas[1].readFile(name)).containsExactly(1, 2, 3);
   }
 
   @Test
