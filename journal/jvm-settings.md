@@ -105,3 +105,21 @@ Sixteen of 64 machines per setting, in one nightly pass at `12243d2`. The figure
 | 512 MB | 2.6-4.8 | 1.2-1.8 | 207-334 |
 
 A batch's objects outlive any of these, so the largest saves under a second of pauses. The mixed cluster's write p99 was 88 ms, against 43 and 52 ms in two passes with the default.
+
+## Compilation during the nightly pass
+
+Four of 16 machines per setting, in one nightly pass at `87a2dff`. The figures are CPU-seconds, as ranges over the nodes.
+
+| Setting | Pass threads | Optimizing compiler | Collector pauses and refinement |
+|---|---|---|---|
+| Default | 15.9-25.9 | 2.5-3.5 | 3.0-4.6 |
+| **`NmethodSweepActivity=0`** | 16.9-21.0 | 2.7-3.0 | 3.4-4.2 |
+| ... and trap limits of 0 | 22.0-27.1 | 0.9-2.4 | 3.7-4.4 |
+| ... and no concurrent refinement, with a pre-touched heap | 12.3-24.3 | 1.6-3.7 | 3.3-6.7 |
+
+The machines differ more than the settings, except that code without speculation loses more than its compiler saves. About 120
+deoptimizations per pass come from branches and classes that the warm-up does not reach.
+
+We suspected that the JVM had discarded the warm-up's code as cold. It had not, within the benchmark's ten minutes, but its log
+gave a timeout of 625 to 820 s for unused code. Real passes are a day apart, so a node now never ages code. The code cache was 12%
+full. **The gain over a real day is not measured.**

@@ -84,6 +84,8 @@ public final class NodeJvm {
                 () -> options.heapBytes().orElseGet(() -> getDefaultHeapBytes(localNodeCount)));
     command.addAll(getMemoryOptions(heapBytes, getProcessorCount(localNodeCount)));
     command.addAll(getProcessorOptions(localNodeCount));
+    // The JVM would otherwise discard a pass's compiled code as cold between two nightly passes.
+    command.add("-XX:NmethodSweepActivity=0");
     command.addAll(getStartupCacheOptions());
     command.add("--enable-native-access=ALL-UNNAMED");
     command.add("--sun-misc-unsafe-memory-access=allow");
