@@ -217,7 +217,7 @@ public final class Node implements AutoCloseable {
     patches.registerHandlers(dispatcher);
     var indexes = new RetainedIndexStore(environment, shards, scratchSpace);
     indexes.scheduleExpiry();
-    new IndexWorker(snapshots, indexes).registerFunction(workers);
+    new IndexWorker(scheduler, snapshots, indexes).registerFunctions(workers);
     RepairWorker.registerFunction(workers, snapshots, indexes, patches);
     InspectionWorker.registerFunctions(workers, snapshots);
     workers.registerHandlers(dispatcher);

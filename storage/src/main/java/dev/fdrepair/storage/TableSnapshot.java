@@ -1,13 +1,7 @@
 package dev.fdrepair.storage;
 
-import static com.google.common.base.Preconditions.checkArgument;
-
 import com.google.common.base.Suppliers;
-import com.google.common.collect.ArrayListMultimap;
-import com.google.common.collect.ListMultimap;
-import com.google.common.collect.Multimaps;
-import com.google.common.hash.HashCode;
-import com.google.common.hash.Hashing;
+import com.google.common.collect.Sets;
 import dev.fdrepair.core.Value;
 import dev.fdrepair.core.table.Explanation;
 import dev.fdrepair.core.table.RewriteReason;
@@ -19,9 +13,12 @@ import dev.fdrepair.storage.segment.PrimaryKey;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.SequencedMap;
 import java.util.Set;
 import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
@@ -41,18 +38,6 @@ public final class TableSnapshot {
   private final TableFiles files;
   private final LayerStack layers;
   private final Supplier<SegmentList> rows;
-
-  /**
-   * The rows {@code [startRow, endRow)} of a segment, including the deleted ones.
-   *
-   * @param segmentId a hash of the segment's file name and deleted rows. In the snapshots of all
-   *     replicas at one log position, equal ranges therefore have the same live keys.
-   */
-  public record RowRange(HashCode segmentId, int startRow, int endRow) {
-    public int getRowCount() {
-      return endRow - startRow;
-    }
-  }
 
   TableSnapshot(TableFiles files, LayerStack layers) {
     this(files, layers, mergeOnFirstUse(layers, () -> layers.mergeLayers(files)));
@@ -123,71 +108,72 @@ public final class TableSnapshot {
   }
 
   /**
-   * Returns a snapshot whose batches are only the first or the last durable segments, enough for
-   * {@code rowShare} of the rows. Its merge reads no other segment of the base.
+   * Returns the rows of each segment of the base, by file name, without merging an overlay. On all
+   * replicas, a row number of one file has the same key.
    */
-  public TableSnapshot selectSegments(double rowShare, boolean startsAtEnd) {
+  public SequencedMap<String, BitSet> listBaseRows() {
+    return listDurableRows(layers.base().segments());
+  }
+
+  /** Like {@link #listBaseRows}, for the live rows of {@link #getBatches}. */
+  public SequencedMap<String, BitSet> listDurableRows() {
+    return listDurableRows(getSegments());
+  }
+
+  private static SequencedMap<String, BitSet> listDurableRows(List<TableSegment> segments) {
+    SequencedMap<String, BitSet> rowsBySegment = new LinkedHashMap<>();
+    for (TableSegment segment : segments) {
+      if (segment.base().isDurable()) {
+        rowsBySegment.put(segment.base().getFileName(), segment.getLiveRows());
+      }
+    }
+    return rowsBySegment;
+  }
+
+  /**
+   * Returns a snapshot whose batches are only those of {@code fileNames} that the base has. Its
+   * merge reads no other segment of the base.
+   */
+  public TableSnapshot selectSegments(Set<String> fileNames) {
     return new TableSnapshot(
         files,
         layers,
-        mergeOnFirstUse(
-            layers, () -> ReadScope.readVerified(() -> mergeSegments(rowShare, startsAtEnd))));
+        mergeOnFirstUse(layers, () -> ReadScope.readVerified(() -> mergeSegments(fileNames))));
   }
 
-  private SegmentList mergeSegments(double rowShare, boolean startsAtEnd) {
-    LayerStack remainder = layers.skipMergedLayers();
-    SegmentList merged = remainder.base();
-    List<TableSegment> segments = merged.segments();
-    double missingRowCount =
-        rowShare * segments.stream().mapToDouble(TableSegment::getRowCount).sum();
-    Set<BaseSegment> selected = new HashSet<>();
-    for (TableSegment segment : startsAtEnd ? segments.reversed() : segments) {
-      if (missingRowCount > 0 && segment.base().isDurable()) {
-        selected.add(segment.base());
-        missingRowCount -= segment.getRowCount();
-      }
-    }
+  private SegmentList mergeSegments(Set<String> fileNames) {
+    Set<String> selectedNames = Set.copyOf(Sets.intersection(fileNames, listBaseRows().keySet()));
     // The keys of the other segments look like inserts, which go to new segments and are dropped.
     UnaryOperator<SegmentList> filter =
         all ->
             all.withSegments(
                 all.segments().stream()
-                    .filter(segment -> selected.contains(segment.base()))
+                    .filter(segment -> selectedNames.contains(segment.base().getFileName()))
                     .toList());
+    LayerStack remainder = layers.skipMergedLayers();
+    SegmentList merged = remainder.base();
     for (Overlay overlay : remainder.overlays()) {
       merged = LayerMerger.mergeOverlay(files, filter.apply(merged), overlay);
     }
     return filter.apply(merged);
   }
 
-  /** Returns a range for each of {@link #getBatches} that another replica can have too. */
-  public List<RowRange> listDurableRanges() {
-    return getSegments().stream()
-        .filter(segment -> segment.base().isDurable())
-        .map(segment -> new RowRange(computeSegmentId(segment), 0, segment.getRowCount()))
-        .toList();
+  /** Returns a snapshot whose batches have only the live rows among {@code rowsBySegment}. */
+  public TableSnapshot retainRows(Map<String, BitSet> rowsBySegment) {
+    return filterRows(rowsBySegment, /* retainsRows= */ true);
   }
 
-  /** Returns a snapshot whose batches have only the rows of {@code ranges}. */
-  public TableSnapshot retainRanges(List<RowRange> ranges) {
-    return filterRows(ranges, /* retainsRanges= */ true);
+  /** Returns a snapshot whose batches lack {@code rowsBySegment}. */
+  public TableSnapshot removeRows(Map<String, BitSet> rowsBySegment) {
+    return filterRows(rowsBySegment, /* retainsRows= */ false);
   }
 
-  /** Returns a snapshot whose batches lack the rows of {@code ranges}. */
-  public TableSnapshot removeRanges(List<RowRange> ranges) {
-    return filterRows(ranges, /* retainsRanges= */ false);
-  }
-
-  private TableSnapshot filterRows(List<RowRange> ranges, boolean retainsRanges) {
-    ListMultimap<HashCode, RowRange> rangesById =
-        ArrayListMultimap.create(Multimaps.index(ranges, RowRange::segmentId));
+  private TableSnapshot filterRows(Map<String, BitSet> rowsBySegment, boolean retainsRows) {
     List<TableSegment> filtered = new ArrayList<>();
     for (TableSegment segment : getSegments()) {
       var deletedRows = new BitSet();
-      rangesById
-          .removeAll(computeSegmentId(segment))
-          .forEach(range -> deletedRows.set(range.startRow(), range.endRow()));
-      if (retainsRanges) {
+      deletedRows.or(rowsBySegment.getOrDefault(segment.base().getFileName(), new BitSet()));
+      if (retainsRows) {
         deletedRows.flip(0, segment.getRowCount());
       }
       deletedRows.or(segment.deletedRows());
@@ -195,23 +181,12 @@ public final class TableSnapshot {
         filtered.add(segment.withDeletedRows(deletedRows));
       }
     }
-    checkArgument(
-        rangesById.isEmpty(), "the snapshot lacks the segments of %s", rangesById.values());
     SegmentList filteredRows = rows.get().withSegments(filtered);
     return new TableSnapshot(files, layers, () -> filteredRows);
   }
 
   private List<TableSegment> getSegments() {
     return rows.get().segments();
-  }
-
-  private static HashCode computeSegmentId(TableSegment segment) {
-    return Hashing.sha256()
-        .newHasher()
-        .putUnencodedChars(segment.base().getFileName())
-        .putChar('/')
-        .putBytes(segment.deletedRows().toByteArray())
-        .hash();
   }
 
   /** Returns an upper bound on {@link #getRowCount}, without merging an overlay. */

@@ -8,12 +8,12 @@ import dev.fdrepair.core.table.ColumnIndex;
 import dev.fdrepair.core.table.ColumnVector;
 import dev.fdrepair.core.table.RowBatch;
 import dev.fdrepair.core.table.RowHistory;
-import dev.fdrepair.storage.TableSnapshot.RowRange;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.SplittableRandom;
@@ -24,19 +24,24 @@ record SnapshotChecker(StoreFixture fixture, TableModel expected, SplittableRand
   void checkSnapshot(TableSnapshot snapshot) {
     checkUnmergedLookups(snapshot);
     // Selected first, so that it cannot reuse the merges of the whole snapshot.
-    TableSnapshot selection = snapshot.selectSegments(0.4, fixture.position % 2 == 0);
-    List<RowRange> offeredRanges = selection.listDurableRanges();
+    List<String> names = List.copyOf(snapshot.listBaseRows().keySet());
+    TableSnapshot selection =
+        snapshot.selectSegments(
+            Set.copyOf(
+                (fixture.position % 2 == 0 ? names : names.reversed())
+                    .subList(0, (names.size() + 1) / 2)));
+    Map<String, BitSet> movedRows = selection.listDurableRows();
     assertThat(checkRows(snapshot)).hasSize(expected.rows.size());
 
-    List<RowRange> movedRanges =
-        offeredRanges.stream()
-            .filter(snapshot.listDurableRanges()::contains)
-            .map(range -> new RowRange(range.segmentId(), range.endRow() / 4, range.endRow()))
-            .toList();
+    Map<String, BitSet> liveRows = snapshot.listDurableRows();
+    movedRows.forEach((name, rows) -> {
+      rows.and(liveRows.getOrDefault(name, new BitSet()));
+      rows.clear(0, rows.length() / 4);
+    });
     Set<List<Value>> keys =
         new SnapshotChecker(fixture, expected, new SplittableRandom(fixture.position))
-            .checkRows(selection.retainRanges(movedRanges));
-    for (RowBatch batch : snapshot.removeRanges(movedRanges).getBatches()) {
+            .checkRows(selection.retainRows(movedRows));
+    for (RowBatch batch : snapshot.removeRows(movedRows).getBatches()) {
       assertThat(
               StoreFixture.streamLiveRows(batch)
                   .allMatch(row -> keys.add(fixture.readKey(batch, row))))

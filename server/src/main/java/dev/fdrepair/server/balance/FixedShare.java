@@ -1,9 +1,9 @@
 package dev.fdrepair.server.balance;
 
-import com.google.common.collect.Streams;
-import dev.fdrepair.core.exchange.Exchange;
+import dev.fdrepair.server.balance.WorkerShare.Layout;
 import dev.fdrepair.server.balance.WorkerShare.Part;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -11,30 +11,28 @@ import org.jspecify.annotations.Nullable;
  *
  * @param jobId equal on all workers of the earlier job
  * @param workerCount the number of those workers
+ * @param endNanos when this worker ended the earlier job
  */
-public record FixedShare(long jobId, int workerCount, List<Part> parts) {
-  /** Whether the workers are exactly those of one earlier job. Every worker calls it. */
-  public static boolean isRepeatedByAll(Exchange exchange, @Nullable FixedShare share) {
-    List<WorkerReport> reports =
-        WorkerReport.describeWorker(0, List.of(), List.of(), share).gatherReports(exchange);
-    return WorkerReport.findFixedWorkers(reports).size() == reports.size();
+public record FixedShare(
+    long jobId, int workerCount, List<Part> parts, Layout layout, long endNanos) {
+  public FixedShare(long jobId, WorkerShare share, long endNanos) {
+    this(jobId, share.exchange().getWorkerCount(), share.parts(), share.layout(), endNanos);
+  }
+
+  boolean hasShard(int shardNumber) {
+    return parts.stream().anyMatch(part -> part.shardNumber() == shardNumber);
   }
 
   /**
-   * Whether {@code laterParts} are the same shards in the same stores. A replica that has been
-   * restored has closed its old store, whose snapshots are then unreadable.
+   * Whether {@code partsByShard} have this share's shards in the same stores. A replica that has
+   * been restored has closed its old store, whose snapshots are then unreadable.
    */
-  public boolean matchesParts(List<Part> laterParts) {
-    return laterParts.size() == parts.size() && laterParts.stream().allMatch(this::hasStoreOf);
+  boolean isReadable(Map<Integer, Part> partsByShard) {
+    return parts.stream()
+        .allMatch(part -> hasSameStore(part, partsByShard.get(part.shardNumber())));
   }
 
-  /** Returns no part unless {@code readableParts} match all of this share's. */
-  List<Part> selectParts(Iterable<Part> readableParts) {
-    List<Part> selected = Streams.stream(readableParts).filter(this::hasStoreOf).toList();
-    return selected.size() == parts.size() ? selected : List.of();
-  }
-
-  private boolean hasStoreOf(Part later) {
-    return parts.stream().anyMatch(part -> part.snapshot().hasSameStore(later.snapshot()));
+  private static boolean hasSameStore(Part part, @Nullable Part laterPart) {
+    return laterPart != null && part.snapshot().hasSameStore(laterPart.snapshot());
   }
 }

@@ -2,73 +2,83 @@ package dev.fdrepair.server.balance;
 
 import static java.util.Objects.requireNonNull;
 
-import com.google.common.hash.HashCode;
-import dev.fdrepair.core.table.RowBatch;
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import dev.fdrepair.core.env.Scheduler;
 import dev.fdrepair.repair.wire.MessageReader;
 import dev.fdrepair.repair.wire.MessageWriter;
 import dev.fdrepair.repair.wire.Outbox;
 import dev.fdrepair.server.balance.WorkerShare.Part;
 import dev.fdrepair.storage.TableSnapshot;
-import dev.fdrepair.storage.TableSnapshot.RowRange;
+import java.nio.charset.StandardCharsets;
+import java.util.BitSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.TreeMap;
+import java.util.SequencedMap;
 import java.util.function.UnaryOperator;
-import java.util.stream.Collectors;
 
 /** The two rounds in which the readers of each shard divide its rows. One task owns it. */
 final class ShardSplitter {
+  /** Compactions soon replace a segment of less than this share of the largest one's rows. */
+  private static final double MIN_RELATIVE_SEGMENT_SIZE = 0.25;
+
   private final WorkerShare share;
-  private final WorkPlan plan;
-
-  /** For each worker of the exchange, its index in the plan. */
-  private final List<Integer> planWorkers;
-
   private final Map<Integer, Part> partsByShard = new LinkedHashMap<>();
-  private final Map<Integer, RangeAllocator> allocatorsByShard = new TreeMap<>();
   private final Outbox outbox;
 
-  /**
-   * In {@code share}, a primary has the whole shard, and a secondary the segments that it offers.
-   */
-  ShardSplitter(WorkerShare share, WorkPlan plan) {
+  /** {@code share} has whole shards. */
+  ShardSplitter(WorkerShare share) {
     this.share = share;
-    this.plan = plan;
-    planWorkers = plan.listRemainingWorkers();
     outbox = new Outbox(share.exchange());
     share.parts().forEach(part -> partsByShard.put(part.shardNumber(), part));
   }
 
-  /** Returns the share without the rows that other workers read. Every worker calls it. */
-  WorkerShare splitShards() {
-    for (Part part : share.parts()) {
-      if (!share.isPrimary(part)) {
-        sendRanges(part.primaryWorker(), part, part.snapshot().listDurableRanges());
+  /** Returns up to {@code rowShare} of a shard's rows, from its first or last large segments. */
+  static Map<String, BitSet> chooseRows(
+      SequencedMap<String, BitSet> rowsBySegment, double rowShare, boolean startsAtEnd) {
+    var sizes = rowsBySegment.values().stream().mapToInt(BitSet::cardinality).summaryStatistics();
+    long missingCount = Math.round(rowShare * sizes.getSum());
+    Map<String, BitSet> chosenRows = new LinkedHashMap<>();
+    for (var segment : (startsAtEnd ? rowsBySegment.reversed() : rowsBySegment).entrySet()) {
+      var rows = (BitSet) segment.getValue().clone();
+      int rowCount = rows.cardinality();
+      if (missingCount > 0 && rowCount >= MIN_RELATIVE_SEGMENT_SIZE * sizes.getMax()) {
+        if (rowCount > missingCount) {
+          long skippedCount = startsAtEnd ? rowCount - missingCount : missingCount;
+          int splitRow = rows.stream().skip(skippedCount).findFirst().orElseThrow();
+          rows.clear(startsAtEnd ? 0 : splitRow, startsAtEnd ? splitRow : rows.length());
+        }
+        chosenRows.put(segment.getKey(), rows);
+        missingCount -= rowCount;
       }
     }
-    outbox.exchangeRecords((reader, secondary) ->
-        allocateRows(getPart(reader.readInt()), secondary, readRanges(reader)));
-    outbox.exchangeRecords((reader, _) ->
-        updateSnapshot(reader.readInt(), snapshot -> snapshot.retainRanges(readRanges(reader))));
-    allocatorsByShard.forEach((shard, allocator) ->
-        updateSnapshot(shard, snapshot -> snapshot.removeRanges(allocator.getAllocatedRanges())));
-    return new WorkerShare(share.exchange(), List.copyOf(partsByShard.values()), true, false);
+    return chosenRows;
   }
 
-  private void allocateRows(Part part, int secondary, List<RowRange> offeredRanges) {
-    int shard = part.shardNumber();
-    int planWorker = planWorkers.get(secondary);
-    double rowCount =
-        part.snapshot().getBatches().stream().mapToDouble(RowBatch::getRowCount).sum();
-    List<RowRange> ranges =
-        allocatorsByShard
-            .computeIfAbsent(shard, _ -> new RangeAllocator(part.snapshot().listDurableRanges()))
-            .allocateRows(
-                offeredRanges.stream().map(RowRange::segmentId).collect(Collectors.toSet()),
-                Math.round(rowCount * plan.getRowShare(shard, planWorker)),
-                plan.startsAtEnd(shard, planWorker));
-    sendRanges(secondary, part, ranges);
+  /**
+   * Returns the share without the rows that other workers read. Every worker calls it.
+   *
+   * @param requestsByShard for each shard of which this worker is a secondary, the rows that it
+   *     reads if both it and the primary still have them
+   */
+  WorkerShare splitShards(Scheduler scheduler, Map<Integer, Map<String, BitSet>> requestsByShard) {
+    requestsByShard.forEach(
+        (shard, rows) -> updateSnapshot(shard, snapshot -> snapshot.selectSegments(rows.keySet())));
+    getShare().mergeOverlays(scheduler);
+    requestsByShard.forEach((shard, rows) -> sendRows(getPart(shard).primaryWorker(), shard, rows));
+    outbox.exchangeRecords((reader, secondary) -> {
+      int shard = reader.readInt();
+      Map<String, BitSet> grantedRows = sendRows(secondary, shard, readRows(reader));
+      updateSnapshot(shard, snapshot -> snapshot.removeRows(grantedRows));
+    });
+    outbox.exchangeRecords((reader, _) ->
+        updateSnapshot(reader.readInt(), snapshot -> snapshot.retainRows(readRows(reader))));
+    return getShare();
+  }
+
+  private WorkerShare getShare() {
+    return new WorkerShare(
+        share.exchange(), List.copyOf(partsByShard.values()), share.layout(), share.isFixed());
   }
 
   private Part getPart(int shard) {
@@ -80,21 +90,30 @@ final class ShardSplitter {
     partsByShard.put(shard, part.withSnapshot(filter.apply(part.snapshot())));
   }
 
-  private void sendRanges(int receiver, Part part, List<RowRange> ranges) {
+  /** Sends and returns those of {@code requestedRows} that this worker has. */
+  @CanIgnoreReturnValue
+  private Map<String, BitSet> sendRows(int receiver, int shard, Map<String, BitSet> requestedRows) {
+    Map<String, BitSet> rowsBySegment = getPart(shard).snapshot().listDurableRows();
+    rowsBySegment.keySet().retainAll(requestedRows.keySet());
+    rowsBySegment.forEach((name, rows) -> rows.and(requireNonNull(requestedRows.get(name))));
     MessageWriter writer = outbox.getWriter(receiver);
-    writer.writeVarint(part.shardNumber());
+    writer.writeVarint(shard);
     writer.writeList(
-        ranges,
-        range -> {
-          writer.writeByteString(range.segmentId().asBytes());
-          writer.writeVarint(range.startRow());
-          writer.writeVarint(range.endRow());
+        rowsBySegment.entrySet(),
+        segment -> {
+          writer.writeByteString(segment.getKey().getBytes(StandardCharsets.UTF_8));
+          writer.writeByteString(segment.getValue().toByteArray());
         });
+    return rowsBySegment;
   }
 
-  private static List<RowRange> readRanges(MessageReader reader) {
-    return reader.readList(() ->
-        new RowRange(
-            HashCode.fromBytes(reader.readByteString()), reader.readInt(), reader.readInt()));
+  private static Map<String, BitSet> readRows(MessageReader reader) {
+    Map<String, BitSet> rowsBySegment = new LinkedHashMap<>();
+    for (int count = reader.readInt(); count > 0; count--) {
+      rowsBySegment.put(
+          new String(reader.readByteString(), StandardCharsets.UTF_8),
+          BitSet.valueOf(reader.readByteString()));
+    }
+    return rowsBySegment;
   }
 }

@@ -6,6 +6,7 @@ import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Multiset;
+import com.google.common.math.Quantiles;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -35,21 +36,12 @@ final class WorkPlan {
   private static final double CAPACITY_GROWTH = 1.03;
 
   /**
-   * Below this share of the median speed, a worker leaves the job. Even without rows and keys, it
-   * would delay every round by the cost of its messages.
-   */
-  private static final double MIN_RELATIVE_SPEED = 0.4;
-
-  /**
    * An overestimated worker delays all others, and an underestimated one costs almost nothing.
    * Speeds are therefore capped, by both of these factors.
    */
   private static final double MAX_SPEED_OVER_MEDIAN = 1.25;
 
-  private static final double MAX_SPEED_OVER_UPPER_QUARTILE = 0.9;
-
-  /** A short probe exaggerates differences, and a moved row costs more than a local one. */
-  private static final double SPEED_EXPONENT = 0.7;
+  private static final double MAX_SPEED_OVER_UPPER_QUARTILE = 0.95;
 
   /** The weights are equal unless the slowest worker would then take this much longer. */
   private static final double MIN_WEIGHTING_GAIN = 1.15;
@@ -81,13 +73,14 @@ final class WorkPlan {
   /** One link of a chain, in which a worker receives a task of {@code shard}. */
   private record Move(int sourceWorker, Shard shard, int targetWorker, int chainCost) {}
 
-  WorkPlan(List<WorkerReport> reports) {
+  /** {@code speeds} are the positive {@link RelativeSpeeds} of the workers of {@code reports}. */
+  WorkPlan(List<WorkerReport> reports, double[] speeds) {
     weights = new double[reports.size()];
     taskCounts = new int[reports.size()];
     receivedTaskCounts = new int[reports.size()];
     indexShards(reports);
     createTasks();
-    weighWorkers(reports);
+    weighWorkers(speeds);
     capacity = TOLERATED_IMBALANCE * Arrays.stream(taskCounts).sum() / Arrays.stream(weights).sum();
     for (int worker = 0; worker < weights.length; worker++) {
       while (taskCounts[worker] > capacity * weights[worker]) {
@@ -109,6 +102,16 @@ final class WorkPlan {
   /** Returns at most 1, and 0 if {@code worker} leaves the job. */
   double getWeight(int worker) {
     return weights[worker];
+  }
+
+  /**
+   * Returns the mean of the worker's shares of the rows and of the keys. Equal shares of all
+   * workers are 1.
+   */
+  double computeLoad(int worker) {
+    double rowShare = (double) taskCounts[worker] / Arrays.stream(taskCounts).sum();
+    double keyShare = weights[worker] / Arrays.stream(weights).sum();
+    return weights.length * (rowShare + keyShare) / 2;
   }
 
   /** Returns the primary of {@code shard}, and then its possible secondaries. */
@@ -163,21 +166,14 @@ final class WorkPlan {
         .forEach(shard -> shard.workers.forEach(worker -> shardsByWorker.put(worker, shard)));
   }
 
-  private void weighWorkers(List<WorkerReport> reports) {
-    double[] speeds = WorkerReport.sortMeasuredSpeeds(reports);
-    Arrays.fill(weights, 1);
-    if (speeds.length == 0) {
-      return;
-    }
-    double medianSpeed = speeds[speeds.length / 2];
+  private void weighWorkers(double[] speeds) {
     double maxSpeed =
         Math.min(
-            MAX_SPEED_OVER_MEDIAN * medianSpeed,
-            MAX_SPEED_OVER_UPPER_QUARTILE * speeds[3 * speeds.length / 4]);
+            MAX_SPEED_OVER_MEDIAN * Quantiles.median().compute(speeds),
+            MAX_SPEED_OVER_UPPER_QUARTILE * Quantiles.quartiles().index(3).compute(speeds));
     for (int worker = 0; worker < weights.length; worker++) {
-      double speed = reports.get(worker).speed() > 0 ? reports.get(worker).speed() : medianSpeed;
-      weights[worker] = StrictMath.pow(Math.min(1, speed / maxSpeed), SPEED_EXPONENT);
-      if (speed < MIN_RELATIVE_SPEED * medianSpeed) {
+      weights[worker] = Math.min(1, speeds[worker] / maxSpeed);
+      if (speeds[worker] < RelativeSpeeds.MIN_WORKER_SPEED) {
         removeIfReplaceable(worker);
       }
     }

@@ -6,10 +6,11 @@
  * has not given away. The workers on its other replicas can be its <em>secondaries</em>.
  *
  * <ol>
- *   <li>Each worker measures its speed, and all share their {@code WorkerReport}s.
- *   <li>Each computes the same {@code WorkPlan}. A very slow worker leaves the job here.
- *   <li>A secondary merges recent writes into enough segments for its share, and offers those.
- *   <li>The primary responds with row ranges of the segments that both have, and omits them itself.
+ *   <li>Each worker estimates its speed, and all share their {@code WorkerReport}s.
+ *   <li>Each computes the same {@code WorkPlan}, or all repeat the {@code FixedShare}s of the
+ *       retained index. A very slow worker leaves the job here.
+ *   <li>A secondary merges recent writes into the segments of its share, and requests their rows.
+ *   <li>The primary responds with those of the rows that it has too, and omits them itself.
  * </ol>
  *
  * <p>The plan affects only the time. Steps 3 and 4 alone ensure that each row is read once.

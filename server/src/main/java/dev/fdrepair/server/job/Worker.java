@@ -1,6 +1,8 @@
 package dev.fdrepair.server.job;
 
+import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
+import dev.fdrepair.client.admin.proto.PhaseTime;
 import dev.fdrepair.core.ErrorCode;
 import dev.fdrepair.core.FdRepairException;
 import dev.fdrepair.core.Progress.Phase;
@@ -15,13 +17,20 @@ import dev.fdrepair.server.job.proto.WorkerOutput;
 import dev.fdrepair.server.job.proto.WorkerStatus;
 import dev.fdrepair.server.job.proto.WorkerTraffic;
 import java.time.Duration;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** This node's part of one job. One task calls {@link #runFunction}; the rest is thread-safe. */
 final class Worker {
+  private static final Logger LOGGER = LoggerFactory.getLogger(Worker.class);
+
+  /** A frequent schedule's short passes would fill the log. */
+  private static final double MIN_LOGGED_SECONDS = 5;
 
   /** Longer than an election, so that a new coordinator finds the workers still running. */
   private static final Duration LEASE_CHECK_INTERVAL = Duration.ofSeconds(20);
@@ -71,7 +80,18 @@ final class Worker {
         new JobContext(request.getShardsList(), exchange, phaseTimer::startPhase, cancellation);
     var output = WorkerOutput.newBuilder();
     function.apply(context, request.getParameters()).ifPresent(output::setResult);
-    return output.addAllPhases(phaseTimer.getPhaseTimes()).build();
+    List<PhaseTime> phases = phaseTimer.getPhaseTimes();
+    if (phases.stream().mapToDouble(PhaseTime::getSeconds).sum() >= MIN_LOGGED_SECONDS) {
+      LOGGER.info(
+          "Busy and elapsed seconds of the {} worker: {}",
+          request.getJobType(),
+          Lists.transform(phases, Worker::formatPhase));
+    }
+    return output.addAllPhases(phases).build();
+  }
+
+  private static String formatPhase(PhaseTime phase) {
+    return "%s %.2f/%.2f".formatted(phase.getName(), phase.getBusySeconds(), phase.getSeconds());
   }
 
   /** Records how the task ended. A cancelled worker's failure is retryable, whatever it threw. */

@@ -2,11 +2,13 @@ package dev.fdrepair.server.pass;
 
 import com.google.common.collect.Comparators;
 import com.google.protobuf.BoolValue;
+import com.google.protobuf.MessageLite;
 import dev.fdrepair.client.admin.AdminMethods;
 import dev.fdrepair.client.admin.proto.RetainedIndexStatus;
 import dev.fdrepair.client.admin.proto.RetainedIndexStatus.State;
 import dev.fdrepair.client.controller.proto.TableDescriptor;
 import dev.fdrepair.client.table.proto.ViewSelector;
+import dev.fdrepair.core.ErrorCode;
 import dev.fdrepair.core.FdRepairException;
 import dev.fdrepair.core.env.Environment;
 import dev.fdrepair.rpc.Dispatcher;
@@ -16,6 +18,8 @@ import dev.fdrepair.server.controller.PassHistory;
 import dev.fdrepair.server.controller.proto.TableRecord;
 import dev.fdrepair.server.job.JobAttempt;
 import dev.fdrepair.server.job.JobCoordinator;
+import dev.fdrepair.server.job.JobType;
+import dev.fdrepair.server.pass.proto.IndexParameters;
 import dev.fdrepair.server.pass.proto.TableInput;
 import dev.fdrepair.server.shard.ShardHost;
 import java.time.Duration;
@@ -26,8 +30,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Runs {@link IndexWorker#JOB} for each large table, one at a time: shortly after the table's last
- * operation, and periodically for the clients' writes. Any other job cancels it.
+ * Runs the jobs of {@link IndexWorker} for each large table, one at a time: shortly after the
+ * table's last operation, and periodically for the clients' writes. Any other job cancels it.
  */
 public final class IndexScheduler {
   private static final Logger LOGGER = LoggerFactory.getLogger(IndexScheduler.class);
@@ -64,6 +68,9 @@ public final class IndexScheduler {
     long retryNanos;
 
     Duration retryDelay = QUIET_TIME;
+
+    /** Whether a worker's larger share has exceeded its memory. */
+    boolean hasEqualShares;
 
     TableState(long nowNanos) {
       retryNanos = nowNanos;
@@ -145,7 +152,9 @@ public final class IndexScheduler {
       if (table.getRulesCount() == 0 || rowCount < minShardRowCount) {
         state.setState(State.UNNEEDED);
       } else {
-        runJob(leadership, table, state);
+        if (!runJob(IndexWorker.CHECK_JOB, leadership, table, state).contains(BoolValue.of(true))) {
+          buildIndex(leadership, table, state);
+        }
         state.setState(State.CURRENT);
       }
       state.retryDelay = QUIET_TIME;
@@ -156,13 +165,29 @@ public final class IndexScheduler {
           "The index of table {} was not updated: {}",
           table.getTable().getName(),
           failure.getCode());
+      state.hasEqualShares |= failure.getCode() == ErrorCode.OVERLOADED;
       state.retryDelay = Comparators.min(state.retryDelay.multipliedBy(2), MAX_RETRY_DELAY);
       state.retryNanos = getNanoTime() + state.retryDelay.toNanos();
     }
   }
 
-  private void runJob(Leadership leadership, TableRecord table, TableState state) {
+  private void buildIndex(Leadership leadership, TableRecord table, TableState state) {
     long startNanos = getNanoTime();
+    var _ = runJob(IndexWorker.BUILD_JOB, leadership, table, state);
+    double seconds = (getNanoTime() - startNanos) / 1e9;
+    LOGGER.info("Built the index of table {} in {} s", table.getTable().getName(), seconds);
+    state.status =
+        state.status.toBuilder()
+            .setBuildCount(state.status.getBuildCount() + 1)
+            .setBuildSeconds(seconds)
+            .build();
+  }
+
+  private <R extends MessageLite> List<R> runJob(
+      JobType<IndexParameters, R> type,
+      Leadership leadership,
+      TableRecord table,
+      TableState state) {
     long seed = environment.random().nextLong();
     TableInput input =
         TableInput.newBuilder()
@@ -174,15 +199,9 @@ public final class IndexScheduler {
             .build();
     var attempt =
         new JobAttempt(leadership, seed, 1, AVAILABILITY, leadership.getCancellation(), _ -> {});
-    if (jobs.runJob(IndexWorker.JOB, input, attempt).workerResults().contains(BoolValue.of(true))) {
-      double seconds = (getNanoTime() - startNanos) / 1e9;
-      LOGGER.info("Built the index of table {} in {} s", table.getTable().getName(), seconds);
-      state.status =
-          state.status.toBuilder()
-              .setBuildCount(state.status.getBuildCount() + 1)
-              .setBuildSeconds(seconds)
-              .build();
-    }
+    var parameters =
+        IndexParameters.newBuilder().setInput(input).setHasEqualShares(state.hasEqualShares);
+    return jobs.runJob(type, parameters.build(), attempt).workerResults();
   }
 
   private long getNanoTime() {

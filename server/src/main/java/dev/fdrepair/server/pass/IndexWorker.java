@@ -1,65 +1,116 @@
 package dev.fdrepair.server.pass;
 
 import com.google.protobuf.BoolValue;
+import com.google.protobuf.Empty;
+import dev.fdrepair.core.env.Scheduler;
 import dev.fdrepair.repair.count.CountOptions;
 import dev.fdrepair.repair.count.index.RetainedIndex;
 import dev.fdrepair.server.balance.FixedShare;
+import dev.fdrepair.server.balance.ShareSelector;
+import dev.fdrepair.server.balance.WorkerShare;
 import dev.fdrepair.server.job.JobContext;
 import dev.fdrepair.server.job.JobType;
 import dev.fdrepair.server.job.WorkerService;
 import dev.fdrepair.server.pass.LocalSnapshots.WorkerInput;
+import dev.fdrepair.server.pass.proto.IndexParameters;
 import dev.fdrepair.server.pass.proto.TableInput;
 import java.util.Optional;
 
-/** One node's part of the job that rebuilds a table's retained index if it is missing or stale. */
+/** One node's part of the jobs that check a table's retained index, and that rebuild it. */
 public final class IndexWorker {
-  /** Each worker returns whether it has built an index. */
-  static final JobType<TableInput, BoolValue> JOB =
-      new JobType<>("index", TableInput.parser(), BoolValue.parser(), JobType.Kind.BACKGROUND);
+  /** The index is current if any worker returns true. */
+  static final JobType<IndexParameters, BoolValue> CHECK_JOB =
+      new JobType<>(
+          "index-check", IndexParameters.parser(), BoolValue.parser(), JobType.Kind.BACKGROUND);
 
+  static final JobType<IndexParameters, Empty> BUILD_JOB =
+      new JobType<>("index", IndexParameters.parser(), Empty.parser(), JobType.Kind.BACKGROUND);
+
+  private final Scheduler scheduler;
   private final LocalSnapshots snapshots;
   private final RetainedIndexStore indexes;
 
-  public IndexWorker(LocalSnapshots snapshots, RetainedIndexStore indexes) {
+  public IndexWorker(Scheduler scheduler, LocalSnapshots snapshots, RetainedIndexStore indexes) {
+    this.scheduler = scheduler;
     this.snapshots = snapshots;
     this.indexes = indexes;
   }
 
-  public void registerFunction(WorkerService workers) {
+  public void registerFunctions(WorkerService workers) {
     workers.registerFunction(
-        JOB,
-        (job, input) ->
+        CHECK_JOB,
+        (job, parameters) ->
             indexes.borrowIndex(
-                input, lease -> Optional.of(BoolValue.of(updateIndex(job, input, lease)))));
+                parameters.getInput(),
+                lease -> Optional.of(BoolValue.of(checkIndex(job, parameters, lease)))));
+    workers.registerFunction(
+        BUILD_JOB,
+        (job, parameters) ->
+            indexes.borrowIndex(
+                parameters.getInput(),
+                lease -> {
+                  buildIndex(job, parameters, lease);
+                  return Optional.of(Empty.getDefaultInstance());
+                }));
+  }
+
+  private boolean checkIndex(
+      JobContext job, IndexParameters parameters, RetainedIndexStore.Lease lease) {
+    TableInput input = parameters.getInput();
+    Optional<IndexEntry> entry = lease.findEntry();
+    boolean isCurrent =
+        snapshots
+            .readBalancedShare(
+                job,
+                input,
+                entry.map(IndexEntry::share).orElse(null),
+                _ -> !parameters.getHasEqualShares(),
+                selector -> selectCurrentShare(selector, lease),
+                local ->
+                    local
+                        .context()
+                        .isIndexCurrent(
+                            entry.orElseThrow().index(),
+                            CountOptions.createDefault(input.getSeed())))
+            .orElse(false);
+    if (isCurrent) {
+      lease.recordUse();
+    }
+    return isCurrent;
+  }
+
+  private static Optional<WorkerShare> selectCurrentShare(
+      ShareSelector selector, RetainedIndexStore.Lease lease) {
+    if (!selector.hasFixedShares() || selector.areFixedSharesOutdated()) {
+      return Optional.empty();
+    }
+    Optional<WorkerShare> share = selector.selectFixedShare();
+    if (share.isEmpty()) {
+      // The other workers have built a newer index without this one.
+      lease.replaceEntry(null);
+    }
+    return share;
   }
 
   /** The old index stays until the new one is complete, and its input has been verified. */
-  private boolean updateIndex(JobContext job, TableInput input, RetainedIndexStore.Lease lease) {
-    if (snapshots.readShards(job, input, local -> isCurrent(lease.findEntry(), local, input))) {
-      lease.recordUse();
-      return false;
-    }
+  private void buildIndex(
+      JobContext job, IndexParameters parameters, RetainedIndexStore.Lease lease) {
+    TableInput input = parameters.getInput();
     IndexEntry.Resources resources = indexes.openResources();
     try {
-      lease.replaceEntry(
-          snapshots.readShards(job, input, local -> buildEntry(local, input, resources)));
-      return true;
+      snapshots
+          .readBalancedShare(
+              job,
+              input,
+              null,
+              _ -> !parameters.getHasEqualShares(),
+              ShareSelector::selectNewShare,
+              local -> buildEntry(local, input, resources))
+          .ifPresentOrElse(lease::replaceEntry, resources::release);
     } catch (RuntimeException | Error failure) {
       resources.release();
       throw failure;
     }
-  }
-
-  /** Returns the same on all workers. A new index follows a change of the shards' leaders. */
-  private static boolean isCurrent(
-      Optional<IndexEntry> entry, WorkerInput local, TableInput input) {
-    FixedShare share =
-        entry.map(IndexEntry::share).filter(old -> old.matchesParts(local.parts())).orElse(null);
-    return FixedShare.isRepeatedByAll(local.job().exchange(), share)
-        && local
-            .context()
-            .isIndexCurrent(
-                entry.orElseThrow().index(), CountOptions.createDefault(input.getSeed()));
   }
 
   private IndexEntry buildEntry(
@@ -73,9 +124,9 @@ public final class IndexWorker {
                 CountOptions.createDefault(input.getSeed()),
                 resources.memory(),
                 resources.scratchSpace());
+    local.meter().ifPresent(meter -> meter.recordSpeed(/* isPass= */ false));
     resources.scratchSpace().recordChecksum();
-    var share =
-        new FixedShare(input.getSeed(), local.job().exchange().getWorkerCount(), local.parts());
+    var share = new FixedShare(input.getSeed(), local.share(), scheduler.getNanoTime());
     return new IndexEntry(input.getRulesText(), share, index, resources);
   }
 }

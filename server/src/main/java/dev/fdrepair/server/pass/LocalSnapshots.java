@@ -3,16 +3,20 @@ package dev.fdrepair.server.pass;
 import dev.fdrepair.client.FdRepairClient;
 import dev.fdrepair.client.controller.Schemas;
 import dev.fdrepair.client.table.proto.ViewSelector;
+import dev.fdrepair.core.ErrorCode;
 import dev.fdrepair.core.FdRepairException;
 import dev.fdrepair.core.Schema;
 import dev.fdrepair.core.env.Scheduler;
 import dev.fdrepair.core.env.ScratchDirectory;
 import dev.fdrepair.core.env.ScratchSpace;
+import dev.fdrepair.core.memory.MemoryBudget;
 import dev.fdrepair.core.memory.MemoryPool;
 import dev.fdrepair.core.table.RowBatch;
 import dev.fdrepair.repair.WorkerContext;
 import dev.fdrepair.repair.count.index.SegmentTupleCache;
 import dev.fdrepair.server.balance.FixedShare;
+import dev.fdrepair.server.balance.ShareSelector;
+import dev.fdrepair.server.balance.SpeedMeter;
 import dev.fdrepair.server.balance.WorkBalancer;
 import dev.fdrepair.server.balance.WorkerShare;
 import dev.fdrepair.server.balance.WorkerShare.Part;
@@ -32,6 +36,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Opens the snapshots that this node's workers read. Thread-safe. */
 public final class LocalSnapshots {
+  /** For fewer rows per worker, measuring the speeds costs more than balancing usually gains. */
+  static final long MIN_BALANCED_ROW_COUNT = 2_000_000;
+
   /** An estimate of what a job over all rows sends in its largest round. */
   private static final int ROUND_BYTES_PER_ROW = 4;
 
@@ -41,10 +48,19 @@ public final class LocalSnapshots {
   private final long memoryBudgetBytes;
   private final ScratchDirectory scratchDirectory;
   private final SegmentTupleCache tupleCache;
+  private final WorkBalancer balancer;
 
-  /** {@code context.batches()} is the concatenation of the batches of the parts. */
+  /**
+   * {@code context.batches()} is the concatenation of the batches of the parts.
+   *
+   * @param meter present on all workers or on none
+   */
   record WorkerInput(
-      WorkerContext context, WorkerShare share, JobContext job, long referenceFingerprint) {
+      WorkerContext context,
+      WorkerShare share,
+      JobContext job,
+      long referenceFingerprint,
+      Optional<SpeedMeter> meter) {
     List<Part> parts() {
       return share.parts();
     }
@@ -70,6 +86,7 @@ public final class LocalSnapshots {
     this.host = host;
     this.memoryBudgetBytes = memoryBudgetBytes;
     this.scratchDirectory = scratchDirectory;
+    balancer = new WorkBalancer(scheduler, host);
     tupleCache =
         new SegmentTupleCache(
             client.getEnvironment().memory().openAccount(MemoryPool.JOBS), memoryBudgetBytes);
@@ -95,33 +112,62 @@ public final class LocalSnapshots {
                   job.shards().stream()
                       .map(shard -> openPart(job, shard, input.getView()))
                       .toList());
-      return readShare(job, input, new WorkerShare(job.exchange(), parts), reader);
+      boolean isLarge =
+          job.exchange().sumLongs(estimateRowCount(parts))[0]
+              >= MIN_BALANCED_ROW_COUNT * job.exchange().getWorkerCount();
+      return readShare(
+          job,
+          input,
+          new WorkerShare(job.exchange(), parts),
+          () -> isLarge ? Optional.of(balancer.startMeter(job)) : Optional.empty(),
+          reader);
     });
   }
 
-  /** Calls {@code reader} through {@link WorkBalancer#readShare}. */
+  static long estimateRowCount(List<Part> parts) {
+    return parts.stream().mapToLong(part -> part.snapshot().estimateRowCount()).sum();
+  }
+
+  /**
+   * Calls {@code reader} on the share that {@code selection} returns after {@link
+   * WorkBalancer#surveyWorkers}, if any. A worker that runs out of memory with an increased share
+   * throws OVERLOADED, because equal shares may fit.
+   */
   <R> Optional<R> readBalancedShare(
       JobContext job,
       TableInput input,
       @Nullable FixedShare fixedShare,
       Predicate<List<Part>> isWorthBalancing,
+      Function<ShareSelector, Optional<WorkerShare>> selection,
       Function<WorkerInput, R> reader) {
-    return readUnderLease(() ->
-        new WorkBalancer(scheduler, host)
-            .readShare(
-                job,
-                input.getView(),
-                fixedShare,
-                isWorthBalancing,
-                share -> readShare(job, input, share, reader)));
+    return readUnderLease(() -> {
+      ShareSelector selector =
+          balancer.surveyWorkers(job, input.getView(), fixedShare, isWorthBalancing);
+      return selection
+          .apply(selector)
+          .map(share -> {
+            try {
+              return readShare(job, input, share, () -> selector.startMeter(share), reader);
+            } catch (FdRepairException failure) {
+              if (MemoryBudget.isJobFailure(failure) && share.layout().isIncreased()) {
+                throw new FdRepairException(ErrorCode.OVERLOADED, failure.getMessage(), failure);
+              }
+              throw failure;
+            }
+          });
+    });
   }
 
   /** A damaged block that was read replaces the result or the exception of {@code reader}. */
   private <R> R readShare(
-      JobContext job, TableInput input, WorkerShare share, Function<WorkerInput, R> reader) {
+      JobContext job,
+      TableInput input,
+      WorkerShare share,
+      Supplier<Optional<SpeedMeter>> meterFactory,
+      Function<WorkerInput, R> reader) {
     ScratchDirectory.Space scratchSpace = scratchDirectory.openSpace();
     try {
-      return reader.apply(openInput(job, input, share, scratchSpace));
+      return reader.apply(openInput(job, input, share, meterFactory, scratchSpace));
     } finally {
       scheduler.startDetachedTask("free-scratch", scratchSpace::close);
       verifyReads(share.parts());
@@ -168,7 +214,11 @@ public final class LocalSnapshots {
   }
 
   private WorkerInput openInput(
-      JobContext job, TableInput input, WorkerShare share, ScratchSpace scratchSpace) {
+      JobContext job,
+      TableInput input,
+      WorkerShare share,
+      Supplier<Optional<SpeedMeter>> meterFactory,
+      ScratchSpace scratchSpace) {
     Schema schema = Schemas.fromMessage(input.getSchema());
     JobRules rules = JobRules.readRules(client, input, schema, share.exchange());
     share.mergeOverlays(scheduler);
@@ -185,6 +235,6 @@ public final class LocalSnapshots {
             scratchSpace,
             tupleCache,
             job.phaseListener());
-    return new WorkerInput(context, share, job, rules.referenceFingerprint());
+    return new WorkerInput(context, share, job, rules.referenceFingerprint(), meterFactory.get());
   }
 }

@@ -1,6 +1,7 @@
 package dev.fdrepair.server.pass;
 
 import com.google.common.base.Ascii;
+import dev.fdrepair.client.admin.proto.PassOptions;
 import dev.fdrepair.client.admin.proto.PassStatistics;
 import dev.fdrepair.core.ErrorCode;
 import dev.fdrepair.core.FdRepairException;
@@ -13,6 +14,7 @@ import dev.fdrepair.repair.count.CountPlan;
 import dev.fdrepair.repair.count.RecheckException;
 import dev.fdrepair.repair.review.PassDecisions;
 import dev.fdrepair.repair.table.TouchedCells;
+import dev.fdrepair.server.balance.ShareSelector;
 import dev.fdrepair.server.balance.WorkerShare;
 import dev.fdrepair.server.controller.Cancellation;
 import dev.fdrepair.server.job.JobType;
@@ -33,8 +35,11 @@ public final class RepairWorker {
       new JobType<>(
           "repair", RepairParameters.parser(), PassStatistics.parser(), JobType.Kind.ANY_REPLICA);
 
-  /** For fewer rows per worker, measuring the speeds costs more than balancing usually gains. */
-  private static final long MIN_BALANCED_ROW_COUNT = 2_000_000;
+  /**
+   * If the slowest fixed share takes longer than this many equal shares at the median speed, it
+   * costs more time than the retained index saves.
+   */
+  private static final double MAX_FIXED_TIME = 3;
 
   private RepairWorker() {}
 
@@ -50,12 +55,15 @@ public final class RepairWorker {
                 parameters.getInput(),
                 lease -> {
                   Optional<IndexEntry> index =
-                      lease.findEntry().filter(_ -> !parameters.getOptions().getFull());
+                      lease
+                          .findEntry()
+                          .filter(entry -> allowsIndex(parameters.getOptions(), entry));
                   return snapshots.readBalancedShare(
                       job,
                       parameters.getInput(),
                       index.map(IndexEntry::share).orElse(null),
                       parts -> isWorthBalancing(parameters, parts, job.cancellation()),
+                      RepairWorker::selectShare,
                       input ->
                           repairShards(
                               parameters,
@@ -65,12 +73,24 @@ public final class RepairWorker {
                 }));
   }
 
+  private static boolean allowsIndex(PassOptions options, IndexEntry entry) {
+    return !options.getFull()
+        && (entry.share().layout().isEqual()
+            || EngineOptions.findBalanceChoice(options).orElse(true));
+  }
+
+  private static Optional<WorkerShare> selectShare(ShareSelector selector) {
+    return selector.hasFixedShares() && selector.estimateFixedTime() <= MAX_FIXED_TIME
+        ? selector.selectFixedShare()
+        : selector.selectNewShare();
+  }
+
   private static boolean isWorthBalancing(
       RepairParameters parameters, List<WorkerShare.Part> parts, Cancellation cancellation) {
     return EngineOptions.findBalanceChoice(parameters.getOptions())
         .orElseGet(() ->
             BaselineChanges.estimateEquivalentRowCount(parameters, parts, cancellation)
-                >= MIN_BALANCED_ROW_COUNT);
+                >= LocalSnapshots.MIN_BALANCED_ROW_COUNT);
   }
 
   private static PassStatistics repairShards(
@@ -93,6 +113,7 @@ public final class RepairWorker {
         index
             .map(entry -> runIndexedPass(context, options, touchedCells, entry))
             .orElseGet(() -> RepairPass.runPass(context, options, touchedCells, null));
+    input.meter().ifPresent(meter -> meter.recordSpeed(/* isPass= */ true));
     context.phaseListener().accept(Phase.STAGE);
     PassDecisions decisions = PassDecisions.combineDecisions(result, context.exchange());
     var counts = new RewriteStatistics(context.schema(), context.rules().rules());

@@ -51,15 +51,16 @@ public final class LocalShard {
   }
 
   /**
-   * Yields the snapshot at the marker of {@code view}'s open operation. All replicas have the same
-   * one, so this also works on a follower, unless it has not applied the marker within {@code
-   * timeout}.
+   * Like {@link #openSnapshot}, but also works on a follower. {@code view} selects the replica's
+   * current rows, which may be stale, or the marker of an open operation. All replicas have the
+   * same rows at a marker, which this one must apply within {@code timeout}.
    */
-  public CompletableFuture<TableSnapshot> awaitMarker(ViewSelector view, Duration timeout) {
+  public CompletableFuture<TableSnapshot> openLocalSnapshot(ViewSelector view, Duration timeout) {
     return replica.pollLocalTable(
         view.getTableId(),
         table ->
-            table.participant().hasBegun(view.getBeforeOperationId())
+            !view.hasBeforeOperationId()
+                    || table.participant().hasBegun(view.getBeforeOperationId())
                 ? Optional.of(table.openSnapshot(view))
                 : Optional.empty(),
         timeout);

@@ -2,6 +2,9 @@ package dev.fdrepair.server.balance;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.Lists;
+import dev.fdrepair.server.balance.SpeedEstimator.Estimate;
+import dev.fdrepair.server.balance.WorkerReport.FixedShareReport;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -66,13 +69,13 @@ class WorkPlanTest {
               .toList();
       reports.add(
           new WorkerReport(
-              speeds[worker],
+              new Estimate(speeds[worker], 0, false),
               new TreeMap<>(Map.of(shard, 1_000L, shard + 1, 1_000L)),
               areFollowersReadable ? otherShards : List.of(),
-              0,
-              0));
+              FixedShareReport.NONE));
     }
-    return new WorkPlan(reports);
+    return new WorkPlan(
+        reports, RelativeSpeeds.computeSpeeds(Lists.transform(reports, WorkerReport::estimate)));
   }
 
   /** A worker of speed 1 reads two shards in time 1. */

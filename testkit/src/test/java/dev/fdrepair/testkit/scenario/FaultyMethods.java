@@ -18,7 +18,9 @@ import io.microraft.impl.state.RaftState;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
+import java.util.BitSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntConsumer;
@@ -83,8 +85,8 @@ public final class FaultyMethods {
         .thenCompose(files -> shard.stagePatch(operation, new PatchWriter(files).finish()));
   }
 
-  public static TableSnapshot retainRanges(Object snapshot, List<TableSnapshot.RowRange> ranges) {
-    return ((TableSnapshot) snapshot).retainRanges(List.of());
+  public static TableSnapshot retainRows(Object snapshot, Map<String, BitSet> rowsBySegment) {
+    return ((TableSnapshot) snapshot).retainRows(Map.of());
   }
 
   public static boolean isWrittenAfter(Object row, int column, long position) {

@@ -68,6 +68,45 @@ class WorkBalanceTest {
     assertRepairedInOneAttempt(pass, 5 * GROUP_COUNT);
   }
 
+  @ParameterizedTest
+  @CsvSource({"0.5, 6", "0.25, 5"})
+  void balancedIndexChangesNoResult(double speed, int workerCount) {
+    setSpeed(SLOW_NODE, speed);
+    fixture.awaitRetainedIndex();
+    try (var reference = new ClusterFixture(1, NODE_COUNT)) {
+      reference.loadDirtyTable(GROUP_COUNT);
+      for (int passIndex = 0; passIndex < 3; passIndex++) {
+        writeRandomRows(fixture, passIndex);
+        writeRandomRows(reference, passIndex);
+
+        Pass pass =
+            fixture.passes.repairTable(
+                TABLE, BALANCED.toBuilder().putTuning("broadcast", "false").build());
+        Pass expected =
+            reference.passes.repairTable(TABLE, PassOptions.newBuilder().setFull(true).build());
+
+        assertThat(pass.getStatistics().getPlan()).isEqualTo("indexed");
+        assertThat(pass.getStatistics().getWorkerCount()).isEqualTo(workerCount);
+        assertThat(pass.getAttemptCount()).isEqualTo(1);
+        assertThat(pass.getStatistics().getRows()).isEqualTo(expected.getStatistics().getRows());
+        assertThat(readCities(fixture)).isEqualTo(readCities(reference));
+      }
+    }
+  }
+
+  @Test
+  void indexIsRebuiltOnceForANodeThatHasBecomeSlow() {
+    fixture.awaitRetainedIndex();
+    setSpeed(SLOW_NODE, 0.25);
+    fixture.simulation.runFor(Duration.ofSeconds(200));
+
+    assertThat(fixture.passes.getRetainedIndexStatus(TABLE).getBuildCount()).isEqualTo(2);
+    Pass pass = fixture.passes.repairTable(TABLE, BALANCED);
+    assertThat(pass.getStatistics().getPlan()).isEqualTo("indexed");
+    assertThat(pass.getStatistics().getWorkerCount()).isEqualTo(NODE_COUNT - 1);
+    assertRepairedInOneAttempt(pass, 5 * GROUP_COUNT);
+  }
+
   @Test
   void losingANodeThatHasLeftCostsNoAttempt() {
     setSpeed(SLOW_NODE, 0.25);

@@ -1,0 +1,87 @@
+package dev.fdrepair.server.balance;
+
+import com.google.errorprone.annotations.concurrent.GuardedBy;
+import java.util.function.DoubleSupplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Estimates this node's speed from its busy times in earlier jobs. A probe of the CPU misses most
+ * causes of a slow job, so it only replaces a missing history and detects a large change.
+ * Thread-safe.
+ */
+final class SpeedEstimator {
+  /** Two probes that differ from the earlier ones by this factor show a change of the machine. */
+  private static final double MIN_PROBE_CHANGE = 2;
+
+  /** A node that leaves jobs is not measured, so its estimate grows until it takes part again. */
+  private static final double GROWTH_PER_MISSED_JOB = 1.2;
+
+  private final DoubleSupplier probe;
+
+  @GuardedBy("this")
+  private @Nullable Estimate history;
+
+  @GuardedBy("this")
+  private boolean isWarm;
+
+  /**
+   * @param probeSpeed in a unit that all nodes share, or 0 without a probe
+   * @param jobSpeed relative to the median worker, or 0 if no job has measured it
+   * @param isWarm whether the process has run a large pass, and so has compiled its code
+   */
+  record Estimate(double probeSpeed, double jobSpeed, boolean isWarm) {
+    static final Estimate UNKNOWN = new Estimate(0, 0, false);
+  }
+
+  SpeedEstimator(DoubleSupplier probe) {
+    this.probe = probe;
+  }
+
+  /** Blocks the calling task for one or two probes. */
+  Estimate estimateSpeed() {
+    Estimate last = getHistory();
+    double probeSpeed = probe.getAsDouble();
+    if (last == null || hasChanged(last, probeSpeed)) {
+      // One probe can hit a short stall.
+      probeSpeed = Math.max(probeSpeed, probe.getAsDouble());
+    }
+    return new Estimate(probeSpeed, last == null ? 0 : scaleJobSpeed(last, probeSpeed), isWarm());
+  }
+
+  /** Records a job that started at {@code estimate} and then ran at {@code jobSpeed}. */
+  synchronized void recordJob(Estimate estimate, double jobSpeed, boolean isPass) {
+    isWarm |= isPass;
+    history =
+        history == null || hasChanged(history, estimate.probeSpeed)
+            ? new Estimate(estimate.probeSpeed, jobSpeed, isWarm)
+            : new Estimate(
+                Math.sqrt(history.probeSpeed * estimate.probeSpeed),
+                Math.sqrt(history.jobSpeed * jobSpeed),
+                isWarm);
+  }
+
+  synchronized void recordMissedJob() {
+    if (history != null && history.jobSpeed < RelativeSpeeds.MIN_WORKER_SPEED) {
+      history = new Estimate(history.probeSpeed, GROWTH_PER_MISSED_JOB * history.jobSpeed, isWarm);
+    }
+  }
+
+  /** The earlier probes may have been disturbed, so a faster one restores at most the median. */
+  private static double scaleJobSpeed(Estimate last, double probeSpeed) {
+    return hasChanged(last, probeSpeed)
+        ? Math.min(Math.max(1, last.jobSpeed), last.jobSpeed * probeSpeed / last.probeSpeed)
+        : last.jobSpeed;
+  }
+
+  private static boolean hasChanged(Estimate last, double probeSpeed) {
+    return Math.max(probeSpeed / last.probeSpeed, last.probeSpeed / probeSpeed) > MIN_PROBE_CHANGE;
+  }
+
+  private synchronized @Nullable Estimate getHistory() {
+    return history;
+  }
+
+  private synchronized boolean isWarm() {
+    return isWarm;
+  }
+}
