@@ -2,6 +2,7 @@ package dev.fdrepair.repair;
 
 import dev.fdrepair.core.Value;
 import dev.fdrepair.core.memory.MemoryAccount;
+import dev.fdrepair.repair.collective.ReductionBatch;
 import dev.fdrepair.repair.count.Determinant;
 import dev.fdrepair.repair.count.GroupCounter;
 import dev.fdrepair.repair.count.GroupKey;
@@ -75,16 +76,26 @@ final class ReservingCounter implements GroupCounter, AutoCloseable {
   }
 
   @Override
-  public Violations findViolations(
-      Collection<Integer> columns, RowSelection selection, Collection<GroupKey> completeGroups) {
-    Violations violations = delegate.findViolations(columns, selection, completeGroups);
-    reserveViolations(violations);
-    return violations;
+  public SearchResult findViolationsAndLookUp(
+      Collection<Integer> columns,
+      RowSelection selection,
+      Collection<GroupKey> completeGroups,
+      List<GroupKey> keys) {
+    SearchResult result =
+        delegate.findViolationsAndLookUp(columns, selection, completeGroups, keys);
+    reserveViolations(result.violations());
+    reserveLookups(keys);
+    return result;
+  }
+
+  @Override
+  public void attachReductions(ReductionBatch reductions) {
+    delegate.attachReductions(reductions);
   }
 
   @Override
   public Optional<List<GroupSummary>> lookUpGroupsIfAny(List<GroupKey> keys) {
-    resultMemory.reserveBytes((BYTES_PER_LOOKUP + longestCellBytes) * keys.size());
+    reserveLookups(keys);
     return delegate.lookUpGroupsIfAny(keys);
   }
 
@@ -106,6 +117,10 @@ final class ReservingCounter implements GroupCounter, AutoCloseable {
   @Override
   public void recheckTable() {
     delegate.recheckTable();
+  }
+
+  private void reserveLookups(List<GroupKey> keys) {
+    resultMemory.reserveBytes((BYTES_PER_LOOKUP + longestCellBytes) * keys.size());
   }
 
   private long sampleLongestCellBytes(BitSet rows) {

@@ -80,8 +80,12 @@ class NetworkExchangeTest {
       assertThat(Arrays.deepEquals(exchange.exchangeAll(outgoing), expected)).isTrue();
       assertThat(exchange.reduceAll(new byte[] {(byte) worker}, Bytes::concat))
           .containsExactly(IntStream.range(0, workerCount).toArray());
+      Exchange.RoundResult result =
+          exchange.exchangeAndReduce(outgoing, new byte[] {(byte) worker}, Bytes::concat);
+      assertThat(Arrays.deepEquals(result.incoming(), expected)).isTrue();
+      assertThat(result.reduced()).containsExactly(IntStream.range(0, workerCount).toArray());
     }
-    assertThat(exchange.getRoundCount()).isEqualTo(2 * ROUND_COUNT);
+    assertThat(exchange.getRoundCount()).isEqualTo(3 * ROUND_COUNT);
   }
 
   /** Returns an empty, a bundled, a direct or a multi-chunk payload. */

@@ -15,6 +15,9 @@ public interface Exchange {
   /** The number of leading bits of a hash that select its owner. */
   int OWNER_BITS = 16;
 
+  /** The results of {@link #exchangeAll} and of {@link #reduceAll}. */
+  record RoundResult(byte[][] incoming, byte[] reduced) {}
+
   int getWorkerIndex();
 
   int getWorkerCount();
@@ -46,7 +49,16 @@ public interface Exchange {
    */
   byte[] reduceAll(byte[] contribution, BinaryOperator<byte[]> combiner);
 
-  /** Returns the number of {@link #exchangeAll} and {@link #reduceAll} calls so far. */
+  /**
+   * Runs {@link #exchangeAll} and {@link #reduceAll}. An exchange on a network overlaps them, so
+   * that they take the time of one round.
+   */
+  default RoundResult exchangeAndReduce(
+      byte[][] outgoing, byte[] contribution, BinaryOperator<byte[]> combiner) {
+    return new RoundResult(exchangeAll(outgoing), reduceAll(contribution, combiner));
+  }
+
+  /** Returns the number of rounds so far. */
   int getRoundCount();
 
   /** Returns the time for which the worker's task has been blocked in rounds, or 0 if unknown. */

@@ -66,6 +66,12 @@ public final class WeightedExchange implements Exchange {
   }
 
   @Override
+  public RoundResult exchangeAndReduce(
+      byte[][] outgoing, byte[] contribution, BinaryOperator<byte[]> combiner) {
+    return delegate.exchangeAndReduce(outgoing, contribution, combiner);
+  }
+
+  @Override
   public int getRoundCount() {
     return delegate.getRoundCount();
   }

@@ -9,12 +9,12 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BinaryOperator;
 import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 
 /**
  * Several independent reductions that share one round. All workers add the same reductions in the
- * same order and then call {@link #reduceAll}, after which the returned suppliers have their
- * results.
+ * same order and then run the round, after which the returned suppliers have their results.
  *
  * <p>A message holds one byte string for each reduction.
  */
@@ -51,25 +51,44 @@ public final class ReductionBatch {
     return () -> maximums.get()[0] != 0;
   }
 
+  /** Runs a round of its own, unless the batch is empty. Collective. */
+  public void reduceAll(Exchange exchange) {
+    if (!combiners.isEmpty()) {
+      readResults(exchange.reduceAll(contributions.toByteArray(), this::combineMessages));
+    }
+  }
+
+  /** Returns an {@link Exchange#exchangeAll} whose round also runs these reductions. */
+  public UnaryOperator<byte[][]> attachTo(Exchange exchange) {
+    if (combiners.isEmpty()) {
+      return exchange::exchangeAll;
+    }
+    return outgoing -> {
+      Exchange.RoundResult result =
+          exchange.exchangeAndReduce(outgoing, contributions.toByteArray(), this::combineMessages);
+      readResults(result.reduced());
+      return result.incoming();
+    };
+  }
+
   /** Adds the concatenation of the workers' messages, which no worker decodes on their way. */
   public Supplier<byte[]> addConcatenation(byte[] message) {
     return addMessage(message, (left, right) -> Bytes.concat(left, right));
   }
 
-  /** Runs the round. Collective. */
-  public void reduceAll(Exchange exchange) {
-    var reader =
-        new MessageReader(exchange.reduceAll(contributions.toByteArray(), this::combineMessages));
-    while (reader.hasRemaining()) {
-      results.add(reader.readByteString());
-    }
-  }
-
-  private Supplier<byte[]> addMessage(byte[] message, BinaryOperator<byte[]> combiner) {
+  /** Adds the combination of the workers' messages by an associative {@code combiner}. */
+  public Supplier<byte[]> addMessage(byte[] message, BinaryOperator<byte[]> combiner) {
     int index = combiners.size();
     combiners.add(combiner);
     contributions.writeByteString(message);
     return () -> results.get(index);
+  }
+
+  private void readResults(byte[] message) {
+    var reader = new MessageReader(message);
+    while (reader.hasRemaining()) {
+      results.add(reader.readByteString());
+    }
   }
 
   private byte[] combineMessages(byte[] left, byte[] right) {

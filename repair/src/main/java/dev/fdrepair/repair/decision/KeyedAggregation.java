@@ -3,7 +3,6 @@ package dev.fdrepair.repair.decision;
 import com.google.common.primitives.Bytes;
 import dev.fdrepair.core.Hashes;
 import dev.fdrepair.core.Value;
-import dev.fdrepair.core.exchange.Exchange;
 import dev.fdrepair.core.memory.MemoryAccount;
 import dev.fdrepair.repair.collective.RecordCodec;
 import dev.fdrepair.repair.collective.Reduction;
@@ -25,6 +24,8 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.function.BiConsumer;
 import java.util.function.BiFunction;
+import java.util.function.Consumer;
+import java.util.function.IntConsumer;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
@@ -35,7 +36,8 @@ import org.jspecify.annotations.Nullable;
  * The pass task owns an instance.
  *
  * <p>Few requests are <em>gathered</em> on all workers, within a reduction. Otherwise each goes to
- * its <em>resolver</em>, in two rounds for each <em>key range</em>.
+ * its <em>resolver</em>, in two rounds for each <em>key range</em>. The first round both chooses
+ * the route and, in the expectation of one key range, sends the requests.
  */
 final class KeyedAggregation<T> implements AutoCloseable {
   /** A reduction of so many bytes takes less time than a further round. */
@@ -61,11 +63,7 @@ final class KeyedAggregation<T> implements AutoCloseable {
    *
    * @param gatheredRequests those of all workers, or null if they are too many
    */
-  record Route(int rangeCount, @Nullable Value gatheredRequests) {
-    boolean isGathered() {
-      return gatheredRequests != null;
-    }
-
+  private record Route(int rangeCount, @Nullable Value gatheredRequests) {
     private Route combine(Route other) {
       return new Route(
           Math.max(rangeCount, other.rangeCount),
@@ -105,6 +103,12 @@ final class KeyedAggregation<T> implements AutoCloseable {
 
   private long requestBytes;
   private boolean usesHashOwners;
+
+  /** Null before the first round. */
+  private @Nullable Route route;
+
+  /** Each sender's requests of the only key range, if the first round has brought them. */
+  private MessageReader @Nullable [] receivedRequests;
 
   /**
    * Creates an aggregation without requests.
@@ -159,40 +163,45 @@ final class KeyedAggregation<T> implements AutoCloseable {
         .forEach(dispute -> majorityWorkers.add(dispute.getGroup().getMajorityWorker()));
   }
 
-  /** Sends every request to its hash owner. All workers call this if any may add a record. */
-  void useHashOwners() {
+  /**
+   * Adds the records that {@code emitter} passes to its argument, each with a dispute id. They
+   * belong to no batch and know no resolver, so all workers call this if any may have one.
+   */
+  void addUnbatchedRecords(Consumer<BiConsumer<Value, T>> emitter) {
     usesHashOwners = true;
+    emitter.accept((disputeId, record) -> addRequest(encodeRequest(disputeId, List.of(record))));
   }
 
-  /** Adds a record that belongs to no batch, after {@link #useHashOwners}. */
-  void addRecord(Value disputeId, T record) {
-    addRequest(encodeRequest(disputeId, List.of(record)));
-  }
-
-  /** Adds the choice of the route for the requests so far to {@code reduction}. */
-  Supplier<Route> chooseRoute(ReductionBatch reduction) {
-    var writer = new MessageWriter();
-    for (int index = 0; requestBytes <= MAX_GATHERED_BYTES && index < requests.getSize(); index++) {
-      writer.writeRawBytes(requests.getString(index));
+  /**
+   * Runs the first round, which includes {@code reductions}. After further records, a second call
+   * replaces the first. Collective.
+   *
+   * @param expectsGathering whether to spare the messages to the resolvers; equal on all workers
+   */
+  void sendRequests(ReductionBatch reductions, boolean expectsGathering) {
+    Route localRoute = createLocalRoute();
+    Supplier<Route> sharedRoute = reductions.addRecord(GATHER, localRoute);
+    MessageReader[] messages = null;
+    receivedRequests = null;
+    if (expectsGathering) {
+      reductions.reduceAll(context.exchange());
+    } else {
+      Outbox outbox =
+          localRoute.rangeCount == 1 ? queueRequests(0, 1) : new Outbox(context.exchange());
+      messages = outbox.exchangeMessages(reductions.attachTo(context.exchange()));
     }
-    long rangeBytes = Math.max(MIN_RANGE_BYTES, context.getBatchBytes() / 2);
-    return reduction.addRecord(
-        GATHER,
-        new Route(
-            (int) (1 + HEAP_BYTES_PER_REQUEST_BYTE * requestBytes / rangeBytes),
-            requestBytes <= MAX_GATHERED_BYTES ? Value.wrap(writer.toByteArray()) : null));
+    route = sharedRoute.get();
+    receivedRequests = route.rangeCount == 1 ? messages : null;
   }
 
-  /** Returns the route for the requests so far, in one round. Collective. */
-  Route chooseRoute() {
-    var reduction = new ReductionBatch();
-    Supplier<Route> route = chooseRoute(reduction);
-    reduction.reduceAll(context.exchange());
-    return route.get();
+  /** Whether {@link #sendRequests} has gathered the requests. It is equal on all workers. */
+  boolean isGathered() {
+    return Objects.requireNonNull(route).gatheredRequests != null;
   }
 
-  /** Answers all requests. Collective. */
-  void aggregateRequests(Route route) {
+  /** Answers all requests after {@link #sendRequests}, and runs {@code reductions}. Collective. */
+  void receiveReplies(ReductionBatch reductions) {
+    Route route = Objects.requireNonNull(this.route);
     if (route.gatheredRequests != null) {
       Map<Value, OwnedKey> keys = new HashMap<>();
       var reader = new MessageReader(route.gatheredRequests.getBytes());
@@ -203,9 +212,10 @@ final class KeyedAggregation<T> implements AutoCloseable {
         Value key = requests.getString(index).openReader().readNonNullValue();
         addReply(index, aggregateLists(key, Objects.requireNonNull(keys.get(key))));
       }
+      reductions.reduceAll(context.exchange());
     } else {
       for (int range = 0; range < route.rangeCount; range++) {
-        aggregateRange(range, route.rangeCount);
+        answerRange(range, route.rangeCount, range == 0 ? reductions : new ReductionBatch());
       }
     }
   }
@@ -221,21 +231,45 @@ final class KeyedAggregation<T> implements AutoCloseable {
     slabs.releaseAll();
   }
 
-  private void aggregateRange(int range, int rangeCount) {
-    Exchange exchange = context.exchange();
-    var outbox = new Outbox(exchange);
-    var sentRequests = new IntArrayList();
+  private Route createLocalRoute() {
+    var writer = new MessageWriter();
+    for (int index = 0; requestBytes <= MAX_GATHERED_BYTES && index < requests.getSize(); index++) {
+      writer.writeRawBytes(requests.getString(index));
+    }
+    long rangeBytes = Math.max(MIN_RANGE_BYTES, context.getBatchBytes() / 2);
+    return new Route(
+        (int) (1 + HEAP_BYTES_PER_REQUEST_BYTE * requestBytes / rangeBytes),
+        requestBytes <= MAX_GATHERED_BYTES ? Value.wrap(writer.toByteArray()) : null);
+  }
+
+  private Outbox queueRequests(int range, int rangeCount) {
+    var outbox = new Outbox(context.exchange());
+    visitRequests(
+        range,
+        rangeCount,
+        index -> outbox.getWriter(getResolver(index)).writeRawBytes(requests.getString(index)));
+    return outbox;
+  }
+
+  private void visitRequests(int range, int rangeCount, IntConsumer visitor) {
     for (int index = 0; index < requests.getSize(); index++) {
       if (Integer.remainderUnsigned((int) keyHashes.get(index), rangeCount) == range) {
-        sentRequests.add(index);
-        outbox.getWriter(getResolver(index)).writeRawBytes(requests.getString(index));
+        visitor.accept(index);
       }
     }
+  }
+
+  private void answerRange(int range, int rangeCount, ReductionBatch reductions) {
+    var outbox = new Outbox(context.exchange());
     try (MemoryAccount memory = context.memory().openChild()) {
       Map<Value, OwnedKey> keys = new HashMap<>();
       List<OwnedKey> receivedKeys = new ArrayList<>();
       var senders = new IntArrayList();
-      MessageReader[] messages = outbox.exchangeMessages();
+      MessageReader[] messages =
+          receivedRequests != null
+              ? receivedRequests
+              : queueRequests(range, rangeCount).exchangeMessages();
+      receivedRequests = null;
       for (int sender = 0; sender < messages.length; sender++) {
         ByteSlice message = messages[sender].readRemainingBytes();
         memory.reserveBytes((long) HEAP_BYTES_PER_REQUEST_BYTE * message.getLength());
@@ -256,8 +290,9 @@ final class KeyedAggregation<T> implements AutoCloseable {
       }
     }
     // An owner replies in the order of the requests, so a reply does not repeat its key.
-    MessageReader[] messages = outbox.exchangeMessages();
-    sentRequests.forEach(index -> addReply(index, messages[getResolver(index)].readSlice()));
+    MessageReader[] messages = outbox.exchangeMessages(reductions.attachTo(context.exchange()));
+    visitRequests(
+        range, rangeCount, index -> addReply(index, messages[getResolver(index)].readSlice()));
   }
 
   /**

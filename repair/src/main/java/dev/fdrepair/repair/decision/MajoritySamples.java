@@ -1,5 +1,6 @@
 package dev.fdrepair.repair.decision;
 
+import com.google.common.base.Suppliers;
 import dev.fdrepair.core.Value;
 import dev.fdrepair.repair.collective.RecordCodec;
 import dev.fdrepair.repair.collective.Reduction;
@@ -77,7 +78,7 @@ final class MajoritySamples {
   private final EngineContext context;
   private final ErrorModel errors;
   private final Map<Majority, Long> localRowCounts = new ConcurrentHashMap<>();
-  private Map<Majority, Support> samples = Map.of();
+  private Supplier<Map<Majority, Support>> sharedSamples = Map::of;
 
   MajoritySamples(EngineContext context, ErrorModel errors) {
     this.context = context;
@@ -105,8 +106,8 @@ final class MajoritySamples {
     return reduction.addRecord(UNION, localRowCounts);
   }
 
-  /** Takes one round, unless {@code rowCountsByMajority} is empty. Collective. */
-  void drawSamples(Map<Majority, Long> rowCountsByMajority) {
+  /** Adds this worker's samples to {@code reduction}, unless there is no majority to sample. */
+  void drawSamples(Map<Majority, Long> rowCountsByMajority, ReductionBatch reduction) {
     if (rowCountsByMajority.isEmpty()) {
       return;
     }
@@ -137,11 +138,12 @@ final class MajoritySamples {
             }
           }
         });
-    samples = SUM.reduceAll(context.exchange(), supports);
+    sharedSamples = Suppliers.memoize(reduction.addRecord(SUM, supports)::get);
   }
 
   /** Gives each dispute of a batch the sample of its majority, if there is one. */
   void setSamples(DisputeSet disputes) {
+    Map<Majority, Support> samples = sharedSamples.get();
     for (int index = 0; !samples.isEmpty() && index < disputes.getDisputes().size(); index++) {
       Dispute dispute = disputes.getDisputes().get(index);
       dispute.setMajoritySample(samples.get(Majority.of(dispute)));

@@ -1,13 +1,13 @@
 package dev.fdrepair.repair.decision;
 
 import dev.fdrepair.core.Value;
-import dev.fdrepair.core.exchange.Exchange;
 import dev.fdrepair.core.rules.Condition;
 import dev.fdrepair.core.rules.Rule;
 import dev.fdrepair.core.table.Decision;
 import dev.fdrepair.core.table.RewriteReason;
 import dev.fdrepair.repair.collective.RecordCodec;
 import dev.fdrepair.repair.collective.Reduction;
+import dev.fdrepair.repair.collective.ReductionBatch;
 import dev.fdrepair.repair.count.GroupRows;
 import dev.fdrepair.repair.count.GroupSummary;
 import dev.fdrepair.repair.decision.cost.HarmModel;
@@ -24,6 +24,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -104,8 +105,8 @@ final class Placeholders {
     return true;
   }
 
-  /** Sets the placeholders to NULL, and returns the first ones of all workers. Collective. */
-  List<Condition> clearKeys(HarmModel harms, Exchange exchange) {
+  /** Sets the placeholders to NULL, and adds the first ones of all workers to {@code reduction}. */
+  Supplier<List<Condition>> clearKeys(HarmModel harms, ReductionBatch reduction) {
     List<Condition> keys = new ArrayList<>();
     for (GroupRows group : dispersedGroups) {
       Rule rule = Objects.requireNonNull(findDispersedRule(group));
@@ -116,8 +117,9 @@ final class Placeholders {
           .filter(row -> table.getCause(row, key.column()) == null)
           .forEach(row -> table.replaceValue(row, key.column(), key.value(), null, cause));
     }
-    return new Reduction<>(CODEC.toListCodec(), Placeholders::mergeLists)
-        .reduceAll(exchange, mergeLists(keys, List.of()));
+    return reduction.addRecord(
+        new Reduction<>(CODEC.toListCodec(), Placeholders::mergeLists),
+        mergeLists(keys, List.of()));
   }
 
   private static boolean isNoisy(GroupRows group, TableSample sample) {

@@ -2,6 +2,7 @@ package dev.fdrepair.repair.decision;
 
 import dev.fdrepair.core.Value;
 import dev.fdrepair.repair.collective.RecordCodec;
+import dev.fdrepair.repair.collective.ReductionBatch;
 import dev.fdrepair.repair.decision.model.Conflict;
 import dev.fdrepair.repair.decision.model.Dispute;
 import dev.fdrepair.repair.decision.model.Parameter;
@@ -68,9 +69,10 @@ final class VoteAggregator implements AutoCloseable {
         VoteAggregator::selectTopVotes);
   }
 
-  /** Collective. There are about as many votes as sides, which took {@code sideRoute}. */
-  void countVotes(KeyedAggregation.Route sideRoute) {
-    aggregation.aggregateRequests(sideRoute.isGathered() ? aggregation.chooseRoute() : sideRoute);
+  /** Collective. There are about as many votes as sides, which {@code wereSidesGathered}. */
+  void countVotes(boolean wereSidesGathered) {
+    aggregation.sendRequests(new ReductionBatch(), wereSidesGathered);
+    aggregation.receiveReplies(new ReductionBatch());
   }
 
   /**

@@ -42,6 +42,9 @@ final class VotingIteration implements AutoCloseable {
   /** Of a majority with more rows, about so many search and vote. The others only add support. */
   private static final int VOTER_SAMPLE_SIZE = 256;
 
+  /** The support of so many selected rows nearly always fits into one reduction. */
+  private static final int MAX_GATHERED_ROW_COUNT = 256;
+
   /**
    * The state of all workers at the start of the iteration.
    *
@@ -57,8 +60,7 @@ final class VotingIteration implements AutoCloseable {
       boolean hasNonVoter,
       int batchCount,
       long[] editFilter,
-      Map<MajoritySamples.Majority, Long> sampledMajorities,
-      KeyedAggregation.Route route) {}
+      Map<MajoritySamples.Majority, Long> sampledMajorities) {}
 
   /** This worker's result, besides its rewrites. */
   static final class Result {
@@ -94,8 +96,12 @@ final class VotingIteration implements AutoCloseable {
     searches = new SearchRunner(context);
   }
 
-  /** Reads the selected rows, and returns the status in one round. */
-  Status shareStatus(boolean hasProgress) {
+  /**
+   * Reads the selected rows, and returns the status after the first round of the support.
+   *
+   * @param selectedRowCount that of all workers
+   */
+  Status shareStatus(boolean hasProgress, long selectedRowCount) {
     long[] editFilter = new long[OverruledEdits.FILTER_LENGTH];
     boolean hasDispute = false;
     boolean hasExactDispute = false;
@@ -121,8 +127,7 @@ final class VotingIteration implements AutoCloseable {
     Supplier<long[]> batchCount = reduction.addMaximums(rows.getBatchCount());
     Supplier<long[]> sharedFilter = reduction.addMaximums(editFilter);
     Supplier<Map<MajoritySamples.Majority, Long>> majorities = samples.shareMajorities(reduction);
-    Supplier<KeyedAggregation.Route> route = supports.getAggregation().chooseRoute(reduction);
-    reduction.reduceAll(context.exchange());
+    supports.getAggregation().sendRequests(reduction, selectedRowCount <= MAX_GATHERED_ROW_COUNT);
     return new Status(
         anyProgress.get(),
         anyDispute.get(),
@@ -131,14 +136,14 @@ final class VotingIteration implements AutoCloseable {
         anyNonVoter.get(),
         (int) batchCount.get()[0],
         sharedFilter.get(),
-        majorities.get(),
-        route.get());
+        majorities.get());
   }
 
   /** Searches, votes and rewrites. */
   Result decideDisputes(Status status, ProtectedDetachLimit detachLimit) {
-    KeyedAggregation.Route route = aggregateSupport(status);
-    samples.drawSamples(status.sampledMajorities);
+    var reduction = new ReductionBatch();
+    samples.drawSamples(status.sampledMajorities, reduction);
+    aggregateSupport(status, reduction);
     endPhase("support");
     var result = new Result(context);
     try (var votes = new VoteAggregator(context);
@@ -151,7 +156,7 @@ final class VotingIteration implements AutoCloseable {
         onlyBatch = status.batchCount == 1 ? evaluated : null;
       }
       endPhase("search");
-      votes.countVotes(route);
+      votes.countVotes(supports.getAggregation().isGathered());
       boolean defersColumns = iteration < TAIL_ITERATION;
       for (int batch = 0; batch < status.batchCount; batch++) {
         DisputeSet disputes = onlyBatch != null ? onlyBatch.disputes : loadSides(batch, result);
@@ -183,8 +188,15 @@ final class VotingIteration implements AutoCloseable {
   }
 
   /** Removes violations without a vote. */
-  Result applyFallback(Status status, DetachFallback fallback, long[] groupCountsByRule) {
-    var _ = aggregateSupport(status);
+  Result applyFallback(Status status, long[] groupCountsByRule) {
+    var fallback =
+        new DetachFallback(
+            context.rules(),
+            context.rewrites(),
+            new DetachCut(context.rules(), model.harms()),
+            context.counter(),
+            context.exchange());
+    aggregateSupport(status, new ReductionBatch());
     var result = new Result(context);
     boolean hasMerged = fallback.mergeRigidClasses(groupCountsByRule);
     for (int batch = 0; batch < rows.getBatchCount(); batch++) {
@@ -208,18 +220,16 @@ final class VotingIteration implements AutoCloseable {
     rows.close();
   }
 
-  /** Adds the overruled edits to the support, and aggregates it. Returns the route that it took. */
-  private KeyedAggregation.Route aggregateSupport(Status status) {
+  /** Adds the overruled edits to the support, aggregates it, and runs {@code reduction}. */
+  private void aggregateSupport(Status status, ReductionBatch reduction) {
     KeyedAggregation<Dispute.Side> aggregation = supports.getAggregation();
-    KeyedAggregation.Route route = status.route;
     if (Longs.max(status.editFilter) != 0) {
-      aggregation.useHashOwners();
-      OverruledEdits.emitEdits(
-          context.rules(), context.rewrites(), status.editFilter, aggregation::addRecord);
-      route = route.isGathered() ? aggregation.chooseRoute() : route;
+      aggregation.addUnbatchedRecords(consumer ->
+          OverruledEdits.emitEdits(
+              context.rules(), context.rewrites(), status.editFilter, consumer));
+      aggregation.sendRequests(new ReductionBatch(), aggregation.isGathered());
     }
-    aggregation.aggregateRequests(route);
-    return route;
+    aggregation.receiveReplies(reduction);
   }
 
   private DisputeSet loadBatch(int batch) {

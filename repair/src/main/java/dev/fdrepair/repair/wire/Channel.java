@@ -11,6 +11,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.function.Function;
 import java.util.function.ObjIntConsumer;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -123,7 +124,13 @@ public final class Channel {
    * @return whether any channel of any worker requested a follow-up round
    */
   public static boolean exchangeMessages(Exchange exchange, List<Channel> channels) {
-    byte[][] incoming = exchange.exchangeAll(drainPayloads(channels, exchange.getWorkerCount()));
+    return exchangeMessages(exchange, channels, exchange::exchangeAll);
+  }
+
+  /** Runs one round by calling {@code round} instead of {@link Exchange#exchangeAll}. */
+  public static boolean exchangeMessages(
+      Exchange exchange, List<Channel> channels, UnaryOperator<byte[][]> round) {
+    byte[][] incoming = round.apply(drainPayloads(channels, exchange.getWorkerCount()));
     for (Channel channel : channels) {
       if (channel.memory != null) {
         channel.memory.close();

@@ -4,6 +4,7 @@ import dev.fdrepair.core.exchange.Exchange;
 import dev.fdrepair.core.memory.MemoryAccount;
 import java.util.Arrays;
 import java.util.function.ObjIntConsumer;
+import java.util.function.UnaryOperator;
 
 /**
  * Collects one round's records for each destination worker, within the job's memory. Not
@@ -28,6 +29,11 @@ public final class Outbox {
 
   /** Runs the round, empties this outbox, and returns a reader of each sender's message. */
   public MessageReader[] exchangeMessages() {
+    return exchangeMessages(exchange::exchangeAll);
+  }
+
+  /** Runs the round by calling {@code round} instead of {@link Exchange#exchangeAll}. */
+  public MessageReader[] exchangeMessages(UnaryOperator<byte[][]> round) {
     var outgoing = new byte[writers.length][];
     for (int destination = 0; destination < writers.length; destination++) {
       memory.reserveBytes(writers[destination].getSize());
@@ -35,7 +41,7 @@ public final class Outbox {
       writers[destination] = new MessageWriter(memory);
     }
     memory.resizeTo(Arrays.stream(outgoing).mapToLong(message -> message.length).sum());
-    byte[][] incoming = exchange.exchangeAll(outgoing);
+    byte[][] incoming = round.apply(outgoing);
     memory.resizeTo(0);
     return Arrays.stream(incoming).map(MessageReader::new).toArray(MessageReader[]::new);
   }

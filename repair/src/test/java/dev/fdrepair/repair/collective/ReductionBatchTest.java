@@ -7,6 +7,7 @@ import dev.fdrepair.core.env.Environment;
 import dev.fdrepair.core.env.Scheduler;
 import dev.fdrepair.repair.wire.MessageReader;
 import dev.fdrepair.testkit.local.InMemoryCluster;
+import java.util.Arrays;
 import java.util.List;
 import java.util.function.Supplier;
 import org.junit.jupiter.api.AutoClose;
@@ -37,6 +38,24 @@ class ReductionBatchTest {
         });
 
     assertThat(results).containsOnly("w1w2w2 20");
+    assertThat(cluster.getRoundCount()).isEqualTo(1);
+  }
+
+  @Test
+  void attachedReductionsShareTheRoundOfAnExchange() {
+    var cluster = new InMemoryCluster(scheduler, 2);
+
+    List<String> results =
+        cluster.runJob(exchange -> {
+          byte worker = (byte) exchange.getWorkerIndex();
+          var batch = new ReductionBatch();
+          Supplier<Long> maximum = batch.addRecord(MAXIMUM, 10L * worker);
+          byte[][] incoming =
+              batch.attachTo(exchange).apply(new byte[][] {{worker, 0}, {worker, 1}});
+          return Arrays.deepToString(incoming) + " " + maximum.get();
+        });
+
+    assertThat(results).containsExactly("[[0, 0], [1, 0]] 10", "[[0, 1], [1, 1]] 10");
     assertThat(cluster.getRoundCount()).isEqualTo(1);
   }
 }

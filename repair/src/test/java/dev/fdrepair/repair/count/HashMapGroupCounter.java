@@ -5,6 +5,7 @@ import dev.fdrepair.core.ErrorCode;
 import dev.fdrepair.core.FdRepairException;
 import dev.fdrepair.core.Value;
 import dev.fdrepair.core.rules.Rule;
+import dev.fdrepair.repair.collective.ReductionBatch;
 import dev.fdrepair.repair.table.Recency;
 import dev.fdrepair.repair.table.RowCells;
 import dev.fdrepair.repair.table.Snapshot;
@@ -86,6 +87,20 @@ final class HashMapGroupCounter implements GroupCounter {
     }
     return new Violations(
         groupCounts, groups.stream().mapToLong(group -> group.rows().length).sum(), groups);
+  }
+
+  @Override
+  public SearchResult findViolationsAndLookUp(
+      Collection<Integer> columns,
+      RowSelection selection,
+      Collection<GroupKey> completeGroups,
+      List<GroupKey> keys) {
+    return new SearchResult(findViolations(columns, selection, completeGroups), lookUpGroups(keys));
+  }
+
+  @Override
+  public void attachReductions(ReductionBatch reductions) {
+    throw new UnsupportedOperationException("HashMapGroupCounter has no exchange");
   }
 
   @Override

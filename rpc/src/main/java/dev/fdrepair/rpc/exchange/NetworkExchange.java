@@ -11,7 +11,9 @@ import dev.fdrepair.rpc.FanOut;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.BinaryOperator;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,6 +27,9 @@ public final class NetworkExchange implements Exchange, AutoCloseable {
   private static final int MAX_BUNDLED_BYTES = 16 << 10;
 
   private static final int REDUCTION_FAN_IN = 20;
+
+  /** One tag for the way up the tree, and one for the way down. */
+  private static final int REDUCTION_TAG_COUNT = 2;
 
   private static final Duration PING_INTERVAL = Duration.ofSeconds(10);
 
@@ -136,6 +141,43 @@ public final class NetworkExchange implements Exchange, AutoCloseable {
 
   @Override
   public byte[][] exchangeAll(byte[][] outgoing) {
+    byte[][] incoming = startExchange(outgoing).get();
+    finishRound(getExchangeTagCount());
+    return incoming;
+  }
+
+  @Override
+  public byte[] reduceAll(byte[] contribution, BinaryOperator<byte[]> combiner) {
+    byte[] reduced = reduceAlongTree(contribution, combiner, roundTag);
+    finishRound(REDUCTION_TAG_COUNT);
+    return reduced;
+  }
+
+  @Override
+  public RoundResult exchangeAndReduce(
+      byte[][] outgoing, byte[] contribution, BinaryOperator<byte[]> combiner) {
+    Supplier<byte[][]> incoming = startExchange(outgoing);
+    byte[] reduced = reduceAlongTree(contribution, combiner, roundTag + getExchangeTagCount());
+    var result = new RoundResult(incoming.get(), reduced);
+    finishRound(getExchangeTagCount() + REDUCTION_TAG_COUNT);
+    return result;
+  }
+
+  /**
+   * Releases the received messages, stops repeating lost ones, and makes a blocked or later call
+   * throw ABORTED. A job that succeeds calls this only after all of its workers have ended.
+   */
+  @Override
+  public void close() {
+    mailbox.close(new FdRepairException(ErrorCode.ABORTED, "the exchange was closed"));
+  }
+
+  private int getExchangeTagCount() {
+    return 1 + router.getHopCount();
+  }
+
+  /** Sends the payloads. The returned supplier blocks until those of all senders have arrived. */
+  private Supplier<byte[][]> startExchange(byte[][] outgoing) {
     mailbox.checkOpen();
     boolean usesBundles = router.getHopCount() > 1;
     @Nullable ByteString[] slots = new ByteString[getWorkerCount()];
@@ -148,18 +190,18 @@ public final class NetworkExchange implements Exchange, AutoCloseable {
         sender.sendMessage(receiver, roundTag, outgoing[receiver]);
       }
     }
-    if (usesBundles) {
-      mailbox.awaitUnlessClosed(router.routePayloads(slots, roundTag + 1));
-    }
-    byte[][] incoming = receivePayloads(slots);
-    incoming[getWorkerIndex()] = outgoing[getWorkerIndex()];
-    finishRound(1 + router.getHopCount());
-    return incoming;
+    CompletableFuture<?> bundles =
+        usesBundles ? router.routePayloads(slots, roundTag + 1) : CompletableFuture.allOf();
+    return () -> {
+      mailbox.awaitUnlessClosed(bundles);
+      byte[][] incoming = receivePayloads(slots);
+      incoming[getWorkerIndex()] = outgoing[getWorkerIndex()];
+      return incoming;
+    };
   }
 
   /** Reduces along a tree whose subtrees are ranges of workers, then broadcasts along it. */
-  @Override
-  public byte[] reduceAll(byte[] contribution, BinaryOperator<byte[]> combiner) {
+  private byte[] reduceAlongTree(byte[] contribution, BinaryOperator<byte[]> combiner, int tag) {
     mailbox.checkOpen();
     int workerIndex = getWorkerIndex();
     List<Integer> children = new ArrayList<>();
@@ -171,30 +213,20 @@ public final class NetworkExchange implements Exchange, AutoCloseable {
       }
       subtreeSize *= REDUCTION_FAN_IN;
     }
-    int broadcastTag = roundTag + 1;
+    int broadcastTag = tag + 1;
     byte[] result = contribution;
     for (int child : children) {
-      result = combiner.apply(result, mailbox.awaitMessage(roundTag, child));
+      result = combiner.apply(result, mailbox.awaitMessage(tag, child));
     }
     if (workerIndex > 0) {
       int parent = workerIndex - workerIndex % (subtreeSize * REDUCTION_FAN_IN);
-      sender.sendMessage(parent, roundTag, result);
+      sender.sendMessage(parent, tag, result);
       result = mailbox.awaitMessage(broadcastTag, parent);
     }
     for (int child : children.reversed()) {
       sender.sendMessage(child, broadcastTag, result);
     }
-    finishRound(2);
     return result;
-  }
-
-  /**
-   * Releases the received messages, stops repeating lost ones, and makes a blocked or later call
-   * throw ABORTED. A job that succeeds calls this only after all of its workers have ended.
-   */
-  @Override
-  public void close() {
-    mailbox.close(new FdRepairException(ErrorCode.ABORTED, "the exchange was closed"));
   }
 
   /** Returns the payloads by sender. Those with a null slot arrive in messages of their own. */

@@ -1,5 +1,6 @@
 package dev.fdrepair.testkit.local;
 
+import com.google.common.collect.ObjectArrays;
 import dev.fdrepair.core.FdRepairException;
 import dev.fdrepair.core.env.Scheduler;
 import dev.fdrepair.core.exchange.Exchange;
@@ -131,8 +132,42 @@ public final class InMemoryCluster {
 
     @Override
     public byte[][] exchangeAll(byte[][] outgoing) {
-      byte[][][] messagesBySender =
-          scheduler.await(enterRound(workerIndex, outgoing, UnaryOperator.identity()));
+      return selectIncoming(
+          scheduler.await(enterRound(workerIndex, outgoing, UnaryOperator.identity())));
+    }
+
+    @Override
+    public byte[] reduceAll(byte[] contribution, BinaryOperator<byte[]> combiner) {
+      return selectReduced(runReduction(new byte[0][], contribution, combiner), contribution);
+    }
+
+    @Override
+    public RoundResult exchangeAndReduce(
+        byte[][] outgoing, byte[] contribution, BinaryOperator<byte[]> combiner) {
+      byte[][][] messages = runReduction(outgoing, contribution, combiner);
+      return new RoundResult(selectIncoming(messages), selectReduced(messages, contribution));
+    }
+
+    @Override
+    public int getRoundCount() {
+      return InMemoryCluster.this.getRoundCount();
+    }
+
+    /** A sender's last message is its contribution. The result replaces that of worker 0. */
+    private byte[][][] runReduction(
+        byte[][] outgoing, byte[] contribution, BinaryOperator<byte[]> combiner) {
+      int lastIndex = outgoing.length;
+      UnaryOperator<byte[][][]> reducer =
+          messages -> {
+            messages[0][lastIndex] =
+                Arrays.stream(messages).map(sent -> sent[lastIndex]).reduce(combiner).orElseThrow();
+            return messages;
+          };
+      return scheduler.await(
+          enterRound(workerIndex, ObjectArrays.concat(outgoing, contribution), reducer));
+    }
+
+    private byte[][] selectIncoming(byte[][][] messagesBySender) {
       var incoming = new byte[workerCount][];
       for (int sender = 0; sender < workerCount; sender++) {
         incoming[sender] = messagesBySender[sender][workerIndex];
@@ -144,24 +179,12 @@ public final class InMemoryCluster {
     }
 
     /** Counts the two messages per worker of a reduction tree. */
-    @Override
-    public byte[] reduceAll(byte[] contribution, BinaryOperator<byte[]> combiner) {
-      UnaryOperator<byte[][][]> reducer =
-          messages ->
-              new byte[][][] {
-                {Arrays.stream(messages).map(sent -> sent[0]).reduce(combiner).orElseThrow()}
-              };
-      byte[] result =
-          scheduler.await(enterRound(workerIndex, new byte[][] {contribution}, reducer))[0][0];
+    private byte[] selectReduced(byte[][][] messagesBySender, byte[] contribution) {
+      byte[] result = messagesBySender[0][messagesBySender[0].length - 1];
       if (workerIndex > 0) {
         receivedByteCounts[workerIndex] += (long) contribution.length + result.length;
       }
       return result;
-    }
-
-    @Override
-    public int getRoundCount() {
-      return InMemoryCluster.this.getRoundCount();
     }
   }
 }

@@ -2,6 +2,7 @@ package dev.fdrepair.testkit.network;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.primitives.Bytes;
 import dev.fdrepair.core.env.Futures;
 import dev.fdrepair.core.exchange.Exchange;
 import dev.fdrepair.core.memory.MemoryBudget;
@@ -57,7 +58,7 @@ class LossyExchangeTest {
       assertThat(methods)
           .contains("exchange.isMissing")
           .filteredOn("exchange.deliver"::equals)
-          .hasSize(4);
+          .hasSize(6);
     }
   }
 
@@ -102,7 +103,9 @@ class LossyExchangeTest {
       expected[peer] = createPayload(peer, worker);
     }
     assertThat(exchange.sumLongs(1)).containsExactly(outgoing.length);
-    assertThat(Arrays.deepEquals(exchange.exchangeAll(outgoing), expected)).isTrue();
+    Exchange.RoundResult result = exchange.exchangeAndReduce(outgoing, new byte[1], Bytes::concat);
+    assertThat(Arrays.deepEquals(result.incoming(), expected)).isTrue();
+    assertThat(result.reduced()).hasSize(outgoing.length);
   }
 
   private static byte[] createPayload(int sender, int receiver) {

@@ -111,12 +111,14 @@ final class RoutedCounter implements LookupCounter {
 
   @Override
   public boolean acceptsKey(GroupKey key) {
-    if (rejectedKeys.getSize() == 0) {
+    KeyIndex index = route.getIndex();
+    if (rejectedKeys.getSize() == 0 && !index.hasSplitKeys()) {
       return true;
     }
     var encodedKey = new MessageWriter();
     key.writeTo(encodedKey);
-    return !isRejected(encodedKey.asSlice());
+    return !isRejected(encodedKey.asSlice())
+        && !index.isSplit(channel.hashKey(encodedKey.asSlice()));
   }
 
   @Override
