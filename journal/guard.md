@@ -1,5 +1,7 @@
 # The false-rule guard judges shares of groups
 
+The last section describes the present statistic, which replaced the threshold of 1.5% and the minimum of 10 groups.
+
 ## The problem
 
 The guard counted rewrites whose old value the engine found doubtful, and tripped on more than 200 of them if
@@ -62,3 +64,53 @@ catch it, but would make ties a sign of a false rule again.
 
 The scan of the last step reads a whole determinant column. It runs only for a rule whose bimodal groups hold
 1.5% of its rows, so it reads at most 67 times as many rows as those groups have.
+
+## From a threshold to a test
+
+The threshold version stopped 7 of 9 public false rules, and Flights, whose rules are true. Now one null hypothesis gives both
+bounds: the rule is true, with independent errors at the default rewrite limit of 10%.
+
+| Change | Own gain |
+|---|---|
+| Divide by the groups of at least 4 rows, since smaller ones cannot be bimodal | Addresses rise from 2.3% to 3.9% and food stores from 2.8% to 3.7%, while the greatest true share stays at 0.6% |
+| A binomial test against 1% instead of 10 groups and 1.5% | Stops the addresses (8 of 205, z = 3.2) |
+| Scattered groups, against 2.8% | Stops the restaurants (11%), and 3 rules of the later tables |
+| Leave-one-out prediction of a group's split from the pairs of sources that agree elsewhere | Flights passes: 15 of 16, 12 of 15, 21 of 21 and 6 of 6 groups are predicted. No column of another table reaches 11% |
+| Divide the rows by those of the same groups | Stops `Phone -> LastName` on the officers, whose rows are mostly in pairs. Found on set 1, which is why there is a set 2 |
+
+Wrong guesses:
+
+- **Unreliable sources hold the second value.** Scoring each source by how often it is in the minority left `act_dep_time` stopped,
+  because the wrong bloc of Flights is often the majority. Agreement of pairs is symmetric, and does not have that problem.
+- **Groups without a majority are scattered.** Flights has 10 to 12% of them. It has no group in which no two rows agree.
+- **`dept_name -> state` is true.** The guard stopped it on the police deaths, with a Seminole County in two states. It is counted as false.
+
+The 1% is a bound that errors stay far below, since two errors must also agree. It is in effect the tolerance for real changes that have
+no write history. The nearest verdicts are 0.6% for a true rule and 1.7% for a stopped one.
+
+### What the data cannot tell apart
+
+- **Sources and periods.** `flight -> time` with one row per source, and `well -> company` with one row per year, have the same structure:
+  the other column predicts the side with an AUC of 0.77 to 0.97 in Flights, and 0.92 for the years. Only the meaning of that column differs. The guard
+  takes a cell that starts with a letter for a name. Numbered sources that copy each other are therefore stopped, and named months pass.
+- **A unique key with wrong copies, and a false rule with pairs.** Under `PhoneNumber -> Name` in the Michelin guide and `Address -> Suburb`
+  in the Melbourne sales, nearly all violations are two rows with one key. A true rule on a unique key, some of whose cells were copied from other
+  rows, produces that table too, and must be repaired. Their scattered groups are 4.7% (11 groups, not significant) and 1.8%.
+- **Rare exceptions and real changes.** `City -> State` on the officers (9 groups, 1.0%) and `"Well Name" -> County` (68, 1.0%) are false.
+  `item_number -> category` on the liquor sales (9, 0.6%) is labelled true, although its second values are real too. Nothing but the rate separates them.
+
+### The later tables
+
+| Set | File and repository | True | False |
+|---|---|---|---|
+| 1 | `birdstrikes.csv`, vega/vega-datasets at `f3828b88cafc` | airport to state, species to size | operator to state |
+| 1 | `species.csv`, same | species code to name | |
+| 1 | `Melbourne_housing_FULL.csv`, rmuwani/DATA-MININ-PROJECT_PYTHON at `a0a23a62edb8` | coordinates to suburb | address to suburb, seller to suburb |
+| 1 | `officers.csv`, dedupeio/dedupe-examples at `48916bf09205` | zip to state | zip to city, city to state, phone to last name |
+| 1 | `newzealand_postcodes.csv`, matthewproctor/australianpostcodes at `1d4d2aa21850` | postcode to region | locality to postcode |
+| 1 | `michelin_by_Jerry_Ng.csv`, plotly/datasets at `0c447c47b757` | URL to name, address to location | phone to name, name to location |
+| 1 | `Oil_and_Gas_Annual_Production__1985_-_2000.csv`, same | well number to county and town | well name to county |
+| 1 | `US-shooting-incidents.csv`, same | state to its name | department to state |
+| 2 | `medicare.csv`, same | provider to name and city, DRG to definition | name to city, city to state |
+| 2 | `amazon-purchases-sample.csv`, `space-mission-data.csv`, `volcano_db.csv`, same | product to category | rocket to location, country to region |
+| 2 | `FR.zip` and `DE.zip` (GeoNames), zauberware/postal-codes-json-xml-csv at `b10e9ee35a8e` | province code to province; community code to community | zip to place, place to province; zip to community, place to state |

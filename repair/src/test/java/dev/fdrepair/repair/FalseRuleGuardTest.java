@@ -15,15 +15,19 @@ import dev.fdrepair.repair.count.GroupCounter;
 import dev.fdrepair.repair.count.RowSelection;
 import dev.fdrepair.repair.table.WorkingTable;
 import dev.fdrepair.testkit.local.HeapRowBatch;
+import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.Collections;
 import java.util.List;
 import java.util.Locale;
+import java.util.Random;
 import java.util.SplittableRandom;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -90,11 +94,98 @@ class FalseRuleGuardTest {
   @Test
   void needsAMinimumSample() {
     var table =
-        new TextTable("zip city", RULE).addRows(90 * GROUP_SIZE, row -> getZip(row) + getCity(row));
+        new TextTable("zip city", RULE).addRows(40 * GROUP_SIZE, row -> getZip(row) + getCity(row));
 
     assertThat(findSuspectedRules(table)).isEmpty();
-    table.addRows(GROUP_SIZE, row -> "Z90 " + getCity(90 * GROUP_SIZE + row));
+    table.addRows(GROUP_SIZE, row -> "Z40 " + getCity(40 * GROUP_SIZE + row));
     assertThat(findSuspectedRules(table)).hasSize(1);
+  }
+
+  @Test
+  void groupsThatAreTooSmallForASecondValueDoNotDiluteTheShare() {
+    TextTable table =
+        createAddresses(RULE)
+            .addRows(20_000, row -> "P" + row / 2 + " " + createName(row / 2) + " S");
+
+    assertThat(findSuspectedRules(table)).hasSize(1);
+  }
+
+  /** Of 400 groups, 6 are 1.5%. That exceeds the tolerated 1%, but may be chance. */
+  @ParameterizedTest
+  @CsvSource({"6, 0", "9, 0", "10, 1"})
+  void theShareMustBeSignificant(int bimodalGroupCount, int expectedRuleCount) {
+    var table =
+        new TextTable("zip city", RULE)
+            .addRows(
+                400 * GROUP_SIZE,
+                row ->
+                    getZip(row)
+                        + (row / GROUP_SIZE / 10 < bimodalGroupCount
+                            ? getCity(row)
+                            : createName(row / GROUP_SIZE)));
+
+    assertThat(findSuspectedRules(table)).hasSize(expectedRuleCount);
+  }
+
+  @Test
+  void suspectsARuleUnderWhichNoTwoRowsOfManyGroupsAgree() {
+    var table =
+        new TextTable("phone name", "phone -> name")
+            .addRows(600, row -> "P" + row / 3 + " " + createName(row < 90 ? row : ~(row / 3)));
+
+    assertThat(findSuspectedRules(table))
+        .singleElement()
+        .asString()
+        .contains("30 of its 200 groups", "each of three or more rows has a different value")
+        .containsPattern("for 'P\\d+', name has 3 values, such as '\\w+' and '\\w+'");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {3, 4, 6})
+  void independentErrorsUpToTheRewriteLimitDoNotCount(int groupSize) {
+    var random = new SplittableRandom(groupSize);
+    var table =
+        new TextTable("zip city", RULE)
+            .addRows(
+                20_000,
+                row -> {
+                  int city = random.nextDouble() < 0.09 ? ~random.nextInt(500) : row / groupSize;
+                  return "Z" + row / groupSize + " " + createName(city);
+                });
+
+    assertThat(findSuspectedRules(table)).isEmpty();
+  }
+
+  @Test
+  void placeholderKeysDoNotCount() {
+    var table =
+        new TextTable("phone name", "phone -> name")
+            .addRows(2000, row -> "P" + (row < 200 ? row / 20 : row) + " " + createName(row));
+
+    assertThat(findSuspectedRules(table)).isEmpty();
+  }
+
+  /** Each group has a row from each of 12 reporters. Four of them hold the second value. */
+  @ParameterizedTest
+  @CsvSource({"site, true, 0", "site, false, 1", "20, true, 1"})
+  void sourcesThatCopyEachOtherDoNotCount(
+      String reporterPrefix, boolean copiesOthers, int expectedRuleCount) {
+    var table = new TextTable("flight time reporter", "flight -> time");
+    var random = new Random(1);
+    for (int flight = 0; flight < 60; flight++) {
+      var reporters = new ArrayList<>(IntStream.range(0, 12).boxed().toList());
+      if (copiesOthers) {
+        Collections.rotate(reporters, 4 * random.nextInt(3));
+      } else {
+        Collections.shuffle(reporters, random);
+      }
+      for (int i = 0; i < reporters.size(); i++) {
+        String time = createName(i < 4 ? ~flight : flight);
+        table.addRows("F" + flight + " " + time + " " + reporterPrefix + reporters.get(i));
+      }
+    }
+
+    assertThat(findSuspectedRules(table)).hasSize(expectedRuleCount);
   }
 
   @Test

@@ -18,6 +18,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.IntStream;
 
 /**
  * The groups on which a rule is judged, estimated from a uniform sample of the rows. A sampled row
@@ -28,8 +29,10 @@ import java.util.Set;
  * even if that of the real keys does not.
  *
  * @param minGroupSize the least row count of a group that is judged
+ * @param groupCounts the number of judged groups, by bucket
+ * @param rowCounts the number of their rows, by bucket
  */
-record Coverage(long minGroupSize, double groupCount, double rowCount) {
+record Coverage(long minGroupSize, List<Double> groupCounts, List<Double> rowCounts) {
   private static final int SAMPLE_SIZE = 4096;
 
   /** The usual group is that of the row at this quantile, by the size of the rows' groups. */
@@ -65,6 +68,23 @@ record Coverage(long minGroupSize, double groupCount, double rowCount) {
     }
     coverages.keySet().retainAll(ruleIndexes);
     return coverages;
+  }
+
+  /** Returns the number of judged groups of at least {@code minRowCount} rows, a power of two. */
+  double countGroups(int minRowCount) {
+    return sumBuckets(groupCounts, minRowCount);
+  }
+
+  /** Returns the number of rows in the groups that {@link #countGroups} counts. */
+  double countRows(int minRowCount) {
+    return sumBuckets(rowCounts, minRowCount);
+  }
+
+  private static double sumBuckets(List<Double> counts, int minRowCount) {
+    return counts.stream()
+        .skip(LongMath.log2(minRowCount, RoundingMode.UNNECESSARY))
+        .mapToDouble(Double::doubleValue)
+        .sum();
   }
 
   /** Returns, for each determinant, the sampled rows by bucket and then their reciprocal sums. */
@@ -105,7 +125,13 @@ record Coverage(long minGroupSize, double groupCount, double rowCount) {
     int firstBucket = Math.max(1, usualBucket - LOG2_MAX_SIZE_RATIO);
     return new Coverage(
         1L << firstBucket,
-        rowsPerSample * Arrays.stream(reciprocalSums).skip(firstBucket).sum() / FIXED_POINT_ONE,
-        rowsPerSample * Arrays.stream(rowCounts).skip(firstBucket).sum());
+        scaleBuckets(reciprocalSums, firstBucket, rowsPerSample / FIXED_POINT_ONE),
+        scaleBuckets(rowCounts, firstBucket, rowsPerSample));
+  }
+
+  private static List<Double> scaleBuckets(long[] histogram, int firstBucket, double factor) {
+    return IntStream.range(0, BUCKET_COUNT)
+        .mapToObj(bucket -> bucket < firstBucket ? 0 : factor * histogram[bucket])
+        .toList();
   }
 }

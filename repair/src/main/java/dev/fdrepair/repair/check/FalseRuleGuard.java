@@ -10,6 +10,8 @@ import dev.fdrepair.core.rules.RuleSet;
 import dev.fdrepair.core.rules.RulesFormatter;
 import dev.fdrepair.repair.RepairOptions;
 import dev.fdrepair.repair.WorkerContext;
+import dev.fdrepair.repair.check.SuspectGroup.Hypothesis;
+import dev.fdrepair.repair.check.SuspectGroup.Pattern;
 import dev.fdrepair.repair.count.GroupCounter;
 import dev.fdrepair.repair.count.Violations;
 import dev.fdrepair.repair.table.WorkingTable;
@@ -22,20 +24,35 @@ import java.util.TreeMap;
 import java.util.stream.Collectors;
 
 /**
- * Finds the rules that do not hold in the real world. Errors seldom agree with each other, whereas
- * the exceptions of a false rule do. So a rule is suspected if, in a large enough share of its
- * groups, independent entities confirm a second and dissimilar value.
+ * Finds the rules that do not hold in the real world. The null hypothesis is that a rule is true,
+ * and that its dependent has independent errors at the greatest rate that the default rewrite limit
+ * allows. A rule is suspected if significantly more groups have a {@link Pattern} than such errors
+ * would produce.
  *
  * <p>The guard reads the snapshot before any rewrite, and does not depend on the repair policy. It
- * estimates each rule's {@link Coverage} and samples its {@link BimodalGroup}s. Only if those are
- * significant does it read their rows, to select the {@link ConfirmedGroups}.
+ * estimates each rule's {@link Coverage} and samples its {@link SuspectGroup}s. Only if the bimodal
+ * ones are significant does it read their rows, to select the {@link ConfirmedGroups}.
  */
 public final class FalseRuleGuard {
-  /** The minimum sample: a rule with fewer confirmed groups is never suspected. */
-  public static final int MIN_GROUP_COUNT = 10;
+  /** The minimum sample: a rule with fewer suspect groups is never suspected. */
+  public static final int MIN_GROUP_COUNT = 5;
 
-  /** The confirmed groups' least share of the covered groups and rows; see journal/guard.md. */
-  private static final double MIN_SHARE = 0.015;
+  private static final double MAX_ERROR_RATE = RepairOptions.DEFAULT_MAX_REWRITE_SHARE;
+
+  /** The probability that two given rows are wrong, which a bimodal group requires. */
+  private static final double MAX_BIMODAL_SHARE = MAX_ERROR_RATE * MAX_ERROR_RATE;
+
+  /** The probability that at least two of three rows are wrong. It is less in larger groups. */
+  private static final double MAX_SCATTERED_SHARE = MAX_BIMODAL_SHARE * (3 - 2 * MAX_ERROR_RATE);
+
+  /** Smaller groups cannot be bimodal. */
+  private static final int MIN_BIMODAL_ROW_COUNT = 4;
+
+  /**
+   * Pairs cannot be scattered, but are counted: if a key is nearly unique, wrong keys form most of
+   * the few larger groups.
+   */
+  private static final int MIN_SCATTERED_ROW_COUNT = 2;
 
   /** The standard deviations by which a second value must exceed what errors would produce. */
   private static final double MIN_Z_SCORE = 3;
@@ -52,20 +69,35 @@ public final class FalseRuleGuard {
    *
    * @param groupsPerSample how many groups of the table each of {@code sample} stands for
    */
-  private record Suspect(Coverage coverage, List<BimodalGroup> sample, double groupsPerSample) {
-    Suspect withSample(List<BimodalGroup> remainingGroups) {
-      return new Suspect(coverage, remainingGroups, groupsPerSample);
+  private record Suspect(
+      Hypothesis hypothesis, Coverage coverage, List<SuspectGroup> sample, double groupsPerSample) {
+    Suspect withSample(List<SuspectGroup> remainingGroups) {
+      return new Suspect(hypothesis, coverage, remainingGroups, groupsPerSample);
+    }
+
+    boolean isBimodal() {
+      return hypothesis.pattern() == Pattern.BIMODAL;
+    }
+
+    int getMinRowCount() {
+      return isBimodal() ? MIN_BIMODAL_ROW_COUNT : MIN_SCATTERED_ROW_COUNT;
     }
 
     double estimateGroupCount() {
       return sample.size() * groupsPerSample;
     }
 
+    double estimateCoveredGroupCount() {
+      return Math.max(estimateGroupCount(), coverage.countGroups(getMinRowCount()));
+    }
+
     boolean isSignificant() {
-      double rowCount = groupsPerSample * sample.stream().mapToLong(BimodalGroup::countRows).sum();
+      double maxShare = isBimodal() ? MAX_BIMODAL_SHARE : MAX_SCATTERED_SHARE;
+      double rowCount = groupsPerSample * sample.stream().mapToLong(SuspectGroup::rowCount).sum();
       return sample.size() >= MIN_GROUP_COUNT
-          && estimateGroupCount() >= MIN_SHARE * coverage.groupCount()
-          && rowCount >= MIN_SHARE * coverage.rowCount();
+          && rowCount >= maxShare * coverage.countRows(getMinRowCount())
+          && Significance.exceedsProbability(
+              sample.size(), estimateCoveredGroupCount() / groupsPerSample, maxShare);
     }
   }
 
@@ -94,28 +126,36 @@ public final class FalseRuleGuard {
     }
     Map<Integer, Coverage> coverages =
         Coverage.estimateByRule(table, counter, context.exchange(), examinedRules);
+    Map<Integer, Suspect> bimodalSuspects = new TreeMap<>();
     Map<Integer, Suspect> suspects = new TreeMap<>();
-    BimodalGroup.drawSamples(context, table, coverages, violations.localGroups())
-        .forEach((index, sample) ->
-            suspects.put(
-                index,
-                new Suspect(
-                    Objects.requireNonNull(coverages.get(index)),
-                    dropCoincidences(sample),
-                    BimodalGroup.estimateCount(sample) / sample.size())));
-    suspects.values().removeIf(suspect -> !suspect.isSignificant());
-    if (suspects.isEmpty()) {
-      return List.of();
+    SuspectGroup.drawSamples(context, table, coverages, violations.localGroups())
+        .forEach((hypothesis, sample) -> {
+          boolean isBimodal = hypothesis.pattern() == Pattern.BIMODAL;
+          var suspect =
+              new Suspect(
+                  hypothesis,
+                  Objects.requireNonNull(coverages.get(hypothesis.ruleIndex())),
+                  isBimodal ? dropCoincidences(sample) : sample,
+                  SuspectGroup.estimateCount(sample) / sample.size());
+          if (suspect.isSignificant()) {
+            (isBimodal ? bimodalSuspects : suspects).put(hypothesis.ruleIndex(), suspect);
+          }
+        });
+    suspects.putAll(confirmSuspects(bimodalSuspects));
+    return suspects.values().stream().map(this::describeRule).toList();
+  }
+
+  /** Returns those of {@code suspects}, by rule index, that have enough confirmed groups. */
+  private Map<Integer, Suspect> confirmSuspects(Map<Integer, Suspect> suspects) {
+    Map<Integer, Suspect> confirmedSuspects = new TreeMap<>();
+    if (!suspects.isEmpty()) {
+      ConfirmedGroups.selectGroups(context, table, Maps.transformValues(suspects, Suspect::sample))
+          .forEach((ruleIndex, groups) ->
+              confirmedSuspects.put(
+                  ruleIndex, Objects.requireNonNull(suspects.get(ruleIndex)).withSample(groups)));
     }
-    Map<Integer, List<BimodalGroup>> confirmedGroups =
-        ConfirmedGroups.selectGroups(
-            context, table, Maps.transformValues(suspects, Suspect::sample));
-    suspects.replaceAll(
-        (index, suspect) -> suspect.withSample(Objects.requireNonNull(confirmedGroups.get(index))));
-    return suspects.entrySet().stream()
-        .filter(entry -> entry.getValue().isSignificant())
-        .map(entry -> describeRule(entry.getKey(), entry.getValue()))
-        .toList();
+    confirmedSuspects.values().removeIf(suspect -> !suspect.isSignificant());
+    return confirmedSuspects;
   }
 
   /** Whether the rules name what decides between two values: a reference table or a timestamp. */
@@ -135,38 +175,41 @@ public final class FalseRuleGuard {
    * value as often as it is the second value of the other groups, or of those with the same first
    * value.
    */
-  private static List<BimodalGroup> dropCoincidences(List<BimodalGroup> sample) {
+  private static List<SuspectGroup> dropCoincidences(List<SuspectGroup> sample) {
     return sample.stream()
         .filter(group -> {
-          List<BimodalGroup> sameFirstValue =
+          List<SuspectGroup> sameFirstValue =
               sample.stream()
                   .filter(other -> other.first().value().equals(group.first().value()))
                   .toList();
           double frequency =
               Math.max(computeFrequency(group, sample), computeFrequency(group, sameFirstValue));
-          double mean = group.countRows() * RepairOptions.DEFAULT_MAX_REWRITE_SHARE * frequency;
+          double mean = group.rowCount() * MAX_ERROR_RATE * frequency;
           return group.second().rowCount() - 1 > mean + MIN_Z_SCORE * Math.sqrt(mean);
         })
         .toList();
   }
 
   /** Returns the share of {@code groups} with the second value of {@code group}, except itself. */
-  private static double computeFrequency(BimodalGroup group, List<BimodalGroup> groups) {
+  private static double computeFrequency(SuspectGroup group, List<SuspectGroup> groups) {
     Value value = group.second().value();
     long count = groups.stream().filter(other -> other.second().value().equals(value)).count();
     return (count - 1.0) / groups.size();
   }
 
-  private String describeRule(int ruleIndex, Suspect suspect) {
-    double groupCount = Math.max(suspect.coverage().groupCount(), suspect.estimateGroupCount());
-    Rule rule = context.rules().rules().get(ruleIndex);
+  private String describeRule(Suspect suspect) {
+    Rule rule = context.rules().rules().get(suspect.hypothesis().ruleIndex());
     return String.format(
         Locale.ROOT,
-        "%s looks false: in about %,.0f of its %,.0f groups of several rows, independent rows confirm a second value (%s)."
+        "%s looks false: in about %,.0f of its %,.0f groups of at least %d rows, %s (%s)."
             + " If it holds for most rows only, declare it as `%s`. To enforce it, review a dry run and apply it, or pass --max-rewrite-share 1",
         rule.toMessageSubject(),
         suspect.estimateGroupCount(),
-        groupCount,
+        suspect.estimateCoveredGroupCount(),
+        Math.max(suspect.getMinRowCount(), suspect.coverage().minGroupSize()),
+        suspect.isBimodal()
+            ? "independent rows confirm a second value"
+            : "each of three or more rows has a different value",
         suspect.sample().stream()
             .limit(EXAMPLE_COUNT)
             .map(group -> describeGroup(rule, group))
@@ -174,16 +217,27 @@ public final class FalseRuleGuard {
         RulesFormatter.formatAsApproximate(context.schema(), rule));
   }
 
-  private String describeGroup(Rule rule, BimodalGroup group) {
-    return String.format(
-        Locale.ROOT,
-        "for %s, %s is %s in %,d rows and %s in %,d",
-        group.key().stream().map(FalseRuleGuard::quoteValue).collect(joining(", ")),
-        context.schema().getColumnName(rule.dependent()),
-        quoteValue(group.first().value()),
-        group.first().rowCount(),
-        quoteValue(group.second().value()),
-        group.second().rowCount());
+  private String describeGroup(Rule rule, SuspectGroup group) {
+    String firstValue = quoteValue(group.first().value());
+    String secondValue = quoteValue(group.second().value());
+    String values =
+        switch (group.getHypothesis().pattern()) {
+          case BIMODAL ->
+              String.format(
+                  Locale.ROOT,
+                  "is %s in %,d rows and %s in %,d",
+                  firstValue,
+                  group.first().rowCount(),
+                  secondValue,
+                  group.second().rowCount());
+          case SCATTERED ->
+              "has " + group.rowCount() + " values, such as " + firstValue + " and " + secondValue;
+        };
+    return "for %s, %s %s"
+        .formatted(
+            group.key().stream().map(FalseRuleGuard::quoteValue).collect(joining(", ")),
+            context.schema().getColumnName(rule.dependent()),
+            values);
   }
 
   private static String quoteValue(Value value) {
