@@ -91,6 +91,15 @@ public final class MessageWriter {
     writeRawBytes(bytes, offset, length);
   }
 
+  /** Appends the wire value that starts at {@code offset}. */
+  public void copyValue(byte[] bytes, int offset) {
+    if (bytes[offset] >= 0) {
+      writeRawBytes(bytes, offset, Math.max(1, bytes[offset]));
+    } else {
+      writeRawBytes(new MessageReader(bytes, offset, bytes.length).readEncodedValue());
+    }
+  }
+
   public void writeByteString(byte[] bytes) {
     writeVarint(bytes.length);
     writeRawBytes(bytes, 0, bytes.length);
@@ -128,6 +137,10 @@ public final class MessageWriter {
 
   public int getSize() {
     return size;
+  }
+
+  public byte getByte(int index) {
+    return buffer[index];
   }
 
   /** Returns a view of the bytes written so far, which is valid until they are overwritten. */

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.fdrepair.core.env.Environment;
+import java.util.List;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
@@ -43,7 +44,10 @@ final class GroupCounterPropertyTest {
     assertThat(indexedCount).isGreaterThan(listSeeds().count() / 2);
   }
 
-  /** A zero budget makes every slab spill, and gives each partition rounds of its own. */
+  /**
+   * A zero budget makes every slab spill, and gives each partition rounds of its own. With a small
+   * one, the cell cache fills up during a call.
+   */
   @CanIgnoreReturnValue
   private static Set<CountPlan> compareWithReference(int seed, CountPlan plan) {
     var random = new SplittableRandom(seed);
@@ -53,7 +57,8 @@ final class GroupCounterPropertyTest {
         new CountOptions(
             random.nextLong(),
             random.nextInt(4) > 0,
-            random.nextInt(4) > 0 ? CountOptions.DEFAULT_MEMORY_BUDGET_BYTES : 0));
+            List.of(0L, 1L << random.nextInt(14, 21), CountOptions.DEFAULT_MEMORY_BUDGET_BYTES)
+                .get(random.nextInt(3))));
     return comparison.getPlans();
   }
 }

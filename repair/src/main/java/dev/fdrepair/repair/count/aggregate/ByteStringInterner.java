@@ -1,7 +1,6 @@
 package dev.fdrepair.repair.count.aggregate;
 
 import dev.fdrepair.repair.spill.SlabPool;
-import dev.fdrepair.repair.spill.SpillableLongList;
 import dev.fdrepair.repair.spill.SpillableStringList;
 import dev.fdrepair.repair.wire.ByteSlice;
 
@@ -10,24 +9,20 @@ import dev.fdrepair.repair.wire.ByteSlice;
  * <em>scopes</em> get different ids. Not thread-safe.
  */
 final class ByteStringInterner {
-  static final int ABSENT = -1;
+  static final int ABSENT = SlotTable.NO_ID;
 
   private static final int DEFAULT_SCOPE = 0;
-  private static final int INITIAL_SLOT_COUNT = 16;
 
   /** Odd, so equal strings have equal hashes only in the same scope, which is then not stored. */
   private static final int SCOPE_MULTIPLIER = 0x9E3779B9;
 
-  private final SlabPool pool;
   private final SpillableStringList strings;
 
-  /** Open addressing. A slot holds a hash in its high half and the id plus 1 in its low half. */
-  private SpillableLongList slots;
+  private final SlotTable slots;
 
   ByteStringInterner(SlabPool pool) {
-    this.pool = pool;
     strings = new SpillableStringList(pool);
-    slots = new SpillableLongList(pool);
+    slots = new SlotTable(pool);
   }
 
   int getSize() {
@@ -40,9 +35,7 @@ final class ByteStringInterner {
 
   /** Returns the id of {@code string} in the default scope, or {@link #ABSENT}. */
   int findId(ByteSlice string) {
-    return getSize() == 0
-        ? ABSENT
-        : (int) slots.get(findSlot(hashString(DEFAULT_SCOPE, string), string)) - 1;
+    return findId(hashString(DEFAULT_SCOPE, string), string);
   }
 
   int internString(ByteSlice string) {
@@ -51,23 +44,18 @@ final class ByteStringInterner {
 
   /** Returns the id of {@code string}. A new string is copied, and gets the next unused id. */
   int internString(int scope, ByteSlice string) {
-    if (getSize() >= slots.getSize() / 4 * 3) {
-      doubleSlots();
-    }
     int hash = hashString(scope, string);
-    int slot = findSlot(hash, string);
-    if (slots.get(slot) != 0) {
-      return (int) slots.get(slot) - 1;
+    int id = findId(hash, string);
+    if (id == ABSENT) {
+      id = getSize();
+      strings.addString(string);
+      slots.addId(hash, id);
     }
-    strings.addString(string);
-    slots.set(slot, ((long) hash << Integer.SIZE) | getSize());
-    return getSize() - 1;
+    return id;
   }
 
   void clear() {
-    for (int slot = 0; getSize() > 0 && slot < slots.getSize(); slot++) {
-      slots.set(slot, 0);
-    }
+    slots.clear();
     strings.clear();
   }
 
@@ -77,37 +65,13 @@ final class ByteStringInterner {
     slots.releaseMemory();
   }
 
-  /** Returns the slot of {@code string}, or the empty slot in which it belongs. */
-  private int findSlot(int hash, ByteSlice string) {
-    int mask = slots.getSize() - 1;
-    for (int slot = hash & mask; ; slot = (slot + 1) & mask) {
-      long entry = slots.get(slot);
-      if (entry == 0
-          || (getHash(entry) == hash && getString((int) entry - 1).hasSameBytes(string))) {
-        return slot;
+  private int findId(int hash, ByteSlice string) {
+    for (int slot = slots.findFirstSlot(hash); ; slot = slots.findNextSlot(hash, slot)) {
+      int id = slots.getId(slot);
+      if (id == ABSENT || getString(id).hasSameBytes(string)) {
+        return id;
       }
     }
-  }
-
-  private void doubleSlots() {
-    SpillableLongList oldSlots = slots;
-    oldSlots.releaseMemory();
-    slots = new SpillableLongList(pool, Math.max(INITIAL_SLOT_COUNT, 2 * oldSlots.getSize()));
-    int mask = slots.getSize() - 1;
-    for (int oldSlot = 0; oldSlot < oldSlots.getSize(); oldSlot++) {
-      long entry = oldSlots.get(oldSlot);
-      if (entry != 0) {
-        int slot = getHash(entry) & mask;
-        while (slots.get(slot) != 0) {
-          slot = (slot + 1) & mask;
-        }
-        slots.set(slot, entry);
-      }
-    }
-  }
-
-  private static int getHash(long entry) {
-    return (int) (entry >>> Integer.SIZE);
   }
 
   private static int hashString(int scope, ByteSlice string) {

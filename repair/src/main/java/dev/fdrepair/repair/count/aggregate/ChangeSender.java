@@ -25,7 +25,7 @@ final class ChangeSender {
   static final long NO_ADDRESS = -1;
 
   /** Keeps the pending changes in the CPU cache, and still merges those of a frequent key. */
-  private static final int MAX_PENDING_GROUP_COUNT = 1 << 12;
+  private static final int MAX_PENDING_GROUP_COUNT = 1 << 10;
 
   /** The rewritten rows between two tests of the round's size each get this much of its limit. */
   private static final int BYTES_PER_ROW = 1 << 10;
@@ -58,7 +58,7 @@ final class ChangeSender {
     this.locator = locator;
     this.splitGroups = splitGroups;
     tally = new long[channel.getTallyFormat().getWidth()];
-    changes = new GroupStore(channel.getTallyFormat(), channel.getContext().slabs());
+    changes = new GroupStore(channel);
   }
 
   /** Queues a change. {@code address} locates the rows that it adds, or is {@link #NO_ADDRESS}. */
@@ -151,7 +151,7 @@ final class ChangeSender {
     int[] latestChanges = log.findLatestChanges(rows);
     TallyFormat format = channel.getTallyFormat();
     long[] rowTally = new long[format.getWidth()];
-    TupleCursor cursor = channel.openCursor(rows);
+    TupleCursor cursor = channel.getContext().openCachedCursor(channel.getGrouping(), rows);
     while (cursor.advanceRow()) {
       int latestChange = latestChanges[cursor.getIndex()];
       long weight = format.measureRow(format.getWeightMeasure(), table, cursor.getRow());
@@ -177,13 +177,13 @@ final class ChangeSender {
       sendPendingGroups();
     }
     changes.releaseMemory();
-    changes = new GroupStore(channel.getTallyFormat(), channel.getContext().slabs());
+    changes = new GroupStore(channel);
   }
 
   private void sendPendingGroups() {
     for (int group = 0; group < changes.getGroupCount(); group++) {
       ByteSlice key = changes.getKey(group);
-      long keyHash = channel.hashKey(key);
+      long keyHash = changes.getKeyHash(group);
       if (splitGroups != null && splitGroups.isSplit(keyHash)) {
         applyLocally(key, group, splitGroups);
       } else {

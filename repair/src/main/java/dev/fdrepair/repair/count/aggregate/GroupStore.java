@@ -3,117 +3,147 @@ package dev.fdrepair.repair.count.aggregate;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.fdrepair.repair.count.codec.TallyFormat;
 import dev.fdrepair.repair.spill.SlabPool;
+import dev.fdrepair.repair.spill.SpillableArena;
 import dev.fdrepair.repair.spill.SpillableLongList;
 import dev.fdrepair.repair.wire.ByteSlice;
 import it.unimi.dsi.fastutil.longs.LongList;
+import java.util.function.ToLongFunction;
 
 /**
- * Groups, which are numbered from 0, and their variants, in arrays that can spill. A variant has
- * encoded values, a tally and row addresses. It stays when its rows leave. Not thread-safe.
+ * Groups, which are numbered from 0, and their variants, in memory that can spill. A variant has
+ * encoded values, a tally and row addresses. It stays when its rows leave. A group and the variants
+ * that arrive with it are adjacent, so that reading them takes few cache misses. Not thread-safe.
  */
 final class GroupStore {
-  static final int NONE = ByteStringInterner.ABSENT;
+  static final int NONE = SlotTable.NO_ID;
 
-  // The fields of a variant.
+  /** The variants of a larger group are found by hash. */
+  private static final int MAX_SCANNED_VARIANT_COUNT = 6;
+
+  // The fields of a group's record.
+  private static final int KEY_HASH = 0;
+  private static final int GROUP_NUMBER = KEY_HASH + Long.BYTES;
+  private static final int FIRST_VARIANT = GROUP_NUMBER + Integer.BYTES;
+  private static final int VARIANT_COUNT = FIRST_VARIANT + Integer.BYTES;
+  private static final int KEY = VARIANT_COUNT + Integer.BYTES;
+
+  // The fields of a variant's record, whose handle is the variant. Its values follow the tally.
   private static final int NEXT_VARIANT = 0;
-  private static final int FIRST_ADDRESS = 1;
-  private static final int TALLY = 2;
+  private static final int FIRST_ADDRESS = NEXT_VARIANT + Integer.BYTES;
+  private static final int TALLY = FIRST_ADDRESS + Integer.BYTES;
+
+  // The fields of an address's record.
+  private static final int ADDRESS = 0;
+  private static final int NEXT_ADDRESS = ADDRESS + Long.BYTES;
+
+  /** Odd, so equal values have equal hashes only in the same group. */
+  private static final int GROUP_MULTIPLIER = 0x9E3779B9;
 
   private final TallyFormat format;
-  private final int fieldCount;
-  private final ByteStringInterner keys;
-  private final ByteStringInterner values;
-  private final SpillableLongList firstVariants;
-  private final SpillableLongList variantFields;
+  private final ToLongFunction<ByteSlice> keyHasher;
+  private final int valuesField;
+  private final SpillableArena records;
+  private final SpillableLongList groupRecords;
+  private final SlotTable groupSlots;
+  private final SlotTable variantSlots;
 
-  /** Pairs of an address and the offset of its variant's next pair. */
-  private final SpillableLongList addresses;
+  // The last result of findOrAddGroup, whose record the caller usually needs next.
+  private int lastGroup = NONE;
+  private int lastGroupRecord;
 
   GroupStore(TallyFormat format, SlabPool pool) {
+    this(format, pool, ByteSlice::hashBytes);
+  }
+
+  /** Creates a store in which {@link #getKeyHash} is the hash that selects a key's owner. */
+  GroupStore(GroupingChannel channel) {
+    this(channel.getTallyFormat(), channel.getContext().slabs(), channel::hashKey);
+  }
+
+  private GroupStore(TallyFormat format, SlabPool pool, ToLongFunction<ByteSlice> keyHasher) {
     this.format = format;
-    fieldCount = TALLY + format.getWidth();
-    keys = new ByteStringInterner(pool);
-    values = new ByteStringInterner(pool);
-    firstVariants = new SpillableLongList(pool);
-    variantFields = new SpillableLongList(pool);
-    addresses = new SpillableLongList(pool);
+    this.keyHasher = keyHasher;
+    valuesField = TALLY + Long.BYTES * format.getWidth();
+    records = new SpillableArena(pool);
+    groupRecords = new SpillableLongList(pool);
+    groupSlots = new SlotTable(pool);
+    variantSlots = new SlotTable(pool);
   }
 
   int getGroupCount() {
-    return firstVariants.getSize();
+    return groupRecords.getSize();
   }
 
   ByteSlice getKey(int group) {
-    return keys.getString(group);
+    return records.getString(getRecord(group), KEY);
+  }
+
+  long getKeyHash(int group) {
+    return records.getLong(getRecord(group), KEY_HASH);
   }
 
   /** Returns the group of {@code key}, or {@link #NONE}. */
   int findGroup(ByteSlice key) {
-    return keys.findId(key);
+    int record = findRecord(key, keyHasher.applyAsLong(key));
+    return record == NONE ? NONE : records.getInt(record, GROUP_NUMBER);
   }
 
   int findOrAddGroup(ByteSlice key) {
-    int group = keys.internString(key);
-    if (group == firstVariants.getSize()) {
-      firstVariants.add(NONE);
+    // The two tuples of a changed row usually have one key.
+    if (lastGroup != NONE && records.hasString(lastGroupRecord, KEY, key)) {
+      return lastGroup;
     }
-    return group;
+    long keyHash = keyHasher.applyAsLong(key);
+    int record = findRecord(key, keyHash);
+    lastGroupRecord = record == NONE ? addGroup(key, keyHash) : record;
+    lastGroup = records.getInt(lastGroupRecord, GROUP_NUMBER);
+    return lastGroup;
   }
 
   /** Adds {@code tally} to the variant with {@code encodedValues}, and returns that variant. */
   @CanIgnoreReturnValue
   int addTally(int group, ByteSlice encodedValues, long[] tally) {
-    int variant = values.internString(group, encodedValues);
-    int offset = variant * fieldCount;
-    if (offset == variantFields.getSize()) {
-      variantFields.add(firstVariants.get(group));
-      variantFields.add(NONE);
-      firstVariants.set(group, variant);
-      for (long measure : tally) {
-        variantFields.add(measure);
-      }
-    } else {
-      for (int measure = 0; measure < tally.length; measure++) {
-        variantFields.set(
-            offset + TALLY + measure,
-            format.combineMeasures(measure, getMeasure(variant, measure), tally[measure]));
-      }
+    int groupRecord = getRecord(group);
+    int variant = findVariant(groupRecord, encodedValues);
+    if (variant == NONE) {
+      return addVariant(groupRecord, encodedValues, tally);
+    }
+    for (int measure = 0; measure < tally.length; measure++) {
+      setMeasure(
+          variant,
+          measure,
+          format.combineMeasures(measure, getMeasure(variant, measure), tally[measure]));
     }
     return variant;
   }
 
   void addAddress(int variant, long address) {
-    int field = variant * fieldCount + FIRST_ADDRESS;
-    long next = variantFields.get(field);
-    variantFields.set(field, addresses.getSize());
-    addresses.add(address);
-    addresses.add(next);
+    int record = records.allocateRecord(NEXT_ADDRESS + Integer.BYTES);
+    records.setLong(record, ADDRESS, address);
+    records.setInt(record, NEXT_ADDRESS, records.getInt(variant, FIRST_ADDRESS));
+    records.setInt(variant, FIRST_ADDRESS, record);
   }
 
   /** Returns a variant of {@code group}, or {@link #NONE}. */
   int getFirstVariant(int group) {
-    return (int) firstVariants.get(group);
+    return records.getInt(getRecord(group), FIRST_VARIANT);
   }
 
   /** Returns another variant of the same group, or {@link #NONE} after the last. */
   int getNextVariant(int variant) {
-    return (int) variantFields.get(variant * fieldCount + NEXT_VARIANT);
+    return records.getInt(variant, NEXT_VARIANT);
   }
 
   int countVariants(int group) {
-    int count = 0;
-    for (int variant = getFirstVariant(group); variant != NONE; variant = getNextVariant(variant)) {
-      count++;
-    }
-    return count;
+    return records.getInt(getRecord(group), VARIANT_COUNT);
   }
 
   ByteSlice getValues(int variant) {
-    return values.getString(variant);
+    return records.getString(variant, valuesField);
   }
 
   long getMeasure(int variant, int measure) {
-    return variantFields.get(variant * fieldCount + TALLY + measure);
+    return records.getLong(variant, TALLY + Long.BYTES * measure);
   }
 
   long getRowCount(int variant) {
@@ -128,26 +158,100 @@ final class GroupStore {
 
   /** Adds the addresses of {@code variant} to {@code list}. */
   void listAddresses(int variant, LongList list) {
-    int offset = (int) variantFields.get(variant * fieldCount + FIRST_ADDRESS);
-    for (; offset != NONE; offset = (int) addresses.get(offset + 1)) {
-      list.add(addresses.get(offset));
+    for (int record = records.getInt(variant, FIRST_ADDRESS);
+        record != NONE;
+        record = records.getInt(record, NEXT_ADDRESS)) {
+      list.add(records.getLong(record, ADDRESS));
     }
   }
 
   /** Ends the reservation of a store that is about to become unreachable. */
   void releaseMemory() {
-    keys.releaseMemory();
-    values.releaseMemory();
-    firstVariants.releaseMemory();
-    variantFields.releaseMemory();
-    addresses.releaseMemory();
+    records.releaseMemory();
+    groupRecords.releaseMemory();
+    groupSlots.releaseMemory();
+    variantSlots.releaseMemory();
   }
 
   void clear() {
-    keys.clear();
-    values.clear();
-    firstVariants.clear();
-    variantFields.clear();
-    addresses.clear();
+    records.clear();
+    groupRecords.clear();
+    groupSlots.clear();
+    variantSlots.clear();
+    lastGroup = NONE;
+  }
+
+  private int getRecord(int group) {
+    return group == lastGroup ? lastGroupRecord : (int) groupRecords.get(group);
+  }
+
+  private int findRecord(ByteSlice key, long keyHash) {
+    int hash = (int) keyHash;
+    for (int slot = groupSlots.findFirstSlot(hash); ; slot = groupSlots.findNextSlot(hash, slot)) {
+      int record = groupSlots.getId(slot);
+      if (record == NONE || records.hasString(record, KEY, key)) {
+        return record;
+      }
+    }
+  }
+
+  private int addGroup(ByteSlice key, long keyHash) {
+    int record = records.allocateRecord(KEY + Integer.BYTES + key.getLength());
+    records.setLong(record, KEY_HASH, keyHash);
+    records.setInt(record, GROUP_NUMBER, getGroupCount());
+    records.setInt(record, FIRST_VARIANT, NONE);
+    records.setInt(record, VARIANT_COUNT, 0);
+    records.setString(record, KEY, key);
+    groupRecords.add(record);
+    groupSlots.addId((int) keyHash, record);
+    return record;
+  }
+
+  private int findVariant(int groupRecord, ByteSlice values) {
+    if (records.getInt(groupRecord, VARIANT_COUNT) <= MAX_SCANNED_VARIANT_COUNT) {
+      int variant = records.getInt(groupRecord, FIRST_VARIANT);
+      while (variant != NONE && !records.hasString(variant, valuesField, values)) {
+        variant = getNextVariant(variant);
+      }
+      return variant;
+    }
+    int hash = hashValues(groupRecord, values);
+    for (int slot = variantSlots.findFirstSlot(hash);
+        ;
+        slot = variantSlots.findNextSlot(hash, slot)) {
+      int variant = variantSlots.getId(slot);
+      if (variant == NONE || records.hasString(variant, valuesField, values)) {
+        return variant;
+      }
+    }
+  }
+
+  private int addVariant(int groupRecord, ByteSlice values, long[] tally) {
+    int variant = records.allocateRecord(valuesField + Integer.BYTES + values.getLength());
+    records.setInt(variant, NEXT_VARIANT, records.getInt(groupRecord, FIRST_VARIANT));
+    records.setInt(variant, FIRST_ADDRESS, NONE);
+    for (int measure = 0; measure < tally.length; measure++) {
+      setMeasure(variant, measure, tally[measure]);
+    }
+    records.setString(variant, valuesField, values);
+    int oldCount = records.getInt(groupRecord, VARIANT_COUNT);
+    records.setInt(groupRecord, FIRST_VARIANT, variant);
+    records.setInt(groupRecord, VARIANT_COUNT, oldCount + 1);
+    if (oldCount > MAX_SCANNED_VARIANT_COUNT) {
+      variantSlots.addId(hashValues(groupRecord, values), variant);
+    } else if (oldCount == MAX_SCANNED_VARIANT_COUNT) {
+      for (int other = variant; other != NONE; other = getNextVariant(other)) {
+        variantSlots.addId(hashValues(groupRecord, getValues(other)), other);
+      }
+    }
+    return variant;
+  }
+
+  private void setMeasure(int variant, int measure, long value) {
+    records.setLong(variant, TALLY + Long.BYTES * measure, value);
+  }
+
+  private static int hashValues(int groupRecord, ByteSlice values) {
+    return (int) values.hashBytes() + groupRecord * GROUP_MULTIPLIER;
   }
 }

@@ -105,7 +105,7 @@ final class Recheck {
     int[] rows =
         log.findChangedRows(channel.getGrouping().listColumns(), ChangeLog.SNAPSHOT_VERSION);
     int[] latestChanges = log.findLatestChanges(rows);
-    TupleCursor cursor = channel.openCursor(rows);
+    TupleCursor cursor = channel.getContext().openCachedCursor(channel.getGrouping(), rows);
     while (cursor.advanceRow()) {
       if (cursor.encodeTuple(ChangeLog.NO_CHANGE)) {
         addTuple(cursor.getKey(), cursor.getValues(), -1);

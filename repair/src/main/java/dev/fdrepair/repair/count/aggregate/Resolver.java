@@ -20,7 +20,7 @@ final class Resolver {
 
   Resolver(GroupingChannel channel) {
     this.channel = channel;
-    store = new GroupStore(channel.getTallyFormat(), channel.getContext().slabs());
+    store = new GroupStore(channel);
     summarizer = new GroupSummarizer(channel.getGrouping(), channel.getTallyFormat());
   }
 

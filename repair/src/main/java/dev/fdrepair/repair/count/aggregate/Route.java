@@ -158,7 +158,7 @@ final class Route {
     int[] rows = log.findChangedRows(columns, oldVersion);
     int[] latestChanges = log.findLatestChanges(rows);
     BitSet keyColumns = keyGrouping.listColumns();
-    var cursor = new TupleCursor(context.table(), context.exceptions(), keyGrouping, rows);
+    TupleCursor cursor = context.openCachedCursor(keyGrouping, rows);
     while (cursor.advanceRow()) {
       if (cursor.encodeTuple(ChangeLog.NO_CHANGE)) {
         sendRow(hashKey(cursor.getKey()), Change.REWRITTEN, cursor.getRow(), countsByKeyHash);

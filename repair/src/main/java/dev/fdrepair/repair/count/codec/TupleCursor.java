@@ -5,7 +5,6 @@ import dev.fdrepair.core.rules.ColumnPredicate;
 import dev.fdrepair.repair.count.ExceptedCells;
 import dev.fdrepair.repair.count.Grouping;
 import dev.fdrepair.repair.table.ChangeLog;
-import dev.fdrepair.repair.table.RowCursor;
 import dev.fdrepair.repair.table.WorkingTable;
 import dev.fdrepair.repair.wire.ByteSlice;
 import dev.fdrepair.repair.wire.MessageReader;
@@ -27,12 +26,32 @@ public final class TupleCursor {
   private final int[] keyColumns;
   private final int[] valueColumns;
   private final boolean isReverse;
-  private final RowCursor cursor;
+  private final boolean hasIgnoredValues;
+  private final int[] rows;
+  private final CellCursor cursor;
   private final MessageWriter cells = new MessageWriter();
   private int keyLength;
+  private int index = -1;
 
   /** Creates a cursor before the first of {@code rows}, which ascend and may repeat. */
   public TupleCursor(WorkingTable table, ExceptedCells exceptions, Grouping grouping, int[] rows) {
+    this(
+        table,
+        exceptions,
+        grouping,
+        rows,
+        CellCursor.openUncached(table.getSnapshot(), grouping.listColumns(), rows));
+  }
+
+  /** Creates a cursor that takes the snapshot cells of {@code rows} from {@code cursor}. */
+  public TupleCursor(
+      WorkingTable table,
+      ExceptedCells exceptions,
+      Grouping grouping,
+      int[] rows,
+      CellCursor cursor) {
+    this.rows = rows;
+    this.cursor = cursor;
     this.table = table;
     this.exceptions = exceptions;
     changeLog = table.getChangeLog();
@@ -40,7 +59,7 @@ public final class TupleCursor {
     keyColumns = Ints.toArray(grouping.getKeyColumns());
     valueColumns = Ints.toArray(grouping.getValueColumns());
     isReverse = grouping.isReverse();
-    cursor = new RowCursor(table.getSnapshot(), grouping.listColumns(), rows);
+    hasIgnoredValues = !table.getRuleSet().ignoredValues().isEmpty();
   }
 
   /** Whether one encoded cell is {@link #EXCEPTED_CELL}. */
@@ -52,22 +71,22 @@ public final class TupleCursor {
   public static boolean isKeyCell(WorkingTable table, int column, ByteSlice cell) {
     return !cell.openReader().isNextValueNull()
         && !isExcepted(cell)
-        && (table.getRuleSet().ignoredValues().isEmpty()
-            || !table.isIgnored(column, cell.openReader().readNonNullValue()));
+        && !isIgnored(table, column, cell);
   }
 
   /** Returns false if no row is left. */
   public boolean advanceRow() {
+    index++;
     return cursor.advanceRow();
   }
 
   /** Returns the index of the current row in the constructor's array. */
   public int getIndex() {
-    return cursor.getIndex();
+    return index;
   }
 
   public int getRow() {
-    return cursor.getRow();
+    return rows[index];
   }
 
   /**
@@ -119,12 +138,18 @@ public final class TupleCursor {
   private boolean appendKeyCell(int column, int rowChange) {
     int start = cells.getSize();
     return appendCell(column, rowChange)
-        && isKeyCell(table, column, cells.getSlice(start, cells.getSize()));
+        && cells.getByte(start) != 0
+        && !(hasIgnoredValues && isIgnored(table, column, cells.getSlice(start, cells.getSize())));
+  }
+
+  private static boolean isIgnored(WorkingTable table, int column, ByteSlice cell) {
+    return !table.getRuleSet().ignoredValues().isEmpty()
+        && table.isIgnored(column, cell.openReader().readNonNullValue());
   }
 
   /** Returns false, and appends nothing, if the cell is excepted. */
   private boolean appendCell(int column, int rowChange) {
-    if (exceptions.isExcepted(cursor.getRow(), column)) {
+    if (exceptions.isExcepted(rows[index], column)) {
       return false;
     }
     int change = changeLog.findCellChange(rowChange, column);

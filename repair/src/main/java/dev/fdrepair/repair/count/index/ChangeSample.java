@@ -16,14 +16,13 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.function.Supplier;
-import java.util.stream.IntStream;
 
 /**
  * Finds the keys that have gained too many tuples for one resolver since a snapshot was indexed,
  * such as a placeholder that a feed has loaded. {@link KeySample} finds those of the snapshot.
  */
 final class ChangeSample {
-  /** About so many changed rows of each grouping are read on each worker. */
+  /** About so many changed rows of each grouping are sampled on each worker. */
   private static final int SAMPLE_SIZE = 2048;
 
   /** A worker does not report a key with fewer distinct tuples in its sample. */
@@ -70,14 +69,13 @@ final class ChangeSample {
   private static Long2LongMap countTuples(CountContext context, KeyIndex index) {
     int[] addedRows = index.listAddedRows();
     int stride = Math.max(1, addedRows.length / SAMPLE_SIZE);
-    int[] rows =
-        IntStream.range(0, addedRows.length / stride).map(i -> addedRows[i * stride]).toArray();
     Grouping grouping = index.getGrouping();
-    var cursor = new TupleCursor(context.table(), context.exceptions(), grouping, rows);
+    TupleCursor cursor = context.openCachedCursor(grouping, addedRows);
     var fingerprints = new LongOpenHashSet();
     var counts = new Long2LongOpenHashMap();
     while (cursor.advanceRow()) {
-      if (cursor.encodeTuple(ChangeLog.NO_CHANGE)
+      if (cursor.getIndex() % stride == 0
+          && cursor.encodeTuple(ChangeLog.NO_CHANGE)
           && fingerprints.add(
               context.hasher().computeFingerprint(grouping, cursor.getKey(), cursor.getValues()))) {
         counts.addTo(context.hasher().hashKey(grouping, cursor.getKey()), stride);

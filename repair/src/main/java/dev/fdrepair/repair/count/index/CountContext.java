@@ -4,6 +4,9 @@ import dev.fdrepair.core.env.Scheduler;
 import dev.fdrepair.core.exchange.Exchange;
 import dev.fdrepair.repair.count.CountOptions;
 import dev.fdrepair.repair.count.ExceptedCells;
+import dev.fdrepair.repair.count.Grouping;
+import dev.fdrepair.repair.count.codec.CellCache;
+import dev.fdrepair.repair.count.codec.TupleCursor;
 import dev.fdrepair.repair.spill.SlabPool;
 import dev.fdrepair.repair.table.Snapshot;
 import dev.fdrepair.repair.table.WorkingTable;
@@ -20,6 +23,7 @@ public record CountContext(
     Scheduler scheduler,
     SlabPool slabs,
     SegmentTupleCache tupleCache,
+    CellCache cellCache,
     CountOptions options,
     TupleHasher hasher,
     long tableRowCount,
@@ -33,10 +37,17 @@ public record CountContext(
         scheduler,
         otherSlabs,
         tupleCache,
+        cellCache,
         options,
         hasher,
         tableRowCount,
         maxWorkerRowCount);
+  }
+
+  /** Returns a cursor over rows that the pass reads several times, such as the changed ones. */
+  public TupleCursor openCachedCursor(Grouping grouping, int[] rows) {
+    return new TupleCursor(
+        table, exceptions, grouping, rows, cellCache.openCursor(grouping.listColumns(), rows));
   }
 
   public Snapshot getSnapshot() {

@@ -106,6 +106,7 @@ public final class RetainedIndex {
                   Comparator.comparing(
                       index -> Value.wrap(GroupingCodec.encodeGrouping(index.getGrouping()))))
               .toList();
+      passContext.cellCache().addRows(difference.listChangedRows());
       List<KeyIndex> passIndexes =
           context.scheduler().mapInParallel(originals, index -> new KeyIndex(index, difference));
       Iterator<LongSet> heavyKeys = ChangeSample.findHeavyKeys(passContext, passIndexes).iterator();

@@ -4,7 +4,6 @@ import dev.fdrepair.repair.count.Grouping;
 import dev.fdrepair.repair.count.codec.TallyFormat;
 import dev.fdrepair.repair.count.codec.TupleCursor;
 import dev.fdrepair.repair.table.ChangeLog;
-import dev.fdrepair.repair.table.RowMapping;
 import java.util.Arrays;
 import java.util.function.IntConsumer;
 
@@ -15,12 +14,11 @@ import java.util.function.IntConsumer;
  * @param removedRows rows of the indexed snapshot
  * @param addedRows rows of the pass's snapshot
  */
-record RowChanges(
-    CountContext passContext, RowMapping mapping, int[] removedRows, int[] addedRows) {
+record RowChanges(SnapshotDifference difference, int[] removedRows, int[] addedRows) {
   /** Visits the pass's row of {@code indexedRow}, unless that is deleted or changed. */
   void visitUnchangedRow(int indexedRow, IntConsumer rowVisitor) {
     if (Arrays.binarySearch(removedRows, indexedRow) < 0) {
-      rowVisitor.accept(mapping.findNewRow(indexedRow));
+      rowVisitor.accept(difference.findNewRow(indexedRow));
     }
   }
 
@@ -28,9 +26,16 @@ record RowChanges(
    * Visits the removed and the added tuples alternately, so that the two of one row are close, and
    * returns what they add to the checksum of the rows.
    */
-  long visitTuples(CountContext indexContext, Grouping grouping, TupleChangeVisitor visitor) {
-    var removals = new ChangeCursor(indexContext, grouping, removedRows, -1);
-    var additions = new ChangeCursor(passContext, grouping, addedRows, 1);
+  long visitTuples(Grouping grouping, TupleChangeVisitor visitor) {
+    CountContext newContext = difference.getNewContext();
+    var removals =
+        new ChangeCursor(
+            difference.getOldContext(),
+            grouping,
+            difference.openOldCursor(grouping, removedRows),
+            -1);
+    var additions =
+        new ChangeCursor(newContext, grouping, newContext.openCachedCursor(grouping, addedRows), 1);
     long checksum = 0;
     for (int i = 0; i < Math.max(removedRows.length, addedRows.length); i++) {
       checksum += removals.visitNextTuple(visitor) + additions.visitNextTuple(visitor);
@@ -46,12 +51,12 @@ record RowChanges(
     private final int sign;
     private final long[] tally;
 
-    ChangeCursor(CountContext context, Grouping grouping, int[] rows, int sign) {
+    ChangeCursor(CountContext context, Grouping grouping, TupleCursor cursor, int sign) {
       this.context = context;
       this.grouping = grouping;
       format = new TallyFormat(context.table().getRuleSet(), grouping);
       this.sign = sign;
-      cursor = new TupleCursor(context.table(), context.exceptions(), grouping, rows);
+      this.cursor = cursor;
       tally = new long[format.getWidth()];
     }
 

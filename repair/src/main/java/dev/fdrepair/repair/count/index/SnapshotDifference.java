@@ -2,10 +2,12 @@ package dev.fdrepair.repair.count.index;
 
 import dev.fdrepair.core.table.RowBatch;
 import dev.fdrepair.repair.count.Grouping;
+import dev.fdrepair.repair.count.codec.TupleCursor;
 import dev.fdrepair.repair.table.RowCursor;
 import dev.fdrepair.repair.table.RowMapping;
 import dev.fdrepair.repair.table.Snapshot;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntArrays;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -26,7 +28,7 @@ final class SnapshotDifference {
   private final int[] insertedRows;
   private final BitSet comparedColumns = new BitSet();
 
-  /** For each column, the old rows whose new row has another cell. */
+  /** For each column, the old rows whose new row has another cell, ascending. */
   private final List<int[]> changedRowsByColumn;
 
   /** Compares the columns on which the counts of {@code groupings} depend. */
@@ -68,15 +70,78 @@ final class SnapshotDifference {
   }
 
   RowChanges findChanges(BitSet columns) {
-    var oldRows = new BitSet();
-    columns.stream()
-        .forEach(column -> Arrays.stream(changedRowsByColumn.get(column)).forEach(oldRows::set));
-    int[] addedRows =
-        IntStream.concat(oldRows.stream().map(mapping::findNewRow), Arrays.stream(insertedRows))
-            .sorted()
-            .toArray();
-    Arrays.stream(deletedRows).forEach(oldRows::set);
-    return new RowChanges(newContext, mapping, oldRows.stream().toArray(), addedRows);
+    int[] oldRows = IntArrays.EMPTY_ARRAY;
+    for (int column = columns.nextSetBit(0); column >= 0; column = columns.nextSetBit(column + 1)) {
+      oldRows = mergeRows(oldRows, changedRowsByColumn.get(column));
+    }
+    return new RowChanges(this, mergeRows(oldRows, deletedRows), listAddedRows(oldRows));
+  }
+
+  CountContext getOldContext() {
+    return oldContext;
+  }
+
+  CountContext getNewContext() {
+    return newContext;
+  }
+
+  /** See {@link RowMapping#findNewRow}. */
+  int findNewRow(int oldRow) {
+    return mapping.findNewRow(oldRow);
+  }
+
+  /** Returns the new rows that are inserted or differ in a compared column, ascending. */
+  int[] listChangedRows() {
+    var oldRows = new BitSet(oldContext.getSnapshot().getRowLimit());
+    changedRowsByColumn.forEach(rows -> Arrays.stream(rows).forEach(oldRows::set));
+    return listAddedRows(oldRows.stream().toArray());
+  }
+
+  /** Returns a cursor over the ascending {@code oldRows}. */
+  TupleCursor openOldCursor(Grouping grouping, int[] oldRows) {
+    return new TupleCursor(
+        oldContext.table(),
+        oldContext.exceptions(),
+        grouping,
+        oldRows,
+        newContext
+            .cellCache()
+            .openOldCursor(
+                grouping.listColumns(),
+                oldContext.getSnapshot(),
+                oldRows,
+                findNewRows(oldRows),
+                changedRowsByColumn));
+  }
+
+  private int[] listAddedRows(int[] changedOldRows) {
+    int[] newRows = findNewRows(changedOldRows);
+    Arrays.sort(newRows);
+    return mergeRows(newRows, insertedRows);
+  }
+
+  private int[] findNewRows(int[] oldRows) {
+    int[] newRows = new int[oldRows.length];
+    for (int i = 0; i < newRows.length; i++) {
+      newRows[i] = mapping.findNewRow(oldRows[i]);
+    }
+    return newRows;
+  }
+
+  /** Returns the ascending union of two ascending arrays. */
+  private static int[] mergeRows(int[] left, int[] right) {
+    int[] rows = new int[left.length + right.length];
+    int count = 0;
+    int leftIndex = 0;
+    int rightIndex = 0;
+    while (leftIndex < left.length || rightIndex < right.length) {
+      int leftRow = leftIndex < left.length ? left[leftIndex] : Integer.MAX_VALUE;
+      int rightRow = rightIndex < right.length ? right[rightIndex] : Integer.MAX_VALUE;
+      rows[count++] = Math.min(leftRow, rightRow);
+      leftIndex += leftRow <= rightRow ? 1 : 0;
+      rightIndex += rightRow <= leftRow ? 1 : 0;
+    }
+    return Arrays.copyOf(rows, count);
   }
 
   private static BitSet listInputColumns(Grouping grouping) {
@@ -92,8 +157,9 @@ final class SnapshotDifference {
         compareCells(column, listOverlaidRows(i, column), changedRows);
       }
     }
-    compareCells(column, movedRows, changedRows);
-    return changedRows.toIntArray();
+    var changedMovedRows = new IntArrayList();
+    compareCells(column, movedRows, changedMovedRows);
+    return mergeRows(changedRows.toIntArray(), changedMovedRows.toIntArray());
   }
 
   /** Returns the rows that are live in both versions of a batch, and may differ from its base. */
@@ -118,7 +184,7 @@ final class SnapshotDifference {
 
   /** A cursor needs ascending rows, so this compares each ascending run of the new rows. */
   private void compareCells(int column, int[] oldRows, IntList changedRows) {
-    int[] newRows = Arrays.stream(oldRows).map(mapping::findNewRow).toArray();
+    int[] newRows = findNewRows(oldRows);
     int start = 0;
     for (int end = 1; end <= newRows.length; end++) {
       if (end == newRows.length || newRows[end] < newRows[end - 1]) {

@@ -1,0 +1,177 @@
+package dev.fdrepair.repair.spill;
+
+import static com.google.common.base.Preconditions.checkState;
+
+import dev.fdrepair.repair.wire.ByteSlice;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Records of variable length, each at a non-negative <em>handle</em>. Records that are allocated
+ * together are adjacent, so they share cache lines. Any thread may read it while none changes it.
+ */
+public final class SpillableArena {
+  private static final VarHandle INT_VIEW =
+      MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.nativeOrder());
+  private static final VarHandle LONG_VIEW =
+      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.nativeOrder());
+
+  /** A handle is the index of a chunk above an offset there, in units of this many bytes. */
+  private static final int ALIGNMENT = Integer.BYTES;
+
+  private static final int OFFSET_BITS = 16;
+  private static final int MAX_CHUNK_COUNT = 1 << (Integer.SIZE - 1 - OFFSET_BITS);
+  private static final int MIN_CHUNK_BYTES = 256;
+  private static final int MAX_CHUNK_BYTES = ALIGNMENT << OFFSET_BITS;
+
+  /** The chunks in the scratch space are parts of files of up to this size. */
+  private static final int MAX_SCRATCH_BYTES = 4 << 20;
+
+  private final SlabPool pool;
+  private final List<ByteBuffer> chunks = new ArrayList<>();
+
+  /** The array of each chunk, or null if it is in the scratch space. */
+  private byte[] @Nullable [] arrays = new byte[0][];
+
+  private ByteBuffer unusedScratch = ByteBuffer.allocate(0);
+  private int lastChunk = -1;
+  private int nextOffset;
+  private int remainingBytes;
+
+  public SpillableArena(SlabPool pool) {
+    this.pool = pool;
+  }
+
+  /** Returns the handle of a record of {@code length} bytes with any content. */
+  public int allocateRecord(int length) {
+    int alignedLength = (length + ALIGNMENT - 1) & -ALIGNMENT;
+    while (alignedLength >= remainingBytes) {
+      advanceChunk(alignedLength);
+    }
+    int handle = (lastChunk << OFFSET_BITS) | (nextOffset / ALIGNMENT);
+    nextOffset += alignedLength;
+    remainingBytes -= alignedLength;
+    return handle;
+  }
+
+  /** {@code field} is an offset within the record, here and below. */
+  public int getInt(int handle, int field) {
+    byte[] array = arrays[handle >>> OFFSET_BITS];
+    int offset = getOffset(handle, field);
+    return array != null ? (int) INT_VIEW.get(array, offset) : getChunk(handle).getInt(offset);
+  }
+
+  public void setInt(int handle, int field, int value) {
+    byte[] array = arrays[handle >>> OFFSET_BITS];
+    if (array != null) {
+      INT_VIEW.set(array, getOffset(handle, field), value);
+    } else {
+      getChunk(handle).putInt(getOffset(handle, field), value);
+    }
+  }
+
+  public long getLong(int handle, int field) {
+    byte[] array = arrays[handle >>> OFFSET_BITS];
+    int offset = getOffset(handle, field);
+    return array != null ? (long) LONG_VIEW.get(array, offset) : getChunk(handle).getLong(offset);
+  }
+
+  public void setLong(int handle, int field, long value) {
+    byte[] array = arrays[handle >>> OFFSET_BITS];
+    if (array != null) {
+      LONG_VIEW.set(array, getOffset(handle, field), value);
+    } else {
+      getChunk(handle).putLong(getOffset(handle, field), value);
+    }
+  }
+
+  /** Returns the bytes that {@link #setString} has stored. They are valid until {@link #clear}. */
+  public ByteSlice getString(int handle, int field) {
+    byte[] array = arrays[handle >>> OFFSET_BITS];
+    int length = getInt(handle, field);
+    int start = getOffset(handle, field + Integer.BYTES);
+    if (array == null) {
+      array = new byte[length];
+      getChunk(handle).get(start, array);
+      start = 0;
+    }
+    return new ByteSlice(array, start, start + length);
+  }
+
+  public boolean hasString(int handle, int field, ByteSlice string) {
+    return getInt(handle, field) == string.getLength()
+        && getString(handle, field).hasSameBytes(string);
+  }
+
+  /** Stores the length of {@code string} as an int, followed by its bytes. */
+  public void setString(int handle, int field, ByteSlice string) {
+    setInt(handle, field, string.getLength());
+    byte[] array = arrays[handle >>> OFFSET_BITS];
+    int start = getOffset(handle, field + Integer.BYTES);
+    if (array != null) {
+      System.arraycopy(string.array(), string.start(), array, start, string.getLength());
+    } else {
+      getChunk(handle).put(start, string.array(), string.start(), string.getLength());
+    }
+  }
+
+  /** Removes all records, and keeps their space. */
+  public void clear() {
+    lastChunk = -1;
+    remainingBytes = 0;
+  }
+
+  /** Ends the reservation of an arena that is about to become unreachable. */
+  public void releaseMemory() {
+    for (byte[] array : arrays) {
+      pool.releaseBytes(array == null ? 0 : array.length);
+    }
+  }
+
+  private ByteBuffer getChunk(int handle) {
+    return chunks.get(handle >>> OFFSET_BITS);
+  }
+
+  private static int getOffset(int handle, int field) {
+    return (handle & ((1 << OFFSET_BITS) - 1)) * ALIGNMENT + field;
+  }
+
+  /** A chunk above the greatest size has one record, because a handle cannot reach its end. */
+  private void advanceChunk(int recordLength) {
+    if (++lastChunk == chunks.size()) {
+      checkState(lastChunk < MAX_CHUNK_COUNT, "an arena has over %s chunks", MAX_CHUNK_COUNT);
+      long previousLength = chunks.isEmpty() ? 0 : chunks.getLast().capacity();
+      addChunk(
+          Math.max(
+              recordLength + 1, Math.clamp(2 * previousLength, MIN_CHUNK_BYTES, MAX_CHUNK_BYTES)));
+    }
+    nextOffset = 0;
+    remainingBytes =
+        Math.min(chunks.get(lastChunk).capacity(), Math.max(MAX_CHUNK_BYTES, recordLength + 1));
+  }
+
+  private void addChunk(int length) {
+    if (lastChunk == arrays.length) {
+      arrays = Arrays.copyOf(arrays, 2 * lastChunk + 1);
+    }
+    if (pool.tryPlaceOnHeap(length)) {
+      chunks.add(ByteBuffer.allocate(length));
+      arrays[lastChunk] = chunks.getLast().array();
+      return;
+    }
+    if (unusedScratch.remaining() < length) {
+      unusedScratch =
+          pool.allocateScratch(
+              Math.max(length, Math.min(2 * unusedScratch.capacity(), MAX_SCRATCH_BYTES)));
+    }
+    chunks.add(
+        unusedScratch.slice(unusedScratch.position(), length).order(ByteOrder.nativeOrder()));
+    unusedScratch.position(unusedScratch.position() + length);
+  }
+}
