@@ -44,6 +44,24 @@ Two smaller changes followed. A placeholder has at most 0.95: on Tax, 409 rewrit
 not their true value. And an exception to an exact rule no longer competes with an edit that spreads: it did not pay for its
 rows, so large right decisions had confidences below 0.2.
 
+## A third value
+
+On Flights, most of the confident mistakes filled a NULL or replaced a malformed time, in a group whose vote was as close as 13:11.
+The confidence only compared the old value with the new one. The least odds of 0.06 times the ratio of the rows now also
+apply to the greatest third value, if it has several rows.
+
+| Version | Decisions of Flights above 0.99 | Right |
+|---|--:|--:|
+| Before | 139 | .885 |
+| The third value from the dispute's sides | 86 | .895 |
+| **The third value from the group's counts** | 23 | .957 |
+
+The first attempt missed the unambiguous repairs, whose disputes have only two sides. On `insurer`, `logistics`, `random`, Beers, Tax
+and Hospital, the share above 0.99 fell by at most 0.002, and precision and recall are unchanged.
+
 ## Not done
 
-Flights and Hospital stay below 0.97. The sources of Flights copy each other's wrong times, and Hospital has a false rule.
+The one remaining mistake on Flights takes `12:00 p.m.` for `12:00noon`, against a ground truth of `12:00 a.m.`. All 19 on Hospital are the
+rows of its only Alaskan hospital under `MeasureCode -> Stateavg`, a rule that lacks the state. `ak_hf-1` against some 40 rows of `al_hf-1`
+is one row with one other character, as the table's typos are. The same edit in the same source's rows is also
+what a format error looks like, so no bound that spares typos and formats can cover it.

@@ -2,9 +2,11 @@ package dev.fdrepair.repair.decision;
 
 import dev.fdrepair.core.Value;
 import dev.fdrepair.core.table.RewriteReason;
+import dev.fdrepair.repair.count.ValueTally;
 import dev.fdrepair.repair.decision.cost.CostFunction;
 import dev.fdrepair.repair.decision.model.CellRepair;
 import dev.fdrepair.repair.decision.model.Conflict;
+import dev.fdrepair.repair.decision.model.Dispute;
 import dev.fdrepair.repair.decision.model.DisputedRow;
 import dev.fdrepair.repair.decision.model.NullMarkers;
 import dev.fdrepair.repair.decision.model.RuleIndex;
@@ -46,6 +48,7 @@ record Confidence(RuleIndex rules, CostFunction costs) {
     double odds = 0;
     Conflict lastBounded = null;
     for (CellRepair repair : best.repairs()) {
+      odds = Math.max(odds, boundThirdValueOdds(repair));
       if (repair.overrulesEdit() && repair.getNewSupport().time() == Recency.NONE) {
         odds = Math.max(odds, MIN_REVERTED_EDIT_ERROR_ODDS);
       } else if (repair.isStale()) {
@@ -78,6 +81,29 @@ record Confidence(RuleIndex rules, CostFunction costs) {
     return rules.prefersNewest(repair.column())
         ? 0
         : MIN_SPREAD_EDIT_ERROR_ODDS / Math.clamp(editCount, 1, MAX_COUNTED_EDIT_COUNT);
+  }
+
+  /** However surely the old value is wrong, a third value of the group may be the right one. */
+  private double boundThirdValueOdds(CellRepair repair) {
+    Dispute dispute = repair.conflict().dispute();
+    if (dispute == null
+        || dispute.isPrescribed()
+        || repair.isStale()
+        || repair.reason() != RewriteReason.VOTE) {
+      return 0;
+    }
+    long rowCount = 0;
+    for (ValueTally tally :
+        dispute.getGroup().getSummary().getColumn(repair.column()).topValues()) {
+      if (tally.rowCount() > Math.max(1, rowCount)
+          && !tally.value().equals(repair.oldValue())
+          && !tally.value().equals(repair.newValue())
+          && NullMarkers.isRealValue(rules.getTable(), repair.column(), tally.value())) {
+        rowCount = tally.rowCount();
+      }
+    }
+    return MIN_REPEATED_ERROR_ODDS
+        * Math.min(1, (double) rowCount / Math.max(1, repair.getNewSupport().rowCount()));
   }
 
   private boolean erasesValue(CellRepair repair) {

@@ -27,6 +27,24 @@ class ConfidenceTest {
         .isBetween(minConfidence, maxConfidence);
   }
 
+  @ParameterizedTest
+  @CsvSource({"0, 0.99, 1", "1, 0.99, 1", "8, 0.9, 0.98"})
+  void thirdValueOfSeveralRowsLimitsTheFillingOfANull(
+      int thirdValueRowCount, float minConfidence, float maxConfidence) {
+    var table =
+        new VersionedTable("flight gate", "flight -> gate")
+            .addRows("F1 -")
+            .addRows(13, _ -> "F1 North")
+            .addRows(thirdValueRowCount, _ -> "F1 Harbor");
+
+    assertThat(table.runPass())
+        .isNotEmpty()
+        .allSatisfy(
+            decision -> assertThat(decision.confidence()).isLessThanOrEqualTo(maxConfidence))
+        .anySatisfy(
+            decision -> assertThat(decision.confidence()).isGreaterThanOrEqualTo(minConfidence));
+  }
+
   @Test
   void plausibleLoadedValueMayBeARealChange() {
     VersionedTable table = FleetTable.createTable("0; ".repeat(20));
