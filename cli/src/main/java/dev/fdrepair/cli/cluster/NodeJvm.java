@@ -50,6 +50,9 @@ public final class NodeJvm {
   /** G1's own estimate of this threshold makes it mark continuously during a pass. */
   private static final int MARKING_THRESHOLD_PERCENT = 65;
 
+  private static final int NATIVE_TRIM_INTERVAL_MILLIS = 60_000;
+  private static final boolean IS_LINUX = System.getProperty("os.name").equals("Linux");
+
   private static final int MIN_PROCESSOR_COUNT = 2;
 
   /** With more nodes per core, each node's optimizing compiler costs more than it gains. */
@@ -135,6 +138,10 @@ public final class NodeJvm {
     options.add("-XX:MarkSweepDeadRatio=0");
     // A collection would otherwise write to a mapped statistics file, and stall on a busy disk.
     options.add("-XX:+PerfDisableSharedMem");
+    if (IS_LINUX) {
+      // glibc keeps the freed memory of each of its arenas; see journal/file-mappings.md.
+      options.add("-XX:TrimNativeHeapInterval=" + NATIVE_TRIM_INTERVAL_MILLIS);
+    }
     if (heapBytes < MIN_G1_HEAP_BYTES) {
       Collections.addAll(options, "-XX:+UseSerialGC", "-Xms" + ((heapBytes / 4) >> 20) + "m");
     } else {
@@ -158,7 +165,7 @@ public final class NodeJvm {
     options.add("-XX:+ExplicitGCInvokesConcurrent");
     options.add("-XX:-G1UseAdaptiveIHOP");
     options.add("-XX:InitiatingHeapOccupancyPercent=" + MARKING_THRESHOLD_PERCENT);
-    if (System.getProperty("os.name").equals("Linux")) {
+    if (IS_LINUX) {
       options.add("-XX:+UseTransparentHugePages");
     }
     return options;
