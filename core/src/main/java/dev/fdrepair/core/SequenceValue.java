@@ -82,13 +82,14 @@ public record SequenceValue(Kind kind, BigDecimal number) {
         : number.compareTo(other.number);
   }
 
-  /** False for a timestamp and a number that is neither 0 nor plausible as its epoch seconds. */
+  /** False for a timestamp and a number that {@link #hasUnknownUnit}. */
   public boolean isComparableTo(SequenceValue other) {
     return !(kind == Kind.TIMESTAMP && other.hasUnknownUnit())
         && !(other.kind == Kind.TIMESTAMP && hasUnknownUnit());
   }
 
-  private boolean hasUnknownUnit() {
+  /** Whether this is a number that is neither 0 nor plausible as epoch seconds. */
+  public boolean hasUnknownUnit() {
     return kind == Kind.NUMBER
         && number.signum() != 0
         && number.precision() - number.scale() != EPOCH_SECOND_DIGIT_COUNT;

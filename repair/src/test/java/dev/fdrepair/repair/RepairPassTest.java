@@ -116,6 +116,21 @@ class RepairPassTest {
         .containsOnlyKeys("20 price=7 vote", "21 price=7 vote");
   }
 
+  /** As seconds, the milliseconds of 2020 would beat every timestamp. */
+  @ParameterizedTest
+  @EnumSource
+  void preferLatestComparesATimestampOnlyWithEpochSeconds(RepairPolicy policy) {
+    Function<String, TextTable> createTable =
+        number ->
+            new TextTable("plan price day", "plan -> price", "prefer latest day for price")
+                .addRows("A 10 " + number, "A 10 0", "A 12 2026-01-01");
+
+    assertThatThrownBy(() -> createTable.apply("1577836800000").repairRows(policy))
+        .hasMessageContaining("column \"day\", but found '1577836800000' and '2026-01-01'");
+    assertThat(createTable.apply("1577836800").repairRows(policy))
+        .containsOnlyKeys("0 price=12 vote", "1 price=12 vote");
+  }
+
   /** The second group's time decides whether a linear order fits in a long. */
   @ParameterizedTest
   @CsvSource({

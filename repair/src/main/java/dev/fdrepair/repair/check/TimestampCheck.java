@@ -1,5 +1,7 @@
 package dev.fdrepair.repair.check;
 
+import com.google.common.collect.Comparators;
+import com.google.common.collect.Iterables;
 import dev.fdrepair.core.ErrorCode;
 import dev.fdrepair.core.FdRepairException;
 import dev.fdrepair.core.SequenceValue;
@@ -10,17 +12,17 @@ import dev.fdrepair.core.table.ColumnVector;
 import dev.fdrepair.core.table.RowBatch;
 import dev.fdrepair.repair.collective.RecordCodec;
 import dev.fdrepair.repair.collective.Reduction;
-import dev.fdrepair.repair.collective.SortedLists;
 import dev.fdrepair.repair.table.Recency;
 import dev.fdrepair.repair.table.Snapshot;
 import dev.fdrepair.repair.table.WorkingTable;
 import dev.fdrepair.repair.wire.MessageReader;
 import java.math.BigDecimal;
 import java.util.BitSet;
-import java.util.Comparator;
+import java.util.EnumMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
-import java.util.TreeSet;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.ToLongFunction;
 
@@ -29,12 +31,17 @@ import java.util.function.ToLongFunction;
  * {@link Recency recencies} that keep their order exactly.
  */
 public final class TimestampCheck {
-  private static final Reduction<List<Value>> LEAST_VALUE =
-      new Reduction<>(
-          new RecordCodec<Value>(
-                  (value, writer) -> writer.writeValue(value), MessageReader::readNonNullValue)
-              .toListCodec(),
-          (left, right) -> SortedLists.mergeFirst(left, right, Comparator.naturalOrder(), 1));
+  private static final RecordCodec<List<Value>> CELLS_CODEC =
+      new RecordCodec<Value>(
+              (value, writer) -> writer.writeValue(value), MessageReader::readNonNullValue)
+          .toListCodec();
+
+  /** The cells that have no order, alone or beside each other. */
+  private enum CellKind {
+    INVALID,
+    TIMESTAMP,
+    NUMBER_OF_UNKNOWN_UNIT
+  }
 
   private final WorkingTable table;
   private final Exchange exchange;
@@ -66,35 +73,69 @@ public final class TimestampCheck {
         .createLinearOrder(exchange, Recency.MAX_LATEST)
         .orElseGet(() ->
             DecimalRanks.computeRanks(
-                exchange, sink -> columns.forEach(column -> scanColumn(column, sink, _ -> {}))));
+                exchange,
+                sink -> columns.forEach(column -> scanColumn(column, sink, (_, _) -> {}))));
   }
 
   private void checkColumn(int column, Consumer<BigDecimal> numberSink) {
-    var leastInvalid = new TreeSet<Value>();
-    scanColumn(
+    Map<CellKind, Value> examples = new EnumMap<>(CellKind.class);
+    scanColumn(column, numberSink, (kind, cell) -> examples.merge(kind, cell, Comparators::min));
+    var reduction =
+        new Reduction<>(
+            CELLS_CODEC,
+            (left, right) ->
+                List.copyOf(selectExamples(column, Iterables.concat(left, right)).values()));
+    checkExamples(
         column,
-        numberSink,
-        cell -> {
-          if (leastInvalid.add(cell) && leastInvalid.size() > 1) {
-            leastInvalid.pollLast();
-          }
-        });
-    List<Value> invalid = LEAST_VALUE.reduceAll(exchange, List.copyOf(leastInvalid));
-    if (!invalid.isEmpty()) {
-      throw new FdRepairException(
-          ErrorCode.ABORTED,
-          ("prefer latest expects %s in column \"%s\", but found %s;"
-                  + " correct such cells, or name the value in an ignore statement")
-              .formatted(
-                  SequenceValue.SUPPORTED_FORMATS,
-                  table.getSchema().getColumnName(column),
-                  SequenceValue.quoteCell(invalid.getFirst())));
-    }
+        selectExamples(column, reduction.reduceAll(exchange, List.copyOf(examples.values()))));
   }
 
-  /** Passes each value of a live row to one of the sinks, unless it is unset. */
+  private void checkExamples(int column, Map<CellKind, Value> examples) {
+    String expected;
+    String found;
+    if (examples.containsKey(CellKind.INVALID)) {
+      expected = SequenceValue.SUPPORTED_FORMATS;
+      found = SequenceValue.quoteCell(examples.get(CellKind.INVALID));
+    } else if (examples.containsKey(CellKind.TIMESTAMP)
+        && examples.containsKey(CellKind.NUMBER_OF_UNKNOWN_UNIT)) {
+      expected = "a number beside timestamps to be epoch seconds";
+      found =
+          SequenceValue.quoteCell(examples.get(CellKind.NUMBER_OF_UNKNOWN_UNIT))
+              + " and "
+              + SequenceValue.quoteCell(examples.get(CellKind.TIMESTAMP));
+    } else {
+      return;
+    }
+    throw new FdRepairException(
+        ErrorCode.ABORTED,
+        ("prefer latest expects %s in column \"%s\", but found %s;"
+                + " correct such cells, or name the value in an ignore statement")
+            .formatted(expected, table.getSchema().getColumnName(column), found));
+  }
+
+  /** Returns the least of {@code cells} of each kind. */
+  private Map<CellKind, Value> selectExamples(int column, Iterable<Value> cells) {
+    Map<CellKind, Value> examples = new EnumMap<>(CellKind.class);
+    for (Value cell : cells) {
+      findKind(table.parseSequenceValue(column, cell))
+          .ifPresent(kind -> examples.merge(kind, cell, Comparators::min));
+    }
+    return examples;
+  }
+
+  private static Optional<CellKind> findKind(Optional<SequenceValue> value) {
+    if (value.isEmpty()) {
+      return Optional.of(CellKind.INVALID);
+    }
+    if (value.get().kind() == SequenceValue.Kind.TIMESTAMP) {
+      return Optional.of(CellKind.TIMESTAMP);
+    }
+    return value.filter(SequenceValue::hasUnknownUnit).map(_ -> CellKind.NUMBER_OF_UNKNOWN_UNIT);
+  }
+
+  /** Passes the values of the live rows to the sinks that apply to them. */
   private void scanColumn(
-      int column, Consumer<BigDecimal> numberSink, Consumer<Value> invalidSink) {
+      int column, Consumer<BigDecimal> numberSink, BiConsumer<CellKind, Value> cellSink) {
     Snapshot snapshot = table.getSnapshot();
     for (int batchIndex = 0; batchIndex < snapshot.getBatchCount(); batchIndex++) {
       RowBatch batch = snapshot.getBatch(batchIndex);
@@ -102,9 +143,8 @@ public final class TimestampCheck {
       for (int code : findLiveCodes(batch, cells)) {
         Value cell = cells.decodeValue(code);
         Optional<SequenceValue> value = table.parseSequenceValue(column, cell);
-        if (value.isEmpty()) {
-          invalidSink.accept(cell);
-        } else if (value.get().kind() != SequenceValue.Kind.UNSET) {
+        findKind(value).ifPresent(kind -> cellSink.accept(kind, cell));
+        if (value.isPresent() && value.get().kind() != SequenceValue.Kind.UNSET) {
           numberSink.accept(value.get().number());
         }
       }
