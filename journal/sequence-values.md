@@ -19,8 +19,9 @@ Every stage of a pass carries a recency as one `long`, and aggregates it by maxi
 The ranks are a sample sort. They are reserved, so a large table with such sequences aborts on memory instead of
 being repaired in a wrong order. 600,000 distinct values fit on three nodes of 128 MiB; larger tables were not run.
 
-A column that mixes epoch milliseconds with timestamps is still ordered as if the numbers were seconds. Refusing the
-mix would refuse columns whose groups each use one format, and a pass never sees the compared pairs.
+At first, a column that mixed epoch milliseconds with timestamps was ordered as if the numbers were seconds, so that every
+number won. A pass never sees the compared pairs, so it now refuses that mix in the whole column. This also refuses
+columns whose groups each use one format, which is cheaper for a user than a silently wrong repair.
 
 ## `--if-newer`
 

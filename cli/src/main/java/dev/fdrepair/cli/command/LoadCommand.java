@@ -4,6 +4,7 @@ import dev.fdrepair.cli.ExitCodes;
 import dev.fdrepair.cli.file.CsvOptions;
 import dev.fdrepair.cli.file.CsvRecords;
 import dev.fdrepair.cli.file.InputFiles;
+import dev.fdrepair.cli.file.KeyNotationCheck;
 import dev.fdrepair.cli.file.NodeFilesProvider;
 import dev.fdrepair.cli.file.TypedColumns;
 import dev.fdrepair.cli.terminal.Terminal;
@@ -28,7 +29,6 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.LongConsumer;
-import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -132,19 +132,17 @@ final class LoadCommand extends TableCommand {
     CsvOptions options =
         csv.toCsvOptions().withOption(CsvOptions.OMIT_ROW_INDEX, !storesRowIndex(existingTable));
     BulkLoader loader = client.getLoader();
+    Map<String, List<String>> storedKeys = sampleKeys(existingTable);
     if (isOnNodes) {
       NodeSource source =
           NodeFilesProvider.createSource(
-              paths,
-              options,
-              sampleKeys(existingTable, _ -> true),
-              client.getControllerClient().getShardMap());
+              paths, options, storedKeys, client.getControllerClient().getShardMap());
       return loader.loadRows(request, source, createProgressListener(terminal));
     }
     InputFiles files = CsvInputOptions.openFiles(paths, options, terminal);
-    var typedColumns = new TypedColumns(files);
-    typedColumns.checkKeyFormats(sampleKeys(existingTable, typedColumns::isTyped));
-    return loader.loadRows(request, files, createProgressListener(terminal));
+    new TypedColumns(files).checkKeyFormats(storedKeys);
+    return loader.loadRows(
+        request, KeyNotationCheck.wrapSource(files, storedKeys), createProgressListener(terminal));
   }
 
   private Optional<Table> findTable(FdRepairClient client) {
@@ -166,17 +164,12 @@ final class LoadCommand extends TableCommand {
         .contains(CsvOptions.ROW_INDEX_COLUMN);
   }
 
-  /** Returns some stored values of each key column that passes {@code columnFilter}. */
-  private static Map<String, List<String>> sampleKeys(
-      Optional<Table> existingTable, Predicate<String> columnFilter) {
+  /** Returns some stored values of each key column. */
+  private static Map<String, List<String>> sampleKeys(Optional<Table> existingTable) {
     Map<String, List<String>> valuesByColumn = new TreeMap<>();
     existingTable.ifPresent(existing -> {
       Schema schema = existing.getSchema();
-      List<String> columns =
-          schema.keyColumns().stream().map(schema::getColumnName).filter(columnFilter).toList();
-      if (columns.isEmpty()) {
-        return;
-      }
+      List<String> columns = schema.keyColumns().stream().map(schema::getColumnName).toList();
       for (Row row :
           existing.scan(Scan.ALL.withColumns(columns).withLimit(SAMPLED_KEY_COUNT)).toList()) {
         for (String column : columns) {

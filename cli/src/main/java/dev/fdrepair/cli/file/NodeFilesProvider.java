@@ -79,16 +79,18 @@ public final class NodeFilesProvider implements RowSourceProvider {
                 .map(path -> resolvePath(path, part))
                 .toList(),
             new CsvOptions(arguments));
-    new TypedColumns(files).checkKeyFormats(parseStoredKeys(arguments));
+    Map<String, List<String>> storedKeys = parseStoredKeys(arguments);
+    new TypedColumns(files).checkKeyFormats(storedKeys);
+    RowSource source = KeyNotationCheck.wrapSource(files, storedKeys);
     if (paths.contains(NODE_ID_VARIABLE)) {
-      return files;
+      return source;
     }
     List<String> hosts = Splitter.on(SEPARATOR).splitToList(requireNonNull(arguments.get(HOSTS)));
     String host = hosts.get(part);
     long rank = Collections.frequency(hosts.subList(0, part), host);
     int hostNodeCount = Collections.frequency(hosts, host);
     return new SplitRange(
-        files,
+        source,
         (int) (rank * files.getSplitCount() / hostNodeCount),
         (int) ((rank + 1) * files.getSplitCount() / hostNodeCount));
   }
@@ -120,6 +122,11 @@ public final class NodeFilesProvider implements RowSourceProvider {
     @Override
     public void readSplit(int split, RowSink sink) {
       source.readSplit(firstSplit + split, sink);
+    }
+
+    @Override
+    public long estimateHeapBytes(int split) {
+      return source.estimateHeapBytes(firstSplit + split);
     }
 
     @Override

@@ -13,10 +13,6 @@ import java.util.function.UnaryOperator;
  * such as 5, 5.0 and 5.00, but cells are compared as text.
  */
 public record TypedColumns(InputFiles input) {
-  public boolean isTyped(String column) {
-    return input.getFiles().stream().anyMatch(file -> findCanonicalizer(file, column).isPresent());
-  }
-
   /**
    * Returns the conversion of a value's text to that which it has in {@code column}. Text that does
    * not fit the type stays unchanged, as does all text if a file has no type for the column.

@@ -121,6 +121,24 @@ class LoadProcessTest {
     CLUSTER.runJson("drop typed --yes");
   }
 
+  @ParameterizedTest
+  @CsvSource({"'', .0, ''", ".0, '', ''", "'', .0, ' --on-nodes'"})
+  void refusesACsvFeedWithAnotherNotationOfIntegerKeys(
+      String storedSuffix, String feedSuffix, String option) throws IOException {
+    CLUSTER.writeFile("notation/stored.csv", "id,plan\n1" + storedSuffix + ",basic\n");
+    CLUSTER.writeFile("notation/feed.csv", "plan,id\ngold,1" + feedSuffix + "\n");
+    CLUSTER.writeFile("notation/both.csv", "id,plan\n2.0,gold\n2,silver\n");
+    CLUSTER.runJson("load notation DIR/notation/stored.csv --key id");
+
+    assertThat(CLUSTER.runCommand(2, "load notation DIR/notation/feed.csv" + option).stderr())
+        .contains("feed.csv:2", "'1'", "'1.0'", "key column \"id\"");
+    CLUSTER.runJson("load notation DIR/notation/both.csv" + option);
+
+    assertThat(CLUSTER.readOutput("export notation"))
+        .containsExactlyInAnyOrder("1" + storedSuffix + ",basic", "2.0,gold", "2,silver");
+    CLUSTER.runJson("drop notation --yes");
+  }
+
   @Test
   void addressesLoadedRowsByACompositeKey() throws IOException {
     CLUSTER.writeFile("lines.csv", "note,line,invoice\nfirst,1,\"A,7\"\nsecond,2,\"A,7\"\n");
