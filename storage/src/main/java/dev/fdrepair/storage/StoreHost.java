@@ -1,6 +1,5 @@
 package dev.fdrepair.storage;
 
-import dev.fdrepair.core.UnreadablePageException;
 import dev.fdrepair.storage.file.CorruptFileException;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -15,11 +14,7 @@ public interface StoreHost {
 
   /** Calls {@link #reportCorruptFile} if a file is the cause of {@code failure}. */
   default void reportReadFailure(RuntimeException failure) {
-    if (failure instanceof CorruptFileException corruption) {
-      reportCorruptFile(corruption.getFileName());
-    } else if (failure instanceof UnreadablePageException) {
-      reportCorruptFile(UnreadablePageException.UNKNOWN_FILE_NAME);
-    }
+    CorruptFileException.findFileName(failure).ifPresent(this::reportCorruptFile);
   }
 
   /** Permits the deletion of files that the store wrote, as soon as nothing references them. */

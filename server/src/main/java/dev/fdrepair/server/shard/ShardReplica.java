@@ -209,13 +209,8 @@ final class ShardReplica {
     CompletableFuture<T> read = withLease(starter);
     Futures.onCompletion(
         read,
-        (_, failure) -> {
-          if (failure instanceof CorruptFileException corruption) {
-            group.reportCorruptFile(corruption.getFileName());
-          } else if (failure instanceof UnreadablePageException) {
-            group.reportCorruptFile(UnreadablePageException.UNKNOWN_FILE_NAME);
-          }
-        });
+        (_, failure) ->
+            CorruptFileException.findFileName(failure).ifPresent(group::reportCorruptFile));
     return read;
   }
 

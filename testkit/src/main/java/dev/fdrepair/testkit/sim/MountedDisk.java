@@ -51,7 +51,7 @@ record MountedDisk(SimulatedDisk disk, Runnable writeHook) implements Disk {
 
   @Override
   public MemorySegment mapFile(Path file, Arena arena) {
-    return disk.getFile(file).getContent();
+    return disk.mapFile(file, arena);
   }
 
   @Override

@@ -7,6 +7,8 @@ import dev.fdrepair.core.FdRepairException;
 import dev.fdrepair.core.env.Disk;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.lang.foreign.Arena;
+import java.lang.foreign.MemorySegment;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -34,6 +36,7 @@ public final class SimulatedDisk {
   private long capacityBytes = DEFAULT_CAPACITY_BYTES;
   private final Set<SimulatedFile> unreadableFiles = new HashSet<>();
   private final Multiset<Path> failedDirectorySyncs = HashMultiset.create();
+  private final List<MemorySegment.Scope> mappingScopes = new ArrayList<>();
   private long syncsUntilFailure = Long.MAX_VALUE;
   private long changesUntilSyncFailure = Long.MAX_VALUE;
 
@@ -110,6 +113,11 @@ public final class SimulatedDisk {
     getFile(path).flipBit(bitIndex);
   }
 
+  /** Returns the number of mappings whose arenas are open, also those of ended processes. */
+  public long countMappings() {
+    return mappingScopes.stream().filter(MemorySegment.Scope::isAlive).count();
+  }
+
   public long getUsedBytes() {
     return files.values().stream().mapToLong(SimulatedFile::getLength).sum();
   }
@@ -145,6 +153,12 @@ public final class SimulatedDisk {
       throw new UncheckedIOException(new NoSuchFileException(path.toString()));
     }
     return file;
+  }
+
+  MemorySegment mapFile(Path path, Arena arena) {
+    MemorySegment content = getFile(path).getContent();
+    mappingScopes.add(arena.scope());
+    return content;
   }
 
   byte[] readFile(Path path) {
