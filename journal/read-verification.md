@@ -68,6 +68,17 @@ Requests pay the most, because they share no block:
 Leaving client reads unverified would have kept those, but a client that reads a value and writes it back spreads the
 damage too. Blocks of 256 bytes should cut the point read's cost to a third, for 1.6% of the data in heap; that was not tried.
 
+## A damaged value that fails another worker
+
+A worker verifies its reads when it ends, and has sent values to the others long before. The coordinator took the first
+failure that it received. A flipped digit in a `prefer latest` column thus aborted the pass with a complaint about a value
+that the table never had, in two of three placements. In the third the pass took more than two attempts, because the next
+one was assigned to the stopped replica.
+
+Verifying before every round would put its cost on the critical path more than a hundred times. Instead, a failure that
+would be final makes the coordinator stop all workers and wait for their statuses, and any corruption among those takes
+precedence. That node then counts as down until its next heartbeat.
+
 ## Tests
 
 `LiveCorruptionTest` passed 200 positions twice, with different seeds. With the verification removed, 8 of 20 clusters of

@@ -67,7 +67,8 @@ public final class JobCoordinator {
 
   /**
    * Waits until every shard can be read, runs the job once and returns every worker's result. The
-   * first failure cancels all workers and is thrown; it is retryable if a node was lost.
+   * first failure cancels all workers and is thrown; it is retryable if a node was lost or read a
+   * corrupt file.
    */
   public <P extends MessageLite, R extends MessageLite> JobResult<R> runJob(
       JobType<P, R> type, P parameters, JobAttempt attempt) {
@@ -128,11 +129,27 @@ public final class JobCoordinator {
     } catch (FdRepairException failure) {
       // A deposed leader leaves the workers to its successor.
       boolean isDeposed = attempt.leadership().getCancellation().isCancelled();
+      if (!isDeposed && !cancellation.isCancelled() && !failure.getCode().isRetryable()) {
+        throw stopAndFindCorruption(monitors, cancellation).orElse(failure);
+      }
       monitors.forEach(isDeposed ? WorkerMonitor::stopPolling : WorkerMonitor::cancelWorker);
       throw failure;
     } finally {
       monitorsByJob.remove(attempt.getJobId(), monitors);
     }
+  }
+
+  /**
+   * A worker verifies what it has read only when it ends. Until then a damaged value can make any
+   * other worker fail, so no failure is final before all have ended.
+   */
+  private static Optional<FdRepairException> stopAndFindCorruption(
+      List<WorkerMonitor> monitors, Cancellation cancellation) {
+    return cancellation
+        .awaitAll(monitors.stream().map(WorkerMonitor::stopAndFindCorruption).toList())
+        .stream()
+        .flatMap(Optional::stream)
+        .findFirst();
   }
 
   private SortedMap<Integer, List<Integer>> awaitAssignment(

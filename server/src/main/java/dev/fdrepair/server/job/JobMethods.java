@@ -31,6 +31,10 @@ final class JobMethods {
   static final Method<JobId, WorkerTraffic> FINISH =
       defineMethod("job.finish", JobId.parser(), WorkerTraffic.parser());
 
+  /** Fails the worker's exchange, and responds with its status once it has ended. */
+  static final Method<JobId, WorkerStatus> STOP =
+      defineMethod("job.stop", JobId.parser(), WorkerStatus.parser());
+
   /** Responds with the request that started the worker, or fails with NOT_FOUND. */
   static final Method<JobId, StartJobRequest> DESCRIBE =
       defineMethod("job.describe", JobId.parser(), StartJobRequest.parser());

@@ -21,6 +21,7 @@ import dev.fdrepair.server.job.proto.WorkerStatus;
 import dev.fdrepair.server.job.proto.WorkerTraffic;
 import java.time.Duration;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
@@ -117,6 +118,21 @@ final class WorkerMonitor {
     context.transport().send(nodeId, JobMethods.FINISH, jobId);
   }
 
+  /** Stops the worker, waits for its end, and yields the damage that it found in what it read. */
+  CompletableFuture<Optional<FdRepairException>> stopAndFindCorruption() {
+    stopPolling();
+    return context
+        .transport()
+        .call(nodeId, JobMethods.STOP, jobId, LIVENESS_TIMEOUT)
+        .handle((status, _) -> {
+          cancelWorker();
+          return Optional.ofNullable(status)
+              .map(WorkerStatus::getFailure)
+              .filter(failure -> failure.getCode().equals(ErrorCode.CORRUPT_DATA.name()))
+              .map(this::recordWorkerFailure);
+        });
+  }
+
   /** Releases a worker that has delivered its output. An unreachable one yields no traffic. */
   CompletableFuture<WorkerTraffic> finishWorker() {
     context.liveness().setTimeoutCount(nodeId, 0);
@@ -176,7 +192,7 @@ final class WorkerMonitor {
     if (status.hasOutput()) {
       output.complete(status.getOutput());
     } else if (status.hasFailure()) {
-      handleWorkerFailure(status.getFailure());
+      output.completeExceptionally(recordWorkerFailure(status.getFailure()));
     } else {
       if (!output.isDone()) {
         progressListener.accept(Phase.valueOf(status.getPhase()));
@@ -185,13 +201,13 @@ final class WorkerMonitor {
     }
   }
 
-  private void handleWorkerFailure(WorkerFailure failure) {
+  private FdRepairException recordWorkerFailure(WorkerFailure failure) {
     ErrorCode code = ErrorCode.valueOf(failure.getCode());
-    if (code == ErrorCode.NOT_LEADER) {
+    if (code == ErrorCode.NOT_LEADER || code == ErrorCode.CORRUPT_DATA) {
       // The next assignment must not rely on the same outdated heartbeat.
       context.liveness().markDown(nodeId);
     }
-    output.completeExceptionally(new FdRepairException(code, failure.getMessage()));
+    return new FdRepairException(code, failure.getMessage());
   }
 
   /**

@@ -78,6 +78,7 @@ public final class WorkerService {
     dispatcher.register(JobMethods.START, this::startWorker);
     dispatcher.register(JobMethods.DESCRIBE, this::describeWorker);
     dispatcher.register(JobMethods.POLL, this::pollWorker);
+    dispatcher.register(JobMethods.STOP, this::stopWorker);
     dispatcher.register(
         JobMethods.FINISH, job -> CompletableFuture.completedFuture(finishWorker(job.getId())));
   }
@@ -163,11 +164,21 @@ public final class WorkerService {
   }
 
   private synchronized CompletableFuture<StartJobRequest> describeWorker(JobId job) {
+    return CompletableFuture.completedFuture(getWorker(job).getRequest());
+  }
+
+  private synchronized CompletableFuture<WorkerStatus> stopWorker(JobId job) {
+    Worker worker = getWorker(job);
+    worker.abort(new FdRepairException(ErrorCode.ABORTED, "another worker has failed"));
+    return worker.getFinalStatus().copy();
+  }
+
+  private Worker getWorker(JobId job) {
     Worker worker = workers.get(job.getId());
     if (worker == null) {
       throw new FdRepairException(ErrorCode.NOT_FOUND, "node " + nodeId + " has no such job");
     }
-    return CompletableFuture.completedFuture(worker.getRequest());
+    return worker;
   }
 
   @CanIgnoreReturnValue
