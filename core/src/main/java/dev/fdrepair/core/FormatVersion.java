@@ -22,7 +22,7 @@ public enum FormatVersion {
   CATALOG(2),
   TABLE_MANIFEST(3),
   /** Segments, deltas, indexes, memtables, patches, lists and archives. */
-  STORAGE_FILE(3);
+  STORAGE_FILE(4);
 
   private final int current;
 

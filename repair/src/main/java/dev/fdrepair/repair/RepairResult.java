@@ -4,13 +4,13 @@ import dev.fdrepair.core.rules.Condition;
 import dev.fdrepair.core.table.Decision;
 import dev.fdrepair.core.table.Rewrite;
 import dev.fdrepair.repair.count.CountPlan;
+import dev.fdrepair.repair.table.PatchRewrites;
 import java.util.List;
 import java.util.OptionalInt;
 
 /**
  * One worker's output of a pass.
  *
- * @param rewritesByBatch for each of the worker's batches, its rewrites ordered by row and column
  * @param rowCount the number of this worker's rows
  * @param limitBreaches a message for each rule that exceeds the rewrite limit, equal on all
  *     workers; the pass must not commit unless the list is empty
@@ -22,7 +22,7 @@ import java.util.OptionalInt;
  * @param sourceColumn the column that predicts errors, such as the feed; equal on all workers
  */
 public record RepairResult(
-    List<List<Rewrite>> rewritesByBatch,
+    PatchRewrites rewrites,
     long rowCount,
     List<String> limitBreaches,
     List<String> suspectedRules,
@@ -30,20 +30,8 @@ public record RepairResult(
     List<Decision> withheldDecisions,
     OptionalInt sourceColumn,
     CountPlan plan) {
-  /** Creates the result of a full pass that withheld no decision and found no source column. */
-  public RepairResult(
-      List<List<Rewrite>> rewritesByBatch,
-      long rowCount,
-      List<String> limitBreaches,
-      List<Condition> placeholders) {
-    this(
-        rewritesByBatch,
-        rowCount,
-        limitBreaches,
-        List.of(),
-        placeholders,
-        List.of(),
-        OptionalInt.empty(),
-        CountPlan.FULL);
+  /** Returns, for each of the worker's batches, its rewrites ordered by row and column. */
+  public List<List<Rewrite>> rewritesByBatch() {
+    return rewrites.listByBatch();
   }
 }

@@ -7,7 +7,6 @@ import com.google.protobuf.ByteString;
 import dev.fdrepair.core.Schema;
 import dev.fdrepair.core.Value;
 import dev.fdrepair.core.table.ColumnVector;
-import dev.fdrepair.core.table.Decision;
 import dev.fdrepair.core.table.Rewrite;
 import dev.fdrepair.core.table.RowBatch;
 import dev.fdrepair.storage.column.Compression;
@@ -22,7 +21,6 @@ import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.Consumer;
-import java.util.function.ToDoubleFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -45,10 +43,10 @@ public final class PatchEncoder {
         new SegmentBuilder(PatchFormat.createLayout(schema), files.getLimits().otherSegments());
   }
 
-  /** Adds all rewrites of {@code batch}, in any order, with the confidences of their decisions. */
-  public void addRewrites(
-      RowBatch batch, List<Rewrite> rewrites, ToDoubleFunction<Decision> confidences) {
-    Rewrite[] sorted = rewrites.stream().sorted(CELL_ORDER).toArray(Rewrite[]::new);
+  /** Adds all rewrites of {@code batch}, in any order. */
+  public void addRewrites(RowBatch batch, List<Rewrite> rewrites) {
+    Rewrite[] sorted = rewrites.toArray(Rewrite[]::new);
+    Arrays.sort(sorted, CELL_ORDER);
     int[] rows = Arrays.stream(sorted).mapToInt(Rewrite::row).toArray();
     List<@Nullable Value[]> keyCells =
         schema.keyColumns().stream().map(column -> readCells(batch, column, rows)).toList();
@@ -74,7 +72,7 @@ public final class PatchEncoder {
               rewrite.reason(),
               rewrite.explanation(),
               rewrite.decision().id(),
-              (float) confidences.applyAsDouble(rewrite.decision()),
+              rewrite.decision().confidence(),
               rewrite.spreadEditTime(),
               null));
     }

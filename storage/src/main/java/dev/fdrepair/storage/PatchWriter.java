@@ -1,7 +1,8 @@
 package dev.fdrepair.storage;
 
+import static com.google.common.base.Preconditions.checkState;
+
 import com.google.protobuf.ByteString;
-import dev.fdrepair.core.table.Decision;
 import dev.fdrepair.core.table.Rewrite;
 import dev.fdrepair.core.table.RowBatch;
 import dev.fdrepair.storage.file.FileKind;
@@ -9,7 +10,6 @@ import dev.fdrepair.storage.file.FramedFile;
 import dev.fdrepair.storage.proto.EncodedSegment;
 import dev.fdrepair.storage.proto.SegmentFileMetadata;
 import java.lang.foreign.MemorySegment;
-import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -23,7 +23,6 @@ public final class PatchWriter implements AutoCloseable {
 
   private final TableFiles files;
   private final PatchEncoder encoder;
-  private final List<byte[]> decisionBlocks = new ArrayList<>();
 
   private final SegmentFileMetadata.Builder metadata = SegmentFileMetadata.newBuilder();
 
@@ -41,20 +40,23 @@ public final class PatchWriter implements AutoCloseable {
 
   /** Adds all rewrites of one batch of the snapshot, in any order. */
   public void addRewrites(RowBatch batch, List<Rewrite> rewrites) {
-    encoder.addRewrites(batch, rewrites, Decision::confidence);
+    encoder.addRewrites(batch, rewrites);
   }
 
   /** Appends a segment of a {@link PatchEncoder}, which may have run on another replica. */
   public void addSegment(EncodedSegment segment) {
+    checkState(metadata.getTrailingSectionCount() == 0, "a segment follows a decision block");
     for (ByteString section : segment.getSectionsList()) {
       getOrCreateFile().appendSection(MemorySegment.ofArray(section.toByteArray()));
     }
     metadata.addRowCounts(segment.getRowCount());
   }
 
-  /** Appends {@code block} to the patch's {@link DecisionBlocks}. */
+  /** Appends {@code block} to the patch's {@link DecisionBlocks}, which follow all rewrites. */
   public void addDecisionBlock(byte[] block) {
-    decisionBlocks.add(block);
+    encoder.flush();
+    getOrCreateFile().appendSection(MemorySegment.ofArray(block));
+    metadata.setTrailingSectionCount(metadata.getTrailingSectionCount() + 1);
   }
 
   /**
@@ -62,14 +64,7 @@ public final class PatchWriter implements AutoCloseable {
    */
   public String finish() {
     encoder.flush();
-    if (createdFile == null && decisionBlocks.isEmpty()) {
-      return NO_FILE;
-    }
-    FramedFile.Writer file = getOrCreateFile();
-
-    decisionBlocks.forEach(block -> file.appendSection(MemorySegment.ofArray(block)));
-    metadata.setTrailingSectionCount(decisionBlocks.size());
-    return file.finishDurably(metadata.build());
+    return createdFile == null ? NO_FILE : createdFile.finishDurably(metadata.build());
   }
 
   @Override

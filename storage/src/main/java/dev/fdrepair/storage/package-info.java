@@ -20,7 +20,8 @@
  *       StoredRewriteCause}, {@code StoredVotes} and the key columns. The rewrites of one key are
  *       adjacent. The ids are big-endian: the class id (8 bytes), and from version 2 on the
  *       decision id (8), its confidence (a float) and, for a spread edit, its time (8). In version
- *       2, one section per decision block follows the segments.
+ *       2, one section per decision block follows the segments. The server defines their content,
+ *       which changed in version 4.
  *   <li>{@code .delta}: one {@linkplain dev.fdrepair.storage.delta delta} for each of several
  *       segments.
  *   <li>{@code .index}: {@linkplain dev.fdrepair.storage.index indexes} of one segment.

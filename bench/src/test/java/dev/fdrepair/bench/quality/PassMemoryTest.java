@@ -45,12 +45,14 @@ class PassMemoryTest {
     RepairResult result = runPass(RepairPolicy.GUARDED, exchange);
 
     assertThat(exchange.peakLiveBytes).isLessThan(heapBytes);
-    assertThat(result).isEqualTo(runPass(RepairPolicy.GUARDED, new MeasuringExchange(1L << 30)));
+    assertThat(result.rewritesByBatch())
+        .isEqualTo(
+            runPass(RepairPolicy.GUARDED, new MeasuringExchange(1L << 30)).rewritesByBatch());
   }
 
   @Test
   void mergeAbortsBeforeLiveHeapExceedsBudget() {
-    long heapBytes = 64 << 20;
+    long heapBytes = 32 << 20;
     var exchange = new MeasuringExchange(heapBytes);
 
     assertThatThrownBy(() -> runPass(RepairPolicy.MERGE, exchange))
@@ -85,7 +87,10 @@ class PassMemoryTest {
     return ManagementFactory.getMemoryMXBean().getHeapMemoryUsage().getUsed();
   }
 
-  /** The exchange of a single worker, which measures the live heap in every twentieth round. */
+  /**
+   * The exchange of a single worker, which measures the live heap in every twentieth round, and
+   * when the reservations have grown by half.
+   */
   private static final class MeasuringExchange implements Exchange {
     final long heapBytes;
     final MemoryAccount memory;
@@ -96,6 +101,7 @@ class PassMemoryTest {
     long peakLiveBytes;
 
     private int roundCount;
+    private long measuredReservedBytes;
 
     MeasuringExchange(long heapBytes) {
       this.heapBytes = heapBytes;
@@ -135,7 +141,8 @@ class PassMemoryTest {
     }
 
     private void recordRound() {
-      if (++roundCount % 20 == 0) {
+      if (++roundCount % 20 == 0 || memory.getReservedBytes() > 1.5 * measuredReservedBytes) {
+        measuredReservedBytes = Math.max(measuredReservedBytes, memory.getReservedBytes());
         long liveBytes = measureLiveBytes();
         minLiveBytes = Math.min(minLiveBytes, liveBytes);
         peakLiveBytes = Math.max(peakLiveBytes, liveBytes - minLiveBytes);

@@ -34,6 +34,11 @@ public record Decision(
   /** A value, or NULL, for one column. */
   public record ColumnValue(int column, @Nullable Value value) {}
 
+  /** Returns a decision with only the fields that the rewrite log has for each rewrite. */
+  public static Decision fromId(long id, float confidence) {
+    return new Decision(id, 0, List.of(), List.of(), List.of(), confidence, 0, false, false);
+  }
+
   /** Returns a decision of unknown confidence for the cells of one class. */
   public static Decision fromClass(long classId, int ruleIndex, int column, @Nullable Value value) {
     return new Decision(

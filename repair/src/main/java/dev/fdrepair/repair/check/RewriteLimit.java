@@ -5,17 +5,15 @@ import dev.fdrepair.core.Schema;
 import dev.fdrepair.core.exchange.Exchange;
 import dev.fdrepair.core.rules.Rule;
 import dev.fdrepair.core.rules.RulesFormatter;
-import dev.fdrepair.core.table.ColumnVector;
-import dev.fdrepair.core.table.Rewrite;
 import dev.fdrepair.core.table.RewriteReason;
 import dev.fdrepair.core.table.RowBatch;
 import dev.fdrepair.repair.collective.RecordCodec;
 import dev.fdrepair.repair.collective.Reduction;
+import dev.fdrepair.repair.table.PatchRewrites;
 import dev.fdrepair.repair.table.Snapshot;
 import dev.fdrepair.repair.table.WorkingTable;
 import dev.fdrepair.repair.wire.MessageReader;
 import dev.fdrepair.repair.wire.MessageWriter;
-import it.unimi.dsi.fastutil.objects.Object2LongOpenHashMap;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
@@ -68,11 +66,10 @@ public record RewriteLimit(double maxShare) {
   }
 
   /** Returns a message for each rule and column over the limit. Every worker calls it. */
-  public List<String> findBreaches(
-      WorkingTable table, List<List<Rewrite>> rewritesByBatch, Exchange exchange) {
+  public List<String> findBreaches(WorkingTable table, PatchRewrites rewrites, Exchange exchange) {
     List<Rule> rules = table.getRuleSet().rules();
     List<Counter> suspects =
-        COUNTER_SUMS.reduceAll(exchange, countRewrites(table, rewritesByBatch)).stream()
+        COUNTER_SUMS.reduceAll(exchange, countRewrites(table, rewrites)).stream()
             .filter(counter -> isExceeded(counter.rewriteCount(), counter.applicableRowCount()))
             .toList();
     if (suspects.isEmpty()) {
@@ -90,26 +87,20 @@ public record RewriteLimit(double maxShare) {
         .toList();
   }
 
-  private List<Counter> countRewrites(WorkingTable table, List<List<Rewrite>> rewritesByBatch) {
-    var rewriteCounts = new Object2LongOpenHashMap<Target>();
-    for (int batch = 0; batch < rewritesByBatch.size(); batch++) {
-      for (Rewrite rewrite : rewritesByBatch.get(batch)) {
-        if (isCounted(table.getSnapshot().getBatch(batch), rewrite)) {
-          rewriteCounts.addTo(new Target(rewrite.ruleIndex(), rewrite.column()), 1);
-        }
+  private List<Counter> countRewrites(WorkingTable table, PatchRewrites rewrites) {
+    int columnCount = table.getSchema().getColumnCount();
+    long[] rewriteCounts = new long[table.getRuleSet().rules().size() * columnCount];
+    for (int index = 0; index < rewrites.getCount(); index++) {
+      PatchRewrites.Header rewrite = rewrites.getHeader(index);
+      if (rewrite.reason() != RewriteReason.PLACEHOLDER && !rewrite.isConfirmedFill()) {
+        rewriteCounts[rewrite.ruleIndex() * columnCount + rewrite.column()]++;
       }
     }
-    return rewriteCounts.keySet().stream()
-        .sorted(Target.ORDER)
-        .map(target -> createCounter(table, target, rewriteCounts.getLong(target)))
+    return IntStream.range(0, rewriteCounts.length)
+        .filter(i -> rewriteCounts[i] > 0)
+        .mapToObj(i ->
+            createCounter(table, new Target(i / columnCount, i % columnCount), rewriteCounts[i]))
         .toList();
-  }
-
-  private static boolean isCounted(RowBatch batch, Rewrite rewrite) {
-    boolean isConfirmedFill =
-        rewrite.decision().isConfirmed()
-            && batch.getColumn(rewrite.column()).getCode(rewrite.row()) == ColumnVector.NULL_CODE;
-    return rewrite.reason() != RewriteReason.PLACEHOLDER && !isConfirmedFill;
   }
 
   private static long countApplicableRows(WorkingTable table, Rule rule, long limit) {

@@ -1,7 +1,8 @@
 package dev.fdrepair.repair.decision;
 
 import com.google.common.collect.Iterables;
-import com.google.common.collect.Lists;
+import com.google.common.primitives.Ints;
+import dev.fdrepair.core.Hashes;
 import dev.fdrepair.core.Value;
 import dev.fdrepair.core.rules.Rule;
 import dev.fdrepair.core.table.Decision;
@@ -21,7 +22,9 @@ import dev.fdrepair.repair.table.ClassIds;
 import dev.fdrepair.repair.table.Recency;
 import dev.fdrepair.repair.table.RewriteCause;
 import dev.fdrepair.repair.table.WorkingTable;
+import dev.fdrepair.repair.table.WorkingTable.CellRewrite;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
@@ -42,24 +45,24 @@ record DecisionWriter(
   /** A smaller margin is reported as a tie. */
   private static final double TIE_MARGIN = 0.05;
 
-  record CellRewrite(
-      int column, @Nullable Value oldValue, @Nullable Value newValue, RewriteCause cause) {}
-
-  /** The rewrites of one row, without references to its search. */
-  record RowRewrites(int row, long sourceMask, List<CellRewrite> cells) {
-    void applyTo(WorkingTable table) {
-      cells.forEach(cell ->
-          table.replaceValue(row, cell.column(), cell.oldValue(), cell.newValue(), cell.cause()));
-    }
-
+  /**
+   * The rewrites of one row, without references to its search.
+   *
+   * @param columns the rewritten columns, whose cells were {@code oldValues}
+   * @param encoding see {@link WorkingTable#encodeRewrites}
+   */
+  @SuppressWarnings("ArrayRecordComponent") // It is never compared.
+  record RowRewrites(long sourceMask, int[] columns, @Nullable Value[] oldValues, byte[] encoding) {
     BitSet getColumns() {
-      var columns = new BitSet();
-      cells.forEach(cell -> columns.set(cell.column()));
-      return columns;
+      var columnSet = new BitSet();
+      for (int column : columns) {
+        columnSet.set(column);
+      }
+      return columnSet;
     }
 
     @Nullable Value getOldValue(int column) {
-      return Iterables.find(cells, cell -> cell.column() == column).oldValue();
+      return oldValues[Ints.indexOf(columns, column)];
     }
   }
 
@@ -72,7 +75,7 @@ record DecisionWriter(
       values.add(new ValueCount(null, counts.nullWeight()));
       values.sort(Comparator.comparingLong(value -> -value.count()));
     }
-    return new Explanation(phrase, List.of(rule.index()), summary.rowCount(), List.copyOf(values));
+    return new Explanation(phrase, List.of(rule.index()), summary.rowCount(), values);
   }
 
   /** Records the states of the rewrites of {@code choice} for later iterations. */
@@ -97,15 +100,19 @@ record DecisionWriter(
   RowRewrites createRewrites(RowEvaluation.Choice choice) {
     int row = choice.row().getIndex();
     Decision decision = createDecision(choice);
-    List<CellRewrite> cells = new ArrayList<>();
-    for (CellRepair repair : choice.plan().repairs()) {
+    List<CellRepair> repairs = choice.plan().repairs();
+    List<CellRewrite> cells = new ArrayList<>(repairs.size());
+    int[] columns = new int[repairs.size()];
+    var oldValues = new @Nullable Value[repairs.size()];
+    for (CellRepair repair : repairs) {
+      columns[cells.size()] = repair.column();
+      oldValues[cells.size()] = repair.oldValue();
       Group group = repair.conflict().group();
       Rule rule = rules.getRule(repair.conflict());
       long classId =
           repair.reason() == RewriteReason.VOTE
               ? ClassIds.forGroup(rule, group.getKey().values(), repair.newValue())
-              : ClassIds.forRow(
-                  rules.getTable().hashPrimaryKey(row), repair.column(), repair.newValue());
+              : ClassIds.forRow(choice.row().hashPrimaryKey(), repair.column(), repair.newValue());
       cells.add(
           new CellRewrite(
               repair.column(),
@@ -115,11 +122,12 @@ record DecisionWriter(
                   classId,
                   rule.index(),
                   writesDetachedNull(repair) ? RewriteReason.DETACH : repair.reason(),
-                  createExplanation(choosePhrase(repair, decision), rule, group.getSummary()),
+                  explainRepair(repair, rule, decision),
                   decision,
                   Recency.toEditTime(repair.time()))));
     }
-    return new RowRewrites(row, choice.row().getSourceMask(), List.copyOf(cells));
+    byte[] encoding = rules.getTable().encodeRewrites(row, cells, isSingleRow(choice.plan()));
+    return new RowRewrites(choice.row().getSourceMask(), columns, oldValues, encoding);
   }
 
   /** A NULL spreads through one group, and further only where no row can leave. */
@@ -134,7 +142,10 @@ record DecisionWriter(
         && repair.conflict().dispute() != null;
   }
 
-  /** The rows that give up the same value of the same group in the same way share a decision id. */
+  /**
+   * The rows that give up the same value of the same group in the same way share a decision id. The
+   * id of a value's only row is derived from its primary key, so that no other row can have it.
+   */
   Decision createDecision(RowEvaluation.Choice choice) {
     RepairPlan plan = choice.plan();
     List<CellRepair> repairs = plan.repairs();
@@ -143,7 +154,9 @@ record DecisionWriter(
     List<Value> key = cause.group().getKey().values();
     long id =
         ClassIds.forRow(
-            ClassIds.forGroup(rule, key, cause.own().value()),
+            Hashes.combineHashes(
+                ClassIds.forGroup(rule, key, cause.own().value()),
+                isSingleRow(plan) ? choice.row().hashPrimaryKey() : 0),
             repairs.getFirst().column(),
             repairs.getFirst().newValue());
     double confidence =
@@ -165,14 +178,21 @@ record DecisionWriter(
             || rules.findReferenceValue(cause.group(), cause.column()) != null);
   }
 
+  private static boolean isSingleRow(RepairPlan plan) {
+    Conflict cause = plan.getCause();
+    return cause.group().countRows(cause.column(), cause.own().value()) == 1;
+  }
+
   private static List<Decision.ColumnValue> listValues(
       List<CellRepair> repairs, boolean takesNewValues) {
-    return List.copyOf(
-        Lists.transform(
-            repairs,
-            repair ->
-                new Decision.ColumnValue(
-                    repair.column(), takesNewValues ? repair.newValue() : repair.oldValue())));
+    var cells = new Decision.ColumnValue[repairs.size()];
+    for (int i = 0; i < cells.length; i++) {
+      CellRepair repair = repairs.get(i);
+      cells[i] =
+          new Decision.ColumnValue(
+              repair.column(), takesNewValues ? repair.newValue() : repair.oldValue());
+    }
+    return Arrays.asList(cells);
   }
 
   private static boolean writesDetachedNull(CellRepair repair) {
@@ -188,6 +208,18 @@ record DecisionWriter(
         && repair.conflict().rival().support().readRowCount() > 0
         && sample.getModel(repair.column()).getSimilarityCost(repair.oldValue(), repair.newValue())
             == 0;
+  }
+
+  /** The group of a restored row's previous version has not been looked up. */
+  private Explanation explainRepair(CellRepair repair, Rule rule, Decision decision) {
+    Group group = repair.conflict().group();
+    return group.isKnown()
+        ? createExplanation(choosePhrase(repair, decision), rule, group.getSummary())
+        : new Explanation(
+            "the value that the row had before the load that changed its key",
+            List.of(rule.index()),
+            1,
+            List.of());
   }
 
   private String choosePhrase(CellRepair repair, Decision decision) {

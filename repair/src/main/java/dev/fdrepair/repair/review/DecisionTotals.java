@@ -1,12 +1,11 @@
 package dev.fdrepair.repair.review;
 
 import com.google.common.collect.Comparators;
-import dev.fdrepair.core.table.Decision;
-import dev.fdrepair.core.table.Rewrite;
+import dev.fdrepair.repair.table.EncodedDecision;
+import dev.fdrepair.repair.table.PatchRewrites;
 import dev.fdrepair.repair.wire.MessageReader;
 import dev.fdrepair.repair.wire.MessageWriter;
 import java.util.Comparator;
-import java.util.Objects;
 
 /**
  * The sums over some or all rewrites of one decision. The least confident of them is the
@@ -31,28 +30,25 @@ public record DecisionTotals(
             .thenComparingInt(Representative::contentHash)
             .thenComparingInt(Representative::worker);
 
-    static Representative of(Decision decision, int worker) {
+    static Representative of(EncodedDecision decision, int worker) {
       return new Representative(
-          decision.confidence(),
-          Objects.hash(
-              decision.ruleIndex(), decision.key(), decision.chosen(), decision.secondBest()),
-          worker);
+          decision.confidence(), (int) decision.content().hashBytes(), worker);
     }
   }
 
-  static DecisionTotals ofRewrite(Rewrite rewrite, int worker) {
-    Decision decision = rewrite.decision();
+  static DecisionTotals ofRewrite(
+      PatchRewrites.Header rewrite, EncodedDecision decision, int worker) {
     return new DecisionTotals(
         Representative.of(decision, worker),
         getDamageMicros(decision),
         1,
-        rewrite.newValue() == null ? 1 : 0,
+        rewrite.setsNull() ? 1 : 0,
         rewrite.overrulesEdit() ? 1 : 0,
-        rewrite.spreadEditTime() != 0 ? 1 : 0,
+        rewrite.spreadsEdit() ? 1 : 0,
         decision.isTie());
   }
 
-  static DecisionTotals ofWithheldCell(Decision decision, int worker) {
+  static DecisionTotals ofWithheldCell(EncodedDecision decision, int worker) {
     return new DecisionTotals(
         Representative.of(decision, worker),
         getDamageMicros(decision),
@@ -82,7 +78,7 @@ public record DecisionTotals(
         isTie || other.isTie);
   }
 
-  private static long getDamageMicros(Decision decision) {
+  private static long getDamageMicros(EncodedDecision decision) {
     return Math.round(decision.expectedDamage() * MICROS_PER_UNIT);
   }
 

@@ -2,53 +2,65 @@ package dev.fdrepair.repair.review;
 
 import dev.fdrepair.core.Hashes;
 import dev.fdrepair.core.exchange.Exchange;
+import dev.fdrepair.core.memory.MemoryAccount;
 import dev.fdrepair.core.table.Decision;
 import dev.fdrepair.core.table.Rewrite;
-import dev.fdrepair.repair.RepairResult;
+import dev.fdrepair.repair.spill.SpillableLongList;
+import dev.fdrepair.repair.table.EncodedDecision;
+import dev.fdrepair.repair.table.PatchRewrites;
 import dev.fdrepair.repair.wire.MessageReader;
 import dev.fdrepair.repair.wire.MessageWriter;
 import dev.fdrepair.repair.wire.Outbox;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntList;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
-import java.util.stream.IntStream;
-import java.util.stream.Stream;
+import java.util.Objects;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
- * The decisions in which one worker has a part, with their totals over all workers. Each decision
- * is stored by the worker that has its representative. Immutable once {@link #combineDecisions} has
- * returned it.
+ * The totals over all workers of the decisions in which one worker has a part. Each decision is
+ * stored by the worker that has its representative. Only the decisions of several rows are
+ * exchanged, and the heap holds one range of their ids at a time. Immutable once {@link
+ * #combineDecisions} has returned it.
  */
 public final class PassDecisions {
-  /** So many of a worker's decisions take part in one exchange, which bounds the owners' heap. */
-  private static final int DECISIONS_PER_RANGE = 1 << 18;
+  /** The heap for one decision of a range, at its worker and at its owner. */
+  private static final long BYTES_PER_DECISION = 400;
 
-  /** The batch index in the position of a withheld decision. */
-  private static final int WITHHELD = -1;
+  private static final int MIN_DECISIONS_PER_RANGE = 1 << 8;
+  private static final int MAX_DECISIONS_PER_RANGE = 1 << 18;
 
-  private final RepairResult result;
-  private final int worker;
-  private final TotalsTable table;
+  private final PatchRewrites rewrites;
+  private final List<Decision> withheldDecisions;
+  private final Exchange exchange;
+  private final Consumer<Summary> ownDecisionReceiver;
+
+  /** By the index of a rewrite, the bits of its whole decision's confidence. */
+  private final SpillableLongList confidences;
 
   /**
-   * By index in {@link #table}, a batch above the index of a rewrite in it. The rewrites may not
-   * all fit on the heap as objects.
+   * The id and the <em>cell</em> of each part of a decision that other rows may share. A cell is
+   * the index of a rewrite, or the complement of the index of a withheld decision.
    */
-  private final LongArrayList representatives = new LongArrayList();
+  private final SpillableLongList sharedIds;
+
+  private final SpillableLongList sharedCells;
+
+  /** The changes of id in {@link #sharedIds}, which bound the number of distinct ones. */
+  private int sharedRunCount;
 
   /** A whole decision. */
-  public record Summary(long id, Decision representative, DecisionTotals totals) {}
+  public record Summary(long id, EncodedDecision representative, DecisionTotals totals) {}
 
   /** Totals by id, indexed in order of insertion, so that an iteration reads memory in order. */
   private record TotalsTable(
       Long2IntOpenHashMap indexesById, LongArrayList ids, List<DecisionTotals> totals) {
-    TotalsTable(int capacity) {
-      this(
-          new Long2IntOpenHashMap(capacity),
-          new LongArrayList(capacity),
-          new ArrayList<>(capacity));
+    TotalsTable() {
+      this(new Long2IntOpenHashMap(), new LongArrayList(), new ArrayList<>());
     }
 
     /** Returns the index of {@code id}. */
@@ -64,105 +76,225 @@ public final class PassDecisions {
     }
   }
 
-  private PassDecisions(RepairResult result, int worker, int capacity) {
-    this.result = result;
-    this.worker = worker;
-    this.table = new TotalsTable(capacity);
+  private PassDecisions(
+      PatchRewrites rewrites,
+      List<Decision> withheldDecisions,
+      Exchange exchange,
+      Consumer<Summary> ownDecisionReceiver) {
+    this.rewrites = rewrites;
+    this.withheldDecisions = withheldDecisions;
+    this.exchange = exchange;
+    this.ownDecisionReceiver = ownDecisionReceiver;
+    confidences = new SpillableLongList(rewrites.getPool(), rewrites.getCount());
+    sharedIds = new SpillableLongList(rewrites.getPool());
+    sharedCells = new SpillableLongList(rewrites.getPool());
   }
 
-  /** Sums each decision over the workers, in three or more rounds. Every worker calls it. */
-  public static PassDecisions combineDecisions(RepairResult result, Exchange exchange) {
-    int worker = exchange.getWorkerIndex();
-    int rewriteCount = result.rewritesByBatch().stream().mapToInt(List::size).sum();
-    var decisions = new PassDecisions(result, worker, Math.min(rewriteCount, DECISIONS_PER_RANGE));
-    for (int batch = 0; batch < result.rewritesByBatch().size(); batch++) {
-      int index = 0;
-      for (Rewrite rewrite : result.rewritesByBatch().get(batch)) {
-        decisions.addCell(
-            rewrite.decision().id(), batch, index++, DecisionTotals.ofRewrite(rewrite, worker));
-      }
-    }
-    int index = 0;
-    for (Decision withheld : result.withheldDecisions()) {
-      // Another id, so that it does not lower the confidence of the rewrites that were made.
-      decisions.addCell(
-          ~withheld.id(), WITHHELD, index++, DecisionTotals.ofWithheldCell(withheld, worker));
-    }
-    long[] localRangeCount = {Math.ceilDiv(decisions.representatives.size(), DECISIONS_PER_RANGE)};
-    int rangeCount = (int) exchange.reduceLongs(localRangeCount, Math::max)[0];
-    for (int range = 0; range < rangeCount; range++) {
-      decisions.exchangeTotals(exchange, range, rangeCount);
-    }
+  /**
+   * Sums each decision over the workers, usually in two rounds. Every worker calls it.
+   *
+   * @param withheldDecisions one element per cell
+   * @param ownDecisionReceiver receives the decisions that this worker stores, in no particular
+   *     order
+   */
+  public static PassDecisions combineDecisions(
+      PatchRewrites rewrites,
+      List<Decision> withheldDecisions,
+      Exchange exchange,
+      Consumer<Summary> ownDecisionReceiver) {
+    var decisions = new PassDecisions(rewrites, withheldDecisions, exchange, ownDecisionReceiver);
+    decisions.addCells();
+    decisions.combineSharedDecisions();
     return decisions;
   }
 
-  /** Returns the confidence of the whole decision that one of this worker's rewrites carries. */
-  public float getConfidence(Decision decision) {
-    return table.totals().get(table.indexesById().get(decision.id())).getConfidence();
+  /**
+   * Returns the rewrites of one batch as a patch stores them: each decision has only its id, and
+   * the confidence of the whole decision.
+   */
+  public List<Rewrite> listPatchRewrites(int batch) {
+    return rewrites.listRewrites(
+        batch,
+        index ->
+            Decision.fromId(
+                rewrites.getDecision(index).id(),
+                Float.intBitsToFloat((int) confidences.get(index))));
   }
 
-  /** Returns the decisions that this worker stores, in no particular order. */
-  public Stream<Summary> streamOwnDecisions() {
-    return IntStream.range(0, representatives.size())
-        .filter(index -> table.totals().get(index).representative().worker() == worker)
-        .mapToObj(index ->
-            new Summary(
-                table.ids().getLong(index),
-                getDecision(representatives.getLong(index)),
-                table.totals().get(index)));
-  }
-
-  private Decision getDecision(long position) {
-    int batch = (int) (position >> Integer.SIZE);
-    return batch == WITHHELD
-        ? result.withheldDecisions().get((int) position)
-        : result.rewritesByBatch().get(batch).get((int) position).decision();
-  }
-
-  private void addCell(long id, int batch, int indexInBatch, DecisionTotals cell) {
-    long position = ((long) batch << Integer.SIZE) | indexInBatch;
-    int index = table.addPart(id, cell);
-    if (index == representatives.size()) {
-      representatives.add(position);
-    } else if (table.totals().get(index).representative().equals(cell.representative())) {
-      representatives.set(index, position);
+  private void addCells() {
+    List<@Nullable EncodedDecision> rowDecisions = new ArrayList<>();
+    for (int start = 0; start < rewrites.getCount(); start += rowDecisions.size()) {
+      rowDecisions.clear();
+      int row = rewrites.getRow(start);
+      for (int index = start;
+          index < rewrites.getCount() && rewrites.getRow(index) == row;
+          index++) {
+        rowDecisions.add(rewrites.getDecision(index));
+      }
+      for (int i = 0; i < rowDecisions.size(); i++) {
+        EncodedDecision decision = rowDecisions.get(i);
+        if (decision != null && decision.isSingleRow()) {
+          combineRowDecision(decision, start, rowDecisions);
+        } else if (decision != null) {
+          addSharedCell(decision.id(), start + i);
+        }
+      }
+    }
+    for (int index = 0; index < withheldDecisions.size(); index++) {
+      // Another id, so that it does not lower the confidence of the rewrites that were made.
+      addSharedCell(~withheldDecisions.get(index).id(), ~index);
     }
   }
 
-  /** The owner of an id replies in the order of the requests, and only with totals that differ. */
-  private void exchangeTotals(Exchange exchange, int range, int rangeCount) {
-    int[] indexes =
-        IntStream.range(0, table.ids().size())
-            .filter(index -> Math.floorMod(table.ids().getLong(index), rangeCount) == range)
-            .toArray();
-    int[] owners =
-        Arrays.stream(indexes)
-            .map(index -> exchange.getOwner(Hashes.mixBits(table.ids().getLong(index))))
-            .toArray();
-    var outbox = new Outbox(exchange);
-    for (int i = 0; i < owners.length; i++) {
-      MessageWriter request = outbox.getWriter(owners[i]);
-      request.writeFixedLong(table.ids().getLong(indexes[i]));
-      table.totals().get(indexes[i]).writeTo(request);
+  /**
+   * Sums the parts with the id of {@code decision} among {@code rowDecisions}, which are those of
+   * the rewrites from {@code start} on, and replaces them with null.
+   */
+  private void combineRowDecision(
+      EncodedDecision decision, int start, List<@Nullable EncodedDecision> rowDecisions) {
+    EncodedDecision representative = decision;
+    DecisionTotals totals = null;
+    for (int i = 0; i < rowDecisions.size(); i++) {
+      EncodedDecision part = rowDecisions.get(i);
+      if (part != null && part.id() == decision.id()) {
+        DecisionTotals cell = getTotals(start + i, part);
+        totals = totals == null ? cell : totals.addTotals(cell);
+        if (totals.representative().equals(cell.representative())) {
+          representative = part;
+        }
+      }
     }
-    answerRequests(outbox, owners.length);
-    MessageReader[] replies = outbox.exchangeMessages();
-    for (int i = 0; i < owners.length; i++) {
-      if (replies[owners[i]].readBoolean()) {
-        table.totals().set(indexes[i], DecisionTotals.readFrom(replies[owners[i]]));
+    Objects.requireNonNull(totals);
+    for (int i = 0; i < rowDecisions.size(); i++) {
+      EncodedDecision part = rowDecisions.get(i);
+      if (part != null && part.id() == decision.id()) {
+        setConfidence(start + i, totals);
+        rowDecisions.set(i, null);
+      }
+    }
+    ownDecisionReceiver.accept(new Summary(decision.id(), representative, totals));
+  }
+
+  private void addSharedCell(long id, int cell) {
+    if (sharedIds.getSize() == 0 || sharedIds.get(sharedIds.getSize() - 1) != id) {
+      sharedRunCount++;
+    }
+    sharedIds.add(id);
+    sharedCells.add(cell);
+  }
+
+  /**
+   * Tries a single range first. A worker that needs more sends their number instead of its parts.
+   */
+  private void combineSharedDecisions() {
+    long maxRangeSize =
+        Math.clamp(
+            rewrites.getPool().getBudgetBytes() / BYTES_PER_DECISION,
+            MIN_DECISIONS_PER_RANGE,
+            MAX_DECISIONS_PER_RANGE);
+    int localRangeCount = (int) Math.ceilDiv(sharedRunCount, maxRangeSize);
+    try (MemoryAccount memory = exchange.getMemory().openChild()) {
+      memory.reserveBytes(BYTES_PER_DECISION * Math.min(sharedRunCount, maxRangeSize));
+      int rangeCount = localRangeCount > 1 ? requestRanges(localRangeCount) : combineRange(0, 1);
+      for (int range = 0; rangeCount > 1 && range < rangeCount; range++) {
+        var _ = combineRange(range, rangeCount);
       }
     }
   }
 
-  private static void answerRequests(Outbox outbox, int expectedCount) {
+  /** Returns the greatest number of ranges that any worker requests. */
+  private int requestRanges(int rangeCount) {
+    var outbox = new Outbox(exchange);
+    for (int worker = 0; worker < exchange.getWorkerCount(); worker++) {
+      outbox.getWriter(worker).writeVarint(rangeCount);
+    }
+    return readRangeCount(outbox.exchangeMessages());
+  }
+
+  /** A message is empty, or starts with the number of ranges that its sender requests. */
+  private static int readRangeCount(MessageReader[] requests) {
+    int rangeCount = 1;
+    for (MessageReader request : requests) {
+      rangeCount = Math.max(rangeCount, request.hasRemaining() ? request.readInt() : 1);
+    }
+    return rangeCount;
+  }
+
+  /**
+   * Sums the decisions of one range of ids and returns 1, unless a worker requests more ranges. The
+   * owner of an id replies in the order of the requests, and only with totals that differ.
+   */
+  private int combineRange(int range, int rangeCount) {
+    var table = new TotalsTable();
+    IntList representativeCells = sumLocalParts(table, range, rangeCount);
+    var outbox = new Outbox(exchange);
+    int[] owners = new int[table.ids().size()];
+    for (int index = 0; index < owners.length; index++) {
+      long id = table.ids().getLong(index);
+      owners[index] = exchange.getOwner(Hashes.mixBits(id));
+      MessageWriter request = outbox.getWriter(owners[index]);
+      if (request.getSize() == 0) {
+        request.writeVarint(1);
+      }
+      request.writeFixedLong(id);
+      table.totals().get(index).writeTo(request);
+    }
+    MessageReader[] requests = outbox.exchangeMessages();
+    int requestedRangeCount = readRangeCount(requests);
+    if (requestedRangeCount > 1) {
+      return requestedRangeCount;
+    }
+    answerRequests(requests, outbox);
+    MessageReader[] replies = outbox.exchangeMessages();
+    for (int index = 0; index < owners.length; index++) {
+      if (replies[owners[index]].readBoolean()) {
+        table.totals().set(index, DecisionTotals.readFrom(replies[owners[index]]));
+      }
+      DecisionTotals totals = table.totals().get(index);
+      if (totals.representative().worker() == exchange.getWorkerIndex()) {
+        EncodedDecision representative = getDecision(representativeCells.getInt(index));
+        ownDecisionReceiver.accept(new Summary(table.ids().getLong(index), representative, totals));
+      }
+    }
+    for (int part = 0; part < sharedIds.getSize(); part++) {
+      long id = sharedIds.get(part);
+      if (Math.floorMod(id, rangeCount) == range && sharedCells.get(part) >= 0) {
+        setConfidence((int) sharedCells.get(part), table.totals().get(table.indexesById().get(id)));
+      }
+    }
+    return 1;
+  }
+
+  /** Fills {@code table}, and returns the cell of the representative at each of its indexes. */
+  private IntList sumLocalParts(TotalsTable table, int range, int rangeCount) {
+    var representativeCells = new IntArrayList();
+    for (int part = 0; part < sharedIds.getSize(); part++) {
+      long id = sharedIds.get(part);
+      if (Math.floorMod(id, rangeCount) == range) {
+        int cell = (int) sharedCells.get(part);
+        DecisionTotals totals = getTotals(cell, getDecision(cell));
+        int index = table.addPart(id, totals);
+        if (index == representativeCells.size()) {
+          representativeCells.add(cell);
+        } else if (table.totals().get(index).representative().equals(totals.representative())) {
+          representativeCells.set(index, cell);
+        }
+      }
+    }
+    return representativeCells;
+  }
+
+  private static void answerRequests(MessageReader[] messages, Outbox outbox) {
     record Request(int sender, int index, DecisionTotals part) {}
-    var owned = new TotalsTable(expectedCount);
-    List<Request> requests = new ArrayList<>(expectedCount);
-    outbox.exchangeRecords((reader, sender) -> {
-      long id = reader.readFixedLong();
-      DecisionTotals part = DecisionTotals.readFrom(reader);
-      requests.add(new Request(sender, owned.addPart(id, part), part));
-    });
+    var owned = new TotalsTable();
+    List<Request> requests = new ArrayList<>();
+    for (int sender = 0; sender < messages.length; sender++) {
+      while (messages[sender].hasRemaining()) {
+        long id = messages[sender].readFixedLong();
+        DecisionTotals part = DecisionTotals.readFrom(messages[sender]);
+        requests.add(new Request(sender, owned.addPart(id, part), part));
+      }
+    }
     for (Request request : requests) {
       DecisionTotals totals = owned.totals().get(request.index());
       boolean hasOtherParts = !totals.equals(request.part());
@@ -171,5 +303,21 @@ public final class PassDecisions {
         totals.writeTo(outbox.getWriter(request.sender()));
       }
     }
+  }
+
+  private EncodedDecision getDecision(int cell) {
+    return cell >= 0
+        ? rewrites.getDecision(cell)
+        : EncodedDecision.encodeDecision(withheldDecisions.get(~cell));
+  }
+
+  private DecisionTotals getTotals(int cell, EncodedDecision decision) {
+    return cell >= 0
+        ? DecisionTotals.ofRewrite(rewrites.getHeader(cell), decision, exchange.getWorkerIndex())
+        : DecisionTotals.ofWithheldCell(decision, exchange.getWorkerIndex());
+  }
+
+  private void setConfidence(int rewriteIndex, DecisionTotals totals) {
+    confidences.set(rewriteIndex, Float.floatToIntBits(totals.getConfidence()));
   }
 }

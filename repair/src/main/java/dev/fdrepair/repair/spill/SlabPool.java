@@ -18,8 +18,12 @@ public final class SlabPool {
   /** A smaller array is not worth a scratch file. */
   static final int MIN_SPILLED_BYTES = 1 << 16;
 
-  /** With its array header, such a slab fills whole heap regions. */
-  private static final int MAX_SLAB_BYTES = (8 << 20) - 64;
+  /**
+   * A large array occupies whole heap regions, so its length is this much less than a power of two.
+   */
+  static final int ARRAY_HEADER_BYTES = 64;
+
+  private static final int MAX_SLAB_BYTES = 8 << 20;
 
   private static final int MIN_SLABS_PER_BUDGET = 64;
 
@@ -46,12 +50,19 @@ public final class SlabPool {
     this.scratchSpace = scratchSpace;
     memory = jobMemory.openChild();
     fullSlabBytes =
-        Math.clamp(budgetBytes / MIN_SLABS_PER_BUDGET, MIN_SPILLED_BYTES, MAX_SLAB_BYTES);
+        Integer.highestOneBit(
+                Math.clamp(
+                    budgetBytes / MIN_SLABS_PER_BUDGET, 2 * MIN_SPILLED_BYTES, MAX_SLAB_BYTES))
+            - ARRAY_HEADER_BYTES;
   }
 
   /** Returns a pool for temporary arrays, within what is left of this one's budget. */
   public SlabPool openChild() {
     return new SlabPool(Math.max(0, budgetBytes - memory.getReservedBytes()), memory, scratchSpace);
+  }
+
+  public long getBudgetBytes() {
+    return budgetBytes;
   }
 
   /** Ends all reservations. */

@@ -2,18 +2,25 @@ package dev.fdrepair.repair.spill;
 
 import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.nio.LongBuffer;
+import java.util.Arrays;
 
 /** A growing array of longs. Any thread may read it while none changes it. */
 public final class SpillableLongList {
   private static final int MIN_CAPACITY = 16;
-  private static final LongBuffer NOT_SPILLED = LongBuffer.allocate(0);
+  private static final int HEADER_ELEMENT_COUNT = SlabPool.ARRAY_HEADER_BYTES / Long.BYTES;
+  private static final LongBuffer NO_ELEMENTS = LongBuffer.allocate(0);
 
   private final SlabPool pool;
 
-  /** Empty while the elements are in {@link #spilledElements}. */
+  /** The first elements. Empty if the list has spilled. */
   private long[] elements = LongArrays.EMPTY_ARRAY;
 
-  private LongBuffer spilledElements = NOT_SPILLED;
+  /**
+   * All elements of a list that has spilled. Otherwise the last few of a large list, with which its
+   * array would occupy one more heap region.
+   */
+  private LongBuffer laterElements = NO_ELEMENTS;
+
   private int capacity;
   private int size;
 
@@ -33,15 +40,21 @@ public final class SpillableLongList {
   }
 
   public long get(int index) {
-    return index < elements.length ? elements[index] : spilledElements.get(index);
+    return index < elements.length ? elements[index] : laterElements.get(index - elements.length);
   }
 
   public void set(int index, long value) {
     if (index < elements.length) {
       elements[index] = value;
     } else {
-      spilledElements.put(index, value);
+      laterElements.put(index - elements.length, value);
     }
+  }
+
+  public void swap(int left, int right) {
+    long leftValue = get(left);
+    set(left, get(right));
+    set(right, leftValue);
   }
 
   public void add(long value) {
@@ -58,21 +71,25 @@ public final class SpillableLongList {
 
   /** Ends the reservation of a list that is about to become unreachable. */
   public void releaseMemory() {
-    pool.releaseBytes((long) Long.BYTES * elements.length);
+    pool.releaseBytes(elements.length == 0 ? 0 : (long) Long.BYTES * capacity);
   }
 
   private void growTo(int newCapacity) {
-    LongBuffer oldElements = elements.length > 0 ? LongBuffer.wrap(elements) : spilledElements;
+    long[] oldElements = elements;
+    LongBuffer oldLaterElements = laterElements;
+    int oldCount = Math.min(size, oldElements.length);
+    long byteCount = (long) Long.BYTES * newCapacity;
     releaseMemory();
-    if (pool.tryPlaceOnHeap((long) Long.BYTES * newCapacity)) {
-      elements = new long[newCapacity];
-      spilledElements = NOT_SPILLED;
-      oldElements.get(0, elements, 0, size);
+    if (pool.tryPlaceOnHeap(byteCount)) {
+      boolean isLarge = byteCount >= SlabPool.MIN_SPILLED_BYTES;
+      elements = Arrays.copyOf(oldElements, newCapacity - (isLarge ? HEADER_ELEMENT_COUNT : 0));
+      laterElements = isLarge ? LongBuffer.allocate(HEADER_ELEMENT_COUNT) : NO_ELEMENTS;
+      oldLaterElements.get(0, elements, oldCount, size - oldCount);
     } else {
       elements = LongArrays.EMPTY_ARRAY;
-      spilledElements =
-          pool.allocateScratch(Math.multiplyExact(Long.BYTES, newCapacity)).asLongBuffer();
-      spilledElements.put(0, oldElements, 0, size);
+      laterElements = pool.allocateScratch(Math.toIntExact(byteCount)).asLongBuffer();
+      laterElements.put(0, oldElements, 0, oldCount);
+      laterElements.put(oldCount, oldLaterElements, 0, size - oldCount);
     }
     capacity = newCapacity;
   }

@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
 /** An append-only list of byte strings. Any thread may read it while none changes it. */
 public final class SpillableStringList {
   private static final int MIN_CHUNK_BYTES = 256;
-  private static final int MAX_CHUNK_BYTES = (2 << 20) - 64;
+  private static final int MAX_CHUNK_BYTES = 2 << 20;
 
   private final SlabPool pool;
   private final List<Chunk> chunks = new ArrayList<>();
@@ -84,8 +84,12 @@ public final class SpillableStringList {
 
   private void addChunk(int minBytes) {
     long previousLength = chunks.isEmpty() ? 0 : chunks.getLast().bytes.capacity();
-    int length =
-        Math.max(minBytes, Math.clamp(2 * previousLength, MIN_CHUNK_BYTES, MAX_CHUNK_BYTES));
+    int arrayBytes =
+        Math.clamp(
+            Long.highestOneBit(2 * (previousLength + SlabPool.ARRAY_HEADER_BYTES)),
+            MIN_CHUNK_BYTES,
+            MAX_CHUNK_BYTES);
+    int length = Math.max(minBytes, arrayBytes - SlabPool.ARRAY_HEADER_BYTES);
     byte[] array = pool.tryPlaceOnHeap(length) ? new byte[length] : null;
     chunks.add(
         new Chunk(array == null ? pool.allocateScratch(length) : ByteBuffer.wrap(array), array));

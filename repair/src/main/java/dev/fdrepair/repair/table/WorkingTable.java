@@ -4,7 +4,6 @@ import dev.fdrepair.core.Hashes;
 import dev.fdrepair.core.Schema;
 import dev.fdrepair.core.SequenceValue;
 import dev.fdrepair.core.Value;
-import dev.fdrepair.core.env.Scheduler;
 import dev.fdrepair.core.env.ScratchSpace;
 import dev.fdrepair.core.memory.MemoryAccount;
 import dev.fdrepair.core.rules.ColumnPredicate;
@@ -17,13 +16,15 @@ import dev.fdrepair.core.rules.RuleSet.Preference;
 import dev.fdrepair.core.rules.RuleSet.Trust;
 import dev.fdrepair.core.table.Rewrite;
 import dev.fdrepair.core.table.RowBatch;
+import dev.fdrepair.repair.wire.ByteSlice;
+import dev.fdrepair.repair.wire.MessageReader;
+import dev.fdrepair.repair.wire.MessageWriter;
 import java.math.BigDecimal;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.ToLongFunction;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -32,12 +33,19 @@ import org.jspecify.annotations.Nullable;
  * <p>The pass task owns it. Other threads may read it while that task makes no change.
  */
 public final class WorkingTable {
+  /** A new value for a cell that holds {@code currentValue}. */
+  public record CellRewrite(
+      int column, @Nullable Value currentValue, @Nullable Value newValue, RewriteCause cause) {}
+
+  private static final int TYPICAL_ROW_BYTES = 192;
+
   private final Schema schema;
   private final RuleSet ruleSet;
   private final Snapshot snapshot;
   private final @Nullable TouchedCells touchedCells;
   private final Set<Condition> ignoredValues;
   private final ChangeLog changeLog;
+  private final MessageWriter valueWriter = new MessageWriter();
 
   /** A job that decides nothing needs no exact order, and keeps this one. */
   private ToLongFunction<BigDecimal> latestOrder =
@@ -129,7 +137,12 @@ public final class WorkingTable {
   /** Returns why the cell differs from its snapshot value, or null if it does not. */
   public @Nullable RewriteCause getCause(int row, int column) {
     int change = findChange(row, column);
-    return change == ChangeLog.NO_CHANGE ? null : changeLog.getCause(change);
+    if (!changeLog.isRewrite(change)) {
+      return null;
+    }
+    CauseStore causes = changeLog.getCauses();
+    int causeIndex = changeLog.getCauseIndex(change);
+    return causes.decodeCause(causeIndex, causes.getDecision(causeIndex).decodeDecision());
   }
 
   /**
@@ -147,30 +160,65 @@ public final class WorkingTable {
       @Nullable Value currentValue,
       @Nullable Value newValue,
       RewriteCause cause) {
-    if (Objects.equals(newValue, currentValue)) {
-      return;
+    if (!Objects.equals(newValue, currentValue)) {
+      valueWriter.clear();
+      valueWriter.writeValue(newValue);
+      int causeIndex = changeLog.getCauses().addCause(cause);
+      addChange(row, column, currentValue == null, valueWriter.asSlice(), causeIndex);
     }
-    boolean wasRewritten = changeLog.isRewrite(findChange(row, column));
-    boolean isRestored = wasRewritten && Objects.equals(newValue, snapshot.getValue(row, column));
-    changeLog.addChange(row, column, newValue, isRestored ? null : cause);
+  }
+
+  /**
+   * Encodes the rewrites of {@code row} for {@link #applyRewrites}. Any thread may call this at any
+   * time.
+   *
+   * @param cells the causes of all have the same decision
+   * @param isSingleRow see {@link EncodedDecision#isSingleRow}
+   */
+  public byte[] encodeRewrites(int row, List<CellRewrite> cells, boolean isSingleRow) {
+    var writer = new MessageWriter(TYPICAL_ROW_BYTES);
+    var field = new MessageWriter(TYPICAL_ROW_BYTES / 2);
+    writer.writeVarint(row);
+    EncodedDecision.writeDecision(cells.getFirst().cause().decision(), isSingleRow, field);
+    writer.writeByteString(field);
+    for (int i = 0; i < cells.size(); i++) {
+      CellRewrite cell = cells.get(i);
+      if (!Objects.equals(cell.newValue(), cell.currentValue())) {
+        writer.writeVarint(cell.column());
+        writer.writeBoolean(cell.currentValue() == null);
+        writer.writeValue(cell.newValue());
+        field.clear();
+        changeLog.getCauses().getCodec().writeCause(cell.cause(), field);
+        writer.writeByteString(field);
+      }
+    }
+    return writer.toByteArray();
+  }
+
+  /** Like {@link #replaceValue} for each cell of a result of {@link #encodeRewrites}. */
+  public void applyRewrites(ByteSlice rewrites) {
+    CauseStore causes = changeLog.getCauses();
+    MessageReader reader = rewrites.openReader();
+    int row = reader.readInt();
+    int decisionIndex = causes.addDecision(reader.readSlice());
+    while (reader.hasRemaining()) {
+      addChange(
+          row,
+          reader.readInt(),
+          reader.readBoolean(),
+          reader.readEncodedValue(),
+          causes.addCause(reader.readSlice(), decisionIndex));
+    }
+  }
+
+  /** Returns the cells that now differ from the snapshot. */
+  public PatchRewrites collectRewrites() {
+    return PatchRewrites.collectRewrites(snapshot, changeLog);
   }
 
   /** Returns the patch as one list per batch, each ordered by row and column. */
   public List<List<Rewrite>> getRewrites() {
-    return IntStream.range(0, snapshot.getBatchCount())
-        .mapToObj(
-            index -> changeLog.listRewrites(snapshot.getBatch(index), snapshot.getFirstRow(index)))
-        .toList();
-  }
-
-  /**
-   * Like {@link #getRewrites}, for the end of a pass. It reserves the memory to stage the patch,
-   * and creates all rewrites once if they fit.
-   */
-  public List<List<Rewrite>> finishPatch(Scheduler scheduler) {
-    return changeLog.reserveStaging()
-        ? scheduler.mapInParallel(getRewrites(), List::copyOf)
-        : getRewrites();
+    return collectRewrites().listByBatch();
   }
 
   /** Whether {@code column} is neither protected nor part of the primary key. */
@@ -282,6 +330,20 @@ public final class WorkingTable {
       hash = Hashes.combineHashes(hash, Hashes.hashStable(bytes, 0, bytes.length));
     }
     return hash;
+  }
+
+  private void addChange(
+      int row, int column, boolean isCurrentNull, ByteSlice newValue, int causeIndex) {
+    int change = findChange(row, column);
+    boolean isRestored =
+        changeLog.isRewrite(change)
+            && Objects.equals(newValue.openReader().readValue(), snapshot.getValue(row, column));
+    changeLog.addChange(
+        row,
+        column,
+        newValue,
+        change == ChangeLog.NO_CHANGE ? isCurrentNull : changeLog.isSnapshotNull(change),
+        isRestored ? ChangeLog.NO_CAUSE : causeIndex);
   }
 
   private int findChange(int row, int column) {

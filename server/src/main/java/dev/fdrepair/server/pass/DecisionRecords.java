@@ -1,74 +1,73 @@
 package dev.fdrepair.server.pass;
 
-import com.google.common.collect.Lists;
-import com.google.common.primitives.Bytes;
-import com.google.common.primitives.Ints;
-import dev.fdrepair.client.table.proto.DecisionPage;
-import dev.fdrepair.client.table.proto.DecisionRecord;
 import dev.fdrepair.client.table.wire.ReviewMessages;
-import dev.fdrepair.core.table.Decision;
-import dev.fdrepair.repair.review.DecisionTotals;
 import dev.fdrepair.repair.review.PassDecisions;
+import dev.fdrepair.repair.spill.SlabPool;
+import dev.fdrepair.repair.spill.SpillableLongList;
+import dev.fdrepair.repair.spill.SpillableStringList;
+import dev.fdrepair.repair.wire.MessageWriter;
+import dev.fdrepair.server.shard.DecisionBlockFormat;
 import dev.fdrepair.storage.PatchWriter;
-import it.unimi.dsi.fastutil.longs.LongArrayList;
-import it.unimi.dsi.fastutil.longs.LongArrays;
-import java.util.ArrayList;
-import java.util.List;
-import java.util.stream.IntStream;
+import it.unimi.dsi.fastutil.Arrays;
 
 /**
- * The serialized decisions that one worker's patch stores. One task adds them all, and then any
- * thread may write them.
+ * The encoded decisions that one worker's patch stores. They can spill. One task adds and sorts
+ * them, and then any thread may write them.
  */
-final class DecisionRecords {
+public final class DecisionRecords {
   /** A reader holds up to two blocks of every shard. */
   private static final int DECISIONS_PER_BLOCK = 32;
 
-  /** Pages of one decision each. The concatenation of serialized pages is their merged page. */
-  private final List<byte[]> pages = new ArrayList<>();
+  private final SpillableStringList records;
 
-  /** The two sort keys of {@link ReviewMessages#DECISION_ORDER}. */
-  private final LongArrayList negatedDamageBits = new LongArrayList();
+  /** For each record, its negated expected damage above its index. */
+  private final SpillableLongList damagesAndIndexes;
 
-  private final LongArrayList ids = new LongArrayList();
+  private final SpillableLongList ids;
+  private final MessageWriter record = new MessageWriter();
 
-  void addDecision(DecisionRecord decision) {
-    pages.add(DecisionPage.newBuilder().addDecisions(decision).build().toByteArray());
-    negatedDamageBits.add(-Float.floatToIntBits(decision.getExpectedDamage()));
-    ids.add(decision.getId());
+  public DecisionRecords(SlabPool pool) {
+    records = new SpillableStringList(pool);
+    damagesAndIndexes = new SpillableLongList(pool);
+    ids = new SpillableLongList(pool);
+  }
+
+  public void addDecision(PassDecisions.Summary decision) {
+    long negatedDamageBits = -Float.floatToIntBits(decision.totals().getExpectedDamage());
+    damagesAndIndexes.add((negatedDamageBits << Integer.SIZE) | records.getSize());
+    ids.add(decision.id());
+    record.clear();
+    DecisionBlockFormat.writeRecord(decision, record);
+    records.addString(record.asSlice());
+  }
+
+  /** Puts the decisions in {@link ReviewMessages#DECISION_ORDER}. */
+  public void sortDecisions() {
+    Arrays.quickSort(
+        0,
+        ids.getSize(),
+        (left, right) -> {
+          int order = Long.compare(getNegatedDamageBits(left), getNegatedDamageBits(right));
+          return order != 0 ? order : Long.compare(ids.get(left), ids.get(right));
+        },
+        (left, right) -> {
+          damagesAndIndexes.swap(left, right);
+          ids.swap(left, right);
+        });
   }
 
   void writeBlocks(PatchWriter writer) {
-    int[] order = IntStream.range(0, pages.size()).toArray();
-    LongArrays.radixSortIndirect(order, negatedDamageBits.toLongArray(), ids.toLongArray(), false);
-    for (List<Integer> block : Lists.partition(Ints.asList(order), DECISIONS_PER_BLOCK)) {
-      writer.addDecisionBlock(
-          Bytes.concat(Lists.transform(block, pages::get).toArray(byte[][]::new)));
+    var block = new MessageWriter();
+    for (int start = 0; start < ids.getSize(); start += DECISIONS_PER_BLOCK) {
+      DecisionBlockFormat.startBlock(block);
+      for (int i = start; i < Math.min(ids.getSize(), start + DECISIONS_PER_BLOCK); i++) {
+        block.writeRawBytes(records.getString((int) damagesAndIndexes.get(i)));
+      }
+      writer.addDecisionBlock(block.toByteArray());
     }
   }
 
-  static DecisionRecord encodeDecision(PassDecisions.Summary summary) {
-    Decision decision = summary.representative();
-    DecisionTotals totals = summary.totals();
-    DecisionRecord.Builder message =
-        DecisionRecord.newBuilder()
-            .setId(summary.id())
-            .setRuleIndex(decision.ruleIndex())
-            .addAllKey(ReviewMessages.encodeKey(decision.key()))
-            .setConfidence(totals.getConfidence())
-            .setExpectedDamage(totals.getExpectedDamage())
-            .setRewrites(totals.rewriteCount())
-            .setCellsNulled(totals.nulledCount())
-            .setEditsOverruled(totals.overruledCount())
-            .setEditsSpread(totals.spreadCount())
-            .setTie(totals.isTie());
-    decision
-        .chosen()
-        .forEach(cell -> message.addChosen(ReviewMessages.encodeCell(cell.column(), cell.value())));
-    decision
-        .secondBest()
-        .forEach(
-            cell -> message.addSecondBest(ReviewMessages.encodeCell(cell.column(), cell.value())));
-    return message.build();
+  private long getNegatedDamageBits(int position) {
+    return damagesAndIndexes.get(position) >> Integer.SIZE;
   }
 }

@@ -1,38 +1,40 @@
 package dev.fdrepair.server.pass;
 
-import com.google.common.collect.ArrayListMultimap;
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.collect.Iterables;
-import com.google.common.collect.ListMultimap;
-import com.google.common.collect.Lists;
 import com.google.protobuf.Empty;
-import com.google.protobuf.UnsafeByteOperations;
+import dev.fdrepair.client.admin.proto.PassStatistics;
 import dev.fdrepair.client.routing.LeaderRouter;
 import dev.fdrepair.core.ErrorCode;
 import dev.fdrepair.core.FdRepairException;
+import dev.fdrepair.core.Progress.Phase;
 import dev.fdrepair.core.env.Environment;
-import dev.fdrepair.core.table.Rewrite;
 import dev.fdrepair.core.table.RowBatch;
 import dev.fdrepair.repair.RepairResult;
+import dev.fdrepair.repair.WorkerContext;
 import dev.fdrepair.repair.review.PassDecisions;
+import dev.fdrepair.repair.spill.SlabPool;
+import dev.fdrepair.repair.wire.MessageReader;
 import dev.fdrepair.repair.wire.Outbox;
 import dev.fdrepair.rpc.Dispatcher;
-import dev.fdrepair.rpc.Messages;
 import dev.fdrepair.rpc.Method;
 import dev.fdrepair.rpc.Role;
 import dev.fdrepair.server.balance.WorkerShare;
 import dev.fdrepair.server.balance.WorkerShare.Part;
 import dev.fdrepair.server.controller.Cancellation;
 import dev.fdrepair.server.pass.proto.ForwardedPatch;
+import dev.fdrepair.server.pass.proto.RepairParameters;
 import dev.fdrepair.server.shard.LocalShard;
 import dev.fdrepair.server.shard.ShardHost;
 import dev.fdrepair.server.shard.proto.OperationAttempt;
-import dev.fdrepair.storage.PatchEncoder;
 import dev.fdrepair.storage.PatchWriter;
 import dev.fdrepair.storage.TableFiles;
-import dev.fdrepair.storage.proto.EncodedSegment;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executors;
 import java.util.function.Supplier;
@@ -46,8 +48,8 @@ public final class PatchStager {
   private static final Method<ForwardedPatch, Empty> FORWARD_PATCH =
       Method.of("pass.forwardPatch", Role.NODE, ForwardedPatch.parser(), Empty.parser());
 
-  /** The encoder holds so many rewrites as objects at a time. */
-  private static final int REWRITES_PER_CHUNK = 8192;
+  /** Takes the place of a shard number in a message to a primary. */
+  private static final int MORE_SEGMENTS = -1;
 
   private static final int MAX_TRY_COUNT = 5;
   private static final Duration RETRY_DELAY = Duration.ofMillis(200);
@@ -70,27 +72,70 @@ public final class PatchStager {
   }
 
   /**
-   * Stages, concurrently, one patch for each shard of which the worker is the primary. The first
-   * has the worker's decision {@code records}. Every worker calls it.
+   * Sums the decisions of {@code result}, stages its patches unless the pass will abort, and
+   * returns its counts. Every worker calls it.
    */
-  CompletableFuture<?> stagePatches(
+  PassStatistics.Builder stageResult(
+      RepairParameters parameters, LocalSnapshots.WorkerInput input, RepairResult result) {
+    WorkerContext context = input.context();
+    context.phaseListener().accept(Phase.STAGE);
+    var counts = new RewriteStatistics(context.schema(), context.rules().rules());
+    var records = new DecisionRecords(result.rewrites().getPool());
+    PassDecisions decisions =
+        PassDecisions.combineDecisions(
+            result.rewrites(),
+            result.withheldDecisions(),
+            context.exchange(),
+            decision -> {
+              counts.countDecision(decision.totals());
+              if (decision.totals().rewriteCount() > 0 || !parameters.getOmitsWithheldDecisions()) {
+                records.addDecision(decision);
+              }
+            });
+    boolean passesGuards = result.suspectedRules().isEmpty() && result.limitBreaches().isEmpty();
+    CompletableFuture<?> staging =
+        passesGuards || parameters.getOptions().getDryRun()
+            ? stagePatches(input, parameters.getOperation(), result, decisions, records)
+            : CompletableFuture.allOf();
+    PassStatistics.Builder statistics = counts.describeResult(context, result);
+    input.cancellation().await(staging);
+    return statistics;
+  }
+
+  /**
+   * Stages, concurrently, one patch for each shard of which the worker is the primary. The first
+   * has the worker's decision {@code records}.
+   */
+  private CompletableFuture<?> stagePatches(
       LocalSnapshots.WorkerInput input,
       OperationAttempt operation,
       RepairResult result,
       PassDecisions decisions,
       DecisionRecords records) {
-    ListMultimap<Integer, EncodedSegment> segmentsByShard =
-        encodeRewrites(input, result, decisions);
+    SlabPool pool = result.rewrites().getPool();
+    Map<Integer, PatchContent> contentsByShard = new HashMap<>();
+    List<Runnable> tasks = new ArrayList<>();
+    int batchCount = 0;
+    for (Part part : input.parts()) {
+      var content = new PatchContent(openFiles(input, part), pool);
+      contentsByShard.put(part.shardNumber(), content);
+      List<RowBatch> batches = part.snapshot().getBatches();
+      int firstBatch = batchCount;
+      tasks.add(() ->
+          content.addRewrites(batches, index -> decisions.listPatchRewrites(firstBatch + index)));
+      batchCount += batches.size();
+    }
+    tasks.add(records::sortDecisions);
+    environment.scheduler().runInParallel(tasks.size(), index -> tasks.get(index).run());
     if (input.share().hasSecondaries()) {
-      sendToPrimaries(input.share(), segmentsByShard);
+      sendToPrimaries(input.share(), contentsByShard);
     }
     List<CompletableFuture<?>> stagings = new ArrayList<>();
     for (Part part : Iterables.filter(input.parts(), input.share()::isPrimary)) {
-      TableFiles files = openFiles(input, part);
-      List<EncodedSegment> segments = List.copyOf(segmentsByShard.get(part.shardNumber()));
-      DecisionRecords shardRecords = stagings.isEmpty() ? records : new DecisionRecords();
+      PatchContent content = requireNonNull(contentsByShard.get(part.shardNumber()));
+      DecisionRecords shardRecords = stagings.isEmpty() ? records : new DecisionRecords(pool);
       Supplier<CompletableFuture<?>> staging =
-          () -> stageFile(part, operation, writePatch(files, segments, shardRecords));
+          () -> stageFile(part, operation, content.writeFile(shardRecords));
       stagings.add(
           environment
               .scheduler()
@@ -101,52 +146,41 @@ public final class PatchStager {
     return CompletableFuture.allOf(stagings.toArray(CompletableFuture<?>[]::new));
   }
 
-  private ListMultimap<Integer, EncodedSegment> encodeRewrites(
-      LocalSnapshots.WorkerInput input, RepairResult result, PassDecisions decisions) {
-    List<Supplier<List<EncodedSegment>>> encodings = new ArrayList<>();
-    int firstBatch = 0;
-    for (Part part : input.parts()) {
-      List<RowBatch> batches = part.snapshot().getBatches();
-      List<List<Rewrite>> rewrites =
-          result.rewritesByBatch().subList(firstBatch, firstBatch + batches.size());
-      encodings.add(() -> {
-        List<EncodedSegment> segments = new ArrayList<>();
-        var encoder = new PatchEncoder(openFiles(input, part), segments::add);
-        for (int index = 0; index < batches.size(); index++) {
-          for (List<Rewrite> chunk : Lists.partition(rewrites.get(index), REWRITES_PER_CHUNK)) {
-            encoder.addRewrites(batches.get(index), chunk, decisions::getConfidence);
+  /**
+   * Moves the segments of each shard to its primary, one per shard and round. A worker that has
+   * further segments sends {@link #MORE_SEGMENTS} to all.
+   */
+  private static void sendToPrimaries(
+      WorkerShare share, Map<Integer, PatchContent> contentsByShard) {
+    var outbox = new Outbox(share.exchange());
+    boolean hasNextRound = true;
+    for (int index = 0; hasNextRound; index++) {
+      boolean hasMoreSegments = false;
+      for (Part part : Iterables.filter(share.parts(), part -> !share.isPrimary(part))) {
+        PatchContent content = requireNonNull(contentsByShard.get(part.shardNumber()));
+        if (index < content.getSegmentCount()) {
+          outbox.getWriter(part.primaryWorker()).writeSignedVarint(part.shardNumber());
+          outbox.getWriter(part.primaryWorker()).writeByteString(content.getSegment(index));
+        }
+        hasMoreSegments |= index + 1 < content.getSegmentCount();
+      }
+      for (int worker = 0;
+          hasMoreSegments && worker < share.exchange().getWorkerCount();
+          worker++) {
+        outbox.getWriter(worker).writeSignedVarint(MORE_SEGMENTS);
+      }
+      hasNextRound = false;
+      for (MessageReader message : outbox.exchangeMessages()) {
+        while (message.hasRemaining()) {
+          int shard = (int) message.readSignedVarint();
+          if (shard == MORE_SEGMENTS) {
+            hasNextRound = true;
+          } else {
+            requireNonNull(contentsByShard.get(shard)).addSegment(message.readSlice());
           }
         }
-        encoder.flush();
-        return segments;
-      });
-      firstBatch += batches.size();
-    }
-    List<List<EncodedSegment>> segmentsByPart =
-        environment.scheduler().mapInParallel(encodings, Supplier::get);
-    ListMultimap<Integer, EncodedSegment> segmentsByShard = ArrayListMultimap.create();
-    for (int index = 0; index < segmentsByPart.size(); index++) {
-      segmentsByShard.putAll(input.parts().get(index).shardNumber(), segmentsByPart.get(index));
-    }
-    return segmentsByShard;
-  }
-
-  /** Moves the segments of each shard to its primary, in one round. */
-  private static void sendToPrimaries(
-      WorkerShare share, ListMultimap<Integer, EncodedSegment> segmentsByShard) {
-    var outbox = new Outbox(share.exchange());
-    for (Part part : Iterables.filter(share.parts(), part -> !share.isPrimary(part))) {
-      for (EncodedSegment segment : segmentsByShard.removeAll(part.shardNumber())) {
-        outbox.getWriter(part.primaryWorker()).writeVarint(part.shardNumber());
-        outbox.getWriter(part.primaryWorker()).writeByteString(segment.toByteArray());
       }
     }
-    outbox.exchangeRecords((reader, _) ->
-        segmentsByShard.put(
-            reader.readInt(),
-            Messages.parseMessage(
-                EncodedSegment.parser(),
-                UnsafeByteOperations.unsafeWrap(reader.readByteString()))));
   }
 
   private TableFiles openFiles(LocalSnapshots.WorkerInput input, Part part) {
@@ -199,14 +233,5 @@ public final class PatchStager {
         .fetchFiles(PatchWriter.listFiles(patch.getFileName()), List.of(patch.getSourceNode()))
         .thenCompose(_ -> shard.stagePatch(patch.getOperation(), patch.getFileName()))
         .thenApply(_ -> Empty.getDefaultInstance());
-  }
-
-  private static String writePatch(
-      TableFiles files, List<EncodedSegment> segments, DecisionRecords records) {
-    try (var writer = new PatchWriter(files)) {
-      segments.forEach(writer::addSegment);
-      records.writeBlocks(writer);
-      return writer.finish();
-    }
   }
 }

@@ -5,14 +5,12 @@ import dev.fdrepair.client.admin.proto.PassOptions;
 import dev.fdrepair.client.admin.proto.PassStatistics;
 import dev.fdrepair.core.ErrorCode;
 import dev.fdrepair.core.FdRepairException;
-import dev.fdrepair.core.Progress.Phase;
 import dev.fdrepair.repair.RepairOptions;
 import dev.fdrepair.repair.RepairPass;
 import dev.fdrepair.repair.RepairResult;
 import dev.fdrepair.repair.WorkerContext;
 import dev.fdrepair.repair.count.CountPlan;
 import dev.fdrepair.repair.count.RecheckException;
-import dev.fdrepair.repair.review.PassDecisions;
 import dev.fdrepair.repair.table.TouchedCells;
 import dev.fdrepair.server.balance.ShareSelector;
 import dev.fdrepair.server.balance.WorkerShare;
@@ -22,7 +20,6 @@ import dev.fdrepair.server.job.WorkerService;
 import dev.fdrepair.server.pass.proto.RepairParameters;
 import java.util.List;
 import java.util.Optional;
-import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -114,18 +111,7 @@ public final class RepairWorker {
             .map(entry -> runIndexedPass(context, options, touchedCells, entry))
             .orElseGet(() -> RepairPass.runPass(context, options, touchedCells, null));
     input.meter().ifPresent(meter -> meter.recordSpeed(/* isPass= */ true));
-    context.phaseListener().accept(Phase.STAGE);
-    PassDecisions decisions = PassDecisions.combineDecisions(result, context.exchange());
-    var counts = new RewriteStatistics(context.schema(), context.rules().rules());
-    DecisionRecords records = collectDecisions(parameters, decisions, counts);
-    boolean passesGuards = result.suspectedRules().isEmpty() && result.limitBreaches().isEmpty();
-    boolean willAbort = !passesGuards && !parameters.getOptions().getDryRun();
-    CompletableFuture<?> staging =
-        willAbort
-            ? CompletableFuture.allOf()
-            : stager.stagePatches(input, parameters.getOperation(), result, decisions, records);
-    PassStatistics.Builder statistics = counts.describeResult(context, result);
-    input.cancellation().await(staging);
+    PassStatistics.Builder statistics = stager.stageResult(parameters, input, result);
     if (context.exchange().getWorkerIndex() == 0) {
       statistics.addAllSuspectedFalseRules(result.suspectedRules());
     }
@@ -159,20 +145,5 @@ public final class RepairWorker {
         index.resources().scratchSpace().verifyChecksum();
       }
     }
-  }
-
-  private static DecisionRecords collectDecisions(
-      RepairParameters parameters, PassDecisions decisions, RewriteStatistics counts) {
-    var records = new DecisionRecords();
-    decisions
-        .streamOwnDecisions()
-        .map(DecisionRecords::encodeDecision)
-        .forEach(decision -> {
-          counts.countDecision(decision);
-          if (decision.getRewrites() > 0 || !parameters.getOmitsWithheldDecisions()) {
-            records.addDecision(decision);
-          }
-        });
-    return records;
   }
 }

@@ -1,5 +1,7 @@
 package dev.fdrepair.server.pass;
 
+import com.google.common.collect.EnumMultiset;
+import com.google.common.collect.Multiset;
 import dev.fdrepair.client.admin.RewriteCounts;
 import dev.fdrepair.client.admin.proto.NamedCount;
 import dev.fdrepair.client.admin.proto.PassStatistics;
@@ -9,14 +11,13 @@ import dev.fdrepair.core.Value;
 import dev.fdrepair.core.rules.Rule;
 import dev.fdrepair.core.rules.RulesFormatter;
 import dev.fdrepair.core.table.ColumnVector;
-import dev.fdrepair.core.table.Rewrite;
 import dev.fdrepair.core.table.RewriteReason;
-import dev.fdrepair.core.table.RowBatch;
 import dev.fdrepair.repair.RepairResult;
 import dev.fdrepair.repair.WorkerContext;
+import dev.fdrepair.repair.review.DecisionTotals;
+import dev.fdrepair.repair.table.PatchRewrites;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import java.util.Arrays;
-import java.util.EnumMap;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -37,7 +38,7 @@ final class RewriteStatistics {
   private final List<Rule> rules;
   private final long[] countsByRule;
   private final long[] countsByColumn;
-  private final Map<RewriteReason, Long> countsByReason = new EnumMap<>(RewriteReason.class);
+  private final Multiset<RewriteReason> countsByReason = EnumMultiset.create(RewriteReason.class);
   private final Map<String, Long> countsBySource = new HashMap<>();
   private long decisionCount;
   private long uncertainCount;
@@ -59,13 +60,15 @@ final class RewriteStatistics {
    * what is equal on all of them.
    */
   PassStatistics.Builder describeResult(WorkerContext context, RepairResult result) {
-    for (int index = 0; index < context.batches().size(); index++) {
-      RowBatch batch = context.batches().get(index);
-      List<Rewrite> rewrites = result.rewritesByBatch().get(index);
-      rewrites.forEach(
-          rewrite -> countRewrite(rewrite.ruleIndex(), rewrite.column(), rewrite.reason()));
-      if (!rewrites.isEmpty() && result.sourceColumn().isPresent()) {
-        countSources(batch.getColumn(result.sourceColumn().getAsInt()), rewrites);
+    PatchRewrites rewrites = result.rewrites();
+    for (int index = 0; index < rewrites.getCount(); index++) {
+      PatchRewrites.Header rewrite = rewrites.getHeader(index);
+      countRewrite(rewrite.ruleIndex(), rewrite.column(), rewrite.reason());
+    }
+    for (int batch = 0; batch < context.batches().size(); batch++) {
+      if (result.sourceColumn().isPresent()
+          && rewrites.getFirstIndex(batch) < rewrites.getFirstIndex(batch + 1)) {
+        countSources(rewrites, batch, result.sourceColumn().getAsInt());
       }
     }
     PassStatistics.Builder statistics = toStatistics().setRows(result.rowCount());
@@ -94,7 +97,7 @@ final class RewriteStatistics {
   void countRewrite(int ruleIndex, int column, RewriteReason reason) {
     countsByRule[ruleIndex]++;
     countsByColumn[column]++;
-    countsByReason.merge(reason, 1L, Long::sum);
+    countsByReason.add(reason);
   }
 
   void countSource(@Nullable Value source, long rewriteCount) {
@@ -102,21 +105,34 @@ final class RewriteStatistics {
   }
 
   void countDecision(DecisionRecord decision) {
-    if (decision.getRewrites() == 0) {
+    countDecision(
+        new DecisionTotals(
+            new DecisionTotals.Representative(decision.getConfidence(), 0, 0),
+            0,
+            decision.getRewrites(),
+            decision.getCellsNulled(),
+            decision.getEditsOverruled(),
+            decision.getEditsSpread(),
+            decision.getTie()));
+  }
+
+  void countDecision(DecisionTotals decision) {
+    if (decision.rewriteCount() == 0) {
       withheldCount++;
       return;
     }
     decisionCount++;
     uncertainCount += decision.getConfidence() < (float) Rule.MIN_APPROXIMATE_CONFIDENCE ? 1 : 0;
-    tieCount += decision.getTie() ? 1 : 0;
-    nulledCount += decision.getCellsNulled();
-    overruledCount += decision.getEditsOverruled();
-    spreadCount += decision.getEditsSpread();
+    tieCount += decision.isTie() ? 1 : 0;
+    nulledCount += decision.nulledCount();
+    overruledCount += decision.overruledCount();
+    spreadCount += decision.spreadCount();
   }
 
   PassStatistics.Builder toStatistics() {
     Map<String, Long> countsByLabel = new HashMap<>();
-    countsByReason.forEach((reason, count) -> countsByLabel.put(reason.getLabel(), count));
+    countsByReason.forEachEntry(
+        (reason, count) -> countsByLabel.put(reason.getLabel(), (long) count));
     return PassStatistics.newBuilder()
         .setRewrites(Arrays.stream(countsByColumn).sum())
         .setCellsNulled(nulledCount)
@@ -132,9 +148,23 @@ final class RewriteStatistics {
         .addAllRewritesBySource(RewriteCounts.sortCounts(countsBySource));
   }
 
-  private void countSources(ColumnVector sources, List<Rewrite> rewrites) {
+  private void countSources(PatchRewrites rewrites, int batch, int sourceColumn) {
+    ColumnVector sources = rewrites.getSnapshot().getBatch(batch).getColumn(sourceColumn);
+    int firstRow = rewrites.getSnapshot().getFirstRow(batch);
+    int endIndex = rewrites.getFirstIndex(batch + 1);
+    int[] rows = new int[ColumnVector.CHUNK_SIZE];
+    int[] codes = new int[rows.length];
     var countsByCode = new Int2IntOpenHashMap();
-    rewrites.forEach(rewrite -> countsByCode.addTo(sources.getCode(rewrite.row()), 1));
+    for (int start = rewrites.getFirstIndex(batch); start < endIndex; start += rows.length) {
+      int count = Math.min(rows.length, endIndex - start);
+      for (int i = 0; i < count; i++) {
+        rows[i] = rewrites.getRow(start + i) - firstRow;
+      }
+      sources.gatherCodes(rows, count, codes);
+      for (int i = 0; i < count; i++) {
+        countsByCode.addTo(codes[i], 1);
+      }
+    }
     countsByCode
         .int2IntEntrySet()
         .forEach(entry -> countSource(sources.decodeValue(entry.getIntKey()), entry.getIntValue()));

@@ -77,8 +77,7 @@ final class ReviewService {
           || page.getDecisionsCount() >= Math.max(1, request.getPageSize())) {
         return page.setNextBlock(block).build();
       }
-      for (DecisionRecord decision :
-          DecisionPage.parseFrom(blocks.readBlock(block)).getDecisionsList()) {
+      for (DecisionRecord decision : DecisionBlockFormat.readBlock(blocks.readBlock(block))) {
         if (decision.getConfidence() <= request.getMaxConfidence()
             && (ids.isEmpty() || ids.contains(decision.getId()))) {
           page.addDecisions(decision);

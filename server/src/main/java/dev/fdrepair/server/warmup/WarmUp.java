@@ -15,7 +15,6 @@ import dev.fdrepair.repair.RepairResult;
 import dev.fdrepair.repair.WorkerContext;
 import dev.fdrepair.repair.count.CountOptions;
 import dev.fdrepair.repair.count.index.RetainedIndex;
-import dev.fdrepair.repair.review.PassDecisions;
 import dev.fdrepair.workload.Workload;
 import dev.fdrepair.workload.Workloads;
 import java.io.File;
@@ -156,9 +155,8 @@ public final class WarmUp {
           RepairPass.runPass(
               context, new RepairOptions(RepairPolicy.GUARDED, 1, seed), null, index);
       LOGGER.debug("A warm-up pass has used the plan {}", result.plan());
-      var _ = PassDecisions.combineDecisions(result, context.exchange());
-      table.encodePatch(context.batches(), result);
-      return result.rewritesByBatch().stream().mapToInt(List::size).sum();
+      table.encodePatch(context, result);
+      return result.rewrites().getCount();
     } catch (FdRepairException failure) {
       if (failure.getCode() != ErrorCode.ABORTED) {
         throw failure;

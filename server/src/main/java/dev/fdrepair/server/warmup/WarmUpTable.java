@@ -5,11 +5,15 @@ import dev.fdrepair.core.Value;
 import dev.fdrepair.core.env.Environment;
 import dev.fdrepair.core.table.RowBatch;
 import dev.fdrepair.repair.RepairResult;
+import dev.fdrepair.repair.WorkerContext;
+import dev.fdrepair.repair.review.PassDecisions;
+import dev.fdrepair.repair.spill.SlabPool;
+import dev.fdrepair.server.pass.DecisionRecords;
+import dev.fdrepair.server.pass.PatchContent;
 import dev.fdrepair.storage.Cell;
 import dev.fdrepair.storage.DuplicatePolicy;
 import dev.fdrepair.storage.LoadOptions;
 import dev.fdrepair.storage.LoadWriter;
-import dev.fdrepair.storage.PatchWriter;
 import dev.fdrepair.storage.StoreHost;
 import dev.fdrepair.storage.TableFiles;
 import dev.fdrepair.storage.TableStore;
@@ -134,13 +138,19 @@ final class WarmUpTable implements AutoCloseable {
     return store.openLive().getBatches();
   }
 
-  /** Encodes the patch of {@code batches}, and discards it. */
-  void encodePatch(List<RowBatch> batches, RepairResult result) {
-    try (var writer = new PatchWriter(store.getFiles())) {
-      for (int index = 0; index < batches.size(); index++) {
-        writer.addRewrites(batches.get(index), result.rewritesByBatch().get(index));
-      }
-    }
+  /** Encodes the patch of {@code result} as a worker does, and discards it. */
+  void encodePatch(WorkerContext context, RepairResult result) {
+    SlabPool pool = result.rewrites().getPool();
+    var records = new DecisionRecords(pool);
+    PassDecisions decisions =
+        PassDecisions.combineDecisions(
+            result.rewrites(),
+            result.withheldDecisions(),
+            context.exchange(),
+            records::addDecision);
+    records.sortDecisions();
+    new PatchContent(store.getFiles(), pool)
+        .addRewrites(context.batches(), decisions::listPatchRewrites);
   }
 
   /** No batch may be read afterwards. */

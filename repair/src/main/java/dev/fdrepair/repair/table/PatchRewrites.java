@@ -1,0 +1,170 @@
+package dev.fdrepair.repair.table;
+
+import com.google.common.collect.ContiguousSet;
+import com.google.common.collect.Lists;
+import dev.fdrepair.core.table.CellOrigin;
+import dev.fdrepair.core.table.Decision;
+import dev.fdrepair.core.table.Rewrite;
+import dev.fdrepair.core.table.RewriteReason;
+import dev.fdrepair.core.table.RowBatch;
+import dev.fdrepair.core.table.RowHistory;
+import dev.fdrepair.repair.spill.SlabPool;
+import dev.fdrepair.repair.spill.SpillableLongList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.function.IntFunction;
+import java.util.stream.IntStream;
+
+/**
+ * The cells of a {@link WorkingTable} that differ from the snapshot, indexed by batch, row and
+ * column. They stay encoded, and each read decodes only what it returns. Immutable.
+ */
+public final class PatchRewrites {
+  private final Snapshot snapshot;
+  private final ChangeLog log;
+
+  /** For each rewrite, its change above one bit that says whether it overrules an edit. */
+  private final SpillableLongList changes;
+
+  private final int[] firstIndexes;
+
+  /**
+   * What the counts of a pass need of one rewrite.
+   *
+   * @param row the working table's index
+   * @param isConfirmedFill whether a confirmed decision replaces a NULL
+   */
+  public record Header(
+      int row,
+      int column,
+      int ruleIndex,
+      RewriteReason reason,
+      boolean setsNull,
+      boolean isConfirmedFill,
+      boolean spreadsEdit,
+      boolean overrulesEdit) {}
+
+  private PatchRewrites(Snapshot snapshot, ChangeLog log) {
+    this.snapshot = snapshot;
+    this.log = log;
+    changes = new SpillableLongList(log.getPool());
+    firstIndexes = new int[snapshot.getBatchCount() + 1];
+  }
+
+  static PatchRewrites collectRewrites(Snapshot snapshot, ChangeLog log) {
+    var rewrites = new PatchRewrites(snapshot, log);
+    for (int batch = 0; batch < snapshot.getBatchCount(); batch++) {
+      rewrites.addBatch(batch);
+      rewrites.firstIndexes[batch + 1] = rewrites.getCount();
+    }
+    return rewrites;
+  }
+
+  /** Returns the pool for the arrays that grow with the number of rewrites. */
+  public SlabPool getPool() {
+    return log.getPool();
+  }
+
+  public Snapshot getSnapshot() {
+    return snapshot;
+  }
+
+  public int getCount() {
+    return changes.getSize();
+  }
+
+  /** Returns the index of a batch's first rewrite; for the batch count, {@link #getCount}. */
+  public int getFirstIndex(int batch) {
+    return firstIndexes[batch];
+  }
+
+  /** Returns the working table's index of a rewrite's row. */
+  public int getRow(int index) {
+    return log.getRow(getChange(index));
+  }
+
+  public Header getHeader(int index) {
+    int change = getChange(index);
+    RewriteCodec.Kind kind = log.getCauses().getKind(log.getCauseIndex(change));
+    return new Header(
+        log.getRow(change),
+        log.getColumn(change),
+        kind.ruleIndex(),
+        kind.reason(),
+        log.setsNull(change),
+        kind.isConfirmed() && log.isSnapshotNull(change),
+        kind.spreadsEdit(),
+        overrulesEdit(index));
+  }
+
+  public EncodedDecision getDecision(int index) {
+    return log.getCauses().getDecision(log.getCauseIndex(getChange(index)));
+  }
+
+  /** Returns one list per batch, which decodes a rewrite on each read. */
+  public List<List<Rewrite>> listByBatch() {
+    return IntStream.range(0, snapshot.getBatchCount())
+        .mapToObj(batch -> listRewrites(batch, index -> getDecision(index).decodeDecision()))
+        .toList();
+  }
+
+  /** Like an element of {@link #listByBatch}, with the decisions that {@code decisions} returns. */
+  public List<Rewrite> listRewrites(int batch, IntFunction<Decision> decisions) {
+    int firstRow = snapshot.getFirstRow(batch);
+    return Lists.transform(
+        ContiguousSet.closedOpen(firstIndexes[batch], firstIndexes[batch + 1]).asList(),
+        index -> decodeRewrite(index, firstRow, decisions.apply(index)));
+  }
+
+  private Rewrite decodeRewrite(int index, int firstRow, Decision decision) {
+    int change = getChange(index);
+    RewriteCause cause = log.getCauses().decodeCause(log.getCauseIndex(change), decision);
+    return new Rewrite(
+        log.getRow(change) - firstRow,
+        log.getColumn(change),
+        log.getValue(change),
+        cause.classId(),
+        cause.ruleIndex(),
+        cause.reason(),
+        cause.explanation(),
+        cause.spreadEditTime(),
+        decision,
+        overrulesEdit(index));
+  }
+
+  private int getChange(int index) {
+    return (int) (changes.get(index) >>> 1);
+  }
+
+  private boolean overrulesEdit(int index) {
+    return (changes.get(index) & 1) != 0;
+  }
+
+  private void addBatch(int batchIndex) {
+    int firstRow = snapshot.getFirstRow(batchIndex);
+    int endRow = snapshot.getFirstRow(batchIndex + 1);
+    int row = log.findNextChangedRow(firstRow);
+    if (row >= endRow) {
+      return;
+    }
+    RowBatch batch = snapshot.getBatch(batchIndex);
+    BitSet editedRows = batch.findRowsWithHistory(RowHistory.Feature.EDIT);
+    var columns = new BitSet();
+    for (; row < endRow; row = log.findNextChangedRow(row + 1)) {
+      RowHistory history = editedRows.get(row - firstRow) ? batch.getHistory(row - firstRow) : null;
+      int rowChange = log.findLatestChange(row);
+      columns.clear();
+      log.collectColumns(rowChange, columns);
+      for (int column = columns.nextSetBit(0);
+          column >= 0;
+          column = columns.nextSetBit(column + 1)) {
+        int change = log.findCellChange(rowChange, column);
+        if (log.isRewrite(change)) {
+          boolean overrulesEdit =
+              history != null && history.getCell(column).getOrigin() == CellOrigin.EDIT;
+          changes.add(((long) change << 1) | (overrulesEdit ? 1 : 0));
+        }
+      }
+    }
+  }
+}
