@@ -1,6 +1,7 @@
 package dev.fdrepair.repair.spill;
 
 import com.google.errorprone.annotations.concurrent.GuardedBy;
+import dev.fdrepair.repair.wire.ByteSlice;
 import java.nio.ByteBuffer;
 import java.nio.IntBuffer;
 import java.nio.LongBuffer;
@@ -61,6 +62,12 @@ public final class SpillableStore {
     return array;
   }
 
+  public StoredArray storeBytes(ByteSlice bytes) {
+    StoredArray array = allocateArray(bytes.getLength(), Byte.BYTES);
+    array.slab.bytes.put(array.offset, bytes.array(), bytes.start(), bytes.getLength());
+    return array;
+  }
+
   /** Returns the slabs to the pool. The stored arrays must not be read afterwards. */
   public synchronized void releaseArrays() {
     slabs.forEach(pool::recycleSlab);
@@ -85,7 +92,7 @@ public final class SpillableStore {
     return new StoredArray(currentSlab, currentLength - length, count);
   }
 
-  /** An immutable array of ints or of longs. */
+  /** An immutable array of bytes, ints or longs. */
   public static final class StoredArray {
     public static final StoredArray EMPTY = new StoredArray(EMPTY_SLAB, 0, 0);
 
@@ -109,6 +116,12 @@ public final class SpillableStore {
 
     public long getLong(int index) {
       return slab.bytes.getLong(offset + Long.BYTES * Objects.checkIndex(index, length));
+    }
+
+    public byte[] copyBytes() {
+      byte[] bytes = new byte[length];
+      slab.bytes.get(offset, bytes);
+      return bytes;
     }
 
     public void copyInts(int[] target, int targetStart) {

@@ -12,10 +12,10 @@ interface GroupLoader {
   void loadGroup(int group);
 
   /**
-   * Is called on the owner for a key that its resolver does not have. Returns whether another
-   * worker will answer the lookup.
+   * Is called on the owner with the resolver's group of the key, or {@link GroupStore#NONE}.
+   * Returns whether another worker will answer the lookup.
    */
-  boolean tryForwardLookup(Lookups.Request request);
+  boolean tryForwardLookup(Lookups.Request request, int group);
 
   /** Reads the rest of one of this loader's own messages. */
   void handleMessage(MessageType type, MessageReader reader, int sender);
@@ -34,8 +34,8 @@ interface GroupLoader {
   long getSnapshotChecksum();
 
   /**
-   * Whether this worker, as the owner of {@code key}, has all its snapshot rows after the last
-   * round of a call.
+   * Returns how many groups of the resolver's {@code store} lack snapshot rows after the last round
+   * of a call.
    */
-  boolean isLoaded(ByteSlice key);
+  long countUnloadedGroups(GroupStore store);
 }

@@ -108,13 +108,17 @@ final class GroupStore {
     if (variant == NONE) {
       return addVariant(groupRecord, encodedValues, tally);
     }
+    addToTally(variant, tally);
+    return variant;
+  }
+
+  void addToTally(int variant, long[] tally) {
     for (int measure = 0; measure < tally.length; measure++) {
       setMeasure(
           variant,
           measure,
           format.combineMeasures(measure, getMeasure(variant, measure), tally[measure]));
     }
-    return variant;
   }
 
   void addAddress(int variant, long address) {

@@ -20,13 +20,18 @@ enum MessageType {
   LOOKUP(1),
   /** To the requester: a request id and a summary. */
   ANSWER(2),
-  /** To a holder: a variant and the address of its representative. */
+  /**
+   * To a holder: the address of a representative, and a byte string with its variant, a flag that
+   * it is a candidate, and its tally.
+   */
   TUPLE_REQUEST(3),
-  /** To the owner: a variant, its key and its values. */
+  /**
+   * To the owner: a byte string with the content of the request's one, the key and the raw values.
+   */
   TUPLE(4),
   /**
-   * To the holder of a uniform group: an address, a requester, a key, its request id, a tally, and
-   * 1 plus the variant if the owner needs a {@link #TUPLE} too, or else 0.
+   * To the holder of a uniform group: an address, a requester, a key, its request id, the variant's
+   * tally, and the tally of the key's changes.
    */
   FORWARDED_LOOKUP(5),
   /** To all workers: the index hashes of a key's cells, whose rows they send to the owner. */

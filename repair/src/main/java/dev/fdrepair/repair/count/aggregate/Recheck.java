@@ -88,9 +88,9 @@ final class Recheck {
   Result checkCounts(GroupLoader loader, GroupStore loadedGroups, SplitGroups splitGroups) {
     checksum = loader.getSnapshotChecksum();
     addRewrittenRows();
-    long incompleteGroupCount = 0;
+    long incompleteGroupCount = loader.countUnloadedGroups(loadedGroups);
     for (int group = 0; group < loadedGroups.getGroupCount(); group++) {
-      if (!checkLoadedGroup(loadedGroups, group) || !loader.isLoaded(loadedGroups.getKey(group))) {
+      if (!checkLoadedGroup(loadedGroups, group)) {
         incompleteGroupCount++;
       }
     }

@@ -20,7 +20,6 @@ import dev.fdrepair.repair.wire.MessageWriter;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Collection;
 import java.util.List;
@@ -255,8 +254,7 @@ final class SplitGroups {
 
   private void loadEntries(KeyIndex entryIndex) {
     long[] entries = entryIndex.listSplitEntries();
-    RowOrder order =
-        RowOrder.sortRows(Arrays.stream(entries).mapToInt(entryIndex::getRow).toArray());
+    RowOrder order = RowOrder.sortRows(entryIndex.getRows(entries));
     TupleCursor cursor = entryIndex.openCursor(order.rows());
     long[] tally = new long[channel.getTallyFormat().getWidth()];
     while (cursor.advanceRow()) {

@@ -152,7 +152,12 @@ public final class CellCache {
     int oldSlotCount = slotsByRow.size();
     int[] entries = new int[rows.length];
     for (int i = 0; i < rows.length; i++) {
-      entries[i] = ENTRIES_PER_SLOT * slotsByRow.computeIfAbsent(rows[i], _ -> slotsByRow.size());
+      entries[i] = ENTRIES_PER_SLOT * slotsByRow.getOrDefault(rows[i], -1);
+    }
+    for (int i = 0; i < rows.length; i++) {
+      if (entries[i] < 0) {
+        entries[i] = ENTRIES_PER_SLOT * slotsByRow.computeIfAbsent(rows[i], _ -> slotsByRow.size());
+      }
     }
     releaseBytes((long) BYTES_PER_SLOT * (rows.length - (slotsByRow.size() - oldSlotCount)));
     return entries;
@@ -261,6 +266,12 @@ public final class CellCache {
   }
 
   private static final class Cursor implements CellCursor {
+    private static final int PREFETCHED_ROW_COUNT = 128;
+
+    /** Keeps the compiler from removing loads whose only purpose is to fill the CPU cache. */
+    @SuppressWarnings("UnusedVariable")
+    private int prefetchedSum;
+
     private final int rowCount;
     private int index = -1;
 
@@ -278,7 +289,23 @@ public final class CellCache {
 
     @Override
     public boolean advanceRow() {
-      return ++index < rowCount;
+      if (++index % PREFETCHED_ROW_COUNT == 0) {
+        for (int column = 0; column < bytes.length; column++) {
+          if (bytes[column] != null) {
+            prefetchCells(entries[column], offsetsByEntry[column], bytes[column]);
+          }
+        }
+      }
+      return index < rowCount;
+    }
+
+    /** In this short loop, the cache misses of many cells overlap. */
+    private void prefetchCells(int[] columnEntries, int[] offsets, byte[] cells) {
+      int sum = 0;
+      for (int i = index; i < Math.min(rowCount, index + PREFETCHED_ROW_COUNT); i++) {
+        sum += cells[offsets[columnEntries[i]]];
+      }
+      prefetchedSum += sum;
     }
 
     @Override

@@ -143,7 +143,16 @@ final class HeldPartition {
 
   /** Returns a source of {@code entry} that is not a counted one. */
   int getRealSource(int entry) {
-    int index = entryStarts.getInt(entry);
+    return findRealSource(getFirstSourceIndex(entry));
+  }
+
+  int getFirstSourceIndex(int entry) {
+    return entryStarts.getInt(entry);
+  }
+
+  /** Like {@link #getRealSource}, for a result of {@link #getFirstSourceIndex}. */
+  int findRealSource(int firstSourceIndex) {
+    int index = firstSourceIndex;
     while (sources.getInt(index) >= spec.sources().getCount()) {
       index++;
     }

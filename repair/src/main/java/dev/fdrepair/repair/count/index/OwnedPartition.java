@@ -38,6 +38,7 @@ final class OwnedPartition {
 
   // By variant. A deduplication does not keep them.
   private StoredArray prefixes = StoredArray.EMPTY;
+  private double variantsPerPrefix;
   private StoredArray representatives = StoredArray.EMPTY;
   private final StoredArray[] measures;
 
@@ -114,14 +115,34 @@ final class OwnedPartition {
     return prefixes.getLength();
   }
 
+  /**
+   * Returns where the prefix of {@code keyHash} would be if all gaps between prefixes were equal.
+   */
+  int estimateVariant(long keyHash) {
+    return (int) ((layout.getPrefix(keyHash) - firstPrefix) * variantsPerPrefix);
+  }
+
+  /** Improves an {@code estimate} by reading one prefix. */
+  int refineEstimate(long keyHash, int estimate) {
+    if (estimate >= getVariantCount()) {
+      return estimate;
+    }
+    long gap = layout.getPrefix(keyHash) - firstPrefix - getPrefix(estimate);
+    return Math.clamp(estimate + (long) (gap * variantsPerPrefix), 0, getVariantCount() - 1);
+  }
+
   /** Returns the first variant with the prefix of {@code keyHash}, or a negative number. */
   int findFirstVariant(long keyHash) {
+    return findFirstVariant(keyHash, refineEstimate(keyHash, estimateVariant(keyHash)));
+  }
+
+  /** The search starts at {@code estimate} and doubles its steps. */
+  int findFirstVariant(long keyHash, int estimate) {
     long prefix = layout.getPrefix(keyHash) - firstPrefix;
     int low = 0;
     int high = getVariantCount();
-    // Prefixes are uniform, so the search starts at the expected index and doubles its steps.
-    int probe = (int) (prefix * high / prefixCount);
-    for (int step = Byte.SIZE; low < high; step *= 2) {
+    int probe = Math.min(estimate, high - 1);
+    for (int step = 1; low < high; step *= 2) {
       if (getPrefix(probe) < prefix) {
         low = probe + 1;
         probe = Math.min(probe + step, (low + high) >>> 1);
@@ -260,6 +281,7 @@ final class OwnedPartition {
       buffer[variant] = (int) sorter.getRunKeys()[variant];
     }
     prefixes = store.storeInts(buffer, variantCount);
+    variantsPerPrefix = (double) variantCount / prefixCount;
     for (int variant = 0; variant < variantCount; variant++) {
       buffer[variant] = chooseRepresentative(sorter, variant, LongArrays.EMPTY_ARRAY);
     }

@@ -65,6 +65,15 @@ public final class RetainedIndex {
     return context.hasher();
   }
 
+  /** Returns the indexes in the same order on all workers. */
+  public List<KeyIndex> listIndexes() {
+    return indexes.values().stream()
+        .sorted(
+            Comparator.comparing(
+                index -> Value.wrap(GroupingCodec.encodeGrouping(index.getGrouping()))))
+        .toList();
+  }
+
   public boolean hasGrouping(Grouping grouping) {
     return indexes.containsKey(grouping);
   }
@@ -100,15 +109,11 @@ public final class RetainedIndex {
 
     /** Returns the pass's index of each retained grouping. Collective. */
     public Map<Grouping, KeyIndex> createIndexes() {
-      List<KeyIndex> originals =
-          indexes.values().stream()
-              .sorted(
-                  Comparator.comparing(
-                      index -> Value.wrap(GroupingCodec.encodeGrouping(index.getGrouping()))))
-              .toList();
       passContext.cellCache().addRows(difference.listChangedRows());
       List<KeyIndex> passIndexes =
-          context.scheduler().mapInParallel(originals, index -> new KeyIndex(index, difference));
+          context
+              .scheduler()
+              .mapInParallel(listIndexes(), index -> new KeyIndex(index, difference));
       Iterator<LongSet> heavyKeys = ChangeSample.findHeavyKeys(passContext, passIndexes).iterator();
       passIndexes.forEach(index -> index.setLateSplitKeys(heavyKeys.next()));
       return Maps.uniqueIndex(passIndexes, KeyIndex::getGrouping);
