@@ -136,7 +136,7 @@ record Confidence(RuleIndex rules, CostFunction costs) {
   private double boundPlausibleValueOdds(DisputedRow row, CellRepair repair) {
     Conflict conflict = repair.conflict();
     if (repair.reason() != RewriteReason.VOTE
-        || costs.measureAgreement(row, conflict) < MIN_CONFIRMING_INFORMATION) {
+        || !costs.hasAgreement(row, conflict, MIN_CONFIRMING_INFORMATION)) {
       return MIN_UNCONFIRMED_KEY_ERROR_ODDS;
     }
     double rowRatio =

@@ -13,6 +13,7 @@ import dev.fdrepair.repair.decision.model.Dispute;
 import dev.fdrepair.repair.decision.model.DisputedRow;
 import dev.fdrepair.repair.decision.model.Group;
 import dev.fdrepair.repair.decision.model.InferenceParameters;
+import dev.fdrepair.repair.decision.model.NullMarkers;
 import dev.fdrepair.repair.decision.model.Parameter;
 import dev.fdrepair.repair.decision.model.RowTimeline;
 import dev.fdrepair.repair.decision.model.RuleIndex;
@@ -157,9 +158,6 @@ final class RowEvaluation {
     if (mayBeDegraded(conflict, timeline.isAccepted(determinant, conflict.column()))) {
       return true;
     }
-    if (isSampled(conflict)) {
-      return leads[index] > 0;
-    }
     if (exceedsChallengeBound(index)) {
       return false;
     }
@@ -174,11 +172,25 @@ final class RowEvaluation {
     boolean mayDifferFromCounts =
         rowCount <= parameters.get(Parameter.MAX_READ_MAJORITY_ROW_COUNT)
             && (noise > 0
-                || rowCount
-                    <= parameters.get(Parameter.MAX_READ_MAJORITY_RATIO)
-                        * conflict.own().support().rowCount());
+                || (rowCount
+                        <= parameters.get(Parameter.MAX_READ_MAJORITY_RATIO)
+                            * conflict.own().support().rowCount()
+                    && !hasAcceptedRival(conflict)));
     double margin = mayDifferFromCounts ? parameters.get(Parameter.DECISIVE_MARGIN) + 2 * noise : 0;
     return leads[index] > -margin - novelty || wasConsistent;
+  }
+
+  /**
+   * Whether a load has changed only this row away from the majority's value. The row's history then
+   * shows what reading the majority would: the last pass accepted that value.
+   */
+  private boolean hasAcceptedRival(Conflict conflict) {
+    RowTimeline timeline = row.getTimeline();
+    Value value = conflict.rival().value();
+    return conflict.own().support().loadedRowCount() == 1
+        && value != null
+        && value.equals(timeline.findPreviousValue(conflict.column()))
+        && !timeline.needsVote(conflict.group().getDeterminant(), conflict.column());
   }
 
   /** Whether the majority may be a lossy copy or a stale value, as far as its sample shows. */
@@ -202,6 +214,7 @@ final class RowEvaluation {
 
   /**
    * Whether the row trails a large majority by more than {@link Parameter#MAX_CHALLENGER_DEFICIT}.
+   * Each further row of a majority adds to its cost, so this bounds the rows that a loser selects.
    */
   private boolean exceedsChallengeBound(int index) {
     return conflicts.get(index).rival().support().rowCount() > LARGE_MAJORITY_ROW_COUNT
@@ -296,11 +309,12 @@ final class RowEvaluation {
             : new RowSearch(rules, parameters, costs, memory, row, conflicts);
     suspendedSearch = null;
     if (isFirstBatch) {
-      if (search.tryRestoration()) {
+      var restoration = new Restoration(rules, costs.getErrorModel(), row, conflicts);
+      if (search.tryRestoration(restoration)) {
         takeResult(search);
         return List.of();
       }
-      List<Group> groups = search.listPredictedLookups();
+      List<Group> groups = restoration.listPredictedLookups();
       if (canLookUp && !groups.isEmpty()) {
         search.releaseMemory();
         return groups;
@@ -381,12 +395,22 @@ final class RowEvaluation {
 
   /**
    * Correlated rows may owe their conflict to a wrong key that they hold as the majority of an
-   * upstream group.
+   * upstream group. That explains no marker which a load has written over an accepted NULL.
    */
   private boolean mayBeUnreadMajority(Conflict conflict) {
-    return conflict.own().support().rowCount() > 1
-        && Arrays.stream(rules.getInputs(conflict.group().getDeterminant()))
-            .anyMatch(input -> rules.getDeterminantsOf(input).length > 0);
+    if (conflict.own().support().rowCount() <= 1) {
+      return false;
+    }
+    boolean replacesNull =
+        conflict.rival().value() == null
+            && NullMarkers.isMarker(rules.getTable(), conflict.column(), conflict.own().value());
+    for (int input : rules.getInputs(conflict.group().getDeterminant())) {
+      if (rules.getDeterminantsOf(input).length > 0
+          && (!replacesNull || row.getTimeline().getHistory(input).isNew())) {
+        return true;
+      }
+    }
+    return false;
   }
 
   private @Nullable Choice findChoice(List<Conflict> lostConflicts) {

@@ -1,18 +1,9 @@
 package dev.fdrepair.repair.decision;
 
-import com.google.common.collect.Iterables;
-import com.google.common.primitives.Ints;
-import dev.fdrepair.core.Value;
 import dev.fdrepair.core.memory.MemoryAccount;
 import dev.fdrepair.repair.count.GroupKey;
-import dev.fdrepair.repair.count.GroupRows;
 import dev.fdrepair.repair.decision.cost.CostFunction;
-import dev.fdrepair.repair.decision.model.Dispute;
-import dev.fdrepair.repair.decision.model.DisputedRow;
-import dev.fdrepair.repair.decision.model.Group;
 import dev.fdrepair.repair.decision.model.Parameter;
-import dev.fdrepair.repair.decision.model.RuleIndex;
-import dev.fdrepair.repair.decision.model.Support;
 import dev.fdrepair.repair.decision.statistics.ErrorCounts;
 import dev.fdrepair.repair.decision.statistics.MinorityCells;
 import java.util.ArrayList;
@@ -82,7 +73,9 @@ record UnambiguousRepairPhase(
         context.<@Nullable RowEvaluation>mapInParallel(
             outcomes.length,
             index -> {
-              RowEvaluation evaluation = createEvaluation(start + index);
+              RowEvaluation evaluation =
+                  new MinorityRow(context, cells, start + index)
+                      .createEvaluation(costs, getMaxLookupBatchCount());
               if (evaluation != null) {
                 evaluation.advanceSearch();
                 if (!evaluation.isComplete()) {
@@ -109,7 +102,7 @@ record UnambiguousRepairPhase(
     List<GroupKey> groupsToLoad = evaluation.listGroupsToLoad();
     RowEvaluation.Choice choice = evaluation.findUnambiguousChoice();
     return new Outcome(
-        choice == null || !leavesTiedGroups(choice, position)
+        choice == null || !new MinorityRow(context, cells, position).leavesTiedGroups(choice)
             ? null
             : writer.createRewrites(choice),
         groupsToLoad);
@@ -137,73 +130,5 @@ record UnambiguousRepairPhase(
       }
     }
     return low;
-  }
-
-  /**
-   * Returns null if the row needs a vote, because it has only ties or a reference table applies.
-   */
-  private @Nullable RowEvaluation createEvaluation(int position) {
-    RuleIndex rules = context.rules();
-    var row = new DisputedRow(rules, context.rewrites(), cells.getRow(position));
-    row.setSourceMask(costs.getErrorModel().getSources().findMask(row));
-    Group group = null;
-    for (int entry = cells.getFirstEntry(position);
-        entry < cells.getFirstEntry(position + 1);
-        entry++) {
-      GroupRows counted = cells.getGroup(entry);
-      int determinant = counted.determinant().index();
-      int column = cells.getColumn(entry);
-      if (group == null || group.getDeterminant() != determinant) {
-        group = new Group(determinant, counted.key(), counted.summary());
-        row.addGroup(group);
-      }
-      Value value = row.getValue(column);
-      Support own = group.getCountedSupport(column, value).withSource(row.getSourceMask());
-      if (row.getTimeline().hasNewLoadedValue(determinant, column)) {
-        own = own.asLoadedChange();
-      }
-      var dispute = new Dispute(rules, group, column);
-      dispute.setSides(
-          List.of(
-              new Dispute.Side(
-                  value,
-                  row.getTimeline().needsVote(determinant, column)
-                      ? row.createSupport(determinant, column)
-                      : own)),
-          context.parameters());
-      if (dispute.getRule().referenceTable() != null) {
-        return null;
-      }
-      if (dispute.hasUnreadMajority()) {
-        row.addDispute(dispute);
-      }
-    }
-    return row.getDisputes().isEmpty()
-        ? null
-        : new RowEvaluation(context, costs, row, false, getMaxLookupBatchCount());
-  }
-
-  /**
-   * In a large table, unrelated rows have the same mistyped key. Their ties end when they get the
-   * right ones.
-   */
-  private boolean leavesTiedGroups(RowEvaluation.Choice choice, int position) {
-    for (int entry = cells.getFirstEntry(position);
-        entry < cells.getFirstEntry(position + 1);
-        entry++) {
-      int determinant = cells.getGroup(entry).determinant().index();
-      int column = cells.getColumn(entry);
-      if (!Iterables.any(
-              choice.row().getDisputes(),
-              dispute ->
-                  dispute.getGroup().getDeterminant() == determinant
-                      && dispute.getColumn() == column)
-          && !Iterables.any(
-              choice.plan().repairs(),
-              repair -> Ints.contains(context.rules().getInputs(determinant), repair.column()))) {
-        return false;
-      }
-    }
-    return true;
   }
 }

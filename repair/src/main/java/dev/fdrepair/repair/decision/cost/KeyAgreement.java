@@ -65,6 +65,12 @@ final class KeyAgreement {
    * independent evidence.
    */
   double measureInformation(DisputedRow row, RowCells version, Group group, long excludedRowCount) {
+    return measureInformation(row, version, group, excludedRowCount, Double.POSITIVE_INFINITY);
+  }
+
+  /** Reads no further cell once the information has reached {@code limit}. */
+  double measureInformation(
+      DisputedRow row, RowCells version, Group group, long excludedRowCount, double limit) {
     double information = 0;
     int determinant = group.getDeterminant();
     for (int column : rules.getDependents(determinant)) {
@@ -76,6 +82,9 @@ final class KeyAgreement {
                 0,
                 errors.getValueModel(column).getFrequencyCost(row.getValue(column))
                     + (agreeingShare == 1 ? 0 : StrictMath.log(agreeingShare)));
+        if (information >= limit) {
+          break;
+        }
       }
     }
     return information;

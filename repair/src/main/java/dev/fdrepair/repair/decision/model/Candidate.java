@@ -79,7 +79,7 @@ public final class Candidate implements RowCells {
     columnFilter = 0;
   }
 
-  private Candidate(Candidate parent, List<CellRepair> furtherRepairs) {
+  private Candidate(Candidate parent, List<CellRepair> furtherRepairs, boolean examinesGroups) {
     rules = parent.rules;
     allocationListener = parent.allocationListener;
     row = parent.row;
@@ -103,20 +103,24 @@ public final class Candidate implements RowCells {
             rowCount,
             parent.repairs.isEmpty() ? boundCorrelatedRows() : parent.maxCorrelatedRowCount);
     for (int i = 0; i < repairs.size(); i++) {
-      addMoves(repairs.get(i).column(), parent, changedFilter);
+      if (examinesGroups) {
+        addMoves(repairs.get(i).column(), parent, changedFilter);
+      } else {
+        addUnexaminedMoves(repairs.get(i).column());
+      }
     }
     for (int i = 0; i < initialConflicts.size(); i++) {
       if (!resolvesConflict(initialConflicts.get(i))) {
         conflicts.add(initialConflicts.get(i));
       }
     }
-    for (int i = 0; i < moves.size(); i++) {
+    for (int i = 0; examinesGroups && i < moves.size(); i++) {
       Move move = moves.get(i);
       addConflictsOfTarget(
           move, parent, move.equals(parent.findMove(move.determinant())) ? changedFilter : -1L);
     }
     for (int i = 0; i < repairs.size(); i++) {
-      addPropagations(repairs.get(i));
+      addPropagations(repairs.get(i), examinesGroups);
     }
     heapBytes +=
         CANDIDATE_BYTES
@@ -135,11 +139,19 @@ public final class Candidate implements RowCells {
         return child;
       }
     }
-    var child = new Candidate(this, furtherRepairs);
+    var child = new Candidate(this, furtherRepairs, true);
     allocationListener.accept(child.heapBytes);
     child.nextSibling = firstChild;
     firstChild = child;
     return child;
+  }
+
+  /**
+   * Returns this candidate with repairs that return the row to groups which have accepted it. The
+   * result takes no evidence from those groups, and neither group of its moves is present.
+   */
+  public Candidate withAcceptedValues(List<CellRepair> furtherRepairs) {
+    return new Candidate(this, furtherRepairs, false);
   }
 
   /**
@@ -409,6 +421,17 @@ public final class Candidate implements RowCells {
     }
   }
 
+  private void addUnexaminedMoves(int column) {
+    for (int determinant : rules.getDeterminantsWithInput(column)) {
+      if (!hasMove(determinant)
+          && (Ints.contains(rules.getKeyColumns(determinant), column)
+              || row.findGroup(determinant, row) != row.findGroup(determinant, this))) {
+        moves.add(new Move(determinant, null, null));
+        moveFilter |= 1L << determinant;
+      }
+    }
+  }
+
   /**
    * An approximate rule does not constrain a row that enters its group; the next vote does. The
    * columns outside {@code changedFilter} have the conflicts that they have in {@code parent}.
@@ -438,9 +461,8 @@ public final class Candidate implements RowCells {
       Value expected = reference != null ? reference : group.getPluralityValue(column);
       if (!Objects.equals(expected, getValue(column))) {
         Support own =
-            getKeyRepair(move.determinant())
-                .support()
-                .withHistoryOf(row.createSupport(move.determinant(), column));
+            row.withCellHistory(
+                getKeyRepair(move.determinant()).support(), move.determinant(), column);
         heapBytes += CONFLICT_BYTES;
         conflicts.add(
             new Conflict(
@@ -455,7 +477,7 @@ public final class Candidate implements RowCells {
   }
 
   /** Finds the groups that the row stays in and in which further rows hold the old value. */
-  private void addPropagations(CellRepair repair) {
+  private void addPropagations(CellRepair repair, boolean examinesGroups) {
     int column = repair.column();
     for (int determinant : rules.getDeterminantsOf(column)) {
       boolean isCause =
@@ -464,7 +486,7 @@ public final class Candidate implements RowCells {
       Group group =
           isCause || hasMove(determinant) || rules.isImplied(determinant, column)
               ? null
-              : row.findGroup(determinant, row);
+              : examinesGroups ? row.findGroup(determinant, row) : row.findKnownGroup(determinant);
       requireGroup(group);
       if (group != null
           && group.countRows(column, repair.oldValue())

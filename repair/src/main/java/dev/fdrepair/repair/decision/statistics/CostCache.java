@@ -8,9 +8,11 @@ import java.util.concurrent.atomic.AtomicLongArray;
  * holds the cost and its exclusive or with the hash, so that a racing write reads as a miss.
  */
 final class CostCache {
-  private static final int SLOT_COUNT = 256;
+  private final AtomicLongArray slots;
 
-  private final AtomicLongArray slots = new AtomicLongArray(2 * SLOT_COUNT);
+  CostCache(int slotCount) {
+    slots = new AtomicLongArray(2 * slotCount);
+  }
 
   /** Returns NaN if the cost is absent. */
   double getCost(long hash) {
@@ -28,7 +30,7 @@ final class CostCache {
     slots.setOpaque(index + 1, bits ^ (hash | 1));
   }
 
-  private static int getIndex(long hash) {
-    return 2 * Hashes.getBucket(hash, SLOT_COUNT);
+  private int getIndex(long hash) {
+    return 2 * Hashes.getBucket(hash, slots.length() / 2);
   }
 }

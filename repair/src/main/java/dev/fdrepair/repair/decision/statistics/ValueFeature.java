@@ -2,6 +2,7 @@ package dev.fdrepair.repair.decision.statistics;
 
 import dev.fdrepair.core.Hashes;
 import dev.fdrepair.core.Value;
+import java.util.stream.IntStream;
 
 /** A kind of trait that the correct values of a column may have in common. */
 enum ValueFeature {
@@ -16,6 +17,9 @@ enum ValueFeature {
   TRIGRAM;
 
   private static final int MAX_POSITION_COUNT = 16;
+
+  private static final int[] CLASSES_BY_BYTE =
+      IntStream.range(0, 1 << Byte.SIZE).map(code -> classifyCharacter((byte) code)).toArray();
 
   /** Returns the code of every trait of this kind in {@code value}. */
   int[] listTraits(Value value) {
@@ -56,7 +60,7 @@ enum ValueFeature {
     long hash = 0;
     int previousClass = 0;
     for (byte character : bytes) {
-      int characterClass = classifyCharacter(character);
+      int characterClass = CLASSES_BY_BYTE[Byte.toUnsignedInt(character)];
       if (characterClass != previousClass) {
         hash = Hashes.combineHashes(hash, characterClass);
       }

@@ -1,0 +1,97 @@
+package dev.fdrepair.repair.decision;
+
+import com.google.common.collect.Iterables;
+import com.google.common.primitives.Ints;
+import dev.fdrepair.core.Value;
+import dev.fdrepair.repair.count.GroupRows;
+import dev.fdrepair.repair.decision.cost.CostFunction;
+import dev.fdrepair.repair.decision.model.Dispute;
+import dev.fdrepair.repair.decision.model.DisputedRow;
+import dev.fdrepair.repair.decision.model.Group;
+import dev.fdrepair.repair.decision.model.RuleIndex;
+import dev.fdrepair.repair.decision.model.Support;
+import dev.fdrepair.repair.decision.statistics.MinorityCells;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** The row at {@code position} of {@code cells}, as the counts of its groups alone describe it. */
+record MinorityRow(EngineContext context, MinorityCells cells, int position) {
+  /**
+   * Returns null if the row needs a vote, because it has only ties or a reference table applies.
+   */
+  @Nullable RowEvaluation createEvaluation(CostFunction costs, int maxLookupBatchCount) {
+    RuleIndex rules = context.rules();
+    var row = new DisputedRow(rules, context.rewrites(), cells.getRow(position));
+    row.setSourceMask(costs.getErrorModel().getSources().findMask(row));
+    Group group = null;
+    for (int entry = cells.getFirstEntry(position);
+        entry < cells.getFirstEntry(position + 1);
+        entry++) {
+      GroupRows counted = cells.getGroup(entry);
+      int determinant = counted.determinant().index();
+      if (group == null || group.getDeterminant() != determinant) {
+        group = new Group(determinant, counted.key(), counted.summary());
+        row.addGroup(group);
+      }
+      Dispute dispute = createDispute(row, group, cells.getColumn(entry));
+      if (dispute.getRule().referenceTable() != null) {
+        return null;
+      }
+      if (dispute.hasUnreadMajority()) {
+        row.addDispute(dispute);
+      }
+    }
+    return row.getDisputes().isEmpty()
+        ? null
+        : new RowEvaluation(context, costs, row, false, maxLookupBatchCount);
+  }
+
+  /**
+   * Whether {@code choice} takes the row out of each tie that is not among its disputes. In a large
+   * table, unrelated rows have the same mistyped key. Their ties end when they get the right ones.
+   */
+  boolean leavesTiedGroups(RowEvaluation.Choice choice) {
+    int start = cells.getFirstEntry(position);
+    int end = cells.getFirstEntry(position + 1);
+    for (int entry = start;
+        choice.row().getDisputes().size() < end - start && entry < end;
+        entry++) {
+      int determinant = cells.getGroup(entry).determinant().index();
+      int column = cells.getColumn(entry);
+      if (!Iterables.any(
+              choice.row().getDisputes(),
+              dispute ->
+                  dispute.getGroup().getDeterminant() == determinant
+                      && dispute.getColumn() == column)
+          && !Iterables.any(
+              choice.plan().repairs(),
+              repair -> Ints.contains(context.rules().getInputs(determinant), repair.column()))) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  private Dispute createDispute(DisputedRow row, Group group, int column) {
+    int determinant = group.getDeterminant();
+    Value value = row.getValue(column);
+    boolean isReloaded = row.getTimeline().hasNewLoadedValue(determinant, column);
+    Support own;
+    if (row.getTimeline().needsVote(determinant, column)) {
+      own = row.createSupport(determinant, column);
+    } else {
+      own = group.getCountedSupport(column, value).withSource(row.getSourceMask());
+      own = isReloaded ? own.asLoadedChange() : own;
+    }
+    var dispute = new Dispute(context.rules(), group, column);
+    dispute.setSides(List.of(new Dispute.Side(value, own)), context.parameters());
+    if (isReloaded && !dispute.hasUnreadMajority() && group.getRowCount() == 2) {
+      // The other row of a pair is still what the last pass accepted if it has the previous value.
+      Value previousValue = row.getTimeline().findPreviousValue(column);
+      if (previousValue != null && group.countRows(column, previousValue) == 1) {
+        dispute.addUnreadMajority(previousValue);
+      }
+    }
+    return dispute;
+  }
+}
