@@ -76,6 +76,11 @@ shard. Either one of them returns, which lifts the fence, or that shard has lost
 Over 216 layouts of 4 to 64 nodes, the holders lacked such a majority in 5,440 of 42,336 cases before that rule, and in
 32 with it. Those have four nodes in three zones, where the only possible witness shares no shard with B.
 
+There B and the witness are one zone, and the proof below applies with that zone in the place of B: either A restarts beside
+a dead C, or the cluster survives the loss of the zone during a pause of C. Release 0.2.0 had only the second, and a new
+outage is worse than a missing improvement. So A creates no fence whose holders are one member and witnesses without a
+shard's majority.
+
 ## Three nodes: impossible after a crash
 
 No protocol on three nodes without clocks has all three of these properties:

@@ -19,7 +19,8 @@ public record WitnessPlanner(Supplier<ShardMap> shardMap, int localNode)
    * The first witness must survive the loss of the other holders' zone or host, so that the fence
    * can be lifted. The rest should survive that of the fenced node's and the local node's host. The
    * last one completes a majority of some shard, so that the holders cannot all be lost for good in
-   * a cluster that otherwise recovers.
+   * a cluster that otherwise recovers. If no node does, there is no witness, and one member alone
+   * holds no fence.
    */
   @Override
   public List<Integer> selectWitnesses(
@@ -53,7 +54,15 @@ public record WitnessPlanner(Supplier<ShardMap> shardMap, int localNode)
         hostPreference
             .thenComparing(node -> !completingNodes.contains(node))
             .thenComparing(restartPreference));
-    return List.copyOf(holders.subList(memberHolders.size(), holders.size()));
+    return memberHolders.size() > 1 || includesAMajority(map, holders)
+        ? List.copyOf(holders.subList(memberHolders.size(), holders.size()))
+        : List.of();
+  }
+
+  private static boolean includesAMajority(ShardMap map, List<Integer> holders) {
+    return IntStream.range(0, map.getShardCount())
+        .mapToObj(map::getReplicas)
+        .anyMatch(nodes -> nodes.stream().filter(holders::contains).count() > nodes.size() / 2);
   }
 
   private static Set<Integer> findNodesThatCompleteAMajority(ShardMap map, List<Integer> holders) {

@@ -74,6 +74,16 @@ class WitnessPlannerTest {
     }
   }
 
+  /** Nodes 0 and 3 share a zone and no shard, so every shard survives the loss of both. */
+  @Test
+  void fourNodesInThreeZonesHaveAWitnessOnlyIfItSharesAShardWithTheHolder() {
+    ShardMap shardMap = createShardMap(4, 4, node -> node % 3);
+    var planner = new WitnessPlanner(() -> shardMap, 1);
+
+    assertThat(planner.selectWitnesses(2, List.of(0), Set.of(0, 1, 2))).isEmpty();
+    assertThat(planner.selectWitnesses(0, List.of(2), Set.of(0, 1, 2))).containsExactly(3);
+  }
+
   private static List<Integer> selectWitnesses(int nodeCount, int hostCount, int zoneCount) {
     ShardMap shardMap = createShardMap(nodeCount, hostCount, node -> node % zoneCount);
     return new WitnessPlanner(() -> shardMap, 0).selectWitnesses(2, List.of(1), Set.of(0, 1, 2));
