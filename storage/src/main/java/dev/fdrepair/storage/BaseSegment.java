@@ -2,9 +2,9 @@ package dev.fdrepair.storage;
 
 import com.google.common.base.Suppliers;
 import dev.fdrepair.core.table.ColumnIndex;
-import dev.fdrepair.core.table.ColumnVector;
 import dev.fdrepair.core.table.RowBatch;
 import dev.fdrepair.core.table.RowHashes;
+import dev.fdrepair.storage.column.EncodedColumn;
 import dev.fdrepair.storage.delta.SegmentDelta;
 import dev.fdrepair.storage.file.FileKind;
 import dev.fdrepair.storage.file.FramedFile;
@@ -83,7 +83,7 @@ final class BaseSegment implements RowBatch {
 
   /** Also accepts {@link SegmentDelta#HISTORY_COLUMN}. */
   @Override
-  public ColumnVector getColumn(int column) {
+  public EncodedColumn getColumn(int column) {
     return segment.getColumn(column == SegmentDelta.HISTORY_COLUMN ? columnCount : column);
   }
 

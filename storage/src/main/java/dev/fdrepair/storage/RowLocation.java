@@ -6,6 +6,6 @@ import org.jspecify.annotations.Nullable;
 /** One row of a segment. */
 record RowLocation(TableSegment segment, int row) {
   @Nullable Value getValue(int column) {
-    return segment.getColumn(column).getValue(row);
+    return segment.getValue(row, column);
   }
 }

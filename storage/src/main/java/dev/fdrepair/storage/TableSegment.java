@@ -1,19 +1,26 @@
 package dev.fdrepair.storage;
 
+import com.google.common.collect.ImmutableSortedMap;
 import dev.fdrepair.core.Value;
+import dev.fdrepair.core.table.CellHistory;
 import dev.fdrepair.core.table.CellOrigin;
 import dev.fdrepair.core.table.ColumnIndex;
 import dev.fdrepair.core.table.ColumnVector;
 import dev.fdrepair.core.table.RowBatch;
 import dev.fdrepair.core.table.RowHashes;
 import dev.fdrepair.core.table.RowHistory;
+import dev.fdrepair.storage.column.EncodedColumn;
 import dev.fdrepair.storage.delta.ChangedCells;
 import dev.fdrepair.storage.delta.SegmentDelta;
 import dev.fdrepair.storage.history.HistoryColumn;
 import dev.fdrepair.storage.history.HistoryRecord;
 import dev.fdrepair.storage.history.WriteStamp;
+import dev.fdrepair.storage.proto.StoredRowHistory;
 import dev.fdrepair.storage.segment.Segment;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Predicate;
@@ -73,6 +80,45 @@ record TableSegment(
   }
 
   @Override
+  public @Nullable Value getValue(int row, int column) {
+    for (int i = deltas.size() - 1; i >= 0; i--) {
+      ChangedCells cells = deltas.get(i).findCells(column);
+      int cell = cells == null ? -1 : cells.findCell(row);
+      if (cells != null && cell >= 0) {
+        return cells.getValues().getValue(cell);
+      }
+    }
+    return base.getColumn(column).getValue(row);
+  }
+
+  @Override
+  public @Nullable Value[] getValues(int[] rows, int[] columns) {
+    var sources = new EncodedColumn[rows.length];
+    int[] positions = rows.clone();
+    for (int deltaIndex = deltas.size() - 1; deltaIndex >= 0; deltaIndex--) {
+      SegmentDelta delta = deltas.get(deltaIndex);
+      boolean hasRow = false;
+      for (int i = 0; i < rows.length; i++) {
+        if (i == 0 || rows[i] != rows[i - 1]) {
+          hasRow = delta.getHistoryCells().findCell(rows[i]) >= 0;
+        }
+        ChangedCells cells = hasRow && sources[i] == null ? delta.findCells(columns[i]) : null;
+        int cell = cells == null ? -1 : cells.findCell(rows[i]);
+        if (cells != null && cell >= 0) {
+          sources[i] = cells.getValues();
+          positions[i] = cell;
+        }
+      }
+    }
+    for (int i = 0; i < rows.length; i++) {
+      if (sources[i] == null) {
+        sources[i] = base.getColumn(columns[i]);
+      }
+    }
+    return EncodedColumn.readCells(sources, positions);
+  }
+
+  @Override
   public BitSet getOverlaidRows(int column) {
     var rows = new BitSet();
     listChangedCells(column).forEach(cells -> cells.assignRows(rows, _ -> true));
@@ -105,7 +151,44 @@ record TableSegment(
 
   @Override
   public RowHistory getHistory(int row) {
-    return readHistory(row).toRowHistory(column -> getColumn(column).getValue(row), repairPosition);
+    return getHistories(new int[] {row})[0];
+  }
+
+  @Override
+  public RowHistory[] getHistories(int[] rows) {
+    int[] historyColumns = new int[rows.length];
+    Arrays.fill(historyColumns, SegmentDelta.HISTORY_COLUMN);
+    @Nullable Value[] cells = getValues(rows, historyColumns);
+    var storedHistories = new @Nullable StoredRowHistory[rows.length];
+    // A history omits the current values of its cells.
+    var cellRows = new IntArrayList();
+    var cellColumns = new IntArrayList();
+    for (int i = 0; i < rows.length; i++) {
+      Value cell = cells[i];
+      if (cell != null) {
+        StoredRowHistory stored = HistoryColumn.parseCurrent(cell.getBytes(), 0, cell.getLength());
+        storedHistories[i] = stored;
+        for (int index = 0; index < stored.getCellsCount(); index++) {
+          cellRows.add(rows[i]);
+          cellColumns.add(stored.getCells(index).getColumn());
+        }
+      }
+    }
+    Iterator<@Nullable Value> values =
+        Arrays.<@Nullable Value>asList(getValues(cellRows.toIntArray(), cellColumns.toIntArray()))
+            .iterator();
+    var loadedRow =
+        new RowHistory(
+            CellHistory.ofInsert(CellOrigin.LOAD, stamp.time())
+                .withNew(stamp.position() > repairPosition),
+            ImmutableSortedMap.of());
+    var histories = new RowHistory[rows.length];
+    for (int i = 0; i < rows.length; i++) {
+      StoredRowHistory stored = storedHistories[i];
+      histories[i] =
+          stored == null ? loadedRow : HistoryRecord.toRowHistory(stored, values, repairPosition);
+    }
+    return histories;
   }
 
   @Override
@@ -122,11 +205,9 @@ record TableSegment(
   }
 
   @Nullable Value[] readRow(int row, int[] columns) {
-    @Nullable Value[] values = segment().readRow(row, columns);
-    for (SegmentDelta delta : deltas) {
-      delta.replaceCells(row, columns, values);
-    }
-    return values;
+    int[] rows = new int[columns.length];
+    Arrays.fill(rows, row);
+    return getValues(rows, columns);
   }
 
   int getLiveRowCount() {
@@ -152,7 +233,7 @@ record TableSegment(
   }
 
   HistoryRecord readHistory(int row) {
-    Value cell = getColumn(SegmentDelta.HISTORY_COLUMN).getValue(row);
+    Value cell = getValue(row, SegmentDelta.HISTORY_COLUMN);
     return cell == null
         ? new HistoryRecord(CellOrigin.LOAD, stamp)
         : new HistoryRecord(HistoryColumn.parseHistory(cell));

@@ -36,6 +36,9 @@ class ReadVerificationTest {
   /** Each uses another accessor, on a few rows. */
   enum Read {
     CELL,
+    SCATTERED_CELLS,
+    COLUMN_CELLS,
+    HISTORIES,
     ROW_BY_KEY,
     CODE_RANGE,
     GATHERED_CODES,
@@ -125,6 +128,10 @@ class ReadVerificationTest {
     int[] rows = {20, 5_000, 11_999};
     List<Object> results = new ArrayList<>();
     switch (read) {
+      case SCATTERED_CELLS ->
+          results.add(Arrays.asList(batch.getValues(rows, new int[] {1, 2, 1})));
+      case COLUMN_CELLS -> results.add(StoreFixture.visitCells(batch.getColumn(1), rows));
+      case HISTORIES -> results.add(List.of(batch.getHistories(rows)));
       case ROW_BY_KEY ->
           results.add(snapshot.getRow(StoreFixture.createKey("k5000"), fixture.allColumns));
       case ROW_HASHES -> {

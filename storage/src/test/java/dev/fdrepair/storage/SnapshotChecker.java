@@ -10,6 +10,7 @@ import dev.fdrepair.core.table.RowBatch;
 import dev.fdrepair.core.table.RowHistory;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.HashSet;
 import java.util.List;
@@ -132,6 +133,17 @@ record SnapshotChecker(StoreFixture fixture, TableModel expected, SplittableRand
         (index, bytes, offset, length) ->
             assertThat(new String(bytes, offset, length, StandardCharsets.UTF_8))
                 .isEqualTo(Objects.toString(vector.getValue(rows[index]), "")));
+    int[] columns = random.ints(rows.length, 0, fixture.allColumns.size()).toArray();
+    assertThat(batch.getValues(rows, columns))
+        .isEqualTo(
+            IntStream.range(0, rows.length)
+                .mapToObj(i -> batch.getColumn(columns[i]).getValue(rows[i]))
+                .toArray());
+    assertThat(batch.getHistories(rows))
+        .isEqualTo(IntStream.of(rows).mapToObj(batch::getHistory).toArray());
+    Arrays.sort(rows);
+    assertThat(StoreFixture.visitCells(vector, rows))
+        .isEqualTo(IntStream.of(rows).mapToObj(vector::getValue).toList());
     BitSet overlaidRows = batch.getOverlaidRows(column);
     assertThat(IntStream.of(rows).filter(row -> !overlaidRows.get(row)))
         .allMatch(row -> vector.getCode(row) == batch.getBase().getColumn(column).getCode(row));

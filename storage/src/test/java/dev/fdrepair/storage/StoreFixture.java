@@ -6,6 +6,7 @@ import com.google.protobuf.ByteString;
 import dev.fdrepair.core.Schema;
 import dev.fdrepair.core.Value;
 import dev.fdrepair.core.env.Environment;
+import dev.fdrepair.core.table.ColumnVector;
 import dev.fdrepair.core.table.Explanation;
 import dev.fdrepair.core.table.Rewrite;
 import dev.fdrepair.core.table.RewriteReason;
@@ -24,6 +25,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A store on a fake disk, driven as a shard would drive it. Its limits are tiny, so that a few
@@ -180,6 +182,25 @@ final class StoreFixture implements StoreHost {
     return schema.keyColumns().stream()
         .map(column -> batch.getColumn(column).getValue(row))
         .toList();
+  }
+
+  /**
+   * Returns the cells of the ascending {@code rows}, as {@link ColumnVector#visitCells} reads them.
+   */
+  static List<@Nullable Value> visitCells(ColumnVector column, int[] rows) {
+    var cells = new @Nullable Value[rows.length];
+    var _ =
+        column.visitCells(
+            rows.clone(),
+            IntStream.range(0, rows.length).toArray(),
+            rows.length,
+            (index, bytes, offset, length) -> {
+              if (length != ColumnVector.CellVisitor.NULL_LENGTH) {
+                cells[index] = Value.wrap(Arrays.copyOfRange(bytes, offset, offset + length));
+              }
+              return true;
+            });
+    return Arrays.asList(cells);
   }
 
   List<String> readRow(RowBatch batch, int row) {

@@ -48,6 +48,33 @@ public interface ColumnVector {
     createDecoder().visitValues(codes, codeCount, visitor);
   }
 
+  /**
+   * Passes the cells of the first {@code rowCount} of the ascending {@code rows} to {@code
+   * visitor}, in any order, each with its element of {@code indexes}. It may overwrite both arrays.
+   *
+   * @return false if {@code visitor} has ended the visit
+   */
+  default boolean visitCells(int[] rows, int[] indexes, int rowCount, CellVisitor visitor) {
+    int[] codes = new int[rowCount];
+    gatherCodes(rows, rowCount, codes);
+    ValueDecoder decoder = createDecoder();
+    int start = 0;
+    while (start < rowCount) {
+      int entryCount = decoder.decodeChunk(codes, start, rowCount);
+      byte[] bytes = decoder.getBytes();
+      int[] offsets = decoder.getOffsets();
+      for (int i = 0; i < entryCount; i++) {
+        int length =
+            codes[start + i] == NULL_CODE ? CellVisitor.NULL_LENGTH : offsets[i + 1] - offsets[i];
+        if (!visitor.visitCell(indexes[start + i], bytes, offsets[i], length)) {
+          return false;
+        }
+      }
+      start += entryCount;
+    }
+    return true;
+  }
+
   /** Passes every entry but that of NULL to {@code visitor}, with its code as the index. */
   default void visitDictionary(ValueVisitor visitor) {
     ValueDecoder decoder = createDecoder();
@@ -92,6 +119,16 @@ public interface ColumnVector {
       }
     }
     return rows;
+  }
+
+  /** Receives cells without an allocation for each. */
+  @FunctionalInterface
+  interface CellVisitor {
+    /** The length of NULL. */
+    int NULL_LENGTH = -1;
+
+    /** Receives a cell that is valid during the call, and returns whether to continue. */
+    boolean visitCell(int index, byte[] bytes, int offset, int length);
   }
 
   /** Receives dictionary entries without an allocation for each. */

@@ -2,10 +2,8 @@ package dev.fdrepair.repair.table;
 
 import dev.fdrepair.core.Value;
 import dev.fdrepair.core.table.ColumnVector;
-import dev.fdrepair.core.table.ValueDecoder;
 import dev.fdrepair.repair.wire.ByteSlice;
 import dev.fdrepair.repair.wire.MessageWriter;
-import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.BitSet;
 import org.jspecify.annotations.Nullable;
 
@@ -24,12 +22,19 @@ public final class RowCursor {
   private final int[] rows;
   private final BitSet columns;
   private final int[] batchRows;
-  private final int[] codes;
 
-  /** The chunk's cells, column by column. Cell i ends where cell i + 1 starts. */
+  /** The arguments of {@link ColumnVector#visitCells}, which overwrites them. */
+  private final int[] columnRows;
+
+  private final int[] cellIndexes;
+  private final ColumnVector.CellVisitor cellWriter = this::writeCell;
+
+  /** The chunk's cells, in any order. */
   private final MessageWriter cells = new MessageWriter();
 
-  private final IntArrayList cellOffsets = new IntArrayList();
+  /** The start and the end of each of those cells, by column and row. */
+  private final int[] cellBounds;
+
   private final int[] firstCellsByColumn;
   private int chunkRowLimit;
   private int chunkStart;
@@ -42,7 +47,9 @@ public final class RowCursor {
     this.rows = rows;
     this.columns = columns;
     batchRows = new int[Math.min(rows.length, MAX_CHUNK_SIZE)];
-    codes = new int[batchRows.length];
+    columnRows = new int[batchRows.length];
+    cellIndexes = new int[batchRows.length];
+    cellBounds = new int[2 * batchRows.length * columns.cardinality()];
     chunkRowLimit = batchRows.length;
     firstCellsByColumn = new int[columns.length()];
   }
@@ -69,7 +76,7 @@ public final class RowCursor {
    */
   public ByteSlice getEncodedValue(int column) {
     int cell = firstCellsByColumn[column] + index - chunkStart;
-    return cells.getSlice(cellOffsets.getInt(cell), cellOffsets.getInt(cell + 1));
+    return cells.getSlice(cellBounds[2 * cell], cellBounds[2 * cell + 1]);
   }
 
   /** Appends a cell of the current row to {@code writer}. */
@@ -103,40 +110,31 @@ public final class RowCursor {
       batchRows[chunkEnd - chunkStart] = rows[chunkEnd] - firstRow;
     }
     cells.clear();
-    cellOffsets.clear();
+    int rowCount = chunkEnd - chunkStart;
+    int cellCount = 0;
     for (int column = columns.nextSetBit(0); column >= 0; column = columns.nextSetBit(column + 1)) {
-      firstCellsByColumn[column] = cellOffsets.size();
-      if (!tryAppendCells(snapshot.getBatch(batchIndex).getColumn(column), chunkEnd - chunkStart)) {
+      firstCellsByColumn[column] = cellCount;
+      for (int i = 0; i < rowCount; i++) {
+        columnRows[i] = batchRows[i];
+        cellIndexes[i] = cellCount++;
+      }
+      ColumnVector vector = snapshot.getBatch(batchIndex).getColumn(column);
+      if (!vector.visitCells(columnRows, cellIndexes, rowCount, cellWriter)) {
         return false;
       }
-    }
-    cellOffsets.add(cells.getSize());
-    return true;
-  }
-
-  private boolean tryAppendCells(ColumnVector vector, int rowCount) {
-    vector.gatherCodes(batchRows, rowCount, codes);
-    ValueDecoder decoder = vector.createDecoder();
-    int start = 0;
-    while (start < rowCount) {
-      if (rowCount > 1 && cells.getSize() > MAX_CHUNK_BYTES) {
-        return false;
-      }
-      int entryCount = decoder.decodeChunk(codes, start, rowCount);
-      appendEntries(decoder.getBytes(), decoder.getOffsets(), start, entryCount);
-      start += entryCount;
     }
     return true;
   }
 
-  private void appendEntries(byte[] bytes, int[] offsets, int firstCodeIndex, int entryCount) {
-    for (int i = 0; i < entryCount; i++) {
-      cellOffsets.add(cells.getSize());
-      if (codes[firstCodeIndex + i] == ColumnVector.NULL_CODE) {
-        cells.writeValue(null);
-      } else {
-        cells.writeValue(bytes, offsets[i], offsets[i + 1] - offsets[i]);
-      }
+  /** Returns false if a chunk of several rows has become too large. */
+  private boolean writeCell(int cell, byte[] bytes, int offset, int length) {
+    cellBounds[2 * cell] = cells.getSize();
+    if (length == ColumnVector.CellVisitor.NULL_LENGTH) {
+      cells.writeValue(null);
+    } else {
+      cells.writeValue(bytes, offset, length);
     }
+    cellBounds[2 * cell + 1] = cells.getSize();
+    return cells.getSize() <= MAX_CHUNK_BYTES || chunkEnd - chunkStart == 1;
   }
 }

@@ -3,6 +3,7 @@ package dev.fdrepair.repair.table;
 import dev.fdrepair.core.Value;
 import dev.fdrepair.core.table.RowBatch;
 import dev.fdrepair.core.table.RowHistory;
+import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -11,6 +12,15 @@ import org.jspecify.annotations.Nullable;
  * immutable, so any thread may read it.
  */
 public final class Snapshot {
+  /** The cache lines of so many cells stay in the processor's cache between the steps of a read. */
+  private static final int MAX_RUN_LENGTH = 256;
+
+  @FunctionalInterface
+  private interface RunVisitor {
+    /** Receives the rows from the index {@code start} on, as indexes in {@code batch}. */
+    void visitRun(RowBatch batch, int[] batchRows, int start);
+  }
+
   private final RowBatch[] batches;
   private final int[] firstRows;
   private final int liveRowCount;
@@ -60,7 +70,30 @@ public final class Snapshot {
 
   public @Nullable Value getValue(int row, int column) {
     int batchIndex = findBatchIndex(row);
-    return batches[batchIndex].getColumn(column).getValue(row - firstRows[batchIndex]);
+    return batches[batchIndex].getValue(row - firstRows[batchIndex], column);
+  }
+
+  /** See {@link RowBatch#getValues}. It is fastest for a few hundred cells of ascending rows. */
+  public @Nullable Value[] getValues(int[] rows, int[] columns) {
+    var values = new @Nullable Value[rows.length];
+    visitRuns(
+        rows,
+        (batch, batchRows, start) -> {
+          int[] runColumns = Arrays.copyOfRange(columns, start, start + batchRows.length);
+          System.arraycopy(
+              batch.getValues(batchRows, runColumns), 0, values, start, batchRows.length);
+        });
+    return values;
+  }
+
+  /** Like {@link #getValues}, for the histories of {@code rows}. */
+  public RowHistory[] getHistories(int[] rows) {
+    var histories = new RowHistory[rows.length];
+    visitRuns(
+        rows,
+        (batch, batchRows, start) ->
+            System.arraycopy(batch.getHistories(batchRows), 0, histories, start, batchRows.length));
+    return histories;
   }
 
   public RowHistory getHistory(int row) {
@@ -72,5 +105,25 @@ public final class Snapshot {
   public long getEditTimeMillis(int row, int column) {
     int batchIndex = findBatchIndex(row);
     return batches[batchIndex].getEditTimeMillis(row - firstRows[batchIndex], column);
+  }
+
+  /** Visits each run of {@code rows} that lies in one batch, or its parts if it is long. */
+  private void visitRuns(int[] rows, RunVisitor visitor) {
+    int end = 0;
+    for (int start = 0; start < rows.length; start = end) {
+      int batchIndex = findBatchIndex(rows[start]);
+      int firstRow = firstRows[batchIndex];
+      while (end < rows.length
+          && end - start < MAX_RUN_LENGTH
+          && rows[end] >= firstRow
+          && rows[end] < firstRows[batchIndex + 1]) {
+        end++;
+      }
+      int[] batchRows = new int[end - start];
+      for (int i = 0; i < batchRows.length; i++) {
+        batchRows[i] = rows[start + i] - firstRow;
+      }
+      visitor.visitRun(batches[batchIndex], batchRows, start);
+    }
   }
 }

@@ -120,6 +120,18 @@ public final class WorkingTable {
         : changeLog.getValue(change);
   }
 
+  /** Like {@link Snapshot#getValues}, for the current values. */
+  public @Nullable Value[] getValues(int[] rows, int[] columns) {
+    @Nullable Value[] values = snapshot.getValues(rows, columns);
+    for (int i = 0; i < rows.length; i++) {
+      int change = findChange(rows[i], columns[i]);
+      if (change != ChangeLog.NO_CHANGE) {
+        values[i] = changeLog.getValue(change);
+      }
+    }
+    return values;
+  }
+
   /** Returns the cells that {@code row} has now, given its snapshot cells. */
   public RowCells applyPatch(int row, RowCells snapshotCells) {
     int rowChange = changeLog.findLatestChange(row);

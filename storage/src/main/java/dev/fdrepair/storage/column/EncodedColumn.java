@@ -26,15 +26,16 @@ public final class EncodedColumn implements ColumnVector {
   }
 
   /**
-   * Returns the cells of one row. Each cell takes three dependent cache misses, so each of these
-   * steps has a short loop of its own, in which the misses of different columns overlap.
+   * Returns, for each i, the cell of {@code columns[i]} in {@code rows[i]}. Each cell takes three
+   * dependent cache misses, so each of these steps has a short loop of its own, in which the misses
+   * of different cells overlap.
    */
-  public static @Nullable Value[] readRow(EncodedColumn[] columns, int row) {
+  public static @Nullable Value[] readCells(EncodedColumn[] columns, int[] rows) {
     var reads = new ReadBlocks[columns.length];
     Arrays.setAll(reads, i -> columns[i].dictionary.getReads());
     int[] codes = new int[columns.length];
     for (int i = 0; i < columns.length; i++) {
-      codes[i] = columns[i].rowCodes.get(row, reads[i]);
+      codes[i] = columns[i].rowCodes.get(rows[i], reads[i]);
     }
     long[] ranges = new long[columns.length];
     for (int i = 0; i < columns.length; i++) {

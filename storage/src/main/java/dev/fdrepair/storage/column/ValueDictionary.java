@@ -116,14 +116,12 @@ final class ValueDictionary {
     if (symbols.isEmpty()) {
       return stored;
     }
-    if (length > MAX_ONE_PASS_BYTES) {
-      byte[] text = new byte[symbols.computeDecodedLength(stored, length) + Symbol.MAX_LENGTH];
-      return Arrays.copyOf(text, symbols.decodeString(stored, 0, length, text, 0));
-    }
-    byte[] decoded = new byte[length * Symbol.MAX_LENGTH];
-    int[] decodedOffsets = new int[length + 1];
-    symbols.decodeBytes(stored, length, decoded, decodedOffsets);
-    return Arrays.copyOf(decoded, decodedOffsets[length]);
+    int capacity =
+        length > MAX_ONE_PASS_BYTES
+            ? symbols.computeDecodedLength(stored, length) + Symbol.MAX_LENGTH
+            : length * Symbol.MAX_LENGTH;
+    byte[] text = new byte[capacity];
+    return Arrays.copyOf(text, symbols.decodeString(stored, 0, length, text, 0));
   }
 
   ValueDecoder createDecoder() {

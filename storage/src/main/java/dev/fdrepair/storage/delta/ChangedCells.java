@@ -53,7 +53,8 @@ public final class ChangedCells {
   /** Sets the bit of each cell's row to what {@code isSet} returns for the cell's index. */
   public void assignRows(BitSet segmentRows, IntPredicate isSet) {
     ReadBlocks reads = rows.getReads();
-    for (int cell = 0; cell < count; cell++) {
+    // In descending order, so that the set grows only once.
+    for (int cell = count - 1; cell >= 0; cell--) {
       segmentRows.set(getRow(cell, reads), isSet.test(cell));
     }
   }
@@ -62,7 +63,8 @@ public final class ChangedCells {
     return count;
   }
 
-  EncodedColumn getValues() {
+  /** Returns the cells, by their index. */
+  public EncodedColumn getValues() {
     return values;
   }
 
@@ -78,24 +80,35 @@ public final class ChangedCells {
   }
 
   /** Returns the index of the cell of {@code row}, or -1. */
-  int findCell(int row) {
+  public int findCell(int row) {
     ReadBlocks reads = rows.getReads();
-    int cell = findCeiling(row, 0, reads);
+    int cell = searchCells(row, 0, count, reads);
     return getRow(cell, reads) == row ? cell : -1;
   }
 
-  /** Returns the first index from {@code start} on whose row is at least {@code row}. */
+  /**
+   * Returns the first index from {@code start} on whose row is at least {@code row}. Its time is
+   * logarithmic in the distance from {@code start}.
+   */
   int findCeiling(int row, int start) {
-    return findCeiling(row, start, rows.getReads());
+    int low = start;
+    int high = start;
+    for (int step = 1; high < count && getUnrecordedRow(high) < row; step *= 2) {
+      low = high + 1;
+      high += step;
+    }
+    return searchCells(row, low, Math.min(high, count), rows.getReads());
   }
 
-  private int findCeiling(int row, int start, ReadBlocks reads) {
-    int low = start;
-    // Rows are distinct, which bounds the search for a nearby row.
-    int high = Math.clamp((long) start + row - getRow(start, reads), start, count);
+  /**
+   * Returns the first index whose row is at least {@code row}, which is within the given bounds.
+   */
+  private int searchCells(int row, int minCell, int maxCell, ReadBlocks reads) {
+    int low = minCell;
+    int high = maxCell;
     while (low < high) {
       int middle = (low + high) >>> 1;
-      if ((rows.readUnrecordedInt((long) middle * Integer.BYTES) & Segment.MAX_ROW_COUNT) < row) {
+      if (getUnrecordedRow(middle) < row) {
         low = middle + 1;
       } else {
         high = middle;
@@ -105,5 +118,9 @@ public final class ChangedCells {
     rows.recordWord((long) Math.max(0, low - 1) * Integer.BYTES, reads);
     rows.recordWord((long) Math.min(low, count - 1) * Integer.BYTES, reads);
     return low;
+  }
+
+  private int getUnrecordedRow(int cell) {
+    return rows.readUnrecordedInt((long) cell * Integer.BYTES) & Segment.MAX_ROW_COUNT;
   }
 }

@@ -3,6 +3,7 @@ package dev.fdrepair.storage.delta;
 import dev.fdrepair.core.Value;
 import dev.fdrepair.core.table.ColumnVector;
 import dev.fdrepair.core.table.ValueDecoder;
+import it.unimi.dsi.fastutil.ints.IntArrays;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -62,6 +63,40 @@ final class OverlaidColumn implements ColumnVector {
         codes[i] = getCellCode(cell);
       }
     }
+  }
+
+  /** Divides the rows between the two columns, so that each decodes long runs of its own. */
+  @Override
+  public boolean visitCells(int[] rows, int[] indexes, int rowCount, CellVisitor visitor) {
+    int[] replacedCells = IntArrays.EMPTY_ARRAY;
+    int[] replacedIndexes = IntArrays.EMPTY_ARRAY;
+    int replacedCount = 0;
+    int cell = 0;
+    int cellRow = cells.getRow(cell);
+    for (int i = 0; i < rowCount; i++) {
+      int row = rows[i];
+      if (row > cellRow) {
+        cell = cells.findCeiling(row, cell);
+        cellRow = cells.getRow(cell);
+      }
+      if (row != cellRow) {
+        rows[i - replacedCount] = row;
+        indexes[i - replacedCount] = indexes[i];
+        continue;
+      }
+      if (replacedCount == 0) {
+        replacedCells = new int[rowCount - i];
+        replacedIndexes = new int[rowCount - i];
+      }
+      replacedCells[replacedCount] = cell;
+      replacedIndexes[replacedCount++] = indexes[i];
+    }
+    return (replacedCount == rowCount
+            || original.visitCells(rows, indexes, rowCount - replacedCount, visitor))
+        && (replacedCount == 0
+            || cells
+                .getValues()
+                .visitCells(replacedCells, replacedIndexes, replacedCount, visitor));
   }
 
   @Override

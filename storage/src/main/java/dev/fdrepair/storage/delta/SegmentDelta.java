@@ -3,7 +3,6 @@ package dev.fdrepair.storage.delta;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Suppliers;
-import dev.fdrepair.core.Value;
 import dev.fdrepair.storage.file.SectionReader;
 import dev.fdrepair.storage.history.HistoryColumn;
 import dev.fdrepair.storage.proto.DeltaReference;
@@ -61,20 +60,6 @@ public final class SegmentDelta {
 
   public @Nullable ChangedCells findCells(int column) {
     return cellsByColumn.get().get(column);
-  }
-
-  /** Replaces those of one row's {@code values} in {@code columns} that this delta changes. */
-  public void replaceCells(int row, int[] columns, @Nullable Value[] values) {
-    if (getHistoryCells().findCell(row) < 0) {
-      return;
-    }
-    for (int i = 0; i < columns.length; i++) {
-      ChangedCells cells = findCells(columns[i]);
-      int cell = cells == null ? -1 : cells.findCell(row);
-      if (cells != null && cell >= 0) {
-        values[i] = cells.getValues().getValue(cell);
-      }
-    }
   }
 
   public ChangedCells getHistoryCells() {

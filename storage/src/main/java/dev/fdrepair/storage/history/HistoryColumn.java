@@ -49,6 +49,16 @@ public final class HistoryColumn {
     }
   }
 
+  /** Parses a cell, and converts it if it has format version 1. */
+  public static StoredRowHistory parseCurrent(byte[] bytes, int offset, int length) {
+    try {
+      StoredRowHistory stored = StoredRowHistory.parser().parseFrom(bytes, offset, length);
+      return stored.hasFeatureBits() ? stored : new HistoryRecord(stored).encodeHistory();
+    } catch (InvalidProtocolBufferException failure) {
+      throw createMalformedException(failure);
+    }
+  }
+
   private static FdRepairException createMalformedException(IOException cause) {
     return new FdRepairException(ErrorCode.CORRUPT_DATA, "a row history is malformed", cause);
   }
@@ -115,9 +125,7 @@ public final class HistoryColumn {
         default -> input.skipField(tag);
       }
     }
-    StoredRowHistory migrated =
-        new HistoryRecord(StoredRowHistory.parser().parseFrom(bytes, offset, length))
-            .encodeHistory();
+    StoredRowHistory migrated = parseCurrent(bytes, offset, length);
     return new Summary(
         migrated.getWritePosition(), migrated.getChangePosition(), migrated.getFeatureBits());
   }

@@ -1,5 +1,6 @@
 package dev.fdrepair.storage.history;
 
+import com.google.common.collect.ImmutableSortedMap;
 import com.google.protobuf.UnsafeByteOperations;
 import dev.fdrepair.core.Value;
 import dev.fdrepair.core.table.CellChange;
@@ -12,11 +13,9 @@ import dev.fdrepair.storage.proto.StoredCellStamp;
 import dev.fdrepair.storage.proto.StoredRowHistory;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.Iterator;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
-import java.util.TreeMap;
-import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -86,21 +85,30 @@ public final class HistoryRecord {
   }
 
   /**
-   * Returns the history as a pass sees it.
+   * Returns a history of the current format as a pass sees it.
    *
-   * @param values returns the row's current cell in a column
+   * @param values yields the row's current value for each of the cells of {@code stored}
    * @param repairPosition what changed after this position is new
    */
-  public RowHistory toRowHistory(IntFunction<@Nullable Value> values, long repairPosition) {
-    CellHistory unchangedCell = insertion.withNew(insertPosition > repairPosition);
-    Map<Integer, CellHistory> cellsByColumn = new TreeMap<>();
-    for (StoredCellHistory stored : cells) {
-      boolean isNew = unchangedCell.isNew() || stored.getChangePosition() > repairPosition;
-      int column = stored.getColumn();
+  public static RowHistory toRowHistory(
+      StoredRowHistory stored, Iterator<@Nullable Value> values, long repairPosition) {
+    var unchangedCell =
+        new CellHistory(
+            stored.getInsertedByClient() ? CellOrigin.INSERT : CellOrigin.LOAD,
+            stored.getInsertTime(),
+            List.of(),
+            stored.getInsertPosition() > repairPosition,
+            null);
+    ImmutableSortedMap.Builder<Integer, CellHistory> cellsByColumn =
+        ImmutableSortedMap.naturalOrder();
+    for (int i = 0; i < stored.getCellsCount(); i++) {
+      StoredCellHistory cell = stored.getCells(i);
+      boolean isNew = unchangedCell.isNew() || cell.getChangePosition() > repairPosition;
       cellsByColumn.put(
-          column, new CellRecord(stored, insertion.withNew(isNew), values.apply(column)).history);
+          cell.getColumn(),
+          new CellRecord(cell, unchangedCell.withNew(isNew), values.next()).history);
     }
-    return new RowHistory(unchangedCell, cellsByColumn);
+    return new RowHistory(unchangedCell, cellsByColumn.buildOrThrow());
   }
 
   /** Returns the position of the last write or load, or of the last patch's marker if later. */

@@ -12,7 +12,6 @@ import dev.fdrepair.storage.file.FramedFile;
 import dev.fdrepair.storage.file.SectionReader;
 import dev.fdrepair.storage.proto.SegmentFileMetadata;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.function.IntFunction;
 import java.util.function.IntPredicate;
@@ -80,12 +79,6 @@ public final class Segment {
         ? null
         : StoredRowHashes.readHashes(
             sections.apply(layout.columnCount() + 1), rowCount, hashLayout);
-  }
-
-  public @Nullable Value[] readRow(int row, int[] columnIndexes) {
-    var selectedColumns = new EncodedColumn[columnIndexes.length];
-    Arrays.setAll(selectedColumns, i -> getColumn(columnIndexes[i]));
-    return EncodedColumn.readRow(selectedColumns, row);
   }
 
   /** Returns a cell of a column that has no NULL. */

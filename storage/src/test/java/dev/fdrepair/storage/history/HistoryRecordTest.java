@@ -2,6 +2,7 @@ package dev.fdrepair.storage.history;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.Iterators;
 import com.google.protobuf.ByteString;
 import dev.fdrepair.core.Value;
 import dev.fdrepair.core.table.CellChange;
@@ -106,6 +107,7 @@ class HistoryRecordTest {
   }
 
   private static CellHistory readCity(HistoryRecord history) {
-    return new HistoryRecord(history.encodeHistory()).toRowHistory(_ -> BOSTON, 0).getCell(CITY);
+    return HistoryRecord.toRowHistory(history.encodeHistory(), Iterators.cycle(BOSTON), 0)
+        .getCell(CITY);
   }
 }
