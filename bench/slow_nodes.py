@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
-"""Times passes on a local cluster with slow nodes, with and without work balancing. Linux only.
+"""Times the first and the nightly pass of each launcher on local clusters with slow nodes. Linux only.
 
-Each node is pinned to two cores. A node of speed s is stopped for the share 1 - s of every 20 ms.
+Each node is pinned to cores of its own. A node of speed s is stopped for the share 1 - s of every 20 ms.
 """
 
 import argparse
@@ -10,7 +10,6 @@ import json
 import os
 import random
 import signal
-import statistics
 import subprocess
 import tempfile
 import threading
@@ -20,8 +19,11 @@ from pathlib import Path
 from typing import Any
 
 DUTY_PERIOD_SECONDS = 0.02
-CORES_PER_NODE = 2
-TABLE = "slow_nodes"
+CASES = {
+    "equal": lambda node, node_count: 1.0,
+    "one-slow": lambda node, node_count: 0.25 if node == node_count - 1 else 1.0,
+    "spread": lambda node, node_count: (1.0, 0.55, 0.85, 0.4, 1.0, 0.7)[node % 6],
+}
 
 
 def run_command(launcher: Path, command: str) -> Any:
@@ -53,68 +55,62 @@ def throttle_nodes(pids: list[int], speeds: list[float]) -> Iterator[None]:
             thread.join()
 
 
-def run_and_undo_pass(options: argparse.Namespace, arguments: str) -> Any:
-    result = run_command(
-        options.launcher,
-        f"bench --table {TABLE} --rows {options.rows} --seed {options.seed} --warmup-time 100ms"
-        f" --idle-time 100ms --write-rate {50 * options.nodes} --read-rate {12 * options.nodes}"
-        f" {arguments}",
-    )["pass"]
-    run_command(options.launcher, f"undo {TABLE} --pass {result['pass']}")
-    return result
+@contextlib.contextmanager
+def start_cluster(launcher: Path, options: argparse.Namespace) -> Iterator[list[int]]:
+    """Yields the process ids of the pinned nodes."""
+    with tempfile.TemporaryDirectory() as directory:
+        os.environ["FDREPAIR_CLUSTER"] = f"{directory}/cluster"
+        try:
+            command = f"cluster start --nodes {options.nodes} --memory {options.memory}"
+            run_command(launcher, command)
+            nodes = run_command(launcher, "cluster status")["nodes"]
+            cores = sorted(os.sched_getaffinity(0))
+            for index, node in enumerate(nodes):
+                node_cores = cores[options.cores * index :][: options.cores]
+                core_list = ",".join(map(str, node_cores))
+                subprocess.check_output(["taskset", "-apc", core_list, str(node["pid"])])
+            yield [node["pid"] for node in nodes]
+        finally:
+            run_command(launcher, "cluster stop")
 
 
-def compare_passes(options: argparse.Namespace) -> None:
-    launcher: Path = options.launcher
-    pids = [node["pid"] for node in run_command(launcher, "cluster status")["nodes"]]
-    cores = sorted(os.sched_getaffinity(0))
-    for index, pid in enumerate(pids):
-        node_cores = ",".join(
-            map(str, cores[CORES_PER_NODE * index :][:CORES_PER_NODE])
+def format_pass(result: Any) -> str:
+    phases = ", ".join(
+        f"{phase['name']} {phase['seconds']:.1f}"
+        f" (busy {phase['busy_seconds']:.1f} to {phase['max_busy_seconds']:.1f})"
+        for phase in result["phases"]
+    )
+    return f"{result['seconds']:.1f} s, {result['plan']} plan: {phases}"
+
+
+def run_night(launcher: Path, case: str, options: argparse.Namespace) -> None:
+    speeds = [CASES[case](node, options.nodes) for node in range(options.nodes)]
+    with start_cluster(launcher, options) as pids, throttle_nodes(pids, speeds):
+        report = run_command(
+            launcher,
+            f"bench --nightly --rows {options.rows} --seed {options.seed} --write-time 5s"
+            f" --warmup-time 1s --idle-time 1s --write-rate {50 * options.nodes}"
+            f" --read-rate {12 * options.nodes} --audit-rows 100000 --tuning balance=true",
         )
-        subprocess.check_output(["taskset", "-apc", node_cores, str(pid)])
-    run_and_undo_pass(options, "--warmup-passes 1 --tuning balance=true")
-    speeds_by_case = {
-        "equal": [1.0] * len(pids),
-        "one at 0.25": [1.0] * (len(pids) - 1) + [0.25],
-        "0.5 to 1": [(1, 0.67, 0.83, 0.5)[node % 4] for node in range(len(pids))],
-    }
-    for case, speeds in speeds_by_case.items():
-        seconds: dict[str, list[float]] = {"false": [], "true": []}
-        for balance in list(seconds) * options.repeats:
-            with throttle_nodes(pids, speeds):
-                arguments = f"--skip-load --skip-checks --tuning balance={balance}"
-                seconds[balance].append(
-                    run_and_undo_pass(options, arguments)["seconds"]
-                )
-        for balance, times in seconds.items():
-            print(
-                f"{case:12} balance={balance:5} {statistics.median(times):6.2f} s"
-                f" ({min(times):.2f} to {max(times):.2f})",
-                flush=True,
-            )
+    for name in "first_pass", "nightly_pass":
+        print(case, launcher, name, format_pass(report[name]["pass"]), flush=True)
 
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("launcher", type=lambda path: Path(path).resolve())
+    parser.add_argument("launchers", nargs="+", type=lambda path: Path(path).resolve())
+    parser.add_argument("--cases", nargs="+", choices=CASES, default=list(CASES))
     parser.add_argument("--nodes", type=int, default=12)
+    parser.add_argument("--cores", type=int, default=2, help="per node")
     parser.add_argument("--rows", type=int, default=24_000_000)
     parser.add_argument("--seed", type=int, default=random.randrange(1 << 30))
     parser.add_argument("--memory", default="3g")
     parser.add_argument("--repeats", type=int, default=3)
     options = parser.parse_args()
-    with tempfile.TemporaryDirectory() as directory:
-        os.environ["FDREPAIR_CLUSTER"] = f"{directory}/cluster"
-        os.environ[
-            "FDREPAIR_NODE_JAVA_OPTS"
-        ] = f"-XX:ActiveProcessorCount={CORES_PER_NODE}"
-        try:
-            command = f"cluster start --nodes {options.nodes} --memory {options.memory}"
-            run_command(options.launcher, command)
-            compare_passes(options)
-        finally:
-            run_command(options.launcher, "cluster stop")
+    os.environ["FDREPAIR_NODE_JAVA_OPTS"] = f"-XX:ActiveProcessorCount={options.cores}"
+    for case in options.cases:
+        for launcher in options.launchers * options.repeats:
+            run_night(launcher, case, options)
 
 
 if __name__ == "__main__":
