@@ -9,12 +9,12 @@ import java.util.stream.DoubleStream;
 /** Converts the workers' estimates to speeds at which the median worker has about 1. */
 final class RelativeSpeeds {
   /**
-   * Below this speed, a worker leaves the job. Even without rows and keys, it would delay every
-   * round by the cost of its messages.
+   * Below this speed, a worker leaves the job. Requests, the compiler and the job's fixed costs
+   * take most of such a machine, so it would delay the others even with a small share.
    */
-  static final double MIN_WORKER_SPEED = 0.4;
+  static final double MIN_WORKER_SPEED = 0.5;
 
-  /** A short probe exaggerates differences. */
+  /** A short probe exaggerates small differences. */
   private static final double PROBE_EXPONENT = 0.7;
 
   /** The speed of a process that must still compile a pass's code, among others that need not. */

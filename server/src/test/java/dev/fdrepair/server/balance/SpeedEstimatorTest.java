@@ -36,15 +36,15 @@ class SpeedEstimatorTest {
     }
     probeSpeeds.add(100.0);
 
-    assertThat(estimator.estimateSpeed().jobSpeed()).isBetween(0.4, 0.5);
+    assertThat(estimator.estimateSpeed().jobSpeed()).isBetween(0.5, 0.6);
   }
 
   @Test
   void coldWorkerAmongWarmOnesStaysWithASmallerShare() {
     var warm = new Estimate(100, 1, true);
     List<Estimate> estimates =
-        List.of(warm, warm, warm, new Estimate(100, 1, false), new Estimate(100, 0.6, false));
+        List.of(warm, warm, warm, new Estimate(100, 1.5, false), new Estimate(100, 0.6, false));
 
-    assertThat(RelativeSpeeds.computeSpeeds(estimates)).containsExactly(1, 1, 1, 0.5, 0.4);
+    assertThat(RelativeSpeeds.computeSpeeds(estimates)).containsExactly(1, 1, 1, 0.75, 0.5);
   }
 }
