@@ -43,6 +43,8 @@ public final class IndexScheduler {
 
   private static final Duration CHECK_INTERVAL = Duration.ofMinutes(1);
 
+  private static final Duration CHECK_RETRY_DELAY = Duration.ofSeconds(5);
+
   /** A cancelled build is wasted, so the delay after each is twice the previous one, up to this. */
   private static final Duration MAX_RETRY_DELAY = Duration.ofMinutes(10);
 
@@ -144,6 +146,7 @@ public final class IndexScheduler {
   }
 
   private void updateIndex(Leadership leadership, TableRecord table, TableState state) {
+    boolean isBuilding = false;
     try {
       long rowCount =
           leadership
@@ -153,6 +156,7 @@ public final class IndexScheduler {
         state.setState(State.UNNEEDED);
       } else {
         if (!runJob(IndexWorker.CHECK_JOB, leadership, table, state).contains(BoolValue.of(true))) {
+          isBuilding = true;
           buildIndex(leadership, table, state);
         }
         state.setState(State.CURRENT);
@@ -166,8 +170,11 @@ public final class IndexScheduler {
           table.getTable().getName(),
           failure.getCode());
       state.hasEqualShares |= failure.getCode() == ErrorCode.OVERLOADED;
-      state.retryDelay = Comparators.min(state.retryDelay.multipliedBy(2), MAX_RETRY_DELAY);
-      state.retryNanos = getNanoTime() + state.retryDelay.toNanos();
+      if (isBuilding) {
+        state.retryDelay = Comparators.min(state.retryDelay.multipliedBy(2), MAX_RETRY_DELAY);
+      }
+      state.retryNanos =
+          getNanoTime() + (isBuilding ? state.retryDelay : CHECK_RETRY_DELAY).toNanos();
     }
   }
 
