@@ -24,12 +24,12 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class NetworkExchangeTest {
-  private static final int ROUND_COUNT = 3;
+  private static final int ROUND_COUNT = 4;
 
   @TempDir Path temporaryDirectory;
 
   @ParameterizedTest
-  @ValueSource(ints = {1, 3, 25, 27})
+  @ValueSource(ints = {1, 3, 7, 25, 27})
   void everyWorkerReceivesItsPayloadsAndTheOrderedReduction(int workerCount) throws IOException {
     try (var cluster = new LoopbackCluster(temporaryDirectory, "127.0.0.1", workerCount)) {
       Scheduler scheduler = cluster.environment.scheduler();
@@ -88,11 +88,20 @@ class NetworkExchangeTest {
     assertThat(exchange.getRoundCount()).isEqualTo(3 * ROUND_COUNT);
   }
 
-  /** Returns an empty, a bundled, a direct or a multi-chunk payload. */
+  /**
+   * In round 0 all payloads fit in the hubs' messages, and in round 1 all but those of sender 2.
+   * Later ones are empty, small, direct or of several chunks.
+   */
   private static byte[] createPayload(int round, int sender, int receiver) {
     var random = new SplittableRandom(Objects.hash(round, sender, receiver));
-    int[] maxLengths = {1, 100, 100, 50_000, 700_000};
-    byte[] payload = new byte[random.nextInt(maxLengths[random.nextInt(maxLengths.length)])];
+    int[] maxLengths = {1, 100, 16_000, 16_000, 50_000, 700_000};
+    int length =
+        switch (round) {
+          case 0 -> random.nextInt(3);
+          case 1 -> sender == 2 ? 16_000 : random.nextInt(100);
+          default -> random.nextInt(maxLengths[random.nextInt(maxLengths.length)]);
+        };
+    byte[] payload = new byte[length];
     random.nextBytes(payload);
     return payload;
   }

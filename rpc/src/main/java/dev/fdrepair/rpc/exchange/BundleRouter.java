@@ -14,7 +14,7 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Delivers one small payload between every pair of n workers with few messages, by Bruck's
+ * Delivers one payload of medium size between every pair of n workers with few messages, by Bruck's
  * algorithm.
  *
  * <p>A payload's <em>slot</em> is the distance on the ring from its sender to its receiver. Written
@@ -90,22 +90,15 @@ final class BundleRouter {
   }
 
   private static byte[] encodeBundle(Bundle bundle, @Nullable ByteString[] slots) {
-    ExchangeBundle.Builder message = ExchangeBundle.newBuilder();
-    for (int index = 0; index < bundle.slots().length(); index++) {
-      ByteString payload = slots[bundle.slots().get(index)];
-      message
-          .addIsDirect(payload == null)
-          .addPayloads(payload == null ? ByteString.EMPTY : payload);
-    }
-    return message.build().toByteArray();
+    return Bundles.createBundle(bundle.slots().length(), index -> slots[bundle.slots().get(index)])
+        .toByteArray();
   }
 
   private static void decodeBundle(byte[] bytes, Bundle bundle, @Nullable ByteString[] slots) {
     ExchangeBundle message =
         Messages.parseMessage(ExchangeBundle.parser(), UnsafeByteOperations.unsafeWrap(bytes));
     for (int index = 0; index < bundle.slots().length(); index++) {
-      slots[bundle.slots().get(index)] =
-          message.getIsDirect(index) ? null : message.getPayloads(index);
+      slots[bundle.slots().get(index)] = Bundles.getPayload(message, index);
     }
   }
 

@@ -71,9 +71,10 @@ public final class ExchangeService {
     var workers = new WorkerGroup(exchangeId, List.copyOf(workerNodeIds), workerIndex);
     var chunks = new ChunkSender(scheduler, transport, mailbox);
     var exchange =
-        new NetworkExchange(workers, new MessageSender(scheduler, workers, chunks), mailbox);
-    exchange.connectBundleReceivers();
-    exchange.scheduleSenderPings(scheduler);
+        new NetworkExchange(
+            scheduler, workers, new MessageSender(scheduler, workers, chunks), mailbox);
+    exchange.connectReceivers();
+    exchange.scheduleSenderPings();
     return exchange;
   }
 

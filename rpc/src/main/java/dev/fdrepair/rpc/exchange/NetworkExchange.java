@@ -8,12 +8,11 @@ import dev.fdrepair.core.env.Scheduler;
 import dev.fdrepair.core.exchange.Exchange;
 import dev.fdrepair.core.memory.MemoryAccount;
 import dev.fdrepair.rpc.FanOut;
+import dev.fdrepair.rpc.exchange.RoundTimes.Route;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BinaryOperator;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,28 +25,29 @@ public final class NetworkExchange implements Exchange, AutoCloseable {
   /** A bundled payload is sent once per hop, which up to this size costs less than a message. */
   private static final int MAX_BUNDLED_BYTES = 16 << 10;
 
-  private static final int REDUCTION_FAN_IN = 20;
-
-  /** One tag for the way up the tree, and one for the way down. */
-  private static final int REDUCTION_TAG_COUNT = 2;
-
   private static final Duration PING_INTERVAL = Duration.ofSeconds(10);
 
+  private static final byte[] NO_BYTES = {};
+
+  private final Scheduler scheduler;
   private final Mailbox mailbox;
+  private final RoundTimes roundTimes = new RoundTimes();
 
   private WorkerGroup workers;
   private volatile MessageSender sender;
   private BundleRouter router;
-  private int roundCount;
+  private HubRouter hubs;
 
-  /** The first tag of the current round. */
+  /** The first tag of the current round, which its direct messages have. */
   private int roundTag;
 
-  NetworkExchange(WorkerGroup workers, MessageSender sender, Mailbox mailbox) {
+  NetworkExchange(Scheduler scheduler, WorkerGroup workers, MessageSender sender, Mailbox mailbox) {
+    this.scheduler = scheduler;
     this.workers = workers;
     this.sender = sender;
     this.mailbox = mailbox;
     this.router = new BundleRouter(workers, sender, mailbox);
+    this.hubs = new HubRouter(workers, sender, mailbox, _ -> 0);
   }
 
   @Override
@@ -62,7 +62,7 @@ public final class NetworkExchange implements Exchange, AutoCloseable {
 
   @Override
   public int getRoundCount() {
-    return roundCount;
+    return roundTimes.getRoundCount();
   }
 
   @Override
@@ -88,8 +88,10 @@ public final class NetworkExchange implements Exchange, AutoCloseable {
   /**
    * Continues among only {@code workerIndexes}, which are renumbered in that order. Each of them
    * calls this after the same round, and the other workers start no further round.
+   *
+   * @param speeds by old worker index, and equal on all workers. The fastest forward small rounds.
    */
-  public void retainWorkers(List<Integer> workerIndexes) {
+  public void retainWorkers(List<Integer> workerIndexes, double[] speeds) {
     if (workerIndexes.size() < getWorkerCount()) {
       workers =
           new WorkerGroup(
@@ -100,6 +102,12 @@ public final class NetworkExchange implements Exchange, AutoCloseable {
       sender = sender.withWorkers(workers);
       router = new BundleRouter(workers, sender, mailbox);
     }
+    hubs = new HubRouter(workers, sender, mailbox, index -> speeds[workerIndexes.get(index)]);
+  }
+
+  /** Returns the number and the times of the rounds so far, for a log. */
+  public String formatRoundTimes() {
+    return roundTimes.formatTimes();
   }
 
   /**
@@ -114,7 +122,8 @@ public final class NetworkExchange implements Exchange, AutoCloseable {
     }
   }
 
-  void connectBundleReceivers() {
+  void connectReceivers() {
+    hubs.connectReceivers();
     router.connectReceivers();
   }
 
@@ -122,7 +131,7 @@ public final class NetworkExchange implements Exchange, AutoCloseable {
    * Pings the senders of awaited messages until the exchange closes. The coordinator does not poll
    * a worker that has ended, and its node may die before it has repeated a lost message.
    */
-  void scheduleSenderPings(Scheduler scheduler) {
+  void scheduleSenderPings() {
     scheduler.schedule(
         PING_INTERVAL,
         () -> {
@@ -130,7 +139,7 @@ public final class NetworkExchange implements Exchange, AutoCloseable {
           MessageSender currentSender = sender;
           mailbox.listAwaitedSenders().forEach(currentSender::pingWorker);
           if (!mailbox.isClosed()) {
-            scheduleSenderPings(scheduler);
+            scheduleSenderPings();
           }
         });
   }
@@ -141,26 +150,59 @@ public final class NetworkExchange implements Exchange, AutoCloseable {
 
   @Override
   public byte[][] exchangeAll(byte[][] outgoing) {
-    byte[][] incoming = startExchange(outgoing).get();
-    finishRound(getExchangeTagCount());
-    return incoming;
+    return exchangeAndReduce(outgoing, NO_BYTES, (left, _) -> left).incoming();
   }
 
   @Override
   public byte[] reduceAll(byte[] contribution, BinaryOperator<byte[]> combiner) {
-    byte[] reduced = reduceAlongTree(contribution, combiner, roundTag);
-    finishRound(REDUCTION_TAG_COUNT);
+    mailbox.checkOpen();
+    long startNanos = scheduler.getNanoTime();
+    byte[] reduced =
+        hubs.runRound(new ByteString[0], false, contribution, combiner, getHubTag()).reduced();
+    finishRound(Route.HUBS, startNanos);
     return reduced;
   }
 
+  /**
+   * Each worker chooses the routes of its own payloads. One without payloads for the bundles learns
+   * from the hubs whether it must forward those of others.
+   */
   @Override
   public RoundResult exchangeAndReduce(
       byte[][] outgoing, byte[] contribution, BinaryOperator<byte[]> combiner) {
-    Supplier<byte[][]> incoming = startExchange(outgoing);
-    byte[] reduced = reduceAlongTree(contribution, combiner, roundTag + getExchangeTagCount());
-    var result = new RoundResult(incoming.get(), reduced);
-    finishRound(getExchangeTagCount() + REDUCTION_TAG_COUNT);
-    return result;
+    mailbox.checkOpen();
+    long startNanos = scheduler.getNanoTime();
+    Route smallRoute = chooseSmallRoute(outgoing);
+    @Nullable ByteString[] hubPayloads = new ByteString[getWorkerCount()];
+    @Nullable ByteString[] slots = new ByteString[getWorkerCount()];
+    int directCount = 0;
+    // Each worker starts at its successor, so that the senders spread over the receivers.
+    for (int distance = 1; distance < slots.length; distance++) {
+      int receiver = workers.getPeerIndex(distance);
+      byte[] payload = outgoing[receiver];
+      Route route = payload.length > MAX_BUNDLED_BYTES ? Route.DIRECT : smallRoute;
+      switch (payload.length == 0 ? Route.HUBS : route) {
+        case HUBS -> hubPayloads[receiver] = UnsafeByteOperations.unsafeWrap(payload);
+        case BUNDLES -> slots[distance] = UnsafeByteOperations.unsafeWrap(payload);
+        case DIRECT -> {
+          sender.sendMessage(receiver, roundTag, payload);
+          directCount++;
+        }
+      }
+    }
+    boolean usesBundles = smallRoute == Route.BUNDLES;
+    CompletableFuture<?> bundles =
+        usesBundles ? router.routePayloads(slots, getBundleTag()) : CompletableFuture.allOf();
+    HubRouter.Result result =
+        hubs.runRound(hubPayloads, usesBundles, contribution, combiner, getHubTag());
+    if (result.usesBundles() && !usesBundles) {
+      bundles = router.routePayloads(slots, getBundleTag());
+    }
+    mailbox.awaitUnlessClosed(bundles);
+    byte[][] incoming = receivePayloads(result.payloads(), slots);
+    incoming[getWorkerIndex()] = outgoing[getWorkerIndex()];
+    finishRound(2 * directCount > slots.length ? Route.DIRECT : smallRoute, startNanos);
+    return new RoundResult(incoming, result.reduced());
   }
 
   /**
@@ -172,82 +214,46 @@ public final class NetworkExchange implements Exchange, AutoCloseable {
     mailbox.close(new FdRepairException(ErrorCode.ABORTED, "the exchange was closed"));
   }
 
-  private int getExchangeTagCount() {
-    return 1 + router.getHopCount();
-  }
-
-  /** Sends the payloads. The returned supplier blocks until those of all senders have arrived. */
-  private Supplier<byte[][]> startExchange(byte[][] outgoing) {
-    mailbox.checkOpen();
-    boolean usesBundles = router.getHopCount() > 1;
-    @Nullable ByteString[] slots = new ByteString[getWorkerCount()];
-    // Each worker starts at its successor, so that the senders spread over the receivers.
-    for (int distance = 1; distance < slots.length; distance++) {
-      int receiver = workers.getPeerIndex(distance);
-      if (usesBundles && outgoing[receiver].length <= MAX_BUNDLED_BYTES) {
-        slots[distance] = UnsafeByteOperations.unsafeWrap(outgoing[receiver]);
-      } else {
-        sender.sendMessage(receiver, roundTag, outgoing[receiver]);
+  /** Returns the route of the payloads of up to {@link #MAX_BUNDLED_BYTES}. */
+  private Route chooseSmallRoute(byte[][] outgoing) {
+    long byteCount = 0;
+    for (int receiver = 0; receiver < outgoing.length; receiver++) {
+      if (receiver != getWorkerIndex() && outgoing[receiver].length <= MAX_BUNDLED_BYTES) {
+        byteCount += outgoing[receiver].length;
       }
     }
-    CompletableFuture<?> bundles =
-        usesBundles ? router.routePayloads(slots, roundTag + 1) : CompletableFuture.allOf();
-    return () -> {
-      mailbox.awaitUnlessClosed(bundles);
-      byte[][] incoming = receivePayloads(slots);
-      incoming[getWorkerIndex()] = outgoing[getWorkerIndex()];
-      return incoming;
-    };
+    if (byteCount <= hubs.getMaxPayloadBytes()) {
+      return Route.HUBS;
+    }
+    return router.getHopCount() > 1 ? Route.BUNDLES : Route.DIRECT;
   }
 
-  /** Reduces along a tree whose subtrees are ranges of workers, then broadcasts along it. */
-  private byte[] reduceAlongTree(byte[] contribution, BinaryOperator<byte[]> combiner, int tag) {
-    mailbox.checkOpen();
-    int workerIndex = getWorkerIndex();
-    List<Integer> children = new ArrayList<>();
-    int subtreeSize = 1;
-    while (subtreeSize < getWorkerCount() && workerIndex % (subtreeSize * REDUCTION_FAN_IN) == 0) {
-      int subtreeEnd = Math.min(getWorkerCount(), workerIndex + subtreeSize * REDUCTION_FAN_IN);
-      for (int child = workerIndex + subtreeSize; child < subtreeEnd; child += subtreeSize) {
-        children.add(child);
-      }
-      subtreeSize *= REDUCTION_FAN_IN;
-    }
-    int broadcastTag = tag + 1;
-    byte[] result = contribution;
-    for (int child : children) {
-      result = combiner.apply(result, mailbox.awaitMessage(tag, child));
-    }
-    if (workerIndex > 0) {
-      int parent = workerIndex - workerIndex % (subtreeSize * REDUCTION_FAN_IN);
-      sender.sendMessage(parent, tag, result);
-      result = mailbox.awaitMessage(broadcastTag, parent);
-    }
-    for (int child : children.reversed()) {
-      sender.sendMessage(child, broadcastTag, result);
-    }
-    return result;
-  }
-
-  /** Returns the payloads by sender. Those with a null slot arrive in messages of their own. */
-  private byte[][] receivePayloads(@Nullable ByteString[] slots) {
+  /** Returns the payloads by sender. Those that neither router has arrive directly. */
+  private byte[][] receivePayloads(
+      @Nullable ByteString[] hubPayloads, @Nullable ByteString[] slots) {
     byte[][] incoming = new byte[slots.length][];
     // The most distant worker sends last, so this order blocks least often.
     for (int distance = slots.length - 1; distance > 0; distance--) {
       int peer = workers.getPeerIndex(-distance);
-      ByteString bundledPayload = slots[distance];
+      ByteString payload = hubPayloads[peer] != null ? hubPayloads[peer] : slots[distance];
       incoming[peer] =
-          bundledPayload == null
-              ? mailbox.awaitMessage(roundTag, peer)
-              : bundledPayload.toByteArray();
+          payload == null ? mailbox.awaitMessage(roundTag, peer) : payload.toByteArray();
     }
     return incoming;
   }
 
-  private void finishRound(int tagCount) {
+  private int getHubTag() {
+    return roundTag + 1;
+  }
+
+  private int getBundleTag() {
+    return getHubTag() + HubRouter.TAG_COUNT;
+  }
+
+  private void finishRound(Route route, long startNanos) {
     sender.confirmMessagesBefore(roundTag);
-    roundCount++;
-    roundTag += tagCount;
+    roundTag = getBundleTag() + router.getHopCount();
     mailbox.discardMessagesBefore(roundTag);
+    roundTimes.addRound(route, scheduler.getNanoTime() - startNanos);
   }
 }

@@ -3,7 +3,8 @@
  *
  * <p>{@code MessageSender}, {@code ChunkSender} and {@code Mailbox} turn lossy requests into
  * reliable, tagged messages. {@code NetworkExchange} builds the collective operations on those
- * messages, and {@code BundleRouter} combines the small payloads of a large cluster into few of
- * them. {@code rpc.proto} specifies the chunks and bundles.
+ * messages. Every round passes through the {@code HubRouter}, which carries the reduction and a
+ * worker's payloads if they are small in total. {@code BundleRouter} combines larger ones into few
+ * messages, and the largest travel directly. {@code rpc.proto} specifies the messages.
  */
 package dev.fdrepair.rpc.exchange;

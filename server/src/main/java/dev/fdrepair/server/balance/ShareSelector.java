@@ -176,7 +176,7 @@ public final class ShareSelector {
       Map<Integer, Map<String, BitSet>> requestsByShard,
       Layout layout,
       boolean isFixed) {
-    exchange.retainWorkers(workers);
+    exchange.retainWorkers(workers, speeds);
     Exchange keyOwners =
         layout.keyWeights().isEmpty()
             ? exchange

@@ -83,9 +83,10 @@ final class Worker {
     List<PhaseTime> phases = phaseTimer.getPhaseTimes();
     if (phases.stream().mapToDouble(PhaseTime::getSeconds).sum() >= MIN_LOGGED_SECONDS) {
       LOGGER.info(
-          "Busy and elapsed seconds of the {} worker: {}",
+          "Busy and elapsed seconds of the {} worker: {}. Rounds: {}",
           request.getJobType(),
-          Lists.transform(phases, Worker::formatPhase));
+          Lists.transform(phases, Worker::formatPhase),
+          exchange.formatRoundTimes());
     }
     return output.addAllPhases(phases).build();
   }

@@ -58,7 +58,7 @@ class LossyExchangeTest {
       assertThat(methods)
           .contains("exchange.isMissing")
           .filteredOn("exchange.deliver"::equals)
-          .hasSize(6);
+          .hasSize(4);
     }
   }
 
@@ -108,7 +108,11 @@ class LossyExchangeTest {
     assertThat(result.reduced()).hasSize(outgoing.length);
   }
 
+  /** The payloads of sender 3 are too large for the hubs of 31 or more workers. */
   private static byte[] createPayload(int sender, int receiver) {
-    return ByteBuffer.allocate(2 * Integer.BYTES).putInt(sender).putInt(receiver).array();
+    return ByteBuffer.allocate(sender == 3 ? 4_000 : 2 * Integer.BYTES)
+        .putInt(sender)
+        .putInt(receiver)
+        .array();
   }
 }

@@ -72,7 +72,7 @@ class BrokenLinkTest {
   }
 
   /**
-   * Worker 20 leaves the job after it has broadcast the first round's result to worker 21. The
+   * Worker 23, a hub, leaves the job after it has sent the first round's result to worker 21. The
    * paused worker delays that round until worker 21 has nothing left to repeat.
    */
   @Test
@@ -80,16 +80,16 @@ class BrokenLinkTest {
     try (var fixture = new ClusterFixture(1, LARGE_NODE_COUNT)) {
       fixture.loadDirtyTable(GROUP_COUNT);
       for (int node = 0; node < LARGE_NODE_COUNT; node++) {
-        fixture.cluster.getProcess(node).getScheduler().setSpeed(node == 20 ? 0.25 : 1);
+        fixture.cluster.getProcess(node).getScheduler().setSpeed(node == 23 ? 0.25 : 1);
       }
       SimulatedScheduler paused = fixture.cluster.getProcess(10).getScheduler();
       SimulatedNetwork network = fixture.simulation.getNetwork();
       Runnable loseBroadcast =
           () -> {
-            network.setPartition((source, target) -> source == 20 && target == 21);
+            network.setPartition((source, target) -> source == 23 && target == 21);
             paused.resume();
             fixture.simulation.schedule(
-                Duration.ofSeconds(1), fixture.cluster.getProcess(20)::kill);
+                Duration.ofSeconds(1), fixture.cluster.getProcess(23)::kill);
           };
       fixture.runOnNextRequest(
           "job.start",
