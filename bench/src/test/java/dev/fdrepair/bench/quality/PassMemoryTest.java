@@ -17,6 +17,7 @@ import dev.fdrepair.repair.RepairResult;
 import dev.fdrepair.repair.WorkerContext;
 import dev.fdrepair.workload.Workloads;
 import java.lang.management.ManagementFactory;
+import java.lang.management.MemoryType;
 import java.util.Map;
 import java.util.function.BinaryOperator;
 import org.junit.jupiter.api.AutoClose;
@@ -82,9 +83,13 @@ class PassMemoryTest {
         .getFirst();
   }
 
+  /** The current usage would include the allocation buffers that threads have taken since. */
   private static long measureLiveBytes() {
     System.gc();
-    return ManagementFactory.getMemoryMXBean().getHeapMemoryUsage().getUsed();
+    return ManagementFactory.getMemoryPoolMXBeans().stream()
+        .filter(pool -> pool.getType() == MemoryType.HEAP)
+        .mapToLong(pool -> pool.getCollectionUsage().getUsed())
+        .sum();
   }
 
   /**
