@@ -7,7 +7,6 @@ import dev.fdrepair.core.env.Futures;
 import dev.fdrepair.core.env.ScratchSpace;
 import dev.fdrepair.core.exchange.Exchange;
 import dev.fdrepair.core.memory.MemoryAccount;
-import dev.fdrepair.core.table.RowBatch;
 import dev.fdrepair.repair.RepairOptions;
 import dev.fdrepair.repair.RepairPass;
 import dev.fdrepair.repair.RepairPolicy;
@@ -21,11 +20,12 @@ import java.io.File;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Arrays;
-import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BinaryOperator;
 import java.util.function.BooleanSupplier;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -118,12 +118,7 @@ public final class WarmUp {
                   id -> !Arrays.equals(initialRows.getDirtyRow(id), initialRows.getCleanRow(id))),
           initialRows::generateCleanRow);
       table.acceptRows();
-      RetainedIndex index =
-          createContext(initialRows, table.listBatches(), () -> {})
-              .buildRetainedIndex(
-                  CountOptions.createDefault(0),
-                  MemoryAccount.createUnlimited(),
-                  ScratchSpace.HEAP);
+      RetainedIndex index = buildIndex(table, initialRows);
       for (int feed = 0; feed < feedCount; feed++) {
         int firstInsertedId = rowCount + feed * insertCount;
         table.loadRows(
@@ -145,37 +140,56 @@ public final class WarmUp {
         "insurer", rowCount, 1, Map.of("placeholder-share", "0.005", "error-rate", errorRate));
   }
 
+  /** Starts again whenever a job interrupts it. */
+  private RetainedIndex buildIndex(WarmUpTable table, Workload workload) {
+    Function<WorkerContext, RetainedIndex> build =
+        context ->
+            context.buildRetainedIndex(
+                CountOptions.createDefault(0), MemoryAccount.createUnlimited(), ScratchSpace.HEAP);
+    Optional<RetainedIndex> index = Optional.empty();
+    while (index.isEmpty()) {
+      index = runUntilJobStarts(table, workload, build);
+    }
+    return index.get();
+  }
+
   /** Returns the number of rewrites, or 0 if a job starts meanwhile. */
   private long runPass(
       WarmUpTable table, Workload workload, @Nullable RetainedIndex index, long seed) {
+    Function<WorkerContext, Long> pass =
+        context -> {
+          RepairResult result =
+              RepairPass.runPass(
+                  context, new RepairOptions(RepairPolicy.GUARDED, 1, seed), null, index);
+          LOGGER.debug("A warm-up pass has used the plan {}", result.plan());
+          table.encodePatch(context, result);
+          return (long) result.rewrites().getCount();
+        };
+    return runUntilJobStarts(table, workload, pass).orElse(0L);
+  }
+
+  /** Runs {@code step} on the idle node, and returns nothing if a job starts meanwhile. */
+  private <T> Optional<T> runUntilJobStarts(
+      WarmUpTable table, Workload workload, Function<WorkerContext, T> step) {
     awaitIdleNode();
-    WorkerContext context = createContext(workload, table.listBatches(), this::checkNoJob);
+    var context =
+        new WorkerContext(
+            workload.getSchema(),
+            workload.parseRules(),
+            table.listBatches(),
+            new LoopbackExchange(this::checkNoJob),
+            environment.scheduler(),
+            MIN_JOB_MEMORY_BYTES,
+            ScratchSpace.HEAP,
+            _ -> {});
     try {
-      RepairResult result =
-          RepairPass.runPass(
-              context, new RepairOptions(RepairPolicy.GUARDED, 1, seed), null, index);
-      LOGGER.debug("A warm-up pass has used the plan {}", result.plan());
-      table.encodePatch(context, result);
-      return result.rewrites().getCount();
+      return Optional.of(step.apply(context));
     } catch (FdRepairException failure) {
       if (failure.getCode() != ErrorCode.ABORTED) {
         throw failure;
       }
-      return 0;
+      return Optional.empty();
     }
-  }
-
-  private WorkerContext createContext(
-      Workload workload, List<RowBatch> batches, Runnable roundListener) {
-    return new WorkerContext(
-        workload.getSchema(),
-        workload.parseRules(),
-        batches,
-        new LoopbackExchange(roundListener),
-        environment.scheduler(),
-        MIN_JOB_MEMORY_BYTES,
-        ScratchSpace.HEAP,
-        _ -> {});
   }
 
   private void awaitIdleNode() {

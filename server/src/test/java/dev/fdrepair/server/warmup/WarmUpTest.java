@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.fdrepair.core.env.Environment;
 import java.nio.file.Path;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
@@ -31,5 +32,24 @@ final class WarmUpTest {
             .runPasses(5_000, 1);
 
     assertThat(rewriteCount).isPositive().isLessThan(uninterruptedCount);
+  }
+
+  @Test
+  void repeatsTheIndexBuildDuringWhichAJobStarts(@TempDir Path directory) {
+    long uninterruptedCount = new WarmUp(environment, directory, () -> false).runPasses(5_000, 1);
+    var hasJobRun = new AtomicBoolean();
+
+    long rewriteCount =
+        new WarmUp(environment, directory, () -> isBuildingIndex() && !hasJobRun.getAndSet(true))
+            .runPasses(5_000, 1);
+
+    assertThat(hasJobRun).isTrue();
+    assertThat(rewriteCount).isEqualTo(uninterruptedCount);
+  }
+
+  private static boolean isBuildingIndex() {
+    return StackWalker.getInstance()
+        .walk(
+            frames -> frames.anyMatch(frame -> frame.getMethodName().equals("buildRetainedIndex")));
   }
 }
