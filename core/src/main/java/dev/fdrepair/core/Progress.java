@@ -23,12 +23,12 @@ public sealed interface Progress {
     INFERENCE,
     /** Policy {@code merge} decides the rewrites. */
     CLASSES,
-    /** The workers confirm that the rewrites leave no violation. */
-    RECHECK,
     VERIFY,
     CHECK,
     /** The shards replicate the files of the change. */
     STAGE,
+    /** The workers confirm that the rewrites leave no violation, while the staging goes on. */
+    RECHECK,
     PREPARE,
     /** The shards apply the decision. */
     COMMIT;

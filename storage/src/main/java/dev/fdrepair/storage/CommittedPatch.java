@@ -1,9 +1,12 @@
 package dev.fdrepair.storage;
 
+import dev.fdrepair.storage.history.HistoryColumn;
 import dev.fdrepair.storage.history.WriteStamp;
 import dev.fdrepair.storage.segment.PrimaryKey;
 import dev.fdrepair.storage.segment.Segment;
 import java.util.BitSet;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -55,9 +58,7 @@ record CommittedPatch(Patch patch, WriteStamp stamp) implements Overlay {
   @Override
   public void mergeInto(LayerMerger merger) {
     for (Segment entries : patch.segments()) {
-      var allEntries = new BitSet();
-      allEntries.set(0, entries.getRowCount());
-      var join = new KeyJoin(entries, allEntries);
+      KeyJoin join = startJoin(entries);
       for (TableSegment target : merger.getSegments().segments()) {
         RowPairs matches = join.removeMatches(target);
         int pair = 0;
@@ -83,18 +84,55 @@ record CommittedPatch(Patch patch, WriteStamp stamp) implements Overlay {
     return superseded;
   }
 
-  /** The same result, in time proportional to the changes since the marker's {@code snapshot}. */
+  /**
+   * The same result, without reading each row. A write since the marker's {@code snapshot} is still
+   * in an overlay, or a compaction has merged it into the base.
+   */
   BitSet findSupersededEntries(LayerStack layers, LayerStack snapshot) {
-    var superseded = new BitSet();
-    snapshot.forEachPossiblyChangedKey(
-        stamp.position(),
-        layers,
-        key -> {
-          for (Patch.Entry entry : patch.findEntries(key)) {
-            superseded.set(entry.index(), isSuperseded(entry, layers));
-          }
-        });
-    return superseded;
+    BitSet entries = snapshot.isPrefixOf(layers) ? new BitSet() : findChangedEntries(layers.base());
+    for (Overlay overlay : layers.listOverlaysSince(snapshot)) {
+      if (!(overlay instanceof CommittedPatch)) {
+        overlay.forEachKey(
+            key -> patch.findEntries(key).forEach(entry -> entries.set(entry.index())));
+      }
+    }
+    for (int index = entries.nextSetBit(0); index >= 0; index = entries.nextSetBit(index + 1)) {
+      entries.set(index, isSuperseded(patch.getEntry(index), layers));
+    }
+    return entries;
+  }
+
+  /** Returns the entries whose row {@code base} lacks, or has with a write after the marker. */
+  private BitSet findChangedEntries(SegmentList base) {
+    var changedEntries = new BitSet();
+    changedEntries.set(0, patch.getEntryCount());
+    Map<BaseSegment, BitSet> writtenRowsBySegment = new HashMap<>();
+    int firstIndex = 0;
+    for (Segment entries : patch.segments()) {
+      KeyJoin join = startJoin(entries);
+      for (TableSegment target : base.segments()) {
+        RowPairs matches = join.removeMatches(target);
+        if (matches.getCount() == 0) {
+          continue;
+        }
+        BitSet writtenRows =
+            writtenRowsBySegment.computeIfAbsent(
+                target.base(),
+                _ -> target.findRowsAfter(HistoryColumn.Summary::writePosition, stamp.position()));
+        for (int pair = 0; pair < matches.getCount(); pair++) {
+          changedEntries.set(
+              firstIndex + matches.getSourceRow(pair), writtenRows.get(matches.getTargetRow(pair)));
+        }
+      }
+      firstIndex += entries.getRowCount();
+    }
+    return changedEntries;
+  }
+
+  private static KeyJoin startJoin(Segment entries) {
+    var allEntries = new BitSet();
+    allEntries.set(0, entries.getRowCount());
+    return new KeyJoin(entries, allEntries);
   }
 
   private boolean isSuperseded(Patch.Entry entry, LayerStack layers) {

@@ -1,17 +1,10 @@
 package dev.fdrepair.storage;
 
-import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
-import com.google.common.collect.Maps;
-import com.google.common.collect.Sets;
-import dev.fdrepair.storage.history.HistoryColumn;
 import dev.fdrepair.storage.proto.RepairMarker;
 import dev.fdrepair.storage.segment.PrimaryKey;
-import java.util.BitSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
-import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -109,30 +102,18 @@ record LayerStack(SegmentList base, List<LazyMerge> merges, List<RepairMarker> r
     return repairs.isEmpty() ? 0 : repairs.getLast().getPosition();
   }
 
-  /**
-   * Calls {@code action}, possibly more than once, for at least those keys of this stack at {@code
-   * position} whose rows were written or deleted in its successor {@code later}. Such a change is
-   * still in an overlay, or a compaction has merged it and thereby removed the row's old layer,
-   * masked its old base row or given it a later history.
-   */
-  void forEachPossiblyChangedKey(long position, LayerStack later, Consumer<PrimaryKey> action) {
-    Set<String> commonOverlays = Sets.intersection(getOverlayNames(), later.getOverlayNames());
-    for (Overlay overlay : Iterables.concat(overlays(), later.overlays())) {
-      if (!commonOverlays.contains(overlay.fileName()) && !(overlay instanceof CommittedPatch)) {
-        overlay.forEachKey(action);
-      }
-    }
-    Map<String, TableSegment> laterSegments =
-        Maps.uniqueIndex(later.base.segments(), segment -> segment.base().getFileName());
-    for (TableSegment segment : base.segments()) {
-      BitSet rows = segment.getLiveRows();
-      TableSegment laterSegment = laterSegments.get(segment.base().getFileName());
-      if (laterSegment != null) {
-        rows.and(laterSegment.deletedRows());
-        rows.or(laterSegment.findRowsAfter(HistoryColumn.Summary::writePosition, position));
-      }
-      rows.stream().forEach(row -> action.accept(segment.segment().getKey(row)));
-    }
+  /** Whether {@code later} is this stack with further overlays, and no compaction in between. */
+  boolean isPrefixOf(LayerStack later) {
+    return base.fileName().equals(later.base.fileName())
+        && later.getOverlayNames().containsAll(getOverlayNames());
+  }
+
+  /** Returns the overlays that {@code earlier} does not have. */
+  List<Overlay> listOverlaysSince(LayerStack earlier) {
+    Set<String> earlierNames = earlier.getOverlayNames();
+    return overlays().stream()
+        .filter(overlay -> !earlierNames.contains(overlay.fileName()))
+        .toList();
   }
 
   Stream<Memtable> streamMemtables() {

@@ -3,13 +3,17 @@ package dev.fdrepair.storage;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
+import com.google.errorprone.annotations.concurrent.GuardedBy;
 import com.google.protobuf.ByteString;
 import dev.fdrepair.storage.file.FileKind;
 import dev.fdrepair.storage.file.FramedFile;
+import dev.fdrepair.storage.file.ReadScope;
 import dev.fdrepair.storage.history.WriteStamp;
 import dev.fdrepair.storage.proto.SupersededMetadata;
+import java.lang.ref.SoftReference;
 import java.util.BitSet;
 import java.util.Set;
+import java.util.concurrent.Callable;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -39,6 +43,11 @@ final class OperationState {
   @Nullable String supersededFileName;
 
   @Nullable ByteString supersededBitmap;
+
+  private final Object flagLock = new Object();
+
+  @GuardedBy("flagLock")
+  private Supplier<@Nullable BitSet> derivedFlags = () -> null;
 
   boolean isPatchCommitted() {
     return layersAtCommit != null || supersededFileName != null || supersededBitmap != null;
@@ -70,9 +79,10 @@ final class OperationState {
     if (layers != null) {
       LayerStack markerLayers = snapshot;
       return () ->
-          markerLayers == null
-              ? patch.findSupersededEntries(layers)
-              : patch.findSupersededEntries(layers, markerLayers);
+          deriveFlagsOnce(() ->
+              markerLayers == null
+                  ? patch.findSupersededEntries(layers)
+                  : patch.findSupersededEntries(layers, markerLayers));
     }
     if (fileName == null) {
       ByteString bitmap = requireNonNullElse(supersededBitmap, ByteString.EMPTY);
@@ -82,6 +92,18 @@ final class OperationState {
     return () ->
         Messages.decodeBitmap(
             file.parseMetadata(SupersededMetadata.parser()).getSupersededRewrites());
+  }
+
+  /** The response to the commit and the log's maintenance need the flags at the same time. */
+  private BitSet deriveFlagsOnce(Callable<BitSet> derivation) {
+    synchronized (flagLock) {
+      BitSet flags = derivedFlags.get();
+      if (flags == null) {
+        flags = ReadScope.readVerified(derivation);
+        derivedFlags = new SoftReference<>(flags)::get;
+      }
+      return flags;
+    }
   }
 
   Stream<LayerStack> streamLayerStacks() {

@@ -211,7 +211,6 @@ public final class TableStore implements AutoCloseable {
       OperationState operation = getUncommittedOperation(operationId);
       checkState(operation.markerPosition > 0, "operation %s has no marker", operationId);
       operation.patchFileName = fileName;
-      resumeMaintenance();
     }
   }
 
@@ -246,7 +245,7 @@ public final class TableStore implements AutoCloseable {
       }
       state.retainedVersions.put(state.version, layersBefore);
       state.version = newVersion;
-      startDueWork();
+      resumeMaintenance();
     }
   }
 
@@ -303,6 +302,14 @@ public final class TableStore implements AutoCloseable {
       List<Memtable> replaced = state.live.getCompactionInput().streamMemtables().toList();
       state.live.finishCompaction(base);
       unloadIfRetained(replaced);
+    }
+  }
+
+  /** Ends the deferral of background work that a marker has begun. A commit also does. */
+  public void resumeMaintenance() {
+    synchronized (state) {
+      state.live.setPassComputing(false);
+      startDueWork();
     }
   }
 
@@ -530,11 +537,6 @@ public final class TableStore implements AutoCloseable {
       Futures.logFailure(
           "Unloading a memtable", CompletableFuture.runAsync(unloading, flushExecutor));
     }
-  }
-
-  private void resumeMaintenance() {
-    state.live.setPassComputing(false);
-    startDueWork();
   }
 
   private void flushMemtable(Memtable memtable) {

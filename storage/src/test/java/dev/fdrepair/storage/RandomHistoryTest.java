@@ -204,6 +204,7 @@ class RandomHistoryTest {
         writer.addRewrites(batch, rewrites);
       }
       fixture.store.stagePatch(stagedOperation.id(), writer.finish());
+      fixture.store.resumeMaintenance();
     }
   }
 
@@ -249,6 +250,7 @@ class RandomHistoryTest {
     RewriteLog log = fixture.store.findRewriteLog(passId).orElseThrow();
     UndoPatch patch = fixture.store.openBeforePatch(undoId).writeUndoPatch(log);
     fixture.store.stagePatch(undoId, patch.fileName());
+    fixture.store.resumeMaintenance();
     List<CellRewrite> rewrites = fixture.readLog(undoId).stream().map(LogEntry::rewrite).toList();
     List<CellRewrite> restorable =
         committedLogs.get(passId).stream()
@@ -299,6 +301,7 @@ class RandomHistoryTest {
                 fixture.store.findRewriteLog(passId).orElseThrow(),
                 /* isDryRun= */ false);
     fixture.store.stagePatch(reviewId, patch.fileName());
+    fixture.store.resumeMaintenance();
     stagedOperation =
         new Operation(
             reviewId,

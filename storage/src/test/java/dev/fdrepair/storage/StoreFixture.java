@@ -135,7 +135,10 @@ final class StoreFixture implements StoreHost {
     return position;
   }
 
-  /** Stages a patch that sets {@code column} to {@code value} in every row of the snapshot. */
+  /**
+   * Stages a patch that sets {@code column} to {@code value} in every row of the snapshot, as a dry
+   * run does.
+   */
   void stagePatch(long operationId, int column, String value) {
     try (var writer = new PatchWriter(files)) {
       for (RowBatch batch : store.openBeforePatch(operationId).getBatches()) {
@@ -149,6 +152,7 @@ final class StoreFixture implements StoreHost {
       }
       store.stagePatch(operationId, writer.finish());
     }
+    store.resumeMaintenance();
   }
 
   long runPass(int column, String value) {

@@ -9,6 +9,7 @@ import com.google.protobuf.ByteString;
 import dev.fdrepair.core.ErrorCode;
 import dev.fdrepair.core.Value;
 import dev.fdrepair.core.table.CellHistory;
+import dev.fdrepair.storage.file.FileKind;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
@@ -18,6 +19,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -244,14 +246,37 @@ class TableStoreTest {
   }
 
   @Test
-  void compactionWaitsUntilAPassHasStagedItsPatch() {
+  void compactionWaitsUntilAPassHasCommitted() {
     long passId = fixture.addMarker();
     IntStream.range(0, 20).forEach(id -> fixture.putCell(Integer.toString(id), ZIP, "60601"));
+    fixture.store.stagePatch(passId, PatchWriter.NO_FILE);
     assertThat(fixture.store.isCompacting()).isFalse();
 
-    fixture.stagePatch(passId, CITY, "New York");
+    fixture.commitOperation(passId);
+    fixture.scheduler.runTasks();
 
-    assertThat(fixture.store.isCompacting()).isTrue();
+    assertThat(fixture.store.getLiveFiles())
+        .as("the lists of the snapshot's base and of the compacted one")
+        .filteredOn(FileKind.SEGMENT_LIST::matchesName)
+        .hasSize(2);
+  }
+
+  @Test
+  void compactedChangesSupersedeTheRewritesOfRowsThatWereInAnOverlayAtTheMarker() {
+    fixture.loadRows(
+        Stream.of("2", "3", "4").map(key -> createRow(key, "10001", "Nwe York")).toList());
+    long passId = stageCityPatch();
+    fixture.store.deleteRow(createKey("2"));
+    fixture.putCell("3", CITY, "Nwe York");
+    fixture.putCell("4", ZIP, "10002");
+    fixture.store.requestCompaction();
+    fixture.scheduler.runTasks();
+    fixture.commitOperation(passId);
+
+    assertThat(fixture.readLog(passId))
+        .filteredOn(LogEntry::superseded)
+        .extracting(entry -> entry.rewrite().key())
+        .containsExactlyInAnyOrder(createKey("2"), createKey("3"));
   }
 
   @Test

@@ -189,7 +189,10 @@ public final class PassDecisions {
   private void combineSharedDecisions() {
     long maxRangeSize =
         Math.clamp(
-            rewrites.getPool().getBudgetBytes() / BYTES_PER_DECISION,
+            Math.min(
+                    rewrites.getPool().getBudgetBytes(),
+                    exchange.getMemory().getAvailableBytes() / 2)
+                / BYTES_PER_DECISION,
             MIN_DECISIONS_PER_RANGE,
             MAX_DECISIONS_PER_RANGE);
     int localRangeCount = (int) Math.ceilDiv(sharedRunCount, maxRangeSize);

@@ -10,8 +10,10 @@ import dev.fdrepair.repair.spill.SpillableStringList;
 import dev.fdrepair.repair.wire.ByteSlice;
 import dev.fdrepair.repair.wire.MessageWriter;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -36,6 +38,9 @@ public final class ChangeLog {
    * same row above its index in {@link #causes}.
    */
   private final SpillableLongList changes;
+
+  /** For each change to a column, in order, its row above its number. */
+  private final List<SpillableLongList> changesByColumn = new ArrayList<>();
 
   private final SpillableStringList values;
   private final CauseStore causes;
@@ -123,10 +128,14 @@ public final class ChangeLog {
    */
   public int[] findChangedRows(BitSet columnSet, int version) {
     var matches = new IntArrayList();
-    for (int change = version; change < getVersion(); change++) {
-      if (columnSet.get(getColumn(change))
-          && (matches.isEmpty() || matches.topInt() != getRow(change))) {
-        matches.add(getRow(change));
+    for (int column = columnSet.nextSetBit(0);
+        column >= 0 && column < changesByColumn.size();
+        column = columnSet.nextSetBit(column + 1)) {
+      SpillableLongList columnChanges = changesByColumn.get(column);
+      for (int i = columnChanges.getSize() - 1;
+          i >= 0 && (int) columnChanges.get(i) >= version;
+          i--) {
+        matches.add((int) (columnChanges.get(i) >>> Integer.SIZE));
       }
     }
     int[] sortedRows = matches.toIntArray();
@@ -154,6 +163,10 @@ public final class ChangeLog {
             | (isSnapshotNull ? SNAPSHOT_NULL_FLAG : 0);
     changes.add(packInts(row, (column << FLAG_BITS) | flags));
     changes.add(packInts(previousChange, causeIndex));
+    while (changesByColumn.size() <= column) {
+      changesByColumn.add(new SpillableLongList(pool));
+    }
+    changesByColumn.get(column).add(packInts(row, getVersion()));
     values.addString(value);
   }
 

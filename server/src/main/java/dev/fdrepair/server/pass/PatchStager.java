@@ -71,35 +71,60 @@ public final class PatchStager {
     dispatcher.register(FORWARD_PATCH, this::stageForwardedPatch);
   }
 
-  /**
-   * Sums the decisions of {@code result}, stages its patches unless the pass will abort, and
-   * returns its counts. Every worker calls it.
-   */
-  PassStatistics.Builder stageResult(
-      RepairParameters parameters, LocalSnapshots.WorkerInput input, RepairResult result) {
-    WorkerContext context = input.context();
-    context.phaseListener().accept(Phase.STAGE);
-    var counts = new RewriteStatistics(context.schema(), context.rules().rules());
-    var records = new DecisionRecords(result.rewrites().getPool());
-    PassDecisions decisions =
-        PassDecisions.combineDecisions(
-            result.rewrites(),
-            result.withheldDecisions(),
-            context.exchange(),
-            decision -> {
-              counts.countDecision(decision.totals());
-              if (decision.totals().rewriteCount() > 0 || !parameters.getOmitsWithheldDecisions()) {
-                records.addDecision(decision);
-              }
-            });
-    boolean passesGuards = result.suspectedRules().isEmpty() && result.limitBreaches().isEmpty();
-    CompletableFuture<?> staging =
-        passesGuards || parameters.getOptions().getDryRun()
-            ? stagePatches(input, parameters.getOperation(), result, decisions, records)
-            : CompletableFuture.allOf();
-    PassStatistics.Builder statistics = counts.describeResult(context, result);
-    input.cancellation().await(staging);
-    return statistics;
+  /** The staging of one worker's patches. The worker's task owns it. */
+  final class Staging {
+    private final RepairParameters parameters;
+    private final LocalSnapshots.WorkerInput input;
+    private PassStatistics.Builder statistics = PassStatistics.newBuilder();
+    private CompletableFuture<?> replication = CompletableFuture.allOf();
+
+    private Staging(RepairParameters parameters, LocalSnapshots.WorkerInput input) {
+      this.parameters = parameters;
+      this.input = input;
+    }
+
+    /**
+     * Sums the decisions of {@code result}, and starts to stage its patches unless the pass will
+     * abort. Every worker calls it.
+     */
+    void stageResult(RepairResult result) {
+      WorkerContext context = input.context();
+      var counts = new RewriteStatistics(context.schema(), context.rules().rules());
+      var records = new DecisionRecords(result.rewrites().getPool());
+      PassDecisions decisions =
+          PassDecisions.combineDecisions(
+              result.rewrites(),
+              result.withheldDecisions(),
+              context.exchange(),
+              decision -> {
+                counts.countDecision(decision.totals());
+                if (decision.totals().rewriteCount() > 0
+                    || !parameters.getOmitsWithheldDecisions()) {
+                  records.addDecision(decision);
+                }
+              });
+      boolean passesGuards = result.suspectedRules().isEmpty() && result.limitBreaches().isEmpty();
+      if (passesGuards || parameters.getOptions().getDryRun()) {
+        replication = stagePatches(input, parameters.getOperation(), result, decisions, records);
+      }
+      statistics = counts.describeResult(context, result);
+    }
+
+    /** Waits until the patches are staged, and returns the counts of the result. */
+    PassStatistics.Builder awaitStatistics() {
+      input.context().phaseListener().accept(Phase.STAGE);
+      // The job ends with this verification, which then finds almost nothing left.
+      List<Part> parts = input.parts();
+      environment
+          .scheduler()
+          .runInParallel(parts.size(), index -> parts.get(index).snapshot().verifyReads());
+      input.cancellation().await(replication);
+      return statistics;
+    }
+  }
+
+  Staging createStaging(RepairParameters parameters, LocalSnapshots.WorkerInput input) {
+    return new Staging(parameters, input);
   }
 
   /**

@@ -106,12 +106,14 @@ public final class RepairWorker {
     if (touchedCells == null) {
       input.prepareFullExchange();
     }
+    PatchStager.Staging staging = stager.createStaging(parameters, input);
     RepairResult result =
         index
-            .map(entry -> runIndexedPass(context, options, touchedCells, entry))
-            .orElseGet(() -> RepairPass.runPass(context, options, touchedCells, null));
+            .map(entry -> runIndexedPass(context, options, touchedCells, entry, staging))
+            .orElseGet(() ->
+                RepairPass.runPass(context, options, touchedCells, null, staging::stageResult));
     input.meter().ifPresent(meter -> meter.recordSpeed(/* isPass= */ true));
-    PassStatistics.Builder statistics = stager.stageResult(parameters, input, result);
+    PassStatistics.Builder statistics = staging.awaitStatistics();
     if (context.exchange().getWorkerIndex() == 0) {
       statistics.addAllSuspectedFalseRules(result.suspectedRules());
     }
@@ -130,10 +132,12 @@ public final class RepairWorker {
       WorkerContext context,
       RepairOptions options,
       @Nullable TouchedCells touchedCells,
-      IndexEntry index) {
+      IndexEntry index,
+      PatchStager.Staging staging) {
     boolean isIndexRead = true;
     try {
-      RepairResult result = RepairPass.runPass(context, options, touchedCells, index.index());
+      RepairResult result =
+          RepairPass.runPass(context, options, touchedCells, index.index(), staging::stageResult);
       isIndexRead = result.plan() == CountPlan.INDEXED;
       return result;
     } catch (RecheckException failure) {

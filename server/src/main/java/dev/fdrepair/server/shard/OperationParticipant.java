@@ -217,6 +217,7 @@ final class OperationParticipant {
       store.discardOperation(operation.getOperationId());
       finished.clearStagedFile();
     }
+    store.resumeMaintenance();
     latest = finished.build();
   }
 

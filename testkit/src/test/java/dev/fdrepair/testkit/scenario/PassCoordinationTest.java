@@ -70,7 +70,7 @@ class PassCoordinationTest {
     assertThat(statistics.getPhasesList())
         .map(PhaseTime::getName)
         .startsWith("snapshot", "open")
-        .endsWith("stage", "prepare", "commit");
+        .endsWith("stage", "recheck", "prepare", "commit");
     assertThat(fixture.countViolations()).isZero();
   }
 
