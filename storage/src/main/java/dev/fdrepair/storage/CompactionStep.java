@@ -65,6 +65,13 @@ record CompactionStep(TableFiles files, StoreHost host, TableState state)
     }
   }
 
+  /** The input's memtables count too, and they can be as large as the threshold. */
+  private boolean hasWriteBacklog() {
+    synchronized (state) {
+      return state.live.estimateHeapBytes() >= 2 * files.getLimits().compactionHeapBytes();
+    }
+  }
+
   private SegmentList writeBase(
       LayerStack input,
       List<Integer> indexedColumns,
@@ -77,7 +84,7 @@ record CompactionStep(TableFiles files, StoreHost host, TableState state)
       memory.awaitBytes(
           files.getMemory().getGuaranteedBytes(MemoryPool.COMPACTION) / 2,
           files.getScheduler()::sleep);
-      segments = Compactor.compactLayers(files, input, newFileNames);
+      segments = Compactor.compactLayers(files, input, newFileNames, this::hasWriteBacklog);
       if (updatesIndexes) {
         segments = IndexUpdater.updateIndexes(files, segments, indexedColumns, newFileNames);
       }

@@ -1,6 +1,7 @@
 package dev.fdrepair.storage;
 
 import com.google.common.collect.Iterables;
+import com.google.common.primitives.Doubles;
 import com.google.protobuf.Empty;
 import dev.fdrepair.storage.delta.DeltaBuilder;
 import dev.fdrepair.storage.delta.SegmentDelta;
@@ -15,6 +16,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 
@@ -24,6 +26,17 @@ import java.util.stream.Collectors;
  */
 final class Compactor {
   private static final int MAX_SMALL_SEGMENT_COUNT = 8;
+
+  /** Any compaction rewrites a segment above this {@link #computeObsolescence}. */
+  private static final double MAX_OBSOLESCENCE = 1.3;
+
+  /**
+   * The compaction of a large patch rewrites every segment above this. Moved rows make a retained
+   * index slow or useless, but after such a patch it is rebuilt anyway.
+   */
+  private static final double MAX_OBSOLESCENCE_AFTER_PATCH = 0.65;
+
+  private static final double MIN_LARGE_PATCH_ENTRIES_PER_ROW = 0.0025;
 
   private final TableFiles files;
   private final List<String> newFileNames;
@@ -39,17 +52,33 @@ final class Compactor {
    * Returns fsynced segments and deltas with the rows of {@code layers}.
    *
    * @param newFileNames receives the name of each file written, even if the compaction fails
+   * @param hasWriteBacklog whether later writes wait for the next compaction
    */
   static List<TableSegment> compactLayers(
-      TableFiles files, LayerStack layers, List<String> newFileNames) {
+      TableFiles files,
+      LayerStack layers,
+      List<String> newFileNames,
+      BooleanSupplier hasWriteBacklog) {
     var compactor = new Compactor(files, layers.mergeLayers(files), newFileNames);
-    compactor.rewriteSegments();
+    boolean hasLargePatch = compactor.hasLargePatch(layers);
+    compactor.rewriteSegments(() -> hasLargePatch && !hasWriteBacklog.getAsBoolean());
     compactor.writeDeltas();
     return List.copyOf(compactor.segments.values());
   }
 
+  private boolean hasLargePatch(LayerStack layers) {
+    double minEntryCount =
+        Math.max(
+            files.getLimits().compactionRowCount(),
+            MIN_LARGE_PATCH_ENTRIES_PER_ROW
+                * segments.values().stream().mapToDouble(TableSegment::getLiveRowCount).sum());
+    return layers.overlays().stream()
+        .anyMatch(overlay ->
+            overlay instanceof CommittedPatch && overlay.estimateKeyCount() >= minEntryCount);
+  }
+
   /** Rewrites the transient segments, with those that are small, mostly deleted or much changed. */
-  private void rewriteSegments() {
+  private void rewriteSegments(BooleanSupplier rewritesEarly) {
     List<TableSegment> smallestFirst =
         segments.values().stream()
             .sorted(Comparator.comparingInt(TableSegment::getLiveRowCount))
@@ -72,7 +101,9 @@ final class Compactor {
         Iterables.filter(smallestFirst, segment -> segment.base().isDurable())) {
       if (joinsAnySize ? writer.hasCapacityFor(segment) : writer.shouldJoin(segment)) {
         rewriteSegment(segment, writer);
-      } else if (remainingRowCount > 0 && isMostlyObsolete(segment)) {
+      } else if (rewritesEarly.getAsBoolean()
+          ? computeObsolescence(segment) > MAX_OBSOLESCENCE_AFTER_PATCH
+          : remainingRowCount > 0 && computeObsolescence(segment) > MAX_OBSOLESCENCE) {
         remainingRowCount -= segment.getLiveRowCount();
         rewriteSegment(segment, writer);
       }
@@ -80,13 +111,16 @@ final class Compactor {
     writer.finish();
   }
 
-  private boolean isMostlyObsolete(TableSegment segment) {
+  /** Returns 1 if half of the rows are deleted, or the deltas are half of the file or a builder. */
+  private double computeObsolescence(TableSegment segment) {
     long maxHeapBytes = files.getLimits().otherSegments().maxHeapBytes();
     long storedDeltaBytes =
         segment.deltas().stream().mapToLong(delta -> delta.getReference().getByteCount()).sum();
-    return 2 * segment.getLiveRowCount() < segment.getRowCount()
-        || 2 * segment.getDeltaByteCount() > maxHeapBytes
-        || 2 * storedDeltaBytes > files.getFileSize(segment.base().getFileName());
+    return 2
+        * Doubles.max(
+            1 - (double) segment.getLiveRowCount() / segment.getRowCount(),
+            (double) segment.getDeltaByteCount() / Math.max(1, maxHeapBytes),
+            (double) storedDeltaBytes / files.getFileSize(segment.base().getFileName()));
   }
 
   private void rewriteSegment(TableSegment segment, MergedRowWriter writer) {

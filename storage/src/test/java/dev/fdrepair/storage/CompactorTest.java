@@ -9,12 +9,12 @@ import com.google.common.primitives.Bytes;
 import dev.fdrepair.core.Schema;
 import dev.fdrepair.core.Value;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Damages a segment after its first read, and compacts the table. */
 class CompactorTest {
   private static final Schema SCHEMA =
       Schema.of(List.of("id", "zip", "city"), List.of("id"), List.of());
@@ -52,6 +52,24 @@ class CompactorTest {
     assertThat(fixture.corruptFiles).isEmpty();
     assertThat(fixture.store.getMemtableBytes()).isZero();
     assertThat(fixture.store.getLiveFiles()).contains(damagedName);
+  }
+
+  @Test
+  void halfDeletedSegmentsAreRewrittenOnlyAfterALargePatch() {
+    StoreFixture fixture = loadTable(1 << 20);
+    Set<String> loadedNames = fixture.store.openLive().listBaseRows().keySet();
+    for (int id = 0; id < SEGMENT_COUNT * SEGMENT_ROW_COUNT; id += 2) {
+      fixture.store.deleteRow(StoreFixture.createKey(Integer.toString(id)));
+    }
+    fixture.scheduler.runTasks();
+    assertThat(fixture.store.openLive().listBaseRows()).containsOnlyKeys(loadedNames);
+
+    fixture.runPass(1, "repaired");
+    fixture.scheduler.runTasks();
+
+    assertThat(fixture.store.openLive().listBaseRows().keySet())
+        .isNotEmpty()
+        .doesNotContainAnyElementsOf(loadedNames);
   }
 
   private static StoreFixture loadTable(int maxBuilderBytes) {
