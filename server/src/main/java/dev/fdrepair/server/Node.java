@@ -194,7 +194,7 @@ public final class Node implements AutoCloseable {
     controller.addLeaderTask(
         "retention", new RetentionPublisher(controller, participants)::publishChanges);
     controller.addLeaderTask(
-        "schedules", new PassScheduler(environment, controller)::startDuePasses);
+        "schedules", new PassScheduler(environment, controller, indexes)::startDuePasses);
   }
 
   private void registerShardServices(Dispatcher dispatcher) {

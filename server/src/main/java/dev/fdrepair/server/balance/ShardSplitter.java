@@ -20,7 +20,7 @@ import java.util.function.UnaryOperator;
 /** The two rounds in which the readers of each shard divide its rows. One task owns it. */
 final class ShardSplitter {
   /** Compactions soon replace a segment of less than this share of the largest one's rows. */
-  private static final double MIN_RELATIVE_SEGMENT_SIZE = 0.25;
+  private static final double MIN_RELATIVE_SEGMENT_SIZE = 0.2;
 
   private final WorkerShare share;
   private final Map<Integer, Part> partsByShard = new LinkedHashMap<>();

@@ -4,6 +4,7 @@ import com.google.common.collect.Comparators;
 import com.google.protobuf.BoolValue;
 import com.google.protobuf.MessageLite;
 import dev.fdrepair.client.admin.AdminMethods;
+import dev.fdrepair.client.admin.proto.Pass;
 import dev.fdrepair.client.admin.proto.RetainedIndexStatus;
 import dev.fdrepair.client.admin.proto.RetainedIndexStatus.State;
 import dev.fdrepair.client.controller.proto.TableDescriptor;
@@ -12,6 +13,7 @@ import dev.fdrepair.core.ErrorCode;
 import dev.fdrepair.core.FdRepairException;
 import dev.fdrepair.core.env.Environment;
 import dev.fdrepair.rpc.Dispatcher;
+import dev.fdrepair.server.controller.Catalog;
 import dev.fdrepair.server.controller.Controller;
 import dev.fdrepair.server.controller.Leadership;
 import dev.fdrepair.server.controller.PassHistory;
@@ -31,7 +33,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Runs the jobs of {@link IndexWorker} for each large table, one at a time: shortly after the
- * table's last operation, and periodically for the clients' writes. Any other job cancels it.
+ * table's last operation, and periodically for the clients' writes. Any other job cancels them. If
+ * a table's scheduled passes leave no time for them, it occasionally pauses that schedule.
  */
 public final class IndexScheduler {
   private static final Logger LOGGER = LoggerFactory.getLogger(IndexScheduler.class);
@@ -47,6 +50,12 @@ public final class IndexScheduler {
 
   /** A cancelled build is wasted, so the delay after each is twice the previous one, up to this. */
   private static final Duration MAX_RETRY_DELAY = Duration.ofMinutes(10);
+
+  /** A schedule runs this many times as long as its last pause, so that 1% of the writes wait. */
+  private static final int SCHEDULE_TIME_PER_PAUSE = 100;
+
+  /** The same for passes that screen all rows, which an index would make much shorter. */
+  private static final int FULL_SCHEDULE_TIME_PER_PAUSE = 4;
 
   private static final JobAttempt.Availability AVAILABILITY =
       new JobAttempt.Availability(false, Duration.ZERO);
@@ -74,8 +83,16 @@ public final class IndexScheduler {
     /** Whether a worker's larger share has exceeded its memory. */
     boolean hasEqualShares;
 
+    volatile boolean pausesSchedule;
+
+    /** When the index was last found or made current, or a pause for that ended. */
+    long updateNanos;
+
+    long lastPauseNanos;
+
     TableState(long nowNanos) {
       retryNanos = nowNanos;
+      updateNanos = nowNanos;
     }
 
     void setState(State state) {
@@ -122,9 +139,19 @@ public final class IndexScheduler {
           updateIndex(leadership, table, state);
           break;
         }
+        if (isPauseDue(table, state)) {
+          updateIndexInPause(leadership, table.getTable().getName(), state);
+          break;
+        }
       }
       leadership.getCancellation().sleep(POLL_INTERVAL);
     }
+  }
+
+  /** Whether no scheduled pass of {@code table} may start now. */
+  boolean pausesSchedule(TableRecord table) {
+    TableState state = statesByTable.get(table.getTable().getTableId());
+    return state != null && state.pausesSchedule;
   }
 
   private RetainedIndexStatus getStatus(TableDescriptor table) {
@@ -145,6 +172,47 @@ public final class IndexScheduler {
     return getNanoTime() - state.dueNanos >= 0 && getNanoTime() - state.retryNanos >= 0;
   }
 
+  /**
+   * A pause follows a scheduled pass directly, so that it delays no pass after a series of loads.
+   */
+  private boolean isPauseDue(TableRecord table, TableState state) {
+    if (table.getScheduleIntervalMillis() == 0 || table.getPassesCount() < 2) {
+      return false;
+    }
+    Pass lastPass = table.getPassesList().getLast();
+    long ageMillis = environment.scheduler().getCurrentTimeMillis() - lastPass.getStartTimeMillis();
+    boolean isFull =
+        table.getPasses(table.getPassesCount() - 2).getStatistics().getPlan().equals("full");
+    long delayNanos =
+        state.lastPauseNanos * (isFull ? FULL_SCHEDULE_TIME_PER_PAUSE : SCHEDULE_TIME_PER_PAUSE);
+    return lastPass.getScheduled()
+        && (table.getLockOperationId() == lastPass.getOperationId()
+            || Math.abs(ageMillis) < QUIET_TIME.toMillis())
+        && getNanoTime() - state.updateNanos > Math.max(delayNanos, 2 * CHECK_INTERVAL.toNanos());
+  }
+
+  private void updateIndexInPause(Leadership leadership, String tableName, TableState state) {
+    state.pausesSchedule = true;
+    try {
+      Catalog catalog =
+          leadership
+              .getCancellation()
+              .await(controller.awaitCatalog(next -> !next.isLocked(tableName), CHECK_INTERVAL));
+      long startNanos = getNanoTime();
+      catalog
+          .findTable(tableName)
+          .filter(table -> table.getLockOperationId() == 0)
+          .ifPresent(table -> {
+            state.table = table.getTable();
+            updateIndex(leadership, table, state);
+          });
+      state.updateNanos = getNanoTime();
+      state.lastPauseNanos = state.updateNanos - startNanos;
+    } finally {
+      state.pausesSchedule = false;
+    }
+  }
+
   private void updateIndex(Leadership leadership, TableRecord table, TableState state) {
     boolean isBuilding = false;
     try {
@@ -161,6 +229,7 @@ public final class IndexScheduler {
         }
         state.setState(State.CURRENT);
       }
+      state.updateNanos = getNanoTime();
       state.retryDelay = QUIET_TIME;
       state.dueNanos = getNanoTime() + CHECK_INTERVAL.toNanos();
     } catch (FdRepairException failure) {

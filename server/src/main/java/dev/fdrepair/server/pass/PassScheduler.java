@@ -14,7 +14,7 @@ import java.util.concurrent.CompletableFuture;
 
 /**
  * Starts a table's scheduled pass when its interval has elapsed since the start of the table's last
- * pass, the table's lock is free and no client is waiting for it.
+ * pass, the table's lock is free, no client is waiting for it and its index is not being updated.
  */
 public final class PassScheduler {
   private static final Duration RETRY_DELAY = Duration.ofMillis(100);
@@ -22,8 +22,10 @@ public final class PassScheduler {
 
   private final Environment environment;
   private final Controller controller;
+  private final IndexScheduler indexes;
 
-  public PassScheduler(Environment environment, Controller controller) {
+  public PassScheduler(Environment environment, Controller controller, IndexScheduler indexes) {
+    this.indexes = indexes;
     this.environment = environment;
     this.controller = controller;
   }
@@ -40,7 +42,9 @@ public final class PassScheduler {
         }
         String name = table.getTable().getName();
         Duration delay = getTimeUntilDue(table);
-        if (!delay.isPositive() && !leadership.getLockWaiters().hasWaiter(name)) {
+        if (!delay.isPositive()
+            && !leadership.getLockWaiters().hasWaiter(name)
+            && !indexes.pausesSchedule(table)) {
           // The command is rejected if a client has taken the lock or the schedule is now off.
           cancellation.await(startPass(name).exceptionally(_ -> catalog));
         }

@@ -108,6 +108,20 @@ class WorkBalanceTest {
   }
 
   @Test
+  void indexIsBuiltAlthoughAScheduleLeavesNoTimeForIt() {
+    fixture.passes.setSchedule(TABLE, Duration.ofSeconds(1));
+    fixture.simulation.runFor(Duration.ofSeconds(60));
+    assertThat(fixture.passes.getRetainedIndexStatus(TABLE).getBuildCount()).isZero();
+
+    fixture.simulation.runFor(Duration.ofSeconds(70));
+    fixture.client.openTable(TABLE).put(Key.of("new"), Map.of("zip", "zip0", "city", "other"));
+    fixture.simulation.runFor(Duration.ofSeconds(3));
+
+    assertThat(fixture.passes.getRetainedIndexStatus(TABLE).getBuildCount()).isEqualTo(1);
+    assertThat(fixture.countViolations()).isZero();
+  }
+
+  @Test
   void losingANodeThatHasLeftCostsNoAttempt() {
     setSpeed(SLOW_NODE, 0.25);
     fixture.runOnNextRequest("pass.forwardPatch", fixture.cluster.getProcess(SLOW_NODE)::kill);
