@@ -1,5 +1,6 @@
 package dev.fdrepair.server.balance;
 
+import com.google.common.math.Quantiles;
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import java.util.function.DoubleSupplier;
 import org.jspecify.annotations.Nullable;
@@ -37,13 +38,13 @@ final class SpeedEstimator {
     this.probe = probe;
   }
 
-  /** Blocks the calling task for one or two probes. */
+  /** Blocks the calling task for up to three probes, because a single one can be far off. */
   Estimate estimateSpeed() {
     Estimate last = getHistory();
     double probeSpeed = probe.getAsDouble();
     if (last == null || hasChanged(last, probeSpeed)) {
-      // One probe can hit a short stall.
-      probeSpeed = Math.max(probeSpeed, probe.getAsDouble());
+      double thirdSpeed = last == null ? probe.getAsDouble() : last.probeSpeed;
+      probeSpeed = Quantiles.median().compute(probeSpeed, probe.getAsDouble(), thirdSpeed);
     }
     return new Estimate(probeSpeed, last == null ? 0 : scaleJobSpeed(last, probeSpeed), isWarm());
   }

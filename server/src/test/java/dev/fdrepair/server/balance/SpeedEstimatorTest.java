@@ -29,6 +29,13 @@ class SpeedEstimatorTest {
   }
 
   @Test
+  void firstEstimateIgnoresOneOutlyingProbe() {
+    probeSpeeds.addAll(List.of(80.0, 25.0, 24.0));
+
+    assertThat(estimator.estimateSpeed().probeSpeed()).isEqualTo(25);
+  }
+
+  @Test
   void nodeThatHasLeftTakesPartAgainAfterSomeJobs() {
     estimator.recordJob(FIRST_ESTIMATE, 0.3, true);
     for (int job = 0; job < 10; job++) {

@@ -7,6 +7,7 @@ import dev.fdrepair.server.balance.SpeedEstimator.Estimate;
 import dev.fdrepair.server.balance.WorkerReport.FixedShareReport;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.DoubleSummaryStatistics;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
@@ -14,6 +15,8 @@ import java.util.TreeMap;
 import java.util.stream.DoubleStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class WorkPlanTest {
   private static final int WORKER_COUNT = 400;
@@ -47,6 +50,25 @@ class WorkPlanTest {
     assertThat(computeMaxTime(createPlan(true))).isLessThan(0.88);
   }
 
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3})
+  void slowestWorkerIsNearTheMeanUnderKnownSpeedsFrom40To100Percent(long seed) {
+    var random = new SplittableRandom(seed);
+    Arrays.setAll(speeds, _ -> random.nextDouble(0.4, 1));
+
+    var plan =
+        new WorkPlan(
+            createReports(true),
+            RelativeSpeeds.computeSpeeds(
+                Arrays.stream(speeds).mapToObj(speed -> new Estimate(1, speed, true)).toList()));
+
+    DoubleSummaryStatistics times =
+        plan.listRemainingWorkers().stream()
+            .mapToDouble(worker -> plan.computeLoad(worker) / speeds[worker])
+            .summaryStatistics();
+    assertThat(times.getMax()).isLessThan(1.25 * times.getAverage());
+  }
+
   @Test
   void lastReaderOfAShardStays() {
     Arrays.fill(speeds, 7, 10, 0.25);
@@ -59,7 +81,7 @@ class WorkPlanTest {
    * Worker i leads shards 2i and 2i + 1, whose followers are the two next and the two previous
    * ones.
    */
-  private WorkPlan createPlan(boolean areFollowersReadable) {
+  private List<WorkerReport> createReports(boolean areFollowersReadable) {
     List<WorkerReport> reports = new ArrayList<>();
     for (int worker = 0; worker < WORKER_COUNT; worker++) {
       int shard = 2 * worker;
@@ -74,6 +96,11 @@ class WorkPlanTest {
               areFollowersReadable ? otherShards : List.of(),
               FixedShareReport.NONE));
     }
+    return reports;
+  }
+
+  private WorkPlan createPlan(boolean areFollowersReadable) {
+    List<WorkerReport> reports = createReports(areFollowersReadable);
     return new WorkPlan(
         reports, RelativeSpeeds.computeSpeeds(Lists.transform(reports, WorkerReport::estimate)));
   }
