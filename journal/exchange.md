@@ -79,3 +79,17 @@ These changes follow from the costs above. None has been measured by itself on s
 Copies were left alone: by estimate they cost under 1 ns per byte, against 8 to 27 ns in the network. Encoding a
 patch's decision records in parallel gained nothing (staging 156,000 rewrites per node took 0.55 and 0.68 s before,
 and 0.56 and 0.63 s after, on a shared machine), and was removed.
+
+## Hubs
+
+About 70 rounds of a nightly pass are nearly empty. With bundles, each of 400 workers sends and receives 38 messages in each, and the
+round takes as long as the slowest machine needs for those: by the costs above 20 ms on the median machine, and 40 ms at 0.4 of its speed.
+
+| Option | Judgement |
+|---|---|
+| **The fastest worker of each group of √n forwards everything small, and the reduction** | Chosen. Three hops and the same 38 messages, but only on 20 fast machines. The cluster sends 1,140 messages instead of 15,200 |
+| Choose the route from the previous round's size | A wrong prediction costs a round |
+| Each worker chooses for its own payloads, and the hubs tell all whether anyone uses bundles | Chosen. A large round pays only the hubs' messages, beside its own. A round with few large senders takes both routes in sequence |
+| A reduction tree beside the bundles | Replaced: it had four hops, and its inner nodes were fixed, however slow |
+
+Up to 24 workers there is one hub, which lowers the messages of a small round among 16 from 240 to 30.

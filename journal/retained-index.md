@@ -16,7 +16,7 @@ Real feeds also set `updated_at` on every row that they send, which made 5% of t
 | `prefer` times | Screening those determinants in each pass | A maximum cannot be subtracted. Reloading the affected groups was not built |
 | Storage | Mapped files with a checksum | The heap; see below |
 | A pass during a build | The build is cancelled, and the old index serves | Pausing keeps the build's records on the heap |
-| Shares | Whole shards and equal key ranges; a screen if a worker is very slow | Balanced row ranges would have to be pinned by file name between the build and the pass |
+| Shares | Those of the build, [by speed](work-balancing.md#shares-in-the-retained-index) | Whole shards and equal key ranges, at first: the slowest machine set the time |
 
 ## Gain
 
@@ -40,12 +40,27 @@ Verifying the index's checksum takes 0.16 s.
 - We expected a second night to be faster, on compiled code. It took 73 s instead of 50, because a conflict made the engine read a
   majority of millions of rows; see [inference-execution.md](inference-execution.md). One night per benchmark hides such faults.
 
+## Keeping it usable
+
+**Compactions.** One night per benchmark rewrites no segment. By estimate, 25 writes/s per shard and a nightly merge make each
+segment due every three to four days, so 400 nodes would rewrite more than one per minute. Its rows are then paired by key, which makes their
+worker a straggler, or, if a follower read them, look deleted there and inserted at the leader, which forces a full pass. No run of several days has confirmed this rate.
+
+| Option | Judgement |
+|---|---|
+| **Rewrite early in the compaction of a large patch, and late otherwise** | Chosen: it needs no coordination, and the index is stale then anyway. A table without large passes gains nothing |
+| The follower finds its rows by key in the new segments | Seconds on the critical path, for some worker in every pass |
+| The index job opens a window for rewrites on all nodes | Also serves clean tables, but needs a protocol with the followers' downloads |
+| Windows by the clock | One that meets the merge does so every night |
+
+**Schedules.** Each pass of a 1 s schedule cancelled the build. The schedule now pauses for it, for 1% of the time. Building
+beside the passes would avoid that wait, but a scheduled pass that turns out to be large would exceed the memory budget, and a schedule
+of full passes needs the pause anyway.
+
+**Leaders.** A changed leader used to cause a rebuild. The check now reads the same replicas as a pass.
+
 ## Untried remedies
 
-- **Balanced shares in the index.** The same few machines were two to three times slower than the median in every pass on one set of
-  64, and the inference waits for them: 28 s of wall time for 12 s of mean busy time. The build's own scan time would be a better
-  speed than the 150 ms probe, which did not single out the slowest of 16 machines.
-- Rebuilding only a lost worker's part. Any restart now discards the whole index.
-- Building while passes run. A 1 s schedule leaves no pause, so a table with one has no index.
+- Surviving a lost worker; [work-balancing.md](work-balancing.md#the-index-and-a-lost-machine) has the estimates.
 - Not loading a group that only loses a row, or whose new row has the fingerprint of its only tuple.
 - Merging the last feeds' overlays before the pass opens. They cost 1.5 to 3 s on the slowest node.

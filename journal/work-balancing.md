@@ -11,9 +11,9 @@ at most 8 s for a machine lost late in a pass of about 10 s.
 
 | Question | Chosen | Not built, and why |
 |---|---|---|
-| Unit of work | A row range of a segment whose file name and deleted rows are equal on both replicas | Ranges of key hashes need no negotiation, but a tenth of a shard then touches all of its pages and dictionaries |
+| Unit of work | A set of rows of one segment file that are live on both replicas | Ranges of key hashes need no negotiation, but a tenth of a shard then touches all of its pages and dictionaries |
 | When | Once, before the scan | Work stealing during the scan. A worker's rows are also its share of every later phase, and the engine addresses them by a fixed index |
-| Speed | A probe of 150 ms in each pass | The last pass's busy times, which a first pass lacks and which miss a recent change |
+| Speed | A probe of 150 ms in each pass, at first; now [busy times](#shares-in-the-retained-index) | |
 | The probe's work | zlib, which is native | A Java loop measures the state of the compiler |
 | A very slow node | Leaves after the first round | With a small weight it still forwards bundles and handles every round's messages |
 | Parts of a patch | Encoded by the reader, sent in one round, concatenated by the primary | Several files per shard would change the commit protocol and the rewrite log |
@@ -60,7 +60,6 @@ real speed is taken as its rows divided by its busy time in the screen. The rati
 After the load, its files were still being replicated, and the probe exaggerated the differences. The power 0.7
 has the better worst case and moves fewer rows, none of which a follower has in its page cache. For the same reason,
 weights that promise less than 15% are ignored. Both constants rest on these two runs only.
- Correcting the probe by the busy times of earlier passes is untried.
 
 ### Wrong guesses
 
@@ -112,3 +111,47 @@ Alternating full passes over a repaired table at `372257a`, on warm nodes: 22.3 
 Wrong guess: first passes directly after the load had screens of 31 and 42 s, against 18 s with equal shares later, so balancing
 seemed to do harm. That comparison was never made under equal conditions. The probe ranged from 25 to 159 after the load, and four
 nodes left that pass. Their code was then uncompiled in the nightly pass, in which they used two to three times the others' compiler time.
+
+## Shares in the retained index
+
+With equal shares, the slowest node of the nightly inference was busy for 22.2 s on 64 machines and 33.8 s on 400, and the mean node for 11.6 and 13.6 s.
+
+| Question | Chosen | Not built, and why |
+|---|---|---|
+| When | At the build. A secondary's rows are fixed by file name and row number | At the start of the pass. The index resolves keys to its holder's rows, so every address would need a further hop to the row's reader, and the owners of keys could still not change |
+| Agreement on rows | The primary intersects the requested bitmaps with its live rows | Ranges under a hash of the deleted rows. One row that only one replica's merge has moved would return a whole segment to the primary, and cost the index |
+| Speed | Share per busy second, kept by each node | A table at the controller, which a change of leader loses and which does not know of restarts |
+| Fixed costs | Ignored: a node with a smaller share then measures as slower, until the busy times are equal or it leaves | A model of each phase |
+| A changed speed | The periodic check rebuilds, sooner the larger the loss | Rebuilding at a fixed ratio. The maximum over 400 noisy estimates would do so every minute |
+| Uncompiled code | Half the share until the process has run a pass | Keeping a very slow node in the first pass |
+
+With exact speeds from 0.4 to 1 on 400 workers, the planned maximum is 1.07 times the mean and 1.10 times a perfect division.
+
+Single runs of `bench/slow_nodes.py` with six nodes of one core and 7.2 million rows, at a load average of 30 to 100, before and at `a49c3d3`:
+
+| Speeds | | First pass | Nightly pass | Its inference: mean and maximum busy time |
+|---|---|--:|--:|--:|
+| 0.4 to 1 | Equal shares in the index | 31.5 s | 34.1 s | 7.2, 20.8 s |
+| | Balanced | 79.0 s | 14.5 s | 4.6, 5.7 s |
+| One at 0.25 | Balanced | 192.9 s | 13.5 s | 4.4, 4.9 s |
+
+Both slow first passes kept a node that should have left, and corrected two wrong guesses:
+
+- A node's speed in a pass is not proportional to its CPU. One that probed at 0.46 ran at 0.11, and one at a quarter of a core at 0.04,
+  because requests and the compiler have priority. The limit for leaving rose from 0.4 to 0.5.
+- The higher of two probes seemed safe against stalls. But it rated the node with a quarter of a core at 0.8. Too high an estimate costs
+  minutes and too low a one a few percent, so a first job takes the median of three.
+
+Restarting an attempt that has a straggler is untried. Every round could carry the busy times, and a restart at a ratio of 3 repeats at most
+half of the time already lost. On an index it would cost a screen.
+
+### The index and a lost machine
+
+The goal of 15 s for a machine lost late in the nightly pass is not met: the next attempt screens all rows, which alone adds 12 s or more.
+
+| Remedy, not built | Obstacle |
+|---|---|
+| Rebuild the lost key range | Cheap: each holder's entries are sorted by owner, so it rehashes a 400th of them |
+| Rebuild the lost rows' entries | Every owner refers to them by index, and they are representatives of other workers' duplicates, so all owned partitions change |
+| Treat the lost rows as inserts | 350 million tuples at 2 µs |
+| Copy each part to a neighbor | 750 MB per node and build. No other node has all of a worker's shards, so there would be one worker per shard, and each follower would have to pin equal row numbers |
