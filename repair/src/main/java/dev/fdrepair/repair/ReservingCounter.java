@@ -76,16 +76,11 @@ final class ReservingCounter implements GroupCounter, AutoCloseable {
   }
 
   @Override
-  public SearchResult findViolationsAndLookUp(
-      Collection<Integer> columns,
-      RowSelection selection,
-      Collection<GroupKey> completeGroups,
-      List<GroupKey> keys) {
-    SearchResult result =
-        delegate.findViolationsAndLookUp(columns, selection, completeGroups, keys);
-    reserveViolations(result.violations());
-    reserveLookups(keys);
-    return result;
+  public Violations findViolations(
+      Collection<Integer> columns, RowSelection selection, Collection<GroupKey> completeGroups) {
+    Violations violations = delegate.findViolations(columns, selection, completeGroups);
+    reserveViolations(violations);
+    return violations;
   }
 
   @Override
@@ -95,7 +90,7 @@ final class ReservingCounter implements GroupCounter, AutoCloseable {
 
   @Override
   public Optional<List<GroupSummary>> lookUpGroupsIfAny(List<GroupKey> keys) {
-    reserveLookups(keys);
+    resultMemory.reserveBytes((BYTES_PER_LOOKUP + longestCellBytes) * keys.size());
     return delegate.lookUpGroupsIfAny(keys);
   }
 
@@ -117,10 +112,6 @@ final class ReservingCounter implements GroupCounter, AutoCloseable {
   @Override
   public void recheckTable() {
     delegate.recheckTable();
-  }
-
-  private void reserveLookups(List<GroupKey> keys) {
-    resultMemory.reserveBytes((BYTES_PER_LOOKUP + longestCellBytes) * keys.size());
   }
 
   private long sampleLongestCellBytes(BitSet rows) {

@@ -16,9 +16,6 @@ import java.util.Optional;
  * previous call and to the size of their result.
  */
 public interface GroupCounter {
-  /** The result of {@link #findViolationsAndLookUp}, with one summary for each key. */
-  record SearchResult(Violations violations, List<GroupSummary> summaries) {}
-
   /** Returns {@link Determinant#listDeterminants} of the table's rules. */
   List<Determinant> getDeterminants();
 
@@ -35,26 +32,13 @@ public interface GroupCounter {
    * @param completeGroups keys whose grouping is a determinant's. If <em>any</em> worker names a
    *     violating group, all of its rows are selected.
    */
-  default Violations findViolations(
-      Collection<Integer> columns, RowSelection selection, Collection<GroupKey> completeGroups) {
-    return findViolationsAndLookUp(columns, selection, completeGroups, List.of()).violations();
-  }
+  Violations findViolations(
+      Collection<Integer> columns, RowSelection selection, Collection<GroupKey> completeGroups);
 
   /** Finds the violations without naming a complete group on this worker. */
   default Violations findViolations(Collection<Integer> columns, RowSelection selection) {
     return findViolations(columns, selection, List.of());
   }
-
-  /**
-   * Runs {@link #findViolations} and {@link #lookUpGroups} in the same rounds.
-   *
-   * @param keys empty if no search or lookup has preceded this call
-   */
-  SearchResult findViolationsAndLookUp(
-      Collection<Integer> columns,
-      RowSelection selection,
-      Collection<GroupKey> completeGroups,
-      List<GroupKey> keys);
 
   /** Makes the next search or lookup run {@code reductions}, without a round of their own. */
   void attachReductions(ReductionBatch reductions);

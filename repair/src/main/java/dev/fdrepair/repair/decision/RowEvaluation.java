@@ -320,16 +320,20 @@ final class RowEvaluation {
         return groups;
       }
     }
-    search.searchRepairs(canLookUp);
+    // A vote has few batches, so a search that outlasts the first requests whatever it may need.
+    boolean requestsAllGroups = allowsReverseLookups && !isFirstBatch;
+    search.searchRepairs(canLookUp && !requestsAllGroups);
     if (canLookUp) {
       List<Group> groups = search.listUnknownGroups();
-      if (allowsReverseLookups && (groups.isEmpty() || !isFirstBatch)) {
+      if (allowsReverseLookups) {
         groups.addAll(search.listReverseLookups());
       }
-
       if (!groups.isEmpty()) {
         search.suspendSearch();
         suspendedSearch = search;
+        if (requestsAllGroups) {
+          row.addUnknownGroups(groups);
+        }
         return groups;
       }
     }

@@ -1,15 +1,16 @@
 package dev.fdrepair.repair.decision;
 
 import dev.fdrepair.core.memory.MemoryAccount;
+import dev.fdrepair.repair.collective.ReductionBatch;
 import dev.fdrepair.repair.count.GroupKey;
 import dev.fdrepair.repair.decision.cost.CostFunction;
-import dev.fdrepair.repair.decision.model.Parameter;
 import dev.fdrepair.repair.decision.statistics.ErrorCounts;
 import dev.fdrepair.repair.decision.statistics.MinorityCells;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.IntUnaryOperator;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,6 +20,9 @@ import org.jspecify.annotations.Nullable;
  */
 record UnambiguousRepairPhase(
     EngineContext context, CostFunction costs, DecisionWriter writer, MinorityCells cells) {
+  /** A search follows a chain of rules by one rule per batch of lookups. */
+  private static final int MAX_LOOKUP_BATCH_COUNT = 4;
+
   /**
    * What the phase has learned on this worker.
    *
@@ -41,10 +45,12 @@ record UnambiguousRepairPhase(
               cells.getFirstEntry(cells.getRowCount()),
               entry -> cells.getRow(findPosition(cells::getFirstEntry, entry)),
               cells::getGroup);
-      long batchCount =
-          context.exchange().reduceLongs(new long[] {plan.getBatchCount()}, Math::max)[0];
+      var reduction = new ReductionBatch();
+      Supplier<long[]> batchCount = reduction.addMaximums(plan.getBatchCount());
+      context.counter().attachReductions(reduction);
       var result = new Result(new ErrorCounts(), new GroupKeySet(context));
-      for (int batch = 0; batch < batchCount; batch++) {
+      // The lookups of the first batch bring the number of batches.
+      for (int batch = 0; batch == 0 || batch < batchCount.get()[0]; batch++) {
         memory.resizeTo(plan.getByteCount(batch));
         for (Outcome outcome :
             evaluateRows(findStartPosition(plan, batch), findStartPosition(plan, batch + 1))) {
@@ -75,7 +81,7 @@ record UnambiguousRepairPhase(
             index -> {
               RowEvaluation evaluation =
                   new MinorityRow(context, cells, start + index)
-                      .createEvaluation(costs, getMaxLookupBatchCount());
+                      .createEvaluation(costs, MAX_LOOKUP_BATCH_COUNT);
               if (evaluation != null) {
                 evaluation.advanceSearch();
                 if (!evaluation.isComplete()) {
@@ -90,7 +96,7 @@ record UnambiguousRepairPhase(
     new SearchRunner(context)
         .completeSearches(
             waiting,
-            getMaxLookupBatchCount(),
+            MAX_LOOKUP_BATCH_COUNT,
             evaluation -> {
               int position = findPosition(cells::getRow, evaluation.getRow().getIndex());
               outcomes[position - start] = createOutcome(evaluation, position);
@@ -106,10 +112,6 @@ record UnambiguousRepairPhase(
             ? null
             : writer.createRewrites(choice),
         groupsToLoad);
-  }
-
-  private int getMaxLookupBatchCount() {
-    return (int) context.parameters().get(Parameter.MAX_LOOKUP_BATCHES);
   }
 
   private int findStartPosition(BatchPlan plan, int batch) {

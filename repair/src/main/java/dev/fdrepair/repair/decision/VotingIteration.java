@@ -2,6 +2,7 @@ package dev.fdrepair.repair.decision;
 
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
+import com.google.common.primitives.ImmutableIntArray;
 import com.google.common.primitives.Longs;
 import dev.fdrepair.core.memory.MemoryAccount;
 import dev.fdrepair.core.table.Decision;
@@ -9,7 +10,6 @@ import dev.fdrepair.repair.collective.ReductionBatch;
 import dev.fdrepair.repair.decision.model.Dispute;
 import dev.fdrepair.repair.decision.model.DisputedRow;
 import dev.fdrepair.repair.decision.model.Group;
-import dev.fdrepair.repair.decision.model.Parameter;
 import dev.fdrepair.repair.table.RewriteCodec;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -33,11 +33,11 @@ final class VotingIteration implements AutoCloseable {
   /** In so many iterations, a row that wins one dispute gives up no key and no edit in another. */
   private static final int DEFERRING_ITERATION_COUNT = 2;
 
-  /**
-   * From this iteration on, a few rows in a million remain. No column waits for another one, and a
-   * search has one batch of lookups.
-   */
+  /** From this iteration on, a few rows in a million remain. No column waits for another one. */
   private static final int TAIL_ITERATION = 3;
+
+  /** The batches of lookups of a search, by iteration. The last entry applies to later ones too. */
+  private static final ImmutableIntArray MAX_LOOKUP_BATCH_COUNTS = ImmutableIntArray.of(3, 2, 1);
 
   /** Of a majority with more rows, about so many search and vote. The others only add support. */
   private static final int VOTER_SAMPLE_SIZE = 256;
@@ -366,13 +366,6 @@ final class VotingIteration implements AutoCloseable {
   }
 
   private int getMaxLookupBatchCount() {
-    if (iteration >= TAIL_ITERATION) {
-      return 1;
-    }
-    return (int)
-        context
-            .parameters()
-            .get(
-                iteration == 0 ? Parameter.MAX_LOOKUP_BATCHES : Parameter.MAX_LATER_LOOKUP_BATCHES);
+    return MAX_LOOKUP_BATCH_COUNTS.get(Math.min(iteration, MAX_LOOKUP_BATCH_COUNTS.length() - 1));
   }
 }

@@ -57,7 +57,6 @@ final class CounterComparison {
   private final Set<CountPlan> plans = ConcurrentHashMap.newKeySet();
   private final List<Runnable> replayListeners = new ArrayList<>();
   private Map<GroupKey, Integer> majorityWorkersByKey = Map.of();
-  private boolean hasCalls;
   private TouchedCells touchedCells;
   private List<RowBatch> indexedBatches;
   private ScratchSpace scratchSpace = ScratchSpace.HEAP;
@@ -106,11 +105,6 @@ final class CounterComparison {
     return majorityWorkersByKey;
   }
 
-  /** Whether a search or a lookup has been recorded. */
-  boolean hasCalls() {
-    return hasCalls;
-  }
-
   void setScratchSpace(ScratchSpace scratchSpace) {
     this.scratchSpace = scratchSpace;
   }
@@ -130,27 +124,13 @@ final class CounterComparison {
 
   Violations findViolations(
       List<Integer> columns, RowSelection selection, List<GroupKey> completeGroups) {
-    return findViolationsAndLookUp(columns, selection, completeGroups, List.of());
-  }
-
-  Violations findViolationsAndLookUp(
-      List<Integer> columns,
-      RowSelection selection,
-      List<GroupKey> completeGroups,
-      List<GroupKey> keys) {
     Violations expected = reference.findViolations(columns, selection, completeGroups);
-    List<GroupSummary> expectedSummaries = reference.lookUpGroups(keys);
-    hasCalls = true;
     Map<GroupKey, Integer> workersByKey = new ConcurrentHashMap<>();
     majorityWorkersByKey = workersByKey;
     replayListeners.add(workersByKey::clear);
     steps.add(part -> {
-      GroupCounter.SearchResult result =
-          part.counter()
-              .findViolationsAndLookUp(
-                  columns, selection, selectShare(part, completeGroups), selectShare(part, keys));
-      assertThat(result.summaries()).isEqualTo(selectShare(part, expectedSummaries));
-      Violations actual = result.violations();
+      Violations actual =
+          part.counter().findViolations(columns, selection, selectShare(part, completeGroups));
       assertThat(actual.groupCountsByRule()).isEqualTo(expected.groupCountsByRule());
       assertThat(actual.selectedRowCount()).isGreaterThanOrEqualTo(expected.selectedRowCount());
       assertEqualRows(part, actual.localGroups(), expected.localGroups());
@@ -164,7 +144,6 @@ final class CounterComparison {
 
   void lookUpGroups(List<GroupKey> keys) {
     List<GroupSummary> expected = reference.lookUpGroups(keys);
-    hasCalls = true;
     steps.add(part ->
         assertThat(part.counter().lookUpGroups(selectShare(part, keys)))
             .isEqualTo(selectShare(part, expected)));

@@ -90,15 +90,6 @@ final class HashMapGroupCounter implements GroupCounter {
   }
 
   @Override
-  public SearchResult findViolationsAndLookUp(
-      Collection<Integer> columns,
-      RowSelection selection,
-      Collection<GroupKey> completeGroups,
-      List<GroupKey> keys) {
-    return new SearchResult(findViolations(columns, selection, completeGroups), lookUpGroups(keys));
-  }
-
-  @Override
   public void attachReductions(ReductionBatch reductions) {
     throw new UnsupportedOperationException("HashMapGroupCounter has no exchange");
   }

@@ -92,20 +92,17 @@ final class RandomCountScenario {
     switch (random.nextInt(5)) {
       case 0 ->
           comparison.findViolations(drawColumns(6), drawElement(List.of(RowSelection.values())));
-      case 1 -> comparison.lookUpGroups(drawLookups());
+      case 1 -> {
+        List<Grouping> groupings = Stream.generate(this::drawLookupGrouping).limit(3).toList();
+        comparison.lookUpGroups(drawList(40, () -> drawKey(drawElement(groupings))));
+      }
       case 2 ->
-          comparison.findViolationsAndLookUp(
+          comparison.findViolations(
               drawColumns(6),
               RowSelection.DISSENTING,
-              drawList(10, () -> drawKey(drawDeterminantGrouping())),
-              comparison.hasCalls() && random.nextBoolean() ? drawLookups() : List.of());
+              drawList(10, () -> drawKey(drawDeterminantGrouping())));
       default -> rewriteCells();
     }
-  }
-
-  private List<GroupKey> drawLookups() {
-    List<Grouping> groupings = Stream.generate(this::drawLookupGrouping).limit(3).toList();
-    return drawList(40, () -> drawKey(drawElement(groupings)));
   }
 
   /** Half of the rewrites hit the same few rows, and some restore the snapshot value. */
