@@ -133,7 +133,10 @@ Single runs of `bench/slow_nodes.py` with six nodes of one core and 7.2 million 
 |---|---|--:|--:|--:|
 | 0.4 to 1 | Equal shares in the index | 31.5 s | 34.1 s | 7.2, 20.8 s |
 | | Balanced | 79.0 s | 14.5 s | 4.6, 5.7 s |
-| One at 0.25 | Balanced | 192.9 s | 13.5 s | 4.4, 4.9 s |
+| One at 0.25 | Equal shares in the index, and so a full pass | 20.2 s | 8.6 s | 2.5, 2.7 s |
+| | Balanced | 192.9 s | 13.5 s | 4.4, 4.9 s |
+
+The last two nightly passes show no gain: at this size a screen takes 2 s, and the same inference on the same five nodes differed by more than that.
 
 Both slow first passes kept a node that should have left, and corrected two wrong guesses:
 

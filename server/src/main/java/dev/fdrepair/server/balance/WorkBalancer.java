@@ -18,7 +18,7 @@ import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Predicate;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** Finds out what this node's workers can read, and how fast they are. Thread-safe. */
@@ -36,6 +36,14 @@ public final class WorkBalancer {
   private final ShardHost host;
   private final SpeedEstimator estimator;
 
+  /**
+   * What one worker proposes.
+   *
+   * @param fixedShare its share in an earlier job, if it offers to repeat that
+   * @param isBalanced whether it has enough work to estimate its speed
+   */
+  public record Request(@Nullable FixedShare fixedShare, boolean isBalanced) {}
+
   public WorkBalancer(Scheduler scheduler, ShardHost host) {
     this.scheduler = scheduler;
     this.host = host;
@@ -46,14 +54,10 @@ public final class WorkBalancer {
    * Opens the local replicas at {@code view}, and exchanges the workers' reports. Every worker
    * calls it.
    *
-   * @param fixedShare this worker's share in an earlier job
-   * @param isWorthBalancing tests the shards that the coordinator has assigned to this worker
+   * @param requestFactory receives the shards that the coordinator has assigned to this worker
    */
   public ShareSelector surveyWorkers(
-      JobContext job,
-      ViewSelector view,
-      @Nullable FixedShare fixedShare,
-      Predicate<List<Part>> isWorthBalancing) {
+      JobContext job, ViewSelector view, Function<List<Part>, Request> requestFactory) {
     List<Part> assignedParts =
         job.cancellation()
             .awaitAll(
@@ -61,8 +65,9 @@ public final class WorkBalancer {
                     .map(shard -> openPart(job, shard, view, REQUIRED_MARKER_TIMEOUT))
                     .toList());
     assignedParts.forEach(part -> part.shard().updateFollowers());
-    boolean isBalanced =
-        job.exchange().getWorkerCount() > 1 && isWorthBalancing.test(assignedParts);
+    Request request = requestFactory.apply(assignedParts);
+    FixedShare fixedShare = request.fixedShare();
+    boolean isBalanced = job.exchange().getWorkerCount() > 1 && request.isBalanced();
     List<CompletableFuture<Optional<Part>>> openingParts =
         openOtherParts(job, view, fixedShare, isBalanced);
     Estimate estimate = isBalanced ? estimator.estimateSpeed() : Estimate.UNKNOWN;

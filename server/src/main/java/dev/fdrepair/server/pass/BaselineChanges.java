@@ -4,6 +4,7 @@ import dev.fdrepair.repair.WorkerContext;
 import dev.fdrepair.repair.table.TouchedCells;
 import dev.fdrepair.server.balance.WorkerShare;
 import dev.fdrepair.server.controller.Cancellation;
+import dev.fdrepair.server.job.JobContext;
 import dev.fdrepair.server.pass.proto.RepairParameters;
 import dev.fdrepair.storage.RewriteLog;
 import dev.fdrepair.storage.TableSnapshot;
@@ -62,17 +63,30 @@ final class BaselineChanges {
   /** Returns about the size of a full pass that costs as much as the pass over {@code parts}. */
   static long estimateEquivalentRowCount(
       RepairParameters parameters, List<WorkerShare.Part> parts, Cancellation cancellation) {
-    long rowCount = parts.stream().mapToLong(part -> part.snapshot().estimateRowCount()).sum();
+    long rowCount = LocalSnapshots.estimateRowCount(parts);
     if (parameters.getBaselineOperationId() == 0) {
       return rowCount;
     }
-    long changedRowCount =
-        parts.stream()
-            .map(part -> findBaseline(parameters, part, cancellation))
-            .mapToLong(
-                baseline -> baseline.snapshot().estimateRowsChangedAfter(baseline.markerPosition()))
-            .sum();
+    long changedRowCount = estimateChangedRowCount(parameters, parts, cancellation);
     return Math.min(rowCount, (long) (changedRowCount / MAX_INCREMENTAL_SHARE));
+  }
+
+  /** Whether the changed keys can be broadcast, if all workers have as many as {@code parts}. */
+  static boolean hasFewChanges(
+      RepairParameters parameters, List<WorkerShare.Part> parts, JobContext job) {
+    return parameters.getBaselineOperationId() != 0
+        && estimateChangedRowCount(parameters, parts, job.cancellation())
+                * job.exchange().getWorkerCount()
+            <= MAX_ROW_COUNT_BESIDE_INDEX;
+  }
+
+  private static long estimateChangedRowCount(
+      RepairParameters parameters, List<WorkerShare.Part> parts, Cancellation cancellation) {
+    return parts.stream()
+        .map(part -> findBaseline(parameters, part, cancellation))
+        .mapToLong(
+            baseline -> baseline.snapshot().estimateRowsChangedAfter(baseline.markerPosition()))
+        .sum();
   }
 
   private static Baseline findBaseline(

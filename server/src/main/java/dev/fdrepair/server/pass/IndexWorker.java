@@ -7,6 +7,7 @@ import dev.fdrepair.repair.count.CountOptions;
 import dev.fdrepair.repair.count.index.RetainedIndex;
 import dev.fdrepair.server.balance.FixedShare;
 import dev.fdrepair.server.balance.ShareSelector;
+import dev.fdrepair.server.balance.WorkBalancer;
 import dev.fdrepair.server.balance.WorkerShare;
 import dev.fdrepair.server.job.JobContext;
 import dev.fdrepair.server.job.JobType;
@@ -63,8 +64,9 @@ public final class IndexWorker {
             .readBalancedShare(
                 job,
                 input,
-                entry.map(IndexEntry::share).orElse(null),
-                _ -> !parameters.getHasEqualShares(),
+                _ ->
+                    new WorkBalancer.Request(
+                        entry.map(IndexEntry::share).orElse(null), !parameters.getHasEqualShares()),
                 selector -> selectCurrentShare(selector, lease),
                 local ->
                     local
@@ -102,8 +104,7 @@ public final class IndexWorker {
           .readBalancedShare(
               job,
               input,
-              null,
-              _ -> !parameters.getHasEqualShares(),
+              _ -> new WorkBalancer.Request(null, !parameters.getHasEqualShares()),
               ShareSelector::selectNewShare,
               local -> buildEntry(local, input, resources))
           .ifPresentOrElse(lease::replaceEntry, resources::release);

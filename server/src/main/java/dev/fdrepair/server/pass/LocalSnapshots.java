@@ -14,7 +14,6 @@ import dev.fdrepair.core.memory.MemoryPool;
 import dev.fdrepair.core.table.RowBatch;
 import dev.fdrepair.repair.WorkerContext;
 import dev.fdrepair.repair.count.index.SegmentTupleCache;
-import dev.fdrepair.server.balance.FixedShare;
 import dev.fdrepair.server.balance.ShareSelector;
 import dev.fdrepair.server.balance.SpeedMeter;
 import dev.fdrepair.server.balance.WorkBalancer;
@@ -30,9 +29,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
-import java.util.function.Predicate;
 import java.util.function.Supplier;
-import org.jspecify.annotations.Nullable;
 
 /** Opens the snapshots that this node's workers read. Thread-safe. */
 public final class LocalSnapshots {
@@ -136,13 +133,11 @@ public final class LocalSnapshots {
   <R> Optional<R> readBalancedShare(
       JobContext job,
       TableInput input,
-      @Nullable FixedShare fixedShare,
-      Predicate<List<Part>> isWorthBalancing,
+      Function<List<Part>, WorkBalancer.Request> requestFactory,
       Function<ShareSelector, Optional<WorkerShare>> selection,
       Function<WorkerInput, R> reader) {
     return readUnderLease(() -> {
-      ShareSelector selector =
-          balancer.surveyWorkers(job, input.getView(), fixedShare, isWorthBalancing);
+      ShareSelector selector = balancer.surveyWorkers(job, input.getView(), requestFactory);
       return selection
           .apply(selector)
           .map(share -> {

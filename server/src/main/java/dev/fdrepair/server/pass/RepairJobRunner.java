@@ -134,6 +134,7 @@ public final class RepairJobRunner implements Stager {
         .setBaselineOperationId(baseline.map(Pass::getOperationId).orElse(0L))
         .setBaselineReferenceFingerprint(
             baseline.map(pass -> pass.getStatistics().getReferenceFingerprint()).orElse(0L))
+        .setIsScheduled(history.getPass(operation.getPassNumber()).getScheduled())
         .setOmitsWithheldDecisions(
             history.getPass(operation.getPassNumber()).getScheduled()
                 && history.table().getScheduleIntervalMillis()

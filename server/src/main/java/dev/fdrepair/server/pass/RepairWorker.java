@@ -12,9 +12,12 @@ import dev.fdrepair.repair.WorkerContext;
 import dev.fdrepair.repair.count.CountPlan;
 import dev.fdrepair.repair.count.RecheckException;
 import dev.fdrepair.repair.table.TouchedCells;
+import dev.fdrepair.server.balance.FixedShare;
 import dev.fdrepair.server.balance.ShareSelector;
+import dev.fdrepair.server.balance.WorkBalancer;
 import dev.fdrepair.server.balance.WorkerShare;
 import dev.fdrepair.server.controller.Cancellation;
+import dev.fdrepair.server.job.JobContext;
 import dev.fdrepair.server.job.JobType;
 import dev.fdrepair.server.job.WorkerService;
 import dev.fdrepair.server.pass.proto.RepairParameters;
@@ -58,8 +61,7 @@ public final class RepairWorker {
                   return snapshots.readBalancedShare(
                       job,
                       parameters.getInput(),
-                      index.map(IndexEntry::share).orElse(null),
-                      parts -> isWorthBalancing(parameters, parts, job.cancellation()),
+                      parts -> createRequest(parameters, job, parts, index),
                       RepairWorker::selectShare,
                       input ->
                           repairShards(
@@ -74,6 +76,23 @@ public final class RepairWorker {
     return !options.getFull()
         && (entry.share().layout().isEqual()
             || EngineOptions.findBalanceChoice(options).orElse(true));
+  }
+
+  /** Opening the followers' rows would be most of the cost of a small scheduled pass. */
+  private static WorkBalancer.Request createRequest(
+      RepairParameters parameters,
+      JobContext job,
+      List<WorkerShare.Part> parts,
+      Optional<IndexEntry> index) {
+    Optional<FixedShare> share =
+        index
+            .map(IndexEntry::share)
+            .filter(fixed ->
+                fixed.layout().isEqual()
+                    || !parameters.getIsScheduled()
+                    || !BaselineChanges.hasFewChanges(parameters, parts, job));
+    return new WorkBalancer.Request(
+        share.orElse(null), isWorthBalancing(parameters, parts, job.cancellation()));
   }
 
   private static Optional<WorkerShare> selectShare(ShareSelector selector) {

@@ -122,6 +122,21 @@ class WorkBalanceTest {
   }
 
   @Test
+  void smallScheduledPassReadsTheLeadersInsteadOfTheSharesOfTheIndex() {
+    setSpeed(SLOW_NODE, 0.25);
+    fixture.awaitRetainedIndex();
+    Pass firstPass = fixture.passes.repairTable(TABLE, BALANCED);
+
+    fixture.passes.setSchedule(TABLE, Duration.ofSeconds(1));
+    fixture.simulation.runFor(Duration.ofSeconds(3));
+
+    Pass scheduledPass = fixture.passes.getPass(TABLE, firstPass.getNumber() + 1);
+    assertThat(firstPass.getStatistics().getWorkerCount()).isEqualTo(NODE_COUNT - 1);
+    assertThat(scheduledPass.getStatistics().getWorkerCount()).isEqualTo(NODE_COUNT);
+    assertThat(scheduledPass.getStatistics().getPlan()).isEqualTo("broadcast");
+  }
+
+  @Test
   void losingANodeThatHasLeftCostsNoAttempt() {
     setSpeed(SLOW_NODE, 0.25);
     fixture.runOnNextRequest("pass.forwardPatch", fixture.cluster.getProcess(SLOW_NODE)::kill);
