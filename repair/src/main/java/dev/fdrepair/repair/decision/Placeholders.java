@@ -1,5 +1,7 @@
 package dev.fdrepair.repair.decision;
 
+import com.google.common.collect.ContiguousSet;
+import com.google.common.collect.Lists;
 import dev.fdrepair.core.Value;
 import dev.fdrepair.core.rules.Condition;
 import dev.fdrepair.core.rules.Rule;
@@ -14,8 +16,10 @@ import dev.fdrepair.repair.decision.cost.HarmModel;
 import dev.fdrepair.repair.decision.statistics.TableSample;
 import dev.fdrepair.repair.decision.statistics.ValueModel;
 import dev.fdrepair.repair.table.ClassIds;
+import dev.fdrepair.repair.table.Ranges;
 import dev.fdrepair.repair.table.RewriteCause;
 import dev.fdrepair.repair.table.WorkingTable;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -56,32 +60,44 @@ final class Placeholders {
           reader -> new Condition(reader.readInt(), reader.readNonNullValue()));
 
   private final WorkingTable table;
-  private final List<GroupRows> dispersedGroups = new ArrayList<>();
-  private final List<GroupRows> otherGroups = new ArrayList<>();
+  private final List<GroupRows> groups;
+
+  /** The indexes in {@link #groups} of those that may be a placeholder's, ascending. */
+  private final IntArrayList dispersedIndexes = new IntArrayList();
+
   private final Map<Integer, BitSet> rowsByKeyColumn = new TreeMap<>();
 
   /** Takes the groups that {@link RowSelection#DISSENTING_OR_DISPERSED} has selected. */
   Placeholders(WorkingTable table, List<GroupRows> groups) {
     this.table = table;
-    for (GroupRows group : groups) {
+    this.groups = groups;
+    for (int index = 0; index < groups.size(); index++) {
+      GroupRows group = groups.get(index);
       List<Integer> keyColumns = group.determinant().grouping().getKeyColumns();
       // A composite key does not show which of its columns holds the placeholder.
       if (keyColumns.size() == 1
           && table.isRewritable(keyColumns.getFirst())
           && findDispersedRule(group) != null) {
-        dispersedGroups.add(group);
+        dispersedIndexes.add(index);
         Arrays.stream(group.rows())
             .forEach(
                 rowsByKeyColumn.computeIfAbsent(keyColumns.getFirst(), _ -> new BitSet())::set);
-      } else {
-        otherGroups.add(group);
       }
     }
   }
 
   /** Returns the groups whose key cannot be a placeholder. */
   List<GroupRows> getOtherGroups() {
-    return List.copyOf(otherGroups);
+    // The result's index of each run of other groups. A dispersed group ends each but the last.
+    int runCount = dispersedIndexes.size() + 1;
+    int[] runStarts = new int[runCount + 1];
+    for (int run = 1; run < runCount; run++) {
+      runStarts[run] = dispersedIndexes.getInt(run - 1) - (run - 1);
+    }
+    runStarts[runCount] = groups.size() - dispersedIndexes.size();
+    return Lists.transform(
+        ContiguousSet.closedOpen(0, runStarts[runCount]).asList(),
+        index -> groups.get(index + Ranges.findRange(runStarts, index)));
   }
 
   /** Adds to {@code columns} those in which {@code row} may hold a placeholder. */
@@ -95,20 +111,14 @@ final class Placeholders {
    * any.
    */
   boolean rejectNoisyKeys(TableSample sample) {
-    List<GroupRows> rejected =
-        dispersedGroups.stream().filter(group -> isNoisy(group, sample)).toList();
-    dispersedGroups.removeIf(group -> isNoisy(group, sample));
-    if (!otherGroups.addAll(rejected)) {
-      return false;
-    }
-    otherGroups.sort(Comparator.comparingInt(group -> group.determinant().index()));
-    return true;
+    return dispersedIndexes.removeIf(index -> isNoisy(groups.get(index), sample));
   }
 
   /** Sets the placeholders to NULL, and adds the first ones of all workers to {@code reduction}. */
   Supplier<List<Condition>> clearKeys(HarmModel harms, ReductionBatch reduction) {
     List<Condition> keys = new ArrayList<>();
-    for (GroupRows group : dispersedGroups) {
+    for (int index : dispersedIndexes.toIntArray()) {
+      GroupRows group = groups.get(index);
       Rule rule = Objects.requireNonNull(findDispersedRule(group));
       var key = new Condition(rule.determinant().getFirst(), group.key().values().getFirst());
       keys.add(key);

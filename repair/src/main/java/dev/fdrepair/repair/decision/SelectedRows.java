@@ -10,8 +10,9 @@ import dev.fdrepair.repair.decision.model.DisputedRow;
 import dev.fdrepair.repair.decision.model.Group;
 import dev.fdrepair.repair.decision.model.RuleIndex;
 import dev.fdrepair.repair.decision.statistics.Sources;
+import dev.fdrepair.repair.spill.SlabPool;
+import dev.fdrepair.repair.spill.SpillableLongList;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
-import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -27,9 +28,10 @@ final class SelectedRows implements AutoCloseable {
   private final List<GroupRows> groups;
 
   /** Each entry is a row above the index of one of its groups. Ascending. */
-  private final long[] entries;
+  private final SpillableLongList entries;
 
   private final BatchPlan plan;
+  private final SlabPool pool;
   private final MemoryAccount memory;
   private int loadedBatch = -1;
   private @Nullable DisputeSet loadedDisputes;
@@ -37,40 +39,34 @@ final class SelectedRows implements AutoCloseable {
   private SelectedRows(
       EngineContext context,
       List<GroupRows> groups,
-      long[] entries,
+      SpillableLongList entries,
       BatchPlan plan,
-      MemoryAccount memory) {
+      SlabPool pool) {
     this.context = context;
     this.groups = groups;
     this.entries = entries;
     this.plan = plan;
-    this.memory = memory;
+    this.pool = pool;
+    memory = context.memory().openChild();
   }
 
   /** Takes distinct {@code groups}, ordered by determinant. */
   static SelectedRows indexRows(EngineContext context, List<GroupRows> groups) {
-    MemoryAccount memory = context.memory().openChild();
-    var entryList = new LongArrayList();
+    SlabPool pool = context.slabs().openChild();
+    var entries = new SpillableLongList(pool);
     for (int group = 0; group < groups.size(); group++) {
-      int[] rows = groups.get(group).rows();
-      long requiredBytes = 2L * Long.BYTES * (entryList.size() + rows.length);
-      if (requiredBytes > memory.getReservedBytes()) {
-        memory.resizeTo(requiredBytes + requiredBytes / 4);
-      }
-      for (int row : rows) {
-        entryList.add(((long) row << Integer.SIZE) | group);
+      for (int row : groups.get(group).rows()) {
+        entries.addInts(row, group);
       }
     }
-    long[] entries = entryList.toLongArray();
-    Arrays.sort(entries);
-    memory.resizeTo((long) Long.BYTES * entries.length);
+    entries.sort();
     BatchPlan plan =
         BatchPlan.planBatches(
             context,
-            entries.length,
-            entry -> getRow(entries[entry]),
-            entry -> groups.get((int) entries[entry]));
-    return new SelectedRows(context, groups, entries, plan, memory);
+            entries.getSize(),
+            entries::getHighInt,
+            entry -> groups.get(entries.getLowInt(entry)));
+    return new SelectedRows(context, groups, entries, plan, pool);
   }
 
   int getBatchCount() {
@@ -84,7 +80,7 @@ final class SelectedRows implements AutoCloseable {
   DisputeSet loadBatch(int batch, Sources sources) {
     if (loadedDisputes == null || loadedBatch != batch) {
       loadedDisputes = null;
-      memory.resizeTo((long) Long.BYTES * entries.length + plan.getByteCount(batch));
+      memory.resizeTo(plan.getByteCount(batch));
       loadedDisputes = readEntries(plan.getStart(batch), plan.getStart(batch + 1), sources);
       loadedBatch = batch;
     }
@@ -95,14 +91,15 @@ final class SelectedRows implements AutoCloseable {
   public void close() {
     loadedDisputes = null;
     memory.close();
+    pool.releaseAll();
   }
 
   private DisputeSet readEntries(int start, int end, Sources sources) {
     var rowStarts = new IntArrayList();
     var groupSet = new BitSet();
     for (int entry = start; entry < end; entry++) {
-      groupSet.set((int) entries[entry]);
-      if (entry == start || getRow(entries[entry]) != getRow(entries[entry - 1])) {
+      groupSet.set(entries.getLowInt(entry));
+      if (entry == start || entries.getHighInt(entry) != entries.getHighInt(entry - 1)) {
         rowStarts.add(entry);
       }
     }
@@ -119,12 +116,12 @@ final class SelectedRows implements AutoCloseable {
                   new DisputedRow(
                       context.rules(),
                       context.rewrites(),
-                      getRow(entries[rowStarts.getInt(index)]));
+                      entries.getHighInt(rowStarts.getInt(index)));
               for (int entry = rowStarts.getInt(index);
                   entry < rowStarts.getInt(index + 1);
                   entry++) {
                 GroupDisputes group =
-                    batchGroups.get(Arrays.binarySearch(groupIndexes, (int) entries[entry]));
+                    batchGroups.get(Arrays.binarySearch(groupIndexes, entries.getLowInt(entry)));
                 row.addGroup(group.group());
                 group.disputes().forEach(row::addDispute);
               }
@@ -157,9 +154,5 @@ final class SelectedRows implements AutoCloseable {
       }
     }
     return new GroupDisputes(group, disputes);
-  }
-
-  private static int getRow(long entry) {
-    return (int) (entry >>> Integer.SIZE);
   }
 }

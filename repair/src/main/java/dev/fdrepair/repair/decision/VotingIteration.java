@@ -4,14 +4,12 @@ import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import com.google.common.primitives.ImmutableIntArray;
 import com.google.common.primitives.Longs;
-import dev.fdrepair.core.memory.MemoryAccount;
 import dev.fdrepair.core.table.Decision;
 import dev.fdrepair.repair.collective.ReductionBatch;
 import dev.fdrepair.repair.decision.model.Dispute;
 import dev.fdrepair.repair.decision.model.DisputedRow;
 import dev.fdrepair.repair.decision.model.Group;
-import dev.fdrepair.repair.table.RewriteCodec;
-import java.util.ArrayList;
+import dev.fdrepair.repair.table.DecisionList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
@@ -65,13 +63,12 @@ final class VotingIteration implements AutoCloseable {
   /** This worker's result, besides its rewrites. */
   static final class Result {
     final GroupKeySet groupsToLoad;
-    final List<Decision> withheldDecisions = new ArrayList<>();
-    final MemoryAccount withheldMemory;
+    final DecisionList withheldDecisions;
     boolean hasDeferredRow;
 
     Result(EngineContext context) {
       groupsToLoad = new GroupKeySet(context);
-      withheldMemory = context.memory().openChild();
+      withheldDecisions = new DecisionList(context.getTable());
     }
   }
 
@@ -310,7 +307,6 @@ final class VotingIteration implements AutoCloseable {
       RowEvaluation.Choice withheld = evaluation.getWithheldChoice();
       if (withheld != null) {
         Decision decision = writer.createDecision(withheld);
-        result.withheldMemory.reserveBytes(RewriteCodec.estimateHeapBytes(decision));
         result.withheldDecisions.addAll(
             Collections.nCopies(withheld.plan().repairs().size(), decision));
       }

@@ -43,6 +43,15 @@ public final class SpillableLongList {
     return index < elements.length ? elements[index] : laterElements.get(index - elements.length);
   }
 
+  /** Returns the first int of an element that {@link #addInts} has added. */
+  public int getHighInt(int index) {
+    return (int) (get(index) >> Integer.SIZE);
+  }
+
+  public int getLowInt(int index) {
+    return (int) get(index);
+  }
+
   public void set(int index, long value) {
     if (index < elements.length) {
       elements[index] = value;
@@ -62,6 +71,21 @@ public final class SpillableLongList {
       growTo(Math.max(MIN_CAPACITY, Math.multiplyExact(2, size)));
     }
     set(size++, value);
+  }
+
+  /** Adds one element, which is ordered by {@code high} and then by the unsigned {@code low}. */
+  public void addInts(int high, int low) {
+    add(((long) high << Integer.SIZE) | Integer.toUnsignedLong(low));
+  }
+
+  /** Sorts the elements in place, ascending. */
+  public void sort() {
+    if (size <= elements.length) {
+      Arrays.sort(elements, 0, size);
+    } else {
+      it.unimi.dsi.fastutil.Arrays.quickSort(
+          0, size, (left, right) -> Long.compare(get(left), get(right)), this::swap);
+    }
   }
 
   /** Removes all elements, and keeps their space. */

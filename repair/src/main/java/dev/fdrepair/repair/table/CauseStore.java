@@ -51,7 +51,7 @@ final class CauseStore {
   /** Returns the index of the encoded {@code cause}. */
   int addCause(ByteSlice cause, int decisionIndex) {
     causes.addString(cause);
-    headers.add(((long) decisionIndex << Integer.SIZE) | RewriteCodec.readKindIndex(cause));
+    headers.addInts(decisionIndex, RewriteCodec.readKindIndex(cause));
     return causes.getSize() - 1;
   }
 
@@ -62,12 +62,11 @@ final class CauseStore {
   }
 
   RewriteCodec.Kind getKind(int causeIndex) {
-    return codec.getKind((int) headers.get(causeIndex));
+    return codec.getKind(headers.getLowInt(causeIndex));
   }
 
   EncodedDecision getDecision(int causeIndex) {
-    return EncodedDecision.readFrom(
-        decisions.getString((int) (headers.get(causeIndex) >>> Integer.SIZE)));
+    return EncodedDecision.readFrom(decisions.getString(headers.getHighInt(causeIndex)));
   }
 
   /** Decodes a cause, and gives it {@code decision}. */

@@ -111,7 +111,7 @@ public final class ChangeLog {
   }
 
   public int getRow(int change) {
-    return (int) (changes.get(2 * change) >>> Integer.SIZE);
+    return changes.getHighInt(2 * change);
   }
 
   public @Nullable Value getValue(int change) {
@@ -133,9 +133,9 @@ public final class ChangeLog {
         column = columnSet.nextSetBit(column + 1)) {
       SpillableLongList columnChanges = changesByColumn.get(column);
       for (int i = columnChanges.getSize() - 1;
-          i >= 0 && (int) columnChanges.get(i) >= version;
+          i >= 0 && columnChanges.getLowInt(i) >= version;
           i--) {
-        matches.add((int) (columnChanges.get(i) >>> Integer.SIZE));
+        matches.add(columnChanges.getHighInt(i));
       }
     }
     int[] sortedRows = matches.toIntArray();
@@ -161,12 +161,12 @@ public final class ChangeLog {
     int flags =
         (value.openReader().isNextValueNull() ? SETS_NULL_FLAG : 0)
             | (isSnapshotNull ? SNAPSHOT_NULL_FLAG : 0);
-    changes.add(packInts(row, (column << FLAG_BITS) | flags));
-    changes.add(packInts(previousChange, causeIndex));
+    changes.addInts(row, (column << FLAG_BITS) | flags);
+    changes.addInts(previousChange, causeIndex);
     while (changesByColumn.size() <= column) {
       changesByColumn.add(new SpillableLongList(pool));
     }
-    changesByColumn.get(column).add(packInts(row, getVersion()));
+    changesByColumn.get(column).addInts(row, getVersion());
     values.addString(value);
   }
 
@@ -179,11 +179,11 @@ public final class ChangeLog {
   }
 
   int getColumn(int change) {
-    return (int) changes.get(2 * change) >>> FLAG_BITS;
+    return changes.getLowInt(2 * change) >>> FLAG_BITS;
   }
 
   int getCauseIndex(int change) {
-    return (int) changes.get(2 * change + 1);
+    return changes.getLowInt(2 * change + 1);
   }
 
   boolean setsNull(int change) {
@@ -214,10 +214,6 @@ public final class ChangeLog {
   }
 
   private int getPreviousChange(int change) {
-    return (int) (changes.get(2 * change + 1) >> Integer.SIZE);
-  }
-
-  private static long packInts(int high, int low) {
-    return ((long) high << Integer.SIZE) | Integer.toUnsignedLong(low);
+    return changes.getHighInt(2 * change + 1);
   }
 }

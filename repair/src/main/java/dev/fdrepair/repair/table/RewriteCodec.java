@@ -1,6 +1,5 @@
 package dev.fdrepair.repair.table;
 
-import dev.fdrepair.core.Value;
 import dev.fdrepair.core.table.Decision;
 import dev.fdrepair.core.table.Explanation;
 import dev.fdrepair.core.table.RewriteReason;
@@ -13,19 +12,12 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Encodes the causes of one table's rewrites, without their decisions. Only the same instance can
  * decode them. Thread-safe.
  */
-public final class RewriteCodec {
-  /** A decision with its lists. */
-  private static final long DECISION_BYTES = 104;
-
-  /** A value with its array, and the record that refers to it. */
-  private static final long VALUE_BYTES = 48;
-
+final class RewriteCodec {
   /** The fields of a cause that depend on no cell, so that a pass has few combinations of them. */
   record Kind(
       int ruleIndex,
@@ -37,26 +29,6 @@ public final class RewriteCodec {
 
   private final Map<Kind, Integer> indexesByKind = new ConcurrentHashMap<>();
   private final List<Kind> kinds = new CopyOnWriteArrayList<>();
-
-  RewriteCodec() {}
-
-  public static long estimateHeapBytes(Decision decision) {
-    long byteCount = DECISION_BYTES;
-    for (Value value : decision.key()) {
-      byteCount += estimateHeapBytes(value);
-    }
-    for (Decision.ColumnValue cell : decision.chosen()) {
-      byteCount += estimateHeapBytes(cell.value());
-    }
-    for (Decision.ColumnValue cell : decision.secondBest()) {
-      byteCount += estimateHeapBytes(cell.value());
-    }
-    return byteCount;
-  }
-
-  private static long estimateHeapBytes(@Nullable Value value) {
-    return VALUE_BYTES + (value == null ? 0 : value.getLength());
-  }
 
   void writeCause(RewriteCause cause, MessageWriter writer) {
     Explanation explanation = cause.explanation();

@@ -37,6 +37,38 @@ final class SpillTest {
     assertThat(memory.getReservedBytes()).isZero();
   }
 
+  /** A list of 2^17 elements is full, so its last ones are outside its array. */
+  @ParameterizedTest
+  @ValueSource(longs = {0, 300_000, 1 << 30})
+  void fullLongListIsSortedByItsHighInts(long budgetBytes) {
+    int count = 1 << 17;
+    var list = new SpillableLongList(new SlabPool(budgetBytes, memory, ScratchSpace.HEAP));
+    IntStream.range(0, count).forEach(i -> list.addInts(i * 7 % count - 1, -i));
+
+    list.sort();
+
+    assertThat(
+            IntStream.range(0, count)
+                .filter(i -> list.getHighInt(i) != i - 1 || -list.getLowInt(i) * 7 % count != i))
+        .isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {0, 300_000, 1 << 30})
+  void intMapKeepsTheLatestValueOfEachKey(long budgetBytes) {
+    var map = new SpillableIntMap(new SlabPool(budgetBytes, memory, ScratchSpace.HEAP));
+
+    assertThat(IntStream.range(0, COUNT).filter(i -> map.put(2 * i, 0) != SpillableIntMap.ABSENT))
+        .isEmpty();
+    assertThat(IntStream.range(0, COUNT).filter(i -> map.put(2 * i, i) != 0)).isEmpty();
+
+    assertThat(
+            IntStream.range(0, 2 * COUNT)
+                .filter(key -> map.get(key) != (key % 2 == 0 ? key / 2 : SpillableIntMap.ABSENT)))
+        .isEmpty();
+    assertThat(memory.getPeakBytes()).isLessThan(budgetBytes + MAX_EXCESS_BYTES);
+  }
+
   @ParameterizedTest
   @ValueSource(longs = {0, 300_000, 1 << 30})
   void stringListKeepsItsStringsAlsoAfterBeingCleared(long budgetBytes) {

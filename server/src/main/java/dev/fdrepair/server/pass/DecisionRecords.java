@@ -33,8 +33,8 @@ public final class DecisionRecords {
   }
 
   public void addDecision(PassDecisions.Summary decision) {
-    long negatedDamageBits = -Float.floatToIntBits(decision.totals().getExpectedDamage());
-    damagesAndIndexes.add((negatedDamageBits << Integer.SIZE) | records.getSize());
+    int negatedDamageBits = -Float.floatToIntBits(decision.totals().getExpectedDamage());
+    damagesAndIndexes.addInts(negatedDamageBits, records.getSize());
     ids.add(decision.id());
     record.clear();
     DecisionBlockFormat.writeRecord(decision, record);
@@ -47,7 +47,9 @@ public final class DecisionRecords {
         0,
         ids.getSize(),
         (left, right) -> {
-          int order = Long.compare(getNegatedDamageBits(left), getNegatedDamageBits(right));
+          int order =
+              Integer.compare(
+                  damagesAndIndexes.getHighInt(left), damagesAndIndexes.getHighInt(right));
           return order != 0 ? order : Long.compare(ids.get(left), ids.get(right));
         },
         (left, right) -> {
@@ -61,13 +63,9 @@ public final class DecisionRecords {
     for (int start = 0; start < ids.getSize(); start += DECISIONS_PER_BLOCK) {
       DecisionBlockFormat.startBlock(block);
       for (int i = start; i < Math.min(ids.getSize(), start + DECISIONS_PER_BLOCK); i++) {
-        block.writeRawBytes(records.getString((int) damagesAndIndexes.get(i)));
+        block.writeRawBytes(records.getString(damagesAndIndexes.getLowInt(i)));
       }
       writer.addDecisionBlock(block.toByteArray());
     }
-  }
-
-  private long getNegatedDamageBits(int position) {
-    return damagesAndIndexes.get(position) >> Integer.SIZE;
   }
 }

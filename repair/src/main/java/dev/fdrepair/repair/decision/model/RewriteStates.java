@@ -1,11 +1,10 @@
 package dev.fdrepair.repair.decision.model;
 
+import dev.fdrepair.core.env.ScratchSpace;
 import dev.fdrepair.core.memory.MemoryAccount;
-import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
-import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
-import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
-import java.util.HashMap;
-import java.util.Map;
+import dev.fdrepair.repair.spill.SlabPool;
+import dev.fdrepair.repair.spill.SpillableIntMap;
+import dev.fdrepair.repair.spill.SpillableLongList;
 import org.jspecify.annotations.Nullable;
 
 /** What later iterations must know about the cells that this pass has rewritten. */
@@ -23,41 +22,55 @@ public final class RewriteStates {
   public record State(
       int iteration, long time, boolean isStale, boolean isPinned, int substitutingDeterminant) {}
 
-  private static final long BYTES_PER_CELL = 40;
-  private static final long BYTES_PER_STATE = 64;
+  private static final int STALE_FLAG = 1;
+  private static final int PINNED_FLAG = 2;
+  private static final int FLAG_BITS = 2;
 
-  private final Long2ObjectMap<State> statesByCell = new Long2ObjectOpenHashMap<>();
-  private final IntOpenHashSet rows = new IntOpenHashSet();
+  // The elements of a state, each but the time with two ints.
+  private static final int COLUMN_AND_PREVIOUS_STATE = 0;
+  private static final int DETERMINANT_AND_ITERATION = 1;
+  private static final int TIME = 2;
 
-  /** Many cells have equal states, which they share. */
-  private final Map<State, State> distinctStates = new HashMap<>();
+  /** Each row's states are linked from the latest to the first, by their offsets. */
+  private final SpillableLongList states;
 
-  private final MemoryAccount memory;
+  private final SpillableIntMap latestStatesByRow;
 
   /** Creates states that never change. */
   public RewriteStates() {
-    this(MemoryAccount.createUnlimited());
+    this(new SlabPool(Long.MAX_VALUE, MemoryAccount.createUnlimited(), ScratchSpace.HEAP));
   }
 
-  public RewriteStates(MemoryAccount memory) {
-    this.memory = memory;
+  public RewriteStates(SlabPool pool) {
+    states = new SpillableLongList(pool);
+    latestStatesByRow = new SpillableIntMap(pool);
   }
 
   public void setState(int row, int column, State state) {
-    memory.reserveBytes(BYTES_PER_CELL + (distinctStates.containsKey(state) ? 0 : BYTES_PER_STATE));
-    rows.add(row);
-    statesByCell.put(packCell(row, column), distinctStates.computeIfAbsent(state, _ -> state));
+    int flags = (state.isStale ? STALE_FLAG : 0) | (state.isPinned ? PINNED_FLAG : 0);
+    states.addInts(column, latestStatesByRow.put(row, states.getSize()));
+    states.addInts(state.substitutingDeterminant, (state.iteration << FLAG_BITS) | flags);
+    states.add(state.time);
   }
 
   public boolean containsRow(int row) {
-    return rows.contains(row);
+    return latestStatesByRow.get(row) != SpillableIntMap.ABSENT;
   }
 
   public @Nullable State findState(int row, int column) {
-    return statesByCell.get(packCell(row, column));
-  }
-
-  private static long packCell(int row, int column) {
-    return ((long) row << Integer.SIZE) | column;
+    for (int offset = latestStatesByRow.get(row);
+        offset != SpillableIntMap.ABSENT;
+        offset = states.getLowInt(offset + COLUMN_AND_PREVIOUS_STATE)) {
+      if (states.getHighInt(offset + COLUMN_AND_PREVIOUS_STATE) == column) {
+        int iterationAndFlags = states.getLowInt(offset + DETERMINANT_AND_ITERATION);
+        return new State(
+            iterationAndFlags >> FLAG_BITS,
+            states.get(offset + TIME),
+            (iterationAndFlags & STALE_FLAG) != 0,
+            (iterationAndFlags & PINNED_FLAG) != 0,
+            states.getHighInt(offset + DETERMINANT_AND_ITERATION));
+      }
+    }
+    return null;
   }
 }
