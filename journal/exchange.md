@@ -93,3 +93,10 @@ round takes as long as the slowest machine needs for those: by the costs above 2
 | A reduction tree beside the bundles | Replaced: it had four hops, and its inner nodes were fixed, however slow |
 
 Up to 24 workers there is one hub, which lowers the messages of a small round among 16 from 240 to 30.
+
+With 64 workers in one process over loopback, three alternating runs of 150 warm rounds, the CPU time of all workers per round with a reduction:
+
+| Bytes per pair | Bundles and tree (`6ed3589`) | With hubs (`29f05e2`) |
+|--:|--:|--:|
+| 8 | 59, 61, 56 ms | 23, 21, 21 ms |
+| 4,000 | 139, 125, 123 ms | 142, 136, 129 ms |
