@@ -66,6 +66,13 @@ public final class VersionedTable {
     return addRows(IntStream.range(0, count).mapToObj(lineFunction).toArray(String[]::new));
   }
 
+  /** Inserts a row after all earlier writes. */
+  public void insertRow(String line) {
+    addRows(line);
+    time += WRITE_INTERVAL_MILLIS;
+    histories.set(rows.size() - 1, RowHistory.ofInsert(CellOrigin.INSERT, time));
+  }
+
   void setReferenceValue(int ruleIndex, String key, String value) {
     rules =
         rules.withReferenceValues(

@@ -144,6 +144,69 @@ class WriteHistoryTest {
     assertThat(table.getRows()).isEqualTo(expected);
   }
 
+  @Test
+  void mistypedCodeDoesNotSpread() {
+    VersionedTable table = createDevices(20);
+    List<String> expected = table.getRows();
+    table.runPass();
+    table.writeCells(EDIT, 0, "tag=EQ-10080");
+
+    table.runPass();
+
+    assertThat(table.getRows()).isEqualTo(expected);
+  }
+
+  /** The vote disregards 1% of a large group as a coincidence, but those rows are no witnesses. */
+  @Test
+  void rowsWithOneWrongKeyDoNotConfirmIt() {
+    VersionedTable table = createDevices(115).addRows(15, _ -> "EQ-77777 S0 M0");
+
+    table.runPass();
+
+    assertThat(table.getRows())
+        .filteredOn(row -> row.contains(" S0 "))
+        .containsOnly("EQ-10000 S0 M0");
+  }
+
+  @Test
+  void editUnderAnImpliedRuleErasesNoKey() {
+    var table =
+        new VersionedTable(
+                "doctor unit unit_name",
+                "doctor -> unit",
+                "unit -> unit_name",
+                "doctor -> unit_name")
+            .addRows(300, row -> "D" + row / 60 + " U0 Surgery")
+            .addRows(600, row -> "E" + row / 6 + " V" + row / 60 + " Ward" + row / 60);
+    table.runPass();
+    IntStream.range(0, 2).forEach(row -> table.writeCells(EDIT, row, "unit_name=Theatre"));
+
+    table.runPass();
+
+    assertThat(table.getRows().subList(0, 300)).allMatch(row -> row.contains(" U0 "));
+  }
+
+  @Test
+  void independentLoadsOutweighAnOlderEdit() {
+    VersionedTable table = createCustomer("").addRows(5, _ -> "555 ElmStreet");
+    table.writeCells(EDIT, 0, "street=NewRoad");
+    table.runPass();
+    IntStream.range(1, 5).forEach(row -> table.writeCells(LOAD, row, "street=OakLane"));
+
+    table.runPass();
+
+    assertThat(table.getRows()).containsOnly("555 OakLane");
+  }
+
+  /** Returns devices with two equivalent keys. The first has {@code rowCount} rows. */
+  private static VersionedTable createDevices(int rowCount) {
+    return new VersionedTable("tag serial model", "tag -> serial, model", "serial -> tag")
+        .addRows(rowCount, _ -> "EQ-10000 S0 M0")
+        .addRows(
+            900,
+            row -> "EQ-%d S%d M%d".formatted(10_277 + row / 3 * 277, 1 + row / 3, row / 3 % 40));
+  }
+
   private static VersionedTable createCustomer(String directive) {
     return new VersionedTable("phone street", "phone -> street", directive)
         .addRows(5, _ -> "555 ElmStreet");

@@ -17,6 +17,12 @@ record HistoryTerm() implements CostTerm {
   /** The cost of claiming that cells have not yet followed an edit. */
   static final double STALE_VALUE_COST = 0.5;
 
+  /**
+   * The further cost if a row was inserted with the old value after the edit, and none with the
+   * new.
+   */
+  private static final double STALE_INSERT_COST = 1.5;
+
   /** A real change of a key makes about so many of the row's cells stale. */
   private static final int EXPECTED_STALE_CELL_COUNT = 4;
 
@@ -42,8 +48,10 @@ record HistoryTerm() implements CostTerm {
     int staleCount = 0;
     int movedCount = 0;
     boolean hasRewrittenCell = false;
+    boolean hasStaleInsert = false;
     double cost = 0;
     for (CellRepair repair : claim.repairs()) {
+      hasStaleInsert |= repair.isStale() && isInsertedAfterEdit(repair);
       staleCount += repair.isStale() ? 1 : 0;
       movedCount += repair.isStale() && repair.time() == Recency.NONE ? 1 : 0;
       hasRewrittenCell |=
@@ -57,10 +65,20 @@ record HistoryTerm() implements CostTerm {
     // An edit of the wrong row is one mistake, however many cells it has.
     return Math.min(cost, WRONG_ROW_EDIT_COST)
         + (staleCount > 0 ? STALE_VALUE_COST : 0)
+        + (hasStaleInsert ? STALE_INSERT_COST : 0)
         + Math.max(0, movedCount - EXPECTED_STALE_CELL_COUNT)
             * (followsWrite ? FURTHER_STALE_CELL_COST : FURTHER_DISPLACED_CELL_COST)
         + (hasRewrittenCell ? REVISION_COST : 0)
         + (claim.isOwn() ? computeUnchangedCellCost(claim) : 0);
+  }
+
+  /** Whether only the accepted value, and not the edit that supersedes it, has a later insert. */
+  private static boolean isInsertedAfterEdit(CellRepair repair) {
+    long editTime = Recency.toEditTime(repair.time());
+    return editTime != 0
+        && repair.support().loads().insertTime() > editTime
+        && repair.support().states().acceptedCount() > 0
+        && repair.getNewSupport().loads().insertTime() == 0;
   }
 
   /**

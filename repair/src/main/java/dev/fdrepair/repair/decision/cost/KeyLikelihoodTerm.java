@@ -3,12 +3,14 @@ package dev.fdrepair.repair.decision.cost;
 import dev.fdrepair.core.table.RewriteReason;
 import dev.fdrepair.repair.decision.model.Candidate;
 import dev.fdrepair.repair.decision.model.CellRepair;
+import dev.fdrepair.repair.decision.model.Conflict;
 import dev.fdrepair.repair.decision.model.Group;
 import dev.fdrepair.repair.decision.model.RuleIndex;
 import dev.fdrepair.repair.decision.model.Support;
 import dev.fdrepair.repair.decision.statistics.ErrorModel;
 import dev.fdrepair.repair.decision.statistics.ValueModel;
 import dev.fdrepair.repair.table.Recency;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -57,8 +59,8 @@ record KeyLikelihoodTerm(
     Group target = move.target();
     boolean isVote = keyRepair.reason() == RewriteReason.VOTE;
     // The rows that the key was copied from do not confirm it.
-    long donorRowCount = isVote ? keyRepair.conflict().rival().support().rowCount() : 0;
-    double lost = computeConfirmation(candidate, source, candidate.getCorrelatedRowCount());
+    long donorRowCount = isVote ? countDonorRows(keyRepair.conflict()) : 0;
+    double lost = computeConfirmation(candidate, source, candidate.getMaxCorrelatedRowCount());
     if (source != null && lost > 0 && !isVote) {
       lost *= agreement.estimateIndependence(candidate, source);
     }
@@ -70,6 +72,7 @@ record KeyLikelihoodTerm(
     if (source == null
         || target == null
         || !source.isKnown()
+        || (!isVote && restoresKey(candidate, keyRepair))
         || rules.getKeyColumns(move.determinant()).length > 1) {
       return lost - gained;
     }
@@ -85,6 +88,20 @@ record KeyLikelihoodTerm(
         - gained
         - priors.boundEvidence(keyRepair, -(1 - recordShare) * frequencyCost)
         + recordShare * compareRecords(candidate, keyRepair, source, isTargetShared);
+  }
+
+  /** Includes the rows that the side's support disregards as a coincidence. */
+  private static long countDonorRows(Conflict conflict) {
+    return Math.max(
+        conflict.rival().support().rowCount(),
+        conflict.group().countRows(conflict.column(), conflict.rival().value()));
+  }
+
+  /** A key that the row has had is no typo, even if a write has taken it from all its rows. */
+  private static boolean restoresKey(Candidate candidate, CellRepair keyRepair) {
+    return Objects.equals(
+        keyRepair.newValue(),
+        candidate.getRow().getTimeline().findPreviousValue(keyRepair.column()));
   }
 
   private double computeConfirmation(

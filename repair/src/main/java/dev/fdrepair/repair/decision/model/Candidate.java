@@ -330,22 +330,20 @@ public final class Candidate implements RowCells {
     return true;
   }
 
-  /** Bounds the rows that share all of several conflicting values in the first repair's group. */
+  /** Bounds the rows that share all conflicting values in the first repair's group. */
   private long boundCorrelatedRows() {
-    if (repairs.isEmpty() || initialConflicts.size() < 2) {
+    if (repairs.isEmpty()) {
       return 0;
     }
     Group group = repairs.getFirst().conflict().group();
     long rowCount = Long.MAX_VALUE;
-    int conflictCount = 0;
     for (Conflict conflict : initialConflicts) {
       if (conflict.group() == group) {
-        conflictCount++;
         rowCount =
             Math.min(rowCount, boundRowCount(group, conflict.column(), conflict.own().value()));
       }
     }
-    return conflictCount < 2 ? 0 : rowCount;
+    return rowCount == Long.MAX_VALUE ? 0 : rowCount;
   }
 
   /** A value that is not among the top values has at most as many rows as the last of those. */

@@ -1,10 +1,12 @@
 package dev.fdrepair.repair.decision.statistics;
 
 import dev.fdrepair.core.Value;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,10 +33,10 @@ final class SourceFormats {
       IntStream.range(0, 1 << Byte.SIZE).mapToLong(code -> 1L << classifyByte(code)).toArray();
 
   /** A source has a format if it departs from it this many times less often than the others do. */
-  private static final double MIN_CONSISTENCY_RATIO = 10;
+  static final double MIN_CONSISTENCY_RATIO = 10;
 
   /** The cost of a source's sampled values being as consistent by chance must exceed this. */
-  private static final double MIN_SIGNIFICANCE = 7;
+  static final double MIN_SIGNIFICANCE = 7;
 
   /** By feature, the sources that write it in nearly all values, unlike most sources. */
   private final long[] addingSources;
@@ -43,6 +45,7 @@ final class SourceFormats {
   private final long[] removingSources;
 
   private final long deviatingFeatures;
+  private final SourceWords words;
 
   /**
    * Learns from the sampled {@code cells}, whose rows have {@code sourceMasks}. Each value of a
@@ -52,6 +55,8 @@ final class SourceFormats {
     record SourceValue(long sourceMask, @Nullable Value value, long format) {}
     Set<SourceValue> countedValues = new HashSet<>();
     int[] valueCounts = new int[sourceCount];
+    List<List<Value>> valuesBySource =
+        Stream.<List<Value>>generate(ArrayList::new).limit(sourceCount).toList();
     int[][] countsByFeature = new int[Long.SIZE][sourceCount];
     for (int row = 0; row < cells.size(); row++) {
       long format = cells.get(row).computeLoadedFormat();
@@ -60,11 +65,16 @@ final class SourceFormats {
           && countedValues.add(new SourceValue(sourceMasks[row], cells.get(row).value(), format))) {
         int source = Long.numberOfTrailingZeros(sourceMasks[row]);
         valueCounts[source]++;
+        Value value = cells.get(row).value();
+        if (value != null) {
+          valuesBySource.get(source).add(value);
+        }
         for (long rest = format; rest != 0; rest &= rest - 1) {
           countsByFeature[Long.numberOfTrailingZeros(rest)][source]++;
         }
       }
     }
+    words = new SourceWords(valuesBySource);
     addingSources = new long[Long.SIZE];
     removingSources = new long[Long.SIZE];
     long features = 0;
@@ -96,15 +106,15 @@ final class SourceFormats {
   }
 
   /**
-   * Returns the mask of the sources whose format has a feature in which {@code value} differs from
-   * {@code original}.
+   * Returns the mask of the sources whose format has a feature or a word in which {@code value}
+   * differs from {@code original}.
    */
   long findSources(Value value, Value original) {
+    long sourceMask = words.findSources(value, original);
     if (deviatingFeatures == 0) {
-      return 0;
+      return sourceMask;
     }
     long format = computeFormat(value);
-    long sourceMask = 0;
     for (long rest = (format ^ computeFormat(original)) & deviatingFeatures;
         rest != 0;
         rest &= rest - 1) {

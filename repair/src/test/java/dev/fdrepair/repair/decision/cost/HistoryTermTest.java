@@ -3,6 +3,7 @@ package dev.fdrepair.repair.decision.cost;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
+import com.google.common.base.Splitter;
 import dev.fdrepair.core.table.CellOrigin;
 import dev.fdrepair.repair.VersionedTable;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -40,6 +41,22 @@ class HistoryTermTest {
     table.writeCells(origin, 0, assignments);
 
     assertThat(new HistoryTerm().computeCost(new TermFixture(table).createClaim(row, repairs)))
+        .isCloseTo(expectedCost, within(0.01));
+  }
+
+  /** An edit changes the city of row 0, and then rows are inserted. */
+  @ParameterizedTest
+  @CsvSource({"'', 0.5", "Oslo, 2", "Oslo Rome, 0.5"})
+  void laterInsertConfirmsTheOldValue(String insertedCities, double expectedCost) {
+    var table = new VersionedTable("zip city", "zip -> city").addRows(3, _ -> "1 Oslo");
+    table.runPass();
+    table.writeCells(CellOrigin.EDIT, 0, "city=Rome");
+    Splitter.on(' ')
+        .omitEmptyStrings()
+        .split(insertedCities)
+        .forEach(city -> table.insertRow("1 " + city));
+
+    assertThat(new HistoryTerm().computeCost(new TermFixture(table).createClaim(1, "city")))
         .isCloseTo(expectedCost, within(0.01));
   }
 }

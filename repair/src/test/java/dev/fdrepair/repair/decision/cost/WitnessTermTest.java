@@ -37,6 +37,32 @@ class WitnessTermTest {
     assertThat(computeCost(table, 1, "plate")).isCloseTo(0.7 * Math.log(2), within(0.01));
   }
 
+  /** Separate loads change two of a vehicle's three rows. */
+  @ParameterizedTest(name = "{0}")
+  @CsvSource({
+    "a plausible value, 123456789012, 5.62",
+    "a malformed value, UNREADABLE, 2.15",
+  })
+  void independentLoadsConfirmAChange(String description, String plate, double expectedCost) {
+    VersionedTable table = FleetTable.createTable("");
+    table.runPass();
+    table.writeCells(CellOrigin.LOAD, 0, "plate=" + plate);
+    table.writeCells(CellOrigin.LOAD, 1, "plate=" + plate);
+
+    assertThat(computeCost(table, 0, "plate")).isCloseTo(expectedCost, within(0.01));
+  }
+
+  @ParameterizedTest(name = "{0}")
+  @CsvSource({"a plausible value, false, 0.49", "a typo, true, 2.15"})
+  void rowsLagOnlyBehindAPlausibleLoad(String description, boolean isTypo, double expectedCost) {
+    VersionedTable table = FleetTable.createTable("");
+    table.runPass();
+    String plate = isTypo ? "1" + FleetTable.getCell(0, "plate").substring(1) : "123456789012";
+    table.writeCells(CellOrigin.LOAD, 0, "plate=" + plate);
+
+    assertThat(computeCost(table, 1, "plate")).isCloseTo(expectedCost, within(0.01));
+  }
+
   private static double computeCost(VersionedTable table, int row, String repairs) {
     var fixture = new TermFixture(table);
     return new WitnessTerm(fixture.getRules(), fixture.getErrors())

@@ -44,4 +44,27 @@ class SourceFormatsTest {
     assertThat(formats.findSources(Value.of("Salem"), Value.of("SALEM")))
         .isEqualTo(expectedMixedMask);
   }
+
+  /** Source 0 abbreviates Road. The values of all sources have the same lengths and characters. */
+  @ParameterizedTest
+  @CsvSource({
+    "7 Elm Rd, 7 Elm Road, 1",
+    "7 Elm Road, 7 Elm Rd, 0",
+    "7 Elm Rd, 8 Elm Rd, 0",
+    "7 Elm St, 7 Elm Street, 0"
+  })
+  void findsTheSourceOfAWord(String value, String original, long expectedMask) {
+    List<SampledColumn.Cell> cells = new ArrayList<>();
+    long[] sourceMasks = new long[120];
+    for (int row = 0; row < sourceMasks.length; row++) {
+      int source = row % 3;
+      String suffix = row % 2 == 0 ? " Elm St" : source == 0 ? " Birch Rd" : " Elm Road";
+      cells.add(new SampledColumn.Cell(Value.of((100 + row) + suffix), false, false, -1));
+      sourceMasks[row] = 1L << source;
+    }
+
+    var formats = new SourceFormats(cells, sourceMasks, 3);
+
+    assertThat(formats.findSources(Value.of(value), Value.of(original))).isEqualTo(expectedMask);
+  }
 }

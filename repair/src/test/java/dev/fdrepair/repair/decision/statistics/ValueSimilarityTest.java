@@ -39,10 +39,16 @@ class ValueSimilarityTest {
     "12 Elm St, 14 Elm St, true",
     "617-555-0134, 857-221-9048, true",
     "617-555-0134, 617-555-0184, false",
+    "EQ-56545, EQ-59545, false",
+    "P102903, P102093, false",
+    "1600, 1500, true",
+    "148.63, 148.43, true",
+    "Bearing 91 rev S, Bearing 91, true",
+    "Bearing 91, Bearing 91 rev S, false",
+    "Bearings, Bearing, false",
     "12 Elm St, 12 Oak St, false"
   })
-  void tellsANewNumberFromAMistypedOne(String left, String right, boolean expected) {
-    assertThat(ValueSimilarity.differsOnlyInNumbers(Value.of(left), Value.of(right)))
-        .isEqualTo(expected);
+  void tellsARevisionFromATypo(String value, String original, boolean expected) {
+    assertThat(ValueSimilarity.isRevision(Value.of(value), Value.of(original))).isEqualTo(expected);
   }
 }
