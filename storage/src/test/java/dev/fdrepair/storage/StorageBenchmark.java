@@ -76,6 +76,7 @@ final class StorageBenchmark implements StoreHost {
       benchmark.measureReads();
       benchmark.measureWrites();
       benchmark.measureFeeds();
+      benchmark.measureCompactedFeeds();
       benchmark.measurePatch();
     }
     benchmark.measureRetention(Integer.parseInt(arguments[3]));
@@ -137,15 +138,34 @@ final class StorageBenchmark implements StoreHost {
         upsertCount,
         () -> {
           for (int feed = 0; feed < FEED_COUNT; feed++) {
-            int[] rows = random.ints(upsertCount / FEED_COUNT, 0, rowCount).distinct().toArray();
-            List<Integer> columns =
-                feed % 2 == 0 ? allColumns : allColumns.subList(0, PARTIAL_COLUMN_COUNT);
-            store.stageLoad(0, writeLoad(columns, rows, true).fileName());
-            store.commitOperation(0, store.getVersion() + 1, ++position, position);
+            commitFeed(feed);
           }
         });
     measureTime("open a snapshot, per upsert", upsertCount, () -> store.openLive().getBatches());
     measureTime("compact, per upsert", upsertCount, scheduler::runTasks);
+  }
+
+  /** A node compacts after each feed, so that the feeds share no verification and no delta. */
+  private void measureCompactedFeeds() {
+    measureTime(
+        "load and compact each feed, per upsert",
+        rowCount / ROWS_PER_UPSERT,
+        () -> {
+          for (int feed = 0; feed < FEED_COUNT; feed++) {
+            commitFeed(feed);
+            store.requestCompaction();
+            scheduler.runTasks();
+          }
+        });
+  }
+
+  private void commitFeed(int feed) {
+    int[] rows =
+        random.ints(rowCount / ROWS_PER_UPSERT / FEED_COUNT, 0, rowCount).distinct().toArray();
+    List<Integer> columns =
+        feed % 2 == 0 ? allColumns : allColumns.subList(0, PARTIAL_COLUMN_COUNT);
+    store.stageLoad(0, writeLoad(columns, rows, true).fileName());
+    store.commitOperation(0, store.getVersion() + 1, ++position, position);
   }
 
   /** A feed shortens the timestamp of every row, and one more cell of some rows. */
