@@ -38,6 +38,11 @@ public interface Scheduler extends AutoCloseable {
   /** Returns an executor whose actions run one at a time, in order. They may block on the disk. */
   Executor createSerialExecutor(String name);
 
+  /** Like {@link #createSerialExecutor}, for bulk work that must yield to client requests. */
+  default Executor createBackgroundExecutor(String name) {
+    return createSerialExecutor(name);
+  }
+
   /** Runs {@code task} on a thread of its own. Cancelling the future does not stop the task. */
   <T extends @Nullable Object> CompletableFuture<T> startTask(String name, Callable<T> task);
 

@@ -57,9 +57,18 @@ final class ThreadScheduler implements Scheduler {
 
   @Override
   public Executor createSerialExecutor(String name) {
+    return createSequentialExecutor(name, this::executeInForeground);
+  }
+
+  @Override
+  public Executor createBackgroundExecutor(String name) {
+    return createSequentialExecutor(name, backgroundPool);
+  }
+
+  private static Executor createSequentialExecutor(String name, Executor pool) {
     return MoreExecutors.newSequentialExecutor(action -> {
       try {
-        executeInForeground(action);
+        pool.execute(action);
       } catch (RejectedExecutionException closed) {
         LOGGER.debug("Executor {} dropped an action after shutdown", name, closed);
       }

@@ -35,7 +35,7 @@ final class ChunkReader {
   ChunkReader(FileContext context, FileOwner owner) {
     this.context = context;
     this.owner = owner;
-    this.readExecutor = context.scheduler().createSerialExecutor("read-chunks");
+    this.readExecutor = context.scheduler().createBackgroundExecutor("read-chunks");
   }
 
   CompletableFuture<Chunk> readChunk(String name, long offset) {
@@ -63,7 +63,7 @@ final class ChunkReader {
     recentlyReadNames.add(name);
     CompletableFuture<int[]> checksums = openFiles.get(name);
     if (checksums == null || checksums.isCompletedExceptionally()) {
-      checksums = context.scheduler().startTask("verify-file", () -> verifyFile(name));
+      checksums = context.scheduler().startBackgroundTask("verify-file", () -> verifyFile(name));
       openFiles.put(name, checksums);
     }
     return checksums;

@@ -24,7 +24,10 @@ record Download(
     FileContext context, String name, int sourceNode, CompletableFuture<Chunk> abortSignal) {
   private static final String PARTIAL_SUFFIX = "~partial";
 
-  /** The chunks in flight. 2 MiB sustain 1 GB/s at a round trip of 2 ms. */
+  /**
+   * The chunks in flight, which a node's downloads share. 2 MiB sustain 1 GB/s at a round trip of 2
+   * ms. More would only queue in the network, in front of client requests.
+   */
   private static final int WINDOW_CHUNKS = 8;
 
   /** Bounds the dirty pages behind which an fsync of a Raft log can queue. */
@@ -43,12 +46,14 @@ record Download(
     // A random name is distinct from any expired leftover that the garbage collector is deleting.
     String randomName = HexFormat.of().toHexDigits(context.environment().random().nextLong());
     Path partialFile = context.directory().resolve(randomName + PARTIAL_SUFFIX);
+    context.nodeDownloadCount().incrementAndGet();
     try (Disk.OutputFile output = disk.createFile(partialFile)) {
       output.append(firstChunk.getData().asReadOnlyByteBuffer());
       copyRemainingChunks(firstChunk.getFileSize(), partialFile, output);
       output.sync();
       new FilePublisher(context).publishFile(partialFile, name);
     } finally {
+      context.nodeDownloadCount().decrementAndGet();
       disk.deleteRecursively(partialFile);
     }
   }
@@ -57,7 +62,8 @@ record Download(
     Queue<CompletableFuture<Chunk>> window = new ArrayDeque<>();
     long requestOffset = CHUNK_BYTES;
     for (long offset = CHUNK_BYTES; offset < fileSize; offset += CHUNK_BYTES) {
-      while (window.size() < WINDOW_CHUNKS && requestOffset < fileSize) {
+      int windowSize = Math.max(1, WINDOW_CHUNKS / context.nodeDownloadCount().get());
+      while (window.size() < windowSize && requestOffset < fileSize) {
         window.add(requestChunk(requestOffset));
         requestOffset += CHUNK_BYTES;
       }

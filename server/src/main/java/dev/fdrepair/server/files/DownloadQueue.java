@@ -68,7 +68,8 @@ final class DownloadQueue {
       Futures.onCompletion(
           context
               .scheduler()
-              .startTask("download-file", Executors.callable(() -> downloadFromAnySource(request))),
+              .startBackgroundTask(
+                  "download-file", Executors.callable(() -> downloadFromAnySource(request))),
           (_, failure) -> finishDownload(request, failure));
     }
   }

@@ -7,11 +7,21 @@ import dev.fdrepair.core.env.Environment;
 import dev.fdrepair.core.env.Scheduler;
 import dev.fdrepair.rpc.Transport;
 import java.nio.file.Path;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.regex.Pattern;
 
-/** What the parts of one {@link FileStore} share. */
+/**
+ * What the parts of one {@link FileStore} share.
+ *
+ * @param nodeDownloadCount the running downloads of all stores of the node
+ */
 record FileContext(
-    Environment environment, Transport transport, int localNode, int group, Path directory) {
+    Environment environment,
+    Transport transport,
+    int localNode,
+    int group,
+    Path directory,
+    AtomicInteger nodeDownloadCount) {
   private static final Pattern VALID_NAME = Pattern.compile("[\\w-][\\w.-]{0,199}");
 
   static boolean isValidName(String name) {

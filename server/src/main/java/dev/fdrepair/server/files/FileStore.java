@@ -12,6 +12,7 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executors;
 
 /** The files of one replica, with the operations that only the Raft adapter uses. Thread-safe. */
 public final class FileStore implements ReplicatedFiles {
@@ -115,16 +116,16 @@ public final class FileStore implements ReplicatedFiles {
    * @param previousName the file verified before, whose mapping has been released by now, or empty
    */
   public void startVerification(String name, String previousName) {
-    context
-        .scheduler()
-        .startDetachedTask(
-            "verify-file",
-            () -> {
-              if (!previousName.isEmpty() && !owner.isLeader()) {
-                context.disk().evictFile(context.resolveName(previousName));
-              }
-              owner.verifyFile(name);
-            });
+    Runnable verification =
+        () -> {
+          if (!previousName.isEmpty() && !owner.isLeader()) {
+            context.disk().evictFile(context.resolveName(previousName));
+          }
+          owner.verifyFile(name);
+        };
+    Futures.logFailure(
+        "The verification of " + name,
+        context.scheduler().startBackgroundTask("verify-file", Executors.callable(verification)));
   }
 
   /** Renames a corrupt file, so that it counts as missing and is no longer served. */

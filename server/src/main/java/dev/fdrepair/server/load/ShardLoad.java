@@ -108,7 +108,7 @@ final class ShardLoad {
     this.maxRowBytes =
         Math.max(RowLimits.MAX_ROW_BYTES, context.memory().getHeapBytes() / ROW_HEAP_DIVISOR);
     this.partitioner = new RowPartitioner(plan, context.getShardCount());
-    this.executor = context.getScheduler().createSerialExecutor("load-shard-" + shardNumber);
+    this.executor = context.getScheduler().createBackgroundExecutor("load-shard-" + shardNumber);
     this.writer = new LoadWriter(store.getFiles(), createOptions(plan), this::replicateSegment);
     writerMemory.reserveBytes(WRITER_RESERVATION_BYTES);
   }
