@@ -158,7 +158,7 @@ public final class PartSender {
         block = new RowBlock(sourceTag, Math.max(blockBytes, maxSize));
         openBlocks[shard] = block;
       }
-      block.addRow(buffer, offsets, lengths, sourceTag);
+      block.addRow(buffer, offsets, lengths, sourceTag, maxSize);
       rowCounts[shard]++;
       if (++unreportedRowCount == PROGRESS_ROW_COUNT) {
         reportProgress();

@@ -7,20 +7,23 @@ import com.google.protobuf.UnsafeByteOperations;
 import dev.fdrepair.core.ErrorCode;
 import dev.fdrepair.core.FdRepairException;
 import java.io.IOException;
+import java.util.Arrays;
 
 /** Rows for one shard in the block format of this package. Not thread-safe. */
 public final class RowBlock {
   private static final int MAX_TAG_BYTES = 10;
   private static final int MAX_LENGTH_BYTES = 5;
+  private static final long GROWTH_FACTOR = 4;
 
   private final long blockId;
-  private final byte[] bytes;
-  private final CodedOutputStream output;
+  private final int capacity;
+  private byte[] bytes = new byte[0];
+  private int size;
 
+  /** The buffer grows on demand, because a small load has few rows for each of many shards. */
   RowBlock(long blockId, int capacity) {
     this.blockId = blockId;
-    this.bytes = new byte[capacity];
-    this.output = CodedOutputStream.newInstance(bytes);
+    this.capacity = capacity;
   }
 
   /** Passes each row of {@code block} to {@code sink}, with its source tag as its position. */
@@ -56,11 +59,15 @@ public final class RowBlock {
   }
 
   int getFreeBytes() {
-    return output.spaceLeft();
+    return capacity - size;
   }
 
-  /** Appends a row, which must fit. */
-  void addRow(byte[] buffer, int[] offsets, int[] lengths, long sourceTag) {
+  /** Appends a row of at most {@code maxSize} encoded bytes, which must be free. */
+  void addRow(byte[] buffer, int[] offsets, int[] lengths, long sourceTag, int maxSize) {
+    if (bytes.length - size < maxSize) {
+      bytes = Arrays.copyOf(bytes, (int) Math.min(capacity, GROWTH_FACTOR * (size + maxSize)));
+    }
+    CodedOutputStream output = CodedOutputStream.newInstance(bytes, size, maxSize);
     try {
       output.writeUInt64NoTag(sourceTag);
       for (int cell = 0; cell < lengths.length; cell++) {
@@ -72,9 +79,10 @@ public final class RowBlock {
     } catch (IOException failure) {
       throw new IllegalStateException("the row does not fit in the block", failure);
     }
+    size += output.getTotalBytesWritten();
   }
 
   ByteString toByteString() {
-    return UnsafeByteOperations.unsafeWrap(bytes, 0, output.getTotalBytesWritten());
+    return UnsafeByteOperations.unsafeWrap(bytes, 0, size);
   }
 }
