@@ -3,6 +3,7 @@ package dev.fdrepair.server;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.io.Closer;
+import com.google.protobuf.BoolValue;
 import com.google.protobuf.DoubleValue;
 import dev.fdrepair.client.FdRepairClient;
 import dev.fdrepair.client.admin.AdminMethods;
@@ -30,6 +31,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -108,12 +110,13 @@ public final class NodeProcess implements AutoCloseable {
     Node node = Node.start(environment, transport, dispatcher, options);
     resources.register(node::close);
     resources.register(HeapMonitor.start(node.getWorkers())::close);
-    WarmUp.start(
-        environment,
-        options.dataDirectory(),
-        options.jobMemoryBytes(),
-        () -> node.getStatus().getState() == NodeStatus.State.UP,
-        node.getWorkers()::hasForegroundWorker);
+    BooleanSupplier isWarmingUp =
+        WarmUp.start(
+            environment,
+            options.dataDirectory(),
+            options.jobMemoryBytes(),
+            () -> node.getStatus().getState() == NodeStatus.State.UP,
+            node.getWorkers()::hasForegroundWorker);
     client = FdRepairClient.create(environment, transport, node.getControllerClient());
 
     var listeners = new Listeners(cluster, options.config().getNode(options.getNodeId()).address());
@@ -122,6 +125,9 @@ public final class NodeProcess implements AutoCloseable {
     metrics.observeRowRequests(dispatcher);
     dispatcher.register(
         AdminMethods.GET_CPU_SECONDS, _ -> CompletableFuture.completedFuture(readCpuSeconds()));
+    dispatcher.register(
+        AdminMethods.IS_WARMING_UP,
+        _ -> CompletableFuture.completedFuture(BoolValue.of(isWarmingUp.getAsBoolean())));
     HttpEndpoint.start(listeners, cluster, metrics);
     SqlServer.start(
         new SqlServer.Context(listeners, cluster, client, options.dataDirectory(), metrics));

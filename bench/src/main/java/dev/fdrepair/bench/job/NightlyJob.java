@@ -12,6 +12,7 @@ import dev.fdrepair.client.load.LoadRequest;
 import dev.fdrepair.client.load.NodeSource;
 import dev.fdrepair.core.FdRepairException;
 import dev.fdrepair.core.env.Scheduler;
+import dev.fdrepair.rpc.Method;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -61,9 +62,12 @@ final class NightlyJob {
         JobReport.Measurement measurement = mainJob.measureFirstPass(clients);
         clients.startPeriod("checks");
         firstPass = mainJob.checkFirstPass(setup, measurement);
-        waitForCompaction();
+        waitForNodes(AdminMethods.IS_COMPACTING, "compacting");
         clients.startPeriod("index");
         double indexSeconds = waitForIndex(setup.table());
+        // After a short load, the warm-up would otherwise run during the idle period and the merge.
+        clients.startPeriod("warm_up");
+        waitForNodes(AdminMethods.IS_WARMING_UP, "warming up");
         clients.startPeriod(NightlyReport.IDLE_PERIOD);
         client.getEnvironment().scheduler().sleep(writeTime);
         night = measureNight(setup.table(), clients, indexSeconds);
@@ -93,7 +97,7 @@ final class NightlyJob {
         mainJob.measurePass(jobOptions.createPassOptions().setFull(false), List.of());
     clients.startPeriod("compaction");
     var compactionTime = Stopwatch.createStarted();
-    waitForCompaction();
+    waitForNodes(AdminMethods.IS_COMPACTING, "compacting");
     return new NightlyReport.Night(
         indexSeconds,
         feeds.size(),
@@ -116,30 +120,27 @@ final class NightlyJob {
   }
 
   /** Waits until each node has been idle once, because live writes keep starting compactions. */
-  private void waitForCompaction() {
+  private void waitForNodes(Method<Empty, BoolValue> isBusy, String activity) {
     Scheduler scheduler = client.getEnvironment().scheduler();
     int nodeCount = client.getControllerClient().getShardMap().getNodeCount();
-    List<Integer> busyNodes = selectCompactingNodes(IntStream.range(0, nodeCount).boxed().toList());
+    List<Integer> busyNodes =
+        selectBusyNodes(isBusy, IntStream.range(0, nodeCount).boxed().toList());
     while (!busyNodes.isEmpty()) {
-      terminal.printProgress("compacting on " + busyNodes.size() + " nodes");
+      terminal.printProgress(activity + " on " + busyNodes.size() + " nodes");
       scheduler.sleep(POLL_INTERVAL);
-      busyNodes = selectCompactingNodes(busyNodes);
+      busyNodes = selectBusyNodes(isBusy, busyNodes);
     }
   }
 
   /** Omits a node that does not answer, with a notice. */
-  private List<Integer> selectCompactingNodes(List<Integer> nodeIds) {
+  private List<Integer> selectBusyNodes(Method<Empty, BoolValue> isBusy, List<Integer> nodeIds) {
     Map<Integer, CompletableFuture<BoolValue>> answers =
         Maps.toMap(
             nodeIds,
             nodeId ->
                 client
                     .getTransport()
-                    .call(
-                        nodeId,
-                        AdminMethods.IS_COMPACTING,
-                        Empty.getDefaultInstance(),
-                        STATUS_TIMEOUT));
+                    .call(nodeId, isBusy, Empty.getDefaultInstance(), STATUS_TIMEOUT));
     List<Integer> busyNodes = new ArrayList<>();
     answers.forEach((nodeId, answer) -> {
       try {
@@ -147,8 +148,7 @@ final class NightlyJob {
           busyNodes.add(nodeId);
         }
       } catch (FdRepairException failure) {
-        terminal.printNotice(
-            "Not waiting for the compaction on node " + nodeId + ": " + failure.getMessage());
+        terminal.printNotice("Not waiting for node " + nodeId + ": " + failure.getMessage());
       }
     });
     return busyNodes;

@@ -126,5 +126,9 @@ public final class AdminMethods {
   public static final Method<Empty, DoubleValue> GET_CPU_SECONDS =
       Method.of("admin.getCpuSeconds", Role.READER, Empty.parser(), DoubleValue.parser());
 
+  /** Whether the called node's warm-up has started and not ended. */
+  public static final Method<Empty, BoolValue> IS_WARMING_UP =
+      Method.of("admin.isWarmingUp", Role.READER, Empty.parser(), BoolValue.parser());
+
   private AdminMethods() {}
 }

@@ -23,6 +23,7 @@ import java.util.Arrays;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BinaryOperator;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
@@ -64,17 +65,18 @@ public final class WarmUp {
 
   /**
    * Waits in the background until the node has recovered and {@code dataDirectory} is large, and
-   * then warms up once.
+   * then warms up once. Returns a test of whether the warm-up is running.
    */
-  public static void start(
+  public static BooleanSupplier start(
       Environment environment,
       Path dataDirectory,
       long jobMemoryBytes,
       BooleanSupplier isNodeUp,
       BooleanSupplier hasRunningJob) {
     if (jobMemoryBytes < MIN_JOB_MEMORY_BYTES) {
-      return;
+      return () -> false;
     }
+    var hasStarted = new AtomicBoolean();
     var warmUp = new WarmUp(environment, dataDirectory.resolve("warm-up"), hasRunningJob);
     CompletableFuture<Long> task =
         environment
@@ -86,6 +88,7 @@ public final class WarmUp {
                       || measureBytes(dataDirectory.toFile()) < MIN_DATA_BYTES) {
                     environment.scheduler().sleep(POLL_INTERVAL);
                   }
+                  hasStarted.set(true);
                   return warmUp.runPasses(ROW_COUNT, PASS_COUNT);
                 });
     Futures.onCompletion(
@@ -93,6 +96,7 @@ public final class WarmUp {
         (_, failure) ->
             LOGGER.info(
                 "The warm-up {}", failure == null ? "is complete" : "has stopped: " + failure));
+    return () -> hasStarted.get() && !task.isDone();
   }
 
   /**
