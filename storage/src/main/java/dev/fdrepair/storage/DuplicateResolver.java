@@ -125,7 +125,7 @@ final class DuplicateResolver {
 
   private static int compareTimestamps(
       List<Value> key, @Nullable Value first, @Nullable Value second) {
-    return IfNewerCondition.compareCells(key, first, second, "another input row");
+    return IfNewerCondition.compareCells(() -> key, first, second, "another input row");
   }
 
   private boolean isWinner(List<Value> key, int timeOrder, long sourceTag, long otherSourceTag) {

@@ -6,6 +6,7 @@ import dev.fdrepair.core.SequenceValue;
 import dev.fdrepair.core.Value;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,7 +31,10 @@ record IfNewerCondition(int column, boolean isExact) {
    * @param otherOrigin names the row of {@code other} in the error
    */
   static int compareCells(
-      List<Value> key, @Nullable Value loaded, @Nullable Value other, String otherOrigin) {
+      Supplier<List<Value>> key,
+      @Nullable Value loaded,
+      @Nullable Value other,
+      String otherOrigin) {
     return tryCompareCells(loaded, other)
         .orElseThrow(() ->
             new FdRepairException(
@@ -40,7 +44,7 @@ record IfNewerCondition(int column, boolean isExact) {
                         SequenceValue.quoteCell(loaded),
                         SequenceValue.quoteCell(other),
                         otherOrigin,
-                        key,
+                        key.get(),
                         SequenceValue.tryParse(other).isPresent()
                             ? "a number is compared with a timestamp only as epoch seconds"
                             : "expected " + SequenceValue.SUPPORTED_FORMATS)));

@@ -3,7 +3,7 @@ package dev.fdrepair.storage;
 import dev.fdrepair.core.ErrorCode;
 import dev.fdrepair.core.FdRepairException;
 import dev.fdrepair.core.Schema;
-import dev.fdrepair.core.Value;
+import dev.fdrepair.core.table.ColumnVector;
 import dev.fdrepair.storage.column.ColumnBuilder;
 import dev.fdrepair.storage.file.ReadScope;
 import dev.fdrepair.storage.history.WriteStamp;
@@ -16,7 +16,6 @@ import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Writes one shard's part of a bulk load as segment files, on one thread at a time.
@@ -108,22 +107,33 @@ public final class LoadWriter implements AutoCloseable {
     }
     flushSegment();
     int column = options.ifNewerColumn().getAsInt();
-    return ReadScope.readVerified(() ->
-        duplicates.getSegments().stream()
-            .mapToLong(rows ->
-                rows.getLiveRows().stream()
-                    .filter(row -> isSkipped(store, rows, row, column))
-                    .count())
-            .sum());
+    return store.readRows(() -> {
+      List<TableSegment> storedSegments = store.openLive().getSegments();
+      return duplicates.getSegments().stream()
+          .mapToLong(loaded -> countSkippedRows(loaded, storedSegments, column))
+          .sum();
+    });
   }
 
-  private static boolean isSkipped(TableStore store, TableSegment rows, int row, int column) {
-    List<Value> key = rows.segment().getKey(row).values();
-    List<@Nullable Value> stored = store.getRow(key, List.of(column));
-    return stored != null
-        && IfNewerCondition.compareCells(
-                key, rows.getColumn(column).getValue(row), stored.getFirst(), "the stored row")
-            <= 0;
+  private static long countSkippedRows(
+      TableSegment loaded, List<TableSegment> storedSegments, int column) {
+    var join = new KeyJoin(loaded.segment(), loaded.getLiveRows());
+    ColumnVector loadedCells = loaded.getColumn(column);
+    long skippedRowCount = 0;
+    for (TableSegment stored : storedSegments) {
+      RowPairs matches = join.removeMatches(stored);
+      for (int pair = 0; pair < matches.getCount(); pair++) {
+        int row = matches.getSourceRow(pair);
+        int order =
+            IfNewerCondition.compareCells(
+                () -> loaded.segment().getKey(row).values(),
+                loadedCells.getValue(row),
+                stored.getColumn(column).getValue(matches.getTargetRow(pair)),
+                "the stored row");
+        skippedRowCount += order <= 0 ? 1 : 0;
+      }
+    }
+    return skippedRowCount;
   }
 
   /**

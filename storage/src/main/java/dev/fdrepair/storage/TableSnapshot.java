@@ -185,7 +185,7 @@ public final class TableSnapshot {
     return new TableSnapshot(files, layers, () -> filteredRows);
   }
 
-  private List<TableSegment> getSegments() {
+  List<TableSegment> getSegments() {
     return rows.get().segments();
   }
 

@@ -23,6 +23,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.stream.Collectors;
@@ -50,6 +51,7 @@ public final class TableStore implements AutoCloseable {
   private final StoreHost host;
   private final TableState state;
   private final LogMaintenance logMaintenance;
+  private final BackgroundJob compaction;
   private final List<BackgroundJob> jobs;
   private final Executor flushExecutor;
 
@@ -61,11 +63,11 @@ public final class TableStore implements AutoCloseable {
     this.host = host;
     this.state = state;
     this.logMaintenance = new LogMaintenance(files, state);
+    this.compaction =
+        new BackgroundJob("compaction", files, host, state, new CompactionStep(files, host, state));
     this.jobs =
         List.of(
-            new BackgroundJob(
-                "compaction", files, host, state, new CompactionStep(files, host, state)),
-            new BackgroundJob("log-maintenance", files, host, state, logMaintenance));
+            compaction, new BackgroundJob("log-maintenance", files, host, state, logMaintenance));
     this.flushExecutor = files.getScheduler().createSerialExecutor("memtable-flush");
     files.getCache().setReferences(state::collectMappedFileNames);
     startDueWork();
@@ -106,15 +108,20 @@ public final class TableStore implements AutoCloseable {
   /** Returns the live row's cells in {@code columns}, or null if no row has {@code key}. */
   public @Nullable List<@Nullable Value> getRow(List<Value> key, List<Integer> columns) {
     PrimaryKey primaryKey = createKey(key);
+    return this.<@Nullable List<@Nullable Value>>readRows(() -> {
+      MergedRow row;
+      synchronized (state) {
+        checkOpen();
+        row = state.live.findRow(primaryKey);
+      }
+      return row == null ? null : row.getValues(columns);
+    });
+  }
+
+  /** Returns the verified result of {@code reader}, and reports a damaged file to the host. */
+  <T extends @Nullable Object> T readRows(Callable<T> reader) {
     try (var _ = files.openLease()) {
-      return ReadScope.<@Nullable List<@Nullable Value>>readVerified(() -> {
-        MergedRow row;
-        synchronized (state) {
-          checkOpen();
-          row = state.live.findRow(primaryKey);
-        }
-        return row == null ? null : row.getValues(columns);
-      });
+      return ReadScope.readVerified(reader);
     } catch (RuntimeException failure) {
       host.reportReadFailure(failure);
       throw failure;
@@ -180,6 +187,14 @@ public final class TableStore implements AutoCloseable {
   public boolean isCompacting() {
     synchronized (state) {
       return jobs.stream().anyMatch(BackgroundJob::isBusy);
+    }
+  }
+
+  /** Whether a committed load is still an overlay, and a compaction is running or due. */
+  public boolean isCompactingLoad() {
+    synchronized (state) {
+      return Iterables.any(state.live.getSealedLayers().overlays(), Load.class::isInstance)
+          && compaction.isBusy();
     }
   }
 

@@ -1,18 +1,23 @@
 package dev.fdrepair.client.load;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import com.google.protobuf.Empty;
 import dev.fdrepair.client.admin.AdminClient;
 import dev.fdrepair.client.admin.LoadOperation;
 import dev.fdrepair.client.controller.ControllerClient;
 import dev.fdrepair.client.controller.Schemas;
 import dev.fdrepair.client.controller.ShardMap;
 import dev.fdrepair.client.controller.proto.TableDescriptor;
+import dev.fdrepair.client.load.proto.AwaitCompactionRequest;
 import dev.fdrepair.client.load.proto.FinishShardResponse;
 import dev.fdrepair.client.load.proto.LoadPlan;
 import dev.fdrepair.client.load.proto.SourceDescription;
 import dev.fdrepair.core.env.Environment;
 import dev.fdrepair.rpc.Transport;
+import java.util.ArrayList;
 import java.util.Collection;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.LongConsumer;
 
 /**
@@ -63,8 +68,36 @@ public final class BulkLoader {
       long keyCount = shards.stream().mapToLong(FinishShardResponse::getStagedRowCount).sum();
       long skippedRowCount =
           shards.stream().mapToLong(FinishShardResponse::getSkippedRowCount).sum();
-      return new LoadResult(operation.commit(), rowCount, rowCount - keyCount, skippedRowCount);
+      TableDescriptor committedTable = operation.commit();
+      if (tableExists) {
+        awaitCompaction(committedTable);
+      }
+      return new LoadResult(committedTable, rowCount, rowCount - keyCount, skippedRowCount);
     }
+  }
+
+  /**
+   * Spares the caller's next pass or scan the merge of the load. The load has committed, so a shard
+   * that fails or needs longer is ignored.
+   */
+  private void awaitCompaction(TableDescriptor table) {
+    var request =
+        AwaitCompactionRequest.newBuilder()
+            .setTableId(table.getTableId())
+            .setTableVersion(table.getVersion());
+    List<CompletableFuture<Empty>> responses = new ArrayList<>();
+    for (int shard = 0; shard < getShardMap().getShardCount(); shard++) {
+      responses.add(
+          controller
+              .getRouter()
+              .callLeader(
+                  shard,
+                  LoadMethods.AWAIT_COMPACTION,
+                  request.setShard(shard).build(),
+                  LoadMethods.COMPACTION_TIMEOUT)
+              .exceptionally(_ -> Empty.getDefaultInstance()));
+    }
+    var _ = calls.awaitAll(responses);
   }
 
   private ShardMap getShardMap() {

@@ -2,6 +2,7 @@ package dev.fdrepair.client.load;
 
 import com.google.protobuf.Empty;
 import dev.fdrepair.client.load.proto.AppendBlockRequest;
+import dev.fdrepair.client.load.proto.AwaitCompactionRequest;
 import dev.fdrepair.client.load.proto.DescribeSourceRequest;
 import dev.fdrepair.client.load.proto.FinishShardRequest;
 import dev.fdrepair.client.load.proto.FinishShardResponse;
@@ -13,6 +14,7 @@ import dev.fdrepair.client.load.proto.SourceDescription;
 import dev.fdrepair.rpc.Method;
 import dev.fdrepair.rpc.Role;
 import dev.fdrepair.rpc.TrafficClass;
+import java.time.Duration;
 
 /** The remote procedures of a bulk load. */
 public final class LoadMethods {
@@ -36,6 +38,12 @@ public final class LoadMethods {
           Role.WRITER,
           FinishShardRequest.parser(),
           FinishShardResponse.parser());
+  public static final Method<AwaitCompactionRequest, Empty> AWAIT_COMPACTION =
+      Method.of(
+          "load.await_compaction", Role.WRITER, AwaitCompactionRequest.parser(), Empty.parser());
+
+  /** The longest time between a load's commit and its return. */
+  public static final Duration COMPACTION_TIMEOUT = Duration.ofSeconds(4);
 
   private LoadMethods() {}
 }

@@ -14,6 +14,7 @@
  *   <li>If some shards failed, for example because their leader changed, the next attempt repeats
  *       steps 2 to 4 for only those shards.
  *   <li>Once every shard has staged, the client commits in the controller.
+ *   <li>It waits for a few seconds at most, until the leaders have compacted the load.
  * </ol>
  *
  * <h2>Block format</h2>

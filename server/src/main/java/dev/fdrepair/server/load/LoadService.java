@@ -1,5 +1,6 @@
 package dev.fdrepair.server.load;
 
+import com.google.protobuf.Empty;
 import dev.fdrepair.client.controller.ControllerClient;
 import dev.fdrepair.client.controller.ControllerMethods;
 import dev.fdrepair.client.controller.proto.OperationId;
@@ -9,6 +10,7 @@ import dev.fdrepair.client.load.NodeCalls;
 import dev.fdrepair.client.load.RowSource;
 import dev.fdrepair.client.load.SourceTag;
 import dev.fdrepair.client.load.proto.AttemptId;
+import dev.fdrepair.client.load.proto.AwaitCompactionRequest;
 import dev.fdrepair.client.load.proto.DescribeSourceRequest;
 import dev.fdrepair.client.load.proto.LoadPlan;
 import dev.fdrepair.client.load.proto.OpenShardRequest;
@@ -77,6 +79,16 @@ public final class LoadService {
     dispatcher.register(
         LoadMethods.FINISH_SHARD,
         request -> getShardLoad(request.getId(), request.getShard()).finish(request));
+    dispatcher.register(LoadMethods.AWAIT_COMPACTION, this::awaitCompaction);
+  }
+
+  private CompletableFuture<Empty> awaitCompaction(AwaitCompactionRequest request) {
+    return context
+        .shards()
+        .getLocalShard(request.getShard())
+        .awaitLoadCompaction(
+            request.getTableId(), request.getTableVersion(), LoadMethods.COMPACTION_TIMEOUT)
+        .thenApply(_ -> Empty.getDefaultInstance());
   }
 
   private SourceDescription describeSource(RowSource source, DescribeSourceRequest request) {

@@ -8,6 +8,7 @@ import dev.fdrepair.client.admin.proto.Pass;
 import dev.fdrepair.client.admin.proto.RetainedIndexStatus;
 import dev.fdrepair.client.admin.proto.RetainedIndexStatus.State;
 import dev.fdrepair.client.controller.proto.TableDescriptor;
+import dev.fdrepair.client.load.LoadMethods;
 import dev.fdrepair.client.table.proto.ViewSelector;
 import dev.fdrepair.core.ErrorCode;
 import dev.fdrepair.core.FdRepairException;
@@ -167,7 +168,8 @@ public final class IndexScheduler {
     if (table.getLockOperationId() != 0 || !table.getTable().equals(state.table)) {
       state.setState(State.PENDING);
       state.table = table.getTable();
-      state.dueNanos = getNanoTime() + QUIET_TIME.toNanos();
+      // A load returns only after its compaction.
+      state.dueNanos = getNanoTime() + QUIET_TIME.plus(LoadMethods.COMPACTION_TIMEOUT).toNanos();
     }
     return getNanoTime() - state.dueNanos >= 0 && getNanoTime() - state.retryNanos >= 0;
   }

@@ -66,6 +66,19 @@ public final class LocalShard {
         timeout);
   }
 
+  /**
+   * Completes once this replica has the table's {@code version} and is compacting no load, or fails
+   * after {@code timeout}.
+   */
+  public CompletableFuture<?> awaitLoadCompaction(long tableId, long version, Duration timeout) {
+    return replica.pollLocalTable(
+        tableId,
+        table ->
+            Optional.of(table.store())
+                .filter(store -> store.getVersion() >= version && !store.isCompactingLoad()),
+        timeout);
+  }
+
   /** On the leader, has the followers apply all committed commands without delay. */
   public void updateFollowers() {
     replica.getGroup().updateFollowers();

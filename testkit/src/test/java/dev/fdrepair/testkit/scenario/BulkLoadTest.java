@@ -4,13 +4,19 @@ import static dev.fdrepair.testkit.scenario.ClusterFixture.TABLE;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.protobuf.BoolValue;
+import com.google.protobuf.Empty;
+import dev.fdrepair.client.admin.AdminMethods;
+import dev.fdrepair.client.load.LoadMethods;
 import dev.fdrepair.client.table.Scan;
 import dev.fdrepair.client.table.wire.RowLimits;
 import dev.fdrepair.core.ErrorCode;
 import dev.fdrepair.testkit.sim.SimulatedProcess;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -55,6 +61,53 @@ class BulkLoadTest {
                   .toList())
           .isEqualTo(ROWS);
     }
+  }
+
+  @Test
+  void returnsOnceTheShardsHaveCompactedTheLoad() {
+    try (var fixture = new ClusterFixture(3, 3)) {
+      fixture.loadRows(COLUMNS, List.of(List.of("first", "")));
+
+      fixture.loadRows(COLUMNS, createCompactedRows(fixture));
+
+      for (int node = 0; node < 3; node++) {
+        CompletableFuture<BoolValue> isCompacting =
+            fixture
+                .client
+                .getTransport()
+                .call(
+                    node,
+                    AdminMethods.IS_COMPACTING,
+                    Empty.getDefaultInstance(),
+                    Duration.ofSeconds(1));
+        assertThat(fixture.client.getEnvironment().scheduler().await(isCompacting).getValue())
+            .isFalse();
+      }
+    }
+  }
+
+  @Test
+  void reportsItsCommitIfTheShardsFailBeforeTheirCompaction() {
+    try (var fixture = new ClusterFixture(4, 3)) {
+      fixture.loadRows(COLUMNS, List.of(List.of("first", "")));
+      fixture.runOnNextRequest(
+          LoadMethods.AWAIT_COMPACTION.name(),
+          () -> IntStream.range(0, 3).forEach(node -> fixture.cluster.getProcess(node).kill()));
+
+      fixture.loadRows(COLUMNS, ROWS);
+
+      assertThat(fixture.cluster.getProcess(0).isAlive()).isFalse();
+      IntStream.range(0, 3).forEach(fixture.cluster::startNode);
+      assertThat(fixture.client.openTable(TABLE).scan(Scan.ALL).toList()).hasSize(ROWS.size() + 1);
+    }
+  }
+
+  /** Returns enough rows to start a compaction on every shard. */
+  private static List<List<String>> createCompactedRows(ClusterFixture fixture) {
+    int shardCount = fixture.client.getControllerClient().getShardMap().getShardCount();
+    return IntStream.range(0, 9_000 * shardCount)
+        .mapToObj(id -> List.of(Integer.toString(id), "x"))
+        .toList();
   }
 
   @Test
