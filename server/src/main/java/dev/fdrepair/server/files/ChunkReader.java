@@ -29,6 +29,7 @@ final class ChunkReader {
   private final FileContext context;
   private final FileOwner owner;
   private final Executor readExecutor;
+  private final Executor urgentReadExecutor;
   private final Map<String, CompletableFuture<int[]>> openFiles = new HashMap<>();
   private final Set<String> recentlyReadNames = new HashSet<>();
 
@@ -36,11 +37,14 @@ final class ChunkReader {
     this.context = context;
     this.owner = owner;
     this.readExecutor = context.scheduler().createBackgroundExecutor("read-chunks");
+    this.urgentReadExecutor = context.scheduler().createSerialExecutor("read-urgent-chunks");
   }
 
   CompletableFuture<Chunk> readChunk(String name, long offset) {
     return openFile(name)
-        .thenApplyAsync(checksums -> readVerifiedChunk(name, offset, checksums), readExecutor)
+        .thenApplyAsync(
+            checksums -> readVerifiedChunk(name, offset, checksums),
+            FileMethods.isUrgent(name) ? urgentReadExecutor : readExecutor)
         .whenComplete((_, failure) -> {
           if (failure != null) {
             // The next request verifies the file again.
@@ -63,7 +67,7 @@ final class ChunkReader {
     recentlyReadNames.add(name);
     CompletableFuture<int[]> checksums = openFiles.get(name);
     if (checksums == null || checksums.isCompletedExceptionally()) {
-      checksums = context.scheduler().startBackgroundTask("verify-file", () -> verifyFile(name));
+      checksums = context.startTransferTask("verify-file", name, () -> verifyFile(name));
       openFiles.put(name, checksums);
     }
     return checksums;

@@ -62,8 +62,7 @@ record Download(
     Queue<CompletableFuture<Chunk>> window = new ArrayDeque<>();
     long requestOffset = CHUNK_BYTES;
     for (long offset = CHUNK_BYTES; offset < fileSize; offset += CHUNK_BYTES) {
-      int windowSize = Math.max(1, WINDOW_CHUNKS / context.nodeDownloadCount().get());
-      while (window.size() < windowSize && requestOffset < fileSize) {
+      while (window.size() < getWindowSize() && requestOffset < fileSize) {
         window.add(requestChunk(requestOffset));
         requestOffset += CHUNK_BYTES;
       }
@@ -74,6 +73,12 @@ record Download(
         context.disk().evictFile(file);
       }
     }
+  }
+
+  private int getWindowSize() {
+    return FileMethods.isUrgent(name)
+        ? WINDOW_CHUNKS
+        : Math.ceilDiv(WINDOW_CHUNKS, context.nodeDownloadCount().get());
   }
 
   private CompletableFuture<Chunk> requestChunk(long offset) {

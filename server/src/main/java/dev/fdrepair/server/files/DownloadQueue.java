@@ -66,10 +66,10 @@ final class DownloadQueue {
     if (runningCount < MAX_CONCURRENT_DOWNLOADS && !waitingRequests.isEmpty()) {
       Request request = waitingRequests.remove();
       Futures.onCompletion(
-          context
-              .scheduler()
-              .startBackgroundTask(
-                  "download-file", Executors.callable(() -> downloadFromAnySource(request))),
+          context.startTransferTask(
+              "download-file",
+              request.name(),
+              Executors.callable(() -> downloadFromAnySource(request))),
           (_, failure) -> finishDownload(request, failure));
     }
   }

@@ -7,6 +7,8 @@ import dev.fdrepair.core.env.Environment;
 import dev.fdrepair.core.env.Scheduler;
 import dev.fdrepair.rpc.Transport;
 import java.nio.file.Path;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.regex.Pattern;
 
@@ -34,6 +36,13 @@ record FileContext(
 
   Disk disk() {
     return environment.disk();
+  }
+
+  /** Starts a step of the transfer of {@code fileName}, at that file's priority. */
+  <T> CompletableFuture<T> startTransferTask(String taskName, String fileName, Callable<T> task) {
+    return FileMethods.isUrgent(fileName)
+        ? scheduler().startTask(taskName, task)
+        : scheduler().startBackgroundTask(taskName, task);
   }
 
   /** Returns the path of a complete file. Rejects a name that could leave the directory. */

@@ -32,6 +32,11 @@ final class FileMethods {
   private FileMethods() {}
 
   static Method<ChunkRequest, Chunk> getReadMethod(String name) {
-    return name.endsWith("." + ReplicatedFiles.PATCH_EXTENSION) ? READ_PATCH_CHUNK : READ_CHUNK;
+    return isUrgent(name) ? READ_PATCH_CHUNK : READ_CHUNK;
+  }
+
+  /** A pass waits for its patch, so that transfer yields to no other work. */
+  static boolean isUrgent(String name) {
+    return name.endsWith("." + ReplicatedFiles.PATCH_EXTENSION);
   }
 }
