@@ -2,6 +2,7 @@ package dev.fdrepair.storage;
 
 import com.google.common.collect.ImmutableSortedMap;
 import dev.fdrepair.core.Value;
+import dev.fdrepair.core.table.CellHasher;
 import dev.fdrepair.core.table.CellHistory;
 import dev.fdrepair.core.table.CellOrigin;
 import dev.fdrepair.core.table.ColumnIndex;
@@ -123,6 +124,30 @@ record TableSegment(
     var rows = new BitSet();
     listChangedCells(column).forEach(cells -> cells.assignRows(rows, _ -> true));
     return rows;
+  }
+
+  @Override
+  public BitSet findDifferingRows(RowBatch other, int column) {
+    var otherSegment = (TableSegment) other;
+    int sharedCount = countSharedDeltas(otherSegment);
+    var rows = new BitSet();
+    for (TableSegment segment : List.of(this, otherSegment)) {
+      for (SegmentDelta delta : segment.deltas.subList(sharedCount, segment.deltas.size())) {
+        ChangedCells cells = delta.findCells(column);
+        if (cells != null) {
+          cells.assignRows(rows, _ -> true);
+        }
+      }
+    }
+    return rows;
+  }
+
+  @Override
+  public long computeHashDifference(RowBatch other, int column, CellHasher hasher) {
+    var otherSegment = (TableSegment) other;
+    int sharedCount = countSharedDeltas(otherSegment);
+    return computeHashChange(sharedCount, column, hasher)
+        - otherSegment.computeHashChange(sharedCount, column, hasher);
   }
 
   @Override
@@ -308,6 +333,30 @@ record TableSegment(
 
   TableSegment withRepairPosition(long position) {
     return new TableSegment(base, stamp, deletedRows, deltas, indexFiles, position);
+  }
+
+  /** Returns the number of the oldest deltas that {@code other} has too. */
+  private int countSharedDeltas(TableSegment other) {
+    int count = 0;
+    while (count < Math.min(deltas.size(), other.deltas.size())
+        && deltas.get(count).equals(other.deltas.get(count))) {
+      count++;
+    }
+    return count;
+  }
+
+  /** Returns what the deltas from {@code firstDelta} on add to the sum of the column's hashes. */
+  private long computeHashChange(int firstDelta, int column, CellHasher hasher) {
+    ColumnVector vector = base.getColumn(column);
+    long change = 0;
+    for (int i = 0; i < deltas.size(); i++) {
+      ChangedCells cells = deltas.get(i).findCells(column);
+      if (cells != null) {
+        change += i < firstDelta ? 0 : cells.computeHashChange(vector, hasher);
+        vector = cells.applyTo(vector);
+      }
+    }
+    return change;
   }
 
   private List<ChangedCells> listChangedCells(int column) {

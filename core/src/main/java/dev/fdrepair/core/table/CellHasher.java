@@ -23,6 +23,24 @@ public final class CellHasher {
     return hasher.hashBytesToLong(bytes, offset, length);
   }
 
+  /** Returns the sum of the hashes of the cells of the ascending {@code rows}. */
+  public long sumHashes(ColumnVector column, int[] rows) {
+    long[] sum = new long[1];
+    var _ =
+        column.visitCells(
+            rows.clone(),
+            new int[rows.length],
+            rows.length,
+            (_, bytes, offset, length) -> {
+              sum[0] +=
+                  length == ColumnVector.CellVisitor.NULL_LENGTH
+                      ? NULL_HASH
+                      : hashCell(bytes, offset, length);
+              return true;
+            });
+    return sum[0];
+  }
+
   /**
    * Hashes the {@code count} cells between successive {@code offsets} to {@code hashes[start]} on.
    */

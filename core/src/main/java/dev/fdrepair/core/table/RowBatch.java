@@ -58,6 +58,27 @@ public interface RowBatch {
     return new BitSet();
   }
 
+  /**
+   * Returns a new set of the rows, deleted ones too, whose cell may differ from that of {@code
+   * other}, which has the same base.
+   */
+  default BitSet findDifferingRows(RowBatch other, int column) {
+    BitSet rows = getOverlaidRows(column);
+    rows.or(other.getOverlaidRows(column));
+    return rows;
+  }
+
+  /**
+   * Returns the sum of the hashes of all cells in {@code column}, deleted ones too, less that of
+   * {@code other}, which has the same base. It is a check on {@link #findDifferingRows}, and so
+   * must not use that.
+   */
+  default long computeHashDifference(RowBatch other, int column, CellHasher hasher) {
+    int[] rows = IntStream.range(0, getRowCount()).toArray();
+    return hasher.sumHashes(getColumn(column), rows)
+        - hasher.sumHashes(other.getColumn(column), rows);
+  }
+
   /** Returns the stored hashes of the rows, or null if there are none or a cell is overlaid. */
   default @Nullable RowHashes getRowHashes() {
     return null;

@@ -45,6 +45,12 @@ public final class ExceptedCells {
     return rowsByColumn.getOrDefault(column, NO_ROWS);
   }
 
+  /** Returns a new set of the rows of one batch whose cell in {@code column} is excepted. */
+  public BitSet findBatchRows(Snapshot snapshot, int batchIndex, int column) {
+    return getRows(column)
+        .get(snapshot.getFirstRow(batchIndex), snapshot.getFirstRow(batchIndex + 1));
+  }
+
   /**
    * Returns the rows of a batch whose base segment does not show how they count in {@code columns},
    * because they are deleted or have an overlaid or excepted cell there.
@@ -56,9 +62,7 @@ public final class ExceptedCells {
     columns.stream()
         .forEach(column -> {
           batchRows.or(batch.getOverlaidRows(column));
-          batchRows.or(
-              getRows(column)
-                  .get(snapshot.getFirstRow(batchIndex), snapshot.getFirstRow(batchIndex + 1)));
+          batchRows.or(findBatchRows(snapshot, batchIndex, column));
         });
     return batchRows;
   }

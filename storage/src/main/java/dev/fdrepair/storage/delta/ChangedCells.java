@@ -1,6 +1,7 @@
 package dev.fdrepair.storage.delta;
 
 import com.google.common.base.Suppliers;
+import dev.fdrepair.core.table.CellHasher;
 import dev.fdrepair.core.table.ColumnIndex;
 import dev.fdrepair.core.table.ColumnVector;
 import dev.fdrepair.storage.column.EncodedColumn;
@@ -9,9 +10,11 @@ import dev.fdrepair.storage.file.SectionReader;
 import dev.fdrepair.storage.file.SectionSlice;
 import dev.fdrepair.storage.index.HashIndex;
 import dev.fdrepair.storage.segment.Segment;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.function.IntPredicate;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 
 /** The cells of one column in one delta, indexed in ascending order of their rows. Immutable. */
 public final class ChangedCells {
@@ -57,6 +60,18 @@ public final class ChangedCells {
     for (int cell = count - 1; cell >= 0; cell--) {
       segmentRows.set(getRow(cell, reads), isSet.test(cell));
     }
+  }
+
+  /**
+   * Returns what these cells add to the sum of the hashes of {@code column} when they replace its
+   * own.
+   */
+  public long computeHashChange(ColumnVector column, CellHasher hasher) {
+    ReadBlocks reads = rows.getReads();
+    int[] cellRows = new int[count];
+    Arrays.setAll(cellRows, cell -> getRow(cell, reads));
+    return hasher.sumHashes(values, IntStream.range(0, count).toArray())
+        - hasher.sumHashes(column, cellRows);
   }
 
   public int getCount() {

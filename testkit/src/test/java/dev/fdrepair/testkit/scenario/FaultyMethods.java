@@ -4,6 +4,7 @@ import com.google.protobuf.Empty;
 import com.google.protobuf.MessageLite;
 import dev.fdrepair.core.Value;
 import dev.fdrepair.core.env.Disk;
+import dev.fdrepair.core.table.RowBatch;
 import dev.fdrepair.repair.count.codec.TupleCursor;
 import dev.fdrepair.repair.table.ChangeLog;
 import dev.fdrepair.repair.wire.ByteSlice;
@@ -65,6 +66,18 @@ public final class FaultyMethods {
 
   public static void visitChange(
       Object visitor, ByteSlice key, ByteSlice values, long[] tally, int row) {}
+
+  public static BitSet findDifferingRows(Object batch, RowBatch other, int column) {
+    return new BitSet();
+  }
+
+  public static int[] listInsertedRows(Object mapping) {
+    return new int[0];
+  }
+
+  public static int[] listDeletedRows(Object mapping) {
+    return new int[0];
+  }
 
   public static void visitCandidates(Object index, IntConsumer visitor) {}
 

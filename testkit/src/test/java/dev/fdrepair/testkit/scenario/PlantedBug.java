@@ -20,6 +20,9 @@ enum PlantedBug {
       "dev.fdrepair.repair.count.aggregate.ChangeSender", "TupleCursor#encodeTuple"),
   LOSE_SNAPSHOT_CHANGES(
       "dev.fdrepair.repair.count.index.RowChanges", "TupleChangeVisitor#visitChange"),
+  MISS_CHANGED_ROWS("dev.fdrepair.repair.count.", "RowBatch#findDifferingRows"),
+  MISS_INSERTED_ROWS("dev.fdrepair.repair.count.", "RowMapping#listInsertedRows"),
+  MISS_DELETED_ROWS("dev.fdrepair.repair.count.", "RowMapping#listDeletedRows"),
   MISS_CANDIDATE_GROUPS("dev.fdrepair.repair.count.", "KeyIndex#visitCandidates"),
   MISS_VIOLATED_COLUMNS("dev.fdrepair.repair.count.aggregate.", "GroupSummary#isViolated"),
   SKIP_ONE_SHARDS_PATCH("dev.fdrepair.server.pass.", "LocalShard#stagePatch"),

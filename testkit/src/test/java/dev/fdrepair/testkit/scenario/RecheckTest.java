@@ -25,9 +25,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
 
 /** Plants bugs that leave the counts free of violations, which the recheck must find. */
 class RecheckTest {
@@ -44,9 +44,17 @@ class RecheckTest {
     assertThatThrownBy(pass::run).hasMessageContainingAll(expectedMessage, "zip -> city");
   }
 
-  @Test
-  void passScreensAllRowsIfItsRetainedIndexFailsTheRecheck() throws ReflectiveOperationException {
-    loadWithBug(IndexedPass.class, PlantedBug.LOSE_SNAPSHOT_CHANGES).run();
+  @ParameterizedTest
+  @EnumSource(
+      names = {
+        "LOSE_SNAPSHOT_CHANGES",
+        "MISS_CHANGED_ROWS",
+        "MISS_INSERTED_ROWS",
+        "MISS_DELETED_ROWS"
+      })
+  void passScreensAllRowsIfItsRetainedIndexFailsTheRecheck(PlantedBug bug)
+      throws ReflectiveOperationException {
+    loadWithBug(IndexedPass.class, bug).run();
   }
 
   private static Runnable loadWithBug(Class<? extends Runnable> type, PlantedBug bug)
@@ -70,6 +78,8 @@ class RecheckTest {
         fixture.loadDirtyTable(GROUP_COUNT);
         fixture.simulation.runFor(Duration.ofSeconds(10));
         fixture.client.openTable(TABLE).put(Key.of("0"), Map.of("city", "city0"));
+        fixture.client.openTable(TABLE).put(Key.of("new"), Map.of("zip", "zip1", "city", "city1"));
+        assertThat(fixture.client.openTable(TABLE).delete(Key.of("11"))).isTrue();
 
         var pass = fixture.passes.repairTable(TABLE, PassOptions.getDefaultInstance());
 

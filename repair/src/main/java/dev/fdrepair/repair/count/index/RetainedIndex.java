@@ -107,6 +107,11 @@ public final class RetainedIndex {
       return indexes.keySet().stream().mapToLong(difference::estimateChangeCount).sum();
     }
 
+    /** Whether this worker's changes explain the difference of its columns' checksums. */
+    public boolean isComplete() {
+      return difference.isComplete();
+    }
+
     /** Returns the pass's index of each retained grouping. Collective. */
     public Map<Grouping, KeyIndex> createIndexes() {
       passContext.cellCache().addRows(difference.listChangedRows());

@@ -5,7 +5,6 @@ import dev.fdrepair.repair.count.Grouping;
 import dev.fdrepair.repair.count.codec.TupleCursor;
 import dev.fdrepair.repair.table.RowCursor;
 import dev.fdrepair.repair.table.RowMapping;
-import dev.fdrepair.repair.table.Snapshot;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntArrays;
 import it.unimi.dsi.fastutil.ints.IntList;
@@ -31,6 +30,9 @@ final class SnapshotDifference {
   /** For each column, the old rows whose new row has another cell, ascending. */
   private final List<int[]> changedRowsByColumn;
 
+  /** For each column, the result of {@link DifferenceCheck#computeResidual}. */
+  private final long[] residuals;
+
   /** Compares the columns on which the counts of {@code groupings} depend. */
   SnapshotDifference(
       CountContext oldContext,
@@ -44,12 +46,27 @@ final class SnapshotDifference {
     insertedRows = mapping.listInsertedRows();
     int[] movedRows = mapping.listMovedRows();
     groupings.forEach(grouping -> comparedColumns.or(listInputColumns(grouping)));
+    var check = new DifferenceCheck(oldContext, newContext, mapping, deletedRows, insertedRows);
+    residuals = new long[comparedColumns.length()];
     changedRowsByColumn =
         newContext
             .scheduler()
             .mapInParallel(
                 IntStream.range(0, comparedColumns.length()).boxed().toList(),
-                column -> comparesColumn(column) ? compareColumn(column, movedRows) : new int[0]);
+                column -> {
+                  if (!comparesColumn(column)) {
+                    return IntArrays.EMPTY_ARRAY;
+                  }
+                  int[] rows = compareColumn(column, movedRows);
+                  // The compared cells are still in the CPU cache.
+                  residuals[column] = check.computeResidual(column, rows, listNewRows(rows));
+                  return rows;
+                });
+  }
+
+  /** Whether the changes explain the {@linkplain DifferenceCheck checksum} of every column. */
+  boolean isComplete() {
+    return Arrays.stream(residuals).allMatch(residual -> residual == 0);
   }
 
   boolean comparesColumn(int column) {
@@ -115,9 +132,14 @@ final class SnapshotDifference {
   }
 
   private int[] listAddedRows(int[] changedOldRows) {
-    int[] newRows = findNewRows(changedOldRows);
+    return mergeRows(listNewRows(changedOldRows), insertedRows);
+  }
+
+  /** Returns the new rows of {@code oldRows}, ascending. */
+  private int[] listNewRows(int[] oldRows) {
+    int[] newRows = findNewRows(oldRows);
     Arrays.sort(newRows);
-    return mergeRows(newRows, insertedRows);
+    return newRows;
   }
 
   private int[] findNewRows(int[] oldRows) {
@@ -154,7 +176,7 @@ final class SnapshotDifference {
     var changedRows = new IntArrayList();
     for (int i = 0; i < oldContext.getSnapshot().getBatchCount(); i++) {
       if (mapping.findNewBatchIndex(i) != RowMapping.NO_BATCH) {
-        compareCells(column, listOverlaidRows(i, column), changedRows);
+        compareCells(column, listDifferingRows(i, column), changedRows);
       }
     }
     var changedMovedRows = new IntArrayList();
@@ -162,24 +184,22 @@ final class SnapshotDifference {
     return mergeRows(changedRows.toIntArray(), changedMovedRows.toIntArray());
   }
 
-  /** Returns the rows that are live in both versions of a batch, and may differ from its base. */
-  private int[] listOverlaidRows(int oldBatchIndex, int column) {
+  /** Returns the rows that are live in both versions of a batch, and may differ between them. */
+  private int[] listDifferingRows(int oldBatchIndex, int column) {
     int newBatchIndex = mapping.findNewBatchIndex(oldBatchIndex);
-    BitSet rows = findOverlaidRows(oldContext, oldBatchIndex, column);
-    rows.or(findOverlaidRows(newContext, newBatchIndex, column));
-    rows.andNot(oldContext.getSnapshot().getBatch(oldBatchIndex).getDeletedRows());
-    rows.andNot(newContext.getSnapshot().getBatch(newBatchIndex).getDeletedRows());
+    RowBatch oldBatch = oldContext.getSnapshot().getBatch(oldBatchIndex);
+    RowBatch newBatch = newContext.getSnapshot().getBatch(newBatchIndex);
+    BitSet rows = newBatch.findDifferingRows(oldBatch, column);
+    rows.or(oldContext.exceptions().findBatchRows(oldContext.getSnapshot(), oldBatchIndex, column));
+    rows.or(newContext.exceptions().findBatchRows(newContext.getSnapshot(), newBatchIndex, column));
+    rows.andNot(oldBatch.getDeletedRows());
+    rows.andNot(newBatch.getDeletedRows());
     int firstRow = oldContext.getSnapshot().getFirstRow(oldBatchIndex);
-    return rows.stream().map(row -> firstRow + row).toArray();
-  }
-
-  private static BitSet findOverlaidRows(CountContext context, int batchIndex, int column) {
-    Snapshot snapshot = context.getSnapshot();
-    RowBatch batch = snapshot.getBatch(batchIndex);
-    BitSet rows = batch.getOverlaidRows(column);
-    int firstRow = snapshot.getFirstRow(batchIndex);
-    rows.or(context.exceptions().getRows(column).get(firstRow, firstRow + batch.getRowCount()));
-    return rows;
+    var snapshotRows = new IntArrayList();
+    for (int row = rows.nextSetBit(0); row >= 0; row = rows.nextSetBit(row + 1)) {
+      snapshotRows.add(firstRow + row);
+    }
+    return snapshotRows.toIntArray();
   }
 
   /** A cursor needs ascending rows, so this compares each ascending run of the new rows. */
