@@ -27,12 +27,15 @@ import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /**
  * Applies seeded random histories to a store and to a {@link TableModel}, and compares all reads.
  */
+@Execution(ExecutionMode.CONCURRENT)
 class RandomHistoryTest {
   private static final int STEP_COUNT = 400;
   private static final int RETAINED_COUNT = 3;

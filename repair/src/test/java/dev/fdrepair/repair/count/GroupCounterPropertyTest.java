@@ -10,10 +10,13 @@ import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /** Pass {@code -Dfdrepair.count.seeds=N} for a longer run. */
+@Execution(ExecutionMode.CONCURRENT)
 final class GroupCounterPropertyTest {
   @AutoClose private static final Environment ENVIRONMENT = Environment.createReal();
 
