@@ -14,6 +14,7 @@ import dev.fdrepair.client.table.Key;
 import dev.fdrepair.client.table.Table;
 import dev.fdrepair.core.ErrorCode;
 import dev.fdrepair.core.FdRepairException;
+import dev.fdrepair.core.Hashes;
 import dev.fdrepair.distribution.cli.LimitRequests.Request;
 import dev.fdrepair.distribution.cli.LimitTable.Shape;
 import dev.fdrepair.rpc.Role;
@@ -31,6 +32,7 @@ import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -107,6 +109,36 @@ class HeapLimitProcessTest {
         runRequests(cluster, List.of(requests.listPassRequests().getFirst()));
 
         assertThat(outcomes.getLast()).containsAnyOf(DONE, "memory budget", "timeout");
+      }
+    }
+  }
+
+  /** Each of the node's rows is in 40 groups, and has a dispute in about 30 columns of each. */
+  @Test
+  void checkOfVeryDirtyRowsUnderTheMostRulesEndsNoNode() throws IOException {
+    var data =
+        new LimitTable(
+            667,
+            91,
+            LimitTable.createTable(Shape.MOST_RULES, SEED).rules(),
+            (row, column) ->
+                column > 1 && Math.floorMod(Hashes.mixBits(SEED + 4_099L * row + column), 5) == 0
+                    ? "wrong" + row
+                    : "v" + row / 4);
+    try (LocalCluster cluster = LocalCluster.create(directory, 1, OptionalInt.empty())) {
+      cluster.start(NodeOptions.TEMPORARY.withHeapBytes(HEAP_BYTES));
+      try (var client = FdRepairClient.connect(directory, Role.ADMIN)) {
+        createTable(client, data);
+
+        runRequests(
+            cluster,
+            List.of(
+                new Request(
+                    "check",
+                    1,
+                    () -> client.getPassClient().checkTable(LimitRequests.TABLE, _ -> {}))));
+
+        assertThat(outcomes.getLast()).contains(DONE);
       }
     }
   }

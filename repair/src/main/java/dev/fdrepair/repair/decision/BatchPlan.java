@@ -6,6 +6,8 @@ import dev.fdrepair.repair.count.GroupSummary;
 import dev.fdrepair.repair.decision.model.RuleIndex;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.function.IntFunction;
 import java.util.function.IntUnaryOperator;
 
@@ -14,13 +16,19 @@ import java.util.function.IntUnaryOperator;
  * one row in one violating group; a row's entries are adjacent and belong to one batch.
  *
  * @param starts the first entry of each batch, followed by the number of entries
+ * @param byteCounts the estimated heap of each batch
  */
-record BatchPlan(IntList starts, long bytesPerEntry) {
+record BatchPlan(IntList starts, LongList byteCounts) {
   /**
    * The row, group, disputes, lookups and search result of an entry, without the bytes of cells.
    * {@code PassMemoryTest} compares this estimate with the live heap.
    */
   private static final long OBJECT_BYTES_PER_ENTRY = 2000;
+
+  /** {@link #OBJECT_BYTES_PER_ENTRY} covers so many disputes, and each further one adds bytes. */
+  private static final int INCLUDED_DISPUTE_COUNT = 3;
+
+  private static final long OBJECT_BYTES_PER_DISPUTE = 700;
 
   /** A cell is in the row, in the summary of its group and in a side of its dispute. */
   private static final long CELL_COPY_COUNT = 3;
@@ -30,12 +38,22 @@ record BatchPlan(IntList starts, long bytesPerEntry) {
 
   private static final int MAX_SAMPLED_ROW_COUNT = 16;
 
-  /** Plans the entries below {@code entryCount}, whose rows and groups the functions return. */
+  /** Plans the entries below {@code entryCount}, each of which has one dispute. */
   static BatchPlan planBatches(
       EngineContext context,
       int entryCount,
       IntUnaryOperator rowsByEntry,
       IntFunction<GroupRows> groupsByEntry) {
+    return planBatches(context, entryCount, rowsByEntry, groupsByEntry, _ -> 1);
+  }
+
+  /** Plans the entries below {@code entryCount}, which the functions describe. */
+  static BatchPlan planBatches(
+      EngineContext context,
+      int entryCount,
+      IntUnaryOperator rowsByEntry,
+      IntFunction<GroupRows> groupsByEntry,
+      IntUnaryOperator disputeCountsByEntry) {
     int sampleSize = Math.min(entryCount, MAX_SAMPLED_ROW_COUNT);
     long cellBytes = 0;
     for (long index = 0; index < sampleSize; index++) {
@@ -45,19 +63,25 @@ record BatchPlan(IntList starts, long bytesPerEntry) {
               countCellBytes(context.rules(), rowsByEntry.applyAsInt(entry)),
               countValueBytes(groupsByEntry.apply(entry).summary()));
     }
-    long bytesPerEntry =
-        OBJECT_BYTES_PER_ENTRY + CELL_COPY_COUNT * cellBytes / Math.max(1, sampleSize);
-    long batchSize =
-        Math.ceilDiv(Math.max(MIN_BATCH_BYTES, context.getBatchBytes()), bytesPerEntry);
-    var starts = IntArrayList.of(0);
-    while (starts.topInt() < entryCount) {
-      int end = (int) Math.min(entryCount, starts.topInt() + batchSize);
-      while (end < entryCount && rowsByEntry.applyAsInt(end) == rowsByEntry.applyAsInt(end - 1)) {
-        end++;
+    long copiedCellBytes = CELL_COPY_COUNT * cellBytes / Math.max(1, sampleSize);
+    long maxBatchBytes = Math.max(MIN_BATCH_BYTES, context.getBatchBytes());
+    var plan = new BatchPlan(IntArrayList.of(0), new LongArrayList());
+    for (int end = 0; end < entryCount; ) {
+      long batchBytes = 0;
+      while (end < entryCount
+          && (batchBytes < maxBatchBytes
+              || rowsByEntry.applyAsInt(end) == rowsByEntry.applyAsInt(end - 1))) {
+        int extraCount =
+            Math.max(0, disputeCountsByEntry.applyAsInt(end++) - INCLUDED_DISPUTE_COUNT);
+        batchBytes +=
+            OBJECT_BYTES_PER_ENTRY
+                + copiedCellBytes
+                + extraCount * (OBJECT_BYTES_PER_DISPUTE + copiedCellBytes);
       }
-      starts.add(end);
+      plan.starts.add(end);
+      plan.byteCounts.add(batchBytes);
     }
-    return new BatchPlan(starts, bytesPerEntry);
+    return plan;
   }
 
   int getBatchCount() {
@@ -70,7 +94,7 @@ record BatchPlan(IntList starts, long bytesPerEntry) {
   }
 
   long getByteCount(int batch) {
-    return bytesPerEntry * (getStart(batch + 1) - getStart(batch));
+    return batch < getBatchCount() ? byteCounts.getLong(batch) : 0;
   }
 
   private static int countValueBytes(GroupSummary summary) {

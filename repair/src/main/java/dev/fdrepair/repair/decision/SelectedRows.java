@@ -65,7 +65,8 @@ final class SelectedRows implements AutoCloseable {
             context,
             entries.getSize(),
             entries::getHighInt,
-            entry -> groups.get(entries.getLowInt(entry)));
+            entry -> groups.get(entries.getLowInt(entry)),
+            entry -> countDisputes(context.rules(), groups.get(entries.getLowInt(entry))));
     return new SelectedRows(context, groups, entries, plan, pool);
   }
 
@@ -129,6 +130,16 @@ final class SelectedRows implements AutoCloseable {
               return row;
             });
     return DisputeSet.numberDisputes(Lists.transform(batchGroups, GroupDisputes::disputes), rows);
+  }
+
+  /** Omits the disputes that only a reference table causes. */
+  private static int countDisputes(RuleIndex rules, GroupRows group) {
+    int determinant = group.determinant().index();
+    int count = 0;
+    for (int column : rules.getDependents(determinant)) {
+      count += rules.isDisputed(determinant, column, group.summary()) ? 1 : 0;
+    }
+    return count;
   }
 
   private record GroupDisputes(Group group, List<Dispute> disputes) {}
