@@ -68,7 +68,9 @@ def start_cluster(launcher: Path, options: argparse.Namespace) -> Iterator[list[
             for index, node in enumerate(nodes):
                 node_cores = cores[options.cores * index :][: options.cores]
                 core_list = ",".join(map(str, node_cores))
-                subprocess.check_output(["taskset", "-apc", core_list, str(node["pid"])])
+                subprocess.check_output(
+                    ["taskset", "-apc", core_list, str(node["pid"])]
+                )
             yield [node["pid"] for node in nodes]
         finally:
             run_command(launcher, "cluster stop")
