@@ -14,12 +14,12 @@ import subprocess
 import tempfile
 import threading
 import time
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from pathlib import Path
 from typing import Any
 
 DUTY_PERIOD_SECONDS = 0.02
-CASES = {
+CASES: dict[str, Callable[[int, int], float]] = {
     "equal": lambda node, node_count: 1.0,
     "one-slow": lambda node, node_count: 0.25 if node == node_count - 1 else 1.0,
     "spread": lambda node, node_count: (1.0, 0.55, 0.85, 0.4, 1.0, 0.7)[node % 6],
