@@ -1,7 +1,7 @@
 package dev.fdrepair.server.pass;
 
-import com.google.common.collect.Lists;
 import com.google.protobuf.UnsafeByteOperations;
+import dev.fdrepair.core.Value;
 import dev.fdrepair.core.table.Rewrite;
 import dev.fdrepair.core.table.RowBatch;
 import dev.fdrepair.repair.spill.SlabPool;
@@ -12,6 +12,8 @@ import dev.fdrepair.storage.PatchEncoder;
 import dev.fdrepair.storage.PatchWriter;
 import dev.fdrepair.storage.TableFiles;
 import dev.fdrepair.storage.proto.EncodedSegment;
+import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.List;
 import java.util.function.IntFunction;
 
@@ -22,6 +24,9 @@ import java.util.function.IntFunction;
 public final class PatchContent {
   /** The encoder holds so many rewrites as objects at a time. */
   private static final int REWRITES_PER_CHUNK = 512;
+
+  /** A chunk also ends at this size, because each rewrite decodes its own copy of a value. */
+  private static final int VALUE_BYTES_PER_CHUNK = 256 << 10;
 
   private final TableFiles files;
   private final SpillableStringList segments;
@@ -38,12 +43,25 @@ public final class PatchContent {
     var encoder =
         new PatchEncoder(files, segment -> addSegment(ByteSlice.of(segment.toByteArray())));
     for (int index = 0; index < batches.size(); index++) {
-      for (List<Rewrite> chunk :
-          Lists.partition(rewritesByBatch.apply(index), REWRITES_PER_CHUNK)) {
-        encoder.addRewrites(batches.get(index), chunk);
+      Iterator<Rewrite> rewrites = rewritesByBatch.apply(index).iterator();
+      while (rewrites.hasNext()) {
+        encoder.addRewrites(batches.get(index), readChunk(rewrites));
       }
     }
     encoder.flush();
+  }
+
+  private static List<Rewrite> readChunk(Iterator<Rewrite> rewrites) {
+    List<Rewrite> chunk = new ArrayList<>();
+    long valueBytes = 0;
+    while (rewrites.hasNext()
+        && chunk.size() < REWRITES_PER_CHUNK
+        && valueBytes < VALUE_BYTES_PER_CHUNK) {
+      chunk.add(rewrites.next());
+      Value value = chunk.getLast().newValue();
+      valueBytes += value == null ? 0 : value.getLength();
+    }
+    return chunk;
   }
 
   /** Adds a result of {@link #getSegment}, which may come from another replica. */
