@@ -8,7 +8,6 @@ import dev.fdrepair.repair.decision.cost.CostFunction;
 import dev.fdrepair.repair.decision.model.Dispute;
 import dev.fdrepair.repair.decision.model.DisputedRow;
 import dev.fdrepair.repair.decision.model.Group;
-import dev.fdrepair.repair.decision.model.RuleIndex;
 import dev.fdrepair.repair.decision.model.Support;
 import dev.fdrepair.repair.decision.statistics.MinorityCells;
 import java.util.List;
@@ -18,10 +17,11 @@ import org.jspecify.annotations.Nullable;
 record MinorityRow(EngineContext context, MinorityCells cells, int position) {
   /**
    * Returns null if the row needs a vote, because it has only ties or a reference table applies.
+   *
+   * @param row as the {@code MinorityRowReader} has returned it
    */
-  @Nullable RowEvaluation createEvaluation(CostFunction costs, int maxLookupBatchCount) {
-    RuleIndex rules = context.rules();
-    var row = new DisputedRow(rules, context.rewrites(), cells.getRow(position));
+  @Nullable RowEvaluation createEvaluation(
+      DisputedRow row, CostFunction costs, int maxLookupBatchCount) {
     row.setSourceMask(costs.getErrorModel().getSources().findMask(row));
     Group group = null;
     for (int entry = cells.getFirstEntry(position);

@@ -4,13 +4,15 @@ import dev.fdrepair.core.memory.MemoryAccount;
 import dev.fdrepair.repair.collective.ReductionBatch;
 import dev.fdrepair.repair.count.GroupKey;
 import dev.fdrepair.repair.decision.cost.CostFunction;
+import dev.fdrepair.repair.decision.model.RuleIndex;
 import dev.fdrepair.repair.decision.statistics.ErrorCounts;
 import dev.fdrepair.repair.decision.statistics.MinorityCells;
+import dev.fdrepair.repair.decision.statistics.MinorityRowReader;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
 import java.util.function.IntUnaryOperator;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,6 +24,8 @@ record UnambiguousRepairPhase(
     EngineContext context, CostFunction costs, DecisionWriter writer, MinorityCells cells) {
   /** A search follows a chain of rules by one rule per batch of lookups. */
   private static final int MAX_LOOKUP_BATCH_COUNT = 4;
+
+  private static final int ROWS_PER_TASK = 256;
 
   /**
    * What the phase has learned on this worker.
@@ -75,24 +79,14 @@ record UnambiguousRepairPhase(
   private @Nullable Outcome[] evaluateRows(int start, int end) {
     var outcomes = new @Nullable Outcome[end - start];
     List<RowEvaluation> waiting = new ArrayList<>();
-    List<@Nullable RowEvaluation> evaluations =
-        context.<@Nullable RowEvaluation>mapInParallel(
-            outcomes.length,
-            index -> {
-              RowEvaluation evaluation =
-                  new MinorityRow(context, cells, start + index)
-                      .createEvaluation(costs, MAX_LOOKUP_BATCH_COUNT);
-              if (evaluation != null) {
-                evaluation.advanceSearch();
-                if (!evaluation.isComplete()) {
-                  return evaluation;
-                }
-                outcomes[index] = createOutcome(evaluation, start + index);
-              }
-              return null;
-            });
-    evaluations.stream().filter(Objects::nonNull).forEach(waiting::add);
-    evaluations.clear();
+    List<Integer> taskStarts =
+        IntStream.iterate(start, first -> first < end, first -> first + ROWS_PER_TASK)
+            .boxed()
+            .toList();
+    context
+        .scheduler()
+        .mapInParallel(taskStarts, first -> startSearches(first, end, outcomes, start))
+        .forEach(waiting::addAll);
     new SearchRunner(context)
         .completeSearches(
             waiting,
@@ -102,6 +96,38 @@ record UnambiguousRepairPhase(
               outcomes[position - start] = createOutcome(evaluation, position);
             });
     return outcomes;
+  }
+
+  /**
+   * Starts the searches of one task's rows, from the position {@code first}, and returns those that
+   * wait for lookups. The others get their element of {@code outcomes}, which starts at {@code
+   * start}.
+   */
+  private List<RowEvaluation> startSearches(
+      int first, int end, @Nullable Outcome[] outcomes, int start) {
+    int sourceColumn = costs.getErrorModel().getSources().column();
+    int[] positions = IntStream.range(first, end).limit(ROWS_PER_TASK).toArray();
+    var reader =
+        new MinorityRowReader(
+            context.rules(),
+            cells,
+            positions,
+            sourceColumn == RuleIndex.NONE ? new int[0] : new int[] {sourceColumn});
+    List<RowEvaluation> waiting = new ArrayList<>();
+    for (int position : positions) {
+      RowEvaluation evaluation =
+          new MinorityRow(context, cells, position)
+              .createEvaluation(reader.readRow(), costs, MAX_LOOKUP_BATCH_COUNT);
+      if (evaluation != null) {
+        evaluation.advanceSearch();
+        if (evaluation.isComplete()) {
+          outcomes[position - start] = createOutcome(evaluation, position);
+        } else {
+          waiting.add(evaluation);
+        }
+      }
+    }
+    return waiting;
   }
 
   private Outcome createOutcome(RowEvaluation evaluation, int position) {

@@ -1,12 +1,11 @@
 package dev.fdrepair.repair.decision.statistics;
 
-import dev.fdrepair.core.Value;
 import dev.fdrepair.core.env.Scheduler;
 import dev.fdrepair.core.memory.MemoryAccount;
+import dev.fdrepair.repair.count.Determinant;
 import dev.fdrepair.repair.count.GroupRows;
 import dev.fdrepair.repair.count.GroupSummary;
 import dev.fdrepair.repair.decision.model.RuleIndex;
-import dev.fdrepair.repair.table.RowCells;
 import dev.fdrepair.repair.table.RowOrder;
 import dev.fdrepair.repair.table.WorkingTable;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
@@ -30,6 +29,7 @@ public final class MinorityCells {
    */
   private static final long BYTES_PER_ENTRY = 56;
 
+  private final RuleIndex rules;
   private final WorkingTable table;
   private final Scheduler scheduler;
   private final List<GroupRows> groups;
@@ -51,6 +51,7 @@ public final class MinorityCells {
   /** Reads the violated columns of the selected rows of {@code groups}. */
   public MinorityCells(
       RuleIndex rules, List<GroupRows> groups, Scheduler scheduler, MemoryAccount memory) {
+    this.rules = rules;
     table = rules.getTable();
     this.scheduler = scheduler;
     this.groups = groups;
@@ -59,8 +60,7 @@ public final class MinorityCells {
         IntStream.range(0, Math.ceilDiv(groups.size(), GROUPS_PER_TASK))
             .mapToObj(task -> task * GROUPS_PER_TASK)
             .toList();
-    for (Chunk chunk :
-        scheduler.mapInParallel(starts, start -> readChunk(rules, groups, start, memory))) {
+    for (Chunk chunk : scheduler.mapInParallel(starts, start -> readChunk(start, memory))) {
       all.rows.addAll(chunk.rows);
       all.groupIndexes.addAll(chunk.groupIndexes);
       all.columns.addAll(chunk.columns);
@@ -130,25 +130,19 @@ public final class MinorityCells {
     return position < 0 ? new BitSet() : getColumns(position);
   }
 
-  /** Returns the cells of the row at {@code position}. */
-  public RowCells getCells(int position) {
-    return column -> table.getValue(getRow(position), column);
-  }
-
-  private static Chunk readChunk(
-      RuleIndex rules, List<GroupRows> groups, int start, MemoryAccount memory) {
+  private Chunk readChunk(int start, MemoryAccount memory) {
     var chunk = new Chunk();
     for (int index = start; index < Math.min(groups.size(), start + GROUPS_PER_TASK); index++) {
       GroupRows group = groups.get(index);
       GroupSummary summary = group.summary();
-      int[] rows = group.rows();
+      int[] groupRows = group.rows();
       int determinant = group.determinant().index();
+      boolean needsTest = mayHaveMajorityCells(group.determinant(), summary);
       for (int column : rules.getDependents(determinant)) {
         boolean isDisputed = rules.isDisputed(determinant, column, summary);
-        for (int i = 0; isDisputed && i < rows.length; i++) {
-          Value value = rules.getTable().getValue(rows[i], column);
-          if (summary.isDissenting(column, value)) {
-            chunk.rows.add(rows[i]);
+        for (int i = 0; isDisputed && i < groupRows.length; i++) {
+          if (!needsTest || summary.isDissenting(column, table.getValue(groupRows[i], column))) {
+            chunk.rows.add(groupRows[i]);
             chunk.groupIndexes.add(index);
             chunk.columns.add(column);
           }
@@ -157,5 +151,14 @@ public final class MinorityCells {
     }
     memory.reserveBytes(BYTES_PER_ENTRY * chunk.rows.size());
     return chunk;
+  }
+
+  /** Whether a selected row may have the undisputed value of a violated column of its group. */
+  private static boolean mayHaveMajorityCells(Determinant determinant, GroupSummary summary) {
+    int violatedCount = 0;
+    for (int column : determinant.grouping().getValueColumns()) {
+      violatedCount += summary.isViolated(column) ? 1 : 0;
+    }
+    return violatedCount > 1 || summary.hasDispersedColumn();
   }
 }

@@ -1,0 +1,115 @@
+package dev.fdrepair.repair.decision.statistics;
+
+import dev.fdrepair.core.Value;
+import dev.fdrepair.core.table.CellChange;
+import dev.fdrepair.core.table.RowHistory;
+import dev.fdrepair.repair.decision.model.DisputedRow;
+import dev.fdrepair.repair.decision.model.RewriteStates;
+import dev.fdrepair.repair.decision.model.RuleIndex;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Reads rows of {@link MinorityCells} with their histories and minority cells, several at a time so
+ * that the cache misses overlap. It must precede all rewrites. Not thread-safe.
+ */
+public final class MinorityRowReader {
+  private static final int MAX_CHUNK_ROW_COUNT = 32;
+
+  /** The first chunk has one row, and a later one grows by this factor while its rows are short. */
+  private static final int GROWTH_FACTOR = 6;
+
+  private static final int MAX_CHUNK_BYTES = 256 << 10;
+  private static final RewriteStates NO_REWRITES = new RewriteStates();
+
+  private final RuleIndex rules;
+  private final MinorityCells cells;
+  private final int[] positions;
+  private final int[] furtherColumns;
+  private DisputedRow[] chunk = {};
+  private int chunkStart;
+  private long chunkBytes;
+  private int nextIndex;
+
+  /** Prepares to read the ascending {@code positions}, each also in {@code furtherColumns}. */
+  public MinorityRowReader(
+      RuleIndex rules, MinorityCells cells, int[] positions, int[] furtherColumns) {
+    this.rules = rules;
+    this.cells = cells;
+    this.positions = positions;
+    this.furtherColumns = furtherColumns;
+  }
+
+  /** Returns the row at the next position. */
+  public DisputedRow readRow() {
+    if (nextIndex == chunkStart + chunk.length) {
+      long rowCount =
+          chunk.length * Math.min(GROWTH_FACTOR, MAX_CHUNK_BYTES / Math.max(1, chunkBytes));
+      chunkStart = nextIndex;
+      chunkBytes = 0;
+      readChunk(
+          Math.clamp(rowCount, 1, Math.min(MAX_CHUNK_ROW_COUNT, positions.length - nextIndex)));
+    }
+    return chunk[nextIndex++ - chunkStart];
+  }
+
+  private void readChunk(int rowCount) {
+    int[] rows = new int[rowCount];
+    for (int i = 0; i < rowCount; i++) {
+      rows[i] = cells.getRow(positions[chunkStart + i]);
+    }
+    RowHistory[] histories = rules.getTable().getSnapshot().getHistories(rows);
+    chunk = new DisputedRow[rowCount];
+    var cellRows = new IntArrayList();
+    var cellColumns = new IntArrayList();
+    for (int i = 0; i < rowCount; i++) {
+      chunk[i] = new DisputedRow(rules, NO_REWRITES, rows[i], histories[i]);
+      cacheChangedCells(chunk[i], histories[i]);
+      addUnreadColumns(chunk[i], positions[chunkStart + i], cellColumns);
+      while (cellRows.size() < cellColumns.size()) {
+        cellRows.add(rows[i]);
+      }
+    }
+
+    @Nullable Value[] values =
+        rules.getTable().getValues(cellRows.toIntArray(), cellColumns.toIntArray());
+    for (int cell = 0, i = 0; cell < values.length; cell++) {
+      while (rows[i] != cellRows.getInt(cell)) {
+        i++;
+      }
+      cacheValue(chunk[i], cellColumns.getInt(cell), values[cell]);
+    }
+  }
+
+  /** A history has the current value of each changed cell. */
+  private void cacheChangedCells(DisputedRow row, RowHistory history) {
+    history
+        .cellsByColumn()
+        .forEach((column, cell) -> {
+          List<CellChange> changes = cell.changes();
+          if (!changes.isEmpty()) {
+            cacheValue(row, column, changes.getFirst().newValue());
+          }
+        });
+  }
+
+  private void addUnreadColumns(DisputedRow row, int position, IntArrayList columns) {
+    int start = columns.size();
+    columns.addElements(start, furtherColumns);
+    for (int entry = cells.getFirstEntry(position);
+        entry < cells.getFirstEntry(position + 1);
+        entry++) {
+      int column = cells.getColumn(entry);
+      if (row.getTimeline().getHistory(column).changes().isEmpty()
+          && !columns.subList(start, columns.size()).contains(column)) {
+        columns.add(column);
+      }
+    }
+  }
+
+  private void cacheValue(DisputedRow row, int column, @Nullable Value value) {
+    row.cacheValue(column, value);
+    chunkBytes += value == null ? 0 : value.getLength();
+  }
+}
