@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.LongConsumer;
+import java.util.stream.IntStream;
 
 /**
  * A workload after one night's feeds, which are disjoint. The ids are divided into blocks, and each
@@ -39,6 +40,14 @@ final class NightlyWorkload implements Workload {
   private static final int NO_FEED = -1;
   private static final Instant MERGE_START = Instant.parse("2030-01-01T00:00:00Z");
   private static final int MERGE_SECONDS = 3_600;
+  private static final List<String> UPDATE_TIMES =
+      IntStream.range(0, MERGE_SECONDS)
+          .mapToObj(second -> MERGE_START.plusSeconds(second).toString())
+          .toList();
+
+  // The nodes generate the feeds during the timed merge, so a row should allocate little.
+  private static final ThreadLocal<RowBuffer> OWN_CELLS = ThreadLocal.withInitial(RowBuffer::new);
+  private static final ThreadLocal<RowBuffer> OTHER_CELLS = ThreadLocal.withInitial(RowBuffer::new);
 
   private final Workload day;
   private final int feedCount;
@@ -134,9 +143,9 @@ final class NightlyWorkload implements Workload {
     }
     long hash = Hashes.mixBits(~id) >>> 1;
     long otherId = hash % day.getRowCount();
-    var ownCells = new RowBuffer();
+    RowBuffer ownCells = OWN_CELLS.get();
     generator.accept(isInserted ? otherId : id, ownCells);
-    var otherCells = new RowBuffer();
+    RowBuffer otherCells = OTHER_CELLS.get();
     Set<Integer> changedColumns = Set.of();
     long choice = Hashes.mixBits(hash) >>> 1;
     if (!isInserted && hasAllColumns(feed) && choice % FULL_FEED_ROWS_PER_CHANGE == 0) {
@@ -149,7 +158,7 @@ final class NightlyWorkload implements Workload {
     row.appendDecimal(id, 1).endCell();
     for (int column = 1; column < ownCells.getCellCount(); column++) {
       if (column == updateTimeColumn) {
-        row.appendAscii(MERGE_START.plusSeconds(hash % MERGE_SECONDS).toString()).endCell();
+        row.appendAscii(UPDATE_TIMES.get((int) (hash % MERGE_SECONDS))).endCell();
       } else {
         row.appendCells(changedColumns.contains(column) ? otherCells : ownCells, column, 1);
       }
