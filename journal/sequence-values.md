@@ -20,8 +20,13 @@ The ranks are a sample sort. They are reserved, so a large table with such seque
 being repaired in a wrong order. 600,000 distinct values fit on three nodes of 128 MiB; larger tables were not run.
 
 At first, a column that mixed epoch milliseconds with timestamps was ordered as if the numbers were seconds, so that every
-number won. A pass never sees the compared pairs, so it now refuses that mix in the whole column. This also refuses
-columns whose groups each use one format, which is cheaper for a user than a silently wrong repair.
+number won. A pass aggregates recencies by maximum, and never sees the compared pairs.
+
+| Option | Result |
+|---|---|
+| Refuse the mix in the whole column | Built first. It refused tables whose groups each use one format, which have a right answer. |
+| Guess the unit from the number of digits | `20260101120000123` and a change sequence have the digits of some unit too. |
+| **If the column has both, reduce the kinds by group, and refuse a mixed group** | Chosen. Other columns pay nothing. A row that the pass moves into a group of the other format is still ordered as if its number were seconds. |
 
 ## `--if-newer`
 

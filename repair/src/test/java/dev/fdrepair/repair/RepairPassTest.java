@@ -116,19 +116,20 @@ class RepairPassTest {
         .containsOnlyKeys("20 price=7 vote", "21 price=7 vote");
   }
 
-  /** As seconds, the milliseconds of 2020 would beat every timestamp. */
+  /** As seconds, the milliseconds of 2020 would beat every timestamp. Group B has none. */
   @ParameterizedTest
   @EnumSource
   void preferLatestComparesATimestampOnlyWithEpochSeconds(RepairPolicy policy) {
     Function<String, TextTable> createTable =
         number ->
             new TextTable("plan price day", "plan -> price", "prefer latest day for price")
-                .addRows("A 10 " + number, "A 10 0", "A 12 2026-01-01");
+                .addRows("A 10 " + number, "A 10 0", "A 12 2026-01-01")
+                .addRows("B 5 1000000000001", "B 6 1000000000002");
 
     assertThatThrownBy(() -> createTable.apply("1577836800000").repairRows(policy))
-        .hasMessageContaining("column \"day\", but found '1577836800000' and '2026-01-01'");
+        .hasMessageContaining("column \"day\", but found '2026-01-01' and '1577836800000'");
     assertThat(createTable.apply("1577836800").repairRows(policy))
-        .containsOnlyKeys("0 price=12 vote", "1 price=12 vote");
+        .containsOnlyKeys("0 price=12 vote", "1 price=12 vote", "3 price=6 vote");
   }
 
   /** The second group's time decides whether a linear order fits in a long. */

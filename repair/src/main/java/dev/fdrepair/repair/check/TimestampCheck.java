@@ -2,11 +2,14 @@ package dev.fdrepair.repair.check;
 
 import com.google.common.collect.Comparators;
 import com.google.common.collect.Iterables;
+import com.google.common.collect.Lists;
 import dev.fdrepair.core.ErrorCode;
 import dev.fdrepair.core.FdRepairException;
 import dev.fdrepair.core.SequenceValue;
 import dev.fdrepair.core.Value;
 import dev.fdrepair.core.exchange.Exchange;
+import dev.fdrepair.core.memory.MemoryAccount;
+import dev.fdrepair.core.rules.Rule;
 import dev.fdrepair.core.rules.RuleSet.PreferLatest;
 import dev.fdrepair.core.table.ColumnVector;
 import dev.fdrepair.core.table.RowBatch;
@@ -16,9 +19,12 @@ import dev.fdrepair.repair.table.Recency;
 import dev.fdrepair.repair.table.Snapshot;
 import dev.fdrepair.repair.table.WorkingTable;
 import dev.fdrepair.repair.wire.MessageReader;
+import dev.fdrepair.repair.wire.MessageWriter;
 import java.math.BigDecimal;
 import java.util.BitSet;
+import java.util.Comparator;
 import java.util.EnumMap;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -35,6 +41,21 @@ public final class TimestampCheck {
       new RecordCodec<Value>(
               (value, writer) -> writer.writeValue(value), MessageReader::readNonNullValue)
           .toListCodec();
+
+  /** Selects the least list that is not empty. */
+  private static final Reduction<List<Value>> LEAST_CELLS =
+      new Reduction<>(
+          CELLS_CODEC,
+          (left, right) ->
+              left.isEmpty() || right.isEmpty()
+                  ? (left.isEmpty() ? right : left)
+                  : Comparators.min(
+                      left, right, Comparators.lexicographical(Comparator.<Value>naturalOrder())));
+
+  /** A group's examples are on the worker, in two messages and on the group's owner. */
+  private static final long BYTES_PER_GROUP = 500;
+
+  private static final long KEY_COPY_COUNT = 4;
 
   /** The cells that have no order, alone or beside each other. */
   private enum CellKind {
@@ -85,32 +106,77 @@ public final class TimestampCheck {
             CELLS_CODEC,
             (left, right) ->
                 List.copyOf(selectExamples(column, Iterables.concat(left, right)).values()));
-    checkExamples(
-        column,
-        selectExamples(column, reduction.reduceAll(exchange, List.copyOf(examples.values()))));
+    Map<CellKind, Value> allExamples =
+        selectExamples(column, reduction.reduceAll(exchange, List.copyOf(examples.values())));
+    if (allExamples.containsKey(CellKind.INVALID)) {
+      throw createError(
+          column, SequenceValue.SUPPORTED_FORMATS, List.of(allExamples.get(CellKind.INVALID)));
+    }
+    if (allExamples.size() > 1) {
+      for (Rule rule : table.getRuleSet().rules()) {
+        if (table.getRuleSet().preferences().contains(new PreferLatest(rule.dependent(), column))) {
+          checkGroups(rule, column, reduction);
+        }
+      }
+    }
   }
 
-  private void checkExamples(int column, Map<CellKind, Value> examples) {
-    String expected;
-    String found;
-    if (examples.containsKey(CellKind.INVALID)) {
-      expected = SequenceValue.SUPPORTED_FORMATS;
-      found = SequenceValue.quoteCell(examples.get(CellKind.INVALID));
-    } else if (examples.containsKey(CellKind.TIMESTAMP)
-        && examples.containsKey(CellKind.NUMBER_OF_UNKNOWN_UNIT)) {
-      expected = "a number beside timestamps to be epoch seconds";
-      found =
-          SequenceValue.quoteCell(examples.get(CellKind.NUMBER_OF_UNKNOWN_UNIT))
-              + " and "
-              + SequenceValue.quoteCell(examples.get(CellKind.TIMESTAMP));
-    } else {
-      return;
+  /** A column may have both timestamps and numbers of an unknown unit, but a group must not. */
+  private void checkGroups(Rule rule, int column, Reduction<List<Value>> reduction) {
+    List<Value> mixedCells;
+    try (MemoryAccount memory = exchange.getMemory().openChild()) {
+      mixedCells =
+          reduction
+              .reduceAtOwners(exchange, collectGroupExamples(rule, column, reduction, memory))
+              .values()
+              .stream()
+              .filter(cells -> cells.size() > 1)
+              .reduce(List.of(), LEAST_CELLS.combiner());
     }
-    throw new FdRepairException(
+    mixedCells = LEAST_CELLS.reduceAll(exchange, mixedCells);
+    if (!mixedCells.isEmpty()) {
+      throw createError(column, "a number beside a timestamp to be epoch seconds", mixedCells);
+    }
+  }
+
+  private Map<Value, List<Value>> collectGroupExamples(
+      Rule rule, int column, Reduction<List<Value>> reduction, MemoryAccount memory) {
+    Map<Value, List<Value>> examplesByGroup = new HashMap<>();
+    Snapshot snapshot = table.getSnapshot();
+    var writer = new MessageWriter();
+    for (int batchIndex = 0; batchIndex < snapshot.getBatchCount(); batchIndex++) {
+      RowBatch batch = snapshot.getBatch(batchIndex);
+      BitSet deletedRows = batch.getDeletedRows();
+      for (int batchRow = deletedRows.nextClearBit(0);
+          batchRow < batch.getRowCount();
+          batchRow = deletedRows.nextClearBit(batchRow + 1)) {
+        int row = snapshot.getFirstRow(batchIndex) + batchRow;
+        List<Value> key = table.getKey(row, rule.determinant(), rule.conditions());
+        Value cell = table.getValue(row, column);
+        if (key != null
+            && cell != null
+            && findKind(table.parseSequenceValue(column, cell)).isPresent()) {
+          key.forEach(writer::writeValue);
+          Value group = Value.wrap(writer.drainBytes());
+          if (!examplesByGroup.containsKey(group)) {
+            memory.reserveBytes(BYTES_PER_GROUP + KEY_COPY_COUNT * group.getLength());
+          }
+          examplesByGroup.merge(group, List.of(cell), reduction.combiner());
+        }
+      }
+    }
+    return examplesByGroup;
+  }
+
+  private FdRepairException createError(int column, String expected, List<Value> cells) {
+    return new FdRepairException(
         ErrorCode.ABORTED,
         ("prefer latest expects %s in column \"%s\", but found %s;"
                 + " correct such cells, or name the value in an ignore statement")
-            .formatted(expected, table.getSchema().getColumnName(column), found));
+            .formatted(
+                expected,
+                table.getSchema().getColumnName(column),
+                String.join(" and ", Lists.transform(cells, SequenceValue::quoteCell))));
   }
 
   /** Returns the least of {@code cells} of each kind. */
