@@ -6,8 +6,10 @@ import dev.fdrepair.core.exchange.Exchange;
 import dev.fdrepair.repair.wire.MessageReader;
 import dev.fdrepair.repair.wire.MessageWriter;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.function.BinaryOperator;
+import java.util.function.LongBinaryOperator;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
@@ -19,15 +21,8 @@ import java.util.stream.IntStream;
  * <p>A message holds one byte string for each reduction.
  */
 public final class ReductionBatch {
-  private static final Reduction<long[]> MAXIMUMS =
-      new Reduction<>(
-          new RecordCodec<>(
-              (values, writer) -> writer.writeList(Longs.asList(values), writer::writeVarint),
-              reader -> Longs.toArray(reader.readList(reader::readVarint))),
-          (left, right) ->
-              IntStream.range(0, left.length)
-                  .mapToLong(i -> Math.max(left[i], right[i]))
-                  .toArray());
+  private static final Reduction<long[]> MAXIMUMS = createElementwiseReduction(Math::max);
+  private static final Reduction<long[]> SUMS = createElementwiseReduction(Long::sum);
 
   private final MessageWriter contributions = new MessageWriter();
   private final List<BinaryOperator<byte[]>> combiners = new ArrayList<>();
@@ -45,22 +40,44 @@ public final class ReductionBatch {
     return addRecord(MAXIMUMS, values);
   }
 
+  /** Adds the element-wise sum of the workers' equally long arrays of non-negative numbers. */
+  public Supplier<long[]> addSums(long... values) {
+    return addRecord(SUMS, values);
+  }
+
+  /** Adds the union of the workers' sets. */
+  public Supplier<BitSet> addUnion(BitSet set) {
+    Supplier<byte[]> union =
+        addMessage(
+            set.toByteArray(),
+            (left, right) -> {
+              BitSet combined = BitSet.valueOf(left);
+              combined.or(BitSet.valueOf(right));
+              return combined.toByteArray();
+            });
+    return () -> BitSet.valueOf(union.get());
+  }
+
   /** Adds whether any worker's {@code flag} is set. */
   public Supplier<Boolean> addDisjunction(boolean flag) {
     Supplier<long[]> maximums = addMaximums(flag ? 1 : 0);
     return () -> maximums.get()[0] != 0;
   }
 
+  public boolean isEmpty() {
+    return combiners.isEmpty();
+  }
+
   /** Runs a round of its own, unless the batch is empty. Collective. */
   public void reduceAll(Exchange exchange) {
-    if (!combiners.isEmpty()) {
+    if (!isEmpty()) {
       readResults(exchange.reduceAll(contributions.toByteArray(), this::combineMessages));
     }
   }
 
   /** Returns an {@link Exchange#exchangeAll} whose round also runs these reductions. */
   public UnaryOperator<byte[][]> attachTo(Exchange exchange) {
-    if (combiners.isEmpty()) {
+    if (isEmpty()) {
       return exchange::exchangeAll;
     }
     return outgoing -> {
@@ -82,6 +99,17 @@ public final class ReductionBatch {
     combiners.add(combiner);
     contributions.writeByteString(message);
     return () -> results.get(index);
+  }
+
+  private static Reduction<long[]> createElementwiseReduction(LongBinaryOperator operator) {
+    return new Reduction<>(
+        new RecordCodec<>(
+            (values, writer) -> writer.writeList(Longs.asList(values), writer::writeVarint),
+            reader -> Longs.toArray(reader.readList(reader::readVarint))),
+        (left, right) ->
+            IntStream.range(0, left.length)
+                .mapToLong(i -> operator.applyAsLong(left[i], right[i]))
+                .toArray());
   }
 
   private void readResults(byte[] message) {

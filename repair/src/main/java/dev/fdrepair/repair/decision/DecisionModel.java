@@ -4,6 +4,10 @@ import dev.fdrepair.repair.decision.cost.CostFunction;
 import dev.fdrepair.repair.decision.cost.HarmModel;
 import dev.fdrepair.repair.decision.statistics.TableSample;
 
-/** What the engine has learned about a table. Equal on all workers, and thread-safe. */
+/** What the engine has learned about a table. Equal on all workers. */
 record DecisionModel(
-    TableSample sample, HarmModel harms, CostFunction costs, DecisionWriter writer) {}
+    TableSample sample,
+    HarmModel harms,
+    CostFunction costs,
+    DecisionWriter writer,
+    SharingCosts sharingCosts) {}

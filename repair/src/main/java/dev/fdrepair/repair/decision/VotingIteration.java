@@ -10,6 +10,7 @@ import dev.fdrepair.repair.decision.model.Dispute;
 import dev.fdrepair.repair.decision.model.DisputedRow;
 import dev.fdrepair.repair.decision.model.Group;
 import dev.fdrepair.repair.table.DecisionList;
+import java.util.BitSet;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
@@ -48,6 +49,7 @@ final class VotingIteration implements AutoCloseable {
    *
    * @param hasProgress whether the previous iteration has changed or requested anything
    * @param hasNewChange whether a selected row has changed since the last pass
+   * @param rulesWithNewValues the indexes of the rules under which a new value is disputed
    * @param hasNonVoter whether a selected row is outside the sample of its majorities
    */
   record Status(
@@ -55,6 +57,7 @@ final class VotingIteration implements AutoCloseable {
       boolean hasDispute,
       boolean hasExactDispute,
       boolean hasNewChange,
+      BitSet rulesWithNewValues,
       boolean hasNonVoter,
       int batchCount,
       long[] editFilter,
@@ -120,6 +123,7 @@ final class VotingIteration implements AutoCloseable {
     Supplier<Boolean> anyDispute = reduction.addDisjunction(hasDispute);
     Supplier<Boolean> anyExactDispute = reduction.addDisjunction(hasExactDispute);
     Supplier<Boolean> anyNewChange = reduction.addDisjunction(hasNewChange);
+    Supplier<BitSet> rulesWithNewValues = supports.shareRulesWithNewValues(reduction);
     Supplier<Boolean> anyNonVoter = reduction.addDisjunction(hasNonVoter);
     Supplier<long[]> batchCount = reduction.addMaximums(rows.getBatchCount());
     Supplier<long[]> sharedFilter = reduction.addMaximums(editFilter);
@@ -130,6 +134,7 @@ final class VotingIteration implements AutoCloseable {
         anyDispute.get(),
         anyExactDispute.get(),
         anyNewChange.get(),
+        rulesWithNewValues.get(),
         anyNonVoter.get(),
         (int) batchCount.get()[0],
         sharedFilter.get(),
@@ -274,9 +279,9 @@ final class VotingIteration implements AutoCloseable {
     searches.advanceSearches(waiting, _ -> {});
     int remainingBatchCount = getMaxLookupBatchCount();
     if (status.hasNewChange) {
-      var sharedValues = new SharedValues(context.rules(), model.sample());
+      var sharedValues = new SharedValues(context.rules(), model.sharingCosts());
       List<Group> groups = SearchRunner.listRequests(waiting);
-      groups.addAll(sharedValues.listLookups(disputes.getDisputesByGroup()));
+      groups.addAll(sharedValues.listLookups(disputeList, status.rulesWithNewValues));
       var _ = searches.lookUpGroups(groups);
       remainingBatchCount--;
       sharedValues.markNewValues();

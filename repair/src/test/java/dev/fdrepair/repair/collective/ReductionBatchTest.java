@@ -8,6 +8,7 @@ import dev.fdrepair.core.env.Scheduler;
 import dev.fdrepair.repair.wire.MessageReader;
 import dev.fdrepair.testkit.local.InMemoryCluster;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import java.util.function.Supplier;
 import org.junit.jupiter.api.AutoClose;
@@ -33,11 +34,15 @@ class ReductionBatchTest {
           Supplier<byte[]> text =
               batch.addConcatenation(Value.of(("w" + worker).repeat(worker)).getBytes());
           Supplier<Long> maximum = batch.addRecord(MAXIMUM, 10L * worker);
+          Supplier<long[]> sums = batch.addSums(1, worker * 100L);
+          Supplier<BitSet> union = batch.addUnion(BitSet.valueOf(new long[] {1L << (9 * worker)}));
           batch.reduceAll(exchange);
-          return Value.wrap(text.get()) + " " + maximum.get();
+          return "%s %d %s %s"
+              .formatted(
+                  Value.wrap(text.get()), maximum.get(), Arrays.toString(sums.get()), union.get());
         });
 
-    assertThat(results).containsOnly("w1w2w2 20");
+    assertThat(results).containsOnly("w1w2w2 20 [3, 300] {0, 9, 18}");
     assertThat(cluster.getRoundCount()).isEqualTo(1);
   }
 
