@@ -34,9 +34,22 @@ share one arena, which is closed when the job ends.
 An idle node had 12 file mappings, and 12 after 150 s. `docs/retention.md` has the soak.
 
 Small merge results and in-memory indexes are native memory that a collection still frees. They are no mappings, and the
-JVM's limit on direct memory bounds them. An arena for each would interrupt every thread once per lookup. They are the
-probable reason why resident memory was not flat in either of two soaks: from minute 9 to 30 it rose by 92 and by 160 MB, and
-in the second the JVM's "Other" native memory grew by 21 MB in about 9 minutes. No run was long enough to reach the limit.
+JVM's limit on direct memory bounds them. An arena for each would interrupt every thread once per lookup.
 
 One of 180 simulator seeds found the one reader that was missed: a load keeps its store, and read it after the replica had
 restarted and the files were gone. A closed store now refuses reads with `UNAVAILABLE`, and the load is repeated.
+
+## Resident memory
+
+From minute 9 to 30 of two soaks, resident memory rose by 92 and by 160 MB. The wrong guess was the small merge results.
+With native memory tracking, the JVM's live allocations stayed between 65 and 94 MB, so nothing leaks. What grew was the
+free memory in glibc's 57 arenas, each of which keeps its own peak. One run each, of one node on six cores:
+
+| Setting | Arenas at minute 4, 16 and 28, MB | Resident at minute 3, 15 and 30, MB |
+|---|---|---|
+| Default | 127, 196, 234 | 816, 902, 926, after a manual trim of 41 MB at minute 25 |
+| `-XX:TrimNativeHeapInterval=60000` | 126, 218, 254 | 795, 869, 908 |
+| **`MALLOC_ARENA_MAX=2`** (chosen; 17 minutes) | 100, 134 | 789, 851 |
+
+With two arenas, their size did not change after minute 12. The three runs completed about as many passes per minute. The
+effect on a large pass was not measured.

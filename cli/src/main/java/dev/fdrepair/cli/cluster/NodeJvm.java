@@ -50,8 +50,8 @@ public final class NodeJvm {
   /** G1's own estimate of this threshold makes it mark continuously during a pass. */
   private static final int MARKING_THRESHOLD_PERCENT = 65;
 
-  private static final int NATIVE_TRIM_INTERVAL_MILLIS = 60_000;
-  private static final boolean IS_LINUX = System.getProperty("os.name").equals("Linux");
+  /** glibc keeps the freed memory of each arena; see {@code journal/file-mappings.md}. */
+  private static final String MALLOC_ARENA_COUNT = "2";
 
   private static final int MIN_PROCESSOR_COUNT = 2;
 
@@ -106,7 +106,11 @@ public final class NodeJvm {
 
   /** The class path is not an argument, so that the node's id stays visible in a process list. */
   public static Map<String, String> getEnvironment() {
-    return Map.of("CLASSPATH", System.getProperty("java.class.path"));
+    return Map.of(
+        "CLASSPATH",
+        System.getProperty("java.class.path"),
+        "MALLOC_ARENA_MAX",
+        System.getenv().getOrDefault("MALLOC_ARENA_MAX", MALLOC_ARENA_COUNT));
   }
 
   /** Returns the heap size that {@code jvmOptions} set, from which the other sizes must follow. */
@@ -138,10 +142,6 @@ public final class NodeJvm {
     options.add("-XX:MarkSweepDeadRatio=0");
     // A collection would otherwise write to a mapped statistics file, and stall on a busy disk.
     options.add("-XX:+PerfDisableSharedMem");
-    if (IS_LINUX) {
-      // glibc keeps the freed memory of each of its arenas; see journal/file-mappings.md.
-      options.add("-XX:TrimNativeHeapInterval=" + NATIVE_TRIM_INTERVAL_MILLIS);
-    }
     if (heapBytes < MIN_G1_HEAP_BYTES) {
       Collections.addAll(options, "-XX:+UseSerialGC", "-Xms" + ((heapBytes / 4) >> 20) + "m");
     } else {
@@ -165,7 +165,7 @@ public final class NodeJvm {
     options.add("-XX:+ExplicitGCInvokesConcurrent");
     options.add("-XX:-G1UseAdaptiveIHOP");
     options.add("-XX:InitiatingHeapOccupancyPercent=" + MARKING_THRESHOLD_PERCENT);
-    if (IS_LINUX) {
+    if (System.getProperty("os.name").equals("Linux")) {
       options.add("-XX:+UseTransparentHugePages");
     }
     return options;
