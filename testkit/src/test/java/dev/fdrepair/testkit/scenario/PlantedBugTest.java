@@ -15,7 +15,6 @@ class PlantedBugTest {
   @CsvSource({
     "ACKNOWLEDGE_BEFORE_FSYNC, CLUSTER_POWER_LOSS, P1_WRITES_ARE_SAVED",
     "VOTE_FROM_OLD_DISK, STALE_MAJORITY, P1_WRITES_ARE_SAVED",
-    "COMMIT_WITH_HALF_OF_THE_VOTERS, PARTITIONS_DURING_MOVE, P1_WRITES_ARE_SAVED",
     "ANSWER_WHILE_PREPARED, SLOW_COORDINATION, P2_COMMITS_ARE_ATOMIC",
     "SKIP_ONE_SHARDS_PATCH, KILL, P3_RULES_HOLD",
     "SKIP_MOVED_ROWS, KILL, P3_RULES_HOLD",
@@ -23,6 +22,11 @@ class PlantedBugTest {
     "COMMIT_WITHOUT_ONE_SHARD, KILL, P5_NO_PARTIAL_REPAIR"
   })
   void bugBreaksItsPromise(PlantedBug bug, SimulatedFault fault, Promise promise)
+      throws ReflectiveOperationException {
+    assertBrokenPromise(bug, fault, promise);
+  }
+
+  static void assertBrokenPromise(PlantedBug bug, SimulatedFault fault, Promise promise)
       throws ReflectiveOperationException {
     var loader = new IsolatedClassLoader(bug::transformClass);
 

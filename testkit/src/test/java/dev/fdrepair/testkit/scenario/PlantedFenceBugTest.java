@@ -6,9 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
-/**
- * Takes as long as all of {@link PlantedBugTest}, so a class of its own gives it a separate JVM.
- */
+/** Needs many seeds, so a class of its own gives it a separate JVM. */
 class PlantedFenceBugTest {
   private static final int SEED_WITH_FOUR_NODES = 17;
 
