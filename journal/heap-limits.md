@@ -43,6 +43,14 @@ because nothing proves that a recomputed candidate has the same costs, and no re
 The rewrites were identical, also for 10 million rows, whose pass reserved at most 1.2 GiB of a heap of 3.6 GB.
 On nodes of 128 MiB, the guarded passes under 2,000 rules still abort through `HeapMonitor`.
 
+## The disputes of a group
+
+The reservation of the candidates did not end the failures. With a fifth or half of the cells wrong instead of 4%, `check`
+ended a single node of 128 MiB in every run, with and without `SearchMemory`. The class histogram showed 180,000 disputes
+and no candidates: `BatchPlan` counted a row in a group as one entry of 2,000 bytes, although it had up to 50 disputes. Each
+dispute beyond the third now adds its own bytes. In six runs with one and three nodes and 4 to 50% wrong cells, the job then
+aborted on its budget and no node ended; two of the six had ended one before.
+
 ## Not done
 
 - Several passes on these tables abort through `HeapMonitor`, not through a reservation.

@@ -85,6 +85,10 @@ precedence. That node then counts as down until its next heartbeat.
 five positions fail. `ReadVerificationTest` damages each block under each accessor, and also bounds the share of blocks
 that are verified.
 
+`LiveCorruptionProcessTest` passed 200 positions on real nodes, in four clusters: 131 in segments, 46 in Raft logs and 23 in
+other files. Only 9 flips, all in segments, were detected before the node was emptied a few seconds later. The rest were
+not read in that time, as on a follower or in an obsolete file.
+
 `LogArchiveTest` now unmaps the file before each flipped byte, because a mapped file's frame is not read again.
 `AgeingTest` required that deleting 40 passes frees a patch. With exactly 40, all unarchived patches are still overlays
 unless a compaction was late, so it also failed before this change, for seeds 2 and 3. It now runs 44, with the same bounds.

@@ -27,5 +27,10 @@ keeps running and logs both versions.
 meanings of 1 apart by the fields that are present. The `identity` file is the gate: both old releases compare its
 whole line before they open anything else. `cluster.properties` did not change, and keeps its number.
 
+`87a2dff` wrote 2 for the protocol and the data directory, so both are now 3. The directory's number must rise with every
+other one, because only a directory of an earlier format makes a node check its peers. Each of `ca6d25b`, `bac4071` and
+`87a2dff` was started on a cluster that this version had upgraded, and on one that it had created. In all six cases the
+nodes exited, every file kept its checksum, and this version then exported the same rows.
+
 The fixture of `bac4071` first had no `.index`, `.delta` or `.archive` file, because its shards were too small for
 them. Its table `orders` now has all 9,000 rows in one shard.
