@@ -100,3 +100,20 @@ With 64 workers in one process over loopback, three alternating runs of 150 warm
 |--:|--:|--:|
 | 8 | 59, 61, 56 ms | 23, 21, 21 ms |
 | 4,000 | 139, 125, 123 ms | 142, 136, 129 ms |
+
+## Compression
+
+A nightly pass ships cell values, and the machines' tunnels carry a byte in about 25 ns. One worker's payloads from a run with 7.5 million
+insurer rows on five nodes were cut to the sizes that larger clusters would send. Times are thread CPU time for both directions.
+
+| Payloads | Size | zstd level 1: size ratio, ns per byte | Level -1 |
+|---|--:|--:|--:|
+| Nightly pass | 2 KB | 0.55, 9.8 | 0.68, 6.1 |
+| | 8 KB | 0.49, 6.5 | 0.62, 4.7 |
+| | 64 KB | 0.49, 4.9 | 0.59, 4.2 |
+| First pass | 64 KB | 0.76, 2.7 | 0.82, 2.2 |
+| Index build | 64 KB | 0.94, 1.1 | 0.96, 0.7 |
+| `verify` | 64 KB | 0.92, 2.0 | 0.93, 1.5 |
+
+Level 1 saves 13 ns for 5 in the nightly pass, and breaks even on hashes, so it needs no switch per round. Nodes on loopback addresses
+do not compress. The native library needs no warm-up; a node that cannot load it decompresses in Java.

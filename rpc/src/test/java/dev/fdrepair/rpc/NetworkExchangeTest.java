@@ -62,7 +62,8 @@ class NetworkExchangeTest {
                     cluster.environment.scheduler(),
                     MemoryBudget.createForProcess(),
                     cluster.transports.get(id),
-                    cluster.dispatchers.get(id))
+                    cluster.dispatchers.get(id),
+                    /* compresses= */ id != 1)
                 .openExchange(7, nodeIds, id))
         .toList();
   }
@@ -90,7 +91,7 @@ class NetworkExchangeTest {
 
   /**
    * In round 0 all payloads fit in the hubs' messages, and in round 1 all but those of sender 2.
-   * Later ones are empty, small, direct or of several chunks.
+   * Later ones are empty, small, direct or of several chunks, and compressible in round 3.
    */
   private static byte[] createPayload(int round, int sender, int receiver) {
     var random = new SplittableRandom(Objects.hash(round, sender, receiver));
@@ -103,6 +104,7 @@ class NetworkExchangeTest {
         };
     byte[] payload = new byte[length];
     random.nextBytes(payload);
+    Arrays.fill(payload, 0, round == 3 ? length * 3 / 4 : 0, (byte) 1);
     return payload;
   }
 }

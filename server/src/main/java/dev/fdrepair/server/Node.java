@@ -85,7 +85,12 @@ public final class Node implements AutoCloseable {
             options.config().getNodeCount());
     this.options = options;
     var exchanges =
-        new ExchangeService(environment.scheduler(), environment.memory(), transport, dispatcher);
+        new ExchangeService(
+            environment.scheduler(),
+            environment.memory(),
+            transport,
+            dispatcher,
+            options.config().getNode(options.getNodeId()).address().requiresTls());
     this.workers =
         new WorkerService(options.getNodeId(), environment.scheduler(), transport, exchanges);
     this.controllerClient = new ControllerClient(environment, transport, options.config());

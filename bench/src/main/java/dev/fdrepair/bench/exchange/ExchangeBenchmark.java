@@ -40,7 +40,11 @@ public final class ExchangeBenchmark {
             NettyTransport.startNode(directory, nodeId, dispatcher, environment.memory())) {
       Exchange exchange =
           new ExchangeService(
-                  environment.scheduler(), MemoryBudget.createForProcess(), transport, dispatcher)
+                  environment.scheduler(),
+                  MemoryBudget.createForProcess(),
+                  transport,
+                  dispatcher,
+                  /* compresses= */ false)
               .openExchange(EXCHANGE_ID, nodeIds, nodeId);
       for (String payloadBytes : List.of(arguments).subList(2, arguments.length)) {
         byte[][] outgoing = new byte[nodeIds.size()][Integer.parseInt(payloadBytes)];

@@ -41,10 +41,17 @@ public final class ExchangeService {
   private final Scheduler scheduler;
   private final MemoryBudget memory;
   private final Transport transport;
+  private final PayloadCodec codec;
   private final Map<Long, Mailbox> mailboxes = new ConcurrentHashMap<>();
 
+  /** {@code compresses} is worthwhile unless all workers share a machine. */
   public ExchangeService(
-      Scheduler scheduler, MemoryBudget memory, Transport transport, Dispatcher dispatcher) {
+      Scheduler scheduler,
+      MemoryBudget memory,
+      Transport transport,
+      Dispatcher dispatcher,
+      boolean compresses) {
+    codec = new PayloadCodec(scheduler, compresses);
     this.memory = memory;
     this.scheduler = scheduler;
     this.transport = transport;
@@ -72,7 +79,7 @@ public final class ExchangeService {
     var chunks = new ChunkSender(scheduler, transport, mailbox);
     var exchange =
         new NetworkExchange(
-            scheduler, workers, new MessageSender(scheduler, workers, chunks), mailbox);
+            scheduler, workers, new MessageSender(scheduler, workers, chunks), mailbox, codec);
     exchange.connectReceivers();
     exchange.scheduleSenderPings();
     return exchange;

@@ -52,7 +52,8 @@ final class HubRouter {
    * @param payloads by sender, and null for those that take another route
    * @param usesBundles whether any worker has passed payloads to the {@link BundleRouter}
    */
-  record Result(@Nullable ByteString[] payloads, boolean usesBundles, byte[] reduced) {}
+  record Result(
+      @Nullable ByteString[] payloads, boolean usesBundles, long maxBusyNanos, byte[] reduced) {}
 
   /** All workers pass the same {@code speeds}, by worker index. */
   HubRouter(
@@ -97,12 +98,14 @@ final class HubRouter {
   Result runRound(
       @Nullable ByteString[] payloads,
       boolean usesBundles,
+      long busyNanos,
       byte[] contribution,
       BinaryOperator<byte[]> combiner,
       int firstTag) {
     HubMessage.Builder request =
         HubMessage.newBuilder()
             .setUsesBundles(usesBundles)
+            .setMaxBusyNanos(busyNanos)
             .setContribution(UnsafeByteOperations.unsafeWrap(contribution));
     for (List<Integer> group : payloads.length == 0 ? List.<List<Integer>>of() : groups) {
       request.addBundles(
@@ -122,7 +125,10 @@ final class HubRouter {
       }
     }
     return new Result(
-        incoming, response.getUsesBundles(), response.getContribution().toByteArray());
+        incoming,
+        response.getUsesBundles(),
+        response.getMaxBusyNanos(),
+        response.getContribution().toByteArray());
   }
 
   /** Runs the hub's three steps, and returns its message to itself as a member. */
@@ -191,6 +197,8 @@ final class HubRouter {
             .orElseThrow();
     return HubMessage.newBuilder()
         .setUsesBundles(messages.stream().anyMatch(HubMessage::getUsesBundles))
+        .setMaxBusyNanos(
+            messages.stream().mapToLong(HubMessage::getMaxBusyNanos).max().orElseThrow())
         .setContribution(UnsafeByteOperations.unsafeWrap(reduced))
         .build();
   }

@@ -10,6 +10,7 @@ import dev.fdrepair.core.memory.MemoryAccount;
 import dev.fdrepair.rpc.FanOut;
 import dev.fdrepair.rpc.exchange.RoundTimes.Route;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BinaryOperator;
@@ -31,7 +32,8 @@ public final class NetworkExchange implements Exchange, AutoCloseable {
 
   private final Scheduler scheduler;
   private final Mailbox mailbox;
-  private final RoundTimes roundTimes = new RoundTimes();
+  private final PayloadCodec codec;
+  private final RoundTimes roundTimes;
 
   private WorkerGroup workers;
   private volatile MessageSender sender;
@@ -41,7 +43,14 @@ public final class NetworkExchange implements Exchange, AutoCloseable {
   /** The first tag of the current round, which its direct messages have. */
   private int roundTag;
 
-  NetworkExchange(Scheduler scheduler, WorkerGroup workers, MessageSender sender, Mailbox mailbox) {
+  NetworkExchange(
+      Scheduler scheduler,
+      WorkerGroup workers,
+      MessageSender sender,
+      Mailbox mailbox,
+      PayloadCodec codec) {
+    this.codec = codec;
+    this.roundTimes = new RoundTimes(scheduler);
     this.scheduler = scheduler;
     this.workers = workers;
     this.sender = sender;
@@ -156,11 +165,11 @@ public final class NetworkExchange implements Exchange, AutoCloseable {
   @Override
   public byte[] reduceAll(byte[] contribution, BinaryOperator<byte[]> combiner) {
     mailbox.checkOpen();
-    long startNanos = scheduler.getNanoTime();
-    byte[] reduced =
-        hubs.runRound(new ByteString[0], false, contribution, combiner, getHubTag()).reduced();
-    finishRound(Route.HUBS, startNanos);
-    return reduced;
+    HubRouter.Result result =
+        hubs.runRound(
+            new ByteString[0], false, roundTimes.startRound(), contribution, combiner, getHubTag());
+    finishRound(Route.HUBS, 0, result);
+    return result.reduced();
   }
 
   /**
@@ -171,37 +180,41 @@ public final class NetworkExchange implements Exchange, AutoCloseable {
   public RoundResult exchangeAndReduce(
       byte[][] outgoing, byte[] contribution, BinaryOperator<byte[]> combiner) {
     mailbox.checkOpen();
-    long startNanos = scheduler.getNanoTime();
-    Route smallRoute = chooseSmallRoute(outgoing);
+    long busyNanos = roundTimes.startRound();
+    byte[][] encoded = sendLargePayloads(outgoing);
+    Route smallRoute = chooseSmallRoute(encoded);
     @Nullable ByteString[] hubPayloads = new ByteString[getWorkerCount()];
     @Nullable ByteString[] slots = new ByteString[getWorkerCount()];
     int directCount = 0;
-    // Each worker starts at its successor, so that the senders spread over the receivers.
     for (int distance = 1; distance < slots.length; distance++) {
       int receiver = workers.getPeerIndex(distance);
-      byte[] payload = outgoing[receiver];
-      Route route = payload.length > MAX_BUNDLED_BYTES ? Route.DIRECT : smallRoute;
-      switch (payload.length == 0 ? Route.HUBS : route) {
+      byte[] payload = encoded[distance];
+      if (payload.length > MAX_BUNDLED_BYTES) {
+        directCount++;
+        continue;
+      }
+      switch (payload.length == 0 ? Route.HUBS : smallRoute) {
         case HUBS -> hubPayloads[receiver] = UnsafeByteOperations.unsafeWrap(payload);
         case BUNDLES -> slots[distance] = UnsafeByteOperations.unsafeWrap(payload);
-        case DIRECT -> {
-          sender.sendMessage(receiver, roundTag, payload);
-          directCount++;
-        }
+        case DIRECT -> sender.sendMessage(receiver, roundTag, payload);
       }
     }
     boolean usesBundles = smallRoute == Route.BUNDLES;
     CompletableFuture<?> bundles =
         usesBundles ? router.routePayloads(slots, getBundleTag()) : CompletableFuture.allOf();
     HubRouter.Result result =
-        hubs.runRound(hubPayloads, usesBundles, contribution, combiner, getHubTag());
+        hubs.runRound(hubPayloads, usesBundles, busyNanos, contribution, combiner, getHubTag());
     if (result.usesBundles() && !usesBundles) {
       bundles = router.routePayloads(slots, getBundleTag());
     }
     mailbox.awaitUnlessClosed(bundles);
-    byte[][] incoming = receivePayloads(result.payloads(), slots);
+    byte[][] incoming =
+        codec.decodePayloads(receivePayloads(result.payloads(), slots), getMemory());
     incoming[getWorkerIndex()] = outgoing[getWorkerIndex()];
-    finishRound(2 * directCount > slots.length ? Route.DIRECT : smallRoute, startNanos);
+    finishRound(
+        2 * directCount > slots.length ? Route.DIRECT : smallRoute,
+        Arrays.stream(encoded).mapToLong(payload -> payload.length).sum(),
+        result);
     return new RoundResult(incoming, result.reduced());
   }
 
@@ -214,13 +227,31 @@ public final class NetworkExchange implements Exchange, AutoCloseable {
     mailbox.close(new FdRepairException(ErrorCode.ABORTED, "the exchange was closed"));
   }
 
+  /**
+   * Returns all encoded payloads, by the distance of their receivers. Each worker starts at its
+   * successor, so that the senders spread over the receivers.
+   */
+  private byte[][] sendLargePayloads(byte[][] outgoing) {
+    byte[][] payloads = new byte[outgoing.length][];
+    Arrays.setAll(
+        payloads, distance -> distance == 0 ? NO_BYTES : outgoing[workers.getPeerIndex(distance)]);
+    byte[][] encoded = new byte[outgoing.length][];
+    codec.encodePayloads(
+        payloads,
+        (payload, distance) -> {
+          encoded[distance] = payload;
+          if (payload.length > MAX_BUNDLED_BYTES) {
+            sender.sendMessage(workers.getPeerIndex(distance), roundTag, payload);
+          }
+        });
+    return encoded;
+  }
+
   /** Returns the route of the payloads of up to {@link #MAX_BUNDLED_BYTES}. */
-  private Route chooseSmallRoute(byte[][] outgoing) {
+  private Route chooseSmallRoute(byte[][] payloads) {
     long byteCount = 0;
-    for (int receiver = 0; receiver < outgoing.length; receiver++) {
-      if (receiver != getWorkerIndex() && outgoing[receiver].length <= MAX_BUNDLED_BYTES) {
-        byteCount += outgoing[receiver].length;
-      }
+    for (byte[] payload : payloads) {
+      byteCount += payload.length <= MAX_BUNDLED_BYTES ? payload.length : 0;
     }
     if (byteCount <= hubs.getMaxPayloadBytes()) {
       return Route.HUBS;
@@ -229,15 +260,18 @@ public final class NetworkExchange implements Exchange, AutoCloseable {
   }
 
   /** Returns the payloads by sender. Those that neither router has arrive directly. */
-  private byte[][] receivePayloads(
+  private ByteString[] receivePayloads(
       @Nullable ByteString[] hubPayloads, @Nullable ByteString[] slots) {
-    byte[][] incoming = new byte[slots.length][];
+    var incoming = new ByteString[slots.length];
+    incoming[getWorkerIndex()] = ByteString.EMPTY;
     // The most distant worker sends last, so this order blocks least often.
     for (int distance = slots.length - 1; distance > 0; distance--) {
       int peer = workers.getPeerIndex(-distance);
       ByteString payload = hubPayloads[peer] != null ? hubPayloads[peer] : slots[distance];
       incoming[peer] =
-          payload == null ? mailbox.awaitMessage(roundTag, peer) : payload.toByteArray();
+          payload != null
+              ? payload
+              : UnsafeByteOperations.unsafeWrap(mailbox.awaitMessage(roundTag, peer));
     }
     return incoming;
   }
@@ -250,10 +284,10 @@ public final class NetworkExchange implements Exchange, AutoCloseable {
     return getHubTag() + HubRouter.TAG_COUNT;
   }
 
-  private void finishRound(Route route, long startNanos) {
+  private void finishRound(Route route, long sentBytes, HubRouter.Result result) {
     sender.confirmMessagesBefore(roundTag);
     roundTag = getBundleTag() + router.getHopCount();
     mailbox.discardMessagesBefore(roundTag);
-    roundTimes.addRound(route, scheduler.getNanoTime() - startNanos);
+    roundTimes.finishRound(route, result.maxBusyNanos(), sentBytes, result.reduced().length);
   }
 }

@@ -87,7 +87,8 @@ class LossyExchangeTest {
                 process.getScheduler(),
                 MemoryBudget.createForProcess(),
                 process.getTransport(),
-                process.getDispatcher())
+                process.getDispatcher(),
+                /* compresses= */ true)
             .openExchange(1, nodeIds, nodeId);
     return process
         .getScheduler()
@@ -108,9 +109,9 @@ class LossyExchangeTest {
     assertThat(result.reduced()).hasSize(outgoing.length);
   }
 
-  /** The payloads of sender 3 are too large for the hubs of 31 or more workers. */
+  /** The payloads of sender 3 are too large for the hubs of 577 workers. */
   private static byte[] createPayload(int sender, int receiver) {
-    return ByteBuffer.allocate(sender == 3 ? 4_000 : 2 * Integer.BYTES)
+    return ByteBuffer.allocate(sender == 3 ? 1_000 : 2 * Integer.BYTES)
         .putInt(sender)
         .putInt(receiver)
         .array();

@@ -85,7 +85,8 @@ class SimulatedEnvironmentTest {
                 node.getScheduler(),
                 MemoryBudget.createForProcess(),
                 node.getTransport(),
-                node.getDispatcher());
+                node.getDispatcher(),
+                /* compresses= */ true);
         sums.add(
             node.getScheduler()
                 .startTask(
