@@ -47,25 +47,32 @@ public final class PatchEncoder {
   public void addRewrites(RowBatch batch, List<Rewrite> rewrites) {
     Rewrite[] sorted = rewrites.toArray(Rewrite[]::new);
     Arrays.sort(sorted, CELL_ORDER);
-    int[] rows = Arrays.stream(sorted).mapToInt(Rewrite::row).toArray();
-    List<@Nullable Value[]> keyCells =
-        schema.keyColumns().stream().map(column -> readCells(batch, column, rows)).toList();
-    @Nullable Value[] oldValues = readOldValues(batch, sorted);
+    // Each rewrite needs its key and then its old value.
+    int keyLength = schema.keyColumns().size();
+    int[] rows = new int[sorted.length * (keyLength + 1)];
+    int[] columns = new int[rows.length];
+    for (int i = 0, cell = 0; i < sorted.length; i++) {
+      for (int field = 0; field <= keyLength; field++, cell++) {
+        rows[cell] = sorted[i].row();
+        columns[cell] = field < keyLength ? schema.keyColumns().get(field) : sorted[i].column();
+      }
+    }
+    List<@Nullable Value> cells = Arrays.asList(batch.getValues(rows, columns));
     for (int i = 0; i < sorted.length; i++) {
       Rewrite rewrite = sorted[i];
       checkArgument(
           !schema.isKeyColumn(rewrite.column()), "rewrite of key column %s", rewrite.column());
       checkArgument(
           !batch.getDeletedRows().get(rewrite.row()), "rewrite of deleted row %s", rewrite.row());
-      List<Value> key = new ArrayList<>(keyCells.size());
-      for (@Nullable Value[] cells : keyCells) {
-        key.add(requireNonNull(cells[i]));
+      int firstCell = i * (keyLength + 1);
+      var key = new Value[keyLength];
+      for (int field = 0; field < keyLength; field++) {
+        key[field] = requireNonNull(cells.get(firstCell + field));
       }
       addRewrite(
           new CellRewrite(
-              key,
-              rewrite.column(),
-              oldValues[i],
+Arrays.asList(key),              rewrite.column(),
+              cells.get(firstCell + keyLength),
               rewrite.newValue(),
               rewrite.classId(),
               rewrite.ruleIndex(),
@@ -95,38 +102,5 @@ public final class PatchEncoder {
           section -> segment.addSections(ByteString.copyFrom(section.asByteBuffer())));
       output.accept(segment.build());
     }
-  }
-
-  /** Reads one column at a time, so that the cache misses of its cells overlap. */
-  private static @Nullable Value[] readOldValues(RowBatch batch, Rewrite[] rewrites) {
-    Int2ObjectMap<IntList> indexesByColumn = new Int2ObjectOpenHashMap<>();
-    for (int i = 0; i < rewrites.length; i++) {
-      indexesByColumn.computeIfAbsent(rewrites[i].column(), _ -> new IntArrayList()).add(i);
-    }
-    @Nullable Value[] oldValues = new Value[rewrites.length];
-    indexesByColumn.forEach((column, indexes) -> {
-      int[] rows = indexes.intStream().map(i -> rewrites[i].row()).toArray();
-      @Nullable Value[] cells = readCells(batch, column, rows);
-      for (int i = 0; i < cells.length; i++) {
-        oldValues[indexes.getInt(i)] = cells[i];
-      }
-    });
-    return oldValues;
-  }
-
-  private static @Nullable Value[] readCells(RowBatch batch, int column, int[] rows) {
-    ColumnVector vector = batch.getColumn(column);
-    int[] codes = new int[rows.length];
-    vector.gatherCodes(rows, rows.length, codes);
-    @Nullable Value[] cells = new Value[rows.length];
-    vector.visitValues(
-        codes,
-        codes.length,
-        (i, bytes, offset, length) -> {
-          if (codes[i] != ColumnVector.NULL_CODE) {
-            cells[i] = Value.wrap(Arrays.copyOfRange(bytes, offset, offset + length));
-          }
-        });
-    return cells;
   }
 }
