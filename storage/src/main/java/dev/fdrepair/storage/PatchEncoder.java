@@ -6,17 +6,11 @@ import static java.util.Objects.requireNonNull;
 import com.google.protobuf.ByteString;
 import dev.fdrepair.core.Schema;
 import dev.fdrepair.core.Value;
-import dev.fdrepair.core.table.ColumnVector;
 import dev.fdrepair.core.table.Rewrite;
 import dev.fdrepair.core.table.RowBatch;
 import dev.fdrepair.storage.column.Compression;
 import dev.fdrepair.storage.proto.EncodedSegment;
 import dev.fdrepair.storage.segment.SegmentBuilder;
-import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
-import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
-import it.unimi.dsi.fastutil.ints.IntArrayList;
-import it.unimi.dsi.fastutil.ints.IntList;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
@@ -71,7 +65,8 @@ public final class PatchEncoder {
       }
       addRewrite(
           new CellRewrite(
-Arrays.asList(key),              rewrite.column(),
+              Arrays.asList(key),
+              rewrite.column(),
               cells.get(firstCell + keyLength),
               rewrite.newValue(),
               rewrite.classId(),
