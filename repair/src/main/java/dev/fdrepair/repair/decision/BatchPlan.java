@@ -23,7 +23,10 @@ record BatchPlan(IntList starts, LongList byteCounts) {
    * The row, group, disputes, lookups and search result of an entry, without the bytes of cells.
    * {@code PassMemoryTest} compares this estimate with the live heap.
    */
-  private static final long OBJECT_BYTES_PER_ENTRY = 2000;
+  private static final long OBJECT_BYTES_PER_ENTRY = 4000;
+
+  /** Without a vote, most rows are garbage as soon as they have been evaluated. */
+  private static final long OBJECT_BYTES_PER_UNVOTED_ENTRY = 1200;
 
   /** {@link #OBJECT_BYTES_PER_ENTRY} covers so many disputes, and each further one adds bytes. */
   private static final int INCLUDED_DISPUTE_COUNT = 3;
@@ -38,13 +41,14 @@ record BatchPlan(IntList starts, LongList byteCounts) {
 
   private static final int MAX_SAMPLED_ROW_COUNT = 16;
 
-  /** Plans the entries below {@code entryCount}, each of which has one dispute. */
+  /** Plans the entries below {@code entryCount}, each of which has one dispute and no vote. */
   static BatchPlan planBatches(
       EngineContext context,
       int entryCount,
       IntUnaryOperator rowsByEntry,
       IntFunction<GroupRows> groupsByEntry) {
-    return planBatches(context, entryCount, rowsByEntry, groupsByEntry, _ -> 1);
+    return planBatches(
+        context, entryCount, rowsByEntry, groupsByEntry, _ -> 1, OBJECT_BYTES_PER_UNVOTED_ENTRY);
   }
 
   /** Plans the entries below {@code entryCount}, which the functions describe. */
@@ -54,6 +58,22 @@ record BatchPlan(IntList starts, LongList byteCounts) {
       IntUnaryOperator rowsByEntry,
       IntFunction<GroupRows> groupsByEntry,
       IntUnaryOperator disputeCountsByEntry) {
+    return planBatches(
+        context,
+        entryCount,
+        rowsByEntry,
+        groupsByEntry,
+        disputeCountsByEntry,
+        OBJECT_BYTES_PER_ENTRY);
+  }
+
+  private static BatchPlan planBatches(
+      EngineContext context,
+      int entryCount,
+      IntUnaryOperator rowsByEntry,
+      IntFunction<GroupRows> groupsByEntry,
+      IntUnaryOperator disputeCountsByEntry,
+      long objectBytesPerEntry) {
     int sampleSize = Math.min(entryCount, MAX_SAMPLED_ROW_COUNT);
     long cellBytes = 0;
     for (long index = 0; index < sampleSize; index++) {
@@ -74,7 +94,7 @@ record BatchPlan(IntList starts, LongList byteCounts) {
         int extraCount =
             Math.max(0, disputeCountsByEntry.applyAsInt(end++) - INCLUDED_DISPUTE_COUNT);
         batchBytes +=
-            OBJECT_BYTES_PER_ENTRY
+            objectBytesPerEntry
                 + copiedCellBytes
                 + extraCount * (OBJECT_BYTES_PER_DISPUTE + copiedCellBytes);
       }
