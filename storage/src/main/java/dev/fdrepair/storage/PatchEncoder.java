@@ -25,6 +25,11 @@ public final class PatchEncoder {
   private static final Comparator<Rewrite> CELL_ORDER =
       Comparator.comparingInt(Rewrite::row).thenComparingInt(Rewrite::column);
 
+  /**
+   * Bounds the keys and old values that are read at once. Ordinary cells are far below their bound.
+   */
+  private static final long MAX_READ_BYTES = 2 << 20;
+
   private final Schema schema;
   private final SegmentBuilder builder;
   private final PatchFormat format = new PatchFormat();
@@ -41,6 +46,25 @@ public final class PatchEncoder {
   public void addRewrites(RowBatch batch, List<Rewrite> rewrites) {
     Rewrite[] sorted = rewrites.toArray(Rewrite[]::new);
     Arrays.sort(sorted, CELL_ORDER);
+    long[] maxBytesByColumn = new long[schema.getColumnCount()];
+    long maxKeyBytes =
+        schema.keyColumns().stream()
+            .mapToLong(column -> batch.getColumn(column).getMaxCellBytes())
+            .sum();
+    int end = 0;
+    for (int start = 0; start < sorted.length; start = end) {
+      for (long maxBytes = 0; end < sorted.length && maxBytes < MAX_READ_BYTES; end++) {
+        int column = sorted[end].column();
+        if (maxBytesByColumn[column] == 0) {
+          maxBytesByColumn[column] = maxKeyBytes + batch.getColumn(column).getMaxCellBytes();
+        }
+        maxBytes += maxBytesByColumn[column];
+      }
+      addSortedRewrites(batch, Arrays.copyOfRange(sorted, start, end));
+    }
+  }
+
+  private void addSortedRewrites(RowBatch batch, Rewrite[] sorted) {
     // Each rewrite needs its key and then its old value.
     int keyLength = schema.keyColumns().size();
     int[] rows = new int[sorted.length * (keyLength + 1)];

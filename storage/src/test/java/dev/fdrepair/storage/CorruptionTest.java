@@ -57,6 +57,10 @@ class CorruptionTest {
     fixture.commitOperation(passId);
     fixture.store.setIndexedColumns(List.of(2));
     fixture.scheduler.runTasks();
+    // The patch's compaction has rewritten the segment, so another one creates a delta.
+    fixture.putCell("4", 1, "after the compaction");
+    fixture.store.requestCompaction();
+    fixture.scheduler.runTasks();
     manifest = fixture.takeCheckpoint();
     originalFiles = new TreeMap<>(fixture.disk.contents);
     expectedResults = readTable(manifest);

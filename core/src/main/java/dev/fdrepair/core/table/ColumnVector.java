@@ -21,6 +21,11 @@ public interface ColumnVector {
   /** Returns the number of codes, including {@link #NULL_CODE}. A code may be unused. */
   int getDictionarySize();
 
+  /** Returns an upper bound on the length of a cell. */
+  default long getMaxCellBytes() {
+    return Integer.MAX_VALUE;
+  }
+
   int getCode(int row);
 
   /** Writes the codes of {@code rowCount} rows from {@code firstRow} to the start of the array. */

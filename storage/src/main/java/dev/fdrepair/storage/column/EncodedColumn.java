@@ -85,7 +85,7 @@ public final class EncodedColumn implements ColumnVector {
     return dictionary.createDecoder();
   }
 
-  /** Returns an upper bound on the length of a cell. */
+  @Override
   public long getMaxCellBytes() {
     return dictionary.getMaxEntryBytes();
   }

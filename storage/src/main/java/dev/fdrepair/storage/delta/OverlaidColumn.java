@@ -30,6 +30,11 @@ final class OverlaidColumn implements ColumnVector {
   }
 
   @Override
+  public long getMaxCellBytes() {
+    return Math.max(original.getMaxCellBytes(), cells.getValues().getMaxCellBytes());
+  }
+
+  @Override
   public int getCode(int row) {
     int cell = cells.findCell(row);
     return cell >= 0 ? getCellCode(cell) : original.getCode(row);
