@@ -1,12 +1,19 @@
 package dev.fdrepair.server.pass;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.protobuf.UnsafeByteOperations;
 import dev.fdrepair.core.Value;
+import dev.fdrepair.core.exchange.Exchange;
 import dev.fdrepair.core.table.Rewrite;
 import dev.fdrepair.core.table.RowBatch;
+import dev.fdrepair.core.table.ValueCount;
 import dev.fdrepair.repair.spill.SlabPool;
 import dev.fdrepair.repair.spill.SpillableStringList;
 import dev.fdrepair.repair.wire.ByteSlice;
+import dev.fdrepair.repair.wire.MessageReader;
+import dev.fdrepair.repair.wire.MessageWriter;
+import dev.fdrepair.repair.wire.Outbox;
 import dev.fdrepair.rpc.Messages;
 import dev.fdrepair.storage.PatchEncoder;
 import dev.fdrepair.storage.PatchWriter;
@@ -15,7 +22,9 @@ import dev.fdrepair.storage.proto.EncodedSegment;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Map;
 import java.util.function.IntFunction;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The encoded segments of one shard's patch, which can spill. One task at a time adds them, and
@@ -27,6 +36,9 @@ public final class PatchContent {
 
   /** A chunk also ends at this size, because each rewrite decodes its own copy of a value. */
   private static final int VALUE_BYTES_PER_CHUNK = 256 << 10;
+
+  /** Takes the place of a shard number in a message to a primary. */
+  private static final int MORE_SEGMENTS = -1;
 
   private final TableFiles files;
   private final SpillableStringList segments;
@@ -41,7 +53,7 @@ public final class PatchContent {
    */
   public void addRewrites(List<RowBatch> batches, IntFunction<List<Rewrite>> rewritesByBatch) {
     var encoder =
-        new PatchEncoder(files, segment -> addSegment(ByteSlice.of(segment.toByteArray())));
+        new PatchEncoder(files, segment -> segments.addString(ByteSlice.of(segment.toByteArray())));
     for (int index = 0; index < batches.size(); index++) {
       Iterator<Rewrite> rewrites = rewritesByBatch.apply(index).iterator();
       while (rewrites.hasNext()) {
@@ -58,30 +70,64 @@ public final class PatchContent {
         && chunk.size() < REWRITES_PER_CHUNK
         && valueBytes < VALUE_BYTES_PER_CHUNK) {
       chunk.add(rewrites.next());
-      Value value = chunk.getLast().newValue();
-      valueBytes += value == null ? 0 : value.getLength();
+      valueBytes += getLength(chunk.getLast().newValue());
+      for (ValueCount count : chunk.getLast().explanation().topValues()) {
+        valueBytes += getLength(count.value());
+      }
     }
     return chunk;
   }
 
-  /** Adds a result of {@link #getSegment}, which may come from another replica. */
-  void addSegment(ByteSlice segment) {
-    segments.addString(segment);
+  private static int getLength(@Nullable Value value) {
+    return value == null ? 0 : value.getLength();
   }
 
-  int getSegmentCount() {
-    return segments.getSize();
-  }
-
-  ByteSlice getSegment(int index) {
-    return segments.getString(index);
+  /**
+   * Moves the segments of each shard to its primary, one per shard and round. A worker that has
+   * further segments sends {@link #MORE_SEGMENTS} to all. Every worker calls it.
+   *
+   * @param primariesByShard the primary of each shard for which this worker is a secondary
+   */
+  static void sendToPrimaries(
+      Exchange exchange,
+      Map<Integer, PatchContent> contentsByShard,
+      Map<Integer, Integer> primariesByShard) {
+    var outbox = new Outbox(exchange);
+    boolean hasNextRound = true;
+    for (int index = 0; hasNextRound; index++) {
+      boolean hasMoreSegments = false;
+      for (Map.Entry<Integer, Integer> primary : primariesByShard.entrySet()) {
+        SpillableStringList segments =
+            requireNonNull(contentsByShard.get(primary.getKey())).segments;
+        if (index < segments.getSize()) {
+          MessageWriter message = outbox.getWriter(primary.getValue());
+          message.writeSignedVarint(primary.getKey());
+          message.writeByteString(segments.getString(index));
+        }
+        hasMoreSegments |= index + 1 < segments.getSize();
+      }
+      for (int worker = 0; hasMoreSegments && worker < exchange.getWorkerCount(); worker++) {
+        outbox.getWriter(worker).writeSignedVarint(MORE_SEGMENTS);
+      }
+      hasNextRound = false;
+      for (MessageReader message : outbox.exchangeMessages()) {
+        while (message.hasRemaining()) {
+          int shard = (int) message.readSignedVarint();
+          if (shard == MORE_SEGMENTS) {
+            hasNextRound = true;
+          } else {
+            requireNonNull(contentsByShard.get(shard)).segments.addString(message.readSlice());
+          }
+        }
+      }
+    }
   }
 
   /** Writes a durable patch file with {@code decisions}, and returns its name. */
-  String writeFile(DecisionRecords decisions) {
+  public String writeFile(DecisionRecords decisions) {
     try (var writer = new PatchWriter(files)) {
-      for (int index = 0; index < getSegmentCount(); index++) {
-        ByteSlice bytes = getSegment(index);
+      for (int index = 0; index < segments.getSize(); index++) {
+        ByteSlice bytes = segments.getString(index);
         writer.addSegment(
             Messages.parseMessage(
                 EncodedSegment.parser(),

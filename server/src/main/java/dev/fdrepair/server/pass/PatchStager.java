@@ -15,12 +15,9 @@ import dev.fdrepair.repair.RepairResult;
 import dev.fdrepair.repair.WorkerContext;
 import dev.fdrepair.repair.review.PassDecisions;
 import dev.fdrepair.repair.spill.SlabPool;
-import dev.fdrepair.repair.wire.MessageReader;
-import dev.fdrepair.repair.wire.Outbox;
 import dev.fdrepair.rpc.Dispatcher;
 import dev.fdrepair.rpc.Method;
 import dev.fdrepair.rpc.Role;
-import dev.fdrepair.server.balance.WorkerShare;
 import dev.fdrepair.server.balance.WorkerShare.Part;
 import dev.fdrepair.server.controller.Cancellation;
 import dev.fdrepair.server.pass.proto.ForwardedPatch;
@@ -35,6 +32,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executors;
 import java.util.function.Supplier;
@@ -47,9 +45,6 @@ import java.util.function.Supplier;
 public final class PatchStager {
   private static final Method<ForwardedPatch, Empty> FORWARD_PATCH =
       Method.of("pass.forwardPatch", Role.NODE, ForwardedPatch.parser(), Empty.parser());
-
-  /** Takes the place of a shard number in a message to a primary. */
-  private static final int MORE_SEGMENTS = -1;
 
   private static final int MAX_TRY_COUNT = 5;
   private static final Duration RETRY_DELAY = Duration.ofMillis(200);
@@ -139,11 +134,15 @@ public final class PatchStager {
       DecisionRecords records) {
     SlabPool pool = result.rewrites().getPool();
     Map<Integer, PatchContent> contentsByShard = new HashMap<>();
+    Map<Integer, Integer> primariesByShard = new TreeMap<>();
     List<Runnable> tasks = new ArrayList<>();
     int batchCount = 0;
     for (Part part : input.parts()) {
       var content = new PatchContent(openFiles(input, part), pool);
       contentsByShard.put(part.shardNumber(), content);
+      if (!input.share().isPrimary(part)) {
+        primariesByShard.put(part.shardNumber(), part.primaryWorker());
+      }
       List<RowBatch> batches = part.snapshot().getBatches();
       int firstBatch = batchCount;
       tasks.add(() ->
@@ -153,7 +152,7 @@ public final class PatchStager {
     tasks.add(records::sortDecisions);
     environment.scheduler().runInParallel(tasks.size(), index -> tasks.get(index).run());
     if (input.share().hasSecondaries()) {
-      sendToPrimaries(input.share(), contentsByShard);
+      PatchContent.sendToPrimaries(input.share().exchange(), contentsByShard, primariesByShard);
     }
     List<CompletableFuture<?>> stagings = new ArrayList<>();
     for (Part part : Iterables.filter(input.parts(), input.share()::isPrimary)) {
@@ -169,43 +168,6 @@ public final class PatchStager {
                   Executors.callable(() -> retryStaging(staging, input.cancellation()))));
     }
     return CompletableFuture.allOf(stagings.toArray(CompletableFuture<?>[]::new));
-  }
-
-  /**
-   * Moves the segments of each shard to its primary, one per shard and round. A worker that has
-   * further segments sends {@link #MORE_SEGMENTS} to all.
-   */
-  private static void sendToPrimaries(
-      WorkerShare share, Map<Integer, PatchContent> contentsByShard) {
-    var outbox = new Outbox(share.exchange());
-    boolean hasNextRound = true;
-    for (int index = 0; hasNextRound; index++) {
-      boolean hasMoreSegments = false;
-      for (Part part : Iterables.filter(share.parts(), part -> !share.isPrimary(part))) {
-        PatchContent content = requireNonNull(contentsByShard.get(part.shardNumber()));
-        if (index < content.getSegmentCount()) {
-          outbox.getWriter(part.primaryWorker()).writeSignedVarint(part.shardNumber());
-          outbox.getWriter(part.primaryWorker()).writeByteString(content.getSegment(index));
-        }
-        hasMoreSegments |= index + 1 < content.getSegmentCount();
-      }
-      for (int worker = 0;
-          hasMoreSegments && worker < share.exchange().getWorkerCount();
-          worker++) {
-        outbox.getWriter(worker).writeSignedVarint(MORE_SEGMENTS);
-      }
-      hasNextRound = false;
-      for (MessageReader message : outbox.exchangeMessages()) {
-        while (message.hasRemaining()) {
-          int shard = (int) message.readSignedVarint();
-          if (shard == MORE_SEGMENTS) {
-            hasNextRound = true;
-          } else {
-            requireNonNull(contentsByShard.get(shard)).addSegment(message.readSlice());
-          }
-        }
-      }
-    }
   }
 
   private TableFiles openFiles(LocalSnapshots.WorkerInput input, Part part) {
