@@ -9,6 +9,7 @@ import java.util.function.BinaryOperator;
 /** An exchange whose workers own hashes in proportion to their weights. */
 public final class WeightedExchange implements Exchange {
   private final Exchange delegate;
+  private final int workerIndex;
   private final int[] rangeStarts;
   private final char[] ownersByPrefix = new char[1 << OWNER_BITS];
 
@@ -20,6 +21,7 @@ public final class WeightedExchange implements Exchange {
         weights.length,
         delegate.getWorkerCount());
     this.delegate = delegate;
+    workerIndex = delegate.getWorkerIndex();
     rangeStarts = new int[weights.length + 1];
     rangeStarts[weights.length] = ownersByPrefix.length;
     // Each worker has one prefix in addition to its share, so that no range is empty.
@@ -47,12 +49,12 @@ public final class WeightedExchange implements Exchange {
 
   @Override
   public int getWorkerIndex() {
-    return delegate.getWorkerIndex();
+    return workerIndex;
   }
 
   @Override
   public int getWorkerCount() {
-    return delegate.getWorkerCount();
+    return rangeStarts.length - 1;
   }
 
   @Override

@@ -6,7 +6,7 @@ import com.google.common.collect.Lists;
 import dev.fdrepair.core.env.Environment;
 import dev.fdrepair.core.env.Scheduler;
 import dev.fdrepair.core.exchange.Exchange;
-import dev.fdrepair.testkit.local.InMemoryCluster;
+import dev.fdrepair.core.exchange.InMemoryCluster;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.IntStream;

@@ -6,6 +6,8 @@ import dev.fdrepair.core.env.Environment;
 import dev.fdrepair.core.env.Futures;
 import dev.fdrepair.core.env.ScratchSpace;
 import dev.fdrepair.core.exchange.Exchange;
+import dev.fdrepair.core.exchange.InMemoryCluster;
+import dev.fdrepair.core.exchange.WeightedExchange;
 import dev.fdrepair.core.memory.MemoryAccount;
 import dev.fdrepair.repair.RepairOptions;
 import dev.fdrepair.repair.RepairPass;
@@ -20,13 +22,13 @@ import java.io.File;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.function.BinaryOperator;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
+import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -35,7 +37,7 @@ import org.slf4j.LoggerFactory;
 /**
  * Repairs a small generated table a few times, as soon as a node stores enough data for the speed
  * of its first pass to matter: first as it was loaded, and then after feeds and edits. It touches
- * no table and no other node, and abandons a pass when a real job starts.
+ * no table and no other node, and interrupts a pass when a real job starts.
  */
 public final class WarmUp {
   private static final Logger LOGGER = LoggerFactory.getLogger(WarmUp.class);
@@ -44,10 +46,10 @@ public final class WarmUp {
   private static final long MIN_JOB_MEMORY_BYTES = 256L << 20;
   private static final Duration POLL_INTERVAL = Duration.ofSeconds(2);
   private static final int ROW_COUNT = 200_000;
-  private static final int PASS_COUNT = 4;
+  private static final int PASS_COUNT = 3;
 
-  /** A feed has one row in so many. The first feeds leave the table's index worth using. */
-  private static final int ROWS_PER_FEED_ROW = 100;
+  /** A feed has one row in so many, which leaves the table's index worth using. */
+  private static final int ROWS_PER_FEED_ROW = 25;
 
   /** A feed inserts one row, and is followed by one edit, for so many rows of the table. */
   private static final int ROWS_PER_INSERT = 1000;
@@ -106,34 +108,40 @@ public final class WarmUp {
     int feedCount = 2 * passCount;
     int insertCount = rowCount / ROWS_PER_INSERT;
     Workload initialRows = createWorkload(rowCount + feedCount * insertCount, "0.02");
-    Workload feedRows = createWorkload(rowCount + feedCount * insertCount, "0.5");
+    Workload feedRows = createWorkload(rowCount + feedCount * insertCount, "0.3");
     awaitIdleNode();
     try (var table = new WarmUpTable(environment, directory, initialRows.getSchema())) {
-      table.loadRows(IntStream.range(0, rowCount), initialRows::generateDirtyRow);
+      table.loadRows(IntStream.range(0, rowCount), initialRows);
       long rewriteCount = 0;
       for (int pass = 0; pass < passCount; pass++) {
-        rewriteCount += runPass(table, initialRows, null, pass);
+        rewriteCount += runPass(table, initialRows, _ -> null, pass);
       }
-      awaitIdleNode();
-
-      table.loadRows(
-          IntStream.range(0, rowCount)
-              .filter(
-                  id -> !Arrays.equals(initialRows.getDirtyRow(id), initialRows.getCleanRow(id))),
-          initialRows::generateCleanRow);
-      table.acceptRows();
-      RetainedIndex index = buildIndex(table, initialRows);
+      table.commitPatches();
+      List<RetainedIndex> indexes =
+          runWorkers(
+              table,
+              initialRows,
+              context ->
+                  context.buildRetainedIndex(
+                      CountOptions.createDefault(0),
+                      MemoryAccount.createUnlimited(),
+                      ScratchSpace.HEAP));
       for (int feed = 0; feed < feedCount; feed++) {
+        awaitIdleNode();
         int firstInsertedId = rowCount + feed * insertCount;
         table.loadRows(
             IntStream.concat(
                 IntStream.iterate(feed, id -> id < rowCount, id -> id + ROWS_PER_FEED_ROW),
                 IntStream.range(firstInsertedId, firstInsertedId + insertCount)),
-            feedRows::generateDirtyRow);
+            feedRows);
+        if (feed % 2 == 1) {
+          table.compactRows();
+        }
         for (int id = feedCount + feed; id < rowCount; id += ROWS_PER_INSERT) {
           table.editRow(feedRows, id);
         }
-        rewriteCount += runPass(table, feedRows, index, feed);
+        rewriteCount += runPass(table, feedRows, indexes::get, feed);
+        table.commitPatches();
       }
       return rewriteCount;
     }
@@ -144,56 +152,55 @@ public final class WarmUp {
         "insurer", rowCount, 1, Map.of("placeholder-share", "0.005", "error-rate", errorRate));
   }
 
-  /** Starts again whenever a job interrupts it. */
-  private RetainedIndex buildIndex(WarmUpTable table, Workload workload) {
-    Function<WorkerContext, RetainedIndex> build =
-        context ->
-            context.buildRetainedIndex(
-                CountOptions.createDefault(0), MemoryAccount.createUnlimited(), ScratchSpace.HEAP);
-    Optional<RetainedIndex> index = Optional.empty();
-    while (index.isEmpty()) {
-      index = runUntilJobStarts(table, workload, build);
-    }
-    return index.get();
-  }
-
-  /** Returns the number of rewrites, or 0 if a job starts meanwhile. */
+  /** Writes each shard's patch, and returns the number of rewrites. */
   private long runPass(
-      WarmUpTable table, Workload workload, @Nullable RetainedIndex index, long seed) {
+      WarmUpTable table,
+      Workload workload,
+      IntFunction<@Nullable RetainedIndex> indexesByWorker,
+      long seed) {
     Function<WorkerContext, Long> pass =
         context -> {
+          int worker = context.exchange().getWorkerIndex();
+          var options = new RepairOptions(RepairPolicy.GUARDED, 1, seed);
           RepairResult result =
-              RepairPass.runPass(
-                  context, new RepairOptions(RepairPolicy.GUARDED, 1, seed), null, index);
+              RepairPass.runPass(context, options, null, indexesByWorker.apply(worker));
           LOGGER.debug("A warm-up pass has used the plan {}", result.plan());
-          table.encodePatch(context, result);
+          table.getShard(worker).writePatch(context, result);
           return (long) result.rewrites().getCount();
         };
-    return runUntilJobStarts(table, workload, pass).orElse(0L);
+    return runWorkers(table, workload, pass).stream().mapToLong(Long::longValue).sum();
   }
 
-  /** Runs {@code step} on the idle node, and returns nothing if a job starts meanwhile. */
-  private <T> Optional<T> runUntilJobStarts(
+  /** Runs {@code step} for each shard on the idle node, and again if a job starts meanwhile. */
+  private <T> List<T> runWorkers(
       WarmUpTable table, Workload workload, Function<WorkerContext, T> step) {
-    awaitIdleNode();
-    var context =
-        new WorkerContext(
-            workload.getSchema(),
-            workload.parseRules(),
-            table.listBatches(),
-            new LoopbackExchange(this::checkNoJob),
-            environment.scheduler(),
-            MIN_JOB_MEMORY_BYTES,
-            ScratchSpace.HEAP,
-            _ -> {});
-    try {
-      return Optional.of(step.apply(context));
-    } catch (FdRepairException failure) {
-      if (failure.getCode() != ErrorCode.ABORTED) {
-        throw failure;
+    while (true) {
+      awaitIdleNode();
+      try {
+        return new InMemoryCluster(
+                environment.scheduler(), WarmUpTable.SHARD_COUNT, this::checkNoJob)
+            .runJob(exchange -> step.apply(createContext(table, workload, exchange)));
+      } catch (FdRepairException failure) {
+        if (failure.getCode() != ErrorCode.UNAVAILABLE) {
+          throw failure;
+        }
       }
-      return Optional.empty();
     }
+  }
+
+  /** A real pass has a {@link WeightedExchange} too, whose methods the compiler inlines. */
+  private WorkerContext createContext(WarmUpTable table, Workload workload, Exchange exchange) {
+    double[] weights = new double[exchange.getWorkerCount()];
+    Arrays.fill(weights, 1);
+    return new WorkerContext(
+        workload.getSchema(),
+        workload.parseRules(),
+        table.getShard(exchange.getWorkerIndex()).listBatches(),
+        new WeightedExchange(exchange, weights),
+        environment.scheduler(),
+        MIN_JOB_MEMORY_BYTES / weights.length,
+        ScratchSpace.HEAP,
+        _ -> {});
   }
 
   private void awaitIdleNode() {
@@ -204,7 +211,7 @@ public final class WarmUp {
 
   private void checkNoJob() {
     if (hasRunningJob.getAsBoolean()) {
-      throw new FdRepairException(ErrorCode.ABORTED, "a job has started");
+      throw new FdRepairException(ErrorCode.UNAVAILABLE, "a job has started");
     }
   }
 
@@ -214,42 +221,5 @@ public final class WarmUp {
     return children == null
         ? file.length()
         : Arrays.stream(children).mapToLong(WarmUp::measureBytes).sum();
-  }
-
-  /** The exchange of a job with one worker. */
-  private static final class LoopbackExchange implements Exchange {
-    private final Runnable roundListener;
-    private int roundCount;
-
-    LoopbackExchange(Runnable roundListener) {
-      this.roundListener = roundListener;
-    }
-
-    @Override
-    public int getWorkerIndex() {
-      return 0;
-    }
-
-    @Override
-    public int getWorkerCount() {
-      return 1;
-    }
-
-    @Override
-    public byte[][] exchangeAll(byte[][] outgoing) {
-      roundListener.run();
-      roundCount++;
-      return outgoing;
-    }
-
-    @Override
-    public byte[] reduceAll(byte[] contribution, BinaryOperator<byte[]> combiner) {
-      return exchangeAll(new byte[][] {contribution})[0];
-    }
-
-    @Override
-    public int getRoundCount() {
-      return roundCount;
-    }
   }
 }

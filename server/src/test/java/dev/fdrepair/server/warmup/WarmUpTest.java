@@ -23,7 +23,7 @@ final class WarmUpTest {
   }
 
   @Test
-  void abandonsOnlyThePassDuringWhichAJobStarts(@TempDir Path directory) {
+  void repeatsThePassDuringWhichAJobStarts(@TempDir Path directory) {
     long uninterruptedCount = new WarmUp(environment, directory, () -> false).runPasses(5_000, 1);
     var checkCount = new AtomicInteger();
 
@@ -31,7 +31,8 @@ final class WarmUpTest {
         new WarmUp(environment, directory, () -> checkCount.incrementAndGet() == 5)
             .runPasses(5_000, 1);
 
-    assertThat(rewriteCount).isPositive().isLessThan(uninterruptedCount);
+    assertThat(checkCount).hasValueGreaterThan(5);
+    assertThat(rewriteCount).isEqualTo(uninterruptedCount);
   }
 
   @Test

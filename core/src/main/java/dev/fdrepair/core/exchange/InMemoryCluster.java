@@ -1,9 +1,8 @@
-package dev.fdrepair.testkit.local;
+package dev.fdrepair.core.exchange;
 
 import com.google.common.collect.ObjectArrays;
 import dev.fdrepair.core.FdRepairException;
 import dev.fdrepair.core.env.Scheduler;
-import dev.fdrepair.core.exchange.Exchange;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -20,12 +19,19 @@ import org.jspecify.annotations.Nullable;
 public final class InMemoryCluster {
   private final Scheduler scheduler;
   private final int workerCount;
+  private final Runnable roundListener;
   private final long[] receivedByteCounts;
   private Round round;
   private int roundCount;
   private @Nullable Throwable firstFailure;
 
   public InMemoryCluster(Scheduler scheduler, int workerCount) {
+    this(scheduler, workerCount, () -> {});
+  }
+
+  /** The {@code roundListener} runs before each round, and can end the job by throwing. */
+  public InMemoryCluster(Scheduler scheduler, int workerCount, Runnable roundListener) {
+    this.roundListener = roundListener;
     this.scheduler = scheduler;
     this.workerCount = workerCount;
     this.receivedByteCounts = new long[workerCount];
@@ -40,7 +46,7 @@ public final class InMemoryCluster {
     List<CompletableFuture<T>> tasks = new ArrayList<>();
     for (int i = 0; i < workerCount; i++) {
       var exchange = new WorkerExchange(i);
-      tasks.add(scheduler.startTask("worker-" + i, () -> runWorker(job, exchange)));
+      tasks.add(scheduler.startBackgroundTask("worker-" + i, () -> runWorker(job, exchange)));
     }
     var allTasks = CompletableFuture.allOf(tasks.toArray(CompletableFuture<?>[]::new));
     scheduler.await(allTasks.handle((_, _) -> true));
@@ -95,6 +101,7 @@ public final class InMemoryCluster {
     Round entered = round;
     entered.messagesBySender[workerIndex] = outgoing;
     if (++entered.arrivalCount == workerCount) {
+      roundListener.run();
       byte[][][] result = finisher.apply(entered.messagesBySender);
       round = new Round(workerCount);
       roundCount++;

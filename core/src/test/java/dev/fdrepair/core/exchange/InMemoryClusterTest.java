@@ -1,4 +1,4 @@
-package dev.fdrepair.testkit.local;
+package dev.fdrepair.core.exchange;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
