@@ -172,10 +172,11 @@ class StatementsProcessTest {
   @ValueSource(strings = {"", "CSV HEADER", "(FORMAT csv, DELIMITER ';', NULL 'none')"})
   void copyRoundTripKeepsEveryCell(String options) throws Exception {
     List<String> cells = Arrays.asList("", null, "none", "\\N", "\\.", " a,b;c\t\"é😀\"\r\n\\");
+    String marker = "round trip " + options;
     for (int index = 0; index < cells.size(); index++) {
-      sql.execute("INSERT INTO cells VALUES (?, ?, ?)", options + index, cells.get(index), options);
+      sql.execute("INSERT INTO cells VALUES (?, ?, ?)", options + index, cells.get(index), marker);
     }
-    String query = "SELECT * FROM cells WHERE b = $$" + options + "$$";
+    String query = "SELECT * FROM cells WHERE b = $$" + marker + "$$";
     List<String> expectedRows = sql.selectRows(query);
     String data = sql.copyOut("COPY (" + query + ") TO STDOUT " + options);
     for (int index = 0; index < cells.size(); index++) {
