@@ -123,3 +123,17 @@ deoptimizations per pass come from branches and classes that the warm-up does no
 We suspected that the JVM had discarded the warm-up's code as cold. It had not, within the benchmark's ten minutes, but its log
 gave a timeout of 625 to 820 s for unused code. Real passes are a day apart, so a node now never ages code. The code cache was 12%
 full. **The gain over a real day is not measured.**
+
+## A warm-up with three workers
+
+The warm-up had one worker and never committed a pass. It therefore missed the branches for remote keys, and the storage classes
+of patched and compacted segments. It now runs three workers over three stores, and commits and compacts their patches.
+
+| Warm-up | Deoptimizations | Optimizing compilations | Nightly pass |
+|---|--:|--:|--:|
+| One worker (`2f53c394`) | 362 | 613 | 1.80 s |
+| Three workers | 139 | 487 | 1.73 s |
+
+The counts are sums over three nodes with 4.5 million rows, from the end of the merge to the end of the compaction. Each is one run
+on a busy machine, so the difference in time is within the noise. The warm-up uses the `insurer` generator, as the benchmark does. The first
+night of another table may take more branches that it has not seen.
