@@ -127,3 +127,10 @@ CPU time during the first two runs of 0.2.0 and the first of the other, so only 
 That includes the [start-up cache's fix](startup-cache-profiles.md), and misses the target. Untried: SQL sessions
 that own a blocking socket, which removes two of a statement's four hand-offs; several appends in flight to a
 follower, with the fsync on its own thread; one log for all of a node's groups.
+
+## Latency during a merge and its compaction
+
+A load sent all its open blocks at once, and a node's downloads kept 2 MiB in flight, which take 33 ms on a link of
+500 Mbit/s. Requests waited in the same queue. A download's window now follows its chunks' latency, and a load sends
+its last blocks within a window of 512 KiB. On three nodes with such links, the merge's write p99 fell from 52 to 56 ms
+to 25 to 27 ms.

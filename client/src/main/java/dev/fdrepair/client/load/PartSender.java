@@ -7,11 +7,14 @@ import dev.fdrepair.client.load.proto.AttemptId;
 import dev.fdrepair.client.load.proto.LoadPlan;
 import dev.fdrepair.core.ErrorCode;
 import dev.fdrepair.core.FdRepairException;
+import dev.fdrepair.core.Hashes;
 import dev.fdrepair.core.memory.MemoryAccount;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -30,6 +33,7 @@ public final class PartSender {
   private static final int BUFFER_BYTES = 32 << 20;
   private static final int MAX_BLOCK_BYTES = 256 << 10;
   private static final int MAX_UNACKNOWLEDGED_BYTES = 16 << 20;
+  private static final int MAX_BURST_BYTES = 512 << 10;
   private static final int PROGRESS_ROW_COUNT = 4096;
 
   private final NodeCalls calls;
@@ -137,9 +141,7 @@ public final class PartSender {
           ColumnNames.resolvePermutation(
               partitioner.getCellNames(), source.getColumnNames(), source.describeHeader());
       source.readSplit(split, new ReorderingSink(cellIndexes, this));
-      for (int shard = 0; shard < openBlocks.length; shard++) {
-        sendBlock(shard);
-      }
+      sendOpenBlocks();
       awaitAcknowledgements(0);
       reportProgress();
     }
@@ -165,11 +167,30 @@ public final class PartSender {
       }
     }
 
-    private void sendBlock(int shard) {
+    /**
+     * Sent at once, these blocks would queue in the network in front of client requests. Any
+     * acknowledgement admits the next block, so a slow shard delays no other, and the senders start
+     * at different shards.
+     */
+    private void sendOpenBlocks() {
+      int firstShard = Math.floorMod(Hashes.combineHashes(part, split), openBlocks.length);
+      List<SentBlock> burst = new ArrayList<>();
+      for (int i = 0; i < openBlocks.length; i++) {
+        while (burst.stream().mapToLong(SentBlock::size).sum() >= MAX_BURST_BYTES) {
+          CompletableFuture<?>[] acknowledgements =
+              burst.stream().map(SentBlock::acknowledgement).toArray(CompletableFuture<?>[]::new);
+          calls.scheduler().await(CompletableFuture.anyOf(acknowledgements));
+          burst.removeIf(block -> block.acknowledgement().isDone());
+        }
+        sendBlock((firstShard + i) % openBlocks.length).ifPresent(burst::add);
+      }
+    }
+
+    private Optional<SentBlock> sendBlock(int shard) {
       RowBlock block = openBlocks[shard];
       Integer nodeId = nodeByShard.get(shard);
       if (block == null || nodeId == null) {
-        return;
+        return Optional.empty();
       }
       ByteString rows = block.toByteString();
       var request =
@@ -178,9 +199,12 @@ public final class PartSender {
               .setShard(shard)
               .setBlockId(block.getBlockId())
               .setRows(rows);
-      sentBlocks.add(new SentBlock(appendBlock(nodeId, request.build()), rows.size()));
+      var sentBlock = new SentBlock(appendBlock(nodeId, request.build()), rows.size());
+      openBlocks[shard] = null;
+      sentBlocks.add(sentBlock);
       unacknowledgedBytes += rows.size();
       awaitAcknowledgements(MAX_UNACKNOWLEDGED_BYTES);
+      return Optional.of(sentBlock);
     }
 
     private void awaitAcknowledgements(int maxUnacknowledgedBytes) {

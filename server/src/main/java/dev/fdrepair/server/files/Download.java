@@ -24,14 +24,8 @@ record Download(
     FileContext context, String name, int sourceNode, CompletableFuture<Chunk> abortSignal) {
   private static final String PARTIAL_SUFFIX = "~partial";
 
-  /**
-   * The chunks in flight, which a node's downloads share. 2 MiB sustain 1 GB/s at a round trip of 2
-   * ms. More would only queue in the network, in front of client requests.
-   */
-  private static final int WINDOW_CHUNKS = 8;
-
   /** Bounds the dirty pages behind which an fsync of a Raft log can queue. */
-  private static final long SYNC_INTERVAL_BYTES = 32L * CHUNK_BYTES;
+  private static final long SYNC_INTERVAL_BYTES = 64L * CHUNK_BYTES;
 
   /** The space that downloads leave free, so that they cannot stop the Raft logs. */
   private static final long RESERVED_DISK_BYTES = 64 << 20;
@@ -46,27 +40,28 @@ record Download(
     // A random name is distinct from any expired leftover that the garbage collector is deleting.
     String randomName = HexFormat.of().toHexDigits(context.environment().random().nextLong());
     Path partialFile = context.directory().resolve(randomName + PARTIAL_SUFFIX);
-    context.nodeDownloadCount().incrementAndGet();
     try (Disk.OutputFile output = disk.createFile(partialFile)) {
       output.append(firstChunk.getData().asReadOnlyByteBuffer());
       copyRemainingChunks(firstChunk.getFileSize(), partialFile, output);
       output.sync();
       new FilePublisher(context).publishFile(partialFile, name);
     } finally {
-      context.nodeDownloadCount().decrementAndGet();
       disk.deleteRecursively(partialFile);
     }
   }
 
   private void copyRemainingChunks(long fileSize, Path file, Disk.OutputFile output) {
-    Queue<CompletableFuture<Chunk>> window = new ArrayDeque<>();
+    var window = new TransferWindow();
+    Queue<CompletableFuture<Chunk>> requests = new ArrayDeque<>();
     long requestOffset = CHUNK_BYTES;
     for (long offset = CHUNK_BYTES; offset < fileSize; offset += CHUNK_BYTES) {
-      while (window.size() < getWindowSize() && requestOffset < fileSize) {
-        window.add(requestChunk(requestOffset));
+      int maxRequestCount =
+          FileMethods.isUrgent(name) ? TransferWindow.MAX_CHUNK_COUNT : window.getChunkCount();
+      while (requests.size() < maxRequestCount && requestOffset < fileSize) {
+        requests.add(requestTimedChunk(requestOffset, window));
         requestOffset += CHUNK_BYTES;
       }
-      output.append(awaitChunk(window.remove(), offset).getData().asReadOnlyByteBuffer());
+      output.append(awaitChunk(requests.remove(), offset).getData().asReadOnlyByteBuffer());
       if (offset % SYNC_INTERVAL_BYTES == 0) {
         output.sync();
         // A follower rarely reads its files, and they would displace those of the node's leaders.
@@ -75,10 +70,13 @@ record Download(
     }
   }
 
-  private int getWindowSize() {
-    return FileMethods.isUrgent(name)
-        ? WINDOW_CHUNKS
-        : Math.ceilDiv(WINDOW_CHUNKS, context.nodeDownloadCount().get());
+  private CompletableFuture<Chunk> requestTimedChunk(long offset, TransferWindow window) {
+    long startNanos = context.scheduler().getNanoTime();
+    return requestChunk(offset)
+        .thenApply(chunk -> {
+          window.recordLatency(context.scheduler().getNanoTime() - startNanos);
+          return chunk;
+        });
   }
 
   private CompletableFuture<Chunk> requestChunk(long offset) {

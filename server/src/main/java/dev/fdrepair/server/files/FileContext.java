@@ -9,21 +9,11 @@ import dev.fdrepair.rpc.Transport;
 import java.nio.file.Path;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.regex.Pattern;
 
-/**
- * What the parts of one {@link FileStore} share.
- *
- * @param nodeDownloadCount the running downloads of all stores of the node
- */
+/** What the parts of one {@link FileStore} share. */
 record FileContext(
-    Environment environment,
-    Transport transport,
-    int localNode,
-    int group,
-    Path directory,
-    AtomicInteger nodeDownloadCount) {
+    Environment environment, Transport transport, int localNode, int group, Path directory) {
   private static final Pattern VALID_NAME = Pattern.compile("[\\w-][\\w.-]{0,199}");
 
   static boolean isValidName(String name) {

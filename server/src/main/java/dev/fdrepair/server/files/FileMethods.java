@@ -13,7 +13,7 @@ import java.time.Duration;
 /** The remote procedures of file transfer, and the constants on which both sides agree. */
 final class FileMethods {
   /** The size of every chunk but a file's last. */
-  static final int CHUNK_BYTES = 256 << 10;
+  static final int CHUNK_BYTES = 128 << 10;
 
   /** The longest time for which {@link #FETCH} withholds its response. */
   static final Duration FETCH_POLL_INTERVAL = Duration.ofSeconds(1);

@@ -17,7 +17,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.atomic.AtomicInteger;
 
 /** A node's file stores, one per replica, and the handlers that serve them. Thread-safe. */
 public final class FileService {
@@ -25,7 +24,6 @@ public final class FileService {
   private final Transport transport;
   private final int localNode;
   private final FileDeleter deleter;
-  private final AtomicInteger downloadCount = new AtomicInteger();
   private final Map<Integer, FileStore> storesByGroup = new ConcurrentHashMap<>();
 
   public FileService(Environment environment, Transport transport, int localNode) {
@@ -45,9 +43,7 @@ public final class FileService {
   /** Creates the store of {@code group} without accessing the disk. */
   public FileStore createStore(int group, Path directory, FileOwner owner) {
     return new FileStore(
-        new FileContext(environment, transport, localNode, group, directory, downloadCount),
-        owner,
-        deleter);
+        new FileContext(environment, transport, localNode, group, directory), owner, deleter);
   }
 
   /** Lets other nodes use {@code store}. */
