@@ -34,6 +34,21 @@ the collector 18. **The budget of 20 µs and the target of 60 rounds are missed.
 Reading a row's history and cells from storage alone takes over 20 µs, and the model evaluates both values of every conflict.
 A lookup takes three rounds, because a key's owner has only hashes, and the 12 batches of the first two phases are 36 rounds.
 
+## Restorations
+
+On the nightly table, 92% of the dirty rows get the values again that a load has replaced. `Restoration` builds that repair from the
+write history, for blocks too, so those rows need no search and no lookup, and `MinorityRowReader` reads them 32 at a time. The own
+gains of those two changes were not recorded.
+
+The later figures come from the shards of real nodes after the merge of `bench --nightly`, opened in one process with 2 workers and 4
+threads: `insurer` with 8 million rows and 78,000 dirty ones, and `claims` with 4 million and 41,000. They are the thread CPU time of
+all inference, as the median of six warm passes, with the old and the new build running at the same time on a loaded machine.
+
+| Change | `insurer` | `claims` | Rewrites |
+|---|--:|--:|---|
+| `RestorationCost`: counts and similarity decide from 6:1, not from 10,000:1 | 5.07 → 4.77 s | 3.04 → 2.88 s | Identical; summed squared error of the confidences 312.3 → 311.8 and 251.2 → 251.1 |
+| With it: groups and primary keys read in chunks, uniform cells from the counts, interpolation in a delta, a cost cache per thread | 4.70 → 4.18 s | | Identical |
+
 ## Large majorities
 
 On a second night with 160 million rows, one iteration read a majority of millions of rows and took 19 s. The probable cause was

@@ -126,11 +126,11 @@ public final class GroupSummary {
     if (rowCount < MIN_DISPERSED_VALUE_COUNT || !isViolated(column)) {
       return false;
     }
-    ColumnSummary counts = decodeColumn(column);
+    SummaryFormat.LeadingCounts counts =
+        format.readLeadingCounts(openColumn(column).readValueBytes().openReader());
     return counts.distinctCount() >= MIN_DISPERSED_VALUE_COUNT
         && 2 * counts.nullRowCount() < rowCount
-        && counts.topValues().getFirst().rowCount()
-            <= MAX_DISPERSED_TOP_SHARE * (rowCount - counts.nullRowCount());
+        && counts.topRowCount() <= MAX_DISPERSED_TOP_SHARE * (rowCount - counts.nullRowCount());
   }
 
   /** Whether any value column {@linkplain #isDispersed is dispersed}. */

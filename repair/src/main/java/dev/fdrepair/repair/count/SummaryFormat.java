@@ -20,6 +20,9 @@ import java.util.List;
  * grouping has no trusts.
  */
 public final class SummaryFormat {
+  /** The counts of a column up to the rows of its first top value. */
+  record LeadingCounts(long nullRowCount, long distinctCount, long topRowCount) {}
+
   static final int VIOLATED_FLAG = 1;
   static final int DETAILED_FLAG = 2;
   static final int FLAG_BITS = 2;
@@ -102,6 +105,18 @@ public final class SummaryFormat {
             : null;
     return new ColumnSummary(
         column, nullRowCount, nullWeight, distinctCount, List.of(topValues), preferred);
+  }
+
+  /** Like {@link #readDetails}, but decodes no value. */
+  LeadingCounts readLeadingCounts(MessageReader reader) {
+    long nullRowCount = reader.readVarint();
+    var _ = readWeight(reader, nullRowCount);
+    long distinctCount = reader.readVarint();
+    if (distinctCount == 0) {
+      return new LeadingCounts(nullRowCount, 0, 0);
+    }
+    reader.skipValues(1);
+    return new LeadingCounts(nullRowCount, distinctCount, reader.readVarint());
   }
 
   void writeCounts(MessageWriter writer, long rowCount, long weight) {

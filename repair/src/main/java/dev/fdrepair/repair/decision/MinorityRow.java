@@ -3,7 +3,6 @@ package dev.fdrepair.repair.decision;
 import com.google.common.collect.Iterables;
 import com.google.common.primitives.Ints;
 import dev.fdrepair.core.Value;
-import dev.fdrepair.repair.count.GroupRows;
 import dev.fdrepair.repair.decision.cost.CostFunction;
 import dev.fdrepair.repair.decision.model.Dispute;
 import dev.fdrepair.repair.decision.model.DisputedRow;
@@ -18,21 +17,15 @@ record MinorityRow(EngineContext context, MinorityCells cells, int position) {
   /**
    * Returns null if the row needs a vote, because it has only ties or a reference table applies.
    *
-   * @param row as the {@code MinorityRowReader} has returned it
+   * @param row as the {@code MinorityRowReader} has returned it, with its groups
    */
   @Nullable RowEvaluation createEvaluation(
       DisputedRow row, CostFunction costs, int maxLookupBatchCount) {
     row.setSourceMask(costs.getErrorModel().getSources().findMask(row));
-    Group group = null;
-    for (int entry = cells.getFirstEntry(position);
-        entry < cells.getFirstEntry(position + 1);
-        entry++) {
-      GroupRows counted = cells.getGroup(entry);
-      int determinant = counted.determinant().index();
-      if (group == null || group.getDeterminant() != determinant) {
-        group = new Group(determinant, counted.key(), counted.summary());
-        row.addGroup(group);
-      }
+    int start = cells.getFirstEntry(position);
+    for (int entry = start, groupIndex = 0; entry < cells.getFirstEntry(position + 1); entry++) {
+      groupIndex += entry == start || cells.continuesGroup(entry) ? 0 : 1;
+      Group group = row.getViolatingGroup(groupIndex);
       Dispute dispute = createDispute(row, group, cells.getColumn(entry));
       if (dispute.getRule().referenceTable() != null) {
         return null;

@@ -21,6 +21,7 @@ import dev.fdrepair.repair.decision.statistics.ValueModel;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -167,7 +168,7 @@ final class RowEvaluation {
             0,
             parameters.get(Parameter.DECISIVE_MARGIN)
                 - costs.getErrorModel().getErrorCost(conflict.column(), 0));
-    double novelty = mayBeNovel(conflict) ? NewValueTerm.MAX_NOVEL_VALUE_EVIDENCE : 0;
+
     long rowCount = conflict.rival().support().rowCount();
     boolean mayDifferFromCounts =
         rowCount <= parameters.get(Parameter.MAX_READ_MAJORITY_ROW_COUNT)
@@ -177,7 +178,9 @@ final class RowEvaluation {
                             * conflict.own().support().rowCount()
                     && !hasAcceptedRival(conflict)));
     double margin = mayDifferFromCounts ? parameters.get(Parameter.DECISIVE_MARGIN) + 2 * noise : 0;
-    return leads[index] > -margin - novelty || wasConsistent;
+    return wasConsistent
+        || leads[index] > -margin
+        || (leads[index] > -margin - NewValueTerm.MAX_NOVEL_VALUE_EVIDENCE && mayBeNovel(conflict));
   }
 
   /**
@@ -240,22 +243,26 @@ final class RowEvaluation {
         && values.getAnomalyCost(value, true) == 0;
   }
 
-  /** Returns the groups to read for the first vote, which samples the large ones itself. */
-  List<GroupKey> listGroupsToLoad() {
-    List<GroupKey> keys = new ArrayList<>(0);
-    for (int index = 0; index < leads.length; index++) {
-      if (!isSampled(conflicts.get(index)) && requiresMajorityRows(index)) {
-        keys.add(conflicts.get(index).group().getKey());
-      }
-    }
-    return List.copyOf(keys);
-  }
-
   /**
    * Returns the row's repair if it is so clear that no vote and no reverse lookup would change it.
+   *
+   * @param groupsToLoad receives the groups to read for the first vote, which samples the large
+   *     ones itself
    */
-  @Nullable Choice findUnambiguousChoice() {
-    if (plan == null
+  @Nullable Choice findUnambiguousChoice(Consumer<GroupKey> groupsToLoad) {
+    boolean needsVote = false;
+    for (int index = 0; index < leads.length; index++) {
+      Conflict conflict = conflicts.get(index);
+      boolean isChallenged = requiresMajorityRows(index);
+      if (isChallenged && !isSampled(conflict)) {
+        groupsToLoad.accept(conflict.group().getKey());
+      }
+      needsVote |=
+          isChallenged
+              || row.getTimeline().needsVote(conflict.group().getDeterminant(), conflict.column());
+    }
+    if (needsVote
+        || plan == null
         || plan.gap() < parameters.get(Parameter.CLEAR_REPAIR_GAP)
         || lacksReverseLookup
         || !plan.affectedGroups().isEmpty()
@@ -263,12 +270,7 @@ final class RowEvaluation {
         || Iterables.any(plan.repairs(), repair -> repair.isDetach() || repair.isStale())) {
       return null;
     }
-    for (int index = 0; index < leads.length; index++) {
-      Conflict conflict = conflicts.get(index);
-      if (requiresMajorityRows(index)
-          || row.getTimeline().needsVote(conflict.group().getDeterminant(), conflict.column())) {
-        return null;
-      }
+    for (Conflict conflict : conflicts) {
       conflict.getDispute().setVerdict(new Dispute.Verdict(conflict.rival().value(), 0));
     }
     Choice best = createChoice(plan);

@@ -1,5 +1,6 @@
 package dev.fdrepair.repair.decision;
 
+import com.google.common.primitives.Ints;
 import dev.fdrepair.core.memory.MemoryAccount;
 import dev.fdrepair.repair.collective.ReductionBatch;
 import dev.fdrepair.repair.count.GroupKey;
@@ -107,17 +108,20 @@ record UnambiguousRepairPhase(
       int first, int end, @Nullable Outcome[] outcomes, int start) {
     int sourceColumn = costs.getErrorModel().getSources().column();
     int[] positions = IntStream.range(first, end).limit(ROWS_PER_TASK).toArray();
+    int[] keyColumns = Ints.toArray(context.getTable().getSchema().keyColumns());
     var reader =
         new MinorityRowReader(
             context.rules(),
             cells,
             positions,
-            sourceColumn == RuleIndex.NONE ? new int[0] : new int[] {sourceColumn});
+            sourceColumn == RuleIndex.NONE
+                ? keyColumns
+                : Ints.concat(keyColumns, new int[] {sourceColumn}));
     List<RowEvaluation> waiting = new ArrayList<>();
     for (int position : positions) {
       RowEvaluation evaluation =
           new MinorityRow(context, cells, position)
-              .createEvaluation(reader.readRow(), costs, MAX_LOOKUP_BATCH_COUNT);
+              .createEvaluation(reader.readRowWithGroups(), costs, MAX_LOOKUP_BATCH_COUNT);
       if (evaluation != null) {
         evaluation.advanceSearch();
         if (evaluation.isComplete()) {
@@ -131,8 +135,8 @@ record UnambiguousRepairPhase(
   }
 
   private Outcome createOutcome(RowEvaluation evaluation, int position) {
-    List<GroupKey> groupsToLoad = evaluation.listGroupsToLoad();
-    RowEvaluation.Choice choice = evaluation.findUnambiguousChoice();
+    List<GroupKey> groupsToLoad = new ArrayList<>(0);
+    RowEvaluation.Choice choice = evaluation.findUnambiguousChoice(groupsToLoad::add);
     return new Outcome(
         choice == null || !new MinorityRow(context, cells, position).leavesTiedGroups(choice)
             ? null

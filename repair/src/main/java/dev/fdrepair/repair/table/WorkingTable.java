@@ -336,9 +336,14 @@ public final class WorkingTable {
 
   /** Returns a hash of the row's primary key that depends on no seed and no placement. */
   public long hashPrimaryKey(int row) {
+    return hashPrimaryKey(column -> snapshot.getValue(row, column));
+  }
+
+  /** Like {@link #hashPrimaryKey(int)}, for a row whose cells the caller has. */
+  public long hashPrimaryKey(RowCells cells) {
     long hash = 0;
     for (int column : schema.keyColumns()) {
-      byte[] bytes = Objects.requireNonNull(snapshot.getValue(row, column)).getBytes();
+      byte[] bytes = Objects.requireNonNull(cells.getValue(column)).getBytes();
       hash = Hashes.combineHashes(hash, Hashes.hashStable(bytes, 0, bytes.length));
     }
     return hash;

@@ -18,13 +18,18 @@ import java.util.stream.IntStream;
 
 /** The cells of one column in one delta, indexed in ascending order of their rows. Immutable. */
 public final class ChangedCells {
+  /** The rows in one cache line. */
+  private static final int FIRST_SEARCH_STEP = 16;
+
   private final int count;
+  private final float cellsPerRow;
   private final SectionSlice rows;
   private final EncodedColumn values;
   private final Supplier<ColumnIndex> index;
 
   ChangedCells(SectionReader input, int segmentRowCount) {
     count = input.readCount(segmentRowCount);
+    cellsPerRow = (float) count / Math.max(1, segmentRowCount);
     rows = input.readSlice((long) count * Integer.BYTES);
     values = new EncodedColumn(input, count);
     index = Suppliers.memoize(() -> HashIndex.buildInMemory(values, count));
@@ -97,7 +102,19 @@ public final class ChangedCells {
   /** Returns the index of the cell of {@code row}, or -1. */
   public int findCell(int row) {
     ReadBlocks reads = rows.getReads();
-    int cell = searchCells(row, 0, count, reads);
+    // Changes are usually spread evenly, so an exponential search from the interpolated index
+    // touches few cache lines.
+    int low = Math.min(count, (int) (row * cellsPerRow));
+    int high = low;
+    for (int step = FIRST_SEARCH_STEP; low > 0 && getUnrecordedRow(low - 1) >= row; step *= 2) {
+      high = low - 1;
+      low = Math.max(0, low - step);
+    }
+    for (int step = FIRST_SEARCH_STEP; high < count && getUnrecordedRow(high) < row; step *= 2) {
+      low = high + 1;
+      high = Math.min(count, high + step);
+    }
+    int cell = searchCells(row, low, high, reads);
     return getRow(cell, reads) == row ? cell : -1;
   }
 

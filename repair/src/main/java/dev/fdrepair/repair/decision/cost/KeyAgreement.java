@@ -131,7 +131,8 @@ final class KeyAgreement {
   /** Returns 0 if the cell is NULL or rewritten, or if its agreement is no evidence. */
   private long countAgreeingRows(DisputedRow row, RowCells version, Group group, int column) {
     int determinant = group.getDeterminant();
-    Value value = rules.isImplied(determinant, column) ? null : row.getValue(column);
+    Value value =
+        rules.isImplied(determinant, column) ? null : row.getDependentValue(group, column);
     return value == null
             || !value.equals(version.getValue(column))
             || row.getTimeline().hasMoved(determinant, column)

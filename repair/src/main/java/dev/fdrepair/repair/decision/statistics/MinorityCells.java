@@ -111,6 +111,21 @@ public final class MinorityCells {
     return groups.get(groupIndexes[entry]);
   }
 
+  /** Whether {@code entry}, which is not the first of its row, has the previous one's group. */
+  public boolean continuesGroup(int entry) {
+    return groupIndexes[entry] == groupIndexes[entry - 1];
+  }
+
+  /** Adds one entry for each group of the row at {@code position} to {@code entries}. */
+  void addFirstEntriesOfGroups(int position, IntArrayList entries) {
+    int start = getFirstEntry(position);
+    for (int entry = start; entry < getFirstEntry(position + 1); entry++) {
+      if (entry == start || !continuesGroup(entry)) {
+        entries.add(entry);
+      }
+    }
+  }
+
   public int getColumn(int entry) {
     return columns[entry];
   }

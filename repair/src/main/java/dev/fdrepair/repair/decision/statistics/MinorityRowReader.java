@@ -3,7 +3,11 @@ package dev.fdrepair.repair.decision.statistics;
 import dev.fdrepair.core.Value;
 import dev.fdrepair.core.table.CellChange;
 import dev.fdrepair.core.table.RowHistory;
+import dev.fdrepair.repair.count.GroupKey;
+import dev.fdrepair.repair.count.GroupRows;
+import dev.fdrepair.repair.count.GroupSummary;
 import dev.fdrepair.repair.decision.model.DisputedRow;
+import dev.fdrepair.repair.decision.model.Group;
 import dev.fdrepair.repair.decision.model.RewriteStates;
 import dev.fdrepair.repair.decision.model.RuleIndex;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
@@ -11,8 +15,8 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Reads rows of {@link MinorityCells} with their histories and minority cells, several at a time so
- * that the cache misses overlap. It must precede all rewrites. Not thread-safe.
+ * Reads rows of {@link MinorityCells} with their groups, histories and minority cells, several at a
+ * time so that the cache misses overlap. It must precede all rewrites. Not thread-safe.
  */
 public final class MinorityRowReader {
   private static final int MAX_CHUNK_ROW_COUNT = 32;
@@ -54,6 +58,41 @@ public final class MinorityRowReader {
     return chunk[nextIndex++ - chunkStart];
   }
 
+  /** Like {@link #readRow}, and adds the groups in which the row has a minority cell. */
+  public DisputedRow readRowWithGroups() {
+    DisputedRow row = readRow();
+    if (nextIndex == chunkStart + 1) {
+      addGroups();
+    }
+    return row;
+  }
+
+  /** Each loop is short, so that the processor overlaps its iterations. */
+  private void addGroups() {
+    var entries = new IntArrayList(2 * chunk.length);
+    int[] ends = new int[chunk.length];
+    for (int i = 0; i < chunk.length; i++) {
+      cells.addFirstEntriesOfGroups(positions[chunkStart + i], entries);
+      ends[i] = entries.size();
+    }
+    var groups = new GroupRows[entries.size()];
+    for (int i = 0; i < groups.length; i++) {
+      groups[i] = cells.getGroup(entries.getInt(i));
+    }
+    var summaries = new GroupSummary[groups.length];
+    for (int i = 0; i < groups.length; i++) {
+      summaries[i] = groups[i].summary();
+    }
+    var keys = new GroupKey[groups.length];
+    for (int i = 0; i < groups.length; i++) {
+      keys[i] = groups[i].key();
+    }
+    for (int i = 0, row = 0; i < groups.length; i++) {
+      row += i == ends[row] ? 1 : 0;
+      chunk[row].addGroup(new Group(groups[i].determinant().index(), keys[i], summaries[i]));
+    }
+  }
+
   private void readChunk(int rowCount) {
     int[] rows = new int[rowCount];
     for (int i = 0; i < rowCount; i++) {
@@ -61,8 +100,8 @@ public final class MinorityRowReader {
     }
     RowHistory[] histories = rules.getTable().getSnapshot().getHistories(rows);
     chunk = new DisputedRow[rowCount];
-    var cellRows = new IntArrayList();
-    var cellColumns = new IntArrayList();
+    var cellRows = new IntArrayList(rowCount * (furtherColumns.length + 1));
+    var cellColumns = new IntArrayList(rowCount * (furtherColumns.length + 1));
     for (int i = 0; i < rowCount; i++) {
       chunk[i] = new DisputedRow(rules, NO_REWRITES, rows[i], histories[i]);
       cacheChangedCells(chunk[i], histories[i]);
