@@ -114,3 +114,15 @@ no write history. The nearest verdicts are 0.6% for a true rule and 1.7% for a s
 | 2 | `medicare.csv`, same | provider to name and city, DRG to definition | name to city, city to state |
 | 2 | `amazon-purchases-sample.csv`, `space-mission-data.csv`, `volcano_db.csv`, same | product to category | rocket to location, country to region |
 | 2 | `FR.zip` and `DE.zip` (GeoNames), zauberware/postal-codes-json-xml-csv at `b10e9ee35a8e` | province code to province; community code to community | zip to place, place to province; zip to community, place to state |
+| 3 | `data_aging_congress.csv`, fivethirtyeight/data at `4c1ff5e3aef1` | member id to name and birthday, congress to start date | birthday to name |
+| 3 | `historical_RAPTOR_by_player.csv`, same | player id to name | name to player id |
+| 3 | `goose_rawdata.csv`, same | player id to name | name to player id, player id to team |
+| 3 | `pollster-ratings/2023/raw-polls.csv`, same | pollster id to name, race to location and year, poll to date | pollster to methodology, candidate to location |
+| 3 | `planes.csv`, tidyverse/nycflights13 at `df98ef215aa8` | model to engine count and type | manufacturer to engine |
+
+Set 3 ran at `2f53c394`. Only three of its true rules have violations, so it says little about false alarms. Its two misses are
+namesakes among players, in 26 and 95 violating groups. They are rare exceptions, and a pass would give them one id.
+
+The generated workloads ran at the same commit with seeds 77101 to 77119, and `random` with 10 million rows at `c2dae0b9`. After a
+first pass only the rewrite limit applies. `bench --nightly` could not load that `random` table on two cores: the generator builds all
+rows in its constructor, and `load.describe_source` timed out after 30 s.
