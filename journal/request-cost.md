@@ -130,7 +130,30 @@ follower, with the fsync on its own thread; one log for all of a node's groups.
 
 ## Latency during a merge and its compaction
 
-A load sent all its open blocks at once, and a node's downloads kept 2 MiB in flight, which take 33 ms on a link of
-500 Mbit/s. Requests waited in the same queue. A download's window now follows its chunks' latency, and a load sends
-its last blocks within a window of 512 KiB. On three nodes with such links, the merge's write p99 fell from 52 to 56 ms
-to 25 to 27 ms.
+The target is a p99 of at most twice the idle one. With loads and transfers at background priority (`2f53c394`), 16 machines had
+write p99 ratios of 2.2 in the first pass, 2.0 in the merge, 1.5 in the nightly pass and 1.6 in the compaction, over 20.8 ms.
+
+To find the causes, three nodes ran on two cores each of one shared machine, in network namespaces whose incoming links a token
+bucket limited to 500 Mbit/s. The command was `bench --nightly --rows 6000000 --write-rate 300 --read-rate 100`. The idle write p99
+was 7 to 8 ms, and up to 49 when other work disturbed it. A compaction has only about 250 writes. Each figure is one run's write p99 in ms.
+
+| Variant | First pass | Merge | Nightly pass | Compaction | Merge, s | First load, s |
+|---|---|---|---|---|---|---|
+| `2f53c394` | 49, 48, 47 | 52, 56, 57 | 41, 47, 44 | 71, 79, 74 | 8.6, 7.8, 7.9 | 18, 19, 20 |
+| Windows for loads and downloads | 56, 72, 52 | 25, 26, 27 | 41, 46, 53 | 49, 34, 42 | 7.6, 9.0, 8.9 | 24, 22, 24 |
+| **... and for patches** | **55, 74** | **26, 28** | **32, 29** | **25, 40** | **7.8, 7.8** | **24, 24** |
+| ... and an exchange window of 512 KiB, in chunks of 128 KiB | 40, 44 | 29, 26 | 40, 30 | 30, 26 | 9.4, 8.1 | 24 |
+| The second line with ZGC | 44 | 27 | 43 | 20 | 10.2 | 19 |
+
+- **Network queues** were the largest cause. A load sent all its open blocks at once, and a node's downloads kept 2 MiB in flight,
+  which take 33 ms on that link. A download's window now follows its chunks' latency, and a load sends a split's last blocks within
+  512 KiB. The two were not measured separately. The first two runs of the second line waited for the oldest block, not for any.
+  The price is a first load that takes about a quarter longer. The first pass, which follows it, also had a higher p99; the cause is not known.
+- **Collector pauses** take 5% of a node's time in the merge and 9% in a pass. The first pass's p99 is 22 to 42 ms among the
+  requests that overlap no node's pause.
+- **Run-queue delay** has a p99 of 2 to 3 ms per wake-up of a request thread, against 0.9 when idle (`perf`, one run).
+- **Fsyncs** of foreground threads took over 3 ms about 300 times in one merge, and at most 29 ms. Locks were negligible (JFR).
+
+A fourth run of `2f53c394` had 56, 50 and 86 ms in the merge, the nightly pass and the compaction.
+These nodes still miss the target, at 3 to 5 times the idle p99, and more in the first pass. The smaller exchange window was not
+adopted, because three nodes cannot show what it costs a round among hundreds.

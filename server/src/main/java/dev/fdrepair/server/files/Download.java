@@ -55,9 +55,7 @@ record Download(
     Queue<CompletableFuture<Chunk>> requests = new ArrayDeque<>();
     long requestOffset = CHUNK_BYTES;
     for (long offset = CHUNK_BYTES; offset < fileSize; offset += CHUNK_BYTES) {
-      int maxRequestCount =
-          FileMethods.isUrgent(name) ? TransferWindow.MAX_CHUNK_COUNT : window.getChunkCount();
-      while (requests.size() < maxRequestCount && requestOffset < fileSize) {
+      while (requests.size() < window.getChunkCount() && requestOffset < fileSize) {
         requests.add(requestTimedChunk(requestOffset, window));
         requestOffset += CHUNK_BYTES;
       }
