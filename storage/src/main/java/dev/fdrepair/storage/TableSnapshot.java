@@ -65,6 +65,16 @@ public final class TableSnapshot {
     return files.getCache().equals(other.files.getCache());
   }
 
+  /**
+   * Returns a snapshot of the same batches that does not keep the memtables reachable. It merges
+   * like {@link #getBatches}.
+   */
+  public TableSnapshot withoutOverlays() {
+    SegmentList merged = rows.get();
+    return new TableSnapshot(
+        files, LayerStack.of(merged, List.of(), layers.repairs()), () -> merged);
+  }
+
   /** Keeps the snapshot readable beyond the caller's lease. It merges like {@link #getBatches}. */
   public FileCache.Pin pinFiles() {
     Set<String> names = new HashSet<>();

@@ -15,8 +15,16 @@ import org.jspecify.annotations.Nullable;
  */
 public record FixedShare(
     long jobId, int workerCount, List<Part> parts, Layout layout, long endNanos) {
+  /** The share outlives its job, and must not keep memtables that no memory account pays for. */
   public FixedShare(long jobId, WorkerShare share, long endNanos) {
-    this(jobId, share.exchange().getWorkerCount(), share.parts(), share.layout(), endNanos);
+    this(
+        jobId,
+        share.exchange().getWorkerCount(),
+        share.parts().stream()
+            .map(part -> part.withSnapshot(part.snapshot().withoutOverlays()))
+            .toList(),
+        share.layout(),
+        endNanos);
   }
 
   boolean hasShard(int shardNumber) {
