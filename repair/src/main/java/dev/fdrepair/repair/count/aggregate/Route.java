@@ -30,12 +30,17 @@ final class Route {
 
   /** The qualifiers of the addresses of changed rows. */
   enum Change {
-    /** A row of the indexed snapshot that the pass's snapshot lacks or has changed. */
+    /** A row of the indexed snapshot that the pass's snapshot lacks or has with another key. */
     REMOVED(0),
-    /** A row of the pass's snapshot that the indexed one lacks or has with other cells. */
+    /** A row of the pass's snapshot that the indexed one lacks or has with another key. */
     ADDED(1),
     /** A row of the pass's snapshot that the pass has rewritten. */
-    REWRITTEN(2);
+    REWRITTEN(2),
+
+    /**
+     * A row of the indexed snapshot that the pass's snapshot has with the same key and other cells.
+     */
+    UPDATED(3);
 
     private static final List<Change> CHANGES = List.of(values());
 
@@ -58,9 +63,10 @@ final class Route {
   private final BitSet newColumns = new BitSet();
   private boolean isUpdating;
 
-  private final ByteStringInterner keyHashes;
+  /** Numbers the low halves of the key hashes. */
+  private final SlotTable keyNumbers;
 
-  /** By key hash, the offset of its last pair in {@link #changedRows}. */
+  /** By key number, the offset of its last pair in {@link #changedRows}. */
   private final SpillableLongList lastOffsets;
 
   /** Pairs of an address and the offset of the previous pair of its key hash, or -1. */
@@ -70,7 +76,7 @@ final class Route {
     this.context = context;
     this.index = index;
     keyGrouping = index.getKeyGrouping();
-    keyHashes = new ByteStringInterner(context.slabs());
+    keyNumbers = new SlotTable(context.slabs());
     lastOffsets = new SpillableLongList(context.slabs());
     changedRows = new SpillableLongList(context.slabs());
   }
@@ -107,20 +113,26 @@ final class Route {
   void receiveMessages() {
     channel.readMessages((reader, sender) -> {
       while (reader.hasRemaining()) {
-        addChangedRow(reader.readRawBytes(Integer.BYTES), RowAddresses.readAddress(reader, sender));
+        addChangedRow(reader.readFixedInt(), RowAddresses.readAddress(reader, sender));
       }
     });
     isUpdating = !newColumns.isEmpty();
     if (isUpdating) {
       var countsByKeyHash = new Long2IntOpenHashMap();
-      index.visitChangedKeys(
+      if (trackedColumns.isEmpty()) {
+        index.visitChangedKeys((key, _, tally, row) ->
+            sendRow(
+                hashKey(key),
+                tally[TallyFormat.ROW_COUNT] < 0 ? Change.REMOVED : Change.ADDED,
+                row,
+                countsByKeyHash));
+      }
+      BitSet sentColumns = keyGrouping.listColumns();
+      sentColumns.or(trackedColumns);
+      index.visitUpdatedRows(
           newColumns,
-          (key, _, tally, row) ->
-              sendRow(
-                  hashKey(key),
-                  tally[TallyFormat.ROW_COUNT] < 0 ? Change.REMOVED : Change.ADDED,
-                  row,
-                  countsByKeyHash));
+          sentColumns,
+          (key, row) -> sendRow(hashKey(key), Change.UPDATED, row, countsByKeyHash));
       sendRewrittenRows(newColumns, ChangeLog.SNAPSHOT_VERSION, countsByKeyHash);
       trackedColumns.or(newColumns);
       newColumns.clear();
@@ -133,10 +145,8 @@ final class Route {
    */
   boolean tryListAddresses(long keyHash, LongArrayList addresses) {
     addresses.clear();
-    var encodedHash = new MessageWriter(Integer.BYTES);
-    encodedHash.writeFixedInt((int) keyHash);
-    int id = keyHashes.findId(encodedHash.asSlice());
-    for (int offset = id == ByteStringInterner.ABSENT ? -1 : (int) lastOffsets.get(id);
+    int number = findKeyNumber((int) keyHash);
+    for (int offset = number == SlotTable.NO_ID ? -1 : (int) lastOffsets.get(number);
         offset >= 0;
         offset = (int) changedRows.get(offset + 1)) {
       if (addresses.size() == MAX_ROW_COUNT) {
@@ -188,13 +198,19 @@ final class Route {
     }
   }
 
-  private void addChangedRow(ByteSlice keyHash, long address) {
-    int id = keyHashes.internString(keyHash);
-    if (id == lastOffsets.getSize()) {
+  private int findKeyNumber(int keyHash) {
+    return keyNumbers.getId(keyNumbers.findFirstSlot(keyHash));
+  }
+
+  private void addChangedRow(int keyHash, long address) {
+    int number = findKeyNumber(keyHash);
+    if (number == SlotTable.NO_ID) {
+      number = lastOffsets.getSize();
+      keyNumbers.addId(keyHash, number);
       lastOffsets.add(-1);
     }
     changedRows.add(address);
-    changedRows.add(lastOffsets.get(id));
-    lastOffsets.set(id, changedRows.getSize() - 2L);
+    changedRows.add(lastOffsets.get(number));
+    lastOffsets.set(number, changedRows.getSize() - 2L);
   }
 }

@@ -227,6 +227,11 @@ final class RoutedCounter implements LookupCounter {
     switch (Route.Change.fromAddress(address)) {
       case REMOVED -> indexedRows.add(new RowRequest(lookup, row, -1, ChangeLog.NO_CHANGE));
       case ADDED -> snapshotRows.add(new RowRequest(lookup, row, 1, ChangeLog.NO_CHANGE));
+      case UPDATED -> {
+        indexedRows.add(new RowRequest(lookup, row, -1, ChangeLog.NO_CHANGE));
+        snapshotRows.add(
+            new RowRequest(lookup, route.getIndex().findNewRow(row), 1, ChangeLog.NO_CHANGE));
+      }
       case REWRITTEN -> {
         int latestChange = channel.getContext().table().getChangeLog().findLatestChange(row);
         snapshotRows.add(new RowRequest(lookup, row, -1, latestChange));

@@ -34,6 +34,7 @@ public final class CellCache {
   /** A row's entry in a hash map that has just grown. */
   private static final int BYTES_PER_SLOT = 24;
 
+  private static final int MAX_SCANNED_ROW_COUNT = 64;
   private static final int ENTRIES_PER_SLOT = 2;
   private static final int NEW_ENTRY = 0;
   private static final int OLD_ENTRY = 1;
@@ -48,7 +49,11 @@ public final class CellCache {
   @GuardedBy("this")
   private long reservedBytes;
 
-  /** By row, or by the complement of an indexed row that has been deleted. */
+  /** The first rows that were added, ascending. Each has its index as its slot. */
+  @GuardedBy("this")
+  private int[] firstRows = IntArrays.EMPTY_ARRAY;
+
+  /** The other slots, by row or by the complement of an indexed row that has been deleted. */
   @GuardedBy("this")
   private final Int2IntOpenHashMap slotsByRow = new Int2IntOpenHashMap();
 
@@ -66,9 +71,13 @@ public final class CellCache {
             .toArray(Column[]::new);
   }
 
-  /** Announces ascending rows that cursors will read. */
-  public void addRows(int[] rows) {
-    var _ = tryFindEntries(rows);
+  /** Announces distinct, ascending rows that cursors will read. */
+  public synchronized void addRows(int[] rows) {
+    if (getEntryCount() > 0) {
+      var _ = tryFindEntries(rows);
+    } else if (tryReserveBytes((long) Integer.BYTES * rows.length)) {
+      firstRows = rows;
+    }
   }
 
   /** Returns a cursor over the ascending {@code rows} of the pass's snapshot. */
@@ -151,20 +160,33 @@ public final class CellCache {
     }
     int oldSlotCount = slotsByRow.size();
     int[] entries = new int[rows.length];
+    int index = 0;
     for (int i = 0; i < rows.length; i++) {
-      entries[i] = ENTRIES_PER_SLOT * slotsByRow.getOrDefault(rows[i], -1);
-    }
-    for (int i = 0; i < rows.length; i++) {
-      if (entries[i] < 0) {
-        entries[i] = ENTRIES_PER_SLOT * slotsByRow.computeIfAbsent(rows[i], _ -> slotsByRow.size());
-      }
+      index = findCeiling(firstRows, i > 0 && rows[i] < rows[i - 1] ? 0 : index, rows[i]);
+      int slot =
+          index < firstRows.length && firstRows[index] == rows[i]
+              ? index
+              : slotsByRow.computeIfAbsent(rows[i], _ -> firstRows.length + slotsByRow.size());
+      entries[i] = ENTRIES_PER_SLOT * slot;
     }
     releaseBytes((long) BYTES_PER_SLOT * (rows.length - (slotsByRow.size() - oldSlotCount)));
     return entries;
   }
 
+  /** Returns the first index from {@code start} on whose row is at least {@code row}. */
+  private static int findCeiling(int[] rows, int start, int row) {
+    int end = Math.min(rows.length, start + MAX_SCANNED_ROW_COUNT);
+    for (int index = start; index < end; index++) {
+      if (rows[index] >= row) {
+        return index;
+      }
+    }
+    int index = Arrays.binarySearch(rows, end, rows.length, row);
+    return index < 0 ? ~index : index;
+  }
+
   private synchronized int getEntryCount() {
-    return ENTRIES_PER_SLOT * slotsByRow.size();
+    return ENTRIES_PER_SLOT * (firstRows.length + slotsByRow.size());
   }
 
   private synchronized boolean tryReserveBytes(long byteCount) {
@@ -175,6 +197,7 @@ public final class CellCache {
       return true;
     }
     columns = null;
+    firstRows = IntArrays.EMPTY_ARRAY;
     slotsByRow.clear();
     slotsByRow.trim();
     releaseBytes(reservedBytes);

@@ -24,7 +24,8 @@ record RowChanges(SnapshotDifference difference, int[] removedRows, int[] addedR
 
   /**
    * Visits the removed and the added tuples alternately, so that the two of one row are close, and
-   * returns what they add to the checksum of the rows.
+   * returns what they add to the checksum of the rows. A grouping without value columns has no
+   * recheck, and gets 0.
    */
   long visitTuples(Grouping grouping, TupleChangeVisitor visitor) {
     CountContext newContext = difference.getNewContext();
@@ -69,8 +70,11 @@ record RowChanges(SnapshotDifference difference, int[] removedRows, int[] addedR
         tally[measure] = sign * format.measureRow(measure, context.table(), cursor.getRow());
       }
       visitor.visitChange(cursor.getKey(), cursor.getValues(), tally, cursor.getRow());
-      return TupleHasher.computeChecksum(
-          context.hasher().computeFingerprint(grouping, cursor.getKey(), cursor.getValues()), sign);
+      return grouping.getValueColumns().isEmpty()
+          ? 0
+          : TupleHasher.computeChecksum(
+              context.hasher().computeFingerprint(grouping, cursor.getKey(), cursor.getValues()),
+              sign);
     }
   }
 }

@@ -87,11 +87,37 @@ final class SnapshotDifference {
   }
 
   RowChanges findChanges(BitSet columns) {
+    int[] oldRows = listChangedOldRows(columns);
+    return new RowChanges(this, mergeRows(oldRows, deletedRows), listAddedRows(oldRows));
+  }
+
+  /** Returns the old rows whose new row differs in one of {@code columns}, ascending. */
+  int[] listChangedOldRows(BitSet columns) {
     int[] oldRows = IntArrays.EMPTY_ARRAY;
     for (int column = columns.nextSetBit(0); column >= 0; column = columns.nextSetBit(column + 1)) {
       oldRows = mergeRows(oldRows, changedRowsByColumn.get(column));
     }
-    return new RowChanges(this, mergeRows(oldRows, deletedRows), listAddedRows(oldRows));
+    return oldRows;
+  }
+
+  /**
+   * Like {@link #listChangedOldRows(BitSet)}, without the rows that differ in {@code
+   * excludedColumns}.
+   */
+  int[] listChangedOldRows(BitSet columns, BitSet excludedColumns) {
+    int[] rows = listChangedOldRows(columns);
+    int[] excludedRows = listChangedOldRows(excludedColumns);
+    var remainingRows = new IntArrayList(rows.length);
+    int next = 0;
+    for (int row : rows) {
+      while (next < excludedRows.length && excludedRows[next] < row) {
+        next++;
+      }
+      if (next == excludedRows.length || excludedRows[next] != row) {
+        remainingRows.add(row);
+      }
+    }
+    return remainingRows.toIntArray();
   }
 
   CountContext getOldContext() {
