@@ -27,14 +27,24 @@ record DetachCut(RuleIndex rules, HarmModel harms) {
     boolean spreadsNull =
         !dispute.getRule().isApproximate()
             && (input == RuleIndex.NONE
-                || (canSpreadNull(column)
-                    && harms.getWeight(column) * valueCount
-                        <= harms.getWeight(input) * nulls.support().rowCount()
+                || (prefersSpreading(column, valueCount, input, nulls.support().rowCount())
                     && !Iterables.any(
                         dispute.getSides(),
                         side -> side.value() != null && side.support().isPinned())));
     dispute.prescribeValue(
         spreadsNull ? null : group.getSummary().getColumn(column).topValues().getFirst().value());
+  }
+
+  /**
+   * Whether {@link #prescribeValue} will make a row leave {@code group} once it has a detached NULL
+   * in {@code column}, together with at most {@code maxDetachedCount - 1} other rows.
+   */
+  boolean forcesDetach(Group group, int column, long maxDetachedCount) {
+    long valueCount = group.getRowCount() - maxDetachedCount;
+    return valueCount > 0
+        && group.countRows(column, null) == 0
+        && !prefersSpreading(
+            column, valueCount, chooseInput(group.getDeterminant()), maxDetachedCount);
   }
 
   /**
@@ -45,6 +55,11 @@ record DetachCut(RuleIndex rules, HarmModel harms) {
     return rules.listDetachableInputs(determinant).stream()
         .min(Comparator.comparingDouble(harms::getWeight))
         .orElse(RuleIndex.NONE);
+  }
+
+  private boolean prefersSpreading(int column, long valueCount, int input, long nullCount) {
+    return canSpreadNull(column)
+        && harms.getWeight(column) * valueCount <= harms.getWeight(input) * nullCount;
   }
 
   /**

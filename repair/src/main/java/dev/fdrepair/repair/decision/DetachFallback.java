@@ -1,41 +1,64 @@
 package dev.fdrepair.repair.decision;
 
+import com.google.common.collect.Iterables;
 import dev.fdrepair.core.Value;
-import dev.fdrepair.core.exchange.Exchange;
 import dev.fdrepair.core.rules.Rule;
 import dev.fdrepair.core.table.Decision;
 import dev.fdrepair.core.table.RewriteReason;
 import dev.fdrepair.repair.classes.ColumnMerger;
 import dev.fdrepair.repair.count.Determinant;
-import dev.fdrepair.repair.count.GroupCounter;
 import dev.fdrepair.repair.decision.model.Dispute;
 import dev.fdrepair.repair.decision.model.DisputedRow;
+import dev.fdrepair.repair.decision.model.Group;
 import dev.fdrepair.repair.decision.model.RewriteStates;
 import dev.fdrepair.repair.decision.model.RuleIndex;
 import dev.fdrepair.repair.table.ClassIds;
 import dev.fdrepair.repair.table.Recency;
 import dev.fdrepair.repair.table.RewriteCause;
-import dev.fdrepair.repair.table.WorkingTable;
+import dev.fdrepair.repair.table.WorkingTable.CellRewrite;
 import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 
 /**
  * Removes the violations of exact rules that the iterations have left. It gives each class of the
  * rigid rules one value, and otherwise only sets cells to NULL, so it terminates.
  */
-record DetachFallback(
-    RuleIndex rules,
-    RewriteStates rewrites,
-    DetachCut cut,
-    GroupCounter counter,
-    Exchange exchange) {
+final class DetachFallback {
+  /**
+   * A cell that a row clears because of {@code rule} in {@code group}.
+   *
+   * @param maxDetachedCount an upper bound of the rows that clear this column for the same cause
+   */
+  private record ClearedCell(int column, Group group, Rule rule, long maxDetachedCount) {
+    boolean isDetach() {
+      return column != rule.dependent();
+    }
+  }
+
+  private final EngineContext context;
+  private final RuleIndex rules;
+  private final DetachCut cut;
+  private final int iteration;
+
+  DetachFallback(EngineContext context, DetachCut cut, int iteration) {
+    this.context = context;
+    this.cut = cut;
+    this.iteration = iteration;
+    rules = context.rules();
+  }
+
   /** Repairs the violated rigid rules, and returns whether there were any. Collective. */
   boolean mergeRigidClasses(long[] groupCountsByRule) {
     Map<Integer, List<Rule>> rulesByColumn = new TreeMap<>();
-    for (Determinant determinant : counter.getDeterminants()) {
+    for (Determinant determinant : context.counter().getDeterminants()) {
       for (Rule rule : determinant.rules()) {
         if (!rule.isApproximate()
             && cut.chooseInput(determinant.index()) == RuleIndex.NONE
@@ -49,76 +72,146 @@ record DetachFallback(
         .removeIf(rigidRules ->
             rigidRules.stream().allMatch(rule -> groupCountsByRule[rule.index()] == 0));
     rulesByColumn.forEach((column, rigidRules) ->
-        new ColumnMerger(rules.getTable(), counter, exchange, rigidRules)
+        new ColumnMerger(rules.getTable(), context.counter(), context.exchange(), rigidRules)
             .mergeClasses(row -> isDetached(row, column)));
     return !rulesByColumn.isEmpty();
   }
 
   /**
-   * Takes each row that lacks the prescribed or the plurality value of a group out of that group.
+   * Takes each row that lacks the prescribed or the plurality value of a group out of that group,
+   * and out of the upstream groups that its NULLs would then violate. Collective.
+   *
+   * @param affectedGroups receives the upstream groups that such a row stays in
    */
-  void detachMinorities(DisputeSet disputes, int iteration) {
+  void detachMinorities(
+      DisputeSet disputes, PendingRewrites pending, Consumer<Group> affectedGroups) {
+    Set<Group> upstreamGroups = new LinkedHashSet<>();
     for (DisputedRow row : disputes.getRows()) {
-      // A row reads its cells lazily, so all of them are compared before the first one is cleared.
-      List<Dispute> lostDisputes =
-          row.getDisputes().stream().filter(dispute -> hasLost(row, dispute)).toList();
-      for (Dispute dispute : lostDisputes) {
-        int column = dispute.getColumn();
-        Dispute.Verdict verdict = dispute.getVerdict();
-        boolean takesNull = verdict != null && verdict.value() == null && row.isRewritable(column);
-        clearCell(
-            row.getIndex(),
-            takesNull ? column : cut.chooseInput(dispute.getGroup().getDeterminant()),
-            dispute,
-            iteration);
+      var visitedColumns = new BitSet();
+      for (ClearedCell cell : listLostCells(row)) {
+        addUpstreamGroups(row, cell, visitedColumns, upstreamGroups);
+      }
+    }
+    upstreamGroups.removeIf(Group::isKnown);
+    var _ = new SearchRunner(context).lookUpGroups(List.copyOf(upstreamGroups));
+
+    for (DisputedRow row : disputes.getRows()) {
+      List<ClearedCell> cells = listLostCells(row);
+      addForcedCells(row, cells, affectedGroups);
+      for (ClearedCell cell : cells) {
+        List<CellRewrite> rewrites = List.of(createRewrite(row, cell));
+        pending.addRow(
+            rules.getTable().encodeRewrites(row.getIndex(), rewrites, /* isSingleRow= */ false));
+        recordState(row, cell);
       }
     }
   }
 
-  private static boolean hasLost(DisputedRow row, Dispute dispute) {
-    int column = dispute.getColumn();
-    Dispute.Verdict verdict = dispute.getVerdict();
-    Value winner = verdict != null ? verdict.value() : dispute.getGroup().getPluralityValue(column);
-    return !dispute.getRule().isApproximate() && !Objects.equals(winner, row.getValue(column));
+  /** Returns the distinct cells that {@code row} clears for the disputes that it has lost. */
+  private List<ClearedCell> listLostCells(DisputedRow row) {
+    Map<Integer, ClearedCell> cellsByColumn = new LinkedHashMap<>();
+    for (Dispute dispute : row.getDisputes()) {
+      Group group = dispute.getGroup();
+      int dependent = dispute.getColumn();
+      Dispute.Verdict verdict = dispute.getVerdict();
+      Value winner = verdict != null ? verdict.value() : group.getPluralityValue(dependent);
+      if (dispute.getRule().isApproximate() || Objects.equals(winner, row.getValue(dependent))) {
+        continue;
+      }
+      boolean takesNull = verdict != null && winner == null && row.isRewritable(dependent);
+      int column = takesNull ? dependent : cut.chooseInput(group.getDeterminant());
+      if (column != RuleIndex.NONE && row.getValue(column) != null) {
+        long loserCount = group.getRowCount() - group.countRows(dependent, winner);
+        cellsByColumn.putIfAbsent(
+            column, new ClearedCell(column, group, dispute.getRule(), loserCount));
+      }
+    }
+    return new ArrayList<>(cellsByColumn.values());
   }
 
-  private void clearCell(int row, int column, Dispute dispute, int iteration) {
-    WorkingTable table = rules.getTable();
-    if (column == RuleIndex.NONE || table.getValue(row, column) == null) {
-      return;
+  /** Returns the cell by which {@code row} can leave each group whose dependent is {@code cell}. */
+  private List<ClearedCell> listUpstreamCells(DisputedRow row, ClearedCell cell) {
+    List<ClearedCell> cells = new ArrayList<>();
+    for (int determinant : rules.getDeterminantsOf(cell.column)) {
+      Rule rule = rules.getRule(determinant, cell.column);
+      int input = cut.chooseInput(determinant);
+      Group group = row.findGroup(determinant, row);
+      if (cell.isDetach()
+          && !rule.isApproximate()
+          && group != null
+          && input != RuleIndex.NONE
+          && row.getValue(input) != null) {
+        cells.add(new ClearedCell(input, group, rule, cell.maxDetachedCount));
+      }
     }
-    Rule rule = dispute.getRule();
-    List<Value> key = dispute.getGroup().getKey().values();
+    return row.hasException(cell.column) ? List.of() : cells;
+  }
+
+  private void addUpstreamGroups(
+      DisputedRow row, ClearedCell cell, BitSet visitedColumns, Set<Group> groups) {
+    if (cell.isDetach() && !visitedColumns.get(cell.column)) {
+      visitedColumns.set(cell.column);
+      for (ClearedCell upstream : listUpstreamCells(row, cell)) {
+        groups.add(upstream.group);
+        addUpstreamGroups(row, upstream, visitedColumns, groups);
+      }
+    }
+  }
+
+  /** Extends {@code cells} by those that later iterations would clear, one rule at a time. */
+  private void addForcedCells(
+      DisputedRow row, List<ClearedCell> cells, Consumer<Group> affectedGroups) {
+    for (int index = 0; index < cells.size(); index++) {
+      for (ClearedCell upstream : listUpstreamCells(row, cells.get(index))) {
+        List<Integer> inputs = rules.listDetachableInputs(upstream.group.getDeterminant());
+        if (Iterables.any(cells, cell -> inputs.contains(cell.column))) {
+          continue;
+        }
+        if (cut.forcesDetach(
+            upstream.group, upstream.rule.dependent(), upstream.maxDetachedCount)) {
+          cells.add(upstream);
+        } else {
+          affectedGroups.accept(upstream.group);
+        }
+      }
+    }
+  }
+
+  private CellRewrite createRewrite(DisputedRow row, ClearedCell cell) {
+    int column = cell.column;
+    Value oldValue = row.getValue(column);
+    List<Value> key = cell.group.getKey().values();
     var decision =
         new Decision(
-            ClassIds.forRow(ClassIds.forGroup(rule, key, null), column, null),
-            rule.index(),
+            ClassIds.forRow(ClassIds.forGroup(cell.rule, key, null), column, null),
+            cell.rule.index(),
             key,
             List.of(new Decision.ColumnValue(column, null)),
-            List.of(new Decision.ColumnValue(column, table.getValue(row, column))),
+            List.of(new Decision.ColumnValue(column, oldValue)),
             0,
             (float) cut.harms().getWeight(column),
             false,
             false);
-    table.setValue(
-        row,
+    return new CellRewrite(
         column,
+        oldValue,
         null,
         new RewriteCause(
-            ClassIds.forRow(table.hashPrimaryKey(row), column, null),
-            rule.index(),
+            ClassIds.forRow(row.hashPrimaryKey(), column, null),
+            cell.rule.index(),
             RewriteReason.DETACH,
             DecisionWriter.createExplanation(
                 "detached from a group whose dispute no iteration settled",
-                rule,
-                dispute.getGroup().getSummary()),
+                cell.rule,
+                cell.group.getSummary()),
             decision,
             0));
-    rewrites.setState(
-        row,
-        column,
-        new RewriteStates.State(
-            iteration, Recency.NONE, false, column != dispute.getColumn(), RuleIndex.NONE));
+  }
+
+  private void recordState(DisputedRow row, ClearedCell cell) {
+    var state =
+        new RewriteStates.State(iteration, Recency.NONE, false, cell.isDetach(), RuleIndex.NONE);
+    context.rewrites().setState(row.getIndex(), cell.column, state);
   }
 
   private boolean isDetached(int row, int column) {

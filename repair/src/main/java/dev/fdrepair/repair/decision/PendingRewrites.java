@@ -20,8 +20,9 @@ final class PendingRewrites implements AutoCloseable {
     rows = new SpillableStringList(pool);
   }
 
-  void addRow(DecisionWriter.RowRewrites rewrites) {
-    rows.addString(ByteSlice.of(rewrites.encoding()));
+  /** Adds a result of {@link WorkingTable#encodeRewrites}. */
+  void addRow(byte[] encodedRewrites) {
+    rows.addString(ByteSlice.of(encodedRewrites));
   }
 
   void applyRewrites() {

@@ -65,7 +65,7 @@ record UnambiguousRepairPhase(
             if (rewrites != null) {
               result.errorCounts.addErrors(
                   rewrites::getOldValue, rewrites.getColumns(), rewrites.sourceMask());
-              pending.addRow(rewrites);
+              pending.addRow(rewrites.encoding());
             }
           }
         }

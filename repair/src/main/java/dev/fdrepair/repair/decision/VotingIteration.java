@@ -29,11 +29,11 @@ final class VotingIteration implements AutoCloseable {
   /** A repair names a group that it violates if the group has at most so many rows. */
   private static final int MAX_PREFETCHED_ROW_COUNT = 64;
 
-  /** In so many iterations, a row that wins one dispute gives up no key and no edit in another. */
+  /**
+   * In so many iterations, a close column waits for a clearer one, and a row that wins one dispute
+   * gives up no key and no edit in another.
+   */
   private static final int DEFERRING_ITERATION_COUNT = 2;
-
-  /** From this iteration on, a few rows in a million remain. No column waits for another one. */
-  private static final int TAIL_ITERATION = 3;
 
   /** The batches of lookups of a search, by iteration. The last entry applies to later ones too. */
   private static final ImmutableIntArray MAX_LOOKUP_BATCH_COUNTS = ImmutableIntArray.of(3, 2, 1);
@@ -72,6 +72,12 @@ final class VotingIteration implements AutoCloseable {
     Result(EngineContext context) {
       groupsToLoad = new GroupKeySet(context);
       withheldDecisions = new DecisionList(context.getTable());
+    }
+
+    private void addAffectedGroup(Group group) {
+      if (group.getRowCount() <= MAX_PREFETCHED_ROW_COUNT) {
+        groupsToLoad.addKey(group.getKey());
+      }
     }
   }
 
@@ -159,7 +165,7 @@ final class VotingIteration implements AutoCloseable {
       }
       endPhase("search");
       votes.countVotes(supports.getAggregation().isGathered());
-      boolean defersColumns = iteration < TAIL_ITERATION;
+      boolean defersColumns = iteration < DEFERRING_ITERATION_COUNT;
       for (int batch = 0; batch < status.batchCount; batch++) {
         DisputeSet disputes = onlyBatch != null ? onlyBatch.disputes : loadSides(batch, result);
         Dispute.@Nullable Verdict[] verdicts = votes.listVerdicts(batch, disputes, defersColumns);
@@ -192,20 +198,18 @@ final class VotingIteration implements AutoCloseable {
   /** Removes violations without a vote. */
   Result applyFallback(Status status, long[] groupCountsByRule) {
     var fallback =
-        new DetachFallback(
-            context.rules(),
-            context.rewrites(),
-            new DetachCut(context.rules(), model.harms()),
-            context.counter(),
-            context.exchange());
+        new DetachFallback(context, new DetachCut(context.rules(), model.harms()), iteration);
     aggregateSupport(status, new ReductionBatch());
     var result = new Result(context);
     boolean hasMerged = fallback.mergeRigidClasses(groupCountsByRule);
-    for (int batch = 0; batch < rows.getBatchCount(); batch++) {
-      DisputeSet disputes = loadSides(batch, result);
-      if (!hasMerged) {
-        fallback.detachMinorities(disputes, iteration);
+    try (var pending = new PendingRewrites(context)) {
+      for (int batch = 0; batch < status.batchCount; batch++) {
+        DisputeSet disputes = loadSides(batch, result);
+        if (!hasMerged) {
+          fallback.detachMinorities(disputes, pending, result::addAffectedGroup);
+        }
       }
+      pending.applyRewrites();
     }
     endPhase("fallback");
     return result;
@@ -318,12 +322,8 @@ final class VotingIteration implements AutoCloseable {
       RowEvaluation.Choice choice = evaluation.getChoice();
       if (choice != null) {
         writer.recordStates(choice, iteration);
-        pending.addRow(Objects.requireNonNull(rewrites.get(index)));
-        for (Group group : choice.plan().affectedGroups()) {
-          if (group.getRowCount() <= MAX_PREFETCHED_ROW_COUNT) {
-            result.groupsToLoad.addKey(group.getKey());
-          }
-        }
+        pending.addRow(Objects.requireNonNull(rewrites.get(index)).encoding());
+        choice.plan().affectedGroups().forEach(result::addAffectedGroup);
       }
     }
   }
