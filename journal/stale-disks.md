@@ -96,6 +96,24 @@ resume B. A and B are in the state of R1, and go on without the write.
 The last option would recover only an idle group whose second voter dies in the last 1.8 s of a rebuild that takes over a
 minute. If that voter dies any earlier, every release waits for it, and no release loses data.
 
+### An earlier promotion
+
+The wait cannot go, but the time with two voters can shrink. The snapshot after the removal, the addition and the promotion
+each waited for a reconciliation, every 0.9 s. While a group lacks a voter, each now follows the response that allows it.
+
+In the simulator C was dead, and B died 0 to 9 s after the new placement, in steps of 0.1 s, for six seeds. The table has the
+time from which the group survived B's death.
+
+| Group | 0.2.0 | With the wait | Addition and promotion at once | And the snapshot |
+|---|---|---|---|---|
+| Idle | 2.7 to 3.6 s | 3.6 to 4.5 s | 1.8 to 2.7 s | 1.0 to 1.8 s |
+| Under writes | 3.0 to 3.7 s | 3.0 to 3.7 s | 1.2 to 1.9 s | 1.0 to 1.8 s |
+| Idle, 1.3 s per chunk | 4.9 to 5.8 s | 7.2 to 8.1 s | | 4.9 to 5.7 s |
+| Under writes, 1.3 s per chunk | 5.3 to 7.3 s | 5.3 to 7.3 s | | 4.9 to 7.0 s |
+
+Of these 2,184 runs, 1,126 wait for B in 0.2.0, 1,318 did with the wait, and 871 do now. The runs that only 0.2.0 survives
+fell from 192 to 11. Those lie within 0.8 s, for one phase of the timers each.
+
 ### A withheld promotion kept the leader in office
 
 Seeds 1298 and 7685 of 10,000 failed at `de1da78`: a group never became ready. Voter B lost its disk while leader A

@@ -36,6 +36,9 @@ final class MembershipReconciler {
 
   private long lastTransferNanos;
 
+  /** Each attempt delays writes, so there is at most one per reconciliation. */
+  private boolean hasTriedPromotion;
+
   /** A replica joins only once it runs, so that it need not assume that it was a member before. */
   private final Set<RaftEndpoint> startedReplicas = new HashSet<>();
 
@@ -54,11 +57,9 @@ final class MembershipReconciler {
   }
 
   void reconcileMembers() {
+    hasTriedPromotion = false;
     List<RaftEndpoint> placed = getPlacedMembers();
-    int generation = parts.peers().getPlacement().getGeneration();
-    boolean isPlacementStale =
-        node.state().members().stream()
-            .anyMatch(member -> Endpoint.getReplica(member).generation() > generation);
+    boolean isPlacementStale = isPlacementStale();
     // A probe gives the placement to a node with an empty disk, and brings back a newer one.
     Stream.concat(placed.stream(), node.state().remoteMembers().stream())
         .distinct()
@@ -69,6 +70,26 @@ final class MembershipReconciler {
       takeNextStep(placed);
     }
     catchUpPosition = node.state().commitIndex();
+  }
+
+  /** Whether this replica leads a group that has fewer voters than its placement. */
+  boolean isVoterMissing() {
+    return node.state().leaderState() != null
+        && node.state().votingMemberCount() < parts.peers().getPlacement().replicas().size();
+  }
+
+  /**
+   * Adds or promotes a substitute without waiting for the next reconciliation, if the group lacks a
+   * voter. With two voters, the loss of either stops it.
+   */
+  void restoreVoterCount() {
+    if (isVoterMissing()
+        && !isChangeUncommitted()
+        && !writeDrain.isRunning()
+        && !isPlacementStale()
+        && !hasTriedPromotion) {
+      addOrPromoteMember(getPlacedMembers());
+    }
   }
 
   /**
@@ -95,6 +116,7 @@ final class MembershipReconciler {
   private void recordReport(Report report) {
     if (report.hasRunningReplica()) {
       startedReplicas.add(Endpoint.fromMessage(report.getRunningReplica()));
+      node.getExecutor().submit(this::restoreVoterCount);
     }
   }
 
@@ -102,6 +124,19 @@ final class MembershipReconciler {
     RaftState state = node.state();
     Optional<RaftEndpoint> removable =
         state.remoteMembers().stream().filter(member -> canRemove(member, placed)).findFirst();
+    Optional<RaftEndpoint> successor = findSuccessor(placed);
+    if (successor.isPresent()) {
+      lastTransferNanos = parts.context().getNanoTime();
+      writeDrain.transferLeadership(successor.get());
+    } else if (removable.isPresent()) {
+      changeMembership(removable.get(), MembershipChangeMode.REMOVE_MEMBER);
+    } else {
+      addOrPromoteMember(placed);
+    }
+  }
+
+  private void addOrPromoteMember(List<RaftEndpoint> placed) {
+    RaftState state = node.state();
     Optional<RaftEndpoint> addable =
         placed.stream()
             .filter(
@@ -111,13 +146,8 @@ final class MembershipReconciler {
         placed.stream()
             .filter(member -> !state.isVotingMember(member) && isCaughtUp(member))
             .findFirst();
-    Optional<RaftEndpoint> successor = findSuccessor(placed);
-    if (successor.isPresent()) {
-      lastTransferNanos = parts.context().getNanoTime();
-      writeDrain.transferLeadership(successor.get());
-    } else if (removable.isPresent()) {
-      changeMembership(removable.get(), MembershipChangeMode.REMOVE_MEMBER);
-    } else if (promotable.isPresent()) {
+    if (promotable.isPresent()) {
+      hasTriedPromotion = true;
       writeDrain.promoteLearner(promotable.get());
     } else if (addable.isPresent()) {
       changeMembership(addable.get(), MembershipChangeMode.ADD_LEARNER);
@@ -174,6 +204,12 @@ final class MembershipReconciler {
   private boolean isLocalOr(RaftEndpoint member, Predicate<FollowerState> condition) {
     FollowerState follower = node.state().leaderState().getFollowerStateOrNull(member);
     return member.equals(node.getLocalEndpoint()) || (follower != null && condition.test(follower));
+  }
+
+  private boolean isPlacementStale() {
+    int generation = parts.peers().getPlacement().getGeneration();
+    return node.state().members().stream()
+        .anyMatch(member -> Endpoint.getReplica(member).generation() > generation);
   }
 
   private boolean isChangeUncommitted() {

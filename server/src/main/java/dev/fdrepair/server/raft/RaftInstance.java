@@ -158,6 +158,9 @@ final class RaftInstance<R> implements MessageSender.Owner {
       } else if (message.hasVoteRequest()
           && Endpoint.fromMessage(message.getSender()).equals(node.state().votedEndpoint())) {
         electionTimer.recordVote();
+      } else if (message.hasAppendSuccess() && reconciler.isVoterMissing()) {
+        executor.submit(this::snapshotMemberChange);
+        executor.submit(reconciler::restoreVoterCount);
       }
       limitLogMemory();
       checkCatchUp();
@@ -240,11 +243,10 @@ final class RaftInstance<R> implements MessageSender.Owner {
     } else if (isLeader()) {
       reconciler.reconcileMembers();
     }
-    // The guards of other replicas wait for a removed voter until a snapshot shows the removal.
-    if (logMemory.needsSnapshot()
-        || node.getCommittedMembers().getLogIndex() > log.getSnapshot().getPosition()) {
+    if (logMemory.needsSnapshot()) {
       takeSnapshot();
     }
+    snapshotMemberChange();
     fences.runMaintenance(isCaughtUp);
     notifyStatusChange();
   }
@@ -310,6 +312,13 @@ final class RaftInstance<R> implements MessageSender.Owner {
     if (!isCaughtUp && guard.isCompleteLog(log.getLogEnd())) {
       isCaughtUp = true;
       notifyStatusChange();
+    }
+  }
+
+  /** The guards of other replicas wait for a removed voter until a snapshot shows the removal. */
+  private void snapshotMemberChange() {
+    if (node.getCommittedMembers().getLogIndex() > log.getSnapshot().getPosition()) {
+      takeSnapshot();
     }
   }
 

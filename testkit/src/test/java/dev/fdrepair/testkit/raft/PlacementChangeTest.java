@@ -8,6 +8,7 @@ import dev.fdrepair.server.raft.ReplicaState;
 import dev.fdrepair.testkit.sim.SimulatedDisk;
 import dev.fdrepair.testkit.sim.SimulatedProcess;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
@@ -44,6 +45,21 @@ class PlacementChangeTest {
 
     assertThat(cluster.getStatus(3).voters()).containsExactlyInAnyOrder(1, 2, 3);
     assertThat(cluster.disks[0].listFiles()).containsExactly(Path.of("/groups/shard-0/placement"));
+  }
+
+  @Test
+  void groupSurvivesTheLossOfItsSecondVoterJustAfterASubstituteHasCaughtUp() {
+    cluster.processes[2].kill();
+    cluster.awaitResult(
+        cluster.announcePlacement(0, cluster.initialPlacement.replaceReplica(2, 3)));
+    cluster.waitUntil(() -> cluster.replicas[3].commands.equals(cluster.acknowledgedCommands));
+    cluster.simulation.runFor(Duration.ofMillis(100));
+
+    cluster.processes[1].kill();
+    cluster.runForSeconds(10);
+    cluster.commitCommands(1);
+
+    assertThat(cluster.acknowledgedCommands).hasSize(122);
   }
 
   @Test
@@ -84,6 +100,7 @@ class PlacementChangeTest {
     Placement placement = cluster.initialPlacement.replaceReplica(1, 3);
     cluster.awaitResult(cluster.announcePlacement(0, placement));
     cluster.waitUntil(() -> cluster.replicas[3].commands.equals(cluster.acknowledgedCommands));
+    assertThat(cluster.getStatus(0).voters()).doesNotContain(3);
     SimulatedDisk oldDisk = cluster.disks[0].copy();
     cluster.processes[2].kill();
     var _ = cluster.proposeCommand(0);

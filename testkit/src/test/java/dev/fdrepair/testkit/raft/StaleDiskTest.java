@@ -158,6 +158,7 @@ class StaleDiskTest {
       group.waitUntil(() -> group.replicas[3] != null && !group.replicas[3].commands.isEmpty());
       group.simulation.getNetwork().isolateEndpoint(0);
       group.runForSeconds(1);
+      assertThat(group.getStatus(0).voters()).doesNotContain(3);
       SimulatedDisk oldDisk = group.disks[0].copy();
       group.simulation.getNetwork().isolateEndpoint(1);
       group.waitUntil(() -> group.getStatus(0).voters().contains(3));
@@ -193,9 +194,8 @@ class StaleDiskTest {
       group.processes[2].kill();
       Placement moved = group.initialPlacement.replaceReplica(2, 3);
       var _ = group.announcePlacement(3, moved);
-      group.waitUntil(() -> group.replicas[3] != null && !group.replicas[3].commands.isEmpty());
-      group.simulation.getNetwork().isolateEndpoint(1);
       group.waitUntil(() -> group.getStatus(0).voters().contains(3));
+      group.simulation.getNetwork().isolateEndpoint(1);
       group.processes[1].kill();
       var _ = group.proposeCommand(0);
       group.runForSeconds(30);
