@@ -79,6 +79,20 @@ Verifying before every round would put its cost on the critical path more than a
 would be final makes the coordinator stop all workers and wait for their statuses, and any corruption among those takes
 precedence. That node then counts as down until its next heartbeat.
 
+## Scratch files
+
+Only the retained index's scratch files had a checksum. A review found that a pass also spills its new values and its encoded
+patch, so damage there would have been committed to all replicas.
+
+| Option | Judgement |
+|---|---|
+| A checksum when the writes end, as for the index | Hash tables and arenas are written until the job ends |
+| A checksum for each stored string | Misses row numbers and counts |
+| **A sum of word hashes that each write updates** | Chosen. It also replaces the index's checksum |
+
+For 512 MiB, in five alternating runs of one thread, bulk writes take 82 to 131 ms of CPU instead of 25 to 36 ms. The verification
+takes 37 to 53 ms, and CRC-32C took 38 to 55 ms. Arrays on the heap have no checksum. The effect on a whole pass that spills was not measured.
+
 ## Tests
 
 `LiveCorruptionTest` passed 200 positions twice, with different seeds. With the verification removed, 8 of 20 clusters of

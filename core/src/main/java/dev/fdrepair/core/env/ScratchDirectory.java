@@ -1,8 +1,9 @@
 package dev.fdrepair.core.env;
 
 import java.lang.foreign.Arena;
-import java.nio.ByteBuffer;
 import java.nio.file.Path;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicLong;
 
 /**
@@ -30,26 +31,32 @@ public final class ScratchDirectory {
   /** Arrays that are freed together. An access after {@link #close} throws. */
   public final class Space implements ScratchSpace, AutoCloseable {
     private final Arena arena = Arena.ofShared();
-    private volatile boolean hasArrays;
+    private final Queue<ScratchBuffer> buffers = new ConcurrentLinkedQueue<>();
 
     private Space() {}
 
     @Override
-    public ByteBuffer allocateBytes(int length) {
-      hasArrays = true;
+    public ScratchBuffer allocateBytes(int length) {
       disk.createDirectories(directory);
       Path file = directory.resolve(Long.toString(fileCount.incrementAndGet()));
       try {
-        return disk.mapScratchFile(file, length, arena);
+        var buffer = new ScratchBuffer(disk.mapScratchFile(file, length, arena));
+        buffers.add(buffer);
+        return buffer;
       } finally {
         disk.deleteRecursively(file);
       }
     }
 
+    /** Throws CORRUPT_DATA if an array is or was damaged. No thread may write meanwhile. */
+    public void verifyChecksum() {
+      buffers.forEach(ScratchBuffer::verifyChecksum);
+    }
+
     /** Closing an arena interrupts every thread briefly, and most jobs need no scratch file. */
     @Override
     public void close() {
-      if (hasArrays) {
+      if (!buffers.isEmpty()) {
         arena.close();
       }
     }

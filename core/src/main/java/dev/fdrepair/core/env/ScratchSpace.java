@@ -6,8 +6,8 @@ import java.nio.ByteBuffer;
 @FunctionalInterface
 public interface ScratchSpace {
   /** Uses native memory, for a job that runs without a disk. */
-  ScratchSpace HEAP = ByteBuffer::allocateDirect;
+  ScratchSpace HEAP = length -> new ScratchBuffer(ByteBuffer.allocateDirect(length));
 
   /** Returns a direct buffer of {@code length} zeros, which is valid as long as this space. */
-  ByteBuffer allocateBytes(int length);
+  ScratchBuffer allocateBytes(int length);
 }

@@ -21,13 +21,14 @@ final class ScratchDirectoryTest {
 
     ScratchDirectory.Space space =
         new ScratchDirectory(new FileSystemDisk(), directory).openSpace();
-    ByteBuffer stored = space.allocateBytes(70_000);
+    ByteBuffer stored = space.allocateBytes(70_000).getBytes();
     assertThat(stored).isEqualTo(ByteBuffer.allocate(70_000));
     stored.put(0, bytes, 0, 70_000);
 
     assertThat(stored).isEqualTo(ByteBuffer.wrap(bytes, 0, 70_000));
     assertThat(stored.isDirect()).isTrue();
     assertThat(directory).isEmptyDirectory();
+    assertThatThrownBy(space::verifyChecksum).hasMessageContaining("checksum mismatch");
 
     space.close();
     assertThatThrownBy(() -> stored.get(0)).isInstanceOf(IllegalStateException.class);

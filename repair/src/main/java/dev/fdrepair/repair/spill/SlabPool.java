@@ -1,10 +1,10 @@
 package dev.fdrepair.repair.spill;
 
 import com.google.errorprone.annotations.concurrent.GuardedBy;
+import dev.fdrepair.core.env.ScratchBuffer;
 import dev.fdrepair.core.env.ScratchSpace;
 import dev.fdrepair.core.memory.MemoryAccount;
 import java.nio.ByteBuffer;
-import java.nio.ByteOrder;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
@@ -37,7 +37,7 @@ public final class SlabPool {
   private final AtomicLong scratchBytes = new AtomicLong();
 
   @GuardedBy("this")
-  private final List<ByteBuffer> freeSlabs = new ArrayList<>();
+  private final List<ScratchBuffer> freeSlabs = new ArrayList<>();
 
   @GuardedBy("this")
   private long overdraftBytes;
@@ -115,18 +115,18 @@ public final class SlabPool {
   }
 
   /** Returns {@code length} zero bytes in the scratch space. */
-  ByteBuffer allocateScratch(int length) {
+  ScratchBuffer allocateScratch(int length) {
     scratchBytes.addAndGet(length);
-    return scratchSpace.allocateBytes(length).order(ByteOrder.nativeOrder());
+    return scratchSpace.allocateBytes(length);
   }
 
   /** Returns a slab of at least {@code minBytes} in the scratch space. */
-  ByteBuffer allocateScratchSlab(int minBytes) {
+  ScratchBuffer allocateScratchSlab(int minBytes) {
     return allocateScratch(Math.max(minBytes, fullSlabBytes));
   }
 
   /** Returns a slab with any content, of at least {@code minBytes}. */
-  ByteBuffer allocateSlab(int minBytes, long preferredBytes) {
+  ScratchBuffer allocateSlab(int minBytes, long preferredBytes) {
     int length = (int) Math.max(minBytes, Math.min(preferredBytes, fullSlabBytes));
     synchronized (this) {
       if (length == fullSlabBytes && !freeSlabs.isEmpty()) {
@@ -134,22 +134,22 @@ public final class SlabPool {
       }
     }
     return tryPlaceOnHeap(length)
-        ? ByteBuffer.allocate(length).order(ByteOrder.nativeOrder())
+        ? new ScratchBuffer(ByteBuffer.allocate(length))
         : allocateScratch(length);
   }
 
   /** Takes back a slab to which nobody refers any longer. */
-  synchronized void recycleSlab(ByteBuffer slab) {
-    if (slab.capacity() == fullSlabBytes) {
+  synchronized void recycleSlab(ScratchBuffer slab) {
+    if (slab.getLength() == fullSlabBytes) {
       freeSlabs.add(slab);
     } else {
       releaseBuffer(slab);
     }
   }
 
-  private void releaseBuffer(ByteBuffer buffer) {
-    if (!buffer.isDirect()) {
-      releaseBytes(buffer.capacity());
+  private void releaseBuffer(ScratchBuffer buffer) {
+    if (!buffer.getBytes().isDirect()) {
+      releaseBytes(buffer.getLength());
     }
   }
 }

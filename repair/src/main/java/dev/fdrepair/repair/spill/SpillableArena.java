@@ -2,6 +2,7 @@ package dev.fdrepair.repair.spill;
 
 import static com.google.common.base.Preconditions.checkState;
 
+import dev.fdrepair.core.env.ScratchBuffer;
 import dev.fdrepair.repair.wire.ByteSlice;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
@@ -34,15 +35,18 @@ public final class SpillableArena {
   private static final int MAX_SCRATCH_BYTES = 4 << 20;
 
   private final SlabPool pool;
-  private final List<ByteBuffer> chunks = new ArrayList<>();
+  private final List<Chunk> chunks = new ArrayList<>();
 
   /** The array of each chunk, or null if it is in the scratch space. */
   private byte[] @Nullable [] arrays = new byte[0][];
 
-  private ByteBuffer unusedScratch = ByteBuffer.allocate(0);
+  private ScratchBuffer lastScratch = new ScratchBuffer(ByteBuffer.allocate(0));
+  private int usedScratchBytes;
   private int lastChunk = -1;
   private int nextOffset;
   private int remainingBytes;
+
+  private record Chunk(ScratchBuffer buffer, int start, int length) {}
 
   public SpillableArena(SlabPool pool) {
     this.pool = pool;
@@ -64,7 +68,9 @@ public final class SpillableArena {
   public int getInt(int handle, int field) {
     byte[] array = arrays[handle >>> OFFSET_BITS];
     int offset = getOffset(handle, field);
-    return array != null ? (int) INT_VIEW.get(array, offset) : getChunk(handle).getInt(offset);
+    return array != null
+        ? (int) INT_VIEW.get(array, offset)
+        : getBuffer(handle).getBytes().getInt(getBufferOffset(handle, field));
   }
 
   public void setInt(int handle, int field, int value) {
@@ -72,14 +78,16 @@ public final class SpillableArena {
     if (array != null) {
       INT_VIEW.set(array, getOffset(handle, field), value);
     } else {
-      getChunk(handle).putInt(getOffset(handle, field), value);
+      getBuffer(handle).putInt(getBufferOffset(handle, field), value);
     }
   }
 
   public long getLong(int handle, int field) {
     byte[] array = arrays[handle >>> OFFSET_BITS];
     int offset = getOffset(handle, field);
-    return array != null ? (long) LONG_VIEW.get(array, offset) : getChunk(handle).getLong(offset);
+    return array != null
+        ? (long) LONG_VIEW.get(array, offset)
+        : getBuffer(handle).getBytes().getLong(getBufferOffset(handle, field));
   }
 
   public void setLong(int handle, int field, long value) {
@@ -87,7 +95,7 @@ public final class SpillableArena {
     if (array != null) {
       LONG_VIEW.set(array, getOffset(handle, field), value);
     } else {
-      getChunk(handle).putLong(getOffset(handle, field), value);
+      getBuffer(handle).putLong(getBufferOffset(handle, field), value);
     }
   }
 
@@ -98,7 +106,7 @@ public final class SpillableArena {
     int start = getOffset(handle, field + Integer.BYTES);
     if (array == null) {
       array = new byte[length];
-      getChunk(handle).get(start, array);
+      getBuffer(handle).getBytes().get(getBufferOffset(handle, field + Integer.BYTES), array);
       start = 0;
     }
     return new ByteSlice(array, start, start + length);
@@ -117,7 +125,12 @@ public final class SpillableArena {
     if (array != null) {
       System.arraycopy(string.array(), string.start(), array, start, string.getLength());
     } else {
-      getChunk(handle).put(start, string.array(), string.start(), string.getLength());
+      getBuffer(handle)
+          .putBytes(
+              getBufferOffset(handle, field + Integer.BYTES),
+              string.array(),
+              string.start(),
+              string.getLength());
     }
   }
 
@@ -134,8 +147,12 @@ public final class SpillableArena {
     }
   }
 
-  private ByteBuffer getChunk(int handle) {
-    return chunks.get(handle >>> OFFSET_BITS);
+  private ScratchBuffer getBuffer(int handle) {
+    return chunks.get(handle >>> OFFSET_BITS).buffer;
+  }
+
+  private int getBufferOffset(int handle, int field) {
+    return chunks.get(handle >>> OFFSET_BITS).start + getOffset(handle, field);
   }
 
   private static int getOffset(int handle, int field) {
@@ -146,14 +163,14 @@ public final class SpillableArena {
   private void advanceChunk(int recordLength) {
     if (++lastChunk == chunks.size()) {
       checkState(lastChunk < MAX_CHUNK_COUNT, "an arena has over %s chunks", MAX_CHUNK_COUNT);
-      long previousLength = chunks.isEmpty() ? 0 : chunks.getLast().capacity();
+      long previousLength = chunks.isEmpty() ? 0 : chunks.getLast().length;
       addChunk(
           Math.max(
               recordLength + 1, Math.clamp(2 * previousLength, MIN_CHUNK_BYTES, MAX_CHUNK_BYTES)));
     }
     nextOffset = 0;
     remainingBytes =
-        Math.min(chunks.get(lastChunk).capacity(), Math.max(MAX_CHUNK_BYTES, recordLength + 1));
+        Math.min(chunks.get(lastChunk).length, Math.max(MAX_CHUNK_BYTES, recordLength + 1));
   }
 
   private void addChunk(int length) {
@@ -161,17 +178,18 @@ public final class SpillableArena {
       arrays = Arrays.copyOf(arrays, 2 * lastChunk + 1);
     }
     if (pool.tryPlaceOnHeap(length)) {
-      chunks.add(ByteBuffer.allocate(length));
-      arrays[lastChunk] = chunks.getLast().array();
+      byte[] array = new byte[length];
+      chunks.add(new Chunk(new ScratchBuffer(ByteBuffer.wrap(array)), 0, length));
+      arrays[lastChunk] = array;
       return;
     }
-    if (unusedScratch.remaining() < length) {
-      unusedScratch =
+    if (lastScratch.getLength() - usedScratchBytes < length) {
+      usedScratchBytes = 0;
+      lastScratch =
           pool.allocateScratch(
-              Math.max(length, Math.min(2 * unusedScratch.capacity(), MAX_SCRATCH_BYTES)));
+              Math.max(length, Math.min(2 * lastScratch.getLength(), MAX_SCRATCH_BYTES)));
     }
-    chunks.add(
-        unusedScratch.slice(unusedScratch.position(), length).order(ByteOrder.nativeOrder()));
-    unusedScratch.position(unusedScratch.position() + length);
+    chunks.add(new Chunk(lastScratch, usedScratchBytes, length));
+    usedScratchBytes += length;
   }
 }

@@ -1,8 +1,10 @@
 package dev.fdrepair.repair.spill;
 
+import dev.fdrepair.core.env.ScratchBuffer;
 import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.nio.LongBuffer;
 import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
 /** A growing array of longs. Any thread may read it while none changes it. */
 public final class SpillableLongList {
@@ -20,6 +22,9 @@ public final class SpillableLongList {
    * array would occupy one more heap region.
    */
   private LongBuffer laterElements = NO_ELEMENTS;
+
+  /** The bytes of {@link #laterElements}, if the list has spilled. */
+  private @Nullable ScratchBuffer scratch;
 
   private int capacity;
   private int size;
@@ -55,6 +60,8 @@ public final class SpillableLongList {
   public void set(int index, long value) {
     if (index < elements.length) {
       elements[index] = value;
+    } else if (scratch != null) {
+      scratch.putLong(index * Long.BYTES, value);
     } else {
       laterElements.put(index - elements.length, value);
     }
@@ -109,11 +116,18 @@ public final class SpillableLongList {
       elements = Arrays.copyOf(oldElements, newCapacity - (isLarge ? HEADER_ELEMENT_COUNT : 0));
       laterElements = isLarge ? LongBuffer.allocate(HEADER_ELEMENT_COUNT) : NO_ELEMENTS;
       oldLaterElements.get(0, elements, oldCount, size - oldCount);
+      scratch = null;
     } else {
       elements = LongArrays.EMPTY_ARRAY;
-      laterElements = pool.allocateScratch(Math.toIntExact(byteCount)).asLongBuffer();
-      laterElements.put(0, oldElements, 0, oldCount);
-      laterElements.put(oldCount, oldLaterElements, 0, size - oldCount);
+      scratch = pool.allocateScratch(Math.toIntExact(byteCount));
+      laterElements = scratch.getBytes().asLongBuffer();
+      scratch.updateRange(
+          0,
+          size * Long.BYTES,
+          () -> {
+            laterElements.put(0, oldElements, 0, oldCount);
+            laterElements.put(oldCount, oldLaterElements, 0, size - oldCount);
+          });
     }
     capacity = newCapacity;
   }

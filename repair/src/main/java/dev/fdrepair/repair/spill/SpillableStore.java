@@ -1,6 +1,7 @@
 package dev.fdrepair.repair.spill;
 
 import com.google.errorprone.annotations.concurrent.GuardedBy;
+import dev.fdrepair.core.env.ScratchBuffer;
 import dev.fdrepair.repair.wire.ByteSlice;
 import java.nio.ByteBuffer;
 import java.nio.IntBuffer;
@@ -12,13 +13,13 @@ import java.util.Objects;
 /** Copies many arrays into slabs, and releases them together. Thread-safe. */
 public final class SpillableStore {
   private static final int GROWTH_FACTOR = 2;
-  private static final Slab EMPTY_SLAB = new Slab(ByteBuffer.allocate(0));
+  private static final Slab EMPTY_SLAB = new Slab(new ScratchBuffer(ByteBuffer.allocate(0)));
 
   private final SlabPool pool;
   private final long maxHeapBytes;
 
   @GuardedBy("this")
-  private final List<ByteBuffer> slabs = new ArrayList<>();
+  private final List<ScratchBuffer> slabs = new ArrayList<>();
 
   @GuardedBy("this")
   private Slab currentSlab = EMPTY_SLAB;
@@ -29,9 +30,13 @@ public final class SpillableStore {
   @GuardedBy("this")
   private long totalLength;
 
-  private record Slab(ByteBuffer bytes, IntBuffer ints, LongBuffer longs) {
-    Slab(ByteBuffer bytes) {
-      this(bytes, bytes.asIntBuffer(), bytes.asLongBuffer());
+  private record Slab(ScratchBuffer buffer, ByteBuffer bytes, IntBuffer ints, LongBuffer longs) {
+    Slab(ScratchBuffer buffer) {
+      this(
+          buffer,
+          buffer.getBytes(),
+          buffer.getBytes().asIntBuffer(),
+          buffer.getBytes().asLongBuffer());
     }
   }
 
@@ -51,20 +56,29 @@ public final class SpillableStore {
   /** Stores the first {@code count} of {@code values}. */
   public StoredArray storeInts(int[] values, int count) {
     StoredArray array = allocateArray(count, Integer.BYTES);
-    array.slab.ints.put(array.offset / Integer.BYTES, values, 0, count);
+    array.slab.buffer.updateRange(
+        array.offset,
+        count * Integer.BYTES,
+        () -> array.slab.ints.put(array.offset / Integer.BYTES, values, 0, count));
     return array;
   }
 
   /** Stores the first {@code count} of {@code values}. */
   public StoredArray storeLongs(long[] values, int count) {
     StoredArray array = allocateArray(count, Long.BYTES);
-    array.slab.longs.put(array.offset / Long.BYTES, values, 0, count);
+    array.slab.buffer.updateRange(
+        array.offset,
+        count * Long.BYTES,
+        () -> array.slab.longs.put(array.offset / Long.BYTES, values, 0, count));
     return array;
   }
 
   public StoredArray storeBytes(ByteSlice bytes) {
     StoredArray array = allocateArray(bytes.getLength(), Byte.BYTES);
-    array.slab.bytes.put(array.offset, bytes.array(), bytes.start(), bytes.getLength());
+    array.slab.buffer.updateRange(
+        array.offset,
+        bytes.getLength(),
+        () -> array.slab.bytes.put(array.offset, bytes.array(), bytes.start(), bytes.getLength()));
     return array;
   }
 

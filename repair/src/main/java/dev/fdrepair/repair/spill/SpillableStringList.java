@@ -1,5 +1,6 @@
 package dev.fdrepair.repair.spill;
 
+import dev.fdrepair.core.env.ScratchBuffer;
 import dev.fdrepair.repair.wire.ByteSlice;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -23,7 +24,7 @@ public final class SpillableStringList {
   private int remainingBytes;
 
   /** {@code array} is null if the bytes are in the scratch space. */
-  private record Chunk(ByteBuffer bytes, byte @Nullable [] array) {}
+  private record Chunk(ScratchBuffer buffer, byte @Nullable [] array) {}
 
   public SpillableStringList(SlabPool pool) {
     this.pool = pool;
@@ -40,9 +41,9 @@ public final class SpillableStringList {
       addChunk(length + 1);
     }
     Chunk chunk = chunks.getLast();
-    int start = chunk.bytes.capacity() - remainingBytes;
+    int start = chunk.buffer.getLength() - remainingBytes;
     if (chunk.array == null) {
-      chunk.bytes.put(start, string.array(), string.start(), length);
+      chunk.buffer.putBytes(start, string.array(), string.start(), length);
     } else {
       System.arraycopy(string.array(), string.start(), chunk.array, start, length);
     }
@@ -59,14 +60,14 @@ public final class SpillableStringList {
       return new ByteSlice(chunk.array, start, (int) end);
     }
     byte[] copy = new byte[(int) end - start];
-    chunk.bytes.get(start, copy);
+    chunk.buffer.getBytes().get(start, copy);
     return ByteSlice.of(copy);
   }
 
   /** Removes all strings, and reuses the last chunk. */
   public void clear() {
     ends.clear();
-    remainingBytes = chunks.isEmpty() ? 0 : chunks.getLast().bytes.capacity();
+    remainingBytes = chunks.isEmpty() ? 0 : chunks.getLast().buffer.getLength();
     while (chunks.size() > 1) {
       releaseChunk(chunks.removeFirst());
     }
@@ -83,7 +84,7 @@ public final class SpillableStringList {
   }
 
   private void addChunk(int minBytes) {
-    long previousLength = chunks.isEmpty() ? 0 : chunks.getLast().bytes.capacity();
+    long previousLength = chunks.isEmpty() ? 0 : chunks.getLast().buffer.getLength();
     int arrayBytes =
         Math.clamp(
             Long.highestOneBit(2 * (previousLength + SlabPool.ARRAY_HEADER_BYTES)),
@@ -92,7 +93,11 @@ public final class SpillableStringList {
     int length = Math.max(minBytes, arrayBytes - SlabPool.ARRAY_HEADER_BYTES);
     byte[] array = pool.tryPlaceOnHeap(length) ? new byte[length] : null;
     chunks.add(
-        new Chunk(array == null ? pool.allocateScratch(length) : ByteBuffer.wrap(array), array));
+        new Chunk(
+            array == null
+                ? pool.allocateScratch(length)
+                : new ScratchBuffer(ByteBuffer.wrap(array)),
+            array));
     remainingBytes = length;
   }
 }

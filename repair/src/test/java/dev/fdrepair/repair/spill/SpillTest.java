@@ -3,15 +3,20 @@ package dev.fdrepair.repair.spill;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.fdrepair.core.Value;
-import dev.fdrepair.core.env.ScratchSpace;
+import dev.fdrepair.core.env.FileSystemDisk;
+import dev.fdrepair.core.env.ScratchDirectory;
 import dev.fdrepair.core.memory.MemoryAccount;
 import dev.fdrepair.repair.spill.SpillableStore.StoredArray;
 import dev.fdrepair.repair.wire.ByteSlice;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -21,11 +26,23 @@ final class SpillTest {
   private static final long MAX_EXCESS_BYTES = 4L * SlabPool.MIN_SPILLED_BYTES;
 
   private final MemoryAccount memory = MemoryAccount.createUnlimited();
+  private ScratchDirectory.Space space;
+
+  @BeforeEach
+  void openSpace(@TempDir Path directory) {
+    space = new ScratchDirectory(new FileSystemDisk(), directory).openSpace();
+  }
+
+  @AfterEach
+  void verifyAndCloseSpace() {
+    space.verifyChecksum();
+    space.close();
+  }
 
   @ParameterizedTest
   @ValueSource(longs = {0, 300_000, 1 << 30})
   void longListKeepsItsElements(long budgetBytes) {
-    var list = new SpillableLongList(new SlabPool(budgetBytes, memory, ScratchSpace.HEAP));
+    var list = new SpillableLongList(new SlabPool(budgetBytes, memory, space));
     for (int i = 0; i < COUNT; i++) {
       list.add(0);
       list.set(i, -i);
@@ -42,7 +59,7 @@ final class SpillTest {
   @ValueSource(longs = {0, 300_000, 1 << 30})
   void fullLongListIsSortedByItsHighInts(long budgetBytes) {
     int count = 1 << 17;
-    var list = new SpillableLongList(new SlabPool(budgetBytes, memory, ScratchSpace.HEAP));
+    var list = new SpillableLongList(new SlabPool(budgetBytes, memory, space));
     IntStream.range(0, count).forEach(i -> list.addInts(i * 7 % count - 1, -i));
 
     list.sort();
@@ -56,7 +73,7 @@ final class SpillTest {
   @ParameterizedTest
   @ValueSource(longs = {0, 300_000, 1 << 30})
   void intMapKeepsTheLatestValueOfEachKey(long budgetBytes) {
-    var map = new SpillableIntMap(new SlabPool(budgetBytes, memory, ScratchSpace.HEAP));
+    var map = new SpillableIntMap(new SlabPool(budgetBytes, memory, space));
 
     assertThat(IntStream.range(0, COUNT).filter(i -> map.put(2 * i, 0) != SpillableIntMap.ABSENT))
         .isEmpty();
@@ -72,7 +89,7 @@ final class SpillTest {
   @ParameterizedTest
   @ValueSource(longs = {0, 300_000, 1 << 30})
   void stringListKeepsItsStringsAlsoAfterBeingCleared(long budgetBytes) {
-    var list = new SpillableStringList(new SlabPool(budgetBytes, memory, ScratchSpace.HEAP));
+    var list = new SpillableStringList(new SlabPool(budgetBytes, memory, space));
     IntFunction<ByteSlice> strings =
         i -> ByteSlice.of(Value.of(Integer.toString(i).repeat(i % 4)).getBytes());
     for (int run = 0; run < 2; run++) {
@@ -92,7 +109,7 @@ final class SpillTest {
   @ParameterizedTest
   @ValueSource(longs = {0, 300_000, 1 << 30})
   void storeKeepsArraysOfOddLengths(long budgetBytes) {
-    var pool = new SlabPool(budgetBytes, memory, ScratchSpace.HEAP);
+    var pool = new SlabPool(budgetBytes, memory, space);
     var store = new SpillableStore(pool);
     List<StoredArray> ints = new ArrayList<>();
     List<StoredArray> longs = new ArrayList<>();

@@ -1,5 +1,6 @@
 package dev.fdrepair.server.pass;
 
+import dev.fdrepair.core.env.ScratchDirectory;
 import dev.fdrepair.core.memory.MemoryAccount;
 import dev.fdrepair.repair.count.index.RetainedIndex;
 import dev.fdrepair.server.balance.FixedShare;
@@ -18,8 +19,9 @@ record IndexEntry(String rulesText, FixedShare share, RetainedIndex index, Resou
    *
    * @param pins keep the files of the indexed snapshots mapped
    */
-  record Resources(MemoryAccount memory, IndexScratchSpace scratchSpace, List<FileCache.Pin> pins) {
-    Resources(MemoryAccount memory, IndexScratchSpace scratchSpace) {
+  record Resources(
+      MemoryAccount memory, ScratchDirectory.Space scratchSpace, List<FileCache.Pin> pins) {
+    Resources(MemoryAccount memory, ScratchDirectory.Space scratchSpace) {
       this(memory, scratchSpace, new ArrayList<>());
     }
 

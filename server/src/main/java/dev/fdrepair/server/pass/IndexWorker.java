@@ -126,7 +126,7 @@ public final class IndexWorker {
                 resources.memory(),
                 resources.scratchSpace());
     local.meter().ifPresent(meter -> meter.recordSpeed(/* isPass= */ false));
-    resources.scratchSpace().recordChecksum();
+    resources.scratchSpace().verifyChecksum();
     var share = new FixedShare(input.getSeed(), local.share(), scheduler.getNanoTime());
     return new IndexEntry(input.getRulesText(), share, index, resources);
   }

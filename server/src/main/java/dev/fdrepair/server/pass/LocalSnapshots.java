@@ -153,7 +153,7 @@ public final class LocalSnapshots {
     });
   }
 
-  /** A damaged block that was read replaces the result or the exception of {@code reader}. */
+  /** A damaged block or scratch file replaces the result or the exception of {@code reader}. */
   private <R> R readShare(
       JobContext job,
       TableInput input,
@@ -164,8 +164,12 @@ public final class LocalSnapshots {
     try {
       return reader.apply(openInput(job, input, share, meterFactory, scratchSpace));
     } finally {
-      scheduler.startDetachedTask("free-scratch", scratchSpace::close);
-      verifyReads(share.parts());
+      try {
+        verifyReads(share.parts());
+        scratchSpace.verifyChecksum();
+      } finally {
+        scheduler.startDetachedTask("free-scratch", scratchSpace::close);
+      }
     }
   }
 

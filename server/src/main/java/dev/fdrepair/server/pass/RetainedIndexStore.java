@@ -102,7 +102,7 @@ public final class RetainedIndexStore {
   /** Returns empty resources for a new index, which the caller releases unless it stores them. */
   IndexEntry.Resources openResources() {
     return new IndexEntry.Resources(
-        memory.openAccount(MemoryPool.JOBS), new IndexScratchSpace(scratchDirectory.openSpace()));
+        memory.openAccount(MemoryPool.JOBS), scratchDirectory.openSpace());
   }
 
   /** From now on releases the indexes that are idle, or whose table has been dropped. */

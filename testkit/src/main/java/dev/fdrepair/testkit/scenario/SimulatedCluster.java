@@ -33,7 +33,7 @@ public final class SimulatedCluster {
 
   private static final Duration READY_TIMEOUT = Duration.ofMinutes(2);
   private static final Duration READY_CHECK_INTERVAL = Duration.ofMillis(200);
-  private static final long JOB_MEMORY_BYTES = 64 << 20;
+  private static final long DEFAULT_JOB_MEMORY_BYTES = 64 << 20;
 
   private final Simulation simulation;
   private final ClusterConfig config;
@@ -44,6 +44,7 @@ public final class SimulatedCluster {
   private final SimulatedProcess[] processes;
   private final Node[] nodes;
   private int nextClientId;
+  private long jobMemoryBytes = DEFAULT_JOB_MEMORY_BYTES;
 
   /** Starts all nodes. Raft takes a snapshot after every {@code snapshotInterval} log entries. */
   public SimulatedCluster(Simulation simulation, int nodeCount, int snapshotInterval) {
@@ -119,6 +120,11 @@ public final class SimulatedCluster {
     disks.set(nodeId, disk);
   }
 
+  /** Sets the heap beyond which jobs spill, for the nodes that start later. */
+  void setJobMemoryBytes(long byteCount) {
+    jobMemoryBytes = byteCount;
+  }
+
   /** Starts a new process for a node that is down. */
   public void startNode(int nodeId) {
     SimulatedProcess process = simulation.startProcess(nodeId, disks.get(nodeId));
@@ -133,7 +139,7 @@ public final class SimulatedCluster {
                 config,
                 DATA_DIRECTORY,
                 raft,
-                JOB_MEMORY_BYTES,
+                jobMemoryBytes,
                 nodeId,
                 recentPassCount,
                 rebuildDelay,

@@ -55,6 +55,11 @@ record MountedDisk(SimulatedDisk disk, Runnable writeHook) implements Disk {
   }
 
   @Override
+  public ByteBuffer mapScratchFile(Path file, int length, Arena arena) {
+    return disk.mapScratchFile(length);
+  }
+
+  @Override
   public byte[] readFile(Path file) {
     return disk.readFile(file);
   }

@@ -9,6 +9,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
+import java.nio.ByteBuffer;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -37,6 +38,7 @@ public final class SimulatedDisk {
   private final Set<SimulatedFile> unreadableFiles = new HashSet<>();
   private final Multiset<Path> failedDirectorySyncs = HashMultiset.create();
   private final List<MemorySegment.Scope> mappingScopes = new ArrayList<>();
+  private boolean damagesNextScratchFile;
   private long syncsUntilFailure = Long.MAX_VALUE;
   private long changesUntilSyncFailure = Long.MAX_VALUE;
 
@@ -113,6 +115,11 @@ public final class SimulatedDisk {
     getFile(path).flipBit(bitIndex);
   }
 
+  /** Inverts one bit of the next scratch file, once it is mapped. */
+  public void damageNextScratchFile() {
+    damagesNextScratchFile = true;
+  }
+
   /** Returns the number of mappings whose arenas are open, also those of ended processes. */
   public long countMappings() {
     return mappingScopes.stream().filter(MemorySegment.Scope::isAlive).count();
@@ -159,6 +166,15 @@ public final class SimulatedDisk {
     MemorySegment content = getFile(path).getContent();
     mappingScopes.add(arena.scope());
     return content;
+  }
+
+  ByteBuffer mapScratchFile(int length) {
+    ByteBuffer bytes = ByteBuffer.allocateDirect(length);
+    if (damagesNextScratchFile) {
+      damagesNextScratchFile = false;
+      bytes.put(length / 2, (byte) 1);
+    }
+    return bytes;
   }
 
   byte[] readFile(Path path) {

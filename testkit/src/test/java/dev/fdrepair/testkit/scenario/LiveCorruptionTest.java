@@ -119,6 +119,31 @@ class LiveCorruptionTest {
     }
   }
 
+  @Test
+  void damagedScratchFileCostsOneAttempt() {
+    try (var cluster = new ClusterFixture(1, 1)) {
+      cluster.cluster.setJobMemoryBytes(1 << 17);
+      cluster.cluster.getProcess(0).kill();
+      cluster.cluster.startNode(0);
+      cluster.cluster.awaitReady();
+      cluster.loadRows(
+          List.of("id", "zip", "city"),
+          IntStream.range(0, 30_000)
+              .mapToObj(id ->
+                  List.of(
+                      "row" + id, "zip" + id / 10, "city" + id / 10 + (id % 100 == 0 ? "x" : "")))
+              .toList());
+      cluster.admin.setRules(TABLE, "zip -> city");
+      cluster.awaitRetainedIndex();
+      cluster.cluster.getDisk(0).damageNextScratchFile();
+
+      Pass pass = cluster.passes.repairTable(TABLE, PassOptions.newBuilder().setFull(true).build());
+
+      assertThat(pass.getState()).as(pass.getAbortReason()).isEqualTo(Pass.State.COMMITTED);
+      assertThat(pass.getAttemptCount()).isEqualTo(2);
+    }
+  }
+
   private static List<List<String>> createVersions(int version) {
     return IntStream.range(0, ROW_COUNT)
         .mapToObj(id -> List.of(Integer.toString(id), Integer.toString(version)))
