@@ -48,6 +48,12 @@ all inference, as the median of six warm passes, with the old and the new build 
 |---|--:|--:|---|
 | `RestorationCost`: counts and similarity decide from 6:1, not from 10,000:1 | 5.07 → 4.77 s | 3.04 → 2.88 s | Identical; summed squared error of the confidences 312.3 → 311.8 and 251.2 → 251.1 |
 | With it: groups and primary keys read in chunks, uniform cells from the counts, interpolation in a delta, a cost cache per thread | 4.70 → 4.18 s | | Identical |
+| A key that was reloaded without its dependents is a block; the error counters are computed in parallel | 4.62 → 4.42 s | 2.75 → 2.72 s | 208 → 207 wrong of 129,023; `claims` identical |
+| 32 voters of a majority instead of 256 (measured with 16, at which one sample in ten million would be empty) | 4.42 → 4.40 s | 2.72 → 2.38 s | Identical |
+| Histories decoded without protobuf's objects; a bit set rules out defaults | 4.18 → 4.01 s; 2.57 → 2.32 GB allocated | | Identical |
+
+Precision and recall on `billing` and `purchasing`, two seeds each, are the same to the cell after the first four changes. Reading the
+cells that `MinorityCells` tests 16 at a time gained nothing (0.12 s before, 0.14 s after); the last row's figure includes it, and it was removed.
 
 ## Large majorities
 

@@ -8,6 +8,7 @@ import dev.fdrepair.core.env.Environment;
 import dev.fdrepair.core.env.ScratchSpace;
 import dev.fdrepair.core.exchange.InMemoryCluster;
 import dev.fdrepair.core.table.Rewrite;
+import dev.fdrepair.core.table.RewriteReason;
 import dev.fdrepair.repair.table.WorkingTable;
 import java.util.Arrays;
 import java.util.List;
@@ -94,6 +95,26 @@ class RestorationTest {
 
     assertThat(List.of(table.getRow(row - 1), table.getRow(row)))
         .containsOnly("pair" + createAddress(0));
+  }
+
+  @Test
+  void keyThatWasReloadedWithoutItsDependentsIsRestored() {
+    table.writeCells(LOAD, 0, copyCells(100, "area"));
+
+    assertThat(listRewrites())
+        .singleElement()
+        .returns(createName(5, 0), rewrite -> String.valueOf(rewrite.newValue()))
+        .returns(RewriteReason.KEY_RECOVERY, Rewrite::reason);
+  }
+
+  @Test
+  void keyThatWasReloadedWithItsDependentsStays() {
+    table.writeCells(LOAD, 0, copyCells(100, "phone", "zip", "city", "county", "region", "area"));
+    table.writeCells(LOAD, 0, "region=" + table.getCell(100, "region") + "x");
+
+    table.runPass();
+
+    assertThat(table.getRow(0)).isEqualTo(table.getRow(100));
   }
 
   private String copyCells(int row, String... columns) {

@@ -14,9 +14,9 @@ import dev.fdrepair.storage.column.EncodedColumn;
 import dev.fdrepair.storage.delta.ChangedCells;
 import dev.fdrepair.storage.delta.SegmentDelta;
 import dev.fdrepair.storage.history.HistoryColumn;
+import dev.fdrepair.storage.history.HistoryDecoder;
 import dev.fdrepair.storage.history.HistoryRecord;
 import dev.fdrepair.storage.history.WriteStamp;
-import dev.fdrepair.storage.proto.StoredRowHistory;
 import dev.fdrepair.storage.segment.Segment;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Arrays;
@@ -184,18 +184,18 @@ record TableSegment(
     int[] historyColumns = new int[rows.length];
     Arrays.fill(historyColumns, SegmentDelta.HISTORY_COLUMN);
     @Nullable Value[] cells = getValues(rows, historyColumns);
-    var storedHistories = new @Nullable StoredRowHistory[rows.length];
+    var storedHistories = new @Nullable HistoryDecoder[rows.length];
     // A history omits the current values of its cells.
     var cellRows = new IntArrayList();
     var cellColumns = new IntArrayList();
     for (int i = 0; i < rows.length; i++) {
       Value cell = cells[i];
       if (cell != null) {
-        StoredRowHistory stored = HistoryColumn.parseCurrent(cell.getBytes(), 0, cell.getLength());
+        var stored = HistoryDecoder.decodeHistory(cell.getBytes());
         storedHistories[i] = stored;
-        for (int index = 0; index < stored.getCellsCount(); index++) {
+        for (int index = 0; index < stored.getCellCount(); index++) {
           cellRows.add(rows[i]);
-          cellColumns.add(stored.getCells(index).getColumn());
+          cellColumns.add(stored.getColumn(index));
         }
       }
     }
@@ -209,9 +209,8 @@ record TableSegment(
             ImmutableSortedMap.of());
     var histories = new RowHistory[rows.length];
     for (int i = 0; i < rows.length; i++) {
-      StoredRowHistory stored = storedHistories[i];
-      histories[i] =
-          stored == null ? loadedRow : HistoryRecord.toRowHistory(stored, values, repairPosition);
+      HistoryDecoder stored = storedHistories[i];
+      histories[i] = stored == null ? loadedRow : stored.toRowHistory(values, repairPosition);
     }
     return histories;
   }

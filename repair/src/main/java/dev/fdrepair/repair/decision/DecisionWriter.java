@@ -1,7 +1,6 @@
 package dev.fdrepair.repair.decision;
 
 import com.google.common.collect.Iterables;
-import com.google.common.primitives.Ints;
 import dev.fdrepair.core.Hashes;
 import dev.fdrepair.core.Value;
 import dev.fdrepair.core.rules.Rule;
@@ -25,10 +24,8 @@ import dev.fdrepair.repair.table.WorkingTable;
 import dev.fdrepair.repair.table.WorkingTable.CellRewrite;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Turns the repairs that rows have chosen into rewrites with their decisions. The pass task owns
@@ -44,27 +41,6 @@ record DecisionWriter(
 
   /** A smaller margin is reported as a tie. */
   private static final double TIE_MARGIN = 0.05;
-
-  /**
-   * The rewrites of one row, without references to its search.
-   *
-   * @param columns the rewritten columns, whose cells were {@code oldValues}
-   * @param encoding see {@link WorkingTable#encodeRewrites}
-   */
-  @SuppressWarnings("ArrayRecordComponent") // It is never compared.
-  record RowRewrites(long sourceMask, int[] columns, @Nullable Value[] oldValues, byte[] encoding) {
-    BitSet getColumns() {
-      var columnSet = new BitSet();
-      for (int column : columns) {
-        columnSet.set(column);
-      }
-      return columnSet;
-    }
-
-    @Nullable Value getOldValue(int column) {
-      return oldValues[Ints.indexOf(columns, column)];
-    }
-  }
 
   /** Describes the counts of the dependent of {@code rule} in one of its groups. */
   static Explanation createExplanation(String phrase, Rule rule, GroupSummary summary) {
@@ -96,17 +72,13 @@ record DecisionWriter(
     }
   }
 
-  /** Any thread may call this. */
-  RowRewrites createRewrites(RowEvaluation.Choice choice) {
+  /** Returns the result of {@link WorkingTable#encodeRewrites}. Any thread may call this. */
+  byte[] encodeRewrites(RowEvaluation.Choice choice) {
     int row = choice.row().getIndex();
     Decision decision = createDecision(choice);
     List<CellRepair> repairs = choice.plan().repairs();
     List<CellRewrite> cells = new ArrayList<>(repairs.size());
-    int[] columns = new int[repairs.size()];
-    var oldValues = new @Nullable Value[repairs.size()];
     for (CellRepair repair : repairs) {
-      columns[cells.size()] = repair.column();
-      oldValues[cells.size()] = repair.oldValue();
       Group group = repair.conflict().group();
       Rule rule = rules.getRule(repair.conflict());
       long classId =
@@ -126,8 +98,7 @@ record DecisionWriter(
                   decision,
                   Recency.toEditTime(repair.time()))));
     }
-    byte[] encoding = rules.getTable().encodeRewrites(row, cells, isSingleRow(choice.plan()));
-    return new RowRewrites(choice.row().getSourceMask(), columns, oldValues, encoding);
+    return rules.getTable().encodeRewrites(row, cells, isSingleRow(choice.plan()));
   }
 
   /** A NULL spreads through one group, and further only where no row can leave. */

@@ -3,6 +3,7 @@ package dev.fdrepair.repair.decision;
 import com.google.common.primitives.Ints;
 import dev.fdrepair.core.Value;
 import dev.fdrepair.core.rules.Rule;
+import dev.fdrepair.core.table.RewriteReason;
 import dev.fdrepair.repair.decision.model.Candidate;
 import dev.fdrepair.repair.decision.model.CellRepair;
 import dev.fdrepair.repair.decision.model.Conflict;
@@ -29,7 +30,8 @@ import org.jspecify.annotations.Nullable;
  * replaces their lookups. The next count finds any of them that has changed since.
  *
  * <p>A <em>block</em> is the cells in which one unread majority has the row's previous values, and
- * the reloaded cells that those determine. Not thread-safe.
+ * the reloaded cells that those determine. So is a key that was reloaded without its dependents.
+ * Not thread-safe.
  */
 final class Restoration implements RowCells {
   private final RuleIndex rules;
@@ -137,7 +139,58 @@ final class Restoration implements RowCells {
       }
       blockEnds.add(repairs.size());
     }
+    for (Conflict conflict : conflicts) {
+      int column = findMisloadedKey(conflict);
+      if (column != RuleIndex.NONE) {
+        addKeyRepair(conflict, column);
+        blockEnds.add(repairs.size());
+      }
+    }
     return true;
+  }
+
+  /**
+   * Returns the key column that has put only this row into the group of {@code conflict}, while
+   * none of its dependents has changed, or {@link RuleIndex#NONE}.
+   */
+  private int findMisloadedKey(Conflict conflict) {
+    for (int column : rules.getKeyColumns(conflict.group().getDeterminant())) {
+      if (isReloaded(column)
+          && conflict.own().support().rowCount() == 1
+          && row.isRewritable(column)
+          && rules.getPreference(column) == null
+          && NullMarkers.isRealValue(rules.getTable(), column, timeline.findPreviousValue(column))
+          && NullMarkers.isRealValue(rules.getTable(), conflict.column(), conflict.own().value())
+          && !hasReloadedDependent(column)) {
+        return column;
+      }
+    }
+    return RuleIndex.NONE;
+  }
+
+  private boolean hasReloadedDependent(int keyColumn) {
+    for (int determinant : rules.getDeterminantsWithInput(keyColumn)) {
+      for (int column : rules.getDependents(determinant)) {
+        if (isReloaded(column)) {
+          return true;
+        }
+      }
+    }
+    return false;
+  }
+
+  private void addKeyRepair(Conflict conflict, int column) {
+    addRepair(
+        new CellRepair(
+            column,
+            row.getValue(column),
+            timeline.findPreviousValue(column),
+            RewriteReason.KEY_RECOVERY,
+            conflict,
+            conflict.own().support().withHistoryOf(row.createKeySupport(column)),
+            false,
+            Recency.NONE,
+            1));
   }
 
   /** The most upstream group explains a repair, and of several such groups the largest. */
@@ -228,9 +281,12 @@ final class Restoration implements RowCells {
   }
 
   private void addRepair(Conflict conflict) {
-    CellRepair repair = CellRepair.ofVote(conflict, conflict.own(), conflict.rival(), false);
+    addRepair(CellRepair.ofVote(conflict, conflict.own(), conflict.rival(), false));
+  }
+
+  private void addRepair(CellRepair repair) {
     repairs.add(repair);
-    repairsByPosition[Ints.indexOf(reloadedColumns, conflict.column())] = repair;
+    repairsByPosition[Ints.indexOf(reloadedColumns, repair.column())] = repair;
   }
 
   /** Whether each rule that has a restored column applies to the row with its previous key. */

@@ -1,14 +1,17 @@
 package dev.fdrepair.repair.decision;
 
 import com.google.common.primitives.Ints;
+import dev.fdrepair.core.Value;
 import dev.fdrepair.core.memory.MemoryAccount;
 import dev.fdrepair.repair.collective.ReductionBatch;
 import dev.fdrepair.repair.count.GroupKey;
 import dev.fdrepair.repair.decision.cost.CostFunction;
+import dev.fdrepair.repair.decision.model.CellRepair;
 import dev.fdrepair.repair.decision.model.RuleIndex;
 import dev.fdrepair.repair.decision.statistics.ErrorCounts;
 import dev.fdrepair.repair.decision.statistics.MinorityCells;
 import dev.fdrepair.repair.decision.statistics.MinorityRowReader;
+import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.IntUnaryOperator;
@@ -36,9 +39,15 @@ record UnambiguousRepairPhase(
    */
   record Result(ErrorCounts errorCounts, GroupKeySet groupsToLoad) {}
 
-  /** What remains of a row once its search is complete. */
+  /**
+   * What remains of a row once its search is complete. It survives collections, so it has few
+   * objects.
+   *
+   * @param errorCounters see {@link ErrorCounts#listCounters}
+   */
+  @SuppressWarnings("ArrayRecordComponent") // It is never compared.
   private record Outcome(
-      DecisionWriter.@Nullable RowRewrites rewrites, List<GroupKey> groupsToLoad) {}
+      byte @Nullable [] rewrites, long[] errorCounters, List<GroupKey> groupsToLoad) {}
 
   /** Makes the rewrites. Collective. */
   Result repairRows() {
@@ -61,11 +70,9 @@ record UnambiguousRepairPhase(
             evaluateRows(findStartPosition(plan, batch), findStartPosition(plan, batch + 1))) {
           if (outcome != null) {
             outcome.groupsToLoad.forEach(result.groupsToLoad::addKey);
-            DecisionWriter.RowRewrites rewrites = outcome.rewrites;
-            if (rewrites != null) {
-              result.errorCounts.addErrors(
-                  rewrites::getOldValue, rewrites.getColumns(), rewrites.sourceMask());
-              pending.addRow(rewrites.encoding());
+            result.errorCounts.incrementCounters(outcome.errorCounters);
+            if (outcome.rewrites != null) {
+              pending.addRow(outcome.rewrites);
             }
           }
         }
@@ -137,11 +144,20 @@ record UnambiguousRepairPhase(
   private Outcome createOutcome(RowEvaluation evaluation, int position) {
     List<GroupKey> groupsToLoad = new ArrayList<>(0);
     RowEvaluation.Choice choice = evaluation.findUnambiguousChoice(groupsToLoad::add);
+    if (choice == null || !new MinorityRow(context, cells, position).leavesTiedGroups(choice)) {
+      return new Outcome(null, LongArrays.EMPTY_ARRAY, groupsToLoad);
+    }
+    List<CellRepair> repairs = choice.plan().repairs();
+    int[] columns = new int[repairs.size()];
+    var oldValues = new @Nullable Value[repairs.size()];
+    for (int i = 0; i < columns.length; i++) {
+      columns[i] = repairs.get(i).column();
+      oldValues[i] = repairs.get(i).oldValue();
+    }
     return new Outcome(
-        choice == null || !new MinorityRow(context, cells, position).leavesTiedGroups(choice)
-            ? null
-            : writer.createRewrites(choice),
-        groupsToLoad);
+        writer.encodeRewrites(choice),
+        ErrorCounts.listCounters(columns, oldValues, choice.row().getSourceMask()),
+        List.of());
   }
 
   private int findStartPosition(BatchPlan plan, int batch) {

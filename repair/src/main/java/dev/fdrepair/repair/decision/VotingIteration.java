@@ -38,8 +38,11 @@ final class VotingIteration implements AutoCloseable {
   /** The batches of lookups of a search, by iteration. The last entry applies to later ones too. */
   private static final ImmutableIntArray MAX_LOOKUP_BATCH_COUNTS = ImmutableIntArray.of(3, 2, 1);
 
-  /** Of a majority with more rows, about so many search and vote. The others only add support. */
-  private static final int VOTER_SAMPLE_SIZE = 256;
+  /**
+   * Of a majority with more rows, about so many search and vote. The others only add support. The
+   * sample is empty with a probability of e^-32.
+   */
+  private static final int VOTER_SAMPLE_SIZE = 32;
 
   /** The support of so many selected rows nearly always fits into one reduction. */
   private static final int MAX_GATHERED_ROW_COUNT = 256;
@@ -301,14 +304,14 @@ final class VotingIteration implements AutoCloseable {
   private void chooseRepairs(
       List<RowEvaluation> evaluations, PendingRewrites pending, Result result) {
     DecisionWriter writer = model.writer();
-    List<DecisionWriter.@Nullable RowRewrites> rewrites =
-        context.<DecisionWriter.@Nullable RowRewrites>mapInParallel(
+    List<byte @Nullable []> rewrites =
+        context.<byte @Nullable []>mapInParallel(
             evaluations.size(),
             index -> {
               RowEvaluation evaluation = evaluations.get(index);
               evaluation.chooseRepair(iteration < DEFERRING_ITERATION_COUNT);
               RowEvaluation.Choice choice = evaluation.getChoice();
-              return choice == null ? null : writer.createRewrites(choice);
+              return choice == null ? null : writer.encodeRewrites(choice);
             });
     for (int index = 0; index < evaluations.size(); index++) {
       RowEvaluation evaluation = evaluations.get(index);
@@ -322,7 +325,7 @@ final class VotingIteration implements AutoCloseable {
       RowEvaluation.Choice choice = evaluation.getChoice();
       if (choice != null) {
         writer.recordStates(choice, iteration);
-        pending.addRow(Objects.requireNonNull(rewrites.get(index)).encoding());
+        pending.addRow(Objects.requireNonNull(rewrites.get(index)));
         choice.plan().affectedGroups().forEach(result::addAffectedGroup);
       }
     }

@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class CellRecord {
   static final List<RowHistory.Feature> FEATURES = List.of(RowHistory.Feature.values());
-  private static final List<CellOrigin> ORIGINS = List.of(CellOrigin.values());
+  static final List<CellOrigin> ORIGINS = List.of(CellOrigin.values());
 
   CellHistory history;
 

@@ -50,7 +50,7 @@ public final class HistoryColumn {
   }
 
   /** Parses a cell, and converts it if it has format version 1. */
-  public static StoredRowHistory parseCurrent(byte[] bytes, int offset, int length) {
+  static StoredRowHistory parseCurrent(byte[] bytes, int offset, int length) {
     try {
       StoredRowHistory stored = StoredRowHistory.parser().parseFrom(bytes, offset, length);
       return stored.hasFeatureBits() ? stored : new HistoryRecord(stored).encodeHistory();
@@ -59,7 +59,7 @@ public final class HistoryColumn {
     }
   }
 
-  private static FdRepairException createMalformedException(IOException cause) {
+  static FdRepairException createMalformedException(IOException cause) {
     return new FdRepairException(ErrorCode.CORRUPT_DATA, "a row history is malformed", cause);
   }
 

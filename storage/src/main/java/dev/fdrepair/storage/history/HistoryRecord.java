@@ -1,19 +1,16 @@
 package dev.fdrepair.storage.history;
 
-import com.google.common.collect.ImmutableSortedMap;
 import com.google.protobuf.UnsafeByteOperations;
 import dev.fdrepair.core.Value;
 import dev.fdrepair.core.table.CellChange;
 import dev.fdrepair.core.table.CellHistory;
 import dev.fdrepair.core.table.CellOrigin;
 import dev.fdrepair.core.table.ExceptionMark;
-import dev.fdrepair.core.table.RowHistory;
 import dev.fdrepair.storage.proto.StoredCellHistory;
 import dev.fdrepair.storage.proto.StoredCellStamp;
 import dev.fdrepair.storage.proto.StoredRowHistory;
 import java.util.ArrayList;
 import java.util.BitSet;
-import java.util.Iterator;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -82,33 +79,6 @@ public final class HistoryRecord {
       featureBits |= CellRecord.getFeatureBits(cell);
     }
     return stored.setFeatureBits(featureBits).build();
-  }
-
-  /**
-   * Returns a history of the current format as a pass sees it.
-   *
-   * @param values yields the row's current value for each of the cells of {@code stored}
-   * @param repairPosition what changed after this position is new
-   */
-  public static RowHistory toRowHistory(
-      StoredRowHistory stored, Iterator<@Nullable Value> values, long repairPosition) {
-    var unchangedCell =
-        new CellHistory(
-            stored.getInsertedByClient() ? CellOrigin.INSERT : CellOrigin.LOAD,
-            stored.getInsertTime(),
-            List.of(),
-            stored.getInsertPosition() > repairPosition,
-            null);
-    ImmutableSortedMap.Builder<Integer, CellHistory> cellsByColumn =
-        ImmutableSortedMap.naturalOrder();
-    for (int i = 0; i < stored.getCellsCount(); i++) {
-      StoredCellHistory cell = stored.getCells(i);
-      boolean isNew = unchangedCell.isNew() || cell.getChangePosition() > repairPosition;
-      cellsByColumn.put(
-          cell.getColumn(),
-          new CellRecord(cell, unchangedCell.withNew(isNew), values.next()).history);
-    }
-    return new RowHistory(unchangedCell, cellsByColumn.buildOrThrow());
   }
 
   /** Returns the position of the last write or load, or of the last patch's marker if later. */

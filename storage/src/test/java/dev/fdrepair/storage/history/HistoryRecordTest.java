@@ -107,7 +107,8 @@ class HistoryRecordTest {
   }
 
   private static CellHistory readCity(HistoryRecord history) {
-    return HistoryRecord.toRowHistory(history.encodeHistory(), Iterators.cycle(BOSTON), 0)
+    return HistoryDecoder.decodeHistory(history.encodeHistory().toByteArray())
+        .toRowHistory(Iterators.cycle(BOSTON), 0)
         .getCell(CITY);
   }
 }
