@@ -54,6 +54,22 @@ all inference, as the median of six warm passes, with the old and the new build 
 
 Precision and recall on `billing` and `purchasing`, two seeds each, are the same to the cell after the first four changes. Reading the
 cells that `MinorityCells` tests 16 at a time gained nothing (0.12 s before, 0.14 s after); the last row's figure includes it, and it was removed.
+With all changes and two further seeds each, one rewrite in 36,240 got worse.
+
+Together with the changes to the rounds and the cost terms of the same period, `insurer` went from 4.76 to 3.89 s and `claims` from 2.73 to
+2.28 s. That is 50 µs per dirty row, so **the budget of 20 µs is still missed.** The value terms were expected to be a third of the
+time, but omitting them gained 6%. The remaining samples are mostly at the first access to a cell, a history or a summary. Of 4.0 s, the first
+evaluation of the minority rows takes 1.5, the count and the lookups over 0.8, the resumed searches and those of the votes 0.45, and the error statistics 0.3.
+
+Not built, with their shares of that profile:
+
+- Restoration without `Dispute`, `Conflict` and `Candidate` objects (about 0.5 s). It would be a second implementation of the blocks, the
+  confidence and the decision record.
+- One read of the minority rows for both the error statistics and the repairs (0.25 s). A large table samples the first read anyway.
+- Each column's traits and source formats computed on one worker instead of all (about 0.2 s).
+
+In one run each, a young generation of 128 instead of 16 MB per core shortened the pauses during inference from 218 to 88 ms in all, and the JVM's
+default inlining limits saved no CPU time.
 
 ## Large majorities
 

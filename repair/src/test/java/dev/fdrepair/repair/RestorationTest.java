@@ -117,6 +117,18 @@ class RestorationTest {
     assertThat(table.getRow(0)).isEqualTo(table.getRow(100));
   }
 
+  @Test
+  void restoredTypoHasAHigherConfidenceThanARestoredPlausibleValue() {
+    table.writeCells(LOAD, 0, "region=" + table.getCell(0, "region") + "x");
+    table.writeCells(LOAD, 500, copyCells(100, "region"));
+
+    assertThat(listRewrites())
+        .map(rewrite -> rewrite.decision().confidence())
+        .satisfiesExactly(
+            typo -> assertThat(typo).isGreaterThan(0.99f),
+            plausible -> assertThat(plausible).isBetween(0.9f, 0.98f));
+  }
+
   private String copyCells(int row, String... columns) {
     return Arrays.stream(columns)
         .map(column -> column + "=" + table.getCell(row, column))
