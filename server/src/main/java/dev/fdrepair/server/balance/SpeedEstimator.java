@@ -2,7 +2,10 @@ package dev.fdrepair.server.balance;
 
 import com.google.common.math.Quantiles;
 import com.google.errorprone.annotations.concurrent.GuardedBy;
-import java.util.function.DoubleSupplier;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.ToDoubleFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -11,13 +14,20 @@ import org.jspecify.annotations.Nullable;
  * Thread-safe.
  */
 final class SpeedEstimator {
+  /** Longer than the period in which Linux enforces a CPU quota. */
+  private static final Duration PROBE_DURATION = Duration.ofMillis(150);
+
+  private static final Duration SHORT_PROBE_DURATION = Duration.ofMillis(40);
+
+  private static final int MAX_CONFIRMING_PROBE_COUNT = 7;
+
   /** Two probes that differ from the earlier ones by this factor show a change of the machine. */
   private static final double MIN_PROBE_CHANGE = 2;
 
   /** A node that leaves jobs is not measured, so its estimate grows until it takes part again. */
   private static final double GROWTH_PER_MISSED_JOB = 1.2;
 
-  private final DoubleSupplier probe;
+  private final ToDoubleFunction<Duration> probe;
 
   @GuardedBy("this")
   private @Nullable Estimate history;
@@ -34,19 +44,42 @@ final class SpeedEstimator {
     static final Estimate UNKNOWN = new Estimate(0, 0, false);
   }
 
-  SpeedEstimator(DoubleSupplier probe) {
+  SpeedEstimator(ToDoubleFunction<Duration> probe) {
     this.probe = probe;
   }
 
   /** Blocks the calling task for up to three probes, because a single one can be far off. */
   Estimate estimateSpeed() {
     Estimate last = getHistory();
-    double probeSpeed = probe.getAsDouble();
+    double probeSpeed = probe.applyAsDouble(PROBE_DURATION);
     if (last == null || hasChanged(last, probeSpeed)) {
-      double thirdSpeed = last == null ? probe.getAsDouble() : last.probeSpeed;
-      probeSpeed = Quantiles.median().compute(probeSpeed, probe.getAsDouble(), thirdSpeed);
+      double thirdSpeed = last == null ? probe.applyAsDouble(PROBE_DURATION) : last.probeSpeed;
+      probeSpeed =
+          Quantiles.median().compute(probeSpeed, probe.applyAsDouble(PROBE_DURATION), thirdSpeed);
     }
     return new Estimate(probeSpeed, last == null ? 0 : scaleJobSpeed(last, probeSpeed), isWarm());
+  }
+
+  /**
+   * Returns the estimate of the earlier jobs, unless the probes show for a whole second that the
+   * job speed has fallen below {@code minJobSpeed}. In a large cluster, some node always stalls for
+   * one or two probes. Usually blocks only for one short probe.
+   */
+  Estimate confirmSpeed(double minJobSpeed) {
+    Estimate last = getHistory();
+    if (last == null || last.jobSpeed < minJobSpeed) {
+      return estimateSpeed();
+    }
+    double probeSpeed = probe.applyAsDouble(SHORT_PROBE_DURATION);
+    List<Double> probeSpeeds = new ArrayList<>();
+    while (scaleJobSpeed(last, probeSpeed) < minJobSpeed) {
+      if (probeSpeeds.size() == MAX_CONFIRMING_PROBE_COUNT) {
+        return new Estimate(probeSpeed, scaleJobSpeed(last, probeSpeed), last.isWarm);
+      }
+      probeSpeeds.add(probe.applyAsDouble(PROBE_DURATION));
+      probeSpeed = Quantiles.median().compute(probeSpeeds);
+    }
+    return last;
   }
 
   /** Records a job that started at {@code estimate} and then ran at {@code jobSpeed}. */

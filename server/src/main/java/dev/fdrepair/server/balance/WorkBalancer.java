@@ -15,6 +15,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalDouble;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
@@ -23,9 +24,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Finds out what this node's workers can read, and how fast they are. Thread-safe. */
 public final class WorkBalancer {
-  /** Longer than the period in which Linux enforces a CPU quota. */
-  private static final Duration PROBE_DURATION = Duration.ofMillis(150);
-
   /** Longer than an election, after which a follower learns that the marker has committed. */
   private static final Duration REQUIRED_MARKER_TIMEOUT = Duration.ofSeconds(4);
 
@@ -41,13 +39,20 @@ public final class WorkBalancer {
    *
    * @param fixedShare its share in an earlier job, if it offers to repeat that
    * @param isBalanced whether it has enough work to estimate its speed
+   * @param maxFixedTime if present, the job repeats fixed shares up to this {@linkplain
+   *     ShareSelector#estimateFixedTime time}, so that it needs no exact speed
    */
-  public record Request(@Nullable FixedShare fixedShare, boolean isBalanced) {}
+  public record Request(
+      @Nullable FixedShare fixedShare, boolean isBalanced, OptionalDouble maxFixedTime) {
+    public Request(@Nullable FixedShare fixedShare, boolean isBalanced) {
+      this(fixedShare, isBalanced, OptionalDouble.empty());
+    }
+  }
 
   public WorkBalancer(Scheduler scheduler, ShardHost host) {
     this.scheduler = scheduler;
     this.host = host;
-    estimator = new SpeedEstimator(() -> scheduler.measureSpeed(PROBE_DURATION));
+    estimator = new SpeedEstimator(scheduler::measureSpeed);
   }
 
   /**
@@ -70,7 +75,7 @@ public final class WorkBalancer {
     boolean isBalanced = job.exchange().getWorkerCount() > 1 && request.isBalanced();
     List<CompletableFuture<Optional<Part>>> openingParts =
         openOtherParts(job, view, fixedShare, isBalanced);
-    Estimate estimate = isBalanced ? estimator.estimateSpeed() : Estimate.UNKNOWN;
+    Estimate estimate = isBalanced ? estimateSpeed(request) : Estimate.UNKNOWN;
     List<Part> otherParts =
         job.cancellation().awaitAll(openingParts).stream().flatMap(Optional::stream).toList();
     Map<Integer, Part> partsByShard = new LinkedHashMap<>();
@@ -100,6 +105,13 @@ public final class WorkBalancer {
   /** Probes this node, and starts to measure a job that has equal shares. */
   public SpeedMeter startMeter(JobContext job) {
     return new SpeedMeter(scheduler, estimator, job.exchange(), estimator.estimateSpeed(), 1);
+  }
+
+  private Estimate estimateSpeed(Request request) {
+    FixedShare share = request.fixedShare();
+    return share == null || request.maxFixedTime().isEmpty()
+        ? estimator.estimateSpeed()
+        : estimator.confirmSpeed(share.layout().load() / request.maxFixedTime().getAsDouble());
   }
 
   private FixedShareReport describeShare(FixedShare share) {

@@ -73,6 +73,11 @@ public final class JobCoordinator {
   public <P extends MessageLite, R extends MessageLite> JobResult<R> runJob(
       JobType<P, R> type, P parameters, JobAttempt attempt) {
     SortedMap<Integer, List<Integer>> shardsByNode = awaitAssignment(type, attempt);
+    if (type.kind() != JobType.Kind.LEADER && attempt.number() == 1) {
+      // A node that has just lost its elections may still have a share of the retained index.
+      ShardAssignment.listFollowerNodes(attempt.leadership().getLiveness().getStatuses())
+          .forEach(node -> shardsByNode.putIfAbsent(node, List.of()));
+    }
     StartJobRequest sharedRequest =
         createRequest(attempt, shardsByNode.keySet())
             .setJobType(type.name())

@@ -14,6 +14,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 
 /**
  * Assigns each shard of a job to its leader. The work is even because the preferred leaders are,
@@ -61,6 +62,25 @@ final class ShardAssignment {
       }
     }
     return shardsByNode;
+  }
+
+  /**
+   * Returns the nodes that have active replicas, but have themselves reported that they lead no
+   * shard. The last report of a lost node still claims its shards.
+   */
+  static List<Integer> listFollowerNodes(List<NodeStatus> nodes) {
+    return nodes.stream()
+        .filter(node -> node.getState() == NodeStatus.State.UP)
+        .filter(node -> hasShardReplica(node, ReplicaStatus::getActive))
+        .filter(node -> !hasShardReplica(node, ReplicaStatus::getLeader))
+        .map(NodeStatus::getId)
+        .toList();
+  }
+
+  private static boolean hasShardReplica(NodeStatus node, Predicate<ReplicaStatus> condition) {
+    return node.getReplicasList().stream()
+        .filter(replica -> replica.getGroup() != ShardMap.CONTROLLER_GROUP)
+        .anyMatch(condition);
   }
 
   private static List<Integer> listActiveReplicas(List<NodeStatus> nodes, int shard) {

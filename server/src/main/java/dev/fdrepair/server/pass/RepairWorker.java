@@ -23,6 +23,7 @@ import dev.fdrepair.server.job.WorkerService;
 import dev.fdrepair.server.pass.proto.RepairParameters;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalDouble;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -92,7 +93,9 @@ public final class RepairWorker {
                     || !parameters.getIsScheduled()
                     || !BaselineChanges.hasFewChanges(parameters, parts, job));
     return new WorkBalancer.Request(
-        share.orElse(null), isWorthBalancing(parameters, parts, job.cancellation()));
+        share.orElse(null),
+        isWorthBalancing(parameters, parts, job.cancellation()),
+        OptionalDouble.of(MAX_FIXED_TIME));
   }
 
   private static Optional<WorkerShare> selectShare(ShareSelector selector) {

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.within;
 
 import dev.fdrepair.server.balance.SpeedEstimator.Estimate;
 import java.util.ArrayDeque;
+import java.util.Collections;
 import java.util.List;
 import java.util.Queue;
 import org.junit.jupiter.api.Test;
@@ -15,7 +16,7 @@ class SpeedEstimatorTest {
   private static final Estimate FIRST_ESTIMATE = new Estimate(100, 0, false);
 
   private final Queue<Double> probeSpeeds = new ArrayDeque<>();
-  private final SpeedEstimator estimator = new SpeedEstimator(probeSpeeds::remove);
+  private final SpeedEstimator estimator = new SpeedEstimator(_ -> probeSpeeds.remove());
 
   @ParameterizedTest
   @CsvSource({"60, 60, 0.5", "10, 100, 0.5", "20, 25, 0.125", "400, 400, 1"})
@@ -26,6 +27,18 @@ class SpeedEstimatorTest {
     probeSpeeds.addAll(List.of(firstProbe, secondProbe));
 
     assertThat(estimator.estimateSpeed().jobSpeed()).isCloseTo(expectedSpeed, within(1e-9));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0, 1, 1", "1, 2, 1", "3, 5, 1", "8, 8, 0.2"})
+  void onlyALastingSlowdownOverridesTheSpeedOfAFixedShare(
+      int slowProbeCount, int probeCount, double expectedSpeed) {
+    estimator.recordJob(FIRST_ESTIMATE, 1, true);
+    probeSpeeds.addAll(Collections.nCopies(slowProbeCount, 20.0));
+    probeSpeeds.addAll(Collections.nCopies(probeCount - slowProbeCount, 90.0));
+
+    assertThat(estimator.confirmSpeed(0.3).jobSpeed()).isCloseTo(expectedSpeed, within(1e-9));
+    assertThat(probeSpeeds).isEmpty();
   }
 
   @Test

@@ -10,8 +10,10 @@ import dev.fdrepair.testkit.sim.SimulatedNetwork;
 import dev.fdrepair.testkit.sim.SimulatedScheduler;
 import java.time.Duration;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Jobs and operations while all nodes are alive, but some pairs cannot reach each other. */
@@ -104,6 +106,35 @@ class BrokenLinkTest {
 
       assertThat(pass.getState()).as(pass.getAbortReason()).isEqualTo(Pass.State.COMMITTED);
       assertThat(pass.getAttemptCount()).isEqualTo(2);
+    }
+  }
+
+  /** Nodes 14 and 21 are the fastest of their groups, and so become hubs after the first round. */
+  @ParameterizedTest
+  @CsvSource({"false, 1", "true, 2"})
+  void passCommitsIfAHubLosesItsLinkToAnotherOrAllLinks(boolean isIsolated, int attemptCount) {
+    try (var fixture = new ClusterFixture(1, LARGE_NODE_COUNT)) {
+      fixture.loadDirtyTable(GROUP_COUNT);
+      for (int node = 0; node < LARGE_NODE_COUNT; node++) {
+        fixture.cluster.getProcess(node).getScheduler().setSpeed(node % 7 == 0 ? 1.5 : 1);
+      }
+      SimulatedNetwork network = fixture.simulation.getNetwork();
+      var messageCount = new AtomicInteger();
+      network.setRequestListener(method -> {
+        if (method.equals("exchange.deliver") && messageCount.incrementAndGet() == 1_500) {
+          network.setPartition((source, target) ->
+              (source == 14 || target == 14) && (isIsolated || source == 21 || target == 21));
+        }
+      });
+
+      Pass pass =
+          fixture.passes.repairTable(
+              ClusterFixture.TABLE, PassOptions.newBuilder().putTuning("balance", "true").build());
+
+      assertThat(messageCount).hasValueGreaterThan(1_500);
+      assertThat(pass.getAttemptCount()).isEqualTo(attemptCount);
+      assertThat(pass.getSeconds()).isLessThan(15);
+      assertThat(fixture.countViolations()).isZero();
     }
   }
 

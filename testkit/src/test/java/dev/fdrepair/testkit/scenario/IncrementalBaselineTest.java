@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.fdrepair.client.admin.proto.Pass;
 import dev.fdrepair.client.admin.proto.PassOptions;
+import dev.fdrepair.client.load.LoadMethods;
 import dev.fdrepair.client.table.Key;
 import dev.fdrepair.client.table.Row;
 import dev.fdrepair.client.table.Scan;
@@ -165,7 +166,7 @@ class IncrementalBaselineTest {
     }
     assertThat(fixture.passes.getRetainedIndexStatus(TABLE).getBuildCount()).isZero();
 
-    fixture.simulation.runFor(Duration.ofSeconds(5));
+    fixture.simulation.runFor(LoadMethods.COMPACTION_TIMEOUT.plusSeconds(5));
 
     assertThat(fixture.passes.getRetainedIndexStatus(TABLE).getBuildCount()).isOne();
   }

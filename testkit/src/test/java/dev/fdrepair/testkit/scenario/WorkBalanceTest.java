@@ -3,8 +3,10 @@ package dev.fdrepair.testkit.scenario;
 import static dev.fdrepair.testkit.scenario.ClusterFixture.TABLE;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.fdrepair.client.admin.proto.NodeStatus;
 import dev.fdrepair.client.admin.proto.Pass;
 import dev.fdrepair.client.admin.proto.PassOptions;
+import dev.fdrepair.client.admin.proto.ReplicaStatus;
 import dev.fdrepair.client.table.Key;
 import dev.fdrepair.client.table.Table;
 import dev.fdrepair.core.memory.MemoryAccount;
@@ -104,6 +106,27 @@ class WorkBalanceTest {
     Pass pass = fixture.passes.repairTable(TABLE, BALANCED);
     assertThat(pass.getStatistics().getPlan()).isEqualTo("indexed");
     assertThat(pass.getStatistics().getWorkerCount()).isEqualTo(NODE_COUNT - 1);
+    assertRepairedInOneAttempt(pass, 5 * GROUP_COUNT);
+  }
+
+  /** A shard does not return to its preferred leader during an operation. */
+  @Test
+  void nodeThatHasLostItsElectionsKeepsItsShareOfTheIndex() {
+    fixture.awaitRetainedIndex();
+    fixture.cluster.getProcess(SLOW_NODE).getScheduler().pause();
+    fixture.simulation.runFor(Duration.ofSeconds(6));
+    fixture.cluster.getProcess(SLOW_NODE).getScheduler().resume();
+    delayRequests(Map.of("raft.append", 300));
+    for (int pollCount = 0;
+        !isFollowerOnly(fixture.admin.getClusterStatus().getNodes(SLOW_NODE));
+        pollCount++) {
+      assertThat(pollCount).isLessThan(500);
+      fixture.simulation.runFor(Duration.ofMillis(10));
+    }
+
+    Pass pass = fixture.passes.repairTable(TABLE, BALANCED);
+
+    assertThat(pass.getStatistics().getPlan()).isEqualTo("indexed");
     assertRepairedInOneAttempt(pass, 5 * GROUP_COUNT);
   }
 
@@ -232,6 +255,11 @@ class WorkBalanceTest {
         assertThat(readCities(fixture)).isEqualTo(readCities(reference));
       }
     }
+  }
+
+  private static boolean isFollowerOnly(NodeStatus node) {
+    return node.getState() == NodeStatus.State.UP
+        && node.getReplicasList().stream().noneMatch(ReplicaStatus::getLeader);
   }
 
   private static void writeRandomRows(ClusterFixture target, long seed) {
