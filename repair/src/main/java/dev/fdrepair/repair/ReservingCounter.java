@@ -110,8 +110,8 @@ final class ReservingCounter implements GroupCounter, AutoCloseable {
   }
 
   @Override
-  public void recheckTable() {
-    delegate.recheckTable();
+  public void recheckTable(Runnable concurrentStep) {
+    delegate.recheckTable(concurrentStep);
   }
 
   private long sampleLongestCellBytes(BitSet rows) {

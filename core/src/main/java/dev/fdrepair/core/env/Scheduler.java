@@ -102,6 +102,18 @@ public interface Scheduler extends AutoCloseable {
    * background tasks. Returns, or throws one of the failures, only after every call has ended.
    */
   default void runInParallel(int count, IntConsumer action) {
+    runOnTasks(Math.min(count, getParallelism()), () -> {}, count, action);
+  }
+
+  /**
+   * Like {@link #runInParallel}, but the calling task first runs {@code step}, which keeps a core to
+   * itself.
+   */
+  default void runBesideStep(Runnable step, int count, IntConsumer action) {
+    runOnTasks(Math.min(count + 1, getParallelism()), step, count, action);
+  }
+
+  private void runOnTasks(int taskCount, Runnable firstStep, int count, IntConsumer action) {
     var nextIndex = new AtomicInteger();
     Runnable loop =
         () -> {
@@ -113,11 +125,13 @@ public interface Scheduler extends AutoCloseable {
             nextIndex.set(count);
           }
         };
-    var tasks = new CompletableFuture<?>[Math.max(0, Math.min(count, getParallelism()) - 1)];
+    var tasks = new CompletableFuture<?>[Math.max(0, taskCount - 1)];
     Arrays.setAll(tasks, _ -> startBackgroundTask("parallel", Executors.callable(loop)));
     try {
+      firstStep.run();
       loop.run();
     } finally {
+      nextIndex.set(count);
       await(CompletableFuture.allOf(tasks));
     }
   }

@@ -65,5 +65,13 @@ public interface GroupCounter {
    * trust the counts that the other calls return, and costs in proportion to the groups that they
    * examined.
    */
-  void recheckTable();
+  default void recheckTable() {
+    recheckTable(() -> {});
+  }
+
+  /**
+   * Also runs {@code concurrentStep} on the calling task, while the other cores check the groups.
+   * The step may read the table and run rounds, but must neither change it nor use this counter.
+   */
+  void recheckTable(Runnable concurrentStep);
 }

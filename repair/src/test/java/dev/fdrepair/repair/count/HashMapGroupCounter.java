@@ -103,7 +103,8 @@ final class HashMapGroupCounter implements GroupCounter {
   }
 
   @Override
-  public void recheckTable() {
+  public void recheckTable(Runnable concurrentStep) {
+    concurrentStep.run();
     for (Rule rule : table.getRuleSet().rules()) {
       if (!rule.isApproximate()
           && findViolations(List.of(rule.dependent()), RowSelection.ALL)

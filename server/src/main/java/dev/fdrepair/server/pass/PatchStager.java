@@ -149,11 +149,14 @@ public final class PatchStager {
           content.addRewrites(batches, index -> decisions.listPatchRewrites(firstBatch + index)));
       batchCount += batches.size();
     }
-    tasks.add(records::sortDecisions);
     environment.scheduler().runInParallel(tasks.size(), index -> tasks.get(index).run());
-    if (input.share().hasSecondaries()) {
-      PatchContent.sendToPrimaries(input.share().exchange(), contentsByShard, primariesByShard);
-    }
+    Runnable transfer =
+        () -> {
+          if (input.share().hasSecondaries()) {
+            PatchContent.sendToPrimaries(input.share().exchange(), contentsByShard, primariesByShard);
+          }
+        };
+    environment.scheduler().runBesideStep(transfer, 1, _ -> records.sortDecisions());
     List<CompletableFuture<?>> stagings = new ArrayList<>();
     for (Part part : Iterables.filter(input.parts(), input.share()::isPrimary)) {
       PatchContent content = requireNonNull(contentsByShard.get(part.shardNumber()));
