@@ -201,20 +201,31 @@ public final class TableSnapshot {
 
   /** Returns an upper bound on {@link #getRowCount}, without merging an overlay. */
   public long estimateRowCount() {
-    return estimateRows(TableSegment::getLiveRowCount);
+    return estimateRows(Long.MAX_VALUE, TableSegment::getLiveRowCount);
   }
 
-  /** Like {@link #estimateRowCount}, for the rows of {@link #getRowsChangedAfter}. */
-  public long estimateRowsChangedAfter(long position) {
+  /**
+   * Like {@link #estimateRowCount}, for the rows of {@link #getRowsChangedAfter}. It may stop
+   * counting above {@code maxCount}.
+   */
+  public long estimateRowsChangedAfter(long position, long maxCount) {
     return ReadScope.readVerified(() ->
-        estimateRows(segment ->
-            segment.findRowsAfter(HistoryColumn.Summary::changePosition, position).cardinality()));
+        estimateRows(
+            maxCount,
+            segment ->
+                segment
+                    .findRowsAfter(HistoryColumn.Summary::changePosition, position)
+                    .cardinality()));
   }
 
-  private long estimateRows(ToLongFunction<TableSegment> rowCounter) {
+  private long estimateRows(long maxCount, ToLongFunction<TableSegment> rowCounter) {
     LayerStack remainder = layers.skipRetainedMerges();
-    return remainder.base().segments().stream().mapToLong(rowCounter).sum()
-        + remainder.overlays().stream().mapToLong(Overlay::estimateKeyCount).sum();
+    long rowCount = remainder.overlays().stream().mapToLong(Overlay::estimateKeyCount).sum();
+    List<TableSegment> segments = remainder.base().segments();
+    for (int index = 0; index < segments.size() && rowCount <= maxCount; index++) {
+      rowCount += rowCounter.applyAsLong(segments.get(index));
+    }
+    return rowCount;
   }
 
   /** Returns the number of live rows in {@link #getBatches}. */

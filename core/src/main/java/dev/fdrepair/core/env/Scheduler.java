@@ -106,8 +106,8 @@ public interface Scheduler extends AutoCloseable {
   }
 
   /**
-   * Like {@link #runInParallel}, but the calling task first runs {@code step}, which keeps a core to
-   * itself.
+   * Like {@link #runInParallel}, but the calling task first runs {@code step}, which keeps a core
+   * to itself.
    */
   default void runBesideStep(Runnable step, int count, IntConsumer action) {
     runOnTasks(Math.min(count + 1, getParallelism()), step, count, action);

@@ -41,12 +41,25 @@ final class BaselineChanges {
         input.parts().stream()
             .map(part -> findBaseline(parameters, part, input.cancellation()))
             .toList();
+    // A nightly pass would otherwise read every history, only to find that it has too many.
+    boolean hasTooManyChanges =
+        input.share().isFixed()
+            && !parameters.getIsScheduled()
+            && estimateChangedRowCount(
+                    parameters, input.parts(), input.cancellation(), MAX_ROW_COUNT_BESIDE_INDEX)
+                > MAX_ROW_COUNT_BESIDE_INDEX;
     List<BitSet> changedRows =
-        baselines.stream()
-            .flatMap(baseline ->
-                baseline.snapshot().getRowsChangedAfter(baseline.markerPosition()).stream())
-            .toList();
-    if (!isIncrementalCheaper(input, changedRows)) {
+        hasTooManyChanges
+            ? List.of()
+            : baselines.stream()
+                .flatMap(baseline ->
+                    baseline.snapshot().getRowsChangedAfter(baseline.markerPosition()).stream())
+                .toList();
+    long changedRowCount =
+        hasTooManyChanges
+            ? MAX_ROW_COUNT_BESIDE_INDEX + 1
+            : changedRows.stream().mapToLong(BitSet::cardinality).sum();
+    if (!isIncrementalCheaper(input, changedRowCount)) {
       return Optional.empty();
     }
     if (parameters.getTouchesWholeRows()) {
@@ -60,33 +73,48 @@ final class BaselineChanges {
     return Optional.of((batch, column) -> writtenCells.get(batch).get(column));
   }
 
-  /** Returns about the size of a full pass that costs as much as the pass over {@code parts}. */
+  /**
+   * Returns about the size of a full pass that costs as much as the pass over {@code parts}. It may
+   * stop counting above {@link LocalSnapshots#MIN_BALANCED_ROW_COUNT}.
+   */
   static long estimateEquivalentRowCount(
       RepairParameters parameters, List<WorkerShare.Part> parts, Cancellation cancellation) {
     long rowCount = LocalSnapshots.estimateRowCount(parts);
     if (parameters.getBaselineOperationId() == 0) {
       return rowCount;
     }
-    long changedRowCount = estimateChangedRowCount(parameters, parts, cancellation);
+    long changedRowCount =
+        estimateChangedRowCount(
+            parameters,
+            parts,
+            cancellation,
+            (long) (LocalSnapshots.MIN_BALANCED_ROW_COUNT * MAX_INCREMENTAL_SHARE));
     return Math.min(rowCount, (long) (changedRowCount / MAX_INCREMENTAL_SHARE));
   }
 
   /** Whether the changed keys can be broadcast, if all workers have as many as {@code parts}. */
   static boolean hasFewChanges(
       RepairParameters parameters, List<WorkerShare.Part> parts, JobContext job) {
+    long maxCount = MAX_ROW_COUNT_BESIDE_INDEX / job.exchange().getWorkerCount();
     return parameters.getBaselineOperationId() != 0
-        && estimateChangedRowCount(parameters, parts, job.cancellation())
-                * job.exchange().getWorkerCount()
-            <= MAX_ROW_COUNT_BESIDE_INDEX;
+        && estimateChangedRowCount(parameters, parts, job.cancellation(), maxCount) <= maxCount;
   }
 
+  /** May stop counting above {@code maxCount}. */
   private static long estimateChangedRowCount(
-      RepairParameters parameters, List<WorkerShare.Part> parts, Cancellation cancellation) {
-    return parts.stream()
-        .map(part -> findBaseline(parameters, part, cancellation))
-        .mapToLong(
-            baseline -> baseline.snapshot().estimateRowsChangedAfter(baseline.markerPosition()))
-        .sum();
+      RepairParameters parameters,
+      List<WorkerShare.Part> parts,
+      Cancellation cancellation,
+      long maxCount) {
+    long rowCount = 0;
+    for (int index = 0; index < parts.size() && rowCount <= maxCount; index++) {
+      Baseline baseline = findBaseline(parameters, parts.get(index), cancellation);
+      rowCount +=
+          baseline
+              .snapshot()
+              .estimateRowsChangedAfter(baseline.markerPosition(), maxCount - rowCount);
+    }
+    return rowCount;
   }
 
   private static Baseline findBaseline(
@@ -99,14 +127,10 @@ final class BaselineChanges {
   }
 
   private static boolean isIncrementalCheaper(
-      LocalSnapshots.WorkerInput input, List<BitSet> changedRows) {
+      LocalSnapshots.WorkerInput input, long localChangedRowCount) {
     WorkerContext context = input.context();
     long[] totals =
-        context
-            .exchange()
-            .sumLongs(
-                changedRows.stream().mapToLong(BitSet::cardinality).sum(),
-                LocalSnapshots.countRows(context));
+        context.exchange().sumLongs(localChangedRowCount, LocalSnapshots.countRows(context));
     long changedRowCount = totals[0];
     long rowCount = totals[1];
     if (input.share().isFixed() && changedRowCount > MAX_ROW_COUNT_BESIDE_INDEX) {

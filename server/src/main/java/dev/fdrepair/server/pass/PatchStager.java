@@ -153,7 +153,8 @@ public final class PatchStager {
     Runnable transfer =
         () -> {
           if (input.share().hasSecondaries()) {
-            PatchContent.sendToPrimaries(input.share().exchange(), contentsByShard, primariesByShard);
+            PatchContent.sendToPrimaries(
+                input.share().exchange(), contentsByShard, primariesByShard);
           }
         };
     environment.scheduler().runBesideStep(transfer, 1, _ -> records.sortDecisions());
