@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Two entities stay two. One wrong key is more probable than several unrelated, well-formed wrong
  * values, so a row that takes a group's values pays for each further one that it loses. It pays
- * nothing if an identifier shows that it belongs to the group's entity.
+ * nothing if it shares as many identifiers with the group as it loses.
  */
 record EntityTerm(RuleIndex rules, ErrorModel errors, KeyAgreement agreement) implements CostTerm {
   /** The cost of each identifier after the first. */
@@ -68,8 +68,16 @@ record EntityTerm(RuleIndex rules, ErrorModel errors, KeyAgreement agreement) im
   private double computeBlockCost(Candidate candidate, int start, int end) {
     CellRepair first = candidate.getRepairs().get(start);
     Group group = first.conflict().group();
+    double lostCount = 0;
+    for (int index = start; index < end; index++) {
+      lostCount +=
+          weighLostValue(candidate, group.getDeterminant(), candidate.getRepairs().get(index));
+    }
+    if (lostCount <= 1) {
+      return 0;
+    }
     double sameEntityProbability =
-        Math.min(1, agreement.countAgreeingIdentifiers(candidate, group))
+        Math.min(1, agreement.countAgreeingIdentifiers(candidate, group) / lostCount)
             * agreement.estimateIndependence(candidate, group);
     if (sameEntityProbability < 1 && hasCopiedKey(candidate, group)) {
       double information =
@@ -78,18 +86,13 @@ record EntityTerm(RuleIndex rules, ErrorModel errors, KeyAgreement agreement) im
       sameEntityProbability =
           Math.clamp(information / MIN_COPY_INFORMATION, sameEntityProbability, 1);
     }
-    double lostCount = 0;
-    for (int index = start; sameEntityProbability < 1 && index < end; index++) {
-      lostCount +=
-          weighLostValue(candidate, group.getDeterminant(), candidate.getRepairs().get(index));
-    }
     // In a noisy column, a further wrong cell costs no more than an independent error.
     double identifierCost =
         Math.clamp(
             errors.getErrorCost(first.column(), 0) - ErrorRateTerm.BLOCK_ERROR_COST,
             0,
             IDENTIFIER_COST);
-    return (1 - sameEntityProbability) * Math.max(0, lostCount - 1) * identifierCost;
+    return (1 - sameEntityProbability) * (lostCount - 1) * identifierCost;
   }
 
   /** Whether the row gives up a key that determines that of {@code group}, and that others have. */

@@ -22,7 +22,8 @@ class EntityTermTest {
           three identifiers      | 8 vehicle=V0           | plate chassis policy      | 6
           a category             | 9 vehicle=V0           | plate chassis color       | 4.5
           a NULL                 | 8 vehicle=V0 policy=-  | plate chassis policy      | 3
-          an agreeing identifier | 8 vehicle=V0 policy=#0 | plate chassis             | 0
+          one of three agrees    | 8 vehicle=V0 policy=#0 | plate chassis             | 1.5
+          as many agree          | 0 plate=#8 chassis=#8  | plate chassis             | 0
           a copied record        | 148 vehicle=V0         | plate driver name license | 3
           a unique record        | 500 vehicle=V0         | plate driver name license | 9
           a detach               | 8 vehicle=V0           | vehicle=-                 | 0

@@ -8,7 +8,9 @@ import dev.fdrepair.repair.VersionedTable;
 import dev.fdrepair.repair.decision.model.CellRepair;
 import dev.fdrepair.repair.decision.model.Conflict;
 import dev.fdrepair.repair.decision.model.Dispute;
+import dev.fdrepair.repair.decision.model.Support;
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -52,6 +54,27 @@ class NewValueTermTest {
             new NewValueTerm(fixture.getErrors())
                 .computeCost(new Claim(claim.candidate(), repairs, true)))
         .isCloseTo(expectedCost, within(0.01));
+  }
+
+  @Test
+  void loadOfTheAcceptedValueIsNoChange() {
+    VersionedTable table = FleetTable.createTable("0 vehicle=- plate=#9");
+    table.runPass();
+    table.writeCells(
+        CellOrigin.LOAD, FleetTable.ADDED_ROW, "plate=" + FleetTable.getCell(0, "plate"));
+    var fixture = new TermFixture(table);
+    int column = fixture.getRules().getTable().getSchema().getColumnIndex("plate");
+    int determinant = fixture.getRules().getDeterminantsOf(column)[0];
+    Support loaded =
+        fixture
+            .createUnchangedCandidate(FleetTable.ADDED_ROW)
+            .getRow()
+            .createSupport(determinant, column);
+    Support accepted =
+        fixture.createUnchangedCandidate(0).getRow().createSupport(determinant, column);
+
+    assertThat(loaded.loadedRowCount()).isOne();
+    assertThat(loaded.plus(accepted).loadedRowCount()).isZero();
   }
 
   private static Dispute.Side addEvidence(Dispute.Side side, double sharingEvidence) {

@@ -52,6 +52,30 @@ class ValueTermTest {
   }
 
   @Test
+  void keyIsNoTypoOfARarerKey() {
+    String rows = "500 vehicle=V738201; 500 vehicle=V738201; 501 vehicle=V738201";
+    String similarRow = "; 500 vehicle=V378201";
+    assertThat(computeCost(FleetTable.createTable(rows + similarRow), ADDED_ROW, "vehicle=V378201"))
+        .isZero();
+    assertThat(
+            computeCost(
+                FleetTable.createTable(rows + similarRow.repeat(3)), ADDED_ROW, "vehicle=V378201"))
+        .isNegative();
+  }
+
+  @Test
+  void acceptedNumberIsNoTypoOfItsLoadedRevision() {
+    assertThat(computeCostAfterLoad("192.73")).isEqualTo(computeCostAfterLoad("845.10"));
+  }
+
+  private static double computeCostAfterLoad(String plate) {
+    VersionedTable table = FleetTable.createTable("500 plate=199.73; 500 plate=199.73");
+    table.runPass();
+    table.writeCells(CellOrigin.LOAD, ADDED_ROW + 1, "plate=" + plate);
+    return computeCost(table, ADDED_ROW, "plate");
+  }
+
+  @Test
   void transposedColumnsAreCheaperThanTwoOtherValues() {
     String plate = FleetTable.getCell(0, "plate");
 
