@@ -144,6 +144,9 @@ public final class NodeJvm {
     options.add("-XX:+PerfDisableSharedMem");
     if (heapBytes < MIN_G1_HEAP_BYTES) {
       Collections.addAll(options, "-XX:+UseSerialGC", "-Xms" + ((heapBytes / 4) >> 20) + "m");
+      // The live objects must fit the old generation, which by default is no larger than the
+      // budget.
+      options.add("-XX:NewRatio=4");
     } else {
       options.addAll(getG1Options(heapBytes, processorCount));
     }

@@ -30,6 +30,12 @@ public final class SlabPool {
   /** Arrays that can spill leave this share of the jobs' limit to the structures that cannot. */
   private static final int HEADROOM_DIVISOR = 4;
 
+  /**
+   * They also leave this much, up to the same share, for what no pool reserves: classes, the tables
+   * of open segments and a pass's sample. On a small heap the budget's own margin is less.
+   */
+  private static final long MAX_FIXED_HEADROOM_BYTES = 48 << 20;
+
   private final long budgetBytes;
   private final MemoryAccount memory;
   private final ScratchSpace scratchSpace;
@@ -72,9 +78,11 @@ public final class SlabPool {
 
   /** Reserves heap for an array that the caller can do without or can spill. */
   public synchronized boolean tryReserveBytes(long byteCount) {
+    long shareBytes = memory.getLimitBytes() / HEADROOM_DIVISOR;
+    long headroomBytes =
+        Math.min(shareBytes, MAX_FIXED_HEADROOM_BYTES) + (overdraftBytes > 0 ? 0 : shareBytes);
     return byteCount - overdraftBytes <= budgetBytes - memory.getReservedBytes()
-        && (overdraftBytes > 0
-            || memory.getAvailableBytes() - byteCount >= memory.getLimitBytes() / HEADROOM_DIVISOR)
+        && memory.getAvailableBytes() - byteCount >= headroomBytes
         && memory.tryReserveBytes(byteCount);
   }
 
