@@ -107,12 +107,17 @@ final class RowEvaluation {
     List<Conflict> current = listConflicts(_ -> true);
     if (!current.equals(conflicts)) {
       conflicts = current;
-      if (suspendedSearch != null) {
-        suspendedSearch.releaseMemory();
-        suspendedSearch = null;
-      }
+      discardSearch();
       leads = new double[conflicts.size()];
       isComplete = false;
+    }
+  }
+
+  /** Releases the candidates of a search that waits for lookups. */
+  void discardSearch() {
+    if (suspendedSearch != null) {
+      suspendedSearch.releaseMemory();
+      suspendedSearch = null;
     }
   }
 
@@ -322,8 +327,8 @@ final class RowEvaluation {
         return groups;
       }
     }
-    // A vote has few batches, so a search that outlasts the first requests whatever it may need.
-    boolean requestsAllGroups = allowsReverseLookups && !isFirstBatch;
+    // A vote has few batches, so its search requests whatever it may need.
+    boolean requestsAllGroups = allowsReverseLookups;
     search.searchRepairs(canLookUp && !requestsAllGroups);
     if (canLookUp) {
       List<Group> groups = search.listUnknownGroups();

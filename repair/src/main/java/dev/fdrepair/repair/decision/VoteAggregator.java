@@ -3,6 +3,7 @@ package dev.fdrepair.repair.decision;
 import dev.fdrepair.core.Value;
 import dev.fdrepair.repair.collective.RecordCodec;
 import dev.fdrepair.repair.collective.ReductionBatch;
+import dev.fdrepair.repair.collective.RoundRunner;
 import dev.fdrepair.repair.decision.model.Conflict;
 import dev.fdrepair.repair.decision.model.Dispute;
 import dev.fdrepair.repair.decision.model.Parameter;
@@ -71,8 +72,9 @@ final class VoteAggregator implements AutoCloseable {
 
   /** Collective. There are about as many votes as sides, which {@code wereSidesGathered}. */
   void countVotes(boolean wereSidesGathered) {
-    aggregation.sendRequests(new ReductionBatch(), wereSidesGathered);
-    aggregation.receiveReplies(new ReductionBatch());
+    RoundRunner rounds = RoundRunner.of(context.exchange());
+    aggregation.sendRequests(rounds, new ReductionBatch(), wereSidesGathered);
+    aggregation.receiveReplies(rounds, new ReductionBatch());
   }
 
   /**
