@@ -3,7 +3,6 @@ package dev.fdrepair.repair;
 import dev.fdrepair.core.Value;
 import dev.fdrepair.core.memory.MemoryAccount;
 import dev.fdrepair.repair.collective.ReductionBatch;
-import dev.fdrepair.repair.collective.RoundRunner;
 import dev.fdrepair.repair.count.Determinant;
 import dev.fdrepair.repair.count.GroupCounter;
 import dev.fdrepair.repair.count.GroupKey;
@@ -16,7 +15,6 @@ import java.util.BitSet;
 import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
-import java.util.function.Consumer;
 
 /**
  * A counter that reserves the heap that the stages of the package {@code classes} build from its
@@ -91,14 +89,8 @@ final class ReservingCounter implements GroupCounter, AutoCloseable {
   }
 
   @Override
-  public List<GroupSummary> lookUpGroupsDuring(List<GroupKey> keys, Consumer<RoundRunner> task) {
-    reserveLookups(keys);
-    return delegate.lookUpGroupsDuring(keys, task);
-  }
-
-  @Override
   public Optional<List<GroupSummary>> lookUpGroupsIfAny(List<GroupKey> keys) {
-    reserveLookups(keys);
+    resultMemory.reserveBytes((BYTES_PER_LOOKUP + longestCellBytes) * keys.size());
     return delegate.lookUpGroupsIfAny(keys);
   }
 
@@ -120,10 +112,6 @@ final class ReservingCounter implements GroupCounter, AutoCloseable {
   @Override
   public void recheckTable(Runnable concurrentStep) {
     delegate.recheckTable(concurrentStep);
-  }
-
-  private void reserveLookups(List<GroupKey> keys) {
-    resultMemory.reserveBytes((BYTES_PER_LOOKUP + longestCellBytes) * keys.size());
   }
 
   private long sampleLongestCellBytes(BitSet rows) {

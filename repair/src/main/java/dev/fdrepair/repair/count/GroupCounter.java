@@ -1,11 +1,9 @@
 package dev.fdrepair.repair.count;
 
 import dev.fdrepair.repair.collective.ReductionBatch;
-import dev.fdrepair.repair.collective.RoundRunner;
 import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
-import java.util.function.Consumer;
 
 /**
  * Counts values by key over the working tables of all workers.
@@ -58,12 +56,6 @@ public interface GroupCounter {
   default List<GroupSummary> lookUpGroups(List<GroupKey> keys) {
     return lookUpGroupsIfAny(keys).orElse(List.of());
   }
-
-  /**
-   * Like {@link #lookUpGroups}, but the first rounds are those that {@code task} runs with its
-   * argument. It must not use this counter or rewrite the table.
-   */
-  List<GroupSummary> lookUpGroupsDuring(List<GroupKey> keys, Consumer<RoundRunner> task);
 
   /** Like {@link #lookUpGroups}, but empty on all workers if none of them has a key. */
   Optional<List<GroupSummary>> lookUpGroupsIfAny(List<GroupKey> keys);

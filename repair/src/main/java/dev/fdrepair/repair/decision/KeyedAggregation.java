@@ -7,7 +7,6 @@ import dev.fdrepair.core.memory.MemoryAccount;
 import dev.fdrepair.repair.collective.RecordCodec;
 import dev.fdrepair.repair.collective.Reduction;
 import dev.fdrepair.repair.collective.ReductionBatch;
-import dev.fdrepair.repair.collective.RoundRunner;
 import dev.fdrepair.repair.count.GroupRows;
 import dev.fdrepair.repair.decision.model.Dispute;
 import dev.fdrepair.repair.spill.SlabPool;
@@ -179,17 +178,20 @@ final class KeyedAggregation<T> implements AutoCloseable {
    *
    * @param expectsGathering whether to spare the messages to the resolvers; equal on all workers
    */
-  void sendRequests(RoundRunner rounds, ReductionBatch reductions, boolean expectsGathering) {
+  void sendRequests(ReductionBatch reductions, boolean expectsGathering) {
     Route localRoute = createLocalRoute();
     Supplier<Route> sharedRoute = reductions.addRecord(GATHER, localRoute);
+    MessageReader[] messages = null;
     receivedRequests = null;
-    Outbox outbox =
-        !expectsGathering && localRoute.rangeCount == 1
-            ? queueRequests(0, 1)
-            : new Outbox(context.exchange());
-    MessageReader[] messages = runRound(rounds, outbox, reductions);
+    if (expectsGathering) {
+      reductions.reduceAll(context.exchange());
+    } else {
+      Outbox outbox =
+          localRoute.rangeCount == 1 ? queueRequests(0, 1) : new Outbox(context.exchange());
+      messages = outbox.exchangeMessages(reductions.attachTo(context.exchange()));
+    }
     route = sharedRoute.get();
-    receivedRequests = !expectsGathering && route.rangeCount == 1 ? messages : null;
+    receivedRequests = route.rangeCount == 1 ? messages : null;
   }
 
   /** Whether {@link #sendRequests} has gathered the requests. It is equal on all workers. */
@@ -198,7 +200,7 @@ final class KeyedAggregation<T> implements AutoCloseable {
   }
 
   /** Answers all requests after {@link #sendRequests}, and runs {@code reductions}. Collective. */
-  void receiveReplies(RoundRunner rounds, ReductionBatch reductions) {
+  void receiveReplies(ReductionBatch reductions) {
     Route route = Objects.requireNonNull(this.route);
     if (route.gatheredRequests != null) {
       Map<Value, OwnedKey> keys = new HashMap<>();
@@ -210,13 +212,10 @@ final class KeyedAggregation<T> implements AutoCloseable {
         Value key = requests.getString(index).openReader().readNonNullValue();
         addReply(index, aggregateLists(key, Objects.requireNonNull(keys.get(key))));
       }
-      if (!reductions.isEmpty()) {
-        var _ = runRound(rounds, new Outbox(context.exchange()), reductions);
-      }
+      reductions.reduceAll(context.exchange());
     } else {
       for (int range = 0; range < route.rangeCount; range++) {
-        answerRange(
-            rounds, range, route.rangeCount, range == 0 ? reductions : new ReductionBatch());
+        answerRange(range, route.rangeCount, range == 0 ? reductions : new ReductionBatch());
       }
     }
   }
@@ -260,13 +259,7 @@ final class KeyedAggregation<T> implements AutoCloseable {
     }
   }
 
-  private static MessageReader[] runRound(
-      RoundRunner rounds, Outbox outbox, ReductionBatch reductions) {
-    return outbox.exchangeMessages(outgoing -> rounds.runRound(outgoing, reductions));
-  }
-
-  private void answerRange(
-      RoundRunner rounds, int range, int rangeCount, ReductionBatch reductions) {
+  private void answerRange(int range, int rangeCount, ReductionBatch reductions) {
     var outbox = new Outbox(context.exchange());
     try (MemoryAccount memory = context.memory().openChild()) {
       Map<Value, OwnedKey> keys = new HashMap<>();
@@ -275,7 +268,7 @@ final class KeyedAggregation<T> implements AutoCloseable {
       MessageReader[] messages =
           receivedRequests != null
               ? receivedRequests
-              : runRound(rounds, queueRequests(range, rangeCount), new ReductionBatch());
+              : queueRequests(range, rangeCount).exchangeMessages();
       receivedRequests = null;
       for (int sender = 0; sender < messages.length; sender++) {
         ByteSlice message = messages[sender].readRemainingBytes();
@@ -297,7 +290,7 @@ final class KeyedAggregation<T> implements AutoCloseable {
       }
     }
     // An owner replies in the order of the requests, so a reply does not repeat its key.
-    MessageReader[] messages = runRound(rounds, outbox, reductions);
+    MessageReader[] messages = outbox.exchangeMessages(reductions.attachTo(context.exchange()));
     visitRequests(
         range, rangeCount, index -> addReply(index, messages[getResolver(index)].readSlice()));
   }

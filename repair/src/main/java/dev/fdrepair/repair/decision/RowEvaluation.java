@@ -107,17 +107,12 @@ final class RowEvaluation {
     List<Conflict> current = listConflicts(_ -> true);
     if (!current.equals(conflicts)) {
       conflicts = current;
-      discardSearch();
+      if (suspendedSearch != null) {
+        suspendedSearch.releaseMemory();
+        suspendedSearch = null;
+      }
       leads = new double[conflicts.size()];
       isComplete = false;
-    }
-  }
-
-  /** Releases the candidates of a search that waits for lookups. */
-  void discardSearch() {
-    if (suspendedSearch != null) {
-      suspendedSearch.releaseMemory();
-      suspendedSearch = null;
     }
   }
 
@@ -327,8 +322,8 @@ final class RowEvaluation {
         return groups;
       }
     }
-    // A vote has few batches, so its search requests whatever it may need.
-    boolean requestsAllGroups = allowsReverseLookups;
+    // A vote has few batches, so a search that outlasts the first requests whatever it may need.
+    boolean requestsAllGroups = allowsReverseLookups && !isFirstBatch;
     search.searchRepairs(canLookUp && !requestsAllGroups);
     if (canLookUp) {
       List<Group> groups = search.listUnknownGroups();

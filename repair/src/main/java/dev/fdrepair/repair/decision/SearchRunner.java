@@ -1,7 +1,6 @@
 package dev.fdrepair.repair.decision;
 
 import com.google.common.collect.Lists;
-import dev.fdrepair.repair.collective.RoundRunner;
 import dev.fdrepair.repair.count.GroupSummary;
 import dev.fdrepair.repair.decision.model.Group;
 import java.util.ArrayList;
@@ -54,19 +53,9 @@ record SearchRunner(EngineContext context) {
   boolean lookUpGroups(List<Group> groups) {
     Optional<List<GroupSummary>> summaries =
         context.counter().lookUpGroupsIfAny(Lists.transform(groups, Group::getKey));
-    summaries.ifPresent(list -> setSummaries(groups, list));
-    return summaries.isPresent();
-  }
-
-  /** Sets the summary of each group, in rounds that it shares with {@code task}. Collective. */
-  void lookUpGroupsDuring(List<Group> groups, Consumer<RoundRunner> task) {
-    setSummaries(
-        groups, context.counter().lookUpGroupsDuring(Lists.transform(groups, Group::getKey), task));
-  }
-
-  private static void setSummaries(List<Group> groups, List<GroupSummary> summaries) {
     for (int i = 0; i < groups.size(); i++) {
-      groups.get(i).setSummary(summaries.get(i));
+      groups.get(i).setSummary(summaries.orElseThrow().get(i));
     }
+    return summaries.isPresent();
   }
 }

@@ -88,11 +88,6 @@ final class SelectedRows implements AutoCloseable {
     return loadedDisputes;
   }
 
-  /** Makes the next load create new rows, which know none of the groups that were looked up. */
-  void unloadBatch() {
-    loadedDisputes = null;
-  }
-
   @Override
   public void close() {
     loadedDisputes = null;

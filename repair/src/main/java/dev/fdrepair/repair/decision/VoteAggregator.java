@@ -3,7 +3,6 @@ package dev.fdrepair.repair.decision;
 import dev.fdrepair.core.Value;
 import dev.fdrepair.repair.collective.RecordCodec;
 import dev.fdrepair.repair.collective.ReductionBatch;
-import dev.fdrepair.repair.collective.RoundRunner;
 import dev.fdrepair.repair.decision.model.Conflict;
 import dev.fdrepair.repair.decision.model.Dispute;
 import dev.fdrepair.repair.decision.model.Parameter;
@@ -72,9 +71,8 @@ final class VoteAggregator implements AutoCloseable {
 
   /** Collective. There are about as many votes as sides, which {@code wereSidesGathered}. */
   void countVotes(boolean wereSidesGathered) {
-    RoundRunner rounds = RoundRunner.of(context.exchange());
-    aggregation.sendRequests(rounds, new ReductionBatch(), wereSidesGathered);
-    aggregation.receiveReplies(rounds, new ReductionBatch());
+    aggregation.sendRequests(new ReductionBatch(), wereSidesGathered);
+    aggregation.receiveReplies(new ReductionBatch());
   }
 
   /**

@@ -6,7 +6,6 @@ import com.google.common.primitives.ImmutableIntArray;
 import com.google.common.primitives.Longs;
 import dev.fdrepair.core.table.Decision;
 import dev.fdrepair.repair.collective.ReductionBatch;
-import dev.fdrepair.repair.collective.RoundRunner;
 import dev.fdrepair.repair.decision.model.Dispute;
 import dev.fdrepair.repair.decision.model.DisputedRow;
 import dev.fdrepair.repair.decision.model.Group;
@@ -16,7 +15,6 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -37,11 +35,8 @@ final class VotingIteration implements AutoCloseable {
    */
   private static final int DEFERRING_ITERATION_COUNT = 2;
 
-  /**
-   * The batches of lookups of a search after the predicted one, by iteration. The last entry
-   * applies to later ones too.
-   */
-  private static final ImmutableIntArray MAX_LOOKUP_BATCH_COUNTS = ImmutableIntArray.of(2, 1, 0);
+  /** The batches of lookups of a search, by iteration. The last entry applies to later ones too. */
+  private static final ImmutableIntArray MAX_LOOKUP_BATCH_COUNTS = ImmutableIntArray.of(3, 2, 1);
 
   /**
    * Of a majority with more rows, about so many search and vote. The others only add support. The
@@ -56,19 +51,20 @@ final class VotingIteration implements AutoCloseable {
    * The state of all workers at the start of the iteration.
    *
    * @param hasProgress whether the previous iteration has changed or requested anything
-   * @param hasDispute whether a rule is violated; in the fallback, an exact one
    * @param hasNewChange whether a selected row has changed since the last pass
    * @param rulesWithNewValues the indexes of the rules under which a new value is disputed
    * @param hasNonVoter whether a selected row is outside the sample of its majorities
    */
   record Status(
       boolean hasProgress,
-      boolean isFallback,
       boolean hasDispute,
+      boolean hasExactDispute,
       boolean hasNewChange,
       BitSet rulesWithNewValues,
       boolean hasNonVoter,
-      int batchCount) {}
+      int batchCount,
+      long[] editFilter,
+      Map<MajoritySamples.Majority, Long> sampledMajorities) {}
 
   /** This worker's result, besides its rewrites. */
   static final class Result {
@@ -110,12 +106,11 @@ final class VotingIteration implements AutoCloseable {
   }
 
   /**
-   * Reads the selected rows, and adds up their support, while the first lookups of a vote run.
+   * Reads the selected rows, and returns the status after the first round of the support.
    *
-   * @param allowsVote false if the iteration is a fallback even with progress; equal on all workers
    * @param selectedRowCount that of all workers
    */
-  Status aggregateSupport(boolean hasProgress, boolean allowsVote, long selectedRowCount) {
+  Status shareStatus(boolean hasProgress, long selectedRowCount) {
     long[] editFilter = new long[OverruledEdits.FILTER_LENGTH];
     boolean hasDispute = false;
     boolean hasExactDispute = false;
@@ -142,38 +137,31 @@ final class VotingIteration implements AutoCloseable {
     Supplier<long[]> batchCount = reduction.addMaximums(rows.getBatchCount());
     Supplier<long[]> sharedFilter = reduction.addMaximums(editFilter);
     Supplier<Map<MajoritySamples.Majority, Long>> majorities = samples.shareMajorities(reduction);
-    BooleanSupplier isVote = () -> allowsVote && anyProgress.get();
-    BooleanSupplier isDisputed = () -> (isVote.getAsBoolean() ? anyDispute : anyExactDispute).get();
-    searches.lookUpGroupsDuring(
-        allowsVote && rows.getBatchCount() == 1 ? predictLookups(0) : List.of(),
-        rounds -> {
-          supports
-              .getAggregation()
-              .sendRequests(rounds, reduction, selectedRowCount <= MAX_GATHERED_ROW_COUNT);
-          if (isDisputed.getAsBoolean()) {
-            receiveSupport(
-                rounds, sharedFilter.get(), isVote.getAsBoolean() ? majorities.get() : Map.of());
-          }
-        });
-    endPhase("support");
+    supports.getAggregation().sendRequests(reduction, selectedRowCount <= MAX_GATHERED_ROW_COUNT);
     return new Status(
         anyProgress.get(),
-        !isVote.getAsBoolean(),
-        isDisputed.getAsBoolean(),
+        anyDispute.get(),
+        anyExactDispute.get(),
         anyNewChange.get(),
         rulesWithNewValues.get(),
         anyNonVoter.get(),
-        (int) batchCount.get()[0]);
+        (int) batchCount.get()[0],
+        sharedFilter.get(),
+        majorities.get());
   }
 
   /** Searches, votes and rewrites. */
   Result decideDisputes(Status status, ProtectedDetachLimit detachLimit) {
+    var reduction = new ReductionBatch();
+    samples.drawSamples(status.sampledMajorities, reduction);
+    aggregateSupport(status, reduction);
+    endPhase("support");
     var result = new Result(context);
     try (var votes = new VoteAggregator(context);
         var pending = new PendingRewrites(context)) {
       EvaluatedBatch onlyBatch = null;
       for (int batch = 0; batch < status.batchCount; batch++) {
-        DisputeSet disputes = loadVotingBatch(batch, status, result);
+        DisputeSet disputes = loadSides(batch, result);
         EvaluatedBatch evaluated = searchRows(disputes, status, this::isVoter);
         votes.addBatch(disputes, evaluated.evaluations);
         onlyBatch = status.batchCount == 1 ? evaluated : null;
@@ -182,8 +170,7 @@ final class VotingIteration implements AutoCloseable {
       votes.countVotes(supports.getAggregation().isGathered());
       boolean defersColumns = iteration < DEFERRING_ITERATION_COUNT;
       for (int batch = 0; batch < status.batchCount; batch++) {
-        DisputeSet disputes =
-            onlyBatch != null ? onlyBatch.disputes : loadVotingBatch(batch, status, result);
+        DisputeSet disputes = onlyBatch != null ? onlyBatch.disputes : loadSides(batch, result);
         Dispute.@Nullable Verdict[] verdicts = votes.listVerdicts(batch, disputes, defersColumns);
         EvaluatedBatch evaluated =
             onlyBatch != null
@@ -193,7 +180,7 @@ final class VotingIteration implements AutoCloseable {
           List<RowEvaluation> losers =
               selectRows(evaluated.evaluations, row -> !isVoter(row) && hasLost(row, verdicts));
           searches.advanceSearches(losers, _ -> {});
-          searches.completeSearches(losers, getMaxLookupBatchCount(/* isVoter= */ false), _ -> {});
+          searches.completeSearches(losers, getMaxLookupBatchCount(), _ -> {});
         }
         for (Dispute dispute : disputes.getDisputes()) {
           dispute.setVerdict(verdicts[dispute.getIndex()]);
@@ -215,6 +202,7 @@ final class VotingIteration implements AutoCloseable {
   Result applyFallback(Status status, long[] groupCountsByRule) {
     var fallback =
         new DetachFallback(context, new DetachCut(context.rules(), model.harms()), iteration);
+    aggregateSupport(status, new ReductionBatch());
     var result = new Result(context);
     boolean hasMerged = fallback.mergeRigidClasses(groupCountsByRule);
     try (var pending = new PendingRewrites(context)) {
@@ -241,32 +229,16 @@ final class VotingIteration implements AutoCloseable {
     rows.close();
   }
 
-  /** Adds the overruled edits to the support, aggregates it, and samples {@code majorities}. */
-  private void receiveSupport(
-      RoundRunner rounds, long[] editFilter, Map<MajoritySamples.Majority, Long> majorities) {
+  /** Adds the overruled edits to the support, aggregates it, and runs {@code reduction}. */
+  private void aggregateSupport(Status status, ReductionBatch reduction) {
     KeyedAggregation<Dispute.Side> aggregation = supports.getAggregation();
-    if (Longs.max(editFilter) != 0) {
+    if (Longs.max(status.editFilter) != 0) {
       aggregation.addUnbatchedRecords(consumer ->
-          OverruledEdits.emitEdits(context.rules(), context.rewrites(), editFilter, consumer));
-      aggregation.sendRequests(rounds, new ReductionBatch(), aggregation.isGathered());
+          OverruledEdits.emitEdits(
+              context.rules(), context.rewrites(), status.editFilter, consumer));
+      aggregation.sendRequests(new ReductionBatch(), aggregation.isGathered());
     }
-    var reduction = new ReductionBatch();
-    samples.drawSamples(majorities, reduction);
-    aggregation.receiveReplies(rounds, reduction);
-  }
-
-  private List<Group> predictLookups(int batch) {
-    return new LookupPredictor(context, model.costs())
-        .predictLookups(loadBatch(batch), this::isVoter);
-  }
-
-  /** Several batches do not stay loaded, so each load repeats the predicted lookups. */
-  private DisputeSet loadVotingBatch(int batch, Status status, Result result) {
-    if (status.batchCount > 1) {
-      rows.unloadBatch();
-      var _ = searches.lookUpGroups(predictLookups(batch));
-    }
-    return loadSides(batch, result);
+    aggregation.receiveReplies(reduction);
   }
 
   private DisputeSet loadBatch(int batch) {
@@ -309,19 +281,17 @@ final class VotingIteration implements AutoCloseable {
                     model.costs(),
                     disputes.getRows().get(index),
                     true,
-                    getMaxLookupBatchCount(isVoter(disputes.getRows().get(index)))));
+                    getMaxLookupBatchCount()));
     List<RowEvaluation> waiting = selectRows(evaluations, filter);
     searches.advanceSearches(waiting, _ -> {});
-    int remainingBatchCount = getMaxLookupBatchCount(/* isVoter= */ true);
-    if (status.hasNewChange && remainingBatchCount > 0) {
+    int remainingBatchCount = getMaxLookupBatchCount();
+    if (status.hasNewChange) {
       var sharedValues = new SharedValues(context.rules(), model.sharingCosts());
       List<Group> groups = SearchRunner.listRequests(waiting);
       groups.addAll(sharedValues.listLookups(disputeList, status.rulesWithNewValues));
       var _ = searches.lookUpGroups(groups);
       remainingBatchCount--;
       sharedValues.markNewValues();
-    }
-    if (status.hasNewChange) {
       context.runInParallel(
           disputeList.size(), index -> loadedChanges.markMajorityChange(disputeList.get(index)));
       context.runInParallel(evaluations.size(), index -> evaluations.get(index).refreshConflicts());
@@ -399,9 +369,7 @@ final class VotingIteration implements AutoCloseable {
         Iterables.filter(evaluations, evaluation -> filter.test(evaluation.getRow())));
   }
 
-  /** A row that does not vote has had no predicted batch. */
-  private int getMaxLookupBatchCount(boolean isVoter) {
-    return MAX_LOOKUP_BATCH_COUNTS.get(Math.min(iteration, MAX_LOOKUP_BATCH_COUNTS.length() - 1))
-        + (isVoter ? 0 : 1);
+  private int getMaxLookupBatchCount() {
+    return MAX_LOOKUP_BATCH_COUNTS.get(Math.min(iteration, MAX_LOOKUP_BATCH_COUNTS.length() - 1));
   }
 }

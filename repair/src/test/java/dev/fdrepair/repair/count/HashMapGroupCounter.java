@@ -6,7 +6,6 @@ import dev.fdrepair.core.FdRepairException;
 import dev.fdrepair.core.Value;
 import dev.fdrepair.core.rules.Rule;
 import dev.fdrepair.repair.collective.ReductionBatch;
-import dev.fdrepair.repair.collective.RoundRunner;
 import dev.fdrepair.repair.table.Recency;
 import dev.fdrepair.repair.table.RowCells;
 import dev.fdrepair.repair.table.Snapshot;
@@ -19,7 +18,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.function.Consumer;
 import java.util.function.IntFunction;
 import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
@@ -93,11 +91,6 @@ final class HashMapGroupCounter implements GroupCounter {
 
   @Override
   public void attachReductions(ReductionBatch reductions) {
-    throw new UnsupportedOperationException("HashMapGroupCounter has no exchange");
-  }
-
-  @Override
-  public List<GroupSummary> lookUpGroupsDuring(List<GroupKey> keys, Consumer<RoundRunner> task) {
     throw new UnsupportedOperationException("HashMapGroupCounter has no exchange");
   }
 
