@@ -44,6 +44,12 @@ final class VotingIteration implements AutoCloseable {
    */
   private static final int VOTER_SAMPLE_SIZE = 32;
 
+  /**
+   * After the first iteration, all rows of a majority of this size vote. Their searches take less
+   * time than the rounds of lookups after the vote.
+   */
+  private static final int MAX_LATE_UNSAMPLED_ROW_COUNT = 256;
+
   /** The support of so many selected rows nearly always fits into one reduction. */
   private static final int MAX_GATHERED_ROW_COUNT = 256;
 
@@ -340,7 +346,7 @@ final class VotingIteration implements AutoCloseable {
       Group group = dispute.getGroup();
       int column = dispute.getColumn();
       long rowCount = group.countRows(column, row.getValue(column));
-      if (rowCount <= VOTER_SAMPLE_SIZE
+      if (rowCount <= (iteration == 0 ? VOTER_SAMPLE_SIZE : MAX_LATE_UNSAMPLED_ROW_COUNT)
           || dispute.getRule().referenceTable() != null
           || group.getSummary().isDissenting(column, row.getValue(column))
           || Long.compareUnsigned(
