@@ -33,6 +33,7 @@ In all, the harness went from about 240 to 145 µs per row. Of these the search 
 the collector 18. **The budget of 20 µs and the target of 60 rounds are missed.** The profile is flat, with no method above 3%.
 Reading a row's history and cells from storage alone takes over 20 µs, and the model evaluates both values of every conflict.
 A lookup takes three rounds, because a key's owner has only hashes, and the 12 batches of the first two phases are 36 rounds.
+[inference-rounds.md](inference-rounds.md) has the later work on the rounds.
 
 ## Restorations
 
