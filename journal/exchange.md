@@ -117,3 +117,7 @@ insurer rows on five nodes were cut to the sizes that larger clusters would send
 
 Level 1 saves 13 ns for 5 in the nightly pass, and breaks even on hashes, so it needs no switch per round. Nodes on loopback addresses
 do not compress. The native library needs no warm-up; a node that cannot load it decompresses in Java.
+
+On 64 machines at `c2dae0b`, the nightly pass shipped 8.8 bytes per row. Its transfers took 2.6 of 20.8 s on one node: 86 hub rounds at a median of 9 ms,
+23 bundled ones at 17 ms and 6 direct ones at 173 ms. The rest was [the slowest worker's computation](work-balancing.md#what-predicts-a-nodes-speed).
+A tree for the three reductions of 57 to 92 KiB, and retransmission at the receiver's request, were estimated at under 0.5 s each on 400 machines, and not built.

@@ -158,3 +158,31 @@ The goal of 15 s for a machine lost late in the nightly pass is not met: the nex
 | Rebuild the lost rows' entries | Every owner refers to them by index, and they are representatives of other workers' duplicates, so all owned partitions change |
 | Treat the lost rows as inserts | 350 million tuples at 2 µs |
 | Copy each part to a neighbor | 750 MB per node and build. No other node has all of a worker's shards, so there would be one worker per shard, and each follower would have to pin equal row numbers |
+
+## What predicts a node's speed
+
+One run on 64 machines at `c2dae0b`. The regressions are of logarithms, over the 60 nodes with complete logs.
+
+| Predictor | Speed in | Slope | Correlation |
+|---|---|--:|--:|
+| The probe | The first pass | 0.19 | 0.39 |
+| The probe | The nightly pass | 0.44 | 0.46 |
+| The first pass | The nightly pass | 0.62 | 0.46 |
+| The index build | The nightly pass | 0.54 | 0.34 |
+| The mean of both jobs | The nightly pass | 0.78 | 0.47 |
+
+These slopes suggest a power of 0.4 for the probe. It stays 0.7, because 0.4 no longer evens out machines that really differ twofold (`WorkPlanTest`).
+A lower weight for builds was dropped, because the mean predicts as well as the pass.
+
+The nightly pass took 20.8 s. The median node was busy for 8.4 s, and the slowest workers of its rounds for 17.5 s together. One node was the slowest in most
+long rounds: it had measured 1.16 and 1.28, probed normally when the pass began, and then ran at 0.52. It was busy for 17.0 s, and the next
+node for 10.8 s. **No division that is fixed before a pass can prevent that.** The untried remedy is to move the search of disputed rows, which is the
+longest step, to idle workers during the pass.
+
+Two events could cost a large cluster its index, and so add a screen. Both were found by reading the code.
+
+- Two slow probes on any one node. The slowdown must now last for a second. The usual probe of an indexed pass fell from 150 to 40 ms.
+- A node that lost its elections during the merge had no worker, because a busy shard does not return to its preferred leader. It now repeats its share.
+
+The first pass waited 4.2 s in its first round, probably for the index build that it had cancelled. The build's sorting and grouping now check for
+cancellation. A cancelled job still verifies the blocks that it has read; skipping that needs a proof that no cache keeps data from them.

@@ -319,6 +319,7 @@ final class IndexRounds {
         .mapInParallel(
             IntStream.range(0, batch.size()).boxed().toList(),
             position -> {
+              context.exchange().throwIfCancelled();
               PartitionBuffers buffers =
                   Objects.requireNonNullElseGet(freeBuffers.poll(), PartitionBuffers::new);
               R result = step.runStep(batch.get(position), position, buffers);
