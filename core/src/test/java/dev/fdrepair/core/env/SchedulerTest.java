@@ -1,0 +1,54 @@
+package dev.fdrepair.core.env;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
+
+import java.time.Duration;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+
+final class SchedulerTest {
+  @AutoClose private final Environment environment = Environment.createReal();
+  private final Scheduler scheduler = environment.scheduler();
+  private final Queue<Integer> completedIndexes = new ConcurrentLinkedQueue<>();
+
+  @Test
+  void stepRunsOnTheCallerAndEachActionOnce() {
+    Queue<Thread> stepThreads = new ConcurrentLinkedQueue<>();
+
+    scheduler.runBesideStep(
+        () -> stepThreads.add(Thread.currentThread()), 3, completedIndexes::add);
+
+    assertThat(stepThreads).containsExactly(Thread.currentThread());
+    assertThat(completedIndexes).containsExactlyInAnyOrder(0, 1, 2);
+  }
+
+  /** The caller may release the memory that an action reads. */
+  @Test
+  void failedStepWaitsForTheRunningAction() {
+    assumeTrue(scheduler.getParallelism() > 1);
+    var actionStart = new CompletableFuture<Boolean>();
+    var failure = new IllegalStateException("the step failed");
+    Runnable step =
+        () -> {
+          scheduler.await(actionStart);
+          throw failure;
+        };
+
+    assertThatThrownBy(() ->
+            scheduler.runBesideStep(
+                step,
+                1,
+                index -> {
+                  actionStart.complete(true);
+                  scheduler.sleep(Duration.ofMillis(50));
+                  completedIndexes.add(index);
+                }))
+        .isSameAs(failure);
+    assertThat(completedIndexes).containsExactly(0);
+  }
+}
