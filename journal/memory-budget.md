@@ -57,11 +57,31 @@ produced the full collection for which the monitor waited. The call is gone, and
 
 A row of 66 MiB written by 0.2.0, which could not export it, is exported whole after the upgrade.
 
+## 30% dirty rows
+
+A rewrite took about 200 bytes that could not spill. `c1455509` and `cdff28e4` keep rewrites, causes, decisions, selected rows and
+the groups to read encoded in spillable arrays. Ten million `insurer` rows then finished on 3,600 MiB, but at the same 380 bytes of heap
+per row, nodes of 256 MiB still aborted through `HeapMonitor`. We expected a structure that grew without a reservation.
+Heap dumps at the abort showed none. Spillable arrays were over half of the live heap, and the budget's 65% of the heap was also the size
+of the serial collector's old generation, which left nothing for classes, jar directories (5 MiB) and the sample (10 MiB).
+
+| Three nodes, `-P error-rate=0.3`, single runs | `insurer`, 256 MiB | `claims`, 256 MiB | `insurer`, 128 MiB |
+|---|---|---|---|
+| Before | Aborts at 162 MiB | Aborts at 163 MiB | Not run |
+| An old generation of 80% (`NewRatio=4`) | Aborts at 195 MiB | Aborts at 194 MiB | Aborts at 97 MiB, in the screen |
+| ... and spillable arrays leave up to 48 MiB more | Commits | Commits | Aborts at 99 MiB, in the inference |
+
+The second change was not run alone. For both workloads, the sorted export after the pass had the same checksum on three nodes
+with 256 MiB and two cores as on one node with 3 GiB and four cores. One edit in a group of 30 million rows took 2.5 s on three nodes of
+512 MiB, and a second edit 1.1 s.
+
 ## Not done
 
 - A pass's rows do not spill, and its slabs do not shrink to make room for them. The first count is
   charged as if every row were disputed, although the clear cases need less. Cell sizes come from 64 rows.
-- On 256 MiB a full job pool is about at the monitor's limit, so either can abort the pass.
+- On 128 MiB the monitor still aborts a pass with 30% dirty rows. Batches do not leave the fixed headroom that slabs leave.
+- On 3,600 MiB that pass causes full collections of 0.8 to 1.4 s, probably because each batch becomes garbage in the old
+  generation. Halving the batches of a pass that needs several anyway is untried.
 - `check` drops its forecast, then its samples, instead of computing them in key ranges.
 - Not charged: a frame from another node until it is complete, unsent Raft, file and exchange frames,
   the builders of `undo`, and the overlay merges that scans start.

@@ -73,6 +73,33 @@ priority (`7213d17`). In alternating runs of `bench --nodes 4 --rows 4000000` on
 With delegates, on 100 machines with 500,000 rows each, the snapshot took 0.03 s, prepare 0.04 s and commit
 0.16 s; [broken-links.md](broken-links.md) has the command.
 
+## Open, stage and commit of the nightly pass
+
+| 64 machines, single runs, seconds | Open | Stage | Recheck | Commit |
+|---|--:|--:|--:|--:|
+| `9541c1cf` | 1.41 | 1.73 | 1.25 | 2.08 |
+| `c2dae0b9` | 0.98 | 1.43 | 0.91 | 0.32 |
+
+We suspected the sequential Raft commits, but the marker took 0.02 s and the prepare 0.04 s, so the protocol is unchanged. The time was CPU work
+and the patch's bytes. These changes lie between the two rows, and none was measured alone:
+
+- `c1455509` encodes a rewrite once, and does not exchange the decision of a single row.
+- `1e6d4fc8` and `55b15c57` read a patch's keys and old values in batches, whose cache misses overlap.
+- `81afd2a9` replicates the patch during the recheck, finds the superseded rewrites by one join, and defers compaction until the decision.
+
+A profile on 16 machines led to two more. Their gains are estimates from that profile, and were not measured alone either:
+
+- `10ce3b78`: the open phase read all row histories twice on one thread. It now stops once the plan is decided (0.15 s).
+- `1f78925e`: summing the decisions leaves one core idle, whereas the recheck competed with the replication. It now uses that core (0.25 s).
+
+| Untried | Evidence |
+|---|---|
+| Compress a patch's chunks | A node sends 26 to 28 MB during the recheck. zstd level 1 shrinks a patch 1.68 times at 225 MB/s |
+| Send the patch to one follower first | It halves those bytes before the commit, but each shard then waits for one machine instead of the faster of two |
+| Verify the index's checksum beside the staging | It is 0.9% of a pass's samples, on one thread and before a round |
+| Remember how fixed shares divide the shards | Two of the open phase's four rounds |
+| Release the workers during the prepare | One call to every node precedes the prepare |
+
 ## Counts that arrive after the commit
 
 A client waits at most 5 s for the shards to apply a commit, and the counts that only they know were then
