@@ -110,6 +110,19 @@ public final class ChangeLog {
     return change;
   }
 
+  /**
+   * Loads {@code rowChanges} and their values into the CPU cache. The caller must store the result,
+   * or the compiler removes the loads.
+   */
+  public int prefetchChanges(int[] rowChanges) {
+    int sum = 0;
+    for (int change : rowChanges) {
+      ByteSlice value = values.getString(change);
+      sum += getColumn(change) + value.array()[value.start()];
+    }
+    return sum;
+  }
+
   public int getRow(int change) {
     return changes.getHighInt(2 * change);
   }

@@ -1,6 +1,5 @@
 package dev.fdrepair.repair.count.aggregate;
 
-import dev.fdrepair.repair.count.codec.RowAddresses;
 import dev.fdrepair.repair.count.codec.TallyFormat;
 import dev.fdrepair.repair.count.codec.TupleCursor;
 import dev.fdrepair.repair.table.ChangeLog;
@@ -12,20 +11,25 @@ import it.unimi.dsi.fastutil.ints.IntArrays;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Adds up changes to the tallies of variants, and sends them to the resolvers in one message for
- * each key. Many rewrites take several rounds. One thread at a time uses it.
+ * Sends changes to the tallies of variants to the resolvers. Successive changes of one key share a
+ * message. Those of a key that has occurred recently are added up first, so that a frequent key
+ * takes few messages. Many rewrites take several rounds. One thread at a time uses it.
  */
 final class ChangeSender {
   static final long NO_ADDRESS = -1;
 
   /** Keeps the pending changes in the CPU cache, and still merges those of a frequent key. */
   private static final int MAX_PENDING_GROUP_COUNT = 1 << 10;
+
+  private static final int MAX_RECENT_KEY_COUNT = 2 * MAX_PENDING_GROUP_COUNT;
+  private static final int RECENT_KEY_BIT_COUNT = 16 * MAX_RECENT_KEY_COUNT;
 
   /** The rewritten rows between two tests of the round's size each get this much of its limit. */
   private static final int BYTES_PER_ROW = 1 << 10;
@@ -35,8 +39,22 @@ final class ChangeSender {
   private final @Nullable SplitGroups splitGroups;
   private final LongArrayList addresses = new LongArrayList();
   private final long[] tally;
+  private final ChangeCodec codec;
   private GroupStore changes;
   private Consumer<ByteSlice> keyListener = _ -> {};
+
+  /** A Bloom filter with one bit per key hash. */
+  private final BitSet recentKeys = new BitSet();
+
+  private int recentKeyCount;
+
+  /** The key of the last change, or empty if no change is queued. No encoded key is empty. */
+  private final MessageWriter currentKey = new MessageWriter();
+
+  private long currentKeyHash;
+
+  /** That key's group in {@link #changes}, or NONE if its changes go straight to {@link #codec}. */
+  private int currentGroup = GroupStore.NONE;
 
   // The rewrites of the current call.
   private int[] rewrittenRows = IntArrays.EMPTY_ARRAY;
@@ -58,19 +76,57 @@ final class ChangeSender {
     this.locator = locator;
     this.splitGroups = splitGroups;
     tally = new long[channel.getTallyFormat().getWidth()];
+    codec = new ChangeCodec(channel);
     changes = new GroupStore(channel);
   }
 
   /** Queues a change. {@code address} locates the rows that it adds, or is {@link #NO_ADDRESS}. */
   void addChange(ByteSlice key, ByteSlice values, long[] changeTally, long address) {
-    int variant = changes.addTally(changes.findOrAddGroup(key), values, changeTally);
+    if (!key.hasSameBytes(currentKey.asSlice())) {
+      selectKey(key);
+    }
+    if (currentGroup == GroupStore.NONE) {
+      codec.appendChange(values, changeTally, locator == null ? NO_ADDRESS : address);
+      return;
+    }
+    int variant = changes.addTally(currentGroup, values, changeTally);
     if (address != NO_ADDRESS && locator != null) {
       changes.addAddress(variant, address);
     }
-    if (changes.getGroupCount() > MAX_PENDING_GROUP_COUNT) {
+  }
+
+  private void selectKey(ByteSlice key) {
+    finishCurrentKey();
+    if (changes.getGroupCount() >= MAX_PENDING_GROUP_COUNT) {
       sendPendingGroups();
       changes.clear();
     }
+    currentKey.writeRawBytes(key);
+    currentKeyHash = channel.hashKey(key);
+    currentGroup =
+        tryAddRecentKey(currentKeyHash)
+                && (splitGroups == null || !splitGroups.isSplit(currentKeyHash))
+            ? GroupStore.NONE
+            : changes.findOrAddGroup(key, currentKeyHash);
+  }
+
+  private void finishCurrentKey() {
+    codec.sendMessage(currentKey.asSlice(), currentKeyHash);
+    currentKey.clear();
+  }
+
+  /** Returns false if {@link #recentKeys} already has {@code keyHash}. */
+  private boolean tryAddRecentKey(long keyHash) {
+    int bit = (int) keyHash & (RECENT_KEY_BIT_COUNT - 1);
+    if (recentKeys.get(bit)) {
+      return false;
+    }
+    if (++recentKeyCount == MAX_RECENT_KEY_COUNT) {
+      recentKeys.clear();
+      recentKeyCount = 0;
+    }
+    recentKeys.set(bit);
+    return true;
   }
 
   /** Returns one address for all of {@code list}, or {@link #NO_ADDRESS} if it is empty. */
@@ -148,12 +204,11 @@ final class ChangeSender {
   void moveRows(int[] rows, int oldVersion, Predicate<ByteSlice> filter) {
     WorkingTable table = channel.getContext().table();
     ChangeLog log = table.getChangeLog();
-    int[] latestChanges = log.findLatestChanges(rows);
     TallyFormat format = channel.getTallyFormat();
     long[] rowTally = new long[format.getWidth()];
     TupleCursor cursor = channel.getContext().openCachedCursor(channel.getGrouping(), rows);
     while (cursor.advanceRow()) {
-      int latestChange = latestChanges[cursor.getIndex()];
+      int latestChange = cursor.findLatestChange();
       long weight = format.measureRow(format.getWeightMeasure(), table, cursor.getRow());
       long address = locator == null ? NO_ADDRESS : locator.getRewrittenAddress(latestChange);
       if (cursor.encodeTuple(log.findChangeInVersion(latestChange, oldVersion))
@@ -173,9 +228,8 @@ final class ChangeSender {
 
   /** Sends the queued changes, and releases their memory. */
   void sendChanges() {
-    if (changes.getGroupCount() > 0) {
-      sendPendingGroups();
-    }
+    finishCurrentKey();
+    sendPendingGroups();
     changes.releaseMemory();
     changes = new GroupStore(channel);
   }
@@ -187,22 +241,15 @@ final class ChangeSender {
       if (splitGroups != null && splitGroups.isSplit(keyHash)) {
         applyLocally(key, group, splitGroups);
       } else {
-        sendGroup(key, group, channel.getContext().getOwner(keyHash));
+        appendVariants(group);
+        codec.sendMessage(key, keyHash);
       }
     }
   }
 
   /** Reads the changes that follow the key in a {@link MessageType#CHANGES} message. */
   void readChanges(MessageReader reader, int sender, GroupStore store, int group) {
-    ByteSlice values = ByteSlice.EMPTY;
-    for (int remaining = reader.readElementCount(); remaining > 0; remaining--) {
-      values = readDifference(reader, values);
-      GroupingChannel.readTally(reader, tally);
-      int variant = store.addTally(group, values, tally);
-      if (reader.readBoolean()) {
-        store.addAddress(variant, RowAddresses.readAddress(reader, sender));
-      }
-    }
+    codec.readChanges(reader.readSlice().openReader(), sender, store, group);
   }
 
   private void applyLocally(ByteSlice key, int group, SplitGroups target) {
@@ -214,24 +261,12 @@ final class ChangeSender {
     }
   }
 
-  private void sendGroup(ByteSlice key, int group, int owner) {
-    MessageWriter writer = channel.startMessage(MessageType.CHANGES, owner);
-    writer.writeByteString(key);
-    writer.writeVarint(changes.countVariants(group));
-    ByteSlice previousValues = ByteSlice.EMPTY;
+  private void appendVariants(int group) {
     for (int variant = changes.getFirstVariant(group);
         variant != GroupStore.NONE;
         variant = changes.getNextVariant(variant)) {
-      ByteSlice values = changes.getValues(variant);
-      writeDifference(values, previousValues, writer);
-      previousValues = values;
       changes.readTally(variant, tally);
-      GroupingChannel.writeTally(tally, writer);
-      long address = getAddress(variant);
-      writer.writeBoolean(address != NO_ADDRESS);
-      if (address != NO_ADDRESS) {
-        RowAddresses.writeAddress(address, writer);
-      }
+      codec.appendChange(changes.getValues(variant), tally, getAddress(variant));
     }
   }
 
@@ -239,30 +274,5 @@ final class ChangeSender {
     addresses.clear();
     changes.listAddresses(variant, addresses);
     return mergeAddresses(addresses);
-  }
-
-  private static void writeDifference(ByteSlice values, ByteSlice previous, MessageWriter writer) {
-    int prefixLength = values.getCommonPrefixLength(previous);
-    int suffixLength =
-        values.getRange(prefixLength, values.getLength()).getCommonSuffixLength(previous);
-    writer.writeVarint(prefixLength);
-    writer.writeVarint(suffixLength);
-    writer.writeByteString(values.getRange(prefixLength, values.getLength() - suffixLength));
-  }
-
-  private static ByteSlice readDifference(MessageReader reader, ByteSlice previous) {
-    int prefixLength = reader.readInt();
-    int suffixLength = reader.readInt();
-    ByteSlice middle = reader.readSlice();
-    if (prefixLength == 0 && suffixLength == 0) {
-      return middle;
-    }
-    ByteSlice prefix = previous.getRange(0, prefixLength);
-    ByteSlice suffix = previous.getRange(previous.getLength() - suffixLength, previous.getLength());
-    var values = new MessageWriter(prefixLength + middle.getLength() + suffixLength);
-    values.writeRawBytes(prefix);
-    values.writeRawBytes(middle);
-    values.writeRawBytes(suffix);
-    return values.asSlice();
   }
 }

@@ -89,11 +89,11 @@ final class GroupStore {
   }
 
   int findOrAddGroup(ByteSlice key) {
-    // The two tuples of a changed row usually have one key.
-    if (lastGroup != NONE && records.hasString(lastGroupRecord, KEY, key)) {
-      return lastGroup;
-    }
-    long keyHash = keyHasher.applyAsLong(key);
+    return findOrAddGroup(key, keyHasher.applyAsLong(key));
+  }
+
+  /** {@code keyHash} must be what {@link #getKeyHash} would return for the group. */
+  int findOrAddGroup(ByteSlice key, long keyHash) {
     int record = findRecord(key, keyHash);
     lastGroupRecord = record == NONE ? addGroup(key, keyHash) : record;
     lastGroup = records.getInt(lastGroupRecord, GROUP_NUMBER);

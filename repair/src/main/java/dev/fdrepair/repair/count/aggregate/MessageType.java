@@ -11,9 +11,9 @@ import java.util.List;
  */
 enum MessageType {
   /**
-   * To the owner: a key and a number of changes. Each has the lengths of the prefix and the suffix
-   * that its values share with the previous change, the bytes between those, a tally, and a flag
-   * that an address follows.
+   * To the owner: a key and a byte string of changes. Each has the lengths of the prefix and the
+   * suffix that its values share with the previous change, the bytes between those, a tally, and a
+   * flag that an address follows.
    */
   CHANGES(0),
   /** To the owner: a key and a request id. An odd id asks only for the size of the group. */

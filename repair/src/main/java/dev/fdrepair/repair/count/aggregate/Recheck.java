@@ -104,13 +104,12 @@ final class Recheck {
     ChangeLog log = channel.getContext().table().getChangeLog();
     int[] rows =
         log.findChangedRows(channel.getGrouping().listColumns(), ChangeLog.SNAPSHOT_VERSION);
-    int[] latestChanges = log.findLatestChanges(rows);
     TupleCursor cursor = channel.getContext().openCachedCursor(channel.getGrouping(), rows);
     while (cursor.advanceRow()) {
       if (cursor.encodeTuple(ChangeLog.NO_CHANGE)) {
         addTuple(cursor.getKey(), cursor.getValues(), -1);
       }
-      if (cursor.encodeTuple(latestChanges[cursor.getIndex()])) {
+      if (cursor.encodeTuple(cursor.findLatestChange())) {
         addTuple(cursor.getKey(), cursor.getValues(), 1);
       }
     }

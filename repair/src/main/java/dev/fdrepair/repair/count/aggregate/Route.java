@@ -166,14 +166,13 @@ final class Route {
       BitSet columns, int oldVersion, Long2IntOpenHashMap countsByKeyHash) {
     ChangeLog log = context.table().getChangeLog();
     int[] rows = log.findChangedRows(columns, oldVersion);
-    int[] latestChanges = log.findLatestChanges(rows);
     BitSet keyColumns = keyGrouping.listColumns();
     TupleCursor cursor = context.openCachedCursor(keyGrouping, rows);
     while (cursor.advanceRow()) {
       if (cursor.encodeTuple(ChangeLog.NO_CHANGE)) {
         sendRow(hashKey(cursor.getKey()), Change.REWRITTEN, cursor.getRow(), countsByKeyHash);
       }
-      int latestChange = latestChanges[cursor.getIndex()];
+      int latestChange = cursor.findLatestChange();
       if (log.findColumnChange(latestChange, keyColumns) != ChangeLog.NO_CHANGE
           && cursor.encodeTuple(latestChange)) {
         sendRow(hashKey(cursor.getKey()), Change.REWRITTEN, cursor.getRow(), countsByKeyHash);

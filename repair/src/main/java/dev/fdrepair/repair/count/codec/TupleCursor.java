@@ -9,6 +9,8 @@ import dev.fdrepair.repair.table.WorkingTable;
 import dev.fdrepair.repair.wire.ByteSlice;
 import dev.fdrepair.repair.wire.MessageReader;
 import dev.fdrepair.repair.wire.MessageWriter;
+import it.unimi.dsi.fastutil.ints.IntArrays;
+import java.util.Arrays;
 import java.util.List;
 
 /**
@@ -18,6 +20,8 @@ import java.util.List;
 public final class TupleCursor {
   /** A cell that no count includes. It is an overlong encoding of NULL, and so equals no value. */
   public static final ByteSlice EXCEPTED_CELL = ByteSlice.of(new byte[] {(byte) 0x80, 0});
+
+  private static final int PREFETCHED_CHANGE_COUNT = 128;
 
   private final WorkingTable table;
   private final ChangeLog changeLog;
@@ -32,6 +36,15 @@ public final class TupleCursor {
   private final MessageWriter cells = new MessageWriter();
   private int keyLength;
   private int index = -1;
+
+  /** The latest changes of the rows from the index {@link #firstChangeIndex} on. */
+  private int[] latestChanges = IntArrays.EMPTY_ARRAY;
+
+  private int firstChangeIndex;
+
+  /** Keeps the compiler from removing loads whose only purpose is to fill the CPU cache. */
+  @SuppressWarnings("UnusedVariable")
+  private int prefetchedSum;
 
   /** Creates a cursor before the first of {@code rows}, which ascend and may repeat. */
   public TupleCursor(WorkingTable table, ExceptedCells exceptions, Grouping grouping, int[] rows) {
@@ -87,6 +100,19 @@ public final class TupleCursor {
 
   public int getRow() {
     return rows[index];
+  }
+
+  /** Returns the latest change to the current row. All rows of this cursor must have one. */
+  public int findLatestChange() {
+    if (index >= firstChangeIndex + latestChanges.length) {
+      firstChangeIndex = index;
+      latestChanges =
+          changeLog.findLatestChanges(
+              Arrays.copyOfRange(
+                  rows, index, Math.min(rows.length, index + PREFETCHED_CHANGE_COUNT)));
+      prefetchedSum += changeLog.prefetchChanges(latestChanges);
+    }
+    return latestChanges[index - firstChangeIndex];
   }
 
   /**
