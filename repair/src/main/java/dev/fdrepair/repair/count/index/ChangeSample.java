@@ -95,8 +95,10 @@ final class ChangeSample {
   }
 
   private static Long2LongMap readCounts(MessageReader reader) {
-    var counts = new Long2LongOpenHashMap();
-    for (int remaining = reader.readElementCount(); remaining > 0; remaining--) {
+    int keyCount = reader.readElementCount();
+    // The keys arrive in hash order, which takes quadratic time in a map that must grow.
+    var counts = new Long2LongOpenHashMap(keyCount);
+    for (int remaining = keyCount; remaining > 0; remaining--) {
       counts.put(reader.readFixedLong(), reader.readVarint());
     }
     return counts;
