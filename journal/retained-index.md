@@ -31,6 +31,49 @@ A worker is busy for 3.5 of those 8.4 s. It reads each changed row's old and new
 compares the snapshots (0.6) and loads the groups. The rest is waiting for the slowest machine, and 6 bytes per table row on the network.
 Verifying the index's checksum takes 0.16 s.
 
+## Finding every change
+
+The recheck starts from the changes that the comparison has found, so a missed row could leave a violation in a committed pass.
+The storage now derives the difference of each column's checksum from its deltas, and the found changes must explain it. `RecheckTest`
+plants a missed update, insert and delete. The test costs as much as the comparison itself.
+
+The index also kept its snapshots' memtables reachable, for which no memory account paid. It now keeps only their merge. The part of that
+merge which is on the heap is bounded per shard, but is still in no account.
+
+## The counter's CPU time
+
+On 16 machines (`2f53c394`), about 40% of a node's samples during the nightly pass were in the counter. The table has its CPU milliseconds
+per indexed dry run, for 12 million insurer rows after 30 feeds on two local nodes. Each figure is the mean of eight passes. The two versions
+ran at the same time, three times, because the shared machine's speed drifted by more than their difference.
+
+| Step | Before | With direct messages and prefetched changes |
+|---|--:|--:|
+| Comparing the snapshots | 115, 104, 110 | 118, 107, 114 |
+| The column checksums | 131, 121, 119 | 139, 106, 143 |
+| Decoding and sampling the changed rows | 188, 169, 183 | 194, 170, 182 |
+| **Sending their tuples** | 430, 389, 427 | 409, 357, 381 |
+| **Sending the rewrites** | 219, 175, 217 | 172, 152, 181 |
+| Applying both at the resolvers | 218, 203, 222 | 229, 208, 235 |
+| Loading groups | 256, 241, 264 | 272, 243, 270 |
+| Searching them | 169, 152, 164 | 178, 152, 162 |
+| Routes, projections and broadcasts | 289, 240, 285 | 242, 225, 271 |
+| **The recheck** | 208, 169, 205 | 192, 154, 185 |
+| The whole counter | 2565, 2268, 2551 | 2477, 2190, 2473 |
+
+| Change | Its own effect | Kept |
+|---|---|---|
+| A key's changes skip the sender's hash table unless a Bloom filter has seen the key recently | `ChangeSender.addChange` for the changed rows: 141 to 116 ms, in one run. The count ships 1% more bytes | Yes |
+| A cursor prefetches the change log for 128 rows | The recheck's row above, and a part of the rewrites' | Yes |
+| A resolver prefetches the groups of 64 messages | 184 to 199 ms for `insurer`, and 154 to 147 for `claims`, in one run each | No |
+| The sample of the changed rows decodes only its own rows | 512 to 525 ms with the sending, in one run, because the columns are then read in more passes | No |
+| A cache of decoded cells, and a group's fields in one record (`c2f713a0`); tuples stored with the index, and batched probes (`123829d6`); one route message for a row that keeps its key (`e22bdc16`) | Not measured separately | Yes |
+
+We expected the first four to save an eighth of the counter's time, and they saved 3%. No step has a fifth of it, so a large
+gain needs fewer tuples, not faster ones.
+
+With 4,000 rows per worker in one process, an indexed pass ships 1,422 kB per worker on 64 workers and 1,504 on 400 for `insurer`, and 1,688
+and 1,746 for `claims`. Its rounds grow from 53 to 93 and from 43 to 55. Some `insurer` lookups are broadcasts, whose cost grows with the cluster.
+
 ## Wrong guesses
 
 - The heap is committed anyway, so keeping the index there seemed free. It held 900 MB, of which 250 were the links of counted
@@ -62,5 +105,9 @@ of full passes needs the pause anyway.
 ## Untried remedies
 
 - Surviving a lost worker; [work-balancing.md](work-balancing.md#the-index-and-a-lost-machine) has the estimates.
-- Not loading a group that only loses a row, or whose new row has the fingerprint of its only tuple.
+- Not loading a group that only loses a row, or whose new row has the fingerprint of its only tuple. The first already needs no
+  fetch, because the removed tuple is the indexed one. All loads together take 11% of the counter's time.
+- Storing the projections with the index. Building them takes 12% of the counter's time for `claims`, and 3% for `insurer`.
+- Exchanging some determinants' changes while the others are encoded. Today no byte is sent before the last tuple is encoded.
+- Finding out which lookups of `insurer` are broadcasts, and routing them. They take 4% of the counter's time on two nodes.
 - Merging the last feeds' overlays before the pass opens. They cost 1.5 to 3 s on the slowest node.
