@@ -2,6 +2,7 @@
 """Times the first and the nightly pass of each launcher on local clusters with slow nodes. Linux only.
 
 Each node is pinned to cores of its own. A node of speed s is stopped for the share 1 - s of every 20 ms.
+In the case "one-lost", the last node is killed during the nightly pass's inference.
 """
 
 import argparse
@@ -11,6 +12,7 @@ import os
 import random
 import signal
 import subprocess
+import sys
 import tempfile
 import threading
 import time
@@ -22,12 +24,33 @@ DUTY_PERIOD_SECONDS = 0.02
 CASES: dict[str, Callable[[int, int], float]] = {
     "equal": lambda node, node_count: 1.0,
     "one-slow": lambda node, node_count: 0.25 if node == node_count - 1 else 1.0,
+    "one-lost": lambda node, node_count: 1.0,
     "spread": lambda node, node_count: (1.0, 0.55, 0.85, 0.4, 1.0, 0.7)[node % 6],
 }
 
 
 def run_command(launcher: Path, command: str) -> Any:
     return json.loads(subprocess.check_output([launcher, *command.split(), "--json"]))
+
+
+def run_benchmark(launcher: Path, command: str, lost_pid: int | None) -> Any:
+    """Kills the process lost_pid when the second pass reports its inference."""
+    with tempfile.TemporaryFile() as output:
+        arguments = [str(launcher), *command.split(), "--json"]
+        with subprocess.Popen(
+            arguments, stdout=output, stderr=subprocess.PIPE, text=True
+        ) as process:
+            for line in process.stderr or []:
+                print(line, end="", file=sys.stderr)
+                if lost_pid and line.startswith("pass 2: inference"):
+                    os.kill(lost_pid, signal.SIGKILL)
+                    lost_pid = None
+        if process.returncode:
+            raise subprocess.CalledProcessError(process.returncode, arguments)
+        if lost_pid:
+            raise RuntimeError("pass 2 reported no inference phase; increase --rows")
+        output.seek(0)
+        return json.load(output)
 
 
 def throttle_process(pid: int, speed: float, stop_event: threading.Event) -> None:
@@ -88,11 +111,12 @@ def format_pass(result: Any) -> str:
 def run_night(launcher: Path, case: str, options: argparse.Namespace) -> None:
     speeds = [CASES[case](node, options.nodes) for node in range(options.nodes)]
     with start_cluster(launcher, options) as pids, throttle_nodes(pids, speeds):
-        report = run_command(
+        report = run_benchmark(
             launcher,
             f"bench --nightly --rows {options.rows} --seed {options.seed} --write-time 5s"
             f" --warmup-time 1s --idle-time 1s --write-rate {50 * options.nodes}"
             f" --read-rate {12 * options.nodes} --audit-rows 100000 --tuning balance=true",
+            pids[-1] if case == "one-lost" else None,
         )
     for name in "first_pass", "nightly_pass":
         print(case, launcher, name, format_pass(report[name]["pass"]), flush=True)

@@ -186,3 +186,17 @@ Two events could cost a large cluster its index, and so add a screen. Both were 
 
 The first pass waited 4.2 s in its first round, probably for the index build that it had cancelled. The build's sorting and grouping now check for
 cancellation. A cancelled job still verifies the blocks that it has read; skipping that needs a proof that no cache keeps data from them.
+
+## A slow or killed node in the nightly pass
+
+Single simultaneous runs of `bench/slow_nodes.py --nodes 5 --cores 1 --rows 4500000 --memory 1200m --seed 91` at `99920db`, at a load average
+of about 26. All passed the benchmark's checks.
+
+| Case | Nightly pass | Plan |
+|---|--:|---|
+| Equal speeds | 5.3 s | Indexed |
+| One node at 0.25 since before the load | 6.2 s | Indexed |
+| One node killed after 3.3 s, during inference | 10.3 s | Full, in the second attempt |
+
+A killed process is detected at once, and this screen takes only 2.7 s. With 10 million rows per machine, an index build takes 12 to 25 s, so by
+extrapolation a late loss adds 25 to 45 s. A partial rebuild alone would not meet the goal of 15 s either, while the repeated pass takes over 13 s.
