@@ -1,6 +1,5 @@
 package dev.fdrepair.repair.collective;
 
-import com.google.common.primitives.Bytes;
 import com.google.common.primitives.Longs;
 import dev.fdrepair.core.exchange.Exchange;
 import dev.fdrepair.repair.wire.MessageReader;
@@ -86,11 +85,6 @@ public final class ReductionBatch {
       readResults(result.reduced());
       return result.incoming();
     };
-  }
-
-  /** Adds the concatenation of the workers' messages, which no worker decodes on their way. */
-  public Supplier<byte[]> addConcatenation(byte[] message) {
-    return addMessage(message, (left, right) -> Bytes.concat(left, right));
   }
 
   /** Adds the combination of the workers' messages by an associative {@code combiner}. */

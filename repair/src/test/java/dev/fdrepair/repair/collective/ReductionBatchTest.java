@@ -2,6 +2,7 @@ package dev.fdrepair.repair.collective;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.primitives.Bytes;
 import dev.fdrepair.core.Value;
 import dev.fdrepair.core.env.Environment;
 import dev.fdrepair.core.env.Scheduler;
@@ -32,7 +33,7 @@ class ReductionBatchTest {
           int worker = exchange.getWorkerIndex();
           var batch = new ReductionBatch();
           Supplier<byte[]> text =
-              batch.addConcatenation(Value.of(("w" + worker).repeat(worker)).getBytes());
+              batch.addMessage(Value.of(("w" + worker).repeat(worker)).getBytes(), Bytes::concat);
           Supplier<Long> maximum = batch.addRecord(MAXIMUM, 10L * worker);
           Supplier<long[]> sums = batch.addSums(1, worker * 100L);
           Supplier<BitSet> union = batch.addUnion(BitSet.valueOf(new long[] {1L << (9 * worker)}));
