@@ -26,7 +26,7 @@ number won. A pass aggregates recencies by maximum, and never sees the compared 
 |---|---|
 | Refuse the mix in the whole column | Built first. It refused tables whose groups each use one format, which have a right answer. |
 | Guess the unit from the number of digits | `20260101120000123` and a change sequence have the digits of some unit too. |
-| **If the column has both, reduce the kinds by group, and refuse a mixed group** | Chosen. Other columns pay nothing. A row that the pass moves into a group of the other format is still ordered as if its number were seconds. |
+| **If the column has both, reduce the kinds by group, and refuse a mixed group** | Chosen. Other columns pay nothing. The groups are reduced in ranges that fit the memory, because all at once aborted a large table. A row that the pass moves into a group of the other format is still ordered as if its number were seconds. |
 
 ## `--if-newer`
 

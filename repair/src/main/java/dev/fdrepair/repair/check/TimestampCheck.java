@@ -5,6 +5,7 @@ import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import dev.fdrepair.core.ErrorCode;
 import dev.fdrepair.core.FdRepairException;
+import dev.fdrepair.core.Hashes;
 import dev.fdrepair.core.SequenceValue;
 import dev.fdrepair.core.Value;
 import dev.fdrepair.core.exchange.Exchange;
@@ -30,6 +31,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.function.ObjIntConsumer;
 import java.util.function.ToLongFunction;
 
 /**
@@ -56,6 +58,7 @@ public final class TimestampCheck {
   private static final long BYTES_PER_GROUP = 500;
 
   private static final long KEY_COPY_COUNT = 4;
+  private static final long MIN_RANGE_BYTES = 1 << 20;
 
   /** The cells that have no order, alone or beside each other. */
   private enum CellKind {
@@ -121,17 +124,34 @@ public final class TimestampCheck {
     }
   }
 
-  /** A column may have both timestamps and numbers of an unknown unit, but a group must not. */
+  /**
+   * A column may have both timestamps and numbers of an unknown unit, but a group must not. The
+   * heap holds one range of the groups' hashes at a time.
+   */
   private void checkGroups(Rule rule, int column, Reduction<List<Value>> reduction) {
-    List<Value> mixedCells;
-    try (MemoryAccount memory = exchange.getMemory().openChild()) {
-      mixedCells =
-          reduction
-              .reduceAtOwners(exchange, collectGroupExamples(rule, column, reduction, memory))
-              .values()
-              .stream()
-              .filter(cells -> cells.size() > 1)
-              .reduce(List.of(), LEAST_CELLS.combiner());
+    List<Value> mixedCells = List.of();
+    int rangeCount = countRanges(rule);
+    for (int range = 0; range < rangeCount; range++) {
+      try (MemoryAccount memory = exchange.getMemory().openChild()) {
+        Map<Value, List<Value>> examplesByGroup = new HashMap<>();
+        visitRows(
+            rule,
+            range,
+            rangeCount,
+            (group, row) -> {
+              Value cell = table.getValue(row, column);
+              if (cell != null && findKind(table.parseSequenceValue(column, cell)).isPresent()) {
+                if (!examplesByGroup.containsKey(group)) {
+                  memory.reserveBytes(estimateGroupBytes(group));
+                }
+                examplesByGroup.merge(group, List.of(cell), reduction.combiner());
+              }
+            });
+        mixedCells =
+            reduction.reduceAtOwners(exchange, examplesByGroup).values().stream()
+                .filter(cells -> cells.size() > 1)
+                .reduce(mixedCells, LEAST_CELLS.combiner());
+      }
     }
     mixedCells = LEAST_CELLS.reduceAll(exchange, mixedCells);
     if (!mixedCells.isEmpty()) {
@@ -139,9 +159,20 @@ public final class TimestampCheck {
     }
   }
 
-  private Map<Value, List<Value>> collectGroupExamples(
-      Rule rule, int column, Reduction<List<Value>> reduction, MemoryAccount memory) {
-    Map<Value, List<Value>> examplesByGroup = new HashMap<>();
+  /** Returns the number of ranges that fit even if each row has its own group. Collective. */
+  private int countRanges(Rule rule) {
+    long[] byteCount = new long[1];
+    visitRows(rule, 0, 1, (group, _) -> byteCount[0] += estimateGroupBytes(group));
+    long rangeBytes = Math.max(MIN_RANGE_BYTES, exchange.getMemory().getAvailableBytes() / 2);
+    return (int) exchange.reduceLongs(new long[] {1 + byteCount[0] / rangeBytes}, Math::max)[0];
+  }
+
+  private static long estimateGroupBytes(Value group) {
+    return BYTES_PER_GROUP + KEY_COPY_COUNT * group.getLength();
+  }
+
+  /** Passes the encoded key and the index of each live row in {@code range} to {@code visitor}. */
+  private void visitRows(Rule rule, int range, int rangeCount, ObjIntConsumer<Value> visitor) {
     Snapshot snapshot = table.getSnapshot();
     var writer = new MessageWriter();
     for (int batchIndex = 0; batchIndex < snapshot.getBatchCount(); batchIndex++) {
@@ -152,20 +183,16 @@ public final class TimestampCheck {
           batchRow = deletedRows.nextClearBit(batchRow + 1)) {
         int row = snapshot.getFirstRow(batchIndex) + batchRow;
         List<Value> key = table.getKey(row, rule.determinant(), rule.conditions());
-        Value cell = table.getValue(row, column);
-        if (key != null
-            && cell != null
-            && findKind(table.parseSequenceValue(column, cell)).isPresent()) {
+        if (key != null) {
           key.forEach(writer::writeValue);
           Value group = Value.wrap(writer.drainBytes());
-          if (!examplesByGroup.containsKey(group)) {
-            memory.reserveBytes(BYTES_PER_GROUP + KEY_COPY_COUNT * group.getLength());
+          if (Integer.remainderUnsigned((int) Hashes.mixBits(group.hashCode()), rangeCount)
+              == range) {
+            visitor.accept(group, row);
           }
-          examplesByGroup.merge(group, List.of(cell), reduction.combiner());
         }
       }
     }
-    return examplesByGroup;
   }
 
   private FdRepairException createError(int column, String expected, List<Value> cells) {
