@@ -17,9 +17,13 @@ into its checkout. They compile unchanged in `bac4071`.
 
 ## The result
 
-It was scored once, at `6ea8000`; [docs/quality.md](../docs/quality.md#a-held-out-table) has each seed. Over the three seeds the
+It was first scored at `6ea8000`. Over the seeds 9101 to 9103 the
 engine makes 1,025 wrong rewrites against 1,068 with `bac4071`: 4% fewer, where the goal was a third, and two of the three
 seeds are worse. Recall is 0.829 against 0.834. Rewrites above a confidence of 0.99 are right 99.3% of the time, and were 99.1%.
 
 Wrong guess: the timelines that were written for tuning invariant 7 had shown 42 to 53% fewer wrong rewrites, and we expected
 that to carry over. Nobody has looked at the wrong rewrites on `rental`, so the cause is unknown and the table is still held out.
+
+The second score is of `0db7145e`, after changes that were developed on another generator. On the new seeds 9301 to 9305 it makes 312, 185,
+319, 234 and 309 wrong rewrites, against 374, 236, 492, 295 and 473 with `bac4071`: 27% fewer, and fewer on every seed. Recall is 0.824
+against 0.822, but up to 0.008 lower on three seeds.
