@@ -65,3 +65,11 @@ A second run used `--client mixed --writes-per-second 5000`, which sends request
 client and JDBC. It had a power loss, a pause, a partition, an old disk, and a machine that was destroyed
 and replaced by an empty one: 1.09 million acknowledged writes, 583,000 reads, 17 repairs, 6 undos and 6
 loads.
+
+## Six machines at `4c1c2917`
+
+A fourth independent recorder and judge ran under two power losses, a pause, a partition and a destroyed machine. Every check held over
+168,328 acknowledged writes, 324,751 reads and 23 commits, of which five used the indexed plan and three were undos. SQL transactions
+were included. The slowest acknowledged write took 10.7 s.
+
+Simulator seed 8972 fails at this commit: no scheduled pass commits within five minutes. The cause is unknown.

@@ -137,3 +137,16 @@ work-balancing.md.
   11.9, 11.6 and 13.6 s on 16, 64 and 400 machines. The slowest is busy for 13.9, 22.2 and 33.8 s, and the phase takes 17.9, 28.2
   and 45.0 s in 109, 134 and 145 rounds. A pass of 12 s therefore needs less work per row, fewer barriers, and work that moves
   away from slow machines; none of them suffices alone.
+
+## Restorations, fewer rounds and balanced shares
+
+Single runs, each on other machines.
+
+| Commit | Machines | First pass | Nightly pass | Its inference; mean and slowest busy time | Merge | Verified |
+|---|--:|--:|--:|---|--:|---|
+| `9541c1cf` | 64 | 78.9 s | 25.0 s | 12.8 s in 114 rounds; 6.5 and 9.0 s | 53 s | Yes |
+| `2f53c394` | 16 | 42.6 s | 13.9 s | 7.2 s in 89 rounds; 4.7 and 5.9 s | 47 s | Yes |
+| `c2dae0b9` | 64 | 60.1 s | 20.8 s | 11.3 s in 93 rounds; 4.9 and 9.9 s | 60 s | No |
+| `54dc990a` | 64 | 49.7 s | 18.8 s | 10.1 s in 76 rounds; 4.3 and 8.8 s | 70 s | Yes |
+
+The merge became slower by more than the pass gained. Paced loads and their wait for the compaction are the likely causes; neither was isolated.
