@@ -47,7 +47,7 @@ class OldDataProcessTest {
   @TempDir Path directory;
 
   @ParameterizedTest
-  @ValueSource(strings = {"0.2.0", "bac4071", "87a2dff"})
+  @ValueSource(strings = {"0.2.0", "bac4071", "87a2dff", "c930cca9", "06095eaa"})
   void rowsRulesLogAndUndoSurviveAnUpgrade(String release) throws IOException {
     try (LocalCluster cluster = restoreCluster(release)) {
       cluster.start(NodeOptions.TEMPORARY);
@@ -79,7 +79,7 @@ class OldDataProcessTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"0.2.0", "bac4071", "87a2dff"})
+  @ValueSource(strings = {"0.2.0", "bac4071", "87a2dff", "c930cca9", "06095eaa"})
   void editBeforeAnUpgradeBeatsLoadedCellsAndLosesToALaterEdit(String release) throws IOException {
     try (LocalCluster cluster = restoreCluster(release)) {
       cluster.start(NodeOptions.TEMPORARY);
@@ -97,7 +97,7 @@ class OldDataProcessTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"bac4071", "87a2dff"})
+  @ValueSource(strings = {"bac4071", "87a2dff", "c930cca9", "06095eaa"})
   void decisionsExceptionsIndexesAndScheduleSurviveAnUpgrade(String release) throws IOException {
     try (LocalCluster cluster = restoreCluster(release)) {
       cluster.start(NodeOptions.TEMPORARY);
