@@ -4,7 +4,9 @@ import com.google.common.primitives.Ints;
 import dev.fdrepair.core.Value;
 import dev.fdrepair.storage.Cell;
 import dev.fdrepair.storage.TableStore;
-import java.util.HashMap;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Supplier;
@@ -20,25 +22,36 @@ public final class RowSizeLimit {
 
   static boolean isExceeded(ShardTable table, List<DecodedMutation> mutations, long maxRowBytes) {
     int columnCount = table.getSchema().getColumnCount();
-    Map<List<Value>, int[]> cellLengthsByKey = new HashMap<>();
+    Map<List<Value>, List<DecodedMutation>> mutationsByKey = new LinkedHashMap<>();
     for (DecodedMutation mutation : mutations) {
       if (hasCellAbove(mutation, maxRowBytes / columnCount)) {
-        cellLengthsByKey.computeIfAbsent(
-            mutation.key(), key -> readCellLengths(table.store(), columnCount, key));
+        mutationsByKey.put(mutation.key(), new ArrayList<>());
       }
     }
-    if (cellLengthsByKey.isEmpty()) {
+    if (mutationsByKey.isEmpty()) {
       return false;
     }
     for (DecodedMutation mutation : mutations) {
-      int[] lengths = cellLengthsByKey.get(mutation.key());
-      if (lengths == null) {
-        continue;
+      List<DecodedMutation> rowMutations = mutationsByKey.get(mutation.key());
+      if (rowMutations != null) {
+        rowMutations.add(mutation);
       }
+    }
+    return mutationsByKey.entrySet().stream()
+        .anyMatch(row ->
+            isExceededInRow(
+                readCellLengths(table.store(), columnCount, row.getKey()),
+                row.getValue(),
+                maxRowBytes));
+  }
+
+  private static boolean isExceededInRow(
+      int[] lengths, List<DecodedMutation> mutations, long maxRowBytes) {
+    for (DecodedMutation mutation : mutations) {
       long oldRowBytes = sumLengths(lengths);
       mutation.cells().forEach(cell -> lengths[cell.column()] = getLength(cell.value()));
       if (mutation.isDelete()) {
-        cellLengthsByKey.put(mutation.key(), new int[columnCount]);
+        Arrays.fill(lengths, 0);
       } else if (sumLengths(lengths) > Math.max(oldRowBytes, maxRowBytes)) {
         return true;
       }

@@ -1,0 +1,83 @@
+package dev.fdrepair.distribution.sql;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.fdrepair.cli.cluster.LocalCluster;
+import dev.fdrepair.cli.cluster.NodeOptions;
+import dev.fdrepair.client.FdRepairClient;
+import dev.fdrepair.client.table.Filter;
+import dev.fdrepair.client.table.Key;
+import dev.fdrepair.client.table.Mutation;
+import dev.fdrepair.client.table.Table;
+import dev.fdrepair.client.table.WriteResult;
+import dev.fdrepair.core.Schema;
+import dev.fdrepair.rpc.Role;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.OptionalInt;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Requests whose heap is far larger than their encoding, on one node of 128 MiB. */
+class SmallHeapProcessTest {
+  private static final String TABLE = "t";
+
+  @TempDir Path directory;
+  private LocalCluster cluster;
+  private FdRepairClient client;
+
+  @BeforeEach
+  void startNode() throws IOException {
+    cluster = LocalCluster.create(directory, 1, OptionalInt.empty());
+    cluster.start(NodeOptions.TEMPORARY.withHeapBytes(128 << 20));
+    client = FdRepairClient.connect(directory, Role.ADMIN);
+  }
+
+  @AfterEach
+  void stopNode() throws IOException {
+    client.close();
+    String log = Files.readString(cluster.getNodes().getFirst().getLogFile());
+    cluster.close();
+    assertThat(log).doesNotContain("OutOfMemoryError");
+  }
+
+  @Test
+  void conditionsMayReadMoreCellsThanFitInTheHeap() {
+    Table table = createTable(TABLE, 2);
+    String document = "x".repeat(500_000);
+    List<Key> keys = IntStream.range(0, 300).mapToObj(row -> Key.of("p", "row" + row)).toList();
+    keys.forEach(key -> table.put(key, Map.of("c0", document)));
+
+    WriteResult result =
+        table.writeAll(
+            keys.stream()
+                .map(key -> Mutation.update(key).set("c1", "closed").onlyIf(Filter.isNotNull("c0")))
+                .toList());
+
+    assertThat(result.isApplied()).isTrue();
+    assertThat(table.get(keys.getLast(), "c1").orElseThrow().getText("c1")).isEqualTo("closed");
+  }
+
+  /**
+   * Creates a table with the key (part, id) and {@code valueColumnCount} columns named c0, c1 and
+   * so on.
+   */
+  private Table createTable(String name, int valueColumnCount) {
+    List<String> columns =
+        Stream.concat(
+                Stream.of("part", "id"),
+                IntStream.range(0, valueColumnCount).mapToObj(index -> "c" + index))
+            .toList();
+    client
+        .getAdminClient()
+        .createTable(name, Schema.of(columns, List.of("part", "id"), List.of("part")));
+    return client.openTable(name);
+  }
+}
