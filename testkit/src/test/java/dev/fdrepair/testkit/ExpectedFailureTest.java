@@ -23,9 +23,10 @@ class ExpectedFailureTest {
   @Test
   void propagatesOtherFailures() {
     var exception = new IllegalStateException("stale");
-    Runnable throwException = () -> {
-      throw exception;
-    };
+    Runnable throwException =
+        () -> {
+          throw exception;
+        };
 
     assertThatThrownBy(() -> expectFailure("stale", throwException)).isSameAs(exception);
     assertThatThrownBy(() -> expectFailure("stale", () -> fail("timeout"))).hasMessage("timeout");

@@ -38,6 +38,7 @@ public final class ScratchDirectory {
     @Override
     public ScratchBuffer allocateBytes(int length) {
       disk.createDirectories(directory);
+      DiskReserve.checkFreeSpace(disk, directory, directory, length);
       Path file = directory.resolve(Long.toString(fileCount.incrementAndGet()));
       try {
         var buffer = new ScratchBuffer(disk.mapScratchFile(file, length, arena));

@@ -79,6 +79,7 @@ final class ChunkReader {
   private int[] verifyFile(String name) {
     Path file = context.resolveName(name);
     if (!context.disk().exists(file)) {
+      owner.reportMissingFile(name);
       throw new FdRepairException(
           ErrorCode.NOT_FOUND, "node %d has no file %s".formatted(context.localNode(), file));
     }

@@ -2,11 +2,12 @@ package dev.fdrepair.server.files;
 
 import static dev.fdrepair.server.files.FileMethods.CHUNK_BYTES;
 
-import dev.fdrepair.core.ErrorCode;
 import dev.fdrepair.core.FdRepairException;
 import dev.fdrepair.core.env.Disk;
+import dev.fdrepair.core.env.DiskReserve;
 import dev.fdrepair.server.files.proto.Chunk;
 import dev.fdrepair.server.files.proto.ChunkRequest;
+import dev.fdrepair.storage.file.FileKind;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -26,9 +27,6 @@ record Download(
 
   /** Bounds the dirty pages behind which an fsync of a Raft log can queue. */
   private static final long SYNC_INTERVAL_BYTES = 64L * CHUNK_BYTES;
-
-  /** The space that downloads leave free, so that they cannot stop the Raft logs. */
-  private static final long RESERVED_DISK_BYTES = 64 << 20;
 
   private static final Duration CHUNK_TIMEOUT = Duration.ofSeconds(5);
   private static final int MAX_CHUNK_ATTEMPTS = 3;
@@ -61,6 +59,8 @@ record Download(
       }
       output.append(awaitChunk(requests.remove(), offset).getData().asReadOnlyByteBuffer());
       if (offset % SYNC_INTERVAL_BYTES == 0) {
+        // Other writers share the free space.
+        checkFreeSpace(Math.max(0, fileSize - offset - CHUNK_BYTES));
         output.sync();
         // A follower rarely reads its files, and they would displace those of the node's leaders.
         context.disk().evictFile(file);
@@ -98,13 +98,10 @@ record Download(
     }
   }
 
-  private void checkFreeSpace(long fileSize) {
-    long usableBytes = context.disk().getUsableBytes(context.directory());
-    if (usableBytes - RESERVED_DISK_BYTES < fileSize) {
-      throw new FdRepairException(
-          ErrorCode.IO_ERROR,
-          "the disk of node %d is full: %s needs %d bytes, and %d of the %d free bytes are reserved"
-              .formatted(context.localNode(), name, fileSize, RESERVED_DISK_BYTES, usableBytes));
+  private void checkFreeSpace(long byteCount) {
+    if (FileKind.keepsDiskReserve(name)) {
+      DiskReserve.checkFreeSpace(
+          context.disk(), context.directory(), "node " + context.localNode(), byteCount);
     }
   }
 }

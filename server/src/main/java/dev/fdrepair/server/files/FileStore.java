@@ -42,7 +42,7 @@ public final class FileStore implements ReplicatedFiles {
   public void prepareDirectory() {
     context.disk().createDirectories(context.directory());
     new FilePublisher(context).publishStagedFiles();
-    garbageCollector.shortenLeases(listFiles());
+    garbageCollector.limitLeases(listFiles());
   }
 
   @Override

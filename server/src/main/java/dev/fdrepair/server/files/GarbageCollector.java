@@ -43,6 +43,12 @@ final class GarbageCollector {
     names.forEach(name -> expiryNanosByName.put(name, expiryNanos));
   }
 
+  /** Gives {@code names} at most the short lease. */
+  synchronized void limitLeases(List<String> names) {
+    long expiryNanos = getExpiryNanos(SHORT_LEASE);
+    names.forEach(name -> expiryNanosByName.merge(name, expiryNanos, Math::min));
+  }
+
   synchronized void deleteExpiredFiles(List<String> existingNames, Set<String> referencedNames) {
     expiryNanosByName.keySet().retainAll(new HashSet<>(existingNames));
     long nowNanos = context.scheduler().getNanoTime();

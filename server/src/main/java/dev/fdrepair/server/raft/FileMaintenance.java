@@ -1,7 +1,12 @@
 package dev.fdrepair.server.raft;
 
+import com.google.common.collect.Iterables;
 import dev.fdrepair.core.ErrorCode;
 import dev.fdrepair.core.FdRepairException;
+import dev.fdrepair.core.env.DiskReserve;
+import dev.fdrepair.server.raft.proto.Entry;
+import dev.fdrepair.server.raft.proto.SealedLog;
+import dev.fdrepair.server.raft.proto.Snapshot;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -10,6 +15,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -21,7 +27,10 @@ final class FileMaintenance {
   /** How often a group drops the references of its log to obsolete files. */
   private static final Duration RELEASE_INTERVAL = Duration.ofSeconds(30);
 
+  private static final long MIN_OBSOLETE_BYTES = 1 << 20;
+
   private final ReplicaParts<?> parts;
+  private final Supplier<Snapshot> currentSnapshot;
   private final GroupContext context;
   private final FileScrubber scrubber;
   private long lastCollectionNanos;
@@ -30,7 +39,9 @@ final class FileMaintenance {
   /** The end of the log at {@link #lastReleaseNanos}. */
   private long lastReleasePosition;
 
-  FileMaintenance(ReplicaParts<?> parts) {
+  /** {@code currentSnapshot} must be thread-safe. */
+  FileMaintenance(ReplicaParts<?> parts, Supplier<Snapshot> currentSnapshot) {
+    this.currentSnapshot = currentSnapshot;
     this.parts = parts;
     this.context = parts.context();
     this.scrubber = new FileScrubber(parts);
@@ -38,21 +49,50 @@ final class FileMaintenance {
     this.lastReleaseNanos = lastCollectionNanos;
   }
 
-  /** Does nothing until the replica is active, because its old files may save it a transfer. */
+  /**
+   * Until the replica is active, its old files may save it a transfer, and stay if there is space.
+   */
   void collectGarbage(RaftInstance<?> instance, LogStore log) {
-    if (!context.hasElapsed(lastCollectionNanos, COLLECTION_INTERVAL) || !instance.isActive()) {
+    if (!context.hasElapsed(lastCollectionNanos, COLLECTION_INTERVAL)
+        || !(instance.isActive() || instance.hasDiskFailure() || isDiskNearlyFull())) {
       return;
     }
     lastCollectionNanos = context.getNanoTime();
+    if (!instance.isActive()) {
+      deleteUnreferencedFiles(log);
+      return;
+    }
     Set<String> names = new HashSet<>(parts.stateMachine().getLiveFiles());
     if (context.hasElapsed(lastReleaseNanos, RELEASE_INTERVAL)) {
       lastReleaseNanos = lastCollectionNanos;
       compactLog(instance, log, name -> !isLog(name) && !names.contains(name));
     }
+    deleteUnreferencedFiles(log);
+    scrubber.verifyNextFile(log.getReferencedFiles());
+  }
+
+  /** {@code log} must not have failed since it was opened, or the disk may have a newer one. */
+  void deleteUnreferencedFiles(LogStore log) {
+    Set<String> names = new HashSet<>(parts.stateMachine().getLiveFiles());
     names.addAll(parts.stateMachine().getCheckpointFiles());
     names.addAll(log.getReferencedFiles());
     parts.files().collectGarbage(names);
-    scrubber.verifyNextFile(log.getReferencedFiles());
+  }
+
+  /** Whether replacing {@code log} with {@code snapshot} would free a useful amount of space. */
+  boolean hasObsoleteData(LogStore log, Snapshot snapshot) {
+    Set<String> names = log.getReferencedFiles();
+    EntryCodec.listFiles(snapshot).forEach(names::remove);
+    return names.stream()
+            .map(parts.files().getDirectory()::resolve)
+            .filter(context.disk()::exists)
+            .mapToLong(context.disk()::getFileSize)
+            .sum()
+        >= MIN_OBSOLETE_BYTES;
+  }
+
+  private boolean isDiskNearlyFull() {
+    return DiskReserve.isNearlyFull(context.disk(), parts.files().getDirectory());
   }
 
   /** Verifies {@code names} in a task, and returns those of the corrupt files. */
@@ -68,8 +108,7 @@ final class FileMaintenance {
   boolean isFileCorrupt(String name) {
     try {
       if (name.endsWith("." + LogFile.SEALED_EXTENSION)) {
-        var _ =
-            LogFile.readSealedEntries(context.disk(), parts.files().getDirectory().resolve(name));
+        verifySealedLog(name);
       } else if (!isLog(name)) {
         parts.stateMachine().verifyFile(name);
       }
@@ -114,6 +153,23 @@ final class FileMaintenance {
         || log.getReferencedFiles().stream().anyMatch(isObsolete)
         || parts.stateMachine().getCheckpointFiles().stream().anyMatch(isObsolete)) {
       instance.refreshSnapshot();
+    }
+  }
+
+  /** A file that is cut between two frames has only valid frames. */
+  private void verifySealedLog(String name) {
+    Path file = parts.files().getDirectory().resolve(name);
+    long lastPosition =
+        Iterables.getLast(
+                LogFile.readSealedEntries(context.disk(), file), Entry.getDefaultInstance())
+            .getPosition();
+    for (SealedLog expected : currentSnapshot.get().getSealedLogsList()) {
+      if (expected.getName().equals(name) && lastPosition < expected.getLastPosition()) {
+        throw new FdRepairException(
+            ErrorCode.CORRUPT_DATA,
+            "expected entries up to position %d in %s, but they end at %d"
+                .formatted(expected.getLastPosition(), file, lastPosition));
+      }
     }
   }
 

@@ -2,6 +2,7 @@ package dev.fdrepair.server.raft;
 
 import dev.fdrepair.core.ErrorCode;
 import dev.fdrepair.core.FdRepairException;
+import dev.fdrepair.core.env.DiskReserve;
 import dev.fdrepair.server.files.FileStore;
 import dev.fdrepair.server.raft.proto.Append;
 import dev.fdrepair.server.raft.proto.AppendFailure;
@@ -32,6 +33,7 @@ final class MessageReceiver {
   private final RaftClock clock;
   private final StaleDiskGuard guard;
   private final Consumer<Envelope> redelivery;
+  private final Consumer<Snapshot> oversizedSnapshotListener;
 
   /** The newest message that waits for its files. */
   private @Nullable Envelope withheldMessage;
@@ -43,7 +45,9 @@ final class MessageReceiver {
       RaftNodeImpl node,
       RaftClock clock,
       StaleDiskGuard guard,
-      Consumer<Envelope> redelivery) {
+      Consumer<Envelope> redelivery,
+      Consumer<Snapshot> oversizedSnapshotListener) {
+    this.oversizedSnapshotListener = oversizedSnapshotListener;
     this.context = parts.context();
     this.files = parts.files();
     this.node = node;
@@ -141,17 +145,22 @@ final class MessageReceiver {
     if (!isFetching) {
       context.onCompletion(
           files.fetchFiles(names, List.of(message.getSender().getNode())),
-          (_, failure) -> finishFetch(failure));
+          (_, failure) -> finishFetch(names, failure));
     }
   }
 
-  private void finishFetch(@Nullable FdRepairException failure) {
+  private void finishFetch(List<String> names, @Nullable FdRepairException failure) {
     Envelope message = Objects.requireNonNull(withheldMessage);
     withheldMessage = null;
     if (failure == null || failure.getCode() == ErrorCode.NOT_LEADER) {
       redelivery.accept(message);
     } else if (failure.getCode() == ErrorCode.IO_ERROR) {
       diskFailure = Optional.of(failure.getMessage());
+      // The files that did fit stay only while the leader's messages name them.
+      files.releaseLocally(names);
+      if (failure instanceof DiskReserve.DiskFullException && message.hasSnapshot()) {
+        oversizedSnapshotListener.accept(message.getSnapshot());
+      }
     } else {
       LOGGER.warn("{} cannot fetch its leader's files: {}", context.group(), failure.getMessage());
     }

@@ -5,6 +5,7 @@ import dev.fdrepair.core.FdRepairException;
 import dev.fdrepair.server.raft.proto.Envelope;
 import dev.fdrepair.server.raft.proto.LivenessCheck;
 import dev.fdrepair.server.raft.proto.Report;
+import dev.fdrepair.server.raft.proto.Snapshot;
 import io.microraft.RaftConfig;
 import io.microraft.RaftEndpoint;
 import io.microraft.RaftNode;
@@ -66,6 +67,9 @@ final class RaftInstance<R> implements MessageSender.Owner {
   interface Listener {
     void onStatusChange();
 
+    /** The files of the leader's {@code snapshot} do not fit on the disk. */
+    void onOversizedSnapshot(RaftInstance<?> receiver, Snapshot snapshot);
+
     void onFailure(RaftInstance<?> instance, FdRepairException failure);
   }
 
@@ -89,7 +93,14 @@ final class RaftInstance<R> implements MessageSender.Owner {
     this.adapter = new StateMachineAdapter<>(parts, log, executor, this::notifyStatusChange);
     this.node = createNode();
     this.liveness = new LivenessMonitor(parts.context(), node, clock);
-    this.receiver = new MessageReceiver(parts, node, clock, guard, this::receiveMessage);
+    this.receiver =
+        new MessageReceiver(
+            parts,
+            node,
+            clock,
+            guard,
+            this::receiveMessage,
+            snapshot -> executor.submit(() -> listener.onOversizedSnapshot(this, snapshot)));
     this.throttle = new AppendThrottle(parts.context(), node);
     this.proposer = new Proposer<>(parts.context(), node);
     this.writeDrain = new WriteDrain(parts.context(), node, sender, throttle);
@@ -216,6 +227,10 @@ final class RaftInstance<R> implements MessageSender.Owner {
         isLeader(),
         voters.stream().map(voter -> Endpoint.getReplica(voter).node()).toList(),
         isActive ? "" : receiver.getDiskFailure().orElse(activity));
+  }
+
+  boolean hasDiskFailure() {
+    return receiver.getDiskFailure().isPresent();
   }
 
   boolean isActive() {

@@ -135,6 +135,11 @@ final class Replica<R> implements RaftGroup<R>, FileOwner {
   }
 
   @Override
+  public void reportMissingFile(String name) {
+    context.executor().execute(() -> lifecycle.onMissingFile(name));
+  }
+
+  @Override
   public void startFileVerification() {
     context.executor().execute(lifecycle::verifyReferencedFiles);
   }

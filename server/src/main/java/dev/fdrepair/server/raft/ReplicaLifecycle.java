@@ -5,6 +5,7 @@ import dev.fdrepair.core.ErrorCode;
 import dev.fdrepair.core.FdRepairException;
 import dev.fdrepair.server.raft.proto.MemberList;
 import dev.fdrepair.server.raft.proto.Report;
+import dev.fdrepair.server.raft.proto.Snapshot;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -53,6 +54,7 @@ final class ReplicaLifecycle<R> implements RaftInstance.Listener {
   private long lastStartNanos;
   private boolean isDamaged;
   private boolean canDiscardLog;
+  private boolean hasFailedOnDisk;
   private boolean areFilesVerified;
   private boolean isVerifyingReferencedFiles;
 
@@ -63,7 +65,7 @@ final class ReplicaLifecycle<R> implements RaftInstance.Listener {
   private CompletableFuture<?> verification = CompletableFuture.completedFuture(null);
 
   /** The most recently opened log. It is closed while the replica is stopped. */
-  private @Nullable LogStore log;
+  private volatile @Nullable LogStore log;
 
   private sealed interface Phase<R> {}
 
@@ -81,7 +83,7 @@ final class ReplicaLifecycle<R> implements RaftInstance.Listener {
     this.parts = parts;
     this.context = parts.context();
     this.statusListener = statusListener;
-    this.fileMaintenance = new FileMaintenance(parts);
+    this.fileMaintenance = new FileMaintenance(parts, this::getSnapshot);
   }
 
   void start() {
@@ -185,6 +187,17 @@ final class ReplicaLifecycle<R> implements RaftInstance.Listener {
         });
   }
 
+  /** Restarts a running replica that needs the file, so that it fetches it. */
+  void onMissingFile(String name) {
+    runOrFail(() -> {
+      if (phase instanceof Running
+          && Objects.requireNonNull(log).getReferencedFiles().contains(name)
+          && !context.disk().exists(parts.files().getDirectory().resolve(name))) {
+        fail(new FdRepairException(ErrorCode.CORRUPT_DATA, "the file " + name + " is missing"));
+      }
+    });
+  }
+
   void onCorruptFile(String name) {
     fail(new FdRepairException(ErrorCode.CORRUPT_DATA, "the file " + name + " is corrupt"));
   }
@@ -207,6 +220,33 @@ final class ReplicaLifecycle<R> implements RaftInstance.Listener {
     if (phase instanceof Running<R>(var instance) && instance.equals(failedInstance)) {
       fail(failure);
     }
+  }
+
+  /**
+   * A majority without this replica has committed {@code snapshot} if it is beyond the local log.
+   * The local state is then a redundant copy, and may be what fills the disk.
+   */
+  @Override
+  public void onOversizedSnapshot(RaftInstance<?> receiver, Snapshot snapshot) {
+    runOrFail(() -> {
+      LogStore openLog = Objects.requireNonNull(log);
+      if (findInstance().filter(receiver::equals).isPresent()
+          && snapshot.getPosition() > openLog.getLogEnd().getPosition()
+          && fileMaintenance.hasObsoleteData(openLog, snapshot)) {
+        canDiscardLog = true;
+        fail(
+            new FdRepairException(
+                ErrorCode.IO_ERROR,
+                "the disk of node %d is full; deleting the data that the leader's snapshot replaces"
+                    .formatted(context.localNode())));
+      }
+    });
+  }
+
+  /** Thread-safe. The result may be outdated. */
+  private Snapshot getSnapshot() {
+    LogStore current = log;
+    return current == null ? Snapshot.getDefaultInstance() : current.getSnapshot();
   }
 
   /**
@@ -254,6 +294,10 @@ final class ReplicaLifecycle<R> implements RaftInstance.Listener {
     }
     MemberList initialMembers = EntryCodec.encodeInitialMembers(context.initialPlacement());
     log = new LogStore(context.disk(), parts.directory(), parts.files(), initialMembers);
+    if (hasFailedOnDisk && verification.isDone()) {
+      // The start copies the log, for which a full disk has no space.
+      fileMaintenance.deleteUnreferencedFiles(log);
+    }
     var fetching = new FetchingFiles<R>(log);
     phase = fetching;
     List<String> names = parts.files().listCompleteFiles();
@@ -374,6 +418,7 @@ final class ReplicaLifecycle<R> implements RaftInstance.Listener {
   }
 
   private void scheduleRestart(FdRepairException failure) {
+    hasFailedOnDisk = failure.getCode() == ErrorCode.IO_ERROR;
     if (context.hasElapsed(lastStartNanos, MAX_RESTART_DELAY)) {
       restartDelay = MIN_RESTART_DELAY;
     }

@@ -1,5 +1,7 @@
 package dev.fdrepair.storage.file;
 
+import java.util.stream.Stream;
+
 /** The content of a file. */
 public enum FileKind {
   /** One segment of table rows. */
@@ -41,5 +43,14 @@ public enum FileKind {
 
   public boolean matchesName(String fileName) {
     return fileName.endsWith(suffix);
+  }
+
+  /**
+   * Whether the file must leave the disk's reserve free. The others are small, and a replica needs
+   * them to truncate its log or to delete old passes.
+   */
+  public static boolean keepsDiskReserve(String fileName) {
+    return Stream.of(SEGMENT_LIST, MEMTABLE, SUPERSEDED, ARCHIVE)
+        .noneMatch(kind -> kind.matchesName(fileName));
   }
 }

@@ -8,6 +8,7 @@ import com.google.protobuf.MessageLite;
 import com.google.protobuf.Parser;
 import dev.fdrepair.core.FormatVersion;
 import dev.fdrepair.core.env.Disk;
+import dev.fdrepair.core.env.DiskReserve;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
@@ -249,6 +250,8 @@ public final class FramedFile {
     /** Bounds the dirty pages behind which an fsync of a Raft log can queue. */
     private static final long SYNC_INTERVAL_BYTES = 6 << 20;
 
+    private static final long SPACE_CHECK_INTERVAL_BYTES = 1 << 20;
+
     private final Disk disk;
     private final Path path;
     private final Disk.Directory directory;
@@ -257,6 +260,7 @@ public final class FramedFile {
     private final SectionBuffer footer = new SectionBuffer();
     private int sectionCount;
     private long unsyncedByteCount;
+    private long uncheckedByteCount = SPACE_CHECK_INTERVAL_BYTES;
     private boolean isDurable;
 
     public Writer(Disk disk, Path path, FileKind kind) {
@@ -274,6 +278,13 @@ public final class FramedFile {
     }
 
     public void appendSection(MemorySegment section) {
+      uncheckedByteCount += section.byteSize();
+      if (uncheckedByteCount >= SPACE_CHECK_INTERVAL_BYTES
+          && FileKind.keepsDiskReserve(path.toString())) {
+        uncheckedByteCount = 0;
+        DiskReserve.checkFreeSpace(
+            disk, requireNonNull(path.getParent()), path, section.byteSize());
+      }
       if (sectionCount++ == 0) {
         output.append(header.getContent().asByteBuffer());
       }

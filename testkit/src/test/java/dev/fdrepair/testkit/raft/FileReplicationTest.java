@@ -8,6 +8,7 @@ import dev.fdrepair.server.raft.ReplicaState;
 import dev.fdrepair.testkit.sim.SimulatedProcess;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Arrays;
@@ -106,6 +107,66 @@ class FileReplicationTest {
     cluster.commitCommands(5);
     cluster.disks[0].setCapacityBytes(Long.MAX_VALUE);
     cluster.assertConvergence();
+  }
+
+  @Test
+  void replicaThatStoppedOnAFullDiskDeletesItsGarbageAndRejoins() {
+    String referencedName = cluster.commitFile(content);
+    String garbageName = cluster.replicas[0].writeFile("data", content);
+    cluster.disks[0].setCapacityBytes(cluster.disks[0].getUsedBytes());
+
+    assertThat(cluster.awaitFailure(cluster.proposeCommand(0)))
+        .isEqualTo(ErrorCode.OUTCOME_UNKNOWN);
+
+    cluster.assertConvergence();
+    assertThat(cluster.listFiles(0, garbageName)).isEmpty();
+    assertThat(cluster.replicas[0].readFile(referencedName)).isEqualTo(content);
+  }
+
+  @Test
+  void followerDeletesItsObsoleteDataToMakeSpaceForASnapshot() {
+    String obsoleteName = cluster.replicas[0].writeFile("dropped", content);
+    cluster.awaitResult(cluster.proposeFile(0, obsoleteName));
+    cluster.assertConvergence();
+    cluster.simulation.getNetwork().isolateEndpoint(2);
+    cluster.commitCommands(4 * RaftCluster.SNAPSHOT_INTERVAL);
+    cluster.runForSeconds(60);
+    cluster.disks[2].setCapacityBytes(cluster.disks[2].getUsedBytes() + (63 << 20));
+    cluster.simulation.getNetwork().healPartition();
+
+    cluster.assertConvergence();
+    assertThat(cluster.listFiles(2, obsoleteName)).isEmpty();
+  }
+
+  @Test
+  void busyLeaderFetchesItsMissingFileWhenAFollowerRequestsIt() {
+    cluster.simulation.getNetwork().isolateEndpoint(2);
+    String name = cluster.commitFile(content);
+    cluster.replicas[0].isBusy = true;
+    cluster.disks[0].mount().deleteRecursively(cluster.replicas[0].getPath(name));
+    cluster.simulation.getNetwork().healPartition();
+    cluster.runForSeconds(10);
+
+    cluster.assertConvergence();
+    assertThat(cluster.replicas)
+        .allSatisfy(replica -> assertThat(replica.readFile(name)).isEqualTo(content));
+  }
+
+  @Test
+  void sealedLogThatIsCutBetweenTwoFramesIsReplaced() {
+    for (int i = 0; i < 120; i++) {
+      cluster.commitCommands(1);
+    }
+    cluster.processes[0].kill();
+    for (Path file : cluster.listFiles(0, ".sealedlog")) {
+      byte[] frames = cluster.disks[0].mount().readFile(file);
+      int firstFrameBytes = 4 * Integer.BYTES + ByteBuffer.wrap(frames).getInt(Integer.BYTES);
+      cluster.disks[0].mount().writeFileAtomically(file, Arrays.copyOf(frames, firstFrameBytes));
+    }
+    cluster.startNode(0);
+
+    cluster.assertConvergence();
+    assertThat(cluster.replicas[0].commands).hasSize(120);
   }
 
   @Test
