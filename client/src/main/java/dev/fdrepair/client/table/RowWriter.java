@@ -9,6 +9,8 @@ import dev.fdrepair.client.table.wire.RowMethods;
 import dev.fdrepair.core.ErrorCode;
 import dev.fdrepair.core.FdRepairException;
 import dev.fdrepair.core.Schema;
+import dev.fdrepair.core.env.Scheduler;
+import java.time.Duration;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
@@ -30,7 +32,7 @@ final class RowWriter {
               .setTableId(table.getTableId());
       mutations.forEach(mutation -> request.addMutations(mutation.toMessage(table.schema())));
       requiredVersion.ifPresent(request::setRequiredVersion);
-      return sendRequest(table, request);
+      return sendRequest(table, request, table.timeout());
     });
   }
 
@@ -49,7 +51,9 @@ final class RowWriter {
   }
 
   private static CompletableFuture<WriteResult> sendRequest(
-      TableContext table, WriteRequest.Builder request) {
+      TableContext table, WriteRequest.Builder request, Duration timeout) {
+    Scheduler scheduler = table.client().getScheduler();
+    long startNanos = scheduler.getNanoTime();
     WriteSession session = table.client().getSession(request.getShard());
     WriteId id = session.beginWrite();
     return table
@@ -59,9 +63,13 @@ final class RowWriter {
             RowMethods.WRITE_ROWS,
             request.setId(id).build(),
             RowWriter::markAsRetry,
-            table.timeout())
+            timeout)
         .whenComplete((response, _) -> session.endWrite(id, response))
-        .thenApply(RowWriter::decodeResponse);
+        .thenCompose(response ->
+            response.getStatus() == WriteResponse.Status.KNOWN_POSITION_OUTDATED
+                ? sendRequest(
+                    table, request, timeout.minusNanos(scheduler.getNanoTime() - startNanos))
+                : CompletableFuture.completedFuture(decodeResponse(response)));
   }
 
   private static WriteRequest markAsRetry(WriteRequest request) {
@@ -77,7 +85,7 @@ final class RowWriter {
               ErrorCode.LIMIT_EXCEEDED,
               "the write would grow a row beyond the limit of %d bytes"
                   .formatted(RowLimits.MAX_ROW_BYTES));
-      case RESULT_EVICTED, UNRECOGNIZED ->
+      case RESULT_EVICTED, KNOWN_POSITION_OUTDATED, UNRECOGNIZED ->
           throw new FdRepairException(
               ErrorCode.OUTCOME_UNKNOWN,
               "the write may or may not have been applied: the shard has no record of its first attempt");

@@ -33,14 +33,19 @@ final class WriteSession {
         .setClientId(clientId)
         .setSequence(sequence)
         .setKnownPosition(knownPosition)
+        .setChecksKnownPosition(true)
         .setFirstIncompleteSequence(incompleteSequences.first())
         .build();
   }
 
   /** Records that the write will not be sent again. {@code response} is null if it failed. */
   synchronized void endWrite(WriteId id, @Nullable WriteResponse response) {
-    if (response != null) {
-      knownPosition = Math.max(knownPosition, response.getPosition());
+    if (response != null && response.getPosition() > 0) {
+      // The log is shorter than before if the cluster has been restored from a backup.
+      knownPosition =
+          response.getPosition() < id.getKnownPosition()
+              ? response.getPosition()
+              : Math.max(knownPosition, response.getPosition());
     }
 
     incompleteSequences.remove(id.getSequence());

@@ -15,7 +15,9 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>It is part of the replicated state and uses no clock. Memory is bounded by evicting the least
  * recently used client. A retry whose first attempt may have been evicted is never executed: the
- * client is told that its outcome is unknown. Runs on the shard's Raft executor.
+ * client is told that its outcome is unknown. Nor is a first attempt, whose retry may have
+ * overtaken it: a client that still waits for it sends the write again. Runs on the shard's Raft
+ * executor.
  */
 final class WriteDeduplicator {
   static final int MAX_SESSIONS = 4_096;
@@ -45,14 +47,15 @@ final class WriteDeduplicator {
   @Nullable WriteResponse findResponse(WriteId id) {
     Session session = sessions.get(id.getClientId());
     if (session == null) {
-      return mayHaveBeenEvicted(id, evictedPosition) ? EVICTED : null;
+      return refuseIfEvicted(id, evictedPosition);
     }
     WriteResponse response = session.responses.get(id.getSequence());
     if (response != null) {
       return response;
     }
-    boolean isUntracked = mayHaveBeenEvicted(id, session.evictedPosition);
-    return isUntracked || id.getSequence() < session.firstRetainedSequence ? EVICTED : null;
+    return id.getSequence() < session.firstRetainedSequence
+        ? EVICTED
+        : refuseIfEvicted(id, session.evictedPosition);
   }
 
   void recordResponse(WriteId id, WriteResponse response) {
@@ -85,8 +88,20 @@ final class WriteDeduplicator {
     return stored.build();
   }
 
-  private static boolean mayHaveBeenEvicted(WriteId id, long lastEvictedPosition) {
-    return id.getRetry() && id.getKnownPosition() < lastEvictedPosition;
+  /** Returns null unless another attempt of the write may have been executed and evicted. */
+  private @Nullable WriteResponse refuseIfEvicted(WriteId id, long lastEvictedPosition) {
+    if (id.getKnownPosition() >= lastEvictedPosition) {
+      return null;
+    }
+    if (id.getRetry()) {
+      return EVICTED;
+    }
+    return id.getChecksKnownPosition()
+        ? WriteResponse.newBuilder()
+            .setStatus(WriteResponse.Status.KNOWN_POSITION_OUTDATED)
+            .setPosition(sessions.lastEntry().getValue().lastPosition)
+            .build()
+        : null;
   }
 
   private static final class Session {

@@ -5,13 +5,19 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import dev.fdrepair.client.FdRepairClient;
 import dev.fdrepair.client.admin.AdminMethods;
 import dev.fdrepair.client.admin.proto.PassOptions;
+import dev.fdrepair.client.controller.proto.TableDescriptor;
+import dev.fdrepair.client.table.Key;
+import dev.fdrepair.client.table.Table;
+import dev.fdrepair.client.table.wire.RowMethods;
 import dev.fdrepair.core.ErrorCode;
 import dev.fdrepair.core.FdRepairException;
 import dev.fdrepair.rpc.Method;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.AfterEach;
@@ -20,6 +26,7 @@ import org.junit.jupiter.api.Test;
 /** A request's first attempt arrives after its retry, and after the table has been recreated. */
 class DelayedRequestTest {
   private static final Duration REQUEST_DELAY = Duration.ofSeconds(60);
+  private static final int EVICTING_CLIENT_COUNT = 4_100;
 
   private final ClusterFixture fixture = new ClusterFixture(1, 3);
 
@@ -96,6 +103,32 @@ class DelayedRequestTest {
     assertThat(load).isCompletedExceptionally();
     assertThat(FdRepairException.from(load.exceptionNow()).getCode())
         .isIn(ErrorCode.TABLE_NOT_FOUND, ErrorCode.OUTCOME_UNKNOWN);
+  }
+
+  @Test
+  void delayedWriteIsNotAppliedAgainAfterItsSessionWasEvicted() {
+    fixture.loadDirtyTable(1);
+    TableDescriptor descriptor = fixture.admin.getTable(TABLE);
+    Table table = fixture.client.openTable(descriptor);
+    Key key = Key.of("0");
+    long startNanos = fixture.simulation.getNanoTime();
+    delayNextRequest(RowMethods.WRITE_ROWS);
+    table.put(key, Map.of("city", "delayed"));
+
+    // The last clients begin to write after the first eviction.
+    for (int index = 0; index < EVICTING_CLIENT_COUNT; index++) {
+      FdRepairClient.create(
+              fixture.client.getEnvironment(),
+              fixture.client.getTransport(),
+              fixture.client.getControllerClient())
+          .openTable(descriptor)
+          .put(key, Map.of("city", "city" + index));
+    }
+    assertThat(fixture.simulation.getNanoTime() - startNanos).isLessThan(REQUEST_DELAY.toNanos());
+    fixture.simulation.runFor(REQUEST_DELAY);
+
+    assertThat(table.get(key).orElseThrow().getText("city"))
+        .isEqualTo("city" + (EVICTING_CLIENT_COUNT - 1));
   }
 
   @CanIgnoreReturnValue
