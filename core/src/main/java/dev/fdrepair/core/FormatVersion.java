@@ -15,7 +15,7 @@ public enum FormatVersion {
    */
   DATA_DIRECTORY(5),
   /** A frame of a Raft log, of a replica's metadata, of a placement or of the shard map. */
-  RAFT_FRAME(2),
+  RAFT_FRAME(3),
   /** A shard's commands and checkpoints. */
   SHARD_STATE(2),
   /** The controller's commands and checkpoints. */

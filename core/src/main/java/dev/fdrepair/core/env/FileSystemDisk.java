@@ -104,7 +104,14 @@ public final class FileSystemDisk implements Disk {
 
   @Override
   public boolean exists(Path path) {
-    return Files.exists(path);
+    return callUnchecked(() -> {
+      try {
+        path.getFileSystem().provider().checkAccess(path);
+        return true;
+      } catch (NoSuchFileException _) {
+        return false;
+      }
+    });
   }
 
   @Override

@@ -13,8 +13,8 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
-import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.stream.Stream;
@@ -40,8 +40,8 @@ final class FenceOwner {
   /** Has several elements only if different holders have reported different fences. */
   private final List<Fence> fences;
 
-  /** After a start by {@link RaftOptions#trustDisk}, the nodes that may hold an unknown fence. */
-  private final Set<Integer> possibleHolders = new TreeSet<>();
+  /** The fences that a start by {@link RaftOptions#trustDisk} has taken from the disk. */
+  private final List<Fence> storedFences;
 
   private final Set<Integer> unreachableHolders = new HashSet<>();
   private boolean isCreatingFence;
@@ -55,11 +55,11 @@ final class FenceOwner {
     this.context = parts.context();
     this.detector = context.fencing().detector();
     this.log = log;
-    this.fences = new ArrayList<>(guard.getFences());
-    List<Integer> unreportedNodes = List.copyOf(guard.getMissingNodes());
-    if (!unreportedNodes.isEmpty()) {
-      getPeerNodes().forEach(node -> possibleHolders.addAll(selectHolders(node, unreportedNodes)));
-    }
+    this.storedFences =
+        guard.getMissingNodes().isEmpty() ? List.of() : log.getMetadata().getFencesList();
+    this.fences =
+        new ArrayList<>(
+            Stream.concat(guard.getFences().stream(), storedFences.stream()).distinct().toList());
   }
 
   /** Succeeds if all holders of {@code fence} have it. */
@@ -83,7 +83,7 @@ final class FenceOwner {
   void runMaintenance(boolean isCaughtUp) {
     List<Integer> peerNodes = getPeerNodes();
     peerNodes.forEach(detector::monitorNode);
-    dropUnknownFences();
+    log.writeFences(fences);
     if (isCreatingFence) {
       return;
     }
@@ -95,6 +95,18 @@ final class FenceOwner {
         && canFence(silentNodes.getFirst())) {
       fenceSilentNode(silentNodes.getFirst());
     }
+  }
+
+  /** Describes a stored fence that separates the replica from a running node, if there is one. */
+  Optional<String> describeBlockingFence() {
+    return storedFences.stream()
+        .filter(fence -> fences.contains(fence) && detector.isResponsive(fence.getFencedNode()))
+        .findFirst()
+        .map(fence ->
+            "waiting for one of the nodes %s to drop the fence of node %d; start one of them"
+                .formatted(
+                    fence.getHoldersList().stream().map(FenceTicket::getNode).toList(),
+                    fence.getFencedNode()));
   }
 
   /** Called when the instance stops. A later one may talk to any node that is not fenced yet. */
@@ -121,15 +133,6 @@ final class FenceOwner {
           LOGGER.info("{} stops without a fence: {}", context.group(), failure.getMessage());
           return null;
         });
-  }
-
-  /** A new ticket replaces whatever fence its issuer holds. */
-  private void dropUnknownFences() {
-    if (!possibleHolders.isEmpty()) {
-      context.onCompletion(
-          requestTickets(List.copyOf(possibleHolders)),
-          (tickets, _) -> tickets.forEach(ticket -> possibleHolders.remove(ticket.getNode())));
-    }
   }
 
   /**
@@ -208,6 +211,7 @@ final class FenceOwner {
             .setOwnerReport(log.createReport(parts.id()))
             .addAllHolders(tickets)
             .build();
+    log.writeFences(Stream.concat(fences.stream(), Stream.of(fence)).toList());
     fences.add(fence);
     unreachableHolders.clear();
     List<Integer> holders = tickets.stream().map(FenceTicket::getNode).toList();

@@ -1,9 +1,12 @@
 package dev.fdrepair.server.raft;
 
+import dev.fdrepair.core.ErrorCode;
+import dev.fdrepair.core.FdRepairException;
 import dev.fdrepair.core.env.Disk;
 import dev.fdrepair.server.files.FileStore;
 import dev.fdrepair.server.raft.proto.Entry;
 import dev.fdrepair.server.raft.proto.EntryId;
+import dev.fdrepair.server.raft.proto.Fence;
 import dev.fdrepair.server.raft.proto.LogMetadata;
 import dev.fdrepair.server.raft.proto.Member;
 import dev.fdrepair.server.raft.proto.MemberList;
@@ -55,14 +58,20 @@ final class LogStore implements RaftStore, AutoCloseable {
 
   private long truncatedPosition;
 
-  /** Opens the store in {@code directory}, or creates one that has {@code initialMembers}. */
+  /**
+   * Opens the store in {@code directory}, or creates one that has {@code initialMembers}. Throws
+   * CORRUPT_DATA if the metadata of a used store is missing.
+   */
   LogStore(Disk disk, Path directory, FileStore files, MemberList initialMembers) {
     this.disk = disk;
     this.files = files;
 
     this.metadataFile = new FrameFile(disk, directory.resolve(METADATA_FILE));
-    if (disk.exists(directory.resolve(METADATA_FILE))) {
+    if (disk.exists(directory.resolve(METADATA_FILE))
+        || !files.listCompleteFiles().stream().allMatch(this::isUnusedLogFile)) {
       metadata = metadataFile.readCompleteFile(LogMetadata.parser()).getFirst();
+    }
+    if (!metadata.getLogFile().isEmpty()) {
       if (hasPreviousFile()) {
         // The metadata's fsync may have failed, and its predecessor names the unsealed file.
         writeMetadata(metadata);
@@ -79,7 +88,8 @@ final class LogStore implements RaftStore, AutoCloseable {
 
   /** Makes the store in {@code directory} open as an empty one. Its files become garbage. */
   static void discard(Disk disk, Path directory) {
-    disk.deleteRecursively(directory.resolve(METADATA_FILE));
+    new FrameFile(disk, directory.resolve(METADATA_FILE))
+        .writeMessage(LogMetadata.getDefaultInstance());
   }
 
   LogMetadata getMetadata() {
@@ -181,6 +191,13 @@ final class LogStore implements RaftStore, AutoCloseable {
     writeMetadata(newMetadata.build());
   }
 
+  /** Durably replaces the stored fences, unless they equal {@code fences}. */
+  void writeFences(List<Fence> fences) {
+    if (!metadata.getFencesList().equals(fences)) {
+      writeMetadata(metadata.toBuilder().clearFences().addAllFences(fences).build());
+    }
+  }
+
   @Override
   public void persistAndFlushTerm(RaftTermPersistentState state) {
     writeTerm(state.getTerm(), state.getVotedFor());
@@ -228,9 +245,16 @@ final class LogStore implements RaftStore, AutoCloseable {
     entryFilesByPosition.headMap(position + 1).clear();
   }
 
+  /** MicroRaft stops after an exception, but would take an {@link Error} for a completed flush. */
   @Override
   public void flush() {
-    log.flush();
+    try {
+      log.flush();
+    } catch (Error failure) {
+      log.close();
+      throw new FdRepairException(
+          ErrorCode.IO_ERROR, "cannot flush the Raft log: " + failure, failure);
+    }
   }
 
   /** Stores nothing: the directory's name identifies the replica, and the log gives its role. */
@@ -268,6 +292,21 @@ final class LogStore implements RaftStore, AutoCloseable {
         newLog.close();
         throw failure;
       }
+    }
+  }
+
+  /** Whether {@code name} is what a crash during the creation of the store leaves. */
+  private boolean isUnusedLogFile(String name) {
+    if (!name.endsWith(LogFile.ACTIVE_EXTENSION)) {
+      return false;
+    }
+    try (LogFile file = LogFile.open(disk, files.getDirectory().resolve(name))) {
+      return file.getSnapshot().getPosition() == 0 && file.getEntries().isEmpty();
+    } catch (FdRepairException failure) {
+      if (failure.getCode() != ErrorCode.CORRUPT_DATA) {
+        throw failure;
+      }
+      return true;
     }
   }
 

@@ -21,7 +21,9 @@
  *       ({@code FenceOwner}), and a guard uses the fence only if all holders have it.
  *   <li>Every later run of the owner adopts the fence, because it needs the report of a voter that
  *       is a holder. No fence can replace that report, because all of an owner's fences name one
- *       node. Its probe also cancels a fence that is still in flight.
+ *       node. Its probe also cancels a fence that is still in flight. A run that trusts its disk,
+ *       and so needs no such report, adopts the fence from the metadata, where it is stored before
+ *       any holder has it.
  *   <li>That voter exists until the group gains a member. Every quorum includes a holder, so a
  *       holder's log shows the new member, and the guard then rejects the fence.
  * </ol>
@@ -32,7 +34,7 @@
  *
  * <pre>
  * GROUP/placement                   StoredPlacement; absent while the initial placement holds
- * GROUP/replica-GENERATION/metadata LogMetadata: the term, the vote and the active log file's name
+ * GROUP/replica-GENERATION/metadata LogMetadata: the term, the vote, the fences and the active log's name
  * GROUP/replica-GENERATION/files/   the state machine's files, one *.activelog and *.sealedlog
  * </pre>
  *

@@ -32,6 +32,7 @@ record MountedDisk(SimulatedDisk disk, Runnable writeHook) implements Disk {
       @Override
       public void append(ByteBuffer buffer) {
         writeHook.run();
+        disk.checkAppend();
         file.append(buffer, (int) Math.min(buffer.remaining(), disk.getUsableBytes()));
         if (buffer.hasRemaining()) {
           throw new UncheckedIOException(new IOException("No space left on device"));

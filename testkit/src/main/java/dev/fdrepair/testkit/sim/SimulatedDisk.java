@@ -39,6 +39,7 @@ public final class SimulatedDisk {
   private final Multiset<Path> failedDirectorySyncs = HashMultiset.create();
   private final List<MemorySegment.Scope> mappingScopes = new ArrayList<>();
   private boolean damagesNextScratchFile;
+  private @Nullable Error nextAppendError;
   private long syncsUntilFailure = Long.MAX_VALUE;
   private long changesUntilSyncFailure = Long.MAX_VALUE;
 
@@ -105,6 +106,11 @@ public final class SimulatedDisk {
     changesUntilSyncFailure = changeCount;
   }
 
+  /** Makes the next append throw {@code error} before it writes anything. */
+  public void failNextAppend(Error error) {
+    nextAppendError = error;
+  }
+
   /** Makes {@link Disk#readFile} fail for {@code path} until the file is replaced. */
   public void markUnreadable(Path path) {
     unreadableFiles.add(getFile(path));
@@ -141,6 +147,14 @@ public final class SimulatedDisk {
       addDirectories(path.getParent());
       file.losePower(random);
     });
+  }
+
+  void checkAppend() {
+    Error error = nextAppendError;
+    if (error != null) {
+      nextAppendError = null;
+      throw error;
+    }
   }
 
   long getUsableBytes() {

@@ -269,6 +269,34 @@ class FenceTest {
     assertGroupWaitsForNode2(ReplicaState.AWAITING_REPORTS);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void startWithATrustedDiskKeepsItsFenceWhileNoHolderAnswers(boolean isAdopted) {
+    startCluster(4, 3);
+    SimulatedNetwork network = cluster.simulation.getNetwork();
+    SimulatedDisk oldDisk = cluster.disks[0].copy();
+    network.isolateEndpoint(2);
+    cluster.runForSeconds(10);
+    if (isAdopted) {
+      restartWithDisk(0, oldDisk.copy());
+      assertRecovery();
+    }
+    cluster.processes[0].losePower();
+    network.setPartition((source, target) -> source % 2 == 1 || target % 2 == 1);
+    cluster.startNode(0, true);
+    cluster.runForSeconds(30);
+
+    assertThat(cluster.streamLeaders()).isEmpty();
+
+    // This start uses the fence, and would lose whatever nodes 0 and 2 had committed.
+    cluster.processes[2].kill();
+    restartWithDisk(0, oldDisk);
+    network.healPartition();
+    assertRecovery();
+    cluster.startNode(2);
+    cluster.assertConvergence();
+  }
+
   @Test
   void fenceThatArrivesAfterItsOwnerHasRestartedIsNotStored() {
     startCluster(4, 3);
