@@ -4,9 +4,11 @@ import dev.fdrepair.cli.ExitCodes;
 import dev.fdrepair.cli.file.CsvOptions;
 import dev.fdrepair.cli.file.CsvRecords;
 import dev.fdrepair.cli.file.InputFiles;
-import dev.fdrepair.cli.file.KeyNotationCheck;
+import dev.fdrepair.cli.file.KeySpellingCheck;
 import dev.fdrepair.cli.file.NodeFilesProvider;
-import dev.fdrepair.cli.file.TypedColumns;
+import dev.fdrepair.cli.file.NodeListings;
+import dev.fdrepair.cli.file.ReportingRows;
+import dev.fdrepair.cli.file.proto.ReadReport;
 import dev.fdrepair.cli.terminal.Terminal;
 import dev.fdrepair.cli.terminal.TerminalText;
 import dev.fdrepair.client.FdRepairClient;
@@ -23,11 +25,14 @@ import dev.fdrepair.core.FdRepairException;
 import dev.fdrepair.core.Schema;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -130,19 +135,41 @@ final class LoadCommand extends TableCommand {
             Optional.ofNullable(ifNewerColumn));
     Optional<Table> existingTable = findTable(client);
     CsvOptions options =
-        csv.toCsvOptions().withOption(CsvOptions.OMIT_ROW_INDEX, !storesRowIndex(existingTable));
+        csv.toCsvOptions()
+            .withOption(CsvOptions.OMIT_ROW_INDEX, !storesRowIndex(existingTable))
+            .withTableColumns(
+                existingTable
+                    .map(existing -> existing.getSchema().columnNames())
+                    .orElse(List.of()));
     BulkLoader loader = client.getLoader();
     Map<String, List<String>> storedKeys = sampleKeys(existingTable);
+    Consumer<ReadReport> reportListener =
+        createReportListener(
+            existingTable.map(existing -> new KeySpellingCheck(existing, storedKeys)));
     if (isOnNodes) {
       NodeSource source =
           NodeFilesProvider.createSource(
-              paths, options, storedKeys, client.getControllerClient().getShardMap());
+              NodeListings.fetchAssignments(client, paths, options, terminal::printNotice),
+              options,
+              storedKeys,
+              reportListener);
       return loader.loadRows(request, source, createProgressListener(terminal));
     }
     InputFiles files = CsvInputOptions.openFiles(paths, options, terminal);
-    new TypedColumns(files).checkKeyFormats(storedKeys);
+
     return loader.loadRows(
-        request, KeyNotationCheck.wrapSource(files, storedKeys), createProgressListener(terminal));
+        request,
+        new ReportingRows(files.withKeyChecks(storedKeys), reportListener),
+        createProgressListener(terminal));
+  }
+
+  /** Each attempt of the load repeats the notices. */
+  private Consumer<ReadReport> createReportListener(Optional<KeySpellingCheck> keyCheck) {
+    Set<String> printedNotices = new HashSet<>();
+    return report -> {
+      report.getNoticesList().stream().filter(printedNotices::add).forEach(terminal::printNotice);
+      keyCheck.ifPresent(check -> check.checkKeys(report.getUnusualKeysList()));
+    };
   }
 
   private Optional<Table> findTable(FdRepairClient client) {

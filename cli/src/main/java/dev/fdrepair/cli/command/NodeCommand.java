@@ -4,6 +4,7 @@ import dev.fdrepair.cli.ExitCodes;
 import dev.fdrepair.cli.cluster.NodeJvm;
 import dev.fdrepair.cli.cluster.NodeOptions;
 import dev.fdrepair.cli.export.NodeExportService;
+import dev.fdrepair.cli.file.NodeListings;
 import dev.fdrepair.cli.process.ProcessImage;
 import dev.fdrepair.cli.terminal.Quantities;
 import dev.fdrepair.cli.terminal.Terminal;
@@ -78,6 +79,8 @@ final class NodeCommand implements Callable<Integer> {
     NodeProcess node =
         NodeProcess.start(directory, nodeId, dataDirectory.toAbsolutePath(), trustsDisk);
     NodeExportService.registerHandlers(node.getDispatcher(), node.getClient());
+    NodeListings.registerHandlers(
+        node.getDispatcher(), node.getClient().getEnvironment().scheduler());
     Runtime.getRuntime().addShutdownHook(new Thread(node::close));
     terminal.printResult(
         new NodeJson(nodeId, ProcessHandle.current().pid()), "Node " + nodeId + " has started.");

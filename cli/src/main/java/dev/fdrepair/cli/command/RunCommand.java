@@ -88,6 +88,10 @@ final class RunCommand implements Callable<Integer> {
   private void checkOutputPaths(InputFiles files) {
     List<Path> usedPaths = new ArrayList<>(List.of(inputPath, rulesPath));
     files.getFiles().forEach(file -> usedPaths.add(file.getPath()));
+    for (Path referencePath : temporaryTable.referencePaths.values()) {
+      usedPaths.add(referencePath);
+      usedPaths.addAll(InputFiles.listPaths(referencePath));
+    }
     if (outputPath != null) {
       checkOutputPath(outputPath, FileFormats.isDirectoryOutput(outputPath), usedPaths);
     }
@@ -122,27 +126,38 @@ final class RunCommand implements Callable<Integer> {
     return pass;
   }
 
-  /** Writes the repaired rows last, so that they never exist without their log. */
+  /**
+   * The repaired rows are written first, so that a cell that they cannot hold leaves all outputs
+   * unchanged, and committed last, so that they never exist without their log.
+   */
   private void writeOutputs(Scheduler scheduler, KeyedInput input, PassLog log) {
     var repaired = new RepairedFiles(scheduler, input, log);
-    if (logPath != null) {
-      repaired.writeLog(logPath, FileFormats.chooseFormat(logPath, CsvOptions.DEFAULT));
-    }
-    if (reportPath != null) {
-      HtmlReport.writeReport(scheduler, log, reportPath, false);
-    }
+    Runnable logWriter =
+        () -> {
+          if (logPath != null) {
+            repaired.writeLog(logPath, FileFormats.chooseFormat(logPath, CsvOptions.DEFAULT));
+          }
+          if (reportPath != null) {
+            HtmlReport.writeReport(scheduler, log, reportPath, false);
+          }
+        };
     if (outputPath != null && log.pass().getState() == Pass.State.COMMITTED) {
       terminal.printProgress("writing " + outputPath);
-      writeRows(repaired, outputPath, input.files().getFiles().getFirst().getFormat());
+      writeRows(repaired, outputPath, input.files().getFiles().getFirst().getFormat(), logWriter);
+    } else {
+      logWriter.run();
     }
   }
 
-  private void writeRows(RepairedFiles repaired, Path path, FileFormat inputFormat) {
+  private void writeRows(
+      RepairedFiles repaired, Path path, FileFormat inputFormat, Runnable beforeCommit) {
     if (FileFormats.isDirectoryOutput(path)) {
-      repaired.writeDirectory(path);
+      repaired.writeDirectory(path, beforeCommit);
     } else {
       repaired.writeFile(
-          path, FileFormats.chooseFormat(path, inputFormat, temporaryTable.csv.toCsvOptions()));
+          path,
+          FileFormats.chooseFormat(path, inputFormat, temporaryTable.csv.toCsvOptions()),
+          beforeCommit);
     }
   }
 }

@@ -8,6 +8,7 @@ import dev.fdrepair.cli.cluster.LocalCluster;
 import dev.fdrepair.cli.cluster.NodeOptions;
 import dev.fdrepair.cli.file.CsvOptions;
 import dev.fdrepair.cli.file.CsvRecords;
+import dev.fdrepair.cli.file.ReportingRows;
 import dev.fdrepair.cli.file.TemporaryDirectory;
 import dev.fdrepair.cli.run.KeyedInput;
 import dev.fdrepair.cli.terminal.Terminal;
@@ -86,7 +87,11 @@ final class TemporaryTableOptions {
           client
               .getLoader()
               .loadRows(
-                  table.loadRequest(), table.rows(), LoadCommand.createProgressListener(terminal));
+                  table.loadRequest(),
+                  new ReportingRows(
+                      table.rows(),
+                      report -> report.getNoticesList().forEach(terminal::printNotice)),
+                  LoadCommand.createProgressListener(terminal));
         }
         client.getAdminClient().setRules(input.getTableName(), rules.text());
         return action.apply(client);

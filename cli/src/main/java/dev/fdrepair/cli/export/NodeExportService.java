@@ -9,6 +9,7 @@ import dev.fdrepair.cli.export.proto.ExportShardsResponse;
 import dev.fdrepair.cli.file.CsvOptions;
 import dev.fdrepair.cli.file.FileFormat;
 import dev.fdrepair.cli.file.FileFormats;
+import dev.fdrepair.cli.file.MountTable;
 import dev.fdrepair.cli.file.StagedOutput;
 import dev.fdrepair.client.FdRepairClient;
 import dev.fdrepair.client.table.Table;
@@ -61,6 +62,7 @@ public final class NodeExportService {
         "export-check",
         () -> {
           StagedOutput.checkEmptyDirectory(Path.of(request.getDirectory()));
+          MountTable.readTable().checkNotPrivate(Path.of(request.getDirectory()));
           return Empty.getDefaultInstance();
         });
   }

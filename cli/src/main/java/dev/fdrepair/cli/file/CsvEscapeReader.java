@@ -2,6 +2,8 @@ package dev.fdrepair.cli.file;
 
 import java.io.IOException;
 import java.io.Reader;
+import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Translates CSV with an escape character to CSV with doubled quotes, which the CSV library parses.
@@ -20,14 +22,28 @@ final class CsvEscapeReader extends Reader {
   private final CsvDialect dialect;
   private final StringBuilder output = new StringBuilder();
   private final StringBuilder unquotedField = new StringBuilder();
+  private final @Nullable QuotingCheck quotingCheck;
   private State state = State.FIELD_START;
+  private long line = 1;
+  private long recordLine = 1;
+  private char previousCharacter;
   private boolean followsEscape;
   private boolean needsQuotes;
   private boolean isAtEnd;
 
-  CsvEscapeReader(Reader input, CsvDialect dialect) {
+  /**
+   * Finds the records that are also several rows with literal quotes. The translated text cannot
+   * show that, because it does not tell an escaped delimiter or line break from a quoted one.
+   *
+   * @param lineListener receives the first line of each such record
+   */
+  record QuotingCheck(UnquotedLines lines, LongConsumer lineListener) {}
+
+  CsvEscapeReader(Reader input, CsvDialect dialect, @Nullable QuotingCheck quotingCheck) {
     this.input = input;
     this.dialect = dialect;
+    this.quotingCheck = quotingCheck;
+    startRecord();
   }
 
   @Override
@@ -41,6 +57,7 @@ final class CsvEscapeReader extends Reader {
         isAtEnd = true;
         appendPendingEscape();
         endField();
+        startRecord();
       }
     }
     int count = Math.min(length, output.length());
@@ -55,6 +72,9 @@ final class CsvEscapeReader extends Reader {
   }
 
   private void translateCharacter(char character) {
+    if (quotingCheck != null) {
+      countFields(character, quotingCheck.lines);
+    }
     if (!dialect.isSpecial(character)) {
       appendPendingEscape();
       appendLiteral(character);
@@ -72,6 +92,33 @@ final class CsvEscapeReader extends Reader {
     } else {
       endField();
       output.append(character);
+    }
+  }
+
+  private void countFields(char character, UnquotedLines lines) {
+    boolean isLineBreak = character == '\n' || character == '\r';
+    line += isLineBreak && !(character == '\n' && previousCharacter == '\r') ? 1 : 0;
+    previousCharacter = character;
+    if (followsEscape) {
+      return;
+    }
+    if (state == State.QUOTED) {
+      lines.addQuotedCharacter(character);
+    } else if (character == dialect.delimiter()) {
+      lines.startField();
+    } else if (isLineBreak) {
+      startRecord();
+    }
+  }
+
+  private void startRecord() {
+    if (quotingCheck != null) {
+      if (quotingCheck.lines.isSeveralRows()) {
+        quotingCheck.lineListener.accept(recordLine);
+      }
+      quotingCheck.lines.clear();
+      quotingCheck.lines.startField();
+      recordLine = line;
     }
   }
 

@@ -2,10 +2,12 @@ package dev.fdrepair.cli.file;
 
 import de.siegmar.fastcsv.reader.CsvParseException;
 import dev.fdrepair.client.load.RowSink;
+import dev.fdrepair.core.FdRepairException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SequencedMap;
+import java.util.concurrent.atomic.AtomicLong;
 
 /** A CSV input file. A row's position is the line on which it starts. Blank rows are skipped. */
 final class CsvFile implements TableFile {
@@ -61,21 +63,31 @@ final class CsvFile implements TableFile {
   @Override
   public void readSplit(int split, RowSink sink) {
     CsvRange range = splitter.findRange(split);
+    UnquotedLines unquotedLines =
+        isQuotingUncertain() ? new UnquotedLines(header.delimiter(), header.fields().size()) : null;
+    // The translation of escapes is ahead of the parser, so its finding waits for the next row.
+    var ambiguousLine = new AtomicLong();
     var handler =
         new CsvRowHandler(
             firstFieldIndex,
             columnNames.size(),
             format.dialect(),
             range.precedingLineCount(),
-            isQuotingUncertain()
-                ? new UnquotedLines(header.delimiter(), header.fields().size())
-                : null);
+            format.dialect().hasEscape() ? null : unquotedLines);
     try {
       input.parseRecords(
           range,
           header.delimiter(),
           handler,
+          unquotedLines == null
+              ? null
+              : new CsvEscapeReader.QuotingCheck(
+                  unquotedLines,
+                  line -> ambiguousLine.compareAndSet(0, range.precedingLineCount() + line)),
           row -> {
+            if (ambiguousLine.get() > 0) {
+              throw createQuotingError(ambiguousLine.get());
+            }
             if (handler.getLine() > header.line() && !handler.isBlank()) {
               checkFields(handler);
               row.emitRow(sink, handler.getLine());
@@ -127,18 +139,21 @@ final class CsvFile implements TableFile {
   /** Files with tabs or bars are often written without quoting. */
   private boolean isQuotingUncertain() {
     return !input.options().hasOption(CsvOptions.QUOTE)
-        && !format.dialect().hasEscape()
         && header.delimiter() != ','
         && header.delimiter() != ';';
   }
 
+  private FdRepairException createQuotingError(long line) {
+    return FileErrors.createError(
+        input.describeLine(line),
+        "a quoted field spans several lines, each of which is also a complete row"
+            + QUOTE_HINT
+            + ", and otherwise --quote '\"'");
+  }
+
   private void checkFields(CsvRowHandler row) {
     if (row.isSeveralUnquotedRows()) {
-      throw FileErrors.createError(
-          input.describeLine(row.getLine()),
-          "a quoted field spans several lines, each of which is also a complete row"
-              + QUOTE_HINT
-              + ", and otherwise --quote '\"'");
+      throw createQuotingError(row.getLine());
     }
     int fieldCount = row.getFieldCount();
     int minFieldCount = firstFieldIndex + columnNames.size();

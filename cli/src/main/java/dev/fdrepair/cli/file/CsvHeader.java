@@ -202,6 +202,7 @@ record CsvHeader(
           CsvRange.WHOLE_FILE,
           delimiter,
           CsvRecordHandler.builder().fieldModifier(fieldObserver).build(),
+          null,
           row -> {
             if (countValues(row) > 0) {
               sample.add(row);

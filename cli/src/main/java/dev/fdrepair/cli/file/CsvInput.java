@@ -21,6 +21,7 @@ import java.util.function.Predicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.apache.commons.compress.compressors.gzip.GzipCompressorInputStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The text of a CSV file, after its byte order mark, its {@code sep=} line and the lines that the
@@ -76,7 +77,11 @@ record CsvInput(
    * does not count skipped lines.
    */
   <T> void parseRecords(
-      CsvRange range, char delimiter, CsvCallbackHandler<T> handler, Predicate<T> visitor) {
+      CsvRange range,
+      char delimiter,
+      CsvCallbackHandler<T> handler,
+      CsvEscapeReader.@Nullable QuotingCheck quotingCheck,
+      Predicate<T> visitor) {
     try (InputStream bytes = TextFiles.openStream(path)) {
       bytes.skipNBytes(range.start());
       var text =
@@ -94,7 +99,9 @@ record CsvInput(
       CsvReader<T> reader =
           createParser(delimiter)
               .quoteCharacter(dialect.quote())
-              .build(handler, dialect.hasEscape() ? new CsvEscapeReader(text, dialect) : text);
+              .build(
+                  handler,
+                  dialect.hasEscape() ? new CsvEscapeReader(text, dialect, quotingCheck) : text);
       Iterator<T> records = reader.iterator();
       while (hasNextRecord(records)) {
         if (!visitor.test(records.next())) {

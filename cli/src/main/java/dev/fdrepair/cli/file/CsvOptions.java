@@ -2,6 +2,7 @@ package dev.fdrepair.cli.file;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.common.base.Splitter;
 import java.nio.charset.Charset;
 import java.util.HashMap;
 import java.util.List;
@@ -28,6 +29,8 @@ public record CsvOptions(Map<String, String> arguments) {
   /** If true, an unnamed first column of integers, which pandas and R write, is not read. */
   public static final String OMIT_ROW_INDEX = "omit-row-index";
 
+  private static final String TABLE_COLUMNS = "table-columns";
+
   /** The name of an unnamed first column. */
   public static final String ROW_INDEX_COLUMN = CsvHeader.UNNAMED_COLUMN_PREFIX + 1;
 
@@ -43,6 +46,17 @@ public record CsvOptions(Map<String, String> arguments) {
     Map<String, String> newArguments = new HashMap<>(arguments);
     newArguments.compute(name, (_, _) -> value == null ? null : value.toString());
     return new CsvOptions(newArguments);
+  }
+
+  /** Returns these options for a load into an existing table that has {@code columnNames}. */
+  public CsvOptions withTableColumns(List<String> columnNames) {
+    return withOption(TABLE_COLUMNS, String.join("\0", columnNames));
+  }
+
+  List<String> getTableColumns() {
+    return Splitter.on('\0')
+        .omitEmptyStrings()
+        .splitToList(arguments.getOrDefault(TABLE_COLUMNS, ""));
   }
 
   /** Returns the format of files that are written with these options. */

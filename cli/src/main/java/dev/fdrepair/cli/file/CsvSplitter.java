@@ -45,7 +45,7 @@ final class CsvSplitter {
         !input.isGzip()
             && input.encoding().equals(UTF_8)
             && CharMatcher.ascii().matches(dialect.delimiter());
-    long splittableBytes = isSplittable ? input.path().toFile().length() : 0;
+    long splittableBytes = isSplittable ? InputPath.readAttributes(input.path()).size() : 0;
     for (long offset = 0; offset + splitBytes < splittableBytes; offset += splitBytes) {
       long minStart = offset;
       speculativeScans.add(

@@ -45,7 +45,7 @@ public final class FileFormats {
             path, "expected CSV, gzip-compressed CSV or Parquet, but the format is " + name);
       }
     });
-    return hasParquetExtension(path) || hasMagicNumber(path, PARQUET_MAGIC_NUMBER)
+    return hasParquetExtension(path) || hasParquetMagicNumber(path)
         ? ParquetFile.openFile(path)
         : new CsvFile(path, options, CsvFile.DEFAULT_SPLIT_BYTES);
   }
@@ -56,6 +56,10 @@ public final class FileFormats {
     } catch (IOException failure) {
       throw FileErrors.createAccessError(file, failure);
     }
+  }
+
+  static boolean hasParquetMagicNumber(Path file) {
+    return hasMagicNumber(file, PARQUET_MAGIC_NUMBER);
   }
 
   public static boolean hasParquetExtension(Path path) {

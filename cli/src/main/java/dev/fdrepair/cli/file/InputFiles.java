@@ -3,21 +3,29 @@ package dev.fdrepair.cli.file;
 import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.ListMultimap;
+import com.google.common.collect.Lists;
+import com.google.common.collect.Sets;
+import com.google.protobuf.ByteString;
+import dev.fdrepair.cli.file.proto.FileListing;
+import dev.fdrepair.cli.file.proto.ReadReport;
+import dev.fdrepair.cli.file.proto.StoredTypes;
 import dev.fdrepair.client.load.ColumnNames;
 import dev.fdrepair.client.load.ReorderingSink;
 import dev.fdrepair.client.load.RowBuilder;
 import dev.fdrepair.client.load.RowSink;
 import dev.fdrepair.client.load.RowSource;
 import dev.fdrepair.core.ColumnMatcher;
+import dev.fdrepair.core.FdRepairException;
 import dev.fdrepair.core.Value;
-import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.arrow.vector.types.pojo.Field;
@@ -31,35 +39,48 @@ import org.jspecify.annotations.Nullable;
  */
 public final class InputFiles implements RowSource {
   private final List<TableFile> files = new ArrayList<>();
-  private final List<InputPath> inputPaths = new ArrayList<>();
+  private final List<InputPath> inputPaths;
 
   /** For each file, the values of the partition columns that it does not store. */
   private final List<Map<String, @Nullable String>> partitionValues = new ArrayList<>();
 
   private final List<FileSplit> splits = new ArrayList<>();
-  private final List<String> notices = new ArrayList<>();
+  private final Set<String> notices = new LinkedHashSet<>();
 
   /** For each file, the index in the first file of each of its columns. */
   private final List<List<Integer>> columnMappings;
 
-  private final List<Instant> modificationTimes;
-
   /** Reads the header of each file in {@code paths}, and of the table files in each directory. */
   public InputFiles(List<Path> paths, CsvOptions options) {
-    for (Path path : paths) {
-      for (InputPath inputPath : InputPath.listFiles(path, notices::add)) {
-        inputPaths.add(inputPath);
-        files.add(FileFormats.openFile(inputPath.path(), options));
-        var storedColumns = new ColumnMatcher(files.getLast().getColumnNames());
-        partitionValues.add(inputPath.parsePartitionValues());
-        partitionValues
-            .getLast()
-            .keySet()
-            .removeIf(name -> !storedColumns.findMatches(name).isEmpty());
-        notices.addAll(files.getLast().getNotices());
-        for (int split = 0; split < files.getLast().getSplitCount(); split++) {
-          splits.add(new FileSplit(files.size() - 1, split));
-        }
+    this(
+        noticeListener ->
+            paths.stream()
+                .flatMap(path -> InputPath.listFiles(path, noticeListener).stream())
+                .toList(),
+        options,
+        List.of());
+  }
+
+  /**
+   * Reads the headers of the files that {@code fileLister} returns when given a listener for
+   * notices.
+   *
+   * @param otherTypes empty, or each column's types in the files that other nodes load
+   */
+  InputFiles(
+      Function<Consumer<String>, List<InputPath>> fileLister,
+      CsvOptions options,
+      List<StoredTypes> otherTypes) {
+    inputPaths = fileLister.apply(notices::add);
+    var tableColumns = new ColumnMatcher(options.getTableColumns());
+    for (InputPath inputPath : inputPaths) {
+      inputPath.checkUnmodified();
+      TableFile file = FileFormats.openFile(inputPath.path(), options);
+      files.add(file);
+      partitionValues.add(selectPartitionValues(inputPath, file, tableColumns, notices::add));
+      notices.addAll(file.getNotices());
+      for (int split = 0; split < file.getSplitCount(); split++) {
+        splits.add(new FileSplit(files.size() - 1, split));
       }
     }
     columnMappings =
@@ -68,22 +89,51 @@ public final class InputFiles implements RowSource {
                 ColumnNames.resolvePermutation(
                     getColumnNames(), listColumnNames(index), files.get(index).describeHeader()))
             .toList();
-    unifyParquetTypes();
-    modificationTimes = files.stream().map(InputFiles::readModificationTime).toList();
+    unifyParquetTypes(otherTypes);
   }
 
-  /** Throws INVALID_INPUT if a file has been modified since its header was read. */
+  /** Returns the files that an input of {@code path} has, without reading their headers. */
+  public static List<Path> listPaths(Path path) {
+    return InputPath.findFiles(path, _ -> {}).stream().map(InputPath::path).toList();
+  }
+
+  /** Throws INVALID_INPUT if a file has been modified since it was listed. */
   public void checkUnmodified() {
-    for (int index = 0; index < files.size(); index++) {
-      if (!readModificationTime(files.get(index)).equals(modificationTimes.get(index))) {
-        throw FileErrors.createError(
-            files.get(index).getPath(), "the file changed while it was being read");
-      }
-    }
+    inputPaths.forEach(InputPath::checkUnmodified);
+  }
+
+  /** Returns a serialized {@link ReadReport}. */
+  @Override
+  public ByteString finishReading() {
+    checkUnmodified();
+    ReadReport.Builder report = ReadReport.newBuilder();
+    files.forEach(file -> report.addAllNotices(file.getRowNotices()));
+    return report.build().toByteString();
+  }
+
+  /**
+   * Returns these rows with the checks that their keys are written like the sampled {@code
+   * storedKeys}.
+   */
+  public RowSource withKeyChecks(Map<String, List<String>> storedKeys) {
+    new TypedColumns(this).checkKeyFormats(storedKeys);
+    return UnusualKeySampler.wrapSource(KeyNotationCheck.wrapSource(this, storedKeys), storedKeys);
+  }
+
+  FileListing createListing() {
+    return FileListing.newBuilder()
+        .addAllFiles(Lists.transform(inputPaths, InputPath::toMessage))
+        .setSplitCount(getSplitCount())
+        .addAllColumnNames(getColumnNames())
+        .addAllColumnTypes(
+            Lists.transform(collectParquetTypes(true), ParquetColumnTypes::toMessage))
+        .setHeaderLocation(describeHeader())
+        .addAllNotices(notices)
+        .build();
   }
 
   public long getByteCount() {
-    return files.stream().mapToLong(file -> file.getPath().toFile().length()).sum();
+    return files.stream().mapToLong(file -> InputPath.readAttributes(file.getPath()).size()).sum();
   }
 
   public List<TableFile> getFiles() {
@@ -92,7 +142,7 @@ public final class InputFiles implements RowSource {
 
   /** Returns what was skipped or inferred that the user should know. */
   public List<String> getNotices() {
-    return Collections.unmodifiableList(notices);
+    return List.copyOf(notices);
   }
 
   /** Returns the index in {@link #getFiles} of the file that holds {@code split}. */
@@ -135,10 +185,17 @@ public final class InputFiles implements RowSource {
   public void readSplit(int split, RowSink sink) {
     int fileIndex = getFileIndex(split);
     var reorderingSink = new ReorderingSink(getColumnMapping(fileIndex), sink);
-    files
-        .get(fileIndex)
-        .readSplit(
-            splits.get(split).splitInFile(), appendPartitionValues(fileIndex, reorderingSink));
+    try {
+      files
+          .get(fileIndex)
+          .readSplit(
+              splits.get(split).splitInFile(), appendPartitionValues(fileIndex, reorderingSink));
+    } catch (FdRepairException failure) {
+      // A change of the file is the likely cause of a malformed row.
+      inputPaths.get(fileIndex).checkUnmodified();
+      throw failure;
+    }
+    inputPaths.get(fileIndex).checkUnmodified();
   }
 
   @Override
@@ -158,12 +215,31 @@ public final class InputFiles implements RowSource {
     return files.getFirst().describeHeader();
   }
 
-  private static Instant readModificationTime(TableFile file) {
-    try {
-      return Files.getLastModifiedTime(file.getPath()).toInstant();
-    } catch (IOException failure) {
-      throw FileErrors.createAccessError(file.getPath(), failure);
+  /**
+   * Returns the partition values that {@code file} does not store. The input directory and those
+   * above it count only if they name one of {@code tableColumns}.
+   */
+  private static Map<String, @Nullable String> selectPartitionValues(
+      InputPath inputPath,
+      TableFile file,
+      ColumnMatcher tableColumns,
+      Consumer<String> noticeListener) {
+    var storedColumns = new ColumnMatcher(file.getColumnNames());
+    Map<String, @Nullable String> values = inputPath.parseAllPartitionValues();
+    values.keySet().removeIf(name -> !storedColumns.findMatches(name).isEmpty());
+    for (String name :
+        List.copyOf(Sets.difference(values.keySet(), inputPath.parsePartitionValues().keySet()))) {
+      if (tableColumns.findMatches(name).isEmpty()) {
+        values.remove(name);
+        noticeListener.accept(
+            "the directory %s=... is not read as a column, because it is not below PATH"
+                .formatted(name));
+      } else {
+        noticeListener.accept(
+            "reading the column \"%s\" from the name of the partition directory".formatted(name));
+      }
     }
+    return values;
   }
 
   private List<String> listColumnNames(int fileIndex) {
@@ -191,9 +267,7 @@ public final class InputFiles implements RowSource {
     };
   }
 
-  private void unifyParquetTypes() {
-    boolean haveSameArrowSchema =
-        ParquetFile.haveSameArrowSchema(Iterables.filter(files, ParquetFile.class));
+  private List<ParquetColumnTypes> collectParquetTypes(boolean includesArrowFields) {
     ListMultimap<Integer, Type> typesByColumn = ArrayListMultimap.create();
     ListMultimap<Integer, Field> arrowFieldsByColumn = ArrayListMultimap.create();
     for (int index = 0; index < files.size(); index++) {
@@ -201,18 +275,27 @@ public final class InputFiles implements RowSource {
         for (int field = 0; field < file.getColumnNames().size(); field++) {
           int column = getColumnMapping(index).get(field);
           typesByColumn.put(column, file.getType(field));
-          if (!haveSameArrowSchema) {
+          if (includesArrowFields && file.isPlainInt64(field)) {
             file.findArrowField(field).ifPresent(arrowFieldsByColumn.get(column)::add);
           }
         }
       }
     }
+    return getColumnMapping(0).stream()
+        .map(column ->
+            ParquetColumnTypes.of(typesByColumn.get(column))
+                .withArrowFields(arrowFieldsByColumn.get(column)))
+        .toList();
+  }
+
+  private void unifyParquetTypes(List<StoredTypes> otherTypes) {
     List<ParquetColumnTypes> columnTypes =
-        getColumnMapping(0).stream()
-            .map(column ->
-                ParquetColumnTypes.of(typesByColumn.get(column))
-                    .withArrowFields(arrowFieldsByColumn.get(column)))
-            .toList();
+        new ArrayList<>(
+            collectParquetTypes(
+                !ParquetFile.haveSameArrowSchema(Iterables.filter(files, ParquetFile.class))));
+    for (int column = 0; column < otherTypes.size(); column++) {
+      columnTypes.set(column, columnTypes.get(column).withStoredTypes(otherTypes.get(column)));
+    }
     for (int index = 0; index < files.size(); index++) {
       if (files.get(index) instanceof ParquetFile file) {
         files.set(

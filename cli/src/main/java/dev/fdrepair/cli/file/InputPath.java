@@ -1,15 +1,22 @@
 package dev.fdrepair.cli.file;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
+import static java.util.stream.Collectors.joining;
 
+import dev.fdrepair.cli.file.proto.ListedFile;
+import dev.fdrepair.core.FdRepairException;
 import java.io.IOException;
+import java.io.InputStream;
 import java.net.URLDecoder;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.BasicFileAttributes;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -17,43 +24,116 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The path of an input file.
+ * The path of an input file, and the version that it had when it was listed.
  *
  * @param relativePath the file name, after any Hive partition directories below the input directory
+ * @param version differs after the file has been modified or replaced
  */
-record InputPath(Path path, Path relativePath) {
+record InputPath(Path path, Path relativePath, String version) {
   private static final Pattern PARTITION_NAME = Pattern.compile("([^=]+)=(.*)");
   private static final String NULL_PARTITION = "__HIVE_DEFAULT_PARTITION__";
 
+  private static final int MAX_BLANK_FILE_BYTES = 16;
+
   /** Returns {@code path}, or the table files in this directory and its partition directories. */
   static List<InputPath> listFiles(Path path, Consumer<String> noticeListener) {
-    if (Files.isRegularFile(path)) {
-      return List.of(new InputPath(path, Path.of(FileFormats.getFileName(path))));
+    List<InputPath> files = findFiles(path, noticeListener);
+    if (files.isEmpty()) {
+      throw createNoFilesError(path);
     }
-    if (Files.exists(path) && !Files.isDirectory(path)) {
+    return files;
+  }
+
+  /** Like {@link #listFiles}, but {@code path} may be absent or have no table file. */
+  static List<InputPath> findFiles(Path path, Consumer<String> noticeListener) {
+    if (Files.notExists(path)) {
+      return List.of();
+    }
+    BasicFileAttributes attributes = readAttributes(path);
+    if (attributes.isRegularFile()) {
+      return List.of(new InputPath(path, requireNonNull(path.getFileName()), readVersion(path)));
+    }
+    if (!attributes.isDirectory()) {
       throw FileErrors.createError(
           path, "expected a regular file, because input is read more than once");
     }
     TableLayouts.checkWithParents(path);
-    List<Path> files = listDirectory(path, noticeListener);
-    if (files.isEmpty()) {
-      throw FileErrors.createError(
-          path, "the directory has no .csv, .tsv or .parquet file with content");
+    return listDirectory(path, noticeListener).stream()
+        .map(file -> new InputPath(file, path.relativize(file), readVersion(file)))
+        .toList();
+  }
+
+  static FdRepairException createNoFilesError(Path path) {
+    return FileErrors.createError(
+        path,
+        Files.notExists(path)
+            ? "no such file or directory"
+            : "the directory has no .csv, .tsv or .parquet file with content");
+  }
+
+  static BasicFileAttributes readAttributes(Path path) {
+    try {
+      return Files.readAttributes(path, BasicFileAttributes.class);
+    } catch (IOException failure) {
+      throw FileErrors.createAccessError(path, failure);
     }
-    return files.stream().map(file -> new InputPath(file, path.relativize(file))).toList();
+  }
+
+  static InputPath fromMessage(ListedFile file) {
+    return new InputPath(
+        Path.of(file.getPath()), Path.of(file.getRelativePath()), file.getVersion());
+  }
+
+  ListedFile toMessage() {
+    return ListedFile.newBuilder()
+        .setPath(path.toString())
+        .setRelativePath(relativePath.toString())
+        .setVersion(version)
+        .build();
+  }
+
+  /**
+   * Throws INVALID_INPUT if the file has been modified, replaced or deleted since it was listed.
+   */
+  void checkUnmodified() {
+    if (!readVersion(path).equals(version)) {
+      throw FileErrors.createError(path, "the file changed while it was being read");
+    }
   }
 
   /** Returns the value of each partition column, from the outermost directory. */
   Map<String, @Nullable String> parsePartitionValues() {
-    Map<String, @Nullable String> values = new LinkedHashMap<>();
-    for (int index = 0; index < relativePath.getNameCount() - 1; index++) {
-      Matcher partition = PARTITION_NAME.matcher(relativePath.getName(index).toString());
-      if (partition.matches()) {
-        String value = decodePercents(partition.group(2));
-        values.put(decodePercents(partition.group(1)), value.equals(NULL_PARTITION) ? null : value);
-      }
+    return parseParentDirectories(relativePath);
+  }
+
+  /** Like {@link #parsePartitionValues}, but includes the input directory and those above it. */
+  Map<String, @Nullable String> parseAllPartitionValues() {
+    return parseParentDirectories(path.toAbsolutePath().normalize());
+  }
+
+  private static Map<String, @Nullable String> parseParentDirectories(Path file) {
+    Path parent = file.getParent();
+    Matcher partition =
+        PARTITION_NAME.matcher(parent == null ? "" : FileFormats.getFileName(parent));
+    if (parent == null || !partition.matches()) {
+      return new LinkedHashMap<>();
     }
+    Map<String, @Nullable String> values = parseParentDirectories(parent);
+    String value = decodePercents(partition.group(2));
+    values.put(decodePercents(partition.group(1)), value.equals(NULL_PARTITION) ? null : value);
     return values;
+  }
+
+  /**
+   * A program can restore the modification time, as {@code cp -p} does, but not the change time.
+   */
+  private static String readVersion(Path file) {
+    try {
+      return new TreeMap<>(Files.readAttributes(file, "unix:ino,size,lastModifiedTime,ctime"))
+          .values().stream().map(String::valueOf).collect(joining(" "));
+    } catch (IOException failure) {
+      throw FileErrors.createAccessError(file, failure);
+    }
   }
 
   /** A plus sign, and a percent sign without two hexadecimal digits, are literal. */
@@ -65,15 +145,17 @@ record InputPath(Path path, Path relativePath) {
   private static List<Path> listDirectory(Path directory, Consumer<String> noticeListener) {
     List<Path> files = new ArrayList<>();
     for (Path entry : listVisibleEntries(directory)) {
-      if (Files.isRegularFile(entry) && FileFormats.hasTableExtension(entry)) {
+      String name = FileFormats.getFileName(entry);
+      boolean isPartitionName = PARTITION_NAME.matcher(name).matches();
+      if (isTableFile(entry)) {
+        checkDecodable(entry);
         // Spark writes a CSV file without a header for a partition without rows.
-        if (entry.toFile().length() == 0 && !FileFormats.hasParquetExtension(entry)) {
+        if (!FileFormats.hasParquetExtension(entry) && isBlank(entry)) {
           noticeListener.accept(entry + ": skipped, because it is empty");
         } else {
           files.add(entry);
         }
-      } else if (Files.isDirectory(entry)
-          && PARTITION_NAME.matcher(FileFormats.getFileName(entry)).matches()) {
+      } else if (isPartitionName && readAttributes(entry).isDirectory()) {
         TableLayouts.checkDirectory(entry);
         files.addAll(listDirectory(entry, noticeListener));
       } else {
@@ -83,6 +165,38 @@ record InputPath(Path path, Path relativePath) {
       }
     }
     return files;
+  }
+
+  /**
+   * Hive and Trino name their Parquet files without an extension. Spark's summaries, such as
+   * _metadata, have the magic number but no rows.
+   */
+  private static boolean isTableFile(Path entry) {
+    if (FileFormats.hasTableExtension(entry)) {
+      return readAttributes(entry).isRegularFile();
+    }
+    return FileFormats.getFileName(entry).matches("[^._][^.]*")
+        && !Files.notExists(entry)
+        && readAttributes(entry).isRegularFile()
+        && FileFormats.hasParquetMagicNumber(entry);
+  }
+
+  /** Whether the decompressed {@code file} has at most a byte order mark and a few blanks. */
+  private static boolean isBlank(Path file) {
+    try (InputStream bytes = TextFiles.openStream(file)) {
+      return new String(bytes.readNBytes(MAX_BLANK_FILE_BYTES), UTF_8).matches("\uFEFF?\\s*")
+          && bytes.read() < 0;
+    } catch (IOException failure) {
+      throw FileErrors.createAccessError(file, failure);
+    }
+  }
+
+  private static void checkDecodable(Path file) {
+    if (file.toString().indexOf(TextFiles.REPLACEMENT_CHARACTER) >= 0) {
+      throw FileErrors.createError(
+          file,
+          "the locale cannot decode this path; rename it, or set LC_ALL to a locale with its encoding");
+    }
   }
 
   /** Omits hidden files, and the marker files such as _SUCCESS that data tools write. */

@@ -14,19 +14,18 @@ import java.util.regex.Pattern;
  * reverse, because every row would be inserted again. Text has no type, so the evidence is that the
  * sampled stored keys all have one notation, and the first rows of a split all have the other.
  */
-public final class KeyNotationCheck implements RowSource {
+public final class KeyNotationCheck extends ForwardingRows {
   private static final Pattern INTEGER = Pattern.compile("-?\\d+");
   private static final Pattern FLOATING_POINT_INTEGER = Pattern.compile("-?\\d+\\.0+");
   private static final int CHECKED_ROW_COUNT = 200;
 
-  private final RowSource source;
   private final int column;
   private final String storedExample;
   private final Pattern otherNotation;
 
   private KeyNotationCheck(
       RowSource source, int column, String storedExample, Pattern otherNotation) {
-    this.source = source;
+    super(source);
     this.column = column;
     this.storedExample = storedExample;
     this.otherNotation = otherNotation;
@@ -55,35 +54,10 @@ public final class KeyNotationCheck implements RowSource {
   }
 
   @Override
-  public List<String> getColumnNames() {
-    return source.getColumnNames();
-  }
-
-  @Override
-  public int getSplitCount() {
-    return source.getSplitCount();
-  }
-
-  @Override
   public void readSplit(int split, RowSink sink) {
     var checkingSink = new CheckingSink(split, sink);
     source.readSplit(split, checkingSink);
     checkingSink.checkRows();
-  }
-
-  @Override
-  public long estimateHeapBytes(int split) {
-    return source.estimateHeapBytes(split);
-  }
-
-  @Override
-  public String describePosition(int split, long position) {
-    return source.describePosition(split, position);
-  }
-
-  @Override
-  public String describeHeader() {
-    return source.describeHeader();
   }
 
   private final class CheckingSink implements RowSink {

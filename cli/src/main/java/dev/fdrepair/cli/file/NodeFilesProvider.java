@@ -1,62 +1,63 @@
 package dev.fdrepair.cli.file;
 
 import static java.util.Objects.requireNonNull;
-import static java.util.stream.Collectors.joining;
 
 import com.google.common.base.Splitter;
-import dev.fdrepair.client.controller.ShardMap;
+import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
+import dev.fdrepair.cli.file.proto.FileAssignment;
+import dev.fdrepair.cli.file.proto.FileListing;
+import dev.fdrepair.cli.file.proto.ReadReport;
 import dev.fdrepair.client.load.NodeSource;
 import dev.fdrepair.client.load.RowSink;
 import dev.fdrepair.client.load.RowSource;
 import dev.fdrepair.client.load.RowSourceProvider;
-import dev.fdrepair.core.ErrorCode;
 import dev.fdrepair.core.FdRepairException;
 import java.nio.file.Path;
-import java.util.Collections;
+import java.util.Base64;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
-import java.util.stream.IntStream;
+import java.util.function.Consumer;
 
 /**
- * Opens each node's own files for {@code load --on-nodes}. The text {@code {node}} in a path stands
- * for the node's id. Without it, the nodes of one host see the same files and divide them.
+ * Opens the files that {@link FileAssigner} has given a node for {@code load --on-nodes}. The text
+ * {@code {node}} in a path stands for the node's id.
  */
 public final class NodeFilesProvider implements RowSourceProvider {
   private static final String NAME = "files";
   private static final String NODE_ID_VARIABLE = "{node}";
-  private static final String PATHS = "paths";
-  private static final String HOSTS = "hosts";
+  private static final String ASSIGNMENT = "assignment";
   private static final String STORED_KEYS_PREFIX = "stored-keys.";
   private static final String SEPARATOR = "\0";
 
   /**
-   * Returns the source that reads {@code paths} on each node of {@code shardMap}.
+   * Returns the source with which each node reads its element of {@code assignments}.
    *
    * @param storedKeys see {@link TypedColumns#checkKeyFormats}
    */
   public static NodeSource createSource(
-      List<Path> paths,
+      List<FileAssignment> assignments,
       CsvOptions options,
       Map<String, List<String>> storedKeys,
-      ShardMap shardMap) {
-    if (paths.stream().map(path -> path.toString().contains(NODE_ID_VARIABLE)).distinct().count()
-        > 1) {
-      throw new FdRepairException(
-          ErrorCode.INVALID_INPUT, "expected " + NODE_ID_VARIABLE + " in every PATH or in none");
-    }
+      Consumer<ReadReport> reportListener) {
     Map<String, String> arguments = new TreeMap<>(options.arguments());
-    arguments.put(
-        PATHS,
-        paths.stream().map(path -> path.toAbsolutePath().toString()).collect(joining(SEPARATOR)));
-    arguments.put(
-        HOSTS,
-        IntStream.range(0, shardMap.getNodeCount())
-            .mapToObj(nodeId -> shardMap.getAddress(nodeId).host())
-            .collect(joining(SEPARATOR)));
     storedKeys.forEach((column, values) ->
         arguments.put(STORED_KEYS_PREFIX + column, String.join(SEPARATOR, values)));
-    return new NodeSource(NAME, arguments, false);
+    return new NodeSource(
+        NAME,
+        arguments,
+        false,
+        nodeId ->
+            Map.of(
+                ASSIGNMENT,
+                Base64.getEncoder().encodeToString(assignments.get(nodeId).toByteArray())),
+        (report, nodeId) ->
+            reportListener.accept(addNodeId(ReportingRows.parseReport(report), nodeId)));
+  }
+
+  static boolean hasNodeVariable(String path) {
+    return path.contains(NODE_ID_VARIABLE);
   }
 
   /** Replaces {@code {node}} in {@code path}. */
@@ -71,28 +72,39 @@ public final class NodeFilesProvider implements RowSourceProvider {
 
   @Override
   public RowSource openPart(Map<String, String> arguments, int part, int partCount) {
-    String paths = requireNonNull(arguments.get(PATHS));
+    FileAssignment assignment = parseAssignment(requireNonNull(arguments.get(ASSIGNMENT)));
+    FileListing listing = assignment.getListing();
+    if (listing.getFilesCount() == 0) {
+      return new EmptyPart(listing);
+    }
     var files =
         new InputFiles(
-            Splitter.on(SEPARATOR)
-                .splitToStream(paths)
-                .map(path -> resolvePath(path, part))
-                .toList(),
-            new CsvOptions(arguments));
-    Map<String, List<String>> storedKeys = parseStoredKeys(arguments);
-    new TypedColumns(files).checkKeyFormats(storedKeys);
-    RowSource source = KeyNotationCheck.wrapSource(files, storedKeys);
-    if (paths.contains(NODE_ID_VARIABLE)) {
-      return source;
-    }
-    List<String> hosts = Splitter.on(SEPARATOR).splitToList(requireNonNull(arguments.get(HOSTS)));
-    String host = hosts.get(part);
-    long rank = Collections.frequency(hosts.subList(0, part), host);
-    int hostNodeCount = Collections.frequency(hosts, host);
+            _ -> listing.getFilesList().stream().map(InputPath::fromMessage).toList(),
+            new CsvOptions(arguments),
+            listing.getColumnTypesList());
     return new SplitRange(
-        source,
-        (int) (rank * files.getSplitCount() / hostNodeCount),
-        (int) ((rank + 1) * files.getSplitCount() / hostNodeCount));
+        files.withKeyChecks(parseStoredKeys(arguments)),
+        assignment.getFirstSplit(),
+        assignment.getEndSplit());
+  }
+
+  private static FileAssignment parseAssignment(String text) {
+    try {
+      return FileAssignment.parseFrom(Base64.getDecoder().decode(text));
+    } catch (InvalidProtocolBufferException failure) {
+      throw FdRepairException.from(failure);
+    }
+  }
+
+  private static ReadReport addNodeId(ReadReport report, int nodeId) {
+    ReadReport.Builder result = report.toBuilder().clearNotices();
+    report
+        .getNoticesList()
+        .forEach(notice -> result.addNotices(NodeListings.prefixNode(nodeId, notice)));
+    result
+        .getUnusualKeysBuilderList()
+        .forEach(key -> key.setLocation(NodeListings.prefixNode(nodeId, key.getLocation())));
+    return result.build();
   }
 
   private static Map<String, List<String>> parseStoredKeys(Map<String, String> arguments) {
@@ -105,6 +117,24 @@ public final class NodeFilesProvider implements RowSourceProvider {
       }
     });
     return storedKeys;
+  }
+
+  /** The part of a node without files. {@code listing} has the columns of another node. */
+  private record EmptyPart(FileListing listing) implements RowSource {
+    @Override
+    public List<String> getColumnNames() {
+      return listing.getColumnNamesList();
+    }
+
+    @Override
+    public int getSplitCount() {
+      return 0;
+    }
+
+    @Override
+    public void readSplit(int split, RowSink sink) {
+      throw new IndexOutOfBoundsException(split);
+    }
   }
 
   /** The splits of {@code source} from {@code firstSplit} to {@code endSplit}, exclusive. */
@@ -122,6 +152,11 @@ public final class NodeFilesProvider implements RowSourceProvider {
     @Override
     public void readSplit(int split, RowSink sink) {
       source.readSplit(firstSplit + split, sink);
+    }
+
+    @Override
+    public ByteString finishReading() {
+      return source.finishReading();
     }
 
     @Override

@@ -1,11 +1,16 @@
 package dev.fdrepair.cli.file;
 
+import static com.google.common.base.Preconditions.checkArgument;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.google.common.base.Strings;
 import com.google.common.base.Utf8;
 import com.google.common.primitives.Shorts;
 import dev.fdrepair.core.Value;
 import java.math.BigDecimal;
 import java.math.BigInteger;
+import java.math.MathContext;
+import java.math.RoundingMode;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.time.Duration;
@@ -68,13 +73,11 @@ record ParquetCodec(
               ParquetCodec::readString,
               (output, cell) -> output.addBinary(Binary.fromConstantByteArray(cell.getBytes())),
               null);
-      case IntLogicalTypeAnnotation integer when !integer.isSigned() -> createUnsignedCodec(type);
-      case DecimalLogicalTypeAnnotation decimal -> createDecimalCodec(type, decimal.getScale());
+      case IntLogicalTypeAnnotation integer -> createSizedIntegerCodec(type, integer);
+      case DecimalLogicalTypeAnnotation decimal -> createDecimalCodec(type, decimal);
       case DateLogicalTypeAnnotation _ ->
           createIntegerCodec(
-              type,
-              day -> LocalDate.ofEpochDay(day).toString(),
-              text -> LocalDate.parse(text).toEpochDay());
+              type, day -> LocalDate.ofEpochDay(day).toString(), ParquetCodec::parseEpochDay);
       case TimeLogicalTypeAnnotation time ->
           createTimeCodec(type, ChronoUnit.valueOf(time.getUnit().name()));
       case TimestampLogicalTypeAnnotation timestamp -> createTimestampCodec(type, timestamp);
@@ -83,12 +86,11 @@ record ParquetCodec(
               bytes ->
                   Float.toString(
                       Float.float16ToFloat(Short.reverseBytes(Shorts.fromByteArray(bytes)))),
-              text ->
-                  Shorts.toByteArray(
-                      Short.reverseBytes(Float.floatToFloat16(Float.parseFloat(text)))));
+              text -> Shorts.toByteArray(Short.reverseBytes(parseFloat16(text))));
       case UUIDLogicalTypeAnnotation _ ->
           createBinaryCodec(
-              ParquetCodec::formatUuid, text -> HexFormat.of().parseHex(text.replace("-", "")));
+              ParquetCodec::formatUuid,
+              text -> requireLength(type, HexFormat.of().parseHex(text.replace("-", ""))));
       case null, default -> createPhysicalCodec(type);
     };
   }
@@ -113,8 +115,8 @@ record ParquetCodec(
       case FLOAT ->
           createTextCodec(
               input -> Float.toString(input.getFloat()),
-              (output, text) -> output.addFloat(Float.parseFloat(text)),
-              text -> Float.toString(Float.parseFloat(text)));
+              (output, text) -> output.addFloat(parseFloatExactly(text)),
+              text -> Float.toString(parseFloatExactly(text)));
       case DOUBLE ->
           createTextCodec(
               input -> Double.toString(input.getDouble()),
@@ -125,20 +127,62 @@ record ParquetCodec(
       case BINARY, FIXED_LEN_BYTE_ARRAY ->
           createBinaryCodec(
               bytes -> BINARY_PREFIX + HexFormat.of().formatHex(bytes),
-              text -> HexFormat.of().parseHex(text, BINARY_PREFIX.length(), text.length()));
+              text -> requireLength(type, parseBinary(type, text)));
     };
   }
 
-  private static ParquetCodec createUnsignedCodec(PrimitiveType type) {
-    return isInt32(type)
-        ? createIntegerCodec(
-            type, bits -> Integer.toUnsignedString((int) bits), Integer::parseUnsignedInt)
-        : createIntegerCodec(type, Long::toUnsignedString, Long::parseUnsignedLong);
+  /** Text without the prefix is a string, which Impala and Hive store as unannotated binary. */
+  private static byte[] parseBinary(PrimitiveType type, String text) {
+    if (text.startsWith(BINARY_PREFIX)) {
+      return HexFormat.of().parseHex(text, BINARY_PREFIX.length(), text.length());
+    }
+    checkArgument(type.getLogicalTypeAnnotation() == null, "expected hexadecimal digits");
+    return text.getBytes(UTF_8);
   }
 
-  private static ParquetCodec createDecimalCodec(PrimitiveType type, int scale) {
+  private static byte[] requireLength(PrimitiveType type, byte[] bytes) {
+    checkArgument(
+        type.getPrimitiveTypeName() == PrimitiveTypeName.BINARY
+            || bytes.length == type.getTypeLength(),
+        "expected %s bytes",
+        type.getTypeLength());
+    return bytes;
+  }
+
+  private static ParquetCodec createSizedIntegerCodec(
+      PrimitiveType type, IntLogicalTypeAnnotation integer) {
+    LongFunction<String> unsignedFormatter =
+        isInt32(type) ? bits -> Integer.toUnsignedString((int) bits) : Long::toUnsignedString;
+    int unusedBits = Long.SIZE - integer.getBitWidth();
+    return createIntegerCodec(
+        type,
+        integer.isSigned() ? Long::toString : unsignedFormatter,
+        text -> {
+          long number = integer.isSigned() ? Long.parseLong(text) : Long.parseUnsignedLong(text);
+          long shifted = number << unusedBits;
+          checkArgument(
+              number == (integer.isSigned() ? shifted >> unusedBits : shifted >>> unusedBits),
+              "expected at most %s bits",
+              integer.getBitWidth());
+          return isInt32(type) ? (int) number : number;
+        });
+  }
+
+  private static ParquetCodec createDecimalCodec(
+      PrimitiveType type, DecimalLogicalTypeAnnotation decimal) {
+    int scale = decimal.getScale();
     Function<String, BigInteger> parser =
-        text -> new BigDecimal(text).setScale(scale).unscaledValue();
+        text -> {
+          BigDecimal number = new BigDecimal(text).stripTrailingZeros();
+          checkArgument(
+              number.signum() == 0
+                  || (number.scale() <= scale
+                      && (long) number.precision() - number.scale()
+                          <= decimal.getPrecision() - scale),
+              "expected a %s",
+              decimal);
+          return number.setScale(scale).unscaledValue();
+        };
     if (isInt32(type) || type.getPrimitiveTypeName() == PrimitiveTypeName.INT64) {
       return createIntegerCodec(
           type,
@@ -162,9 +206,13 @@ record ParquetCodec(
         },
         text -> {
           int hourLength = Math.max(0, text.indexOf(':'));
-          return Long.parseLong(text, 0, hourLength, 10) * unitsPerHour
-              + unit.between(
-                  LocalTime.MIDNIGHT, LocalTime.parse("00" + text.substring(hourLength)));
+          Duration time =
+              Duration.ofHours(Long.parseLong(text, 0, hourLength, 10))
+                  .plusNanos(LocalTime.parse("00" + text.substring(hourLength)).toNanoOfDay());
+          checkArgument(
+              !text.startsWith("-") && time.compareTo(Duration.ofDays(1)) <= 0,
+              "expected a time of day");
+          return divideExactly(time, unit);
         });
   }
 
@@ -179,8 +227,44 @@ record ParquetCodec(
         type,
         amount -> formatter.format(Instant.EPOCH.plus(amount, unit)),
         text ->
-            Duration.between(Instant.EPOCH, formatter.parse(text, Instant::from))
-                .dividedBy(unit.getDuration()));
+            divideExactly(
+                Duration.between(Instant.EPOCH, parseTimestamp(text, timestamp.isAdjustedToUTC())),
+                unit));
+  }
+
+  /**
+   * A column that is not adjusted to UTC has no zone to which another offset could be converted.
+   */
+  private static Instant parseTimestamp(String text, boolean isAdjustedToUtc) {
+    if (hasExpandedYear(text)) {
+      return isAdjustedToUtc
+          ? Instant.parse(text)
+          : LocalDateTime.parse(text).toInstant(ZoneOffset.UTC);
+    }
+    TimestampText timestamp = TimestampText.parseText(text);
+    checkArgument(
+        isAdjustedToUtc
+            || timestamp.getLocalDateTime().toInstant(ZoneOffset.UTC).equals(timestamp.instant()),
+        "expected a timestamp without an offset");
+    return timestamp.instant();
+  }
+
+  private static long parseEpochDay(String text) {
+    return text.contains(":")
+        ? divideExactly(
+            Duration.between(Instant.EPOCH, parseTimestamp(text, false)), ChronoUnit.DAYS)
+        : LocalDate.parse(text).toEpochDay();
+  }
+
+  /** ISO 8601 gives a sign to the years outside 0000 to 9999. */
+  private static boolean hasExpandedYear(String text) {
+    return text.startsWith("+") || text.startsWith("-");
+  }
+
+  private static long divideExactly(Duration duration, ChronoUnit unit) {
+    long amount = duration.dividedBy(unit.getDuration());
+    checkArgument(Duration.of(amount, unit).equals(duration), "rounding is necessary");
+    return amount;
   }
 
   private static ParquetCodec createIntegerCodec(
@@ -224,14 +308,39 @@ record ParquetCodec(
     };
   }
 
-  /** Refuses an integer or decimal of another file that a double would round. */
   private static double parseDoubleExactly(String text) {
     double number = Double.parseDouble(text);
-    if (Double.isFinite(number)
-        && BigDecimal.valueOf(number).compareTo(new BigDecimal(text)) != 0) {
-      throw new ArithmeticException("rounding is necessary");
-    }
+    checkUnrounded(text, number, Double.toString(number));
     return number;
+  }
+
+  private static float parseFloatExactly(String text) {
+    float number = Float.parseFloat(text);
+    checkUnrounded(text, number, Float.toString(number));
+    return number;
+  }
+
+  private static short parseFloat16(String text) {
+    short bits = Float.floatToFloat16(Float.parseFloat(text));
+    checkUnrounded(text, Float.float16ToFloat(bits), Float.toString(Float.float16ToFloat(bits)));
+    return bits;
+  }
+
+  /**
+   * Throws unless {@code text} equals {@code shortestText}, or {@code number} has all of its
+   * digits.
+   */
+  private static void checkUnrounded(String text, double number, String shortestText) {
+    if (!text.equals(shortestText)) {
+      var expected = new BigDecimal(text);
+      checkArgument(
+          expected.compareTo(new BigDecimal(shortestText)) == 0
+              || expected.compareTo(
+                      new BigDecimal(
+                          number, new MathContext(expected.precision(), RoundingMode.HALF_EVEN)))
+                  == 0,
+          "rounding is necessary");
+    }
   }
 
   private static boolean isInt32(PrimitiveType type) {
@@ -278,7 +387,7 @@ record ParquetCodec(
   }
 
   private static byte[] parseInt96(String text) {
-    LocalDateTime timestamp = LocalDateTime.parse(text);
+    LocalDateTime timestamp = LocalDateTime.ofInstant(parseTimestamp(text, false), ZoneOffset.UTC);
     return ByteBuffer.allocate(INT96_BYTES)
         .order(ByteOrder.LITTLE_ENDIAN)
         .putLong(timestamp.toLocalTime().toNanoOfDay())

@@ -8,6 +8,7 @@ import static org.apache.parquet.schema.PrimitiveType.PrimitiveTypeName.FLOAT;
 import static org.apache.parquet.schema.PrimitiveType.PrimitiveTypeName.INT32;
 import static org.apache.parquet.schema.PrimitiveType.PrimitiveTypeName.INT64;
 
+import dev.fdrepair.cli.file.proto.StoredTypes;
 import dev.fdrepair.core.Value;
 import java.math.BigDecimal;
 import java.math.BigInteger;
@@ -15,12 +16,14 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.Stream;
 import org.apache.arrow.vector.types.pojo.Field;
 import org.apache.parquet.schema.LogicalTypeAnnotation;
 import org.apache.parquet.schema.LogicalTypeAnnotation.DecimalLogicalTypeAnnotation;
 import org.apache.parquet.schema.LogicalTypeAnnotation.IntLogicalTypeAnnotation;
 import org.apache.parquet.schema.LogicalTypeAnnotation.TimestampLogicalTypeAnnotation;
 import org.apache.parquet.schema.LogicalTypeAnnotation.UnknownLogicalTypeAnnotation;
+import org.apache.parquet.schema.MessageTypeParser;
 import org.apache.parquet.schema.PrimitiveType;
 import org.apache.parquet.schema.PrimitiveType.PrimitiveTypeName;
 import org.apache.parquet.schema.Type;
@@ -57,6 +60,29 @@ record ParquetColumnTypes(List<Type> types, Optional<Integer> durationExponent) 
         fields.stream()
             .flatMap(field -> ArrowSchemas.findDurationExponent(field).stream())
             .max(Integer::compare));
+  }
+
+  /** Adds the types that the column has on other nodes. */
+  ParquetColumnTypes withStoredTypes(StoredTypes other) {
+    Stream<Type> otherTypes =
+        other.getTypesList().stream()
+            .map(text ->
+                MessageTypeParser.parseMessageType("message m { " + text + "; }").getType(0));
+    return new ParquetColumnTypes(
+        of(Stream.concat(types.stream(), otherTypes).toList()).types,
+        other.hasDurationExponent()
+            ? Optional.of(Math.max(other.getDurationExponent(), durationExponent.orElse(0)))
+            : durationExponent);
+  }
+
+  /** Returns the types that {@link #createCodec} depends on. */
+  StoredTypes toMessage() {
+    StoredTypes.Builder message = StoredTypes.newBuilder();
+    types.stream()
+        .filter(type -> isNumber(type) || type.equals(STRING))
+        .forEach(type -> message.addTypes(type.toString()));
+    durationExponent.ifPresent(message::setDurationExponent);
+    return message.build();
   }
 
   static Type createStringType(String name) {
@@ -172,7 +198,7 @@ record ParquetColumnTypes(List<Type> types, Optional<Integer> durationExponent) 
     return Math.abs((long) number.scale()) > MAX_PLAIN_SCALE ? text : number.toPlainString();
   }
 
-  private static boolean isUntyped(Type type) {
+  static boolean isUntyped(Type type) {
     return type.isPrimitive()
         ? type.getLogicalTypeAnnotation() instanceof UnknownLogicalTypeAnnotation
         : type.asGroupType().getFields().stream().allMatch(ParquetColumnTypes::isUntyped);

@@ -33,6 +33,7 @@ import org.apache.parquet.hadoop.metadata.ParquetMetadata;
 import org.apache.parquet.io.LocalInputFile;
 import org.apache.parquet.schema.MessageType;
 import org.apache.parquet.schema.PrimitiveType;
+import org.apache.parquet.schema.PrimitiveType.PrimitiveTypeName;
 import org.apache.parquet.schema.Type;
 import org.apache.parquet.schema.Type.Repetition;
 import org.jspecify.annotations.Nullable;
@@ -82,6 +83,13 @@ final class ParquetFile implements TableFile {
 
   Type getType(int column) {
     return schema.getType(column);
+  }
+
+  /** Whether {@code column} has the type in which Arrow stores a duration. */
+  boolean isPlainInt64(int column) {
+    return getType(column) instanceof PrimitiveType type
+        && type.getPrimitiveTypeName() == PrimitiveTypeName.INT64
+        && ParquetColumnTypes.isNumber(type);
   }
 
   ParquetColumnTypes getColumnTypes(int column) {

@@ -33,6 +33,11 @@ public final class StagedOutput implements AutoCloseable {
   private StagedOutput(Path target) {
     try {
       this.target = Files.exists(target) ? target.toRealPath() : target.toAbsolutePath();
+      if (Files.exists(target) && MountTable.readTable().isMountPoint(this.target)) {
+        throw FileErrors.createError(
+            target,
+            "a mount point cannot be replaced atomically; pass a path inside a mounted directory");
+      }
       DISK.createDirectories(getParentDirectory());
       stagingDirectory = new TemporaryDirectory(getParentDirectory());
     } catch (UncheckedIOException failure) {
@@ -58,27 +63,45 @@ public final class StagedOutput implements AutoCloseable {
 
   /** Throws INVALID_INPUT unless {@code target} is absent or an empty directory. */
   public static void checkEmptyDirectory(Path target) {
-    if (Files.exists(target)
-        && !(Files.isDirectory(target) && DISK.listDirectory(target).isEmpty())) {
+    if (!isAbsentOrEmpty(target)) {
       throw FileErrors.createError(target, "expected a new or empty directory");
     }
   }
 
-  /** Throws INVALID_INPUT if {@code target} is one of {@code otherPaths}, also through a link. */
+  /**
+   * Throws INVALID_INPUT if {@code target} is one of {@code otherPaths}, also through a link, or if
+   * it is above or below one that is yet to be written.
+   */
   public static void checkDistinct(Path target, List<Path> otherPaths) {
     try {
       for (Path other : otherPaths) {
+        Path realTarget = resolveLinks(target);
+        Path realOther = resolveLinks(other);
         boolean bothExist = Files.exists(target) && Files.exists(other);
-        if (bothExist
-            ? Files.isSameFile(target, other)
-            : target.toAbsolutePath().normalize().equals(other.toAbsolutePath().normalize())) {
+        if (bothExist ? Files.isSameFile(target, other) : realOther.startsWith(realTarget)) {
           throw FileErrors.createError(
               target, "this output would overwrite " + other + "; choose another path");
+        }
+        if (realTarget.startsWith(realOther) && isAbsentOrEmpty(other)) {
+          throw FileErrors.createError(target, "expected a path outside the output " + other);
         }
       }
     } catch (IOException failure) {
       throw FileErrors.createAccessError(target, failure);
     }
+  }
+
+  /** Like {@link Path#toRealPath}, but the last names of {@code path} need not exist. */
+  static Path resolveLinks(Path path) throws IOException {
+    Path parent = path.toAbsolutePath().getParent();
+    return parent == null || Files.exists(path)
+        ? path.toRealPath()
+        : resolveLinks(parent).resolve(path.getFileName()).normalize();
+  }
+
+  private static boolean isAbsentOrEmpty(Path directory) {
+    return !Files.exists(directory)
+        || (Files.isDirectory(directory) && DISK.listDirectory(directory).isEmpty());
   }
 
   /** Returns the file to create, or the directory to fill, before {@link #commit}. */
@@ -95,12 +118,16 @@ public final class StagedOutput implements AutoCloseable {
 
   /** Merges {@code parts} into the output file, and commits it. */
   public void commitParts(List<Path> parts, FileFormat format, List<String> columnNames) {
+    mergeParts(parts, format, columnNames);
+    commit();
+  }
+
+  public void mergeParts(List<Path> parts, FileFormat format, List<String> columnNames) {
     try {
       format.mergeFiles(parts, getPath(), columnNames);
     } catch (IOException failure) {
       throw new UncheckedIOException(failure);
     }
-    commit();
   }
 
   /** Durably renames the output to its target, whose permissions it takes if that exists. */

@@ -15,4 +15,9 @@ public interface TableFile extends RowSource {
   default List<String> getNotices() {
     return List.of();
   }
+
+  /** Like {@link #getNotices}, for the splits that have been read. */
+  default List<String> getRowNotices() {
+    return List.of();
+  }
 }

@@ -3,10 +3,12 @@ package dev.fdrepair.cli.file;
 import dev.fdrepair.core.ColumnMatcher;
 import java.nio.BufferUnderflowException;
 import java.time.DateTimeException;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.UnaryOperator;
+import org.apache.parquet.schema.Type;
 
 /**
  * Relates text from elsewhere to the typed Parquet columns of an input. One value has many texts,
@@ -18,9 +20,26 @@ public record TypedColumns(InputFiles input) {
    * not fit the type stays unchanged, as does all text if a file has no type for the column.
    */
   public UnaryOperator<String> createConverter(String column) {
-    return input.getFiles().stream().allMatch(file -> findCanonicalizer(file, column).isPresent())
-        ? findCanonicalizer(input.getFiles().getFirst(), column).orElseThrow()
-        : UnaryOperator.identity();
+    Map<Type, UnaryOperator<String>> canonicalizersByType = new LinkedHashMap<>();
+    for (TableFile file : input.getFiles()) {
+      Optional<UnaryOperator<String>> canonicalizer = findCanonicalizer(file, column);
+      if (canonicalizer.isEmpty()) {
+        return UnaryOperator.identity();
+      }
+      Type type =
+          ((ParquetFile) file)
+              .getType(new ColumnMatcher(file.getColumnNames()).findMatches(column).getFirst());
+      if (!ParquetColumnTypes.isUntyped(type)) {
+        canonicalizersByType.putIfAbsent(type, canonicalizer.get());
+      }
+    }
+    // A value can be too precise for the types of some files.
+    return text ->
+        canonicalizersByType.values().stream()
+            .map(canonicalizer -> canonicalizer.apply(text))
+            .filter(converted -> !converted.equals(text))
+            .findFirst()
+            .orElse(text);
   }
 
   /**

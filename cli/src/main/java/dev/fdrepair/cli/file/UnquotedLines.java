@@ -7,6 +7,7 @@ final class UnquotedLines {
   private int fieldCount;
   private boolean hasLineBreak;
   private boolean areEarlierLinesRows;
+  private boolean isLineBlank;
 
   UnquotedLines(char delimiter, int expectedFieldCount) {
     this.delimiter = delimiter;
@@ -15,24 +16,35 @@ final class UnquotedLines {
 
   void clear() {
     fieldCount = 0;
+    isLineBlank = false;
     hasLineBreak = false;
     areEarlierLinesRows = true;
   }
 
   /** Adds a field with {@code quotedLength} characters between quotes. */
   void addField(char[] buffer, int offset, int quotedLength) {
-    fieldCount++;
-    boolean followsLineBreak = false;
+    startField();
     for (int index = offset; index < offset + quotedLength; index++) {
-      boolean isLineBreak = buffer[index] == '\n' || buffer[index] == '\r';
-      if (buffer[index] == delimiter) {
-        fieldCount++;
-      } else if (isLineBreak && !followsLineBreak) {
-        hasLineBreak = true;
-        areEarlierLinesRows &= fieldCount == expectedFieldCount;
-        fieldCount = 1;
-      }
-      followsLineBreak = isLineBreak;
+      addQuotedCharacter(buffer[index]);
+    }
+  }
+
+  void startField() {
+    fieldCount++;
+    isLineBlank = false;
+  }
+
+  /** Adds a character between quotes that is not escaped. */
+  void addQuotedCharacter(char character) {
+    if (character == delimiter) {
+      startField();
+    } else if (character != '\n' && character != '\r') {
+      isLineBlank &= character == ' ';
+    } else if (!isLineBlank) {
+      hasLineBreak = true;
+      areEarlierLinesRows &= fieldCount == expectedFieldCount;
+      fieldCount = 1;
+      isLineBlank = true;
     }
   }
 

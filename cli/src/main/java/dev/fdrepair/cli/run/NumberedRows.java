@@ -1,5 +1,6 @@
 package dev.fdrepair.cli.run;
 
+import dev.fdrepair.cli.file.ForwardingRows;
 import dev.fdrepair.client.load.RowBuilder;
 import dev.fdrepair.client.load.RowSink;
 import dev.fdrepair.client.load.RowSource;

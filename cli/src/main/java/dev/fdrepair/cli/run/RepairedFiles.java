@@ -65,7 +65,7 @@ public final class RepairedFiles {
   }
 
   /** Writes all rows to one file, in the first input file's column order. */
-  public void writeFile(Path file, FileFormat requestedFormat) {
+  public void writeFile(Path file, FileFormat requestedFormat, Runnable beforeCommit) {
     List<String> columnNames = input.files().getColumnNames();
     List<Integer> fileIndexes =
         IntStream.range(0, input.files().getFiles().size()).boxed().toList();
@@ -80,12 +80,14 @@ public final class RepairedFiles {
               format.createWriter(parts.get(split), columnNames),
               input.files().getColumnMapping(0),
               List.of()));
-      output.commitParts(parts, format, columnNames);
+      output.mergeParts(parts, format, columnNames);
+      beforeCommit.run();
+      output.commit();
     }
   }
 
   /** Writes one file per input file, with the same relative path, format and column order. */
-  public void writeDirectory(Path directory) {
+  public void writeDirectory(Path directory, Runnable beforeCommit) {
     try (StagedOutput output = StagedOutput.createDirectory(directory)) {
       InputFiles files = input.files();
       List<Path> parts = output.getPartFiles(files.getSplitCount());
@@ -111,6 +113,7 @@ public final class RepairedFiles {
       scheduler.runInParallel(
           files.getFiles().size(),
           fileIndex -> mergeParts(fileIndex, formats.get(fileIndex), parts, output.getPath()));
+      beforeCommit.run();
       output.commit();
     }
   }

@@ -30,6 +30,7 @@ record ClientInput(NodeCalls calls, int shardCount, RowSource source) implements
     long[] rowCounts =
         new PartSender(calls, plan, shardCount, nodeByShard)
             .sendRows(source, 0, MemoryAccount.createUnlimited(), progressListener);
+    var _ = source.finishReading();
     return shard -> FinishShardRequest.newBuilder().setExpectedRowCount(rowCounts[shard]);
   }
 }

@@ -44,6 +44,9 @@ record NodeInput(NodeCalls calls, ShardMap shardMap, NodeSource source) implemen
       parts.add(sendPart(nodeId, request.setSource(createPart(nodeId)).build(), progressListener));
     }
     List<SendPartResponse> responses = calls.awaitAll(parts);
+    for (int part = 0; part < responses.size(); part++) {
+      source.reportListener().accept(responses.get(part).getReport(), part);
+    }
     return shard ->
         FinishShardRequest.newBuilder()
             .setExpectedRowCount(
@@ -77,6 +80,7 @@ record NodeInput(NodeCalls calls, ShardMap shardMap, NodeSource source) implemen
     return SourcePart.newBuilder()
         .setProvider(source.providerName())
         .putAllArguments(new TreeMap<>(source.arguments()))
+        .putAllArguments(new TreeMap<>(source.partArguments().apply(part)))
         .setPerShard(source.isPerShard())
         .setPart(part)
         .setPartCount(source.isPerShard() ? shardMap.getShardCount() : shardMap.getNodeCount())

@@ -1,6 +1,9 @@
 package dev.fdrepair.client.load;
 
+import com.google.protobuf.ByteString;
 import java.util.Map;
+import java.util.function.IntFunction;
+import java.util.function.ObjIntConsumer;
 
 /**
  * Selects rows that the nodes read or generate themselves.
@@ -8,5 +11,17 @@ import java.util.Map;
  * @param providerName the name of a {@link RowSourceProvider} on the nodes' class path
  * @param isPerShard whether to call {@link RowSourceProvider#openShard} on each shard's leader
  *     instead of {@link RowSourceProvider#openPart} on each node
+ * @param partArguments returns the further arguments of one part
+ * @param reportListener receives each part's result of {@link RowSource#finishReading} and its
+ *     number, and can throw to abort the load
  */
-public record NodeSource(String providerName, Map<String, String> arguments, boolean isPerShard) {}
+public record NodeSource(
+    String providerName,
+    Map<String, String> arguments,
+    boolean isPerShard,
+    IntFunction<Map<String, String>> partArguments,
+    ObjIntConsumer<ByteString> reportListener) {
+  public NodeSource(String providerName, Map<String, String> arguments, boolean isPerShard) {
+    this(providerName, arguments, isPerShard, _ -> Map.of(), (_, _) -> {});
+  }
+}

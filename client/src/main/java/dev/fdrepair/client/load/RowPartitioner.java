@@ -9,6 +9,7 @@ import dev.fdrepair.core.FdRepairException;
 import dev.fdrepair.core.Schema;
 import dev.fdrepair.core.SequenceValue;
 import dev.fdrepair.core.Value;
+import dev.fdrepair.rpc.Transport;
 import java.util.Arrays;
 import java.util.List;
 import java.util.OptionalInt;
@@ -16,6 +17,9 @@ import java.util.function.Supplier;
 
 /** Validates the rows of a load and maps them to shards. Immutable. */
 public final class RowPartitioner {
+  /** A row is sent in one request. The shard's leader applies the limit of its heap. */
+  private static final int MAX_ROW_BYTES = Transport.MAX_MESSAGE_BYTES - (1 << 20);
+
   private final Partitioner partitioner;
   private final List<String> cellNames;
   private final int[] keyCells;
@@ -94,8 +98,7 @@ public final class RowPartitioner {
             lengths[cell],
             RowLimits.MAX_CELL_BYTES);
       }
-      RowLimits.checkLimit(
-          location.get() + ": the byte count of the row", rowBytes, RowLimits.MAX_WRITE_BYTES);
+      RowLimits.checkLimit(location.get() + ": the byte count of the row", rowBytes, MAX_ROW_BYTES);
     }
     return (int) rowBytes;
   }

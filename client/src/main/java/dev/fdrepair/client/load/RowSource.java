@@ -1,5 +1,6 @@
 package dev.fdrepair.client.load;
 
+import com.google.protobuf.ByteString;
 import java.util.List;
 
 /**
@@ -14,6 +15,14 @@ public interface RowSource {
 
   /** Passes every row of {@code split} to {@code sink}, which blocks to apply backpressure. */
   void readSplit(int split, RowSink sink);
+
+  /**
+   * Called after each attempt has read the splits, and before the commit. Throws if the rows must
+   * not be committed. On a node, the result goes to {@link NodeSource#reportListener}.
+   */
+  default ByteString finishReading() {
+    return ByteString.EMPTY;
+  }
 
   /** Returns the heap that {@link #readSplit} needs, if that is more than a few rows. */
   default long estimateHeapBytes(int split) {

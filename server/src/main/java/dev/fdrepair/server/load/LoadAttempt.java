@@ -79,6 +79,7 @@ final class LoadAttempt {
                       sentRowCount::add);
               return createProgress()
                   .setDone(true)
+                  .setReport(source.finishReading())
                   .addAllShardRowCounts(Arrays.stream(rowCounts).boxed().toList())
                   .build();
             }));

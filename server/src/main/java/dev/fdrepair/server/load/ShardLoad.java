@@ -192,6 +192,7 @@ final class ShardLoad {
       if (outcome.isDone()) {
         throw createCancellation();
       }
+      checkInputRowSize(lengths);
       reserveRow(openWriter, lengths);
       openWriter.addRow(buffer, offsets, lengths, sourceTag);
       if (partitioner.getShard(buffer, offsets, lengths) != shardNumber) {
@@ -201,6 +202,21 @@ final class ShardLoad {
       checkRowSize(buffer, offsets, lengths);
       rowCount.incrementAndGet();
     };
+  }
+
+  /** An export must load again, and writes can grow a row to twice their {@link RowSizeLimit}. */
+  private void checkInputRowSize(int[] lengths) {
+    long rowBytes = 0;
+    for (int length : lengths) {
+      rowBytes += Math.max(length, 0);
+    }
+    long limitBytes = Math.max(2L * RowLimits.MAX_ROW_BYTES, maxRowBytes);
+    if (rowBytes > limitBytes) {
+      throw new FdRepairException(
+          ErrorCode.LIMIT_EXCEEDED,
+          "the byte count of an input row is %d; the limit is %d, and a node with %d times the row's size as --memory can load it"
+              .formatted(rowBytes, limitBytes, ROW_HEAP_DIVISOR));
+    }
   }
 
   private void checkRowSize(byte[] buffer, int[] offsets, int[] lengths) {

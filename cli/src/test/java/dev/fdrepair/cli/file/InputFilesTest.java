@@ -1,0 +1,103 @@
+package dev.fdrepair.cli.file;
+
+import static dev.fdrepair.cli.file.FileRows.createRow;
+import static dev.fdrepair.cli.file.FileRows.readRows;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import java.io.IOException;
+import java.net.URI;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.util.List;
+import java.util.zip.GZIPOutputStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class InputFilesTest {
+  private static final CsvOptions ESCAPED = CsvOptions.DEFAULT.withOption(CsvOptions.ESCAPE, '\\');
+
+  @TempDir Path directory;
+
+  @ParameterizedTest
+  @ValueSource(strings = {"id,day\n1,friday\n", "id,day\n1,a,b,cd\n"})
+  void refusesAFileThatIsReplacedBetweenTwoReads(String newText) throws IOException {
+    Path file = writeFile("feed.csv", "id,day\n1,monday\n");
+    var input = new InputFiles(List.of(file), CsvOptions.DEFAULT);
+    assertThat(readRows(input)).hasSize(2);
+    Path replacement =
+        Files.setLastModifiedTime(writeFile("feed.tmp", newText), Files.getLastModifiedTime(file));
+    Files.move(replacement, file, StandardCopyOption.ATOMIC_MOVE);
+
+    assertThatThrownBy(() -> readRows(input)).hasMessageContaining("feed.csv: the file changed");
+  }
+
+  @Test
+  void readsParquetPartsWithoutAnExtension() {
+    for (String name : List.of("000000_0", "a.parquet", "a.parquet.tmp", "_metadata")) {
+      FileRows.writeRows(
+          directory.resolve(name),
+          FileFormats.PARQUET,
+          List.of(createRow("name"), createRow(name)));
+    }
+
+    assertThat(readRows(directory)).hasToString("[[name], [000000_0], [a.parquet]]");
+  }
+
+  @Test
+  void refusesAFileNameThatTheLocaleCannotDecode() throws IOException {
+    Files.copy(
+        writeFile("bern.csv", "id,plan\n1,gold\n"),
+        Path.of(URI.create(directory.toUri() + "z%FCrich.csv")));
+
+    assertThatThrownBy(() -> readRows(directory))
+        .hasMessageContainingAll("rich.csv", "cannot decode");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"b.csv", "year=2026"})
+  void refusesADanglingLinkToAPart(String name) throws IOException {
+    writeFile("a.csv", "id,plan\n1,gold\n");
+    Files.createSymbolicLink(directory.resolve(name), directory.resolve("unmounted"));
+
+    assertThatThrownBy(() -> readRows(directory)).hasMessageContaining(name + ": no such file");
+  }
+
+  @Test
+  void skipsAnEmptyGzipPartWithANotice() throws IOException {
+    writeFile("a.csv", "id,plan\n1,gold\n");
+    new GZIPOutputStream(Files.newOutputStream(directory.resolve("b.csv.gz"))).close();
+    var input = new InputFiles(List.of(directory), CsvOptions.DEFAULT);
+
+    assertThat(readRows(input)).hasSize(2);
+    assertThat(input.getNotices()).singleElement().asString().contains("b.csv.gz: skipped");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"plain", "a\\\tb", "two\\\nlines", "\\N\n  "})
+  void literalQuotesInAnEscapedTsvFileNeedTheQuoteOption(String field) throws IOException {
+    Path file =
+        writeFile(
+            "items.tsv", "id\tname\n0\tfirst\n1\t\"Deluxe\n2\t" + field + "\n3\tmonitor 27\"");
+
+    assertThatThrownBy(() -> readRows(new InputFiles(List.of(file), ESCAPED)))
+        .hasMessageContainingAll("items.tsv:3:", "--quote none");
+  }
+
+  @Test
+  void readsEscapedLineBreaksAndDelimitersWithoutTheQuoteOption() throws IOException {
+    Path file = writeFile("items.tsv", "id\tname\n1\ta\\\nb\\\tc\n2\t\"d\ne\"\n");
+
+    assertThat(readRows(new InputFiles(List.of(file), ESCAPED)))
+        .endsWith(createRow("1", "a\nb\tc"), createRow("2", "d\ne"));
+  }
+
+  @CanIgnoreReturnValue
+  private Path writeFile(String name, String text) throws IOException {
+    return Files.writeString(directory.resolve(name), text);
+  }
+}

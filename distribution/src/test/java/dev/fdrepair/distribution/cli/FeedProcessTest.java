@@ -1,0 +1,172 @@
+package dev.fdrepair.distribution.cli;
+
+import static java.util.stream.Collectors.joining;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.fdrepair.client.table.wire.RowLimits;
+import java.io.IOException;
+import java.sql.Connection;
+import java.sql.DriverManager;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Checks that commands neither omit, duplicate nor overwrite rows of their files. */
+@Timeout(120)
+class FeedProcessTest {
+  @RegisterExtension static final TestCluster CLUSTER = new TestCluster();
+
+  private static final AtomicInteger TABLE_COUNT = new AtomicInteger();
+
+  private final String table = "table_" + TABLE_COUNT.incrementAndGet();
+
+  @ParameterizedTest
+  @CsvSource({
+    "007, 7, ''",
+    "7, 007, ' --on-nodes'",
+    "1.0000001E7, 10000001, ''",
+    "2026-01-31 08:30:00, 2026-01-31T09:30:00+01:00, ' --on-nodes'",
+    "2026-01-31T00:00:00Z, 2026-01-31, ''",
+    "f81d4fae-7dec-11d0-a765-00a0c91e6bf6, F81D4FAE-7DEC-11D0-A765-00A0C91E6BF6, ''"
+  })
+  void refusesAStoredKeyInAnotherNotation(String storedKey, String feedKey, String option)
+      throws IOException {
+    CLUSTER.writeFile("stored.csv", "name,id\nP1," + storedKey + "\n");
+    CLUSTER.writeFile("feed.csv", "name,id\nP2,%s\nP1,%s\n".formatted(storedKey, feedKey));
+    CLUSTER.writeFile("new.csv", "name,id\nP3," + feedKey + "\n");
+    CLUSTER.runJson("load " + table + " DIR/stored.csv --key name,id");
+
+    assertThat(CLUSTER.runCommand(2, "load " + table + " DIR/feed.csv" + option).stderr())
+        .contains("feed.csv:3", "'P1," + storedKey + "'", "'P1," + feedKey + "'");
+    CLUSTER.runJson("load " + table + " DIR/new.csv" + option);
+    assertThat(CLUSTER.readOutput("export " + table)).hasSize(2);
+  }
+
+  @Test
+  void printsTheNoticesOfTheNodesOnce() throws IOException {
+    CLUSTER.writeFile("notices/east.csv", "id,city\n1,Boston\n");
+    CLUSTER.writeFile("notices/west.txt", "id,city\n2,Seattle\n");
+
+    assertThat(CLUSTER.runCommand(0, "load notices DIR/notices --key id --on-nodes").stderr())
+        .containsOnlyOnce("west.txt: skipped");
+  }
+
+  @Test
+  void unifiesTheParquetTypesOfAllNodes() throws IOException, SQLException {
+    try (Connection duckDb = DriverManager.getConnection("jdbc:duckdb:");
+        Statement statement = duckDb.createStatement()) {
+      List<String> keys = List.of("7::TINYINT", "7::DOUBLE", "7::DECIMAL(30, 2)");
+      for (String key : keys) {
+        statement.execute(
+            "COPY (SELECT %s AS id) TO '%s'"
+                .formatted(key, CLUSTER.resolvePath("typed-" + keys.indexOf(key) + ".parquet")));
+      }
+    }
+    CLUSTER.runJson("load typed DIR/typed-{node}.parquet --key id --on-nodes --on-duplicate last");
+
+    assertThat(CLUSTER.readOutput("export typed")).containsExactly("7");
+  }
+
+  @Test
+  void refusesMorePartsThanNodes() throws IOException {
+    for (int nodeId = 0; nodeId < 4; nodeId++) {
+      CLUSTER.writeFile("surplus-" + nodeId + ".csv", "id\n" + nodeId + "\n");
+    }
+
+    assertThat(
+            CLUSTER
+                .runCommand(2, "load surplus DIR/surplus-{node}.csv --key id --on-nodes")
+                .stderr())
+        .contains("surplus-3.csv: no node would read");
+  }
+
+  @Test
+  void loadsAnExportOfWhichSomeNodesHaveNoPart() throws IOException {
+    CLUSTER.writeFile("original.csv", "id,city\n1,Bonn\n2,Ulm\n");
+    CLUSTER.runJson("load original DIR/original.csv --key id");
+    CLUSTER.runJson("export original --output DIR/backup-1");
+    CLUSTER.runJson("load restored DIR/backup-{node} --key id --on-nodes");
+
+    assertThat(CLUSTER.readOutput("export restored")).containsExactly("1,Bonn", "2,Ulm");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"", " --on-nodes", "/part.csv"})
+  void takesAColumnOfTheTableFromTheLoadedPartition(String suffix) throws IOException {
+    CLUSTER.writeFile("day=1/region=east/part.csv", "id,city\n1,Boston\n");
+    CLUSTER.writeFile("day=2/region=west/part.csv", "id,city\n1,Seattle\n");
+    CLUSTER.runJson("load " + table + " DIR/day=1 --key id");
+    CLUSTER.runJson("load " + table + " DIR/day=2/region=west" + suffix);
+
+    assertThat(CLUSTER.readOutput("export " + table)).containsExactly("1,Seattle,west");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"csv", "parquet"})
+  void restoresTheLargestRowThatWritesCanGrow(String extension) throws IOException {
+    String row = "1" + ("," + "x".repeat(RowLimits.MAX_CELL_BYTES - 1)).repeat(16);
+    CLUSTER.writeFile(
+        "large.csv",
+        IntStream.range(0, 16)
+            .mapToObj(column -> ",c" + column)
+            .collect(joining("", "id", "\n" + row + "\n")));
+    CLUSTER.runJson("load large DIR/large.csv --key id");
+    CLUSTER.runJson("export large --output DIR/backup." + extension);
+    CLUSTER.runJson("load " + table + " DIR/backup." + extension + " --key id");
+
+    assertThat(CLUSTER.readOutput("export " + table)).map(row::equals).containsExactly(true);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "zips/a.csv, --output DIR/zips/a.csv, would overwrite",
+    "zips, --dry-run --log DIR/zips/a.csv, would overwrite",
+    "zips, --output DIR/new --log DIR/new/log.csv, outside the output"
+  })
+  void runRefusesConflictingPathsBeforeItsWork(
+      String reference, String options, String expectedMessage) throws IOException {
+    CLUSTER.writeFile("in.csv", "id,zip,city\n1,1,Salm\n");
+    CLUSTER.writeFile("zips/a.csv", "zip,city\n1,Salem\n");
+    CLUSTER.writeFile("rules.fd", "zip -> city from zips");
+
+    assertThat(
+            runRefusedRepair(
+                "--input DIR/in.csv --reference zips=DIR/" + reference + " " + options))
+        .contains(expectedMessage);
+    assertThat(CLUSTER.resolvePath("zips/a.csv")).hasContent("zip,city\n1,Salem\n");
+  }
+
+  @Test
+  void runReplacesNoOutputIfACellDoesNotFit() throws IOException, SQLException {
+    try (Connection duckDb = DriverManager.getConnection("jdbc:duckdb:");
+        Statement statement = duckDb.createStatement()) {
+      statement.execute(
+          "COPY (SELECT 'gold' AS plan, 1::TINYINT AS premium) TO '%s'"
+              .formatted(CLUSTER.resolvePath("in.parquet")));
+    }
+    CLUSTER.writeFile("plans.csv", "plan,premium\ngold,300\n");
+    CLUSTER.writeFile("rules.fd", "plan -> premium from plans");
+    CLUSTER.writeFile("log.csv", "earlier log");
+
+    assertThat(
+            runRefusedRepair(
+                "--input DIR/in.parquet --reference plans=DIR/plans.csv --output DIR/out.parquet --log DIR/log.csv"))
+        .contains("'300'", "premium");
+    assertThat(CLUSTER.resolvePath("log.csv")).hasContent("earlier log");
+  }
+
+  private static String runRefusedRepair(String arguments) {
+    return CommandResult.runCommand(
+            CLUSTER.resolvePath(""), "run --nodes 1 --rules DIR/rules.fd " + arguments)
+        .assertExitCode(2)
+        .stderr();
+  }
+}
