@@ -44,7 +44,7 @@ public final class FdRepairClient implements AutoCloseable {
     this.transport = transport;
     this.controller = controller;
     this.admin = new AdminClient(environment, transport, controller);
-    this.tables = new TableClient(environment, transport, controller, admin.getPassClient());
+    this.tables = new TableClient(environment, transport, controller, admin);
     this.ownsResources = ownsResources;
   }
 

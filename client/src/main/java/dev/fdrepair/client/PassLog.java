@@ -2,6 +2,8 @@ package dev.fdrepair.client;
 
 import com.google.common.collect.Comparators;
 import com.google.common.collect.Iterables;
+import dev.fdrepair.client.admin.AdminClient;
+import dev.fdrepair.client.admin.ExpectedTable;
 import dev.fdrepair.client.admin.proto.Pass;
 import dev.fdrepair.client.table.Key;
 import dev.fdrepair.client.table.RewriteEntry;
@@ -48,7 +50,10 @@ public record PassLog(Table table, Pass pass, List<Rule> rules) {
 
   public static PassLog openLog(FdRepairClient client, Table table, int passNumber) {
     return createOpener(client, table)
-        .apply(client.getPassClient().getPass(table.getDescriptor().getName(), passNumber));
+        .apply(
+            getAdminClient(client, table)
+                .getPassClient()
+                .getPass(table.getDescriptor().getName(), passNumber));
   }
 
   /** Returns a function, for one thread, that opens logs and fetches each rules version once. */
@@ -70,7 +75,7 @@ public record PassLog(Table table, Pass pass, List<Rule> rules) {
     }
     return pass.getUndoneRulesVersion() > 0
         ? pass.getUndoneRulesVersion()
-        : client
+        : getAdminClient(client, table)
             .getPassClient()
             .getPass(table.getDescriptor().getName(), pass.getUndonePass())
             .getRulesVersion();
@@ -78,8 +83,14 @@ public record PassLog(Table table, Pass pass, List<Rule> rules) {
 
   private static List<Rule> fetchRules(FdRepairClient client, Table table, int version) {
     String text =
-        client.getAdminClient().getRulesVersion(table.getDescriptor().getName(), version).getText();
+        getAdminClient(client, table)
+            .getRulesVersion(table.getDescriptor().getName(), version)
+            .getText();
     return RulesParser.parseRules("rules version " + version, text, table.getSchema()).rules();
+  }
+
+  private static AdminClient getAdminClient(FdRepairClient client, Table table) {
+    return client.getAdminClient().withExpectedTable(ExpectedTable.of(table.getDescriptor()));
   }
 
   public Iterable<RewriteEntry> readShard(int shard) {

@@ -16,9 +16,10 @@ public final class Value implements Comparable<Value> {
     this.bytes = bytes;
   }
 
-  /** Returns the UTF-8 encoding of {@code text}. */
+  /** Returns the UTF-8 encoding of {@code text}. An unpaired surrogate is INVALID_INPUT. */
   public static Value of(String text) {
-    return new Value(text.getBytes(StandardCharsets.UTF_8));
+    return new Value(
+        UnicodeText.checkEncodable(text, "a key or value").getBytes(StandardCharsets.UTF_8));
   }
 
   /** Like {@link #of}, but maps {@code null} to NULL. */

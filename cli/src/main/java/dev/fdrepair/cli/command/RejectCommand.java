@@ -1,7 +1,6 @@
 package dev.fdrepair.cli.command;
 
 import dev.fdrepair.client.FdRepairClient;
-import dev.fdrepair.client.admin.PassClient;
 import java.util.ArrayList;
 import java.util.List;
 import picocli.CommandLine.Command;
@@ -28,7 +27,6 @@ final class RejectCommand extends PassCommand {
 
   @Override
   int runCommand(FdRepairClient client) {
-    PassClient passes = client.getPassClient();
-    return awaitAndPrintPass(passes, passes.startReject(table, passNumber, decisionIds));
+    return runAndPrintPass(client, passes -> passes.startReject(table, passNumber, decisionIds));
   }
 }

@@ -1,7 +1,6 @@
 package dev.fdrepair.cli.command;
 
 import dev.fdrepair.client.FdRepairClient;
-import dev.fdrepair.client.admin.PassClient;
 import dev.fdrepair.client.admin.proto.PassOptions;
 import dev.fdrepair.core.ErrorCode;
 import dev.fdrepair.core.FdRepairException;
@@ -31,15 +30,15 @@ final class RepairCommand extends TableCommand {
 
   @Override
   int runCommand(FdRepairClient client) {
-    PassClient passes = client.getPassClient();
     PassOptions passOptions = options.toPassOptions();
     if (dryRunNumber == null) {
-      return awaitAndPrintPass(passes, passes.startRepair(table, passOptions));
+      return runAndPrintPass(client, passes -> passes.startRepair(table, passOptions));
     }
     if (!passOptions.equals(PassOptions.getDefaultInstance())) {
       throw new FdRepairException(
           ErrorCode.INVALID_INPUT, "--apply takes no pass options; pass them with --dry-run");
     }
-    return awaitAndPrintPass(passes, passes.startApply(table, dryRunNumber));
+    int appliedPass = dryRunNumber;
+    return runAndPrintPass(client, passes -> passes.startApply(table, appliedPass));
   }
 }

@@ -8,6 +8,7 @@ import dev.fdrepair.client.admin.PassClient;
 import dev.fdrepair.client.admin.proto.Pass;
 import dev.fdrepair.client.controller.Schemas;
 import dev.fdrepair.core.Schema;
+import java.util.function.ToIntFunction;
 import picocli.CommandLine.Parameters;
 
 /** A command whose first argument is a table. */
@@ -19,11 +20,15 @@ abstract class TableCommand extends ClientCommand {
     return Schemas.fromTable(client.getAdminClient().getTable(table));
   }
 
-  /** Shows a pass's progress until it ends, prints its result and returns its exit code. */
-  int awaitAndPrintPass(PassClient passes, int passNumber) {
+  /** Runs a pass and shows its progress, then prints its result and returns its exit code. */
+  int runAndPrintPass(FdRepairClient client, ToIntFunction<PassClient> starter) {
     Pass pass =
-        passes.awaitPass(
-            table, passNumber, running -> terminal.printProgress(PassText.formatProgress(running)));
+        client
+            .getPassClient()
+            .runPass(
+                table,
+                starter,
+                running -> terminal.printProgress(PassText.formatProgress(running)));
     if (pass.getState() == Pass.State.DRY_RUN && !pass.getAbortReason().isEmpty()) {
       // After an aborted --apply, the stored pass is a dry run again.
       pass = pass.toBuilder().setState(Pass.State.ABORTED).build();

@@ -1,7 +1,6 @@
 package dev.fdrepair.cli.command;
 
 import dev.fdrepair.client.FdRepairClient;
-import dev.fdrepair.client.admin.PassClient;
 import picocli.CommandLine.Command;
 
 /** Restores the cells that a pass rewrote. */
@@ -15,7 +14,6 @@ final class UndoCommand extends PassCommand {
 
   @Override
   int runCommand(FdRepairClient client) {
-    PassClient passes = client.getPassClient();
-    return awaitAndPrintPass(passes, passes.startUndo(table, passNumber));
+    return runAndPrintPass(client, passes -> passes.startUndo(table, passNumber));
   }
 }

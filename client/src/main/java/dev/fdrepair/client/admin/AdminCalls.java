@@ -7,20 +7,41 @@ import dev.fdrepair.client.controller.ControllerClient;
 import dev.fdrepair.client.controller.proto.OperationId;
 import dev.fdrepair.client.controller.proto.Outcome;
 import dev.fdrepair.client.controller.proto.TableDescriptor;
+import dev.fdrepair.client.routing.ChangeOutcomes;
 import dev.fdrepair.core.ErrorCode;
 import dev.fdrepair.core.FdRepairException;
+import dev.fdrepair.core.UnicodeText;
 import dev.fdrepair.core.env.Environment;
 import dev.fdrepair.core.env.Scheduler;
 import dev.fdrepair.rpc.Method;
 import java.time.Duration;
-import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 
-/** Blocking calls to the controller's leader. */
-record AdminCalls(Environment environment, ControllerClient controller) {
+/**
+ * Blocking calls to the controller's leader.
+ *
+ * @param readTimeout the limit for one {@link #callLeader}, including its retries
+ */
+record AdminCalls(
+    Environment environment,
+    ControllerClient controller,
+    ExpectedTable expectedTable,
+    Duration readTimeout) {
   /** The leader delays each TABLE_LOCKED response, so the retries until then need no backoff. */
   private static final Duration LOCK_TIMEOUT = Duration.ofSeconds(60);
+
+  AdminCalls withExpectedTable(ExpectedTable table) {
+    return new AdminCalls(environment, controller, table, readTimeout);
+  }
+
+  AdminCalls withReadTimeout(Duration timeout) {
+    return new AdminCalls(environment, controller, expectedTable, timeout);
+  }
+
+  static String checkTableName(String table) {
+    return UnicodeText.checkEncodable(table, "the table name");
+  }
 
   long createRequestId() {
     return environment.random().nextLong();
@@ -28,28 +49,33 @@ record AdminCalls(Environment environment, ControllerClient controller) {
 
   /** A request that carries the id cannot, if it is delayed, affect a later table of that name. */
   long fetchTableId(String table) {
-    return environment.scheduler().await(controller.getTable(table)).getTableId();
+    return expectedTable.tableId() != 0
+        ? expectedTable.tableId()
+        : environment.scheduler().await(controller.getTable(checkTableName(table))).getTableId();
   }
 
   @CanIgnoreReturnValue
   <Q extends MessageLite, R extends MessageLite> R callLeader(Method<Q, R> method, Q request) {
-    return retryWhileLocked(() -> controller.callLeader(method, request));
+    return retryWhileLocked(
+        () -> environment.scheduler().await(controller.callLeader(method, request, readTimeout)));
   }
 
   /** Makes a change. Any error other than OUTCOME_UNKNOWN means that it was not made. */
   @CanIgnoreReturnValue
   <Q extends MessageLite, R extends MessageLite> R changeState(Method<Q, R> method, Q request) {
-    return retryWhileLocked(() -> controller.changeState(method, request));
+    return retryWhileLocked(() ->
+        ChangeOutcomes.awaitChange(
+            environment.scheduler(), () -> controller.changeState(method, request)));
   }
 
   /** The wait for a lock outlasts an ambiguous attempt, but its failure is then ambiguous too. */
-  private <R> R retryWhileLocked(Supplier<CompletableFuture<R>> call) {
+  private <R> R retryWhileLocked(Supplier<R> call) {
     Scheduler scheduler = environment.scheduler();
     long deadlineNanos = scheduler.getNanoTime() + LOCK_TIMEOUT.toNanos();
     boolean mayHaveExecuted = false;
     while (true) {
       try {
-        return scheduler.await(call.get());
+        return call.get();
       } catch (FdRepairException failure) {
         boolean isAmbiguous = failure.getCode() == ErrorCode.OUTCOME_UNKNOWN;
         ErrorCode lastCode =
@@ -57,18 +83,11 @@ record AdminCalls(Environment environment, ControllerClient controller) {
                 ? cause.getCode()
                 : failure.getCode();
         if (lastCode != ErrorCode.TABLE_LOCKED || scheduler.getNanoTime() - deadlineNanos > 0) {
-          throw mayHaveExecuted && !isAmbiguous ? createUnknownOutcomeError(failure) : failure;
+          throw mayHaveExecuted ? ChangeOutcomes.createUnknownOutcomeError(failure) : failure;
         }
         mayHaveExecuted |= isAmbiguous;
       }
     }
-  }
-
-  private static FdRepairException createUnknownOutcomeError(FdRepairException cause) {
-    return new FdRepairException(
-        ErrorCode.OUTCOME_UNKNOWN,
-        "the change may or may not commit: " + cause.getMessage(),
-        cause);
   }
 
   /** Repeats a long poll until a response satisfies {@code isFinal}, and returns that response. */
@@ -87,12 +106,9 @@ record AdminCalls(Environment environment, ControllerClient controller) {
    */
   @CanIgnoreReturnValue
   TableDescriptor awaitCommit(OperationId operation) {
-    OperationStatus status;
-    try {
-      status = pollUntil(AdminMethods.AWAIT_OPERATION, operation, OperationStatus::hasDecision);
-    } catch (FdRepairException failure) {
-      throw createUnknownOutcomeError(failure);
-    }
+    OperationStatus status =
+        ChangeOutcomes.readOutcome(
+            () -> pollUntil(AdminMethods.AWAIT_OPERATION, operation, OperationStatus::hasDecision));
     if (status.getDecision().getOutcome() != Outcome.COMMITTED) {
       throw new FdRepairException(ErrorCode.ABORTED, status.getAbortReason());
     }

@@ -17,8 +17,10 @@ import dev.fdrepair.client.controller.Schemas;
 import dev.fdrepair.client.controller.ShardMap;
 import dev.fdrepair.client.controller.proto.IndexRequest;
 import dev.fdrepair.client.controller.proto.TableDescriptor;
+import dev.fdrepair.client.controller.proto.TableSchema;
 import dev.fdrepair.core.FdRepairException;
 import dev.fdrepair.core.Schema;
+import dev.fdrepair.core.UnicodeText;
 import dev.fdrepair.core.env.Environment;
 import dev.fdrepair.core.env.Scheduler;
 import dev.fdrepair.rpc.Transport;
@@ -41,10 +43,22 @@ public final class AdminClient {
   private final AdminCalls calls;
 
   public AdminClient(Environment environment, Transport transport, ControllerClient controller) {
-    this.scheduler = environment.scheduler();
+    this(
+        transport,
+        new AdminCalls(
+            environment, controller, ExpectedTable.ANY, ControllerClient.DEFAULT_TIMEOUT));
+  }
+
+  private AdminClient(Transport transport, AdminCalls calls) {
+    this.scheduler = calls.environment().scheduler();
     this.transport = transport;
-    this.controller = controller;
-    this.calls = new AdminCalls(environment, controller);
+    this.controller = calls.controller();
+    this.calls = calls;
+  }
+
+  /** Returns a client that changes only {@code table}, and reads only its rules and passes. */
+  public AdminClient withExpectedTable(ExpectedTable table) {
+    return new AdminClient(transport, calls.withExpectedTable(table));
   }
 
   /** Returns the client for repair, undo, verify, check and schedules. */
@@ -75,7 +89,7 @@ public final class AdminClient {
 
   /** Returns the table, or throws TABLE_NOT_FOUND. */
   public TableDescriptor getTable(String table) {
-    return scheduler.await(controller.getTable(table));
+    return scheduler.await(controller.getTable(AdminCalls.checkTableName(table)));
   }
 
   public Optional<TableDescriptor> findTable(String table) {
@@ -88,8 +102,8 @@ public final class AdminClient {
     var request =
         CreateTableRequest.newBuilder()
             .setRequestId(calls.createRequestId())
-            .setTable(table)
-            .setSchema(Schemas.toMessage(schema));
+            .setTable(AdminCalls.checkTableName(table))
+            .setSchema(encodeSchema(schema));
     return calls.awaitCommit(calls.changeState(AdminMethods.CREATE_TABLE, request.build()));
   }
 
@@ -99,7 +113,8 @@ public final class AdminClient {
         DropTableRequest.newBuilder()
             .setRequestId(calls.createRequestId())
             .setTable(table)
-            .setTableId(calls.fetchTableId(table));
+            .setTableId(calls.fetchTableId(table))
+            .setRequiredVersion(calls.expectedTable().version());
     calls.awaitCommit(calls.changeState(AdminMethods.DROP_TABLE, request.build()));
   }
 
@@ -120,7 +135,10 @@ public final class AdminClient {
    */
   public void createIndex(String table, String column, String name) {
     calls.changeState(
-        AdminMethods.SET_INDEX, createIndexRequest(table, name).setColumn(column).build());
+        AdminMethods.SET_INDEX,
+        createIndexRequest(table, name)
+            .setColumn(UnicodeText.checkEncodable(column, "the column name"))
+            .build());
   }
 
   /** Removes the index, if it exists. {@link #getTable} lists a table's indexes. */
@@ -131,7 +149,10 @@ public final class AdminClient {
   /** Locks an existing table for a load, and returns once every shard accepts staged files. */
   public LoadOperation beginLoad(String table) {
     BeginLoadRequest request =
-        createLoadRequest(table).setTableId(calls.fetchTableId(table)).build();
+        createLoadRequest(table)
+            .setTableId(calls.fetchTableId(table))
+            .setRequiredVersion(calls.expectedTable().version())
+            .build();
     return LoadOperation.begin(calls, AdminMethods.BEGIN_LOAD, request);
   }
 
@@ -140,8 +161,7 @@ public final class AdminClient {
    * table becomes visible only if the load commits.
    */
   public LoadOperation beginFirstLoad(String table, Schema schema) {
-    BeginLoadRequest request =
-        createLoadRequest(table).setSchema(Schemas.toMessage(schema)).build();
+    BeginLoadRequest request = createLoadRequest(table).setSchema(encodeSchema(schema)).build();
     return LoadOperation.begin(calls, AdminMethods.BEGIN_FIRST_LOAD, request);
   }
 
@@ -156,7 +176,7 @@ public final class AdminClient {
             .setRequestId(calls.createRequestId())
             .setTable(table)
             .setTableId(calls.fetchTableId(table))
-            .setText(text);
+            .setText(UnicodeText.checkEncodable(text, "the text of the rules"));
     return calls.changeState(AdminMethods.SET_RULES, request.build());
   }
 
@@ -168,13 +188,12 @@ public final class AdminClient {
   /** Returns the rules that pass number {@code pass} used, or the current rules if it is 0. */
   public RulesVersion getRules(String table, int pass) {
     return calls.callLeader(
-        AdminMethods.GET_RULES, GetRulesRequest.newBuilder().setTable(table).setPass(pass).build());
+        AdminMethods.GET_RULES, createRulesRequest(table).setPass(pass).build());
   }
 
   public RulesVersion getRulesVersion(String table, int version) {
     return calls.callLeader(
-        AdminMethods.GET_RULES,
-        GetRulesRequest.newBuilder().setTable(table).setVersion(version).build());
+        AdminMethods.GET_RULES, createRulesRequest(table).setVersion(version).build());
   }
 
   private IndexRequest.Builder createIndexRequest(String table, String name) {
@@ -182,11 +201,24 @@ public final class AdminClient {
         .setRequestId(calls.createRequestId())
         .setTable(table)
         .setTableId(calls.fetchTableId(table))
-        .setName(name);
+        .setName(UnicodeText.checkEncodable(name, "the index name"));
   }
 
   private BeginLoadRequest.Builder createLoadRequest(String table) {
-    return BeginLoadRequest.newBuilder().setRequestId(calls.createRequestId()).setTable(table);
+    return BeginLoadRequest.newBuilder()
+        .setRequestId(calls.createRequestId())
+        .setTable(AdminCalls.checkTableName(table));
+  }
+
+  private GetRulesRequest.Builder createRulesRequest(String table) {
+    return GetRulesRequest.newBuilder()
+        .setTable(AdminCalls.checkTableName(table))
+        .setTableId(calls.expectedTable().tableId());
+  }
+
+  private static TableSchema encodeSchema(Schema schema) {
+    schema.columnNames().forEach(name -> UnicodeText.checkEncodable(name, "a column name"));
+    return Schemas.toMessage(schema);
   }
 
   private ClusterStatus collectNodeStatuses() {

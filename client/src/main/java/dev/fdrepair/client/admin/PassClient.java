@@ -16,6 +16,7 @@ import dev.fdrepair.client.admin.proto.ScheduleRequest;
 import dev.fdrepair.client.admin.proto.StartPassRequest;
 import dev.fdrepair.client.admin.proto.ViolationReport;
 import dev.fdrepair.client.controller.proto.TableName;
+import dev.fdrepair.client.routing.ChangeOutcomes;
 import dev.fdrepair.core.ErrorCode;
 import dev.fdrepair.core.FdRepairException;
 import java.time.Duration;
@@ -23,6 +24,7 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.function.ToIntFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -37,6 +39,11 @@ public final class PassClient {
 
   PassClient(AdminCalls calls) {
     this.calls = calls;
+  }
+
+  /** Returns a client whose reads, including their retries, end after {@code timeout}. */
+  public PassClient withReadTimeout(Duration timeout) {
+    return new PassClient(calls.withReadTimeout(timeout));
   }
 
   /** Starts a repair pass or a dry run, and returns its number. */
@@ -77,20 +84,35 @@ public final class PassClient {
             .setReview(Review.newBuilder().addAllDecisionIds(exceptionIds)));
   }
 
-  /** Returns the pass once it has ended. Until then, reports it to {@code progressListener}. */
+  /**
+   * Returns the pass once it has ended. Until then, reports it to {@code progressListener}. Throws
+   * OUTCOME_UNKNOWN if the wait fails, because the pass continues; it can be awaited again.
+   */
   public Pass awaitPass(String table, int pass, Consumer<Pass> progressListener) {
-    while (true) {
-      Pass current = calls.callLeader(AdminMethods.AWAIT_PASS, createPassRequest(table, pass));
-      if (current.getState() != Pass.State.RUNNING) {
-        return current;
-      }
-      progressListener.accept(current);
+    try {
+      return bindTable(table).pollPass(table, pass, progressListener);
+    } catch (FdRepairException failure) {
+      throw switch (failure.getCode()) {
+        case NOT_FOUND, TABLE_NOT_FOUND, INVALID_INPUT -> failure;
+        default -> ChangeOutcomes.createUnknownOutcomeError(failure);
+      };
     }
   }
 
-  /** Starts a repair pass and returns it once it has ended. */
+  /**
+   * Starts a pass of {@code table} with {@code starter}, which returns its number, and returns the
+   * pass once it has ended. Every failure after the start is OUTCOME_UNKNOWN.
+   */
+  public Pass runPass(
+      String table, ToIntFunction<PassClient> starter, Consumer<Pass> progressListener) {
+    PassClient passes = bindTable(table);
+    int pass = starter.applyAsInt(passes);
+    return ChangeOutcomes.readOutcome(() -> passes.pollPass(table, pass, progressListener));
+  }
+
+  /** Runs a repair pass with {@link #runPass}. */
   public Pass repairTable(String table, PassOptions options) {
-    return awaitPass(table, startRepair(table, options), _ -> {});
+    return runPass(table, passes -> passes.startRepair(table, options), _ -> {});
   }
 
   /**
@@ -98,13 +120,12 @@ public final class PassClient {
    * result is a committed pass if the commit came first.
    */
   public Optional<Pass> abortPass(String table) {
-    long tableId = calls.fetchTableId(table);
-    for (Pass pass : listPasses(table).getPassesList()) {
+    PassClient passes = bindTable(table);
+    for (Pass pass : passes.listPasses(table).getPassesList()) {
       if (pass.getState() == Pass.State.RUNNING) {
         calls.changeState(
-            AdminMethods.ABORT_PASS,
-            createPassRequest(table, pass.getNumber()).toBuilder().setTableId(tableId).build());
-        return Optional.of(awaitPass(table, pass.getNumber(), _ -> {}));
+            AdminMethods.ABORT_PASS, passes.createPassRequest(table, pass.getNumber()));
+        return Optional.of(passes.awaitPass(table, pass.getNumber(), _ -> {}));
       }
     }
     return Optional.empty();
@@ -123,8 +144,7 @@ public final class PassClient {
   /** Returns the table's schedule and one page of its passes, from number {@code firstPass} on. */
   public PassList listPasses(String table, int firstPass) {
     return calls.callLeader(
-        AdminMethods.LIST_PASSES,
-        ListPassesRequest.newBuilder().setTable(table).setFirstPass(firstPass).build());
+        AdminMethods.LIST_PASSES, createListRequest(table).setFirstPass(firstPass).build());
   }
 
   /** Returns whether the nodes have updated the index that lets a pass skip the unchanged rows. */
@@ -136,21 +156,22 @@ public final class PassClient {
   /** Returns all of the table's passes in order. They are fetched during the iteration. */
   public Iterable<Pass> readAllPasses(String table) {
     Iterable<PassList> pages =
-        () ->
-            new AbstractSequentialIterator<PassList>(listPasses(table, 1)) {
-              @Override
-              protected @Nullable PassList computeNext(PassList page) {
-                return page.getNextPass() == 0 ? null : listPasses(table, page.getNextPass());
-              }
-            };
+        () -> {
+          PassClient passes = bindTable(table);
+          return new AbstractSequentialIterator<PassList>(passes.listPasses(table, 1)) {
+            @Override
+            protected @Nullable PassList computeNext(PassList page) {
+              return page.getNextPass() == 0 ? null : passes.listPasses(table, page.getNextPass());
+            }
+          };
+        };
     return FluentIterable.from(pages).transformAndConcat(PassList::getPassesList);
   }
 
   /** Returns the passes that have one of the ascending {@code operationIds}, in order. */
   public List<Pass> findPasses(String table, Collection<Long> operationIds) {
     return FluentIterable.from(Iterables.partition(operationIds, PAGE_SIZE))
-        .transform(
-            ids -> ListPassesRequest.newBuilder().setTable(table).addAllOperationIds(ids).build())
+        .transform(ids -> createListRequest(table).addAllOperationIds(ids).build())
         .transformAndConcat(
             request -> calls.callLeader(AdminMethods.LIST_PASSES, request).getPassesList())
         .toList();
@@ -199,7 +220,11 @@ public final class PassClient {
 
   private ViolationReport inspectTable(
       InspectRequest.Builder builder, Consumer<String> phaseListener) {
-    InspectRequest request = builder.setRequestId(calls.createRequestId()).build();
+    InspectRequest request =
+        builder
+            .setRequestId(calls.createRequestId())
+            .setTableId(calls.fetchTableId(builder.getTable()))
+            .build();
     while (true) {
       InspectResponse response = calls.callLeader(AdminMethods.INSPECT_TABLE, request);
       if (response.hasReport()) {
@@ -209,7 +234,32 @@ public final class PassClient {
     }
   }
 
-  private static PassRequest createPassRequest(String table, int pass) {
-    return PassRequest.newBuilder().setTable(table).setPass(pass).build();
+  private Pass pollPass(String table, int pass, Consumer<Pass> progressListener) {
+    while (true) {
+      Pass current = calls.callLeader(AdminMethods.AWAIT_PASS, createPassRequest(table, pass));
+      if (current.getState() != Pass.State.RUNNING) {
+        return current;
+      }
+      progressListener.accept(current);
+    }
+  }
+
+  /** Returns a client whose requests cannot reach a later table with the name {@code table}. */
+  private PassClient bindTable(String table) {
+    return new PassClient(calls.withExpectedTable(new ExpectedTable(calls.fetchTableId(table), 0)));
+  }
+
+  private PassRequest createPassRequest(String table, int pass) {
+    return PassRequest.newBuilder()
+        .setTable(AdminCalls.checkTableName(table))
+        .setTableId(calls.expectedTable().tableId())
+        .setPass(pass)
+        .build();
+  }
+
+  private ListPassesRequest.Builder createListRequest(String table) {
+    return ListPassesRequest.newBuilder()
+        .setTable(AdminCalls.checkTableName(table))
+        .setTableId(calls.expectedTable().tableId());
   }
 }

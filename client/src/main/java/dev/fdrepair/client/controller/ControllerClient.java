@@ -27,7 +27,7 @@ public final class ControllerClient {
   /** How long a table version stays readable after it was pinned or its pin was renewed. */
   public static final Duration PIN_LEASE_DURATION = Duration.ofSeconds(30);
 
-  private static final Duration DEFAULT_TIMEOUT = Duration.ofSeconds(30);
+  public static final Duration DEFAULT_TIMEOUT = Duration.ofSeconds(30);
   private static final Duration SHARD_MAP_TIMEOUT = Duration.ofSeconds(1);
 
   /**
@@ -105,8 +105,9 @@ public final class ControllerClient {
   }
 
   /** Like {@link #getTable}, and keeps that version readable for {@link #PIN_LEASE_DURATION}. */
-  public CompletableFuture<TableDescriptor> pinVersion(String table) {
-    return callLeader(ControllerMethods.PIN_VERSION, TableName.newBuilder().setName(table).build());
+  public CompletableFuture<TableDescriptor> pinVersion(String table, Duration timeout) {
+    return callLeader(
+        ControllerMethods.PIN_VERSION, TableName.newBuilder().setName(table).build(), timeout);
   }
 
   /** Extends a pin's lease. If the version has already been released, the shards report that. */

@@ -3,6 +3,7 @@ package dev.fdrepair.client.load;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import com.google.protobuf.Empty;
 import dev.fdrepair.client.admin.AdminClient;
+import dev.fdrepair.client.admin.ExpectedTable;
 import dev.fdrepair.client.admin.LoadOperation;
 import dev.fdrepair.client.controller.ControllerClient;
 import dev.fdrepair.client.controller.Schemas;
@@ -12,6 +13,7 @@ import dev.fdrepair.client.load.proto.AwaitCompactionRequest;
 import dev.fdrepair.client.load.proto.FinishShardResponse;
 import dev.fdrepair.client.load.proto.LoadPlan;
 import dev.fdrepair.client.load.proto.SourceDescription;
+import dev.fdrepair.core.FdRepairException;
 import dev.fdrepair.core.env.Environment;
 import dev.fdrepair.rpc.Transport;
 import java.util.ArrayList;
@@ -28,11 +30,25 @@ public final class BulkLoader {
   private final ControllerClient controller;
   private final AdminClient admin;
   private final NodeCalls calls;
+  private final ExpectedTable expectedTable;
 
   public BulkLoader(Environment environment, Transport transport, ControllerClient controller) {
     this.controller = controller;
     this.admin = new AdminClient(environment, transport, controller);
     this.calls = new NodeCalls(environment.scheduler(), transport);
+    this.expectedTable = ExpectedTable.ANY;
+  }
+
+  private BulkLoader(BulkLoader loader, ExpectedTable expectedTable) {
+    this.controller = loader.controller;
+    this.admin = loader.admin;
+    this.calls = loader.calls;
+    this.expectedTable = expectedTable;
+  }
+
+  /** Returns a loader that loads only into {@code table}. */
+  public BulkLoader withExpectedTable(ExpectedTable table) {
+    return new BulkLoader(this, table);
   }
 
   /** Loads rows that this process reads. */
@@ -52,11 +68,17 @@ public final class BulkLoader {
   private LoadResult loadInput(
       LoadRequest request, LoadInput input, LongConsumer progressListener) {
 
-    boolean tableExists = admin.findTable(request.table()).isPresent();
+    long tableId =
+        expectedTable.tableId() != 0
+            ? expectedTable.tableId()
+            : admin.findTable(request.table()).map(TableDescriptor::getTableId).orElse(0L);
+    boolean tableExists = tableId != 0;
     SourceDescription header = input.describeHeader();
     try (LoadOperation operation =
         tableExists
-            ? admin.beginLoad(request.table())
+            ? admin
+                .withExpectedTable(new ExpectedTable(tableId, expectedTable.version()))
+                .beginLoad(request.table())
             : admin.beginFirstLoad(
                 request.table(), request.createSchema(header.getColumnNamesList()))) {
       TableDescriptor table = operation.getTable();
@@ -97,7 +119,11 @@ public final class BulkLoader {
                   LoadMethods.COMPACTION_TIMEOUT)
               .exceptionally(_ -> Empty.getDefaultInstance()));
     }
-    var _ = calls.awaitAll(responses);
+    try {
+      var _ = calls.awaitAll(responses);
+    } catch (FdRepairException _) {
+      // An interrupt ends only the wait. The thread keeps its interrupt status.
+    }
   }
 
   private ShardMap getShardMap() {

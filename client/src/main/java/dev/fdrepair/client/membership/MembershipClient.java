@@ -33,7 +33,7 @@ public final class MembershipClient {
    * node is still running, and with INVALID_INPUT if another node uses the address.
    */
   public CompletableFuture<Empty> replaceNode(int nodeId, NodeAddress address) {
-    return controller.callLeader(
+    return controller.changeState(
         REPLACE_NODE,
         AddressChange.newBuilder().setNodeId(nodeId).setAddress(address.toString()).build());
   }

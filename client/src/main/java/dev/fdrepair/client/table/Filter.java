@@ -1,6 +1,9 @@
 package dev.fdrepair.client.table;
 
+import static com.google.common.base.Preconditions.checkArgument;
+
 import com.google.common.collect.Lists;
+import com.google.common.collect.Streams;
 import com.google.protobuf.ByteString;
 import dev.fdrepair.client.table.proto.FilterExpression;
 import dev.fdrepair.client.table.proto.FilterExpression.Operator;
@@ -26,7 +29,7 @@ public final class Filter {
   private final Operator operator;
   private final List<Filter> operands;
   private final String column;
-  private final List<String> values;
+  private final List<Value> values;
   private final boolean numeric;
   private final int depth;
 
@@ -34,7 +37,7 @@ public final class Filter {
       Operator operator,
       List<Filter> operands,
       String column,
-      List<String> values,
+      List<Value> values,
       boolean numeric) {
     this.operator = operator;
     this.operands = List.copyOf(operands);
@@ -47,6 +50,23 @@ public final class Filter {
 
   public static Filter equalTo(String column, String value) {
     return in(column, List.of(value));
+  }
+
+  /**
+   * Matches the rows in which each of {@code columns} has the corresponding one of {@code values}.
+   */
+  public static Filter matchCells(List<String> columns, List<Value> values) {
+    checkArgument(
+        columns.size() == values.size(),
+        "expected %s values, but got %s",
+        columns.size(),
+        values.size());
+    return allOf(
+        Streams.zip(
+                columns.stream(),
+                values.stream(),
+                (name, value) -> new Filter(Operator.IN, List.of(), name, List.of(value), false))
+            .toList());
   }
 
   public static Filter notEqualTo(String column, String value) {
@@ -119,7 +139,7 @@ public final class Filter {
       operands.forEach(operand -> message.addOperands(operand.toMessage(schema)));
     } else {
       message.setColumn(schema.getColumnIndex(column));
-      values.forEach(value -> message.addValues(ByteString.copyFromUtf8(value)));
+      values.forEach(value -> message.addValues(ByteString.copyFrom(value.getBytes())));
     }
     return message.build();
   }
@@ -129,7 +149,7 @@ public final class Filter {
    */
   public Optional<List<Value>> findPossibleValues(String columnName) {
     if (operator == Operator.IN && !numeric && column.equals(columnName)) {
-      return Optional.of(values.stream().map(Value::of).toList());
+      return Optional.of(values);
     }
     List<List<Value>> operandValues =
         operands.stream()
@@ -145,7 +165,7 @@ public final class Filter {
   }
 
   private static Filter createTerm(Operator operator, String column, List<String> values) {
-    return new Filter(operator, List.of(), column, values, false);
+    return new Filter(operator, List.of(), column, Lists.transform(values, Value::of), false);
   }
 
   private static Filter combineFilters(Operator operator, List<Filter> filters) {

@@ -95,7 +95,7 @@ public final class ReviewReader {
                       ExceptionsRequest.newBuilder().setShard(shard).setView(view.getSelector())))
               .toList();
       for (CompletableFuture<ExceptionPage> shard : shards) {
-        for (ExceptionRecord part : table.await(shard).getExceptionsList()) {
+        for (ExceptionRecord part : table.awaitPage(shard).getExceptionsList()) {
           exceptionsById.merge(part.getId(), part, ReviewMessages::mergeExceptions);
         }
       }
@@ -141,7 +141,7 @@ public final class ReviewReader {
         memory.close();
         return endOfData();
       }
-      DecisionPage page = table.await(nextPage);
+      DecisionPage page = table.awaitPage(nextPage);
       nextPage = page.hasNextBlock() ? fetchPage(page.getNextBlock()) : null;
       return page.getDecisionsList().iterator();
     }

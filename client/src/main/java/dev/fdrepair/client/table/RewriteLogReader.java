@@ -48,15 +48,15 @@ public final class RewriteLogReader {
 
   /** Returns the log of pass number {@code pass}, which is fetched during the iteration. */
   public Iterable<RewriteEntry> readPass(int pass) {
-    return readRewrites(
-        table.client().getPasses().getPass(table.descriptor().getName(), pass), List.of());
+    return readRewrites(table.getPasses().getPass(table.descriptor().getName(), pass), List.of());
   }
 
   /** Returns the log lines of the listed decisions, or all lines if none is listed. */
   public Iterable<RewriteEntry> readRewrites(Pass pass, Collection<Long> decisionIds) {
+    List<Long> copiedIds = List.copyOf(decisionIds);
     return Iterables.concat(
         IntStream.range(0, table.partitioner().getShardCount())
-            .mapToObj(shard -> readShard(pass, shard, decisionIds))
+            .mapToObj(shard -> readShard(pass, shard, copiedIds))
             .toList());
   }
 
@@ -95,7 +95,6 @@ public final class RewriteLogReader {
       }
     } while (page.getHasMore());
     return table
-        .client()
         .getPasses()
         .findPasses(table.descriptor().getName(), rewritesByOperation.keySet())
         .stream()
@@ -124,7 +123,7 @@ public final class RewriteLogReader {
 
   private <Q extends MessageLite> RewritePage fetchPage(
       int shard, Method<Q, RewritePage> method, Q request) {
-    return table.await(
+    return table.awaitPage(
         table.getRouter().callLeader(shard, method, request, table.getPageTimeout()));
   }
 

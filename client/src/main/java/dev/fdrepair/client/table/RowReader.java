@@ -1,7 +1,6 @@
 package dev.fdrepair.client.table;
 
 import com.google.common.collect.Lists;
-import com.google.common.collect.Streams;
 import dev.fdrepair.client.table.proto.GetRequest;
 import dev.fdrepair.client.table.proto.GetResponse;
 import dev.fdrepair.client.table.proto.ViewSelector;
@@ -11,7 +10,6 @@ import dev.fdrepair.client.table.wire.RowLimits;
 import dev.fdrepair.client.table.wire.RowMethods;
 import dev.fdrepair.core.ErrorCode;
 import dev.fdrepair.core.FdRepairException;
-import dev.fdrepair.core.Value;
 import dev.fdrepair.core.memory.MemoryAccount;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -45,7 +43,8 @@ final class RowReader {
         + CELL_OVERHEAD_BYTES * rowCount * projection.columns().size();
   }
 
-  CompletableFuture<Optional<Row>> getRow(Key key, List<String> columns) {
+  CompletableFuture<Optional<Row>> getRow(Key key, List<String> requestedColumns) {
+    List<String> columns = List.copyOf(requestedColumns);
     MemoryAccount memory = table.resultMemory().get();
     return TableContext.startOperation(() ->
             readShard(
@@ -71,13 +70,7 @@ final class RowReader {
 
   /** Reads a row that is too large for one response. A scan spreads it over several pages. */
   private Optional<Row> scanRow(Key key, List<String> columns, MemoryAccount memory) {
-    Filter filter =
-        Filter.allOf(
-            Streams.zip(
-                    table.schema().getKeyNames().stream(),
-                    key.values().stream().map(Value::toString),
-                    Filter::equalTo)
-                .toList());
+    Filter filter = Filter.matchCells(table.schema().getKeyNames(), key.values());
     return new TableView(table.withResultMemory(() -> memory), view, null)
         .scan(new Scan(columns, filter, 1)).toList().stream().findFirst();
   }

@@ -76,7 +76,7 @@ final class ShardScan {
     if (nextPage == null) {
       return null;
     }
-    ScanPage page = table.await(nextPage);
+    ScanPage page = table.awaitPage(nextPage);
     if (page.hasNextPage()) {
       lastToken = page.getNextPage();
       nextPage =

@@ -1,5 +1,6 @@
 package dev.fdrepair.client.table;
 
+import com.google.common.collect.Comparators;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.fdrepair.client.admin.proto.Pass;
 import dev.fdrepair.client.controller.proto.TableDescriptor;
@@ -30,6 +31,9 @@ import org.jspecify.annotations.Nullable;
  * have no defined order. Thread-safe.
  */
 public final class Table {
+  /** Keeps nanosecond arithmetic in range. */
+  private static final Duration MAX_TIMEOUT = Duration.ofDays(3_650);
+
   private final TableContext table;
   private final RowReader liveReader;
 
@@ -56,7 +60,10 @@ public final class Table {
     return table.getShard(key);
   }
 
-  /** Returns a handle whose requests, including their retries, end after {@code timeout}. */
+  /**
+   * Returns a handle whose calls, and each wait for a page of a scan or a log, end after {@code
+   * timeout}.
+   */
   public Table withTimeout(Duration timeout) {
     return new Table(
         new TableContext(
@@ -64,7 +71,8 @@ public final class Table {
             table.descriptor(),
             table.schema(),
             table.partitioner(),
-            timeout,
+            Comparators.max(Duration.ZERO, Comparators.min(timeout, MAX_TIMEOUT)),
+            /* hasExplicitTimeout= */ true,
             table.resultMemory()));
   }
 
@@ -88,7 +96,9 @@ public final class Table {
   }
 
   public CompletableFuture<Map<Key, Row>> getAllAsync(List<Key> keys, List<String> columns) {
-    return readPinnedVersion(view -> view.getAllAsync(keys, columns));
+    List<Key> copiedKeys = List.copyOf(keys);
+    List<String> copiedColumns = List.copyOf(columns);
+    return readPinnedVersion(view -> view.getAllAsync(copiedKeys, copiedColumns));
   }
 
   /** Writes the named cells, and creates the row if it does not exist. */
@@ -107,7 +117,7 @@ public final class Table {
    */
   @CanIgnoreReturnValue
   public boolean write(Mutation mutation) {
-    return table.await(writeAsync(mutation));
+    return table.awaitWrite(() -> writeAsync(mutation));
   }
 
   public CompletableFuture<Boolean> writeAsync(Mutation mutation) {
@@ -120,7 +130,7 @@ public final class Table {
    */
   @CanIgnoreReturnValue
   public WriteResult writeAll(List<Mutation> mutations) {
-    return table.await(writeAllAsync(mutations));
+    return table.awaitWrite(() -> writeAllAsync(mutations));
   }
 
   public CompletableFuture<WriteResult> writeAllAsync(List<Mutation> mutations) {
@@ -152,7 +162,7 @@ public final class Table {
    * nothing.
    */
   public Optional<List<Row>> tryIndexLookup(Scan scan) {
-    return table.await(IndexLookup.findRows(table, scan));
+    return table.awaitPage(IndexLookup.findRows(table, scan));
   }
 
   /** Returns the number of matching rows in the current version. */
@@ -173,7 +183,7 @@ public final class Table {
     return table
         .client()
         .getController()
-        .pinVersion(table.descriptor().getName())
+        .pinVersion(table.descriptor().getName(), table.timeout())
         .thenApply(this::openPinnedView);
   }
 
@@ -213,8 +223,11 @@ public final class Table {
 
   private <T> CompletableFuture<T> readPinnedVersion(
       Function<TableView, CompletableFuture<T>> read) {
-    return pinVersionAsync()
-        .thenCompose(view -> read.apply(view).whenComplete((_, _) -> view.close()));
+    MemoryAccount memory = table.resultMemory().get();
+    return table.applyExplicitTimeout(
+        withResultMemory(() -> memory)
+            .pinVersionAsync()
+            .thenCompose(view -> read.apply(view).whenComplete((_, _) -> view.close())));
   }
 
   private void checkSameTable(long tableId) {
@@ -226,7 +239,7 @@ public final class Table {
   }
 
   private long getSnapshotOperationId(int passNumber) {
-    Pass pass = table.client().getPasses().getPass(table.descriptor().getName(), passNumber);
+    Pass pass = table.getPasses().getPass(table.descriptor().getName(), passNumber);
     RewriteLogReader.checkHasResult(pass);
     if (!pass.getSnapshotRetained()) {
       throw new FdRepairException(

@@ -1,6 +1,6 @@
 package dev.fdrepair.client.table;
 
-import dev.fdrepair.client.admin.PassClient;
+import dev.fdrepair.client.admin.AdminClient;
 import dev.fdrepair.client.controller.ControllerClient;
 import dev.fdrepair.client.controller.Schemas;
 import dev.fdrepair.client.controller.proto.TableDescriptor;
@@ -22,18 +22,18 @@ public final class TableClient {
   private final Environment environment;
   private final Transport transport;
   private final ControllerClient controller;
-  private final PassClient passes;
+  private final AdminClient admin;
   private final Map<Integer, WriteSession> sessionsByShard = new ConcurrentHashMap<>();
 
   public TableClient(
       Environment environment,
       Transport transport,
       ControllerClient controller,
-      PassClient passes) {
+      AdminClient admin) {
     this.environment = environment;
     this.transport = transport;
     this.controller = controller;
-    this.passes = passes;
+    this.admin = admin;
   }
 
   /** Returns a handle of {@code table} without contacting the cluster. */
@@ -42,7 +42,13 @@ public final class TableClient {
     var partitioner = new Partitioner(schema, controller.getShardMap().getShardCount());
     return new Table(
         new TableContext(
-            this, table, schema, partitioner, DEFAULT_TIMEOUT, MemoryAccount::createUnlimited));
+            this,
+            table,
+            schema,
+            partitioner,
+            DEFAULT_TIMEOUT,
+            /* hasExplicitTimeout= */ false,
+            MemoryAccount::createUnlimited));
   }
 
   Disk getDisk() {
@@ -61,8 +67,8 @@ public final class TableClient {
     return controller;
   }
 
-  PassClient getPasses() {
-    return passes;
+  AdminClient getAdminClient() {
+    return admin;
   }
 
   WriteSession getSession(int shard) {

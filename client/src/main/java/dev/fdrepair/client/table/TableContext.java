@@ -2,7 +2,10 @@ package dev.fdrepair.client.table;
 
 import com.google.common.collect.Lists;
 import com.google.protobuf.MessageLite;
+import dev.fdrepair.client.admin.ExpectedTable;
+import dev.fdrepair.client.admin.PassClient;
 import dev.fdrepair.client.controller.proto.TableDescriptor;
+import dev.fdrepair.client.routing.ChangeOutcomes;
 import dev.fdrepair.client.routing.LeaderRouter;
 import dev.fdrepair.client.routing.Partitioner;
 import dev.fdrepair.client.table.proto.ViewSelector;
@@ -18,6 +21,7 @@ import java.util.function.Supplier;
  * One table and the means to reach its shards.
  *
  * @param timeout the limit for one row request, including its retries
+ * @param hasExplicitTimeout whether the caller chose {@code timeout}, which then also limits pages
  * @param resultMemory supplies the account for the rows of a read, on the thread that starts it
  */
 record TableContext(
@@ -26,6 +30,7 @@ record TableContext(
     Schema schema,
     Partitioner partitioner,
     Duration timeout,
+    boolean hasExplicitTimeout,
     Supplier<MemoryAccount> resultMemory) {
   /** A page of a selective scan reads a whole shard, so it gets a multiple of the timeout. */
   private static final int PAGE_TIMEOUT_FACTOR = 4;
@@ -40,7 +45,8 @@ record TableContext(
   }
 
   TableContext withResultMemory(Supplier<MemoryAccount> newResultMemory) {
-    return new TableContext(client, descriptor, schema, partitioner, timeout, newResultMemory);
+    return new TableContext(
+        client, descriptor, schema, partitioner, timeout, hasExplicitTimeout, newResultMemory);
   }
 
   /**
@@ -84,5 +90,38 @@ record TableContext(
 
   <T> T await(CompletableFuture<T> future) {
     return client.getScheduler().await(future);
+  }
+
+  <T> T awaitWrite(Supplier<CompletableFuture<T>> sender) {
+    return ChangeOutcomes.awaitChange(client.getScheduler(), sender);
+  }
+
+  <T> T awaitPage(CompletableFuture<T> page) {
+    return await(applyExplicitTimeout(page));
+  }
+
+  /** Yields the result of {@code read}, or fails with UNAVAILABLE after an explicit timeout. */
+  <T> CompletableFuture<T> applyExplicitTimeout(CompletableFuture<T> read) {
+    if (!hasExplicitTimeout) {
+      return read;
+    }
+    return client
+        .getScheduler()
+        .withTimeout(read, timeout, "the read of table " + descriptor.getName())
+        .exceptionally(cause -> {
+          FdRepairException failure = FdRepairException.from(cause);
+          throw failure.getCode() == ErrorCode.TIMEOUT
+              ? new FdRepairException(ErrorCode.UNAVAILABLE, failure.getMessage(), failure)
+              : failure;
+        });
+  }
+
+  /** Returns a client for the passes of this table, not those of a later one with its name. */
+  PassClient getPasses() {
+    return client
+        .getAdminClient()
+        .withExpectedTable(ExpectedTable.of(descriptor))
+        .getPassClient()
+        .withReadTimeout(timeout);
   }
 }

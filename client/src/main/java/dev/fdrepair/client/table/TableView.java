@@ -92,7 +92,7 @@ public final class TableView implements AutoCloseable {
                     request.getShard(), RowMethods.START_SCAN, request, table.getPageTimeout());
         total = total.thenCombine(page.thenApply(TableView::countRows), Long::sum);
       }
-      return total;
+      return table.applyExplicitTimeout(total);
     });
   }
 
@@ -102,7 +102,7 @@ public final class TableView implements AutoCloseable {
    */
   @CanIgnoreReturnValue
   public WriteResult writeAll(List<Mutation> mutations) {
-    return table.await(writeAllAsync(mutations));
+    return table.awaitWrite(() -> writeAllAsync(mutations));
   }
 
   public CompletableFuture<WriteResult> writeAllAsync(List<Mutation> mutations) {

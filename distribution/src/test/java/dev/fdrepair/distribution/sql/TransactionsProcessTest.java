@@ -1,10 +1,12 @@
 package dev.fdrepair.distribution.sql;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assertions.assertThrows;
 
 import dev.fdrepair.client.FdRepairClient;
 import dev.fdrepair.core.ErrorCode;
 import dev.fdrepair.rpc.Role;
+import dev.fdrepair.testkit.ExpectedFailure;
 import dev.fdrepair.testkit.history.ClientKind;
 import dev.fdrepair.testkit.history.History;
 import dev.fdrepair.testkit.history.HistoryChecker;
@@ -13,9 +15,11 @@ import dev.fdrepair.testkit.history.HistoryTable;
 import dev.fdrepair.testkit.history.HistoryWorkload;
 import dev.fdrepair.testkit.history.JdbcConnectionPool;
 import dev.fdrepair.testkit.history.WriteRecord;
+import java.sql.BatchUpdateException;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
+import java.util.Arrays;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -91,6 +95,48 @@ class TransactionsProcessTest {
   }
 
   @Test
+  void transactionScansAndCountsItsManyWrites() throws SQLException {
+    other.execute("INSERT INTO items VALUES ('h', 'kept', 'many'), ('h', 'deleted', 'many')");
+    other.execute("INSERT INTO items VALUES ('i', 'kept', 'many')");
+    sql.execute("DELETE FROM items WHERE owner = 'h' AND item = 'deleted'");
+    for (int item = 0; item < 600; item++) {
+      sql.execute("INSERT INTO items VALUES ('h', ?, 'many')", item);
+    }
+
+    assertThat(sql.selectRows("SELECT count(*) FROM items WHERE owner = 'h'"))
+        .containsExactly("601");
+    assertThat(sql.selectRows("SELECT count(*) FROM items WHERE note = 'many'"))
+        .containsExactly("602");
+    assertThat(sql.selectRows("SELECT * FROM items WHERE note = 'many'"))
+        .hasSize(602)
+        .doesNotHaveDuplicates();
+    assertThat(sql.selectRows("SELECT item FROM items WHERE owner = 'h' AND item > 'a' LIMIT 1"))
+        .containsExactly("kept");
+  }
+
+  @Test
+  void rollbackToASavepointClosesOnlyLaterCursors() throws SQLException {
+    sql.execute("INSERT INTO items VALUES ('j', 'kept')");
+    sql.execute("DECLARE earlier CURSOR FOR SELECT item FROM items WHERE owner = 'j'");
+    sql.execute("SAVEPOINT first");
+    sql.execute("INSERT INTO items VALUES ('j', 'discarded')");
+    sql.execute("DECLARE later CURSOR FOR SELECT item FROM items WHERE owner = 'j'");
+    sql.execute("ROLLBACK TO first");
+
+    assertThat(sql.selectRows("FETCH ALL FROM earlier")).containsExactly("kept");
+    sql.assertFailure("34000", "FETCH ALL FROM later");
+  }
+
+  @Test
+  void arrayElementKeepsItsControlCharacters() throws SQLException {
+    other.execute("INSERT INTO items VALUES ('k', '17'), ('k', '18'), ('k', ?)", "17\032");
+
+    other.execute("DELETE FROM items WHERE owner = 'k' AND item = ANY(?)", "{17\032, 18 \t}");
+
+    assertThat(other.selectRows("SELECT item FROM items WHERE owner = 'k'")).containsExactly("17");
+  }
+
+  @Test
   void writeToASecondPartitionFailsTheWholeTransaction() throws SQLException {
     sql.execute("INSERT INTO items VALUES ('c', 1)");
     sql.assertFailure("0A000", "INSERT INTO items VALUES ('d', 1)");
@@ -105,6 +151,28 @@ class TransactionsProcessTest {
     other.assertFailure(
         "23505", "INSERT INTO items VALUES ('e', 1); INSERT INTO items VALUES ('e', 1)");
     assertThat(other.selectRows("SELECT * FROM items WHERE owner = 'e'")).isEmpty();
+  }
+
+  @Test
+  void longJdbcBatchIsAtomicOnlyWithoutAutocommit() throws SQLException {
+    assertThat(executeFailingBatch(sql, "l", 300)).isZero();
+    sql.connection().rollback();
+    assertThat(other.selectRows("SELECT * FROM items WHERE owner = 'l'")).isEmpty();
+
+    assertThat(executeFailingBatch(other, "l", 300)).isEqualTo(255);
+    assertThat(other.selectRows("SELECT * FROM items WHERE owner = 'l'")).hasSize(255);
+  }
+
+  @Test
+  void updateCountsOfANonAtomicBatchMatchWhatWasCommitted() throws SQLException {
+    other.execute("SET fdrepair.atomic_batches = off");
+
+    long reportedCount = executeFailingBatch(other, "m", 3);
+
+    assertThat(other.selectRows("SELECT * FROM items WHERE owner = 'm'")).hasSize(3);
+    ExpectedFailure.expectFailure(
+        "statements reported as applied",
+        () -> assertThat(reportedCount).as("statements reported as applied").isEqualTo(3));
   }
 
   @Test
@@ -171,6 +239,22 @@ class TransactionsProcessTest {
       assertThat(history.writes()).anyMatch(WriteRecord::isApplied);
       assertThat(history.readErrorCounts()).doesNotContainKey(ErrorCode.INTERNAL);
       assertThat(HistoryChecker.findViolations(history)).isEmpty();
+    }
+  }
+
+  /**
+   * Inserts {@code rowCount} rows and a duplicate. Returns how many the driver reports as applied.
+   */
+  private static long executeFailingBatch(SqlClient client, String owner, int rowCount)
+      throws SQLException {
+    try (var insert = client.connection().prepareStatement("INSERT INTO items VALUES (?, ?)")) {
+      for (int item = 0; item <= rowCount; item++) {
+        insert.setString(1, owner);
+        insert.setInt(2, item % rowCount);
+        insert.addBatch();
+      }
+      BatchUpdateException failure = assertThrows(BatchUpdateException.class, insert::executeBatch);
+      return Arrays.stream(failure.getUpdateCounts()).filter(count -> count == 1).count();
     }
   }
 }

@@ -97,11 +97,12 @@ public final class Controller {
   }
 
   /** Like {@link #readCatalog}, but calls {@code reader} in a task with all passes of a table. */
-  public <T> CompletableFuture<T> readPasses(String table, Function<PassArchive, T> reader) {
+  public <T> CompletableFuture<T> readPasses(
+      String table, long tableId, Function<PassArchive, T> reader) {
     RaftGroup<?> current = getGroup();
     CompletableFuture<T> result =
         readCatalog()
-            .thenApply(catalog -> catalog.getTable(table))
+            .thenApply(catalog -> catalog.getTable(table, tableId))
             .thenCompose(record ->
                 scheduler.startTask(
                     "read-passes",

@@ -156,6 +156,7 @@ public final class ControllerService {
   private CompletableFuture<RulesVersion> getRules(GetRulesRequest request) {
     return controller.readPasses(
         request.getTable(),
+        request.getTableId(),
         passes -> {
           var history = new PassHistory(passes.getTable());
           int version =

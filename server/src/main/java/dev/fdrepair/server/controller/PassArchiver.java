@@ -40,7 +40,10 @@ public final class PassArchiver {
         if (isDue(table)) {
           ArchivePasses change =
               cancellation.await(
-                  controller.readPasses(table.getTable().getName(), this::writeArchive));
+                  controller.readPasses(
+                      table.getTable().getName(),
+                      table.getTable().getTableId(),
+                      this::writeArchive));
           List<String> newFiles = new ArrayList<>(Archive.listFileNames(change.getNewArchive()));
           newFiles.removeAll(Archive.listFileNames(change.getOldArchive()));
           cancellation.await(

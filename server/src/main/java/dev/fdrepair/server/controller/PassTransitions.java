@@ -134,9 +134,7 @@ final class PassTransitions {
         dryRun.getBaseVersion() == table.getTable().getVersion(),
         "a load, a pass or an undo has committed since dry run " + number);
     List<String> limitViolations = dryRun.getStatistics().getLimitViolationsList();
-    if (!limitViolations.isEmpty()) {
-      throw new FdRepairException(ErrorCode.ABORTED, String.join("; ", limitViolations));
-    }
+    checkPrecondition(limitViolations.isEmpty(), String.join("; ", limitViolations));
     Pass.Builder pass =
         dryRun.toBuilder()
             .setState(Pass.State.RUNNING)

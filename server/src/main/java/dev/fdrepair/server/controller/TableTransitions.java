@@ -1,5 +1,6 @@
 package dev.fdrepair.server.controller;
 
+import dev.fdrepair.client.admin.ExpectedTable;
 import dev.fdrepair.client.admin.proto.BeginLoadRequest;
 import dev.fdrepair.client.admin.proto.CreateTableRequest;
 import dev.fdrepair.client.admin.proto.DropTableRequest;
@@ -52,7 +53,9 @@ final class TableTransitions {
                 catalog, request.getTable(), request.getSchema(), request.getRequestId())
             : catalog.getTable(request.getTable(), request.getTableId());
     return OperationTransitions.openOperation(
-        catalog, table, createOperation(OperationKind.LOAD, request.getRequestId()));
+        catalog,
+        checkVersion(table, request.getRequiredVersion()),
+        createOperation(OperationKind.LOAD, request.getRequestId()));
   }
 
   /** The shards must be prepared, or they would acknowledge writes after the commit. */
@@ -60,10 +63,11 @@ final class TableTransitions {
     if (catalog.findOperationByRequest(request.getRequestId()).isPresent()) {
       return catalog;
     }
+    TableRecord table = catalog.getTable(request.getTable(), request.getTableId());
     ReferenceChecks.checkUnreferenced(catalog, request.getTable());
     return OperationTransitions.openOperation(
         catalog,
-        catalog.getTable(request.getTable(), request.getTableId()),
+        checkVersion(table, request.getRequiredVersion()),
         createOperation(OperationKind.DROP, request.getRequestId()));
   }
 
@@ -139,6 +143,12 @@ final class TableTransitions {
     }
     table.getTableBuilder().putIndexes(name, column);
     return catalog.withTable(table.build());
+  }
+
+  /** The operation's lock then keeps the version until its decision. 0 accepts any version. */
+  private static TableRecord checkVersion(TableRecord table, long requiredVersion) {
+    new ExpectedTable(0, requiredVersion).checkVersion(table.getTable());
+    return table;
   }
 
   private static void checkNotBeingDropped(Catalog catalog, String tableName) {

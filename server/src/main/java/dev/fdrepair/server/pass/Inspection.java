@@ -127,7 +127,10 @@ final class Inspection {
 
   private TableInput createParameters(Controller controller) {
     var history =
-        new PassHistory(cancellation.await(controller.readCatalog()).getTable(request.getTable()));
+        new PassHistory(
+            cancellation
+                .await(controller.readCatalog())
+                .getTable(request.getTable(), request.getTableId()));
     history.checkRulesExist();
     int pass = request.getPass();
     TableDescriptor table =

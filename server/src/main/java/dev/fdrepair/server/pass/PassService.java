@@ -61,11 +61,13 @@ public final class PassService {
         request ->
             controller.readPasses(
                 request.getTable(),
+                request.getTableId(),
                 passes -> addProgress(passes.getPass(request.getPass()), passes.getTable())));
     dispatcher.register(
         AdminMethods.LIST_PASSES,
         request ->
-            controller.readPasses(request.getTable(), passes -> listPasses(passes, request)));
+            controller.readPasses(
+                request.getTable(), request.getTableId(), passes -> listPasses(passes, request)));
   }
 
   private CompletableFuture<PassRequest> startPass(StartPassRequest request) {
@@ -104,7 +106,9 @@ public final class PassService {
         number == 0
             ? CompletableFuture.completedFuture(command)
             : controller.readPasses(
-                request.getTable(), passes -> command.setReferencedPass(passes.getPass(number)));
+                request.getTable(),
+                request.getTableId(),
+                passes -> command.setReferencedPass(passes.getPass(number)));
     return resolved
         .thenCompose(start -> controller.executeWhenUnlocked(request.getTable(), start))
         .thenApply(catalog -> catalog.findOperationByRequest(request.getRequestId()).orElseThrow())
@@ -121,7 +125,9 @@ public final class PassService {
         .thenCompose(catalog -> {
           if (hasEnded(catalog, request)) {
             return controller.readPasses(
-                request.getTable(), passes -> passes.getPass(request.getPass()));
+                request.getTable(),
+                request.getTableId(),
+                passes -> passes.getPass(request.getPass()));
           }
           TableRecord table = catalog.getTable(request.getTable());
           Pass pass = new PassHistory(table).getPass(request.getPass());
@@ -154,6 +160,7 @@ public final class PassService {
     return controller
         .readPasses(
             request.getTable(),
+            request.getTableId(),
             passes ->
                 passes
                     .streamPasses(request.getPass())

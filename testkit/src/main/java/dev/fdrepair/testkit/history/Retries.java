@@ -20,7 +20,9 @@ public final class Retries {
         return request.get();
       } catch (FdRepairException failure) {
         boolean isTransient =
-            failure.getCode().isRetryable() || failure.getCode() == ErrorCode.ABORTED;
+            failure.getCode().isRetryable()
+                || failure.getCode() == ErrorCode.ABORTED
+                || failure.getCode() == ErrorCode.OUTCOME_UNKNOWN;
         if (!isTransient || scheduler.getNanoTime() - startNanos > TIMEOUT.toNanos()) {
           throw failure;
         }

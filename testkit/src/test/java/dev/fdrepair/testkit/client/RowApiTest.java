@@ -13,6 +13,7 @@ import dev.fdrepair.client.table.Filter;
 import dev.fdrepair.client.table.Key;
 import dev.fdrepair.client.table.Mutation;
 import dev.fdrepair.client.table.RewriteEntry;
+import dev.fdrepair.client.table.Row;
 import dev.fdrepair.client.table.RowCursor;
 import dev.fdrepair.client.table.Scan;
 import dev.fdrepair.client.table.Table;
@@ -25,15 +26,20 @@ import dev.fdrepair.core.Schema;
 import dev.fdrepair.testkit.history.ListRowSource;
 import dev.fdrepair.testkit.scenario.SimulatedCluster;
 import dev.fdrepair.testkit.sim.Simulation;
+import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The Java client against real nodes in the simulator. */
 class RowApiTest {
@@ -101,6 +107,64 @@ class RowApiTest {
     assertThat(table.writeAll(List.of(insert, Mutation.delete(SECOND).orSkip(), update)))
         .isEqualTo(new WriteResult(true, List.of(1)));
     assertThat(getCity(FIRST)).isEqualTo("Lynn");
+  }
+
+  @Test
+  void refusesTextWithAnUnpairedSurrogate() {
+    String text = "a" + Character.MIN_HIGH_SURROGATE;
+    client.getAdminClient().createTable("a?", SCHEMA);
+
+    assertFails(ErrorCode.INVALID_INPUT, () -> table.put(Key.of(text, "1"), Map.of()));
+    assertFails(ErrorCode.INVALID_INPUT, () -> table.put(FIRST, Map.of("city", text)));
+    assertFails(ErrorCode.INVALID_INPUT, () -> table.count(Filter.equalTo("city", text)));
+    assertFails(ErrorCode.INVALID_INPUT, () -> client.getAdminClient().dropTable(text));
+    assertThat(table.count(Filter.ALL)).isZero();
+  }
+
+  @Test
+  void asynchronousReadUsesItsArgumentsAsTheyWereAtTheCall() {
+    table.put(FIRST, Map.of("city", "Boston"));
+    List<Key> keys = new ArrayList<>(List.of(FIRST));
+    List<String> columns = new ArrayList<>(List.of("city"));
+
+    CompletableFuture<Map<Key, Row>> rows = table.getAllAsync(keys, columns);
+    keys.clear();
+    columns.clear();
+
+    assertThat(client.getEnvironment().scheduler().await(rows).values())
+        .map(Row::toMap)
+        .containsExactly(Map.of("city", "Boston"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"controller.", "rows."})
+  void readsEndAtTheirTimeout(String delayedMethodPrefix) {
+    Table handle = table.withTimeout(Duration.ofSeconds(1));
+    simulation
+        .getNetwork()
+        .setRequestDelays(
+            method -> Duration.ofMinutes(method.startsWith(delayedMethodPrefix) ? 5 : 0));
+
+    for (ThrowingCallable read :
+        List.<ThrowingCallable>of(
+            () -> handle.getAll(List.of(FIRST)),
+            () -> handle.count(Filter.ALL),
+            () -> handle.scan(Scan.ALL).toList())) {
+      long startNanos = simulation.getNanoTime();
+      assertFails(ErrorCode.UNAVAILABLE, read);
+      assertThat(Duration.ofNanos(simulation.getNanoTime() - startNanos))
+          .isLessThan(Duration.ofMillis(1_100));
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {36_500L * 86_400, Long.MAX_VALUE})
+  void veryLongTimeoutDoesNotOverflow(long seconds) {
+    Table handle = table.withTimeout(Duration.ofSeconds(seconds));
+
+    handle.put(FIRST, Map.of("city", "Boston"));
+
+    assertThat(handle.count(Filter.ALL)).isOne();
   }
 
   @Test

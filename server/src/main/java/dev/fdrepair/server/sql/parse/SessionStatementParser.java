@@ -4,7 +4,6 @@ import dev.fdrepair.server.sql.session.NamedObjects;
 import dev.fdrepair.server.sql.session.Session;
 import dev.fdrepair.server.sql.session.Setting;
 import dev.fdrepair.server.sql.session.Statement;
-import dev.fdrepair.server.sql.session.Transaction;
 import dev.fdrepair.server.sql.statement.SessionStatements;
 import dev.fdrepair.server.sql.type.SqlException;
 import dev.fdrepair.server.sql.type.SqlType;
@@ -25,9 +24,13 @@ record SessionStatementParser(TokenReader reader) {
       case "commit", "end" -> parseCommit();
       case "rollback", "abort" -> parseRollback();
       case "savepoint" ->
-          SessionStatements.ofAction("SAVEPOINT", parseSavepoint(Transaction::addSavepoint));
+          SessionStatements.ofAction(
+              "SAVEPOINT",
+              parseSavepoint((session, name) -> session.getTransaction().addSavepoint(name)));
       case "release" ->
-          SessionStatements.ofAction("RELEASE", parseSavepoint(Transaction::releaseSavepoint));
+          SessionStatements.ofAction(
+              "RELEASE",
+              parseSavepoint((session, name) -> session.getTransaction().releaseSavepoint(name)));
       case "set" -> parseSet();
       case "reset" ->
           reader.skip("all")
@@ -85,13 +88,13 @@ record SessionStatementParser(TokenReader reader) {
   private Statement parseRollback() {
     reader.skipAnyOf("work", "transaction");
     return SessionStatements.ofRollback(
-        reader.skip("to") ? parseSavepoint(Transaction::rollBackToSavepoint) : Session::rollBack);
+        reader.skip("to") ? parseSavepoint(Session::rollBackToSavepoint) : Session::rollBack);
   }
 
-  private Consumer<Session> parseSavepoint(BiConsumer<Transaction, String> action) {
+  private Consumer<Session> parseSavepoint(BiConsumer<Session, String> action) {
     reader.skip("savepoint");
     String name = reader.readName();
-    return session -> action.accept(session.getTransaction(), name);
+    return session -> action.accept(session, name);
   }
 
   private Statement parseSet() {

@@ -1,8 +1,10 @@
 package dev.fdrepair.server.sql.relation;
 
+import com.google.common.collect.AbstractIterator;
 import com.google.common.collect.FluentIterable;
 import com.google.common.primitives.Ints;
 import dev.fdrepair.client.FdRepairClient;
+import dev.fdrepair.client.admin.ExpectedTable;
 import dev.fdrepair.client.admin.PassClient;
 import dev.fdrepair.client.admin.proto.Pass;
 import dev.fdrepair.client.controller.proto.TableDescriptor;
@@ -10,6 +12,8 @@ import dev.fdrepair.client.table.Filter;
 import dev.fdrepair.core.ErrorCode;
 import dev.fdrepair.core.FdRepairException;
 import dev.fdrepair.core.Value;
+import dev.fdrepair.server.sql.type.SqlException;
+import java.util.Iterator;
 import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -34,12 +38,41 @@ abstract class PerTableView implements Relation {
     Iterable<List<@Nullable Value>> rows =
         FluentIterable.from(client.getAdminClient().listTables())
             .filter(table -> canMatch(filter, TABLE_COLUMN, table.getName()))
-            .transformAndConcat(table -> listRows(table, filter));
+            .transformAndConcat(table -> () -> readTable(table, filter));
     return RowStream.of(getColumns().scanRows(rows.iterator(), columns, filter)).limitRows(limit);
   }
 
+  /**
+   * Omits a table that is dropped before its first row. After that, the result would be partial.
+   */
+  private Iterator<List<@Nullable Value>> readTable(TableDescriptor table, Filter filter) {
+    return new AbstractIterator<>() {
+      private @Nullable Iterator<List<@Nullable Value>> rows;
+
+      @Override
+      protected @Nullable List<@Nullable Value> computeNext() {
+        boolean isFirstRow = rows == null;
+        try {
+          if (rows == null) {
+            rows = listRows(table, filter).iterator();
+          }
+          return rows.hasNext() ? rows.next() : endOfData();
+        } catch (FdRepairException failure) {
+          if (isFirstRow && failure.getCode() == ErrorCode.TABLE_NOT_FOUND) {
+            return endOfData();
+          }
+          throw SqlException.translateMissingTable(failure, table.getName());
+        }
+      }
+    };
+  }
+
+  private PassClient getPassClient(TableDescriptor table) {
+    return client.getAdminClient().withExpectedTable(ExpectedTable.of(table)).getPassClient();
+  }
+
   final FluentIterable<Pass> listPasses(TableDescriptor table, Filter filter) {
-    PassClient passes = client.getPassClient();
+    PassClient passes = getPassClient(table);
     return filter
         .findPossibleValues(PASS_COLUMN)
         .map(numbers ->
@@ -55,7 +88,7 @@ abstract class PerTableView implements Relation {
 
   private List<Pass> findPass(TableDescriptor table, int number) {
     try {
-      return List.of(client.getPassClient().getPass(table.getName(), number));
+      return List.of(getPassClient(table).getPass(table.getName(), number));
     } catch (FdRepairException failure) {
       if (failure.getCode() != ErrorCode.NOT_FOUND) {
         throw failure;

@@ -1,5 +1,6 @@
 package dev.fdrepair.server.sql.session;
 
+import com.google.common.collect.Maps;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.fdrepair.core.memory.MemoryAccount;
 import dev.fdrepair.server.sql.type.SqlException;
@@ -8,6 +9,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 
 /** A session's prepared statements or portals, which keep the memory of their messages. */
 public final class NamedObjects<T> {
@@ -92,6 +94,11 @@ public final class NamedObjects<T> {
       entry.account().close();
       closeAction.accept(entry.object());
     }
+  }
+
+  void removeIf(Predicate<T> condition) {
+    List.copyOf(Maps.filterValues(objects, entry -> condition.test(entry.object())).keySet())
+        .forEach(this::remove);
   }
 
   public void clear() {

@@ -4,8 +4,6 @@ import dev.fdrepair.client.table.Key;
 import dev.fdrepair.client.table.Row;
 import dev.fdrepair.client.table.Table;
 import dev.fdrepair.server.sql.relation.Columns;
-import dev.fdrepair.server.sql.type.SqlException;
-import dev.fdrepair.server.sql.type.SqlState;
 import java.util.Map;
 
 /** A table's handle and its columns. */
@@ -16,14 +14,6 @@ public record OpenTable(Table table, Columns columns) {
 
   public String getName() {
     return table.getDescriptor().getName();
-  }
-
-  /** Returns the error of a transaction that has pending writes to a dropped table. */
-  SqlException createReplacementError() {
-    return new SqlException(
-        SqlState.SERIALIZATION_FAILURE,
-        "the table \"%s\" was dropped or replaced; nothing was written",
-        getName());
   }
 
   long getId() {

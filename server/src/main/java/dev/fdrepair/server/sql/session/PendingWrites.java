@@ -1,13 +1,17 @@
 package dev.fdrepair.server.sql.session;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.collect.ListMultimap;
 import com.google.common.collect.MultimapBuilder;
+import dev.fdrepair.client.table.Filter;
 import dev.fdrepair.client.table.Key;
 import dev.fdrepair.client.table.Mutation;
 import dev.fdrepair.client.table.Row;
 import dev.fdrepair.client.table.WriteResult;
 import dev.fdrepair.core.Schema;
 import dev.fdrepair.core.Value;
+import dev.fdrepair.server.sql.relation.Columns;
 import dev.fdrepair.server.sql.type.SqlException;
 import dev.fdrepair.server.sql.type.SqlState;
 import java.util.List;
@@ -38,9 +42,7 @@ final class PendingWrites {
     if (changes == null) {
       changes = new ChangeSet(table);
     } else if (!writesTo(table)) {
-      if (changes.getTable().getName().equals(table.getName())) {
-        throw table.createReplacementError();
-      }
+
       throw SqlException.ofUnsupported(
           "a transaction that writes to several tables", ChangeSet.AUTOCOMMIT_ADVICE);
     }
@@ -64,6 +66,15 @@ final class PendingWrites {
 
   Set<Key> getChangedKeys(OpenTable table) {
     return writesTo(table) ? changesByKey.keySet() : Set.of();
+  }
+
+  /** Returns a filter for the partition key that all changed rows share. There must be one. */
+  Filter matchChangedPartition() {
+    Columns columns = requireNonNull(changes).getTable().columns();
+    Schema schema = columns.getSchema();
+    return Filter.matchCells(
+        columns.getNames(schema.partitionColumns()),
+        changes.getChanges().getFirst().getPartitionKey(schema));
   }
 
   /** Returns {@code storedRow} after the pending changes, or null if it then does not exist. */

@@ -2,11 +2,13 @@ package dev.fdrepair.server.sql.session;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.fdrepair.client.admin.ExpectedTable;
 import dev.fdrepair.client.table.TableView;
 import dev.fdrepair.core.env.Scheduler;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
 
 /** The table versions that a transaction reads. Each is pinned by the first read of its table. */
 final class PinnedVersions {
@@ -40,5 +42,12 @@ final class PinnedVersions {
       var _ = view.thenAccept(TableView::close);
     }
     viewsByTableId.clear();
+  }
+
+  /** Returns the table with {@code tableId} at its pinned version, or at any if none is pinned. */
+  ExpectedTable getExpectedTable(long tableId) {
+    CompletableFuture<TableView> view = viewsByTableId.get(tableId);
+    boolean isPinned = view != null && view.state() == Future.State.SUCCESS;
+    return new ExpectedTable(tableId, isPinned ? requireNonNull(view).resultNow().getVersion() : 0);
   }
 }

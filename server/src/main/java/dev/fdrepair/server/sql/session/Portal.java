@@ -18,6 +18,7 @@ public final class Portal implements AutoCloseable {
   private final FormatCodes resultFormats;
   private @Nullable Result result;
   private @Nullable MemoryAccount resultMemory;
+  private long savepointSequence;
 
   public Portal(ParsedStatement parsed, List<Datum> parameters, FormatCodes resultFormats) {
     this.statement = parsed.statement();
@@ -47,6 +48,7 @@ public final class Portal implements AutoCloseable {
   public Result execute(Session session) {
     session.getTransaction().checkAccepts(statement);
     if (result == null) {
+      savepointSequence = session.getTransaction().getSavepointSequence();
       result = session.executeStatement(statement, arguments);
       if (result instanceof Result.Rows) {
         resultMemory = session.getMemory().detachMessageAccount();
@@ -56,6 +58,28 @@ public final class Portal implements AutoCloseable {
           SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE, "the portal has already been executed");
     }
     return result;
+  }
+
+  boolean hasStartedAfterSavepoint(long sequence) {
+    return savepointSequence >= sequence;
+  }
+
+  /**
+   * Returns whether this is a prepared query that has not started. If so, the caller must describe
+   * it after {@link #execute}, which detects a replaced table, and before it sends the rows.
+   */
+  public boolean deferDescription() {
+    if (result == null && statement instanceof PreparedStatement.StableQuery query) {
+      query.deferDescription();
+      return true;
+    }
+    return false;
+  }
+
+  public boolean isDescriptionDeferred() {
+    return result == null
+        && statement instanceof PreparedStatement.StableQuery query
+        && query.isDescriptionDeferred();
   }
 
   /** Returns the remaining rows of a query that has started. */

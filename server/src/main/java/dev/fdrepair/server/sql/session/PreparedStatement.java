@@ -36,11 +36,20 @@ public final class PreparedStatement {
    * Refuses rows whose columns differ from those last described. A driver keeps the description,
    * and would mislabel the cells of a table that has since been created anew.
    */
-  private final class StableQuery implements Query {
+  final class StableQuery implements Query {
     private final Query query;
+    private boolean isDescriptionDeferred;
 
     StableQuery(Query query) {
       this.query = query;
+    }
+
+    void deferDescription() {
+      isDescriptionDeferred = true;
+    }
+
+    boolean isDescriptionDeferred() {
+      return isDescriptionDeferred;
     }
 
     @Override
@@ -52,7 +61,9 @@ public final class PreparedStatement {
     @Override
     public Result.Rows execute(Session session, List<Datum> arguments) {
       Result.Rows rows = query.execute(session, arguments);
-      if (describedFields != null && !describedFields.equals(rows.fields())) {
+      if (isDescriptionDeferred) {
+        describedFields = rows.fields();
+      } else if (describedFields != null && !describedFields.equals(rows.fields())) {
         rows.stream().close();
         throw new SqlException(
             SqlState.INVALID_SQL_STATEMENT_NAME,

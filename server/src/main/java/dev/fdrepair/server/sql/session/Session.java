@@ -1,5 +1,7 @@
 package dev.fdrepair.server.sql.session;
 
+import com.google.common.collect.ImmutableSet;
+import com.google.common.collect.Sets;
 import dev.fdrepair.client.FdRepairClient;
 import dev.fdrepair.core.FdRepairException;
 import dev.fdrepair.core.memory.MemoryAccount;
@@ -17,6 +19,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One authenticated connection. Its client has the node's privileges, so every statement that
@@ -24,6 +27,19 @@ import java.util.function.Supplier;
  */
 public final class Session implements AutoCloseable {
   public static final String DATABASE_NAME = "fdrepair";
+
+  /** The errors that a dropped table's id or schema can cause. Each precedes any write. */
+  private static final ImmutableSet<SqlState> STALE_TABLE_STATES =
+      Sets.immutableEnumSet(
+          SqlState.UNDEFINED_TABLE,
+          SqlState.UNDEFINED_COLUMN,
+          SqlState.AMBIGUOUS_COLUMN,
+          SqlState.DUPLICATE_COLUMN,
+          SqlState.SYNTAX_ERROR,
+          SqlState.NOT_NULL_VIOLATION,
+          SqlState.INVALID_COLUMN_REFERENCE,
+          SqlState.CARDINALITY_VIOLATION,
+          SqlState.FEATURE_NOT_SUPPORTED);
 
   private final FdRepairClient client;
   private final Path spoolDirectory;
@@ -40,6 +56,9 @@ public final class Session implements AutoCloseable {
 
   private long tableCacheHitCount;
 
+  /** The table that the running statement has opened. A statement names at most one. */
+  private @Nullable OpenTable statementTable;
+
   public Session(
       FdRepairClient client,
       Path spoolDirectory,
@@ -53,8 +72,7 @@ public final class Session implements AutoCloseable {
     this.spoolDirectory = spoolDirectory;
     this.role = role;
     this.initialSettings = initialSettings;
-    this.transaction =
-        new Transaction(client.getEnvironment().scheduler(), cancellation, initialSettings);
+    this.transaction = new Transaction(client, cancellation, initialSettings);
   }
 
   public FdRepairClient getClient() {
@@ -113,6 +131,12 @@ public final class Session implements AutoCloseable {
 
   public OpenTable openTable(RelationName name) {
     transaction.getWrites().checkNoOperation();
+    OpenTable usedTable = transaction.findUsedTable(name.getTableName());
+    statementTable = usedTable != null ? usedTable : openCachedTable(name);
+    return statementTable;
+  }
+
+  private OpenTable openCachedTable(RelationName name) {
     if (tablesByName.containsKey(name.getTableName())) {
       tableCacheHitCount++;
     }
@@ -159,6 +183,12 @@ public final class Session implements AutoCloseable {
     transaction.rollBack();
   }
 
+  /** Also closes the cursors that were opened after the savepoint, which show discarded writes. */
+  public void rollBackToSavepoint(String name) {
+    long sequence = transaction.rollBackToSavepoint(name);
+    portals.removeIf(portal -> portal.hasStartedAfterSavepoint(sequence));
+  }
+
   /** Commits the implicit transaction, if there is one. */
   public void endBatch() {
     if (transaction.getState() == Transaction.State.IMPLICIT) {
@@ -188,7 +218,11 @@ public final class Session implements AutoCloseable {
     if (transaction.estimateHeapBytes() > 0 && !statement.isAllowedInFailedTransaction()) {
       memory.admitTransactionGrowth();
     }
-    return retryIfTableIsStale(() -> statement.execute(this, arguments));
+    Result result = retryIfTableIsStale(() -> statement.execute(this, arguments));
+    if (statementTable != null) {
+      transaction.addUsedTable(statementTable);
+    }
+    return result;
   }
 
   private void closePortals() {
@@ -197,20 +231,26 @@ public final class Session implements AutoCloseable {
   }
 
   /**
-   * Repeats an action that took a table from the cache and failed because another session has
-   * replaced that table. Both errors precede any effect. COMMIT, which discards the pending writes
-   * when it fails, opens no table and is therefore never repeated.
+   * Repeats an action that took a table from the cache and may have failed because another session
+   * has replaced that table. A table that the transaction has already used is never reopened.
+   * COMMIT, which discards the pending writes when it fails, opens no table and is therefore never
+   * repeated.
    */
   private <T> T retryIfTableIsStale(Supplier<T> action) {
     long initialHitCount = tableCacheHitCount;
+    int initialWriteCount = transaction.getWrites().size();
+    statementTable = null;
     try {
       return action.get();
     } catch (SqlException | FdRepairException failure) {
-      SqlState state = SqlException.from(failure).getState();
+      if (statementTable != null && transaction.findUsedTable(statementTable.getName()) != null) {
+        throw SqlException.translateMissingTable(failure, statementTable.getName());
+      }
       if (tableCacheHitCount == initialHitCount
-          || (state != SqlState.UNDEFINED_TABLE && state != SqlState.UNDEFINED_COLUMN)) {
+          || !STALE_TABLE_STATES.contains(SqlException.from(failure).getState())) {
         throw failure;
       }
+      transaction.getWrites().truncate(initialWriteCount);
       clearTableCache();
       return action.get();
     }

@@ -1,16 +1,22 @@
 package dev.fdrepair.server.sql.session;
 
 import com.google.common.collect.Lists;
+import dev.fdrepair.client.FdRepairClient;
+import dev.fdrepair.client.admin.AdminClient;
+import dev.fdrepair.client.admin.ExpectedTable;
+import dev.fdrepair.client.controller.proto.TableDescriptor;
 import dev.fdrepair.client.table.Mutation;
 import dev.fdrepair.client.table.WriteResult;
 import dev.fdrepair.client.table.wire.RowLimits;
-import dev.fdrepair.core.ErrorCode;
 import dev.fdrepair.core.FdRepairException;
-import dev.fdrepair.core.env.Scheduler;
 import dev.fdrepair.server.sql.type.SqlException;
 import dev.fdrepair.server.sql.type.SqlState;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A session's current transaction. Outside BEGIN it is implicit and lasts for one batch: a Query
@@ -32,22 +38,34 @@ public final class Transaction {
 
   /** {@code totalBytes} is the heap of this savepoint and all earlier ones. */
   private record Savepoint(
-      String name, int writeCount, Settings settings, boolean isReadOnly, long totalBytes) {}
+      String name,
+      long sequence,
+      int writeCount,
+      Settings settings,
+      boolean isReadOnly,
+      long totalBytes) {}
 
+  private final AdminClient admin;
   private final Cancellation cancellation;
   private final PinnedVersions versions;
   private final PendingWrites writes = new PendingWrites();
   private final List<Savepoint> savepoints = new ArrayList<>();
   private final List<Runnable> endActions = new ArrayList<>();
+
+  /** What each name means until the transaction ends, whatever other sessions drop or create. */
+  private final Map<String, OpenTable> usedTablesByName = new HashMap<>();
+
   private State state = State.IMPLICIT;
   private Settings committedSettings;
   private Settings settings;
   private boolean isReadOnly;
   private boolean isAtEndOfBatch;
+  private long savepointSequence;
 
-  Transaction(Scheduler scheduler, Cancellation cancellation, Settings settings) {
+  Transaction(FdRepairClient client, Cancellation cancellation, Settings settings) {
+    this.admin = client.getAdminClient();
     this.cancellation = cancellation;
-    this.versions = new PinnedVersions(scheduler);
+    this.versions = new PinnedVersions(client.getEnvironment().scheduler());
     this.committedSettings = settings;
     this.settings = settings;
     this.isReadOnly = settings.isEnabled(Setting.DEFAULT_TRANSACTION_READ_ONLY);
@@ -97,6 +115,7 @@ public final class Transaction {
     savepoints.add(
         new Savepoint(
             name,
+            ++savepointSequence,
             writes.size(),
             settings,
             isReadOnly,
@@ -107,13 +126,20 @@ public final class Transaction {
     savepoints.subList(findSavepoint(name), savepoints.size()).clear();
   }
 
-  public void rollBackToSavepoint(String name) {
+  /** Returns the sequence number of the savepoint. */
+  long rollBackToSavepoint(String name) {
     savepoints.subList(findSavepoint(name) + 1, savepoints.size()).clear();
     Savepoint savepoint = savepoints.getLast();
     writes.truncate(savepoint.writeCount());
     settings = savepoint.settings();
     isReadOnly = savepoint.isReadOnly();
     state = State.EXPLICIT;
+    return savepoint.sequence();
+  }
+
+  /** Returns the sequence number of the latest savepoint, even if that has been released. */
+  long getSavepointSequence() {
+    return savepointSequence;
   }
 
   /** Runs a COPY, CREATE TABLE or DROP TABLE when the transaction commits. */
@@ -122,12 +148,30 @@ public final class Transaction {
       cancellation.beginWrite();
       operation.run();
     } else {
-      writes.setOperation(operation);
+      writes.setOperation(() -> {
+        usedTablesByName.values().forEach(this::checkCurrent);
+        operation.run();
+      });
     }
   }
 
+  /**
+   * Like {@link #submitOperation(Runnable)}, for a change of {@code table}. The operation must pass
+   * its argument to the controller, which checks it in the command that takes the table's lock.
+   */
+  public void submitOperation(TableDescriptor table, Consumer<ExpectedTable> operation) {
+    ExpectedTable expectedTable = versions.getExpectedTable(table.getTableId());
+    submitOperation(() -> {
+      try {
+        operation.accept(expectedTable);
+      } catch (FdRepairException failure) {
+        throw SqlException.translateMissingTable(failure, table.getName());
+      }
+    });
+  }
+
   /** Whether the running statement is the whole transaction. */
-  boolean isSingleStatement() {
+  public boolean isSingleStatement() {
     return state == State.IMPLICIT
         && (isAtEndOfBatch || !settings.isEnabled(Setting.ATOMIC_BATCHES))
         && writes.size() == 0
@@ -144,6 +188,14 @@ public final class Transaction {
 
   PinnedVersions getVersions() {
     return versions;
+  }
+
+  @Nullable OpenTable findUsedTable(String name) {
+    return usedTablesByName.get(name);
+  }
+
+  void addUsedTable(OpenTable table) {
+    usedTablesByName.put(table.getName(), table);
   }
 
   void checkAccepts(Statement statement) {
@@ -178,6 +230,7 @@ public final class Transaction {
   void rollBack() {
     writes.truncate(0);
     versions.releaseAll();
+    usedTablesByName.clear();
     savepoints.clear();
     endActions.forEach(Runnable::run);
     endActions.clear();
@@ -188,16 +241,26 @@ public final class Transaction {
 
   /** Writes that may depend on the rows of a pinned version require that it is still current. */
   private WriteResult writeMutations(OpenTable table, List<Mutation> mutations) {
+    usedTablesByName.values().stream()
+        .filter(other -> other.getId() != table.getId())
+        .forEach(this::checkCurrent);
     try {
       return versions.isPinned(table)
           ? versions.pinVersion(table).writeAll(mutations)
           : table.table().writeAll(mutations);
     } catch (FdRepairException failure) {
-      if (failure.getCode() != ErrorCode.TABLE_NOT_FOUND) {
-        throw failure;
-      }
-      throw table.createReplacementError();
+      throw SqlException.translateMissingTable(failure, table.getName());
     }
+  }
+
+  /** Throws if {@code table} has been dropped, or has a later version than the pinned one. */
+  private void checkCurrent(OpenTable table) {
+    TableDescriptor current =
+        admin
+            .findTable(table.getName())
+            .filter(found -> found.getTableId() == table.getId())
+            .orElseThrow(() -> SqlException.ofReplacedTable(table.getName()));
+    versions.getExpectedTable(table.getId()).checkVersion(current);
   }
 
   private long getSavepointBytes() {

@@ -36,10 +36,16 @@ public record CopyFromStatement(RelationName target, List<String> columnNames, C
           LoadRequest request = LoadRequest.of(table.getName(), List.of(), List.of());
           session
               .getTransaction()
-              .submitOperation(() -> {
-                session.getMemory().getMessageAccount().resizeTo(loadBytes);
-                session.getClient().getLoader().loadRows(request, source, _ -> {});
-              });
+              .submitOperation(
+                  table.table().getDescriptor(),
+                  expectedTable -> {
+                    session.getMemory().getMessageAccount().resizeTo(loadBytes);
+                    session
+                        .getClient()
+                        .getLoader()
+                        .withExpectedTable(expectedTable)
+                        .loadRows(request, source, _ -> {});
+                  });
           return rowCount;
         });
   }

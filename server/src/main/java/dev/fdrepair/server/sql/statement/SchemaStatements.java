@@ -15,6 +15,7 @@ import dev.fdrepair.server.sql.session.Statement;
 import dev.fdrepair.server.sql.type.SqlException;
 import dev.fdrepair.server.sql.type.SqlState;
 import java.util.Optional;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** The statements that create and drop tables and indexes. */
@@ -26,10 +27,13 @@ public final class SchemaStatements {
       session.checkWriteAccess("CREATE TABLE", Role.ADMIN);
       AdminClient admin = session.getClient().getAdminClient();
       if (admin.findTable(name.getTableName()).isEmpty()) {
-        submitChange(
-            session,
-            () -> admin.createTable(name.getTableName(), schema),
-            ifNotExists ? ErrorCode.TABLE_EXISTS : null);
+        session.clearTableCache();
+        session
+            .getTransaction()
+            .submitOperation(() ->
+                runChange(
+                    () -> admin.createTable(name.getTableName(), schema),
+                    ifNotExists ? ErrorCode.TABLE_EXISTS : null));
       } else if (!ifNotExists) {
         throw new SqlException(
             SqlState.DUPLICATE_TABLE, "relation \"%s\" already exists", name.name());
@@ -42,11 +46,16 @@ public final class SchemaStatements {
     return (session, _) -> {
       session.checkWriteAccess("DROP TABLE", Role.ADMIN);
       AdminClient admin = session.getClient().getAdminClient();
-      if (admin.findTable(name.getTableName()).isPresent()) {
+      Optional<TableDescriptor> table = admin.findTable(name.getTableName());
+      if (table.isPresent()) {
+        ErrorCode toleratedCode =
+            ifExists && session.getTransaction().isSingleStatement()
+                ? ErrorCode.TABLE_NOT_FOUND
+                : null;
         submitChange(
             session,
-            () -> admin.dropTable(name.getTableName()),
-            ifExists ? ErrorCode.TABLE_NOT_FOUND : null);
+            table.get(),
+            bound -> runChange(() -> bound.dropTable(name.getTableName()), toleratedCode));
       } else if (!ifExists) {
         throw new SqlException(
             SqlState.UNDEFINED_TABLE, "table \"%s\" does not exist", name.name());
@@ -62,12 +71,13 @@ public final class SchemaStatements {
       session.checkWriteAccess("CREATE INDEX", Role.ADMIN);
       AdminClient admin = session.getClient().getAdminClient();
       String tableName = table.getTableName();
-      Schema schema = Schemas.fromTable(admin.getTable(tableName));
+      TableDescriptor descriptor = admin.getTable(tableName);
+      Schema schema = Schemas.fromTable(descriptor);
       String columnName = schema.getColumnName(Columns.ofTable(schema).resolveColumn(column));
       if (name == null) {
-        submitChange(session, () -> admin.createIndex(tableName, columnName), null);
+        submitChange(session, descriptor, bound -> bound.createIndex(tableName, columnName));
       } else if (findIndexedTable(admin, name).isEmpty()) {
-        submitChange(session, () -> admin.createIndex(tableName, columnName, name), null);
+        submitChange(session, descriptor, bound -> bound.createIndex(tableName, columnName, name));
       } else if (!ifNotExists) {
         throw new SqlException(SqlState.DUPLICATE_TABLE, "relation \"%s\" already exists", name);
       }
@@ -79,9 +89,12 @@ public final class SchemaStatements {
     return (session, _) -> {
       session.checkWriteAccess("DROP INDEX", Role.ADMIN);
       AdminClient admin = session.getClient().getAdminClient();
-      Optional<String> table = findIndexedTable(admin, name.getTableName());
+      Optional<TableDescriptor> table = findIndexedTable(admin, name.getTableName());
       if (table.isPresent()) {
-        submitChange(session, () -> admin.dropIndex(table.get(), name.getTableName()), null);
+        submitChange(
+            session,
+            table.get(),
+            bound -> bound.dropIndex(table.get().getName(), name.getTableName()));
       } else if (!ifExists) {
         throw new SqlException(
             SqlState.UNDEFINED_OBJECT, "index \"%s\" does not exist", name.name());
@@ -90,27 +103,31 @@ public final class SchemaStatements {
     };
   }
 
-  private static Optional<String> findIndexedTable(AdminClient admin, String indexName) {
+  private static Optional<TableDescriptor> findIndexedTable(AdminClient admin, String indexName) {
     return admin.listTables().stream()
         .filter(table -> table.containsIndexes(indexName))
-        .map(TableDescriptor::getName)
         .findFirst();
   }
 
-  /** {@code toleratedCode} means that another session has made the change in the meantime. */
+  /** {@code change} receives a client that is bound to {@code table} as the transaction saw it. */
   private static void submitChange(
-      Session session, Runnable change, @Nullable ErrorCode toleratedCode) {
+      Session session, TableDescriptor table, Consumer<AdminClient> change) {
+    AdminClient admin = session.getClient().getAdminClient();
     session.clearTableCache();
     session
         .getTransaction()
-        .submitOperation(() -> {
-          try {
-            change.run();
-          } catch (FdRepairException failure) {
-            if (failure.getCode() != toleratedCode) {
-              throw failure;
-            }
-          }
-        });
+        .submitOperation(
+            table, expectedTable -> change.accept(admin.withExpectedTable(expectedTable)));
+  }
+
+  /** {@code toleratedCode} means that another session has made the change in the meantime. */
+  private static void runChange(Runnable change, @Nullable ErrorCode toleratedCode) {
+    try {
+      change.run();
+    } catch (FdRepairException failure) {
+      if (failure.getCode() != toleratedCode) {
+        throw failure;
+      }
+    }
   }
 }

@@ -1,5 +1,6 @@
 package dev.fdrepair.server.sql.type;
 
+import com.google.common.base.CharMatcher;
 import dev.fdrepair.client.table.wire.RowLimits;
 import java.util.ArrayList;
 import java.util.List;
@@ -16,6 +17,9 @@ public final class ArrayText {
           "\\s*+(?:\"(?<quoted>(?:[^\"\\\\]++|\\\\.)*+)\"\\s*+|(?<plain>[^\"\\\\{},]++))(?:,(?!\\z)|}\\z)",
           Pattern.DOTALL);
   private static final Pattern ESCAPE = Pattern.compile("\\\\(.)", Pattern.DOTALL);
+
+  /** What PostgreSQL ignores around an unquoted element. Other control characters are data. */
+  private static final CharMatcher WHITESPACE = CharMatcher.anyOf(" \t\n\r\f\013");
 
   private ArrayText() {}
 
@@ -55,7 +59,7 @@ public final class ArrayText {
     if (element.group("quoted") != null) {
       return ESCAPE.matcher(element.group("quoted")).replaceAll("$1");
     }
-    String text = element.group("plain").trim();
+    String text = WHITESPACE.trimFrom(element.group("plain"));
     return text.equalsIgnoreCase("null") ? null : text;
   }
 }

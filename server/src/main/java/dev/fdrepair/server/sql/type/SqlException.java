@@ -3,6 +3,7 @@ package dev.fdrepair.server.sql.type;
 import static java.util.Objects.requireNonNull;
 
 import com.google.errorprone.annotations.FormatMethod;
+import dev.fdrepair.core.ErrorCode;
 import dev.fdrepair.core.FdRepairException;
 import java.nio.channels.ClosedByInterruptException;
 import org.jspecify.annotations.Nullable;
@@ -28,6 +29,22 @@ public final class SqlException extends RuntimeException {
       return ofCancellation();
     }
     return new SqlException(SqlState.fromErrorCode(cause.getCode()), "%s", cause.getMessage());
+  }
+
+  /** Returns the error of a transaction that has used {@code table} before it was dropped. */
+  public static SqlException ofReplacedTable(String table) {
+    return new SqlException(
+        SqlState.SERIALIZATION_FAILURE,
+        "the table \"%s\" was dropped or replaced; nothing was written",
+        table);
+  }
+
+  /** Replaces TABLE_NOT_FOUND with {@link #ofReplacedTable}, and returns any other failure. */
+  public static RuntimeException translateMissingTable(RuntimeException failure, String table) {
+    return failure instanceof FdRepairException cause
+            && cause.getCode() == ErrorCode.TABLE_NOT_FOUND
+        ? ofReplacedTable(table)
+        : failure;
   }
 
   public static SqlException ofCancellation() {

@@ -102,7 +102,7 @@ record ExtendedQueries(
 
   private void describeTarget(Target target) {
     if (!target.isStatement()) {
-      runner.describePortal(session.getPortals().getOrThrow(target.name()));
+      runner.describeNamedPortal(target.name());
       return;
     }
     PreparedStatement statement = session.getStatements().getOrThrow(target.name());

@@ -5,6 +5,7 @@ import dev.fdrepair.server.sql.type.SqlException;
 import dev.fdrepair.server.sql.type.SqlState;
 import dev.fdrepair.server.sql.type.TextDecoding;
 import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Supplier;
@@ -50,6 +51,14 @@ record Message(char type, ByteBuffer body, @Nullable FdRepairException refusal) 
 
   int getSize() {
     return body.capacity();
+  }
+
+  /** Whether this is an Execute message for the portal {@code name}. It stays unread. */
+  boolean executesPortal(String name) {
+    ByteBuffer prefix = StandardCharsets.UTF_8.encode(name + '\0');
+    return type == EXECUTE
+        && body.remaining() >= prefix.remaining()
+        && body.slice(body.position(), prefix.remaining()).equals(prefix);
   }
 
   byte readByte() {

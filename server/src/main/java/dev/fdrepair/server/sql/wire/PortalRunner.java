@@ -34,6 +34,17 @@ record PortalRunner(
     }
   }
 
+  /**
+   * Leaves the description to {@link #runExtended} if the next message executes the portal, because
+   * until then the cached schema may be that of a dropped table.
+   */
+  void describeNamedPortal(String name) {
+    Portal portal = session.getPortals().getOrThrow(name);
+    if (!input.peekMessage().executesPortal(name) || !portal.deferDescription()) {
+      describePortal(portal);
+    }
+  }
+
   void runSimple(Portal portal, boolean isLastOfBatch) {
     runStatement(
         isLastOfBatch,
@@ -50,7 +61,14 @@ record PortalRunner(
   void runExtended(Portal portal, long maxRowCount) {
     runStatement(
         input.peekMessage().type() == Message.SYNC,
-        () -> sendResult(portal.execute(session), portal.getResultFormats(), maxRowCount));
+        () -> {
+          boolean needsDescription = portal.isDescriptionDeferred();
+          Result result = portal.execute(session);
+          if (needsDescription) {
+            describePortal(portal);
+          }
+          sendResult(result, portal.getResultFormats(), maxRowCount);
+        });
   }
 
   private void runStatement(boolean isLastOfBatch, Runnable statement) {

@@ -1,0 +1,14 @@
+# A transaction continued on the table that replaced the one it read
+
+**Found by.** The tester of the SQL server and the Java client.
+
+**Symptom.** After a drop and a new load, the transaction's next lookup returned a row of the new table, and
+an `UPDATE` computed from the old row committed there.
+
+**Cause.** `Session.retryIfTableIsStale` reopened any cached table that had disappeared. Pins are keyed by
+table id, so the commit did not see the old pin.
+
+**Fix.** The transaction records the table of each successful statement, and the name means that table until
+the transaction ends, also after `ROLLBACK TO`. If it has been dropped, statements and open scans give 40001.
+
+**Test.** `ReplacedTableProcessTest.transactionNeverContinuesOnTheReplacement`.
