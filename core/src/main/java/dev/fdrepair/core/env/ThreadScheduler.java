@@ -25,15 +25,21 @@ import org.slf4j.LoggerFactory;
 final class ThreadScheduler implements Scheduler {
   private static final Logger LOGGER = LoggerFactory.getLogger(ThreadScheduler.class);
 
+  private static final Duration THREAD_RETRY_DELAY = Duration.ofMillis(200);
+
   private final ScheduledThreadPoolExecutor timerExecutor =
       new ScheduledThreadPoolExecutor(
           1, createThreadFactory("timer"), new ThreadPoolExecutor.DiscardPolicy());
-  private final ExecutorService foregroundPool =
-      Executors.newCachedThreadPool(createThreadFactory("foreground"));
+  private final ExecutorService foregroundPool;
   private final ExecutorService backgroundPool =
       Executors.newCachedThreadPool(BackgroundThread::new);
 
   ThreadScheduler() {
+    this(createThreadFactory("foreground"));
+  }
+
+  ThreadScheduler(ThreadFactory foregroundThreads) {
+    foregroundPool = Executors.newCachedThreadPool(foregroundThreads);
     timerExecutor.setRemoveOnCancelPolicy(true);
     timerExecutor.prestartCoreThread();
   }
@@ -62,7 +68,7 @@ final class ThreadScheduler implements Scheduler {
 
   @Override
   public Executor createBackgroundExecutor(String name) {
-    return createSequentialExecutor(name, backgroundPool);
+    return createSequentialExecutor(name, action -> executeInPool(backgroundPool, action));
   }
 
   private static Executor createSequentialExecutor(String name, Executor pool) {
@@ -84,7 +90,7 @@ final class ThreadScheduler implements Scheduler {
   @Override
   public <T extends @Nullable Object> CompletableFuture<T> startBackgroundTask(
       String name, Callable<T> task) {
-    return submitTask(backgroundPool, name, task);
+    return submitTask(action -> executeInPool(backgroundPool, action), name, task);
   }
 
   @Override
@@ -114,9 +120,25 @@ final class ThreadScheduler implements Scheduler {
   /** A pool thread that a background thread started would inherit its low priority. */
   private void executeInForeground(Runnable action) {
     if (Thread.currentThread() instanceof BackgroundThread) {
-      timerExecutor.execute(() -> foregroundPool.execute(action));
+      timerExecutor.execute(() -> executeInPool(foregroundPool, action));
     } else {
-      foregroundPool.execute(action);
+      executeInPool(foregroundPool, action);
+    }
+  }
+
+  /**
+   * At the operating system's limit on threads, the JVM throws an OutOfMemoryError and keeps
+   * running. A lost action would stop its serial executor or its chain of timers for good.
+   */
+  private void executeInPool(Executor pool, Runnable action) {
+    try {
+      pool.execute(action);
+    } catch (OutOfMemoryError failure) {
+      LOGGER.warn(
+          "Cannot start a thread, and retrying in {} ms: {}",
+          THREAD_RETRY_DELAY.toMillis(),
+          failure.getMessage());
+      schedule(THREAD_RETRY_DELAY, () -> executeInPool(pool, action));
     }
   }
 

@@ -8,6 +8,9 @@ import java.time.Duration;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.Executor;
+import java.util.concurrent.ThreadFactory;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 
@@ -50,5 +53,26 @@ final class SchedulerTest {
                 }))
         .isSameAs(failure);
     assertThat(completedIndexes).containsExactly(0);
+  }
+
+  @Test
+  void serialExecutorResumesAfterAFailedThreadCreation() {
+    var remainingFailures = new AtomicInteger(2);
+    ThreadFactory threads =
+        body -> {
+          if (remainingFailures.getAndDecrement() > 0) {
+            throw new OutOfMemoryError("unable to create native thread");
+          }
+          return Thread.ofPlatform().daemon().unstarted(body);
+        };
+    try (var limited = new ThreadScheduler(threads)) {
+      Executor executor = limited.createSerialExecutor("serial");
+
+      CompletableFuture<Integer> result =
+          limited.startBackgroundTask(
+              "submit", () -> CompletableFuture.supplyAsync(() -> 1, executor).join());
+
+      assertThat(result).succeedsWithin(Duration.ofSeconds(20)).isEqualTo(1);
+    }
   }
 }
