@@ -10,7 +10,10 @@ import java.io.IOException;
 import java.io.StringReader;
 import java.io.StringWriter;
 import java.io.UncheckedIOException;
+import java.nio.charset.CharacterCodingException;
+import java.nio.file.AccessDeniedException;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.PosixFilePermissions;
@@ -214,6 +217,14 @@ public record ClusterDirectory(Path path) {
     try {
       return Files.readString(file);
     } catch (IOException failure) {
+      // A supervisor restarts a node after IO_ERROR, but not after INVALID_INPUT.
+      if (!(failure instanceof NoSuchFileException
+          || failure instanceof AccessDeniedException
+          || failure instanceof CharacterCodingException
+          || Files.isRegularFile(path))) {
+        throw new FdRepairException(
+            ErrorCode.IO_ERROR, "cannot read " + file + ": " + failure.getMessage(), failure);
+      }
       throw new FdRepairException(
           ErrorCode.INVALID_INPUT,
           "cannot read %s; expected a directory that `cluster start` or `cluster init` created"

@@ -1,7 +1,10 @@
 package dev.fdrepair.rpc;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.fdrepair.core.ErrorCode;
+import dev.fdrepair.core.FdRepairException;
 import dev.fdrepair.rpc.ClusterConfig.NodeConfig;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -43,5 +46,15 @@ class ClusterDirectoryTest {
 
     assertThat(Files.readAllLines(pgpassFile))
         .containsExactly("db1:7401:*:reader:a1", "db1:7401:*:admin:b2");
+  }
+
+  @Test
+  void readErrorIsNoInvalidInput(@TempDir Path unreadable) throws IOException {
+    Files.createDirectory(unreadable.resolve("cluster.properties"));
+
+    assertThatThrownBy(() -> new ClusterDirectory(unreadable).readConfig())
+        .isInstanceOfSatisfying(
+            FdRepairException.class,
+            failure -> assertThat(failure.getCode()).isEqualTo(ErrorCode.IO_ERROR));
   }
 }
