@@ -1,5 +1,7 @@
 package dev.fdrepair.repair.count.index;
 
+import dev.fdrepair.core.ErrorCode;
+import dev.fdrepair.core.FdRepairException;
 import dev.fdrepair.core.Hashes;
 import dev.fdrepair.repair.count.codec.BitReader;
 import dev.fdrepair.repair.count.codec.BitWriter;
@@ -11,6 +13,7 @@ import dev.fdrepair.repair.table.Ranges;
 import it.unimi.dsi.fastutil.longs.LongArrays;
 import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.Arrays;
+import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -185,8 +188,20 @@ final class OwnedPartition {
 
   /** Adds the addresses of the other entries of the variant of {@code entry}. */
   void listOtherEntries(int entry, RowAddresses.Kind kind, LongList addresses) {
-    for (int other = nextEntries.getInt(entry); other != entry; other = nextEntries.getInt(other)) {
-      addresses.add(getAddress(other, kind));
+    visitRing(nextEntries, entry, other -> addresses.add(getAddress(other, kind)));
+  }
+
+  /**
+   * Visits the other entries of a ring. A damaged link can lead into a cycle without {@code start}.
+   */
+  static void visitRing(StoredArray links, int start, IntConsumer visitor) {
+    int visitCount = 0;
+    for (int entry = links.getInt(start); entry != start; entry = links.getInt(entry)) {
+      if (++visitCount == links.getLength()) {
+        throw new FdRepairException(
+            ErrorCode.CORRUPT_DATA, "the links of a scratch file do not return to entry " + start);
+      }
+      visitor.accept(entry);
     }
   }
 
