@@ -56,6 +56,9 @@ public final class Dispatcher {
       return CompletableFuture.failedFuture(createNoHandlerError(methodId));
     }
     try {
+      if (registration.method().requiredRole() != Role.NODE) {
+        FieldCountLimit.checkRequest(registration.method().requestParser(), payload);
+      }
       return registration.handleRequest(role, payload);
     } catch (FdRepairException failure) {
       return CompletableFuture.failedFuture(failure);

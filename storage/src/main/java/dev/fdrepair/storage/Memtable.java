@@ -6,6 +6,7 @@ import dev.fdrepair.core.Schema;
 import dev.fdrepair.core.Value;
 import dev.fdrepair.storage.file.FileKind;
 import dev.fdrepair.storage.file.FramedFile;
+import dev.fdrepair.storage.file.SectionBuffer;
 import dev.fdrepair.storage.history.WriteStamp;
 import dev.fdrepair.storage.proto.MemtableMetadata;
 import dev.fdrepair.storage.proto.StoredCellWrite;
@@ -76,10 +77,17 @@ final class Memtable implements Overlay {
     if (isFlushed()) {
       return;
     }
-    MemtableMetadata.Builder metadata = MemtableMetadata.newBuilder();
-    getWrites().forEach((key, writes) -> metadata.addRows(writes.encodeWrites(key)));
+    // Concatenated messages parse as one. The objects of all rows would be as large as the
+    // memtable.
+    var metadata = new SectionBuffer();
+    getWrites()
+        .forEach((key, writes) -> {
+          byte[] row =
+              MemtableMetadata.newBuilder().addRows(writes.encodeWrites(key)).build().toByteArray();
+          metadata.appendBytes(row, row.length);
+        });
     try (FramedFile.Writer writer = files.createFile(fileName, FileKind.MEMTABLE)) {
-      flushedFile = files.openFile(writer.finishDurably(metadata.build()), FileKind.MEMTABLE);
+      flushedFile = files.openFile(writer.finishDurably(metadata.getContent()), FileKind.MEMTABLE);
     }
   }
 

@@ -101,7 +101,7 @@ public final class TableFiles {
     return environment.scheduler();
   }
 
-  MemoryBudget getMemory() {
+  public MemoryBudget getMemory() {
     return environment.memory();
   }
 

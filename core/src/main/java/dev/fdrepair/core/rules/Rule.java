@@ -12,7 +12,8 @@ import org.jspecify.annotations.Nullable;
  * @param conditions at most one per column; the rule applies only to rows that match them all
  * @param isApproximate whether it is declared with {@code ~>}, so that a pass may leave violations
  * @param referenceTable the table that its {@code from} clause names
- * @param text the rule in rules-file syntax, for logs and messages
+ * @param text the rule in rules-file syntax, for logs and messages. A long determinant or clause is
+ *     abbreviated, because every dependent repeats it
  */
 public record Rule(
     int index,

@@ -2,6 +2,7 @@ package dev.fdrepair.core.rules;
 
 import static java.util.stream.Collectors.joining;
 
+import dev.fdrepair.core.Abbreviations;
 import dev.fdrepair.core.Schema;
 import dev.fdrepair.core.rules.RuleSet.PreferEdits;
 import dev.fdrepair.core.rules.RuleSet.PreferLatest;
@@ -10,6 +11,7 @@ import dev.fdrepair.core.rules.RuleSet.Preference;
 import dev.fdrepair.core.rules.RuleSet.Trust;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Function;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
@@ -24,8 +26,22 @@ public final class RulesFormatter {
    * rule sets is the difference of their lines.
    */
   public static List<String> formatStatements(RuleSet ruleSet, Schema schema) {
+    return formatLines(
+        ruleSet, schema, rule -> formatRule(schema, rule, rule.isApproximate(), Integer.MAX_VALUE));
+  }
+
+  /**
+   * Like {@link #formatStatements}, with each {@link Rule#text}. The lines serve only for
+   * comparison.
+   */
+  public static List<String> formatLabels(RuleSet ruleSet, Schema schema) {
+    return formatLines(ruleSet, schema, Rule::text);
+  }
+
+  private static List<String> formatLines(
+      RuleSet ruleSet, Schema schema, Function<Rule, String> ruleFormatter) {
     List<String> lines = new ArrayList<>();
-    ruleSet.rules().forEach(rule -> lines.add(rule.text()));
+    ruleSet.rules().forEach(rule -> lines.add(ruleFormatter.apply(rule)));
     ruleSet.ignoredValues().forEach(ignored -> lines.add(formatIgnore(schema, ignored)));
     ruleSet
         .protectedColumns()
@@ -45,26 +61,31 @@ public final class RulesFormatter {
 
   /** Returns the statement that declares {@code rule} with {@code ~>}. */
   public static String formatAsApproximate(Schema schema, Rule rule) {
-    return formatRule(
-        schema,
-        rule.determinant(),
-        rule.dependent(),
-        rule.conditions(),
-        true,
-        rule.referenceTable());
+    return formatRule(schema, rule, true, Abbreviations.MAX_LABEL_LENGTH);
   }
 
-  static String formatRule(
+  private static String formatRule(
+      Schema schema, Rule rule, boolean isApproximate, int maxPartLength) {
+    return formatDeterminant(schema, rule.determinant(), isApproximate, maxPartLength)
+        + formatColumn(schema, rule.dependent())
+        + formatClauses(schema, rule.conditions(), rule.referenceTable(), maxPartLength);
+  }
+
+  /** Returns the part of a rule before its dependent. */
+  static String formatDeterminant(
+      Schema schema, List<Integer> determinant, boolean isApproximate, int maxLength) {
+    String columns =
+        determinant.stream().map(column -> formatColumn(schema, column)).collect(joining(", "));
+    return Abbreviations.abbreviateText(columns, maxLength) + (isApproximate ? " ~> " : " -> ");
+  }
+
+  /** Returns the part of a rule after its dependent. */
+  static String formatClauses(
       Schema schema,
-      List<Integer> determinant,
-      int dependent,
       List<ColumnPredicate> conditions,
-      boolean isApproximate,
-      @Nullable String referenceTable) {
+      @Nullable String referenceTable,
+      int maxLength) {
     var text = new StringBuilder();
-    text.append(
-        determinant.stream().map(column -> formatColumn(schema, column)).collect(joining(", ")));
-    text.append(isApproximate ? " ~> " : " -> ").append(formatColumn(schema, dependent));
     if (referenceTable != null) {
       text.append(" from ").append(formatName(referenceTable));
     }
@@ -74,7 +95,7 @@ public final class RulesFormatter {
           .append(formatColumn(schema, condition.column()))
           .append(formatComparison(condition));
     }
-    return text.toString();
+    return Abbreviations.abbreviateText(text.toString(), maxLength);
   }
 
   private static String formatComparison(ColumnPredicate predicate) {
@@ -115,7 +136,7 @@ public final class RulesFormatter {
         + quoteText(condition.value().toString(), "'");
   }
 
-  private static String formatColumn(Schema schema, int column) {
+  static String formatColumn(Schema schema, int column) {
     return formatName(schema.getColumnName(column));
   }
 

@@ -1,6 +1,7 @@
 package dev.fdrepair.core.rules;
 
 import com.google.common.primitives.Ints;
+import dev.fdrepair.core.Abbreviations;
 import dev.fdrepair.core.ColumnMatcher;
 import dev.fdrepair.core.ErrorCode;
 import dev.fdrepair.core.FdRepairException;
@@ -119,13 +120,17 @@ public final class RulesParser {
     String referenceTable = line.acceptKeyword("from") ? parseTableName(line) : null;
     List<ColumnPredicate> conditions =
         line.acceptKeyword("where") ? parseWhereClause(line, determinant) : List.of();
+    String prefix =
+        RulesFormatter.formatDeterminant(
+            schema, determinant, isApproximate, Abbreviations.MAX_LABEL_LENGTH);
+    String suffix =
+        RulesFormatter.formatClauses(
+            schema, conditions, referenceTable, Abbreviations.MAX_LABEL_LENGTH);
     dependents.forEach((dependent, token) -> {
       if (determinant.contains(dependent)) {
         throw createColumnError(line, token, "is on both sides of the rule");
       }
-      String text =
-          RulesFormatter.formatRule(
-              schema, determinant, dependent, conditions, isApproximate, referenceTable);
+      String text = prefix + RulesFormatter.formatColumn(schema, dependent) + suffix;
       Rule previous =
           rulesByDependency.putIfAbsent(
               new Dependency(determinant, dependent, conditions),

@@ -214,6 +214,23 @@ class RulesParserTest {
     return text.toString();
   }
 
+  @Test
+  void ruleTextAbbreviatesALongClauseButStaysDistinct() {
+    Schema schema = Schema.of(List.of("id", "a", "b"), List.of("id"), List.of());
+    List<String> lines =
+        Stream.of("x", "y")
+            .map(end -> "a -> b where id = '" + "v".repeat(100_000) + end + "'")
+            .toList();
+
+    RuleSet rules = RulesParser.parseRules("rules", String.join("\n", lines), schema);
+
+    assertThat(rules.rules())
+        .extracting(Rule::text)
+        .doesNotHaveDuplicates()
+        .allSatisfy(text -> assertThat(text.length()).isLessThan(1_100));
+    assertThat(RulesFormatter.formatStatements(rules, schema)).isEqualTo(lines);
+  }
+
   private static RuleSet parseText(String text) {
     return RulesParser.parseRules("rules.fd", text, SCHEMA);
   }

@@ -1,6 +1,7 @@
 package dev.fdrepair.distribution.sql;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.fdrepair.cli.cluster.LocalCluster;
 import dev.fdrepair.cli.cluster.NodeOptions;
@@ -11,13 +12,18 @@ import dev.fdrepair.client.table.Mutation;
 import dev.fdrepair.client.table.Table;
 import dev.fdrepair.client.table.WriteResult;
 import dev.fdrepair.core.Schema;
+import dev.fdrepair.rpc.ClusterDirectory;
 import dev.fdrepair.rpc.Role;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalInt;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
@@ -63,6 +69,53 @@ class SmallHeapProcessTest {
 
     assertThat(result.isApplied()).isTrue();
     assertThat(table.get(keys.getLast(), "c1").orElseThrow().getText("c1")).isEqualTo("closed");
+  }
+
+  @Test
+  void writeWhoseCellsExceedTheHeapIsRefused() {
+    Table table = createTable(TABLE, 120);
+    List<Mutation> mutations = new ArrayList<>();
+    for (int row = 0; row < 10_000; row++) {
+      Mutation mutation = Mutation.put(Key.of("p", "row" + row));
+      IntStream.range(0, 120).forEach(column -> mutation.setValue("c" + column, null));
+      mutations.add(mutation);
+    }
+
+    assertThatThrownBy(() -> table.writeAll(mutations)).hasMessageContaining("split it");
+    assertThat(table.writeAll(mutations.subList(0, 1_000)).isApplied()).isTrue();
+  }
+
+  @Test
+  void requestWhoseObjectsExceedTheHeapIsRefusedBeforeItIsParsed() {
+    Table table = createTable(TABLE, 1);
+    Mutation mutation =
+        Mutation.update(Key.of("p", "row"))
+            .set("c0", "new")
+            .onlyIf(Filter.in("c0", Collections.nCopies(2_700_000, "x")));
+
+    assertThatThrownBy(
+            () -> table.count(Filter.allOf(Collections.nCopies(1_300_000, Filter.isNull("c0")))))
+        .hasMessageContaining("limit");
+    assertThatThrownBy(() -> table.writeAll(List.of(mutation))).hasMessageContaining("limit");
+  }
+
+  @Test
+  void transactionWhoseCellsExceedTheHeapIsRefused() throws SQLException {
+    var _ = createTable(TABLE, 70);
+    try (SqlClient sql = SqlClient.connect(new ClusterDirectory(directory), 0, Role.WRITER)) {
+      sql.connection().setAutoCommit(false);
+
+      assertThatThrownBy(
+              () -> {
+                for (int start = 0; start < 10_000; start += 100) {
+                  sql.execute(
+                      IntStream.range(start, start + 100)
+                          .mapToObj(row -> "('p', '" + row + "'" + ", 'Y'".repeat(70) + ")")
+                          .collect(Collectors.joining(", ", "INSERT INTO t VALUES ", "")));
+                }
+              })
+          .hasMessageContaining("memory budget");
+    }
   }
 
   /**

@@ -55,10 +55,17 @@ public final class PatchContent {
     var encoder =
         new PatchEncoder(files, segment -> segments.addString(ByteSlice.of(segment.toByteArray())));
     for (int index = 0; index < batches.size(); index++) {
-      Iterator<Rewrite> rewrites = rewritesByBatch.apply(index).iterator();
+      List<Rewrite> batchRewrites = rewritesByBatch.apply(index);
+      var growthCheck =
+          new RowGrowthCheck(
+              files.getSchema(), batches.get(index), files.getMemory().getHeapBytes());
+      Iterator<Rewrite> rewrites = batchRewrites.iterator();
       while (rewrites.hasNext()) {
-        encoder.addRewrites(batches.get(index), readChunk(rewrites));
+        List<Rewrite> chunk = readChunk(rewrites);
+        chunk.forEach(growthCheck::recordRewrite);
+        encoder.addRewrites(batches.get(index), chunk);
       }
+      growthCheck.checkRows(batchRewrites);
     }
     encoder.flush();
   }

@@ -1,6 +1,5 @@
 package dev.fdrepair.server.pass;
 
-import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Sets;
@@ -18,6 +17,7 @@ import dev.fdrepair.client.table.proto.ExceptionRecord;
 import dev.fdrepair.client.table.wire.RowLimits;
 import dev.fdrepair.core.ErrorCode;
 import dev.fdrepair.core.FdRepairException;
+import dev.fdrepair.core.Value;
 import dev.fdrepair.core.rules.Rule;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -37,6 +37,8 @@ final class ReviewPlanner {
 
   /** The controller's leader reads the rejected rewrites within one request. */
   private static final int MAX_CELL_COUNT = 100_000;
+
+  private static final int MAX_BATCH_KEY_BYTES = 512 << 10;
 
   private final FdRepairClient client;
 
@@ -102,24 +104,36 @@ final class ReviewPlanner {
 
   private static RewriteStatistics countRewrites(PassLog log, Set<Long> ids) {
     var counts = new RewriteStatistics(log.table().getSchema(), log.rules());
+    boolean hasSources =
+        !log.pass().getStatistics().getSourceColumn().isEmpty() && log.pass().getSnapshotRetained();
     Map<Key, Long> countsByKey = new LinkedHashMap<>();
+    long keyBytes = 0;
     for (RewriteEntry entry : log.table().getRewriteLog().readRewrites(log.pass(), ids)) {
       counts.countRewrite(entry.ruleIndex(), entry.column(), entry.reason());
-      countsByKey.merge(entry.key(), 1L, Long::sum);
-    }
-    String sourceColumn = log.pass().getStatistics().getSourceColumn();
-    if (!sourceColumn.isEmpty() && log.pass().getSnapshotRetained()) {
-      try (TableView snapshot = log.table().openBeforePass(log.pass().getNumber())) {
-        for (List<Key> keys :
-            Iterables.partition(countsByKey.keySet(), RowLimits.MAX_KEYS_PER_REQUEST)) {
-          snapshot
-              .getAll(keys, sourceColumn)
-              .forEach((key, row) ->
-                  counts.countSource(row.values().getFirst(), countsByKey.getOrDefault(key, 0L)));
-        }
+      if (hasSources) {
+        countsByKey.merge(entry.key(), 1L, Long::sum);
+        keyBytes += entry.key().values().stream().mapToLong(Value::getLength).sum();
+      }
+      if (countsByKey.size() == RowLimits.MAX_KEYS_PER_REQUEST || keyBytes >= MAX_BATCH_KEY_BYTES) {
+        countSources(log, countsByKey, counts);
+        countsByKey.clear();
+        keyBytes = 0;
       }
     }
+    if (!countsByKey.isEmpty()) {
+      countSources(log, countsByKey, counts);
+    }
     return counts;
+  }
+
+  private static void countSources(
+      PassLog log, Map<Key, Long> countsByKey, RewriteStatistics counts) {
+    try (TableView snapshot = log.table().openBeforePass(log.pass().getNumber())) {
+      snapshot
+          .getAll(List.copyOf(countsByKey.keySet()), log.pass().getStatistics().getSourceColumn())
+          .forEach((key, row) ->
+              counts.countSource(row.values().getFirst(), countsByKey.getOrDefault(key, 0L)));
+    }
   }
 
   private static Map<Integer, ColumnList> listDeterminants(List<Rule> rules) {

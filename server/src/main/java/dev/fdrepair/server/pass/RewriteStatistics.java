@@ -6,6 +6,7 @@ import dev.fdrepair.client.admin.RewriteCounts;
 import dev.fdrepair.client.admin.proto.NamedCount;
 import dev.fdrepair.client.admin.proto.PassStatistics;
 import dev.fdrepair.client.table.proto.DecisionRecord;
+import dev.fdrepair.core.Abbreviations;
 import dev.fdrepair.core.Schema;
 import dev.fdrepair.core.Value;
 import dev.fdrepair.core.rules.Rule;
@@ -101,7 +102,11 @@ final class RewriteStatistics {
   }
 
   void countSource(@Nullable Value source, long rewriteCount) {
-    countsBySource.merge(Objects.toString(source, "NULL"), rewriteCount, Long::sum);
+    countsBySource.merge(
+        Abbreviations.abbreviateText(
+            Objects.toString(source, "NULL"), Abbreviations.MAX_LABEL_LENGTH),
+        rewriteCount,
+        Long::sum);
   }
 
   void countDecision(DecisionRecord decision) {

@@ -3,6 +3,7 @@ package dev.fdrepair.server.shard;
 import com.google.protobuf.MessageLite;
 import dev.fdrepair.client.table.proto.FilterExpression;
 import dev.fdrepair.client.table.proto.LookupRequest;
+import dev.fdrepair.client.table.proto.RowMutation;
 import dev.fdrepair.client.table.proto.ScanRequest;
 import dev.fdrepair.client.table.proto.WriteRequest;
 import dev.fdrepair.core.memory.MemoryAccount;
@@ -20,8 +21,20 @@ record RequestMemory(MemoryBudget budget) {
   /** A request exists as a message, as decoded cells, as a log entry and in two appends. */
   private static final long REQUEST_COPY_COUNT = 5;
 
-  /** The objects of one value of a filter, in the message and in the compiled filter's sets. */
+  /**
+   * The objects of one value or operand of a filter, in the message and in the compiled filter's
+   * sets.
+   */
   private static final long FILTER_VALUE_BYTES = 160;
+
+  /**
+   * The objects of one written cell, which has as few as two encoded bytes, until it is in a
+   * memtable.
+   */
+  private static final long CELL_BYTES = 160;
+
+  /** Likewise for one mutation. */
+  private static final long MUTATION_BYTES = 400;
 
   /** A page and the buffers in which it is encoded. */
   private static final long PAGE_BYTES = 2 << 20;
@@ -29,7 +42,16 @@ record RequestMemory(MemoryBudget budget) {
   static long estimateHeapBytes(MessageLite request) {
     return REQUEST_OVERHEAD_BYTES
         + REQUEST_COPY_COUNT * request.getSerializedSize()
-        + FILTER_VALUE_BYTES * countFilterValues(request);
+        + FILTER_VALUE_BYTES * countFilterValues(request)
+        + (request instanceof WriteRequest write ? estimateMutationBytes(write) : 0);
+  }
+
+  private static long estimateMutationBytes(WriteRequest write) {
+    long byteCount = 0;
+    for (RowMutation mutation : write.getMutationsList()) {
+      byteCount += MUTATION_BYTES + CELL_BYTES * mutation.getColumnsCount();
+    }
+    return byteCount;
   }
 
   private static long countFilterValues(MessageLite message) {
@@ -42,6 +64,7 @@ record RequestMemory(MemoryBudget budget) {
               .sum();
       case FilterExpression filter ->
           filter.getValuesCount()
+              + filter.getOperandsCount()
               + filter.getOperandsList().stream().mapToLong(RequestMemory::countFilterValues).sum();
       default -> 0;
     };

@@ -23,22 +23,33 @@ public final class ColumnBuilder {
   private static final int MAX_IDLE_BYTES = 1 << 14;
   private static final int STAGING_BYTES = 4096;
 
+  /** The builders of a wider table share the fixed buffers of this many columns. */
+  private static final int MAX_FULL_SIZE_COLUMN_COUNT = 128;
+
   private byte[] cells = ByteArrays.EMPTY_ARRAY;
   private int byteCount;
   private int rowCount;
   private final IntConsumer longValueListener;
 
   /** The latest cells. Appending to all columns' large arrays in turn would miss the cache. */
-  private final byte[] staging = new byte[STAGING_BYTES + LONG_VALUE_MARKER];
+  private final byte[] staging;
+
+  private final int maxIdleBytes;
 
   private int stagedByteCount;
 
   public ColumnBuilder() {
-    this(_ -> {});
+    this(1, _ -> {});
   }
 
-  /** Creates a builder that reports the length of each cell of more than 126 bytes. */
-  public ColumnBuilder(IntConsumer longValueListener) {
+  /**
+   * Creates one of {@code columnCount} builders, which reports the length of each cell of more than
+   * 126 bytes.
+   */
+  public ColumnBuilder(int columnCount, IntConsumer longValueListener) {
+    int divisor = Math.ceilDiv(columnCount, MAX_FULL_SIZE_COLUMN_COUNT);
+    this.staging = new byte[STAGING_BYTES / divisor + LONG_VALUE_MARKER];
+    this.maxIdleBytes = MAX_IDLE_BYTES / divisor;
     this.longValueListener = longValueListener;
   }
 
@@ -84,7 +95,7 @@ public final class ColumnBuilder {
 
   /** Removes all cells. Keeps the array only if it was well used, which bounds idle capacity. */
   public void clear() {
-    if (cells.length > Math.max(MAX_IDLE_BYTES, 2L * byteCount)) {
+    if (cells.length > Math.max(maxIdleBytes, 2L * byteCount)) {
       cells = ByteArrays.EMPTY_ARRAY;
     }
     byteCount = 0;
@@ -101,7 +112,7 @@ public final class ColumnBuilder {
   private void endCell(int stagingEnd) {
     stagedByteCount = stagingEnd;
     rowCount++;
-    if (stagingEnd >= STAGING_BYTES) {
+    if (stagingEnd >= staging.length - LONG_VALUE_MARKER) {
       flushStaging();
     }
   }

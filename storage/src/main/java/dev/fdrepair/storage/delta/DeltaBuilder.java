@@ -111,7 +111,8 @@ public final class DeltaBuilder {
 
   private Cells getCells(int column) {
     return cellsByColumn.computeIfAbsent(
-        column, _ -> new Cells(new IntArrayList(), new ColumnBuilder()));
+        column,
+        _ -> new Cells(new IntArrayList(), new ColumnBuilder(cellsByColumn.size() + 1, _ -> {})));
   }
 
   private void addLatestCells(List<ChangedCells> sources, Cells target) {

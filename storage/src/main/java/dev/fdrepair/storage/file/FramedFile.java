@@ -301,7 +301,12 @@ public final class FramedFile {
     /** Completes the file, fsyncs it and its directory, and returns its name. */
     @CanIgnoreReturnValue
     public String finishDurably(MessageLite metadata) {
-      String name = finishTemporarily(metadata);
+      return finishDurably(MemorySegment.ofArray(metadata.toByteArray()));
+    }
+
+    /** Like {@link #finishDurably(MessageLite)}, for an encoded message. */
+    public String finishDurably(MemorySegment metadata) {
+      String name = appendFooter(metadata);
       output.sync();
       directory.sync();
       isDurable = true;
@@ -313,7 +318,11 @@ public final class FramedFile {
      */
     @CanIgnoreReturnValue
     public String finishTemporarily(MessageLite metadata) {
-      appendSection(MemorySegment.ofArray(metadata.toByteArray()));
+      return appendFooter(MemorySegment.ofArray(metadata.toByteArray()));
+    }
+
+    private String appendFooter(MemorySegment metadata) {
+      appendSection(metadata);
       footer.appendInt(sectionCount);
       footer.appendInt(computeChecksum(header.getContent(), footer.getContent()));
       output.append(footer.getContent().asByteBuffer());

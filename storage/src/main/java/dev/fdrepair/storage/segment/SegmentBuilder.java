@@ -54,7 +54,9 @@ public final class SegmentBuilder {
     this.layout = layout;
     this.limits = limits;
     this.columns = new ColumnBuilder[layout.columnCount()];
-    Arrays.setAll(columns, _ -> new ColumnBuilder(length -> measuredHeapBytes += 2L * length));
+    Arrays.setAll(
+        columns,
+        _ -> new ColumnBuilder(columns.length, length -> measuredHeapBytes += 2L * length));
     this.codedKeys = layout.keyColumns().stream().map(_ -> new CodedColumn()).toList();
   }
 

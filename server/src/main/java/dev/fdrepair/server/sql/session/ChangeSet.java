@@ -17,10 +17,14 @@ public final class ChangeSet {
   private static final long CHANGE_OVERHEAD_BYTES = 256;
   private static final long HEAP_BYTES_PER_ENCODED_BYTE = 3;
 
+  /** A cell is a value and a map entry, and at the commit also an entry of its mutation. */
+  private static final long CELL_OVERHEAD_BYTES = 200;
+
   private final OpenTable table;
   private final Schema schema;
   private final List<RowChange> changes = new ArrayList<>();
   private long byteCount;
+  private long cellCount;
 
   public ChangeSet(OpenTable table) {
     this.table = table;
@@ -44,10 +48,13 @@ public final class ChangeSet {
         "the size of the transaction in bytes", newByteCount, RowLimits.MAX_WRITE_BYTES);
     changes.add(change);
     byteCount = newByteCount;
+    cellCount += change.cells().size();
   }
 
   long estimateHeapBytes() {
-    return HEAP_BYTES_PER_ENCODED_BYTE * byteCount + CHANGE_OVERHEAD_BYTES * changes.size();
+    return HEAP_BYTES_PER_ENCODED_BYTE * byteCount
+        + CHANGE_OVERHEAD_BYTES * changes.size()
+        + CELL_OVERHEAD_BYTES * cellCount;
   }
 
   OpenTable getTable() {
@@ -61,6 +68,7 @@ public final class ChangeSet {
   RowChange removeLastChange() {
     RowChange change = changes.removeLast();
     byteCount -= change.getByteCount(schema);
+    cellCount -= change.cells().size();
     return change;
   }
 }
