@@ -39,6 +39,10 @@ public record SequenceValue(Kind kind, BigDecimal number) {
       Pattern.compile(
           "(?!0[1-9]/\\d\\d$|(?:0?[1-9]|1[0-2])/(?:19|20)\\d\\d$)(\\p{XDigit}{1,8})/(\\p{XDigit}{1,8})");
 
+  /** A part of a date, such as 1/26, or hexadecimal digits, such as 07E1. */
+  private static final Pattern AMBIGUOUS_TEXT =
+      Pattern.compile("(?!0/)\\d\\d?/(?!0$)\\d\\d?|\\d{2,}+[eE]\\d+");
+
   /** The seconds since the epoch of the years 2001 to 2286 have this many digits. */
   private static final int EPOCH_SECOND_DIGIT_COUNT = 10;
 
@@ -53,6 +57,17 @@ public record SequenceValue(Kind kind, BigDecimal number) {
 
   /** Returns nothing if {@code cell} cannot be ordered. A timestamp's default offset is UTC. */
   public static Optional<SequenceValue> tryParse(@Nullable Value cell) {
+    return tryParseCommitted(cell)
+        .filter(value ->
+            value.kind != Kind.NUMBER
+                || !AMBIGUOUS_TEXT.matcher(String.valueOf(cell).trim()).matches());
+  }
+
+  /**
+   * Like {@link #tryParse}, but reads ambiguous text as an LSN or a number. A load that an earlier
+   * release has committed may have such text, and its result must not change.
+   */
+  public static Optional<SequenceValue> tryParseCommitted(@Nullable Value cell) {
     if (cell == null) {
       return Optional.of(UNSET);
     }

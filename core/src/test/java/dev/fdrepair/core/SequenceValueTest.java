@@ -57,12 +57,22 @@ class SequenceValueTest {
         "01/07/2026",
         "12/2025",
         "01/26",
+        "1/26",
+        "12/25",
+        "00000000000007E1",
         "2026-02-30",
         "2026-00-00",
         "2026-03-01 10:00:00 CST"
       })
   void otherTextHasNoOrder(String text) {
     assertThat(SequenceValue.tryParse(Value.of(text))).isEmpty();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1/26, 4294967334", "07E1, 70"})
+  void committedLoadKeepsTheOrderOfAmbiguousText(String text, String expected) {
+    assertThat(SequenceValue.tryParseCommitted(Value.of(text)).orElseThrow().number())
+        .isEqualByComparingTo(expected);
   }
 
   @ParameterizedTest

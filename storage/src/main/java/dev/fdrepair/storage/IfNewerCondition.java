@@ -6,6 +6,7 @@ import dev.fdrepair.core.SequenceValue;
 import dev.fdrepair.core.Value;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -21,7 +22,7 @@ record IfNewerCondition(int column, boolean isExact) {
    */
   boolean isNewer(@Nullable Value loaded, @Nullable Value stored) {
     return isExact
-        ? tryCompareCells(loaded, stored).orElse(0) > 0
+        ? tryCompareCells(loaded, stored, SequenceValue::tryParseCommitted).orElse(0) > 0
         : RoundedTimestamps.isNewer(loaded, stored);
   }
 
@@ -35,7 +36,7 @@ record IfNewerCondition(int column, boolean isExact) {
       @Nullable Value loaded,
       @Nullable Value other,
       String otherOrigin) {
-    return tryCompareCells(loaded, other)
+    return tryCompareCells(loaded, other, SequenceValue::tryParse)
         .orElseThrow(() ->
             new FdRepairException(
                 ErrorCode.INVALID_INPUT,
@@ -50,9 +51,13 @@ record IfNewerCondition(int column, boolean isExact) {
                             : "expected " + SequenceValue.SUPPORTED_FORMATS)));
   }
 
-  private static Optional<Integer> tryCompareCells(@Nullable Value first, @Nullable Value second) {
-    return SequenceValue.tryParse(first)
-        .flatMap(value ->
-            SequenceValue.tryParse(second).filter(value::isComparableTo).map(value::compareOrder));
+  private static Optional<Integer> tryCompareCells(
+      @Nullable Value first,
+      @Nullable Value second,
+      Function<@Nullable Value, Optional<SequenceValue>> parser) {
+    return parser
+        .apply(first)
+        .flatMap(
+            value -> parser.apply(second).filter(value::isComparableTo).map(value::compareOrder));
   }
 }

@@ -3,7 +3,6 @@ package dev.fdrepair.storage;
 import dev.fdrepair.core.ErrorCode;
 import dev.fdrepair.core.FdRepairException;
 import dev.fdrepair.core.Schema;
-import dev.fdrepair.core.table.ColumnVector;
 import dev.fdrepair.storage.column.ColumnBuilder;
 import dev.fdrepair.storage.file.ReadScope;
 import dev.fdrepair.storage.history.WriteStamp;
@@ -107,33 +106,13 @@ public final class LoadWriter implements AutoCloseable {
     }
     flushSegment();
     int column = options.ifNewerColumn().getAsInt();
-    return store.readRows(() -> {
-      List<TableSegment> storedSegments = store.openLive().getSegments();
-      return duplicates.getSegments().stream()
-          .mapToLong(loaded -> countSkippedRows(loaded, storedSegments, column))
-          .sum();
-    });
-  }
-
-  private static long countSkippedRows(
-      TableSegment loaded, List<TableSegment> storedSegments, int column) {
-    var join = new KeyJoin(loaded.segment(), loaded.getLiveRows());
-    ColumnVector loadedCells = loaded.getColumn(column);
-    long skippedRowCount = 0;
-    for (TableSegment stored : storedSegments) {
-      RowPairs matches = join.removeMatches(stored);
-      for (int pair = 0; pair < matches.getCount(); pair++) {
-        int row = matches.getSourceRow(pair);
-        int order =
-            IfNewerCondition.compareCells(
-                () -> loaded.segment().getKey(row).values(),
-                loadedCells.getValue(row),
-                stored.getColumn(column).getValue(matches.getTargetRow(pair)),
-                "the stored row");
-        skippedRowCount += order <= 0 ? 1 : 0;
-      }
-    }
-    return skippedRowCount;
+    return store.readRows(() ->
+        SkippedRowCounter.countRows(
+            duplicates.getSegments(),
+            store.openLive(),
+            column,
+            (key, loaded, stored) ->
+                IfNewerCondition.compareCells(key, loaded, stored, "the stored row") > 0));
   }
 
   /**

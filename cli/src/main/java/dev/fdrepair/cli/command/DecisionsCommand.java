@@ -2,7 +2,9 @@ package dev.fdrepair.cli.command;
 
 import com.google.common.collect.Iterables;
 import dev.fdrepair.cli.ExitCodes;
+import dev.fdrepair.cli.file.FileFormat;
 import dev.fdrepair.cli.file.FileFormats;
+import dev.fdrepair.cli.file.FormulaFinder;
 import dev.fdrepair.cli.file.RowWriter;
 import dev.fdrepair.cli.file.StagedOutput;
 import dev.fdrepair.cli.result.ReviewText;
@@ -91,14 +93,14 @@ final class DecisionsCommand extends PassCommand {
 
   private long writeFile(Iterable<DecisionLine> decisions, Path file) {
     long count = 0;
+    FileFormat format = FileFormats.chooseFormat(file, csv.toCsvOptions());
     try (StagedOutput staged = StagedOutput.createFile(file)) {
-      try (RowWriter writer =
-          FileFormats.chooseFormat(file, csv.toCsvOptions())
-              .createWriter(staged.getPath(), DecisionLine.COLUMN_NAMES)) {
+      try (RowWriter writer = format.createWriter(staged.getPath(), DecisionLine.COLUMN_NAMES)) {
         for (DecisionLine decision : decisions) {
           writer.writeRow(
               decision.toCells().stream()
-                  .<@Nullable Value>map(cell -> Value.of(cell.toString()))
+                  .<@Nullable Value>map(
+                      cell -> FormulaFinder.toDisplayedCell(format, cell.toString()))
                   .toList());
           count++;
         }

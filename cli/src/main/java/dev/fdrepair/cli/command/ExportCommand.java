@@ -110,6 +110,7 @@ final class ExportCommand extends TableCommand {
     } else {
       exporter.writeFile(output);
     }
+    exporter.findNotice().ifPresent(terminal::printNotice);
     return exporter.getWrittenRowCount();
   }
 
@@ -121,7 +122,8 @@ final class ExportCommand extends TableCommand {
             .setDirectory(output.toAbsolutePath().toString())
             .setParquet(format == Format.PARQUET || FileFormats.hasParquetExtension(output))
             .putAllCsvOptions(csv.toCsvOptions().arguments());
-    return new NodeExporter(client, this::printProgress).exportShards(request.build());
+    return new NodeExporter(client, this::printProgress)
+        .exportShards(request.build(), terminal::printNotice);
   }
 
   private void printProgress(long rowCount) {

@@ -12,6 +12,7 @@ import dev.fdrepair.cli.file.proto.ReadReport;
 import dev.fdrepair.cli.terminal.Terminal;
 import dev.fdrepair.cli.terminal.TerminalText;
 import dev.fdrepair.client.FdRepairClient;
+import dev.fdrepair.client.admin.ExpectedTable;
 import dev.fdrepair.client.load.BulkLoader;
 import dev.fdrepair.client.load.LoadRequest;
 import dev.fdrepair.client.load.LoadResult;
@@ -104,6 +105,10 @@ final class LoadCommand extends TableCommand {
               failure)
           : failure;
     }
+    if (!result.isSkippedRowCountExact()) {
+      terminal.printNotice(
+          "the load has committed, but a node did not confirm its count of skipped rows; the count may omit rows that clients wrote during the load");
+    }
     var json =
         new LoadJson(
             table,
@@ -141,7 +146,13 @@ final class LoadCommand extends TableCommand {
                 existingTable
                     .map(existing -> existing.getSchema().columnNames())
                     .orElse(List.of()));
-    BulkLoader loader = client.getLoader();
+    BulkLoader loader =
+        client
+            .getLoader()
+            .withExpectedTable(
+                existingTable
+                    .map(existing -> ExpectedTable.of(existing.getDescriptor()))
+                    .orElse(ExpectedTable.ANY));
     Map<String, List<String>> storedKeys = sampleKeys(existingTable);
     Consumer<ReadReport> reportListener =
         createReportListener(

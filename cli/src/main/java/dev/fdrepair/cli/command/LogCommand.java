@@ -40,6 +40,7 @@ final class LogCommand extends PassCommand {
                 terminal.printProgress(
                     "log: " + TerminalText.formatCount(count, "rewrite") + " written"));
     exporter.writeFile(output);
+    exporter.findNotice().ifPresent(terminal::printNotice);
     var json = new LogJson(passNumber, output.toString(), exporter.getWrittenRowCount());
     terminal.printResult(
         json,

@@ -77,6 +77,11 @@ final class RunCommand implements Callable<Integer> {
     }
     KeyedInput input = temporaryTable.openInput(inputPath, terminal);
     checkOutputPaths(input.files());
+    if (outputPath != null
+        && !FileFormats.isDirectoryOutput(outputPath)
+        && chooseFormat(outputPath, input.files()).equals(FileFormats.PARQUET)) {
+      input.files().widenFloats();
+    }
     Pass pass =
         temporaryTable.runOnTable(
             input, rulesPath, terminal, client -> repairInput(client, input, options));
@@ -143,21 +148,24 @@ final class RunCommand implements Callable<Integer> {
         };
     if (outputPath != null && log.pass().getState() == Pass.State.COMMITTED) {
       terminal.printProgress("writing " + outputPath);
-      writeRows(repaired, outputPath, input.files().getFiles().getFirst().getFormat(), logWriter);
+      writeRows(repaired, outputPath, input.files(), logWriter);
     } else {
       logWriter.run();
     }
+    repaired.findNotice().ifPresent(terminal::printNotice);
   }
 
   private void writeRows(
-      RepairedFiles repaired, Path path, FileFormat inputFormat, Runnable beforeCommit) {
+      RepairedFiles repaired, Path path, InputFiles input, Runnable beforeCommit) {
     if (FileFormats.isDirectoryOutput(path)) {
       repaired.writeDirectory(path, beforeCommit);
     } else {
-      repaired.writeFile(
-          path,
-          FileFormats.chooseFormat(path, inputFormat, temporaryTable.csv.toCsvOptions()),
-          beforeCommit);
+      repaired.writeFile(path, chooseFormat(path, input), beforeCommit);
     }
+  }
+
+  private FileFormat chooseFormat(Path file, InputFiles input) {
+    return FileFormats.chooseFormat(
+        file, input.getFiles().getFirst().getFormat(), temporaryTable.csv.toCsvOptions());
   }
 }

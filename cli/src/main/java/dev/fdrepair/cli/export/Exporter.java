@@ -1,6 +1,7 @@
 package dev.fdrepair.cli.export;
 
 import dev.fdrepair.cli.file.FileFormat;
+import dev.fdrepair.cli.file.FormulaFinder;
 import dev.fdrepair.cli.file.RowWriter;
 import dev.fdrepair.cli.file.StagedOutput;
 import dev.fdrepair.core.env.Scheduler;
@@ -8,6 +9,7 @@ import dev.fdrepair.core.memory.MemoryAccount;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Locale;
+import java.util.Optional;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongConsumer;
 
@@ -25,6 +27,7 @@ public final class Exporter {
   private final FileFormat format;
   private final LongConsumer progressListener;
   private final AtomicLong writtenRowCount = new AtomicLong();
+  private final FormulaFinder formulas = new FormulaFinder();
 
   /** {@code progressListener} receives the number of rows written so far, on any thread. */
   public Exporter(
@@ -37,6 +40,11 @@ public final class Exporter {
 
   public long getWrittenRowCount() {
     return writtenRowCount.get();
+  }
+
+  /** Returns what the user should know about the written cells. */
+  public Optional<String> findNotice() {
+    return formulas.findNotice();
   }
 
   public void writeFile(Path file) {
@@ -76,7 +84,9 @@ public final class Exporter {
   }
 
   private void writeShard(int shard, FileFormat shardFormat, Path file) {
-    try (RowWriter writer = shardFormat.createWriter(file, rows.columnNames())) {
+    try (RowWriter writer =
+        formulas.wrapWriter(
+            shardFormat.createWriter(file, rows.columnNames()), shardFormat, rows.columnNames())) {
       rows.reader()
           .readShard(
               shard,

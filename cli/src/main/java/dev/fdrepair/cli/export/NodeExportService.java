@@ -102,6 +102,7 @@ public final class NodeExportService {
   private static ExportShardsResponse createResponse(Exporter exporter, boolean isDone) {
     return ExportShardsResponse.newBuilder()
         .setDone(isDone)
+        .setNotice(exporter.findNotice().orElse(""))
         .setRowCount(exporter.getWrittenRowCount())
         .build();
   }

@@ -21,6 +21,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 
 /** The client's side of {@code export --on-nodes}: each shard's leader writes that shard. */
@@ -38,7 +39,7 @@ public final class NodeExporter {
   }
 
   /** Runs {@code template}, which has no id and no shards, on the nodes. Returns the row count. */
-  public long exportShards(ExportShardsRequest template) {
+  public long exportShards(ExportShardsRequest template, Consumer<String> noticeListener) {
     Map<Integer, ExportShardsRequest> requests = assignShards(template);
     // Nodes can share a directory, so none writes before all have found it empty.
     List<CompletableFuture<Empty>> checks = new ArrayList<>();
@@ -52,7 +53,13 @@ public final class NodeExporter {
     calls.awaitAll(checks);
     List<CompletableFuture<ExportShardsResponse>> exports = new ArrayList<>();
     requests.forEach((nodeId, request) -> exports.add(runExport(nodeId, request)));
-    return calls.awaitAll(exports).stream().mapToLong(ExportShardsResponse::getRowCount).sum();
+    List<ExportShardsResponse> responses = calls.awaitAll(exports);
+    responses.stream()
+        .map(ExportShardsResponse::getNotice)
+        .filter(notice -> !notice.isEmpty())
+        .findFirst()
+        .ifPresent(noticeListener);
+    return responses.stream().mapToLong(ExportShardsResponse::getRowCount).sum();
   }
 
   private Map<Integer, ExportShardsRequest> assignShards(ExportShardsRequest template) {

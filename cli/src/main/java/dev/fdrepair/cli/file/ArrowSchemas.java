@@ -2,6 +2,7 @@ package dev.fdrepair.cli.file;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Maps;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.Base64;
@@ -9,10 +10,10 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.stream.Stream;
 import org.apache.arrow.vector.types.FloatingPointPrecision;
 import org.apache.arrow.vector.types.TimeUnit;
 import org.apache.arrow.vector.types.pojo.ArrowType;
+import org.apache.arrow.vector.types.pojo.DictionaryEncoding;
 import org.apache.arrow.vector.types.pojo.Field;
 import org.apache.arrow.vector.types.pojo.FieldType;
 import org.apache.arrow.vector.types.pojo.Schema;
@@ -53,19 +54,63 @@ final class ArrowSchemas {
         : Optional.empty();
   }
 
-  /** Returns the units of the durations in {@code field}, except that of the field itself. */
-  static List<TimeUnit> listNestedDurationUnits(Field field) {
-    return field.getChildren().stream()
-        .flatMap(child ->
-            child.getType() instanceof ArrowType.Duration duration
-                ? Stream.of(duration.getUnit())
-                : listNestedDurationUnits(child).stream())
-        .toList();
+  /**
+   * Returns the properties that give the stored values of {@code field} their meaning, except its
+   * own time unit. Fields can be merged only if these are equal.
+   */
+  static List<Object> describeMeaning(Field field) {
+    return List.of(
+        field.getType() instanceof ArrowType.Duration,
+        field.getType() instanceof ArrowType.FixedSizeList list ? list.getListSize() : -1,
+        isOrdered(field),
+        Maps.filterKeys(
+            field.getMetadata(),
+            key -> key.startsWith("ARROW:extension:") || key.startsWith("_PL_ENUM")),
+        field.getChildren().stream()
+            .map(child ->
+                List.of(
+                    describeMeaning(child), findDurationExponent(child), getIndexCapacity(child)))
+            .toList());
   }
 
-  /** Returns the first of those fields that have the finest time unit. */
+  static boolean isOrdered(Field field) {
+    return field.getDictionary() != null && field.getDictionary().isOrdered();
+  }
+
+  static boolean hasOrderedChild(Field field) {
+    return field.getChildren().stream()
+        .anyMatch(child -> isOrdered(child) || hasOrderedChild(child));
+  }
+
+  /** Returns the first of those fields that have the finest time unit and the widest index. */
   static Optional<Field> findFinestField(List<Field> fields) {
-    return fields.stream().min(Comparator.comparingInt(field -> -getUnitExponent(field)));
+    return fields.stream()
+        .min(
+            Comparator.comparingInt(ArrowSchemas::getUnitExponent)
+                .thenComparingInt(ArrowSchemas::getIndexCapacity)
+                .reversed());
+  }
+
+  /** Returns {@code field} with an index type that suffices for {@code dictionarySize}. */
+  static Field widenIndex(Field field, int dictionarySize) {
+    if (dictionarySize <= getIndexCapacity(field)) {
+      return field;
+    }
+    var dictionary =
+        new DictionaryEncoding(
+            field.getDictionary().getId(), isOrdered(field), new ArrowType.Int(Integer.SIZE, true));
+    return new Field(
+        field.getName(),
+        new FieldType(field.isNullable(), field.getType(), dictionary, field.getMetadata()),
+        field.getChildren());
+  }
+
+  private static int getIndexCapacity(Field field) {
+    ArrowType.Int index =
+        field.getDictionary() == null ? null : field.getDictionary().getIndexType();
+    return index == null || index.getBitWidth() >= Integer.SIZE
+        ? Integer.MAX_VALUE
+        : (1 << (index.getBitWidth() - (index.getIsSigned() ? 1 : 0))) - 1;
   }
 
   static Field createDurationField(String name, int exponent) {

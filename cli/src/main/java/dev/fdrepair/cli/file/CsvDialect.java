@@ -11,8 +11,19 @@ import org.jspecify.annotations.Nullable;
  * @param quote the quote character or {@link CsvOptions#NO_QUOTE}
  * @param escape the character before a literal quote; equal to {@code quote} if quotes are doubled
  * @param nullValue the field that is NULL, with its quotes if it has any
+ * @param bareEscape what a cell has for an escape character that escapes nothing: {@code escape} or
+ *     {@link BareEscapes#MARK}
  */
-record CsvDialect(char delimiter, char quote, char escape, String nullValue) {
+record CsvDialect(char delimiter, char quote, char escape, String nullValue, char bareEscape) {
+  CsvDialect(char delimiter, char quote, char escape, String nullValue) {
+    this(delimiter, quote, escape, nullValue, escape);
+  }
+
+  CsvDialect withEscapeMark(boolean isEnabled) {
+    return new CsvDialect(
+        delimiter, quote, escape, nullValue, isEnabled ? BareEscapes.MARK : escape);
+  }
+
   boolean hasEscape() {
     return escape != quote;
   }
@@ -50,17 +61,26 @@ record CsvDialect(char delimiter, char quote, char escape, String nullValue) {
 
   /** Appends the field for {@code cell}. White space is quoted, because blank rows are skipped. */
   void appendField(@Nullable String cell, StringBuilder output) {
+    appendField(cell, false, output);
+  }
+
+  void appendField(@Nullable String cell, boolean prefersQuotes, StringBuilder output) {
     if (cell == null) {
       output.append(nullValue);
     } else if (quote == CsvOptions.NO_QUOTE) {
       appendUnquoted(cell, output);
-    } else if (hasSpecialCharacter(cell)
-        || cell.equals(nullValue)
+    } else if (prefersQuotes
+        || hasSpecialCharacter(cell)
+        || removeMarks(cell).equals(nullValue)
         || (!cell.isEmpty() && CharMatcher.whitespace().matchesAllOf(cell))) {
       appendQuoted(cell, output);
     } else {
-      output.append(cell);
+      output.append(removeMarks(cell));
     }
+  }
+
+  String removeMarks(String cell) {
+    return cell.replace(bareEscape, escape);
   }
 
   private void appendQuoted(String cell, StringBuilder output) {
@@ -70,22 +90,27 @@ record CsvDialect(char delimiter, char quote, char escape, String nullValue) {
       if (character == quote || character == escape) {
         output.append(escape);
       }
-      output.append(character);
+      output.append(character == bareEscape ? escape : character);
     }
     output.append(quote);
   }
 
   private void appendUnquoted(String cell, StringBuilder output) {
-    if (hasSpecialCharacter(cell) ? !hasEscape() : (!cell.isEmpty() && cell.equals(nullValue))) {
+    if (hasSpecialCharacter(cell) && !hasEscape()) {
       throw new FdRepairException(
           ErrorCode.INVALID_INPUT,
-          "a cell contains the delimiter or a line break, or equals --null-value, which --quote none cannot write");
+          "--quote none cannot write the delimiter or a line break without --escape");
+    }
+    if (!hasSpecialCharacter(cell) && removeMarks(cell).equals(nullValue)) {
+      throw new FdRepairException(
+          ErrorCode.INVALID_INPUT,
+          "with --quote none, this text would be read as NULL; pass another --null-value");
     }
     for (int index = 0; index < cell.length(); index++) {
       if (isSpecial(cell.charAt(index))) {
         output.append(escape);
       }
-      output.append(cell.charAt(index));
+      output.append(cell.charAt(index) == bareEscape ? escape : cell.charAt(index));
     }
   }
 

@@ -55,7 +55,7 @@ final class CsvEscapeReader extends Reader {
       }
       if (readCount < 0) {
         isAtEnd = true;
-        appendPendingEscape();
+        appendPendingEscape(dialect.escape());
         endField();
         startRecord();
       }
@@ -71,12 +71,15 @@ final class CsvEscapeReader extends Reader {
     input.close();
   }
 
-  private void translateCharacter(char character) {
+  private void translateCharacter(char character) throws IOException {
     if (quotingCheck != null) {
       countFields(character, quotingCheck.lines);
     }
     if (!dialect.isSpecial(character)) {
-      appendPendingEscape();
+      if (character == dialect.bareEscape()) {
+        throw new IOException("the noncharacter U+FFFE cannot be written with --escape");
+      }
+      appendPendingEscape(dialect.bareEscape());
       appendLiteral(character);
     } else if (followsEscape) {
       followsEscape = false;
@@ -122,10 +125,10 @@ final class CsvEscapeReader extends Reader {
     }
   }
 
-  private void appendPendingEscape() {
+  private void appendPendingEscape(char literal) {
     if (followsEscape) {
       followsEscape = false;
-      appendLiteral(dialect.escape());
+      appendLiteral(literal);
     }
   }
 

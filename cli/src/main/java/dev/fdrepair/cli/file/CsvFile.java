@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.SequencedMap;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.LongAccumulator;
 
 /** A CSV input file. A row's position is the line on which it starts. Blank rows are skipped. */
 final class CsvFile implements TableFile {
@@ -22,6 +23,8 @@ final class CsvFile implements TableFile {
   private final CsvHeader header;
   private final int firstFieldIndex;
   private final List<String> columnNames;
+  private final LongAccumulator firstRepeatedHeaderLine =
+      new LongAccumulator(Math::min, Long.MAX_VALUE);
 
   CsvFile(Path path, CsvOptions options, long splitBytes) {
     input = CsvInput.openInput(path, options);
@@ -72,12 +75,14 @@ final class CsvFile implements TableFile {
             firstFieldIndex,
             columnNames.size(),
             format.dialect(),
+            new HeaderFields(
+                header.isInFile() ? header.fields() : List.of(), header.isFullyQuoted()),
             range.precedingLineCount(),
             format.dialect().hasEscape() ? null : unquotedLines);
     try {
       input.parseRecords(
           range,
-          header.delimiter(),
+          format.dialect(),
           handler,
           unquotedLines == null
               ? null
@@ -90,7 +95,12 @@ final class CsvFile implements TableFile {
             }
             if (handler.getLine() > header.line() && !handler.isBlank()) {
               checkFields(handler);
-              row.emitRow(sink, handler.getLine());
+              if (handler.isHeader()) {
+                firstRepeatedHeaderLine.accumulate(handler.getLine());
+              }
+              if (!handler.isHeader() || !skipsRepeatedHeaders()) {
+                row.emitRow(sink, handler.getLine());
+              }
             }
             return true;
           });
@@ -134,6 +144,21 @@ final class CsvFile implements TableFile {
           "the last line looks like a totals row but is read as data; if it is one, delete it");
     }
     return notices.stream().map(notice -> describeHeader() + ": " + notice).toList();
+  }
+
+  @Override
+  public List<String> getRowNotices() {
+    long line = firstRepeatedHeaderLine.get();
+    String notice =
+        skipsRepeatedHeaders()
+            ? ": skipped this and any later repetition of the header"
+            : ": this value equals the header but is read as data; if it is a header, delete it";
+    return line == Long.MAX_VALUE ? List.of() : List.of(input.describeLine(line) + notice);
+  }
+
+  /** In a single column, a value can well equal the name. */
+  private boolean skipsRepeatedHeaders() {
+    return header.fields().size() > 1;
   }
 
   /** Files with tabs or bars are often written without quoting. */

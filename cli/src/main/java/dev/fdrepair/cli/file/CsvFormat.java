@@ -1,11 +1,6 @@
 package dev.fdrepair.cli.file;
 
-import static java.nio.charset.StandardCharsets.UTF_16;
-import static java.nio.charset.StandardCharsets.UTF_16BE;
-
-import dev.fdrepair.core.ErrorCode;
-import dev.fdrepair.core.FdRepairException;
-import dev.fdrepair.core.Value;
+import com.google.common.collect.Lists;
 import java.io.BufferedOutputStream;
 import java.io.BufferedWriter;
 import java.io.ByteArrayOutputStream;
@@ -14,15 +9,15 @@ import java.io.OutputStream;
 import java.io.OutputStreamWriter;
 import java.io.Writer;
 import java.nio.channels.FileChannel;
-import java.nio.charset.CharacterCodingException;
 import java.nio.charset.Charset;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.zip.GZIPOutputStream;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Writes CSV with LF line ends. With gzip, the header and the rows are separate members, so that
@@ -47,9 +42,10 @@ record CsvFormat(CsvDialect dialect, Charset encoding, HeaderFormat header, bool
 
   CsvFormat {
     dialect.checkNullValue();
-    if (encoding.equals(UTF_16)) {
+    Optional<Charset> markedEncoding = TextFiles.findDeclaredEncoding("a".getBytes(encoding));
+    if (markedEncoding.isPresent()) {
       // This encoder would write a byte order mark before the rows of each part.
-      encoding = UTF_16BE;
+      encoding = markedEncoding.get();
       header =
           new HeaderFormat(
               true, header.declaresDelimiter, header.hasColumnNames, header.originalNames);
@@ -72,6 +68,10 @@ record CsvFormat(CsvDialect dialect, Charset encoding, HeaderFormat header, bool
         isGzip);
   }
 
+  CsvFormat withEscapeMark() {
+    return new CsvFormat(dialect.withEscapeMark(true), encoding, header, isGzip);
+  }
+
   CsvFormat withGzip(boolean isEnabled) {
     return new CsvFormat(dialect, encoding, header, isEnabled);
   }
@@ -87,7 +87,7 @@ record CsvFormat(CsvDialect dialect, Charset encoding, HeaderFormat header, bool
       byte[] headerBytes = encodeHeader(columnNames);
       var output = new BufferedOutputStream(Files.newOutputStream(file), BUFFER_BYTES);
       output.write(headerBytes);
-      return new CsvRowWriter(createEncoder(output), dialect, encoding, new StringBuilder());
+      return new CsvRowWriter(createEncoder(output), this, columnNames);
     } catch (IOException failure) {
       throw FileErrors.createAccessError(file, failure);
     }
@@ -127,60 +127,44 @@ record CsvFormat(CsvDialect dialect, Charset encoding, HeaderFormat header, bool
         text.write("sep=" + dialect.delimiter() + "\n");
       }
       if (header.hasColumnNames) {
-        var line = new StringBuilder();
-        for (String name : columnNames) {
-          String field = header.originalNames.getOrDefault(name, name);
-          if (!field.isEmpty()) {
-            dialect.appendField(field, line);
-          }
-          line.append(dialect.delimiter());
-        }
-        text.append(line, 0, line.length() - 1).append('\n');
+        text.append(String.join(String.valueOf(dialect.delimiter()), formatNames(columnNames)))
+            .append('\n');
       }
     }
     return bytes.toByteArray();
   }
 
-  private record CsvRowWriter(
-      Writer writer, CsvDialect dialect, Charset encoding, StringBuilder line)
-      implements RowWriter {
-    @Override
-    public void writeRow(List<@Nullable Value> cells) {
-      line.setLength(0);
-      for (Value cell : cells) {
-        dialect.appendField(cell == null ? null : cell.toString(), line);
-        line.append(dialect.delimiter());
-      }
-      if (line.length() == cells.size()
-          && cells.getFirst() != null
-          && !dialect.isNullQuoted()
-          && dialect.quote() != CsvOptions.NO_QUOTE) {
-        // Without quotes, this row of empty strings would be skipped as blank.
-        line.insert(0, "" + dialect.quote() + dialect.quote());
-      }
-      line.setCharAt(line.length() - 1, '\n');
-      try {
-        writer.append(line);
-      } catch (IOException failure) {
-        throw createWriteError(failure);
-      }
+  /** Returns the header that a reader of this format would skip among the rows. */
+  HeaderFields getHeaderFields(List<String> columnNames) {
+    if (!header.hasColumnNames || columnNames.size() == 1) {
+      return new HeaderFields(List.of(), false);
     }
+    return new HeaderFields(
+        Lists.transform(columnNames, name -> header.originalNames.getOrDefault(name, name)),
+        formatNames(columnNames).stream()
+            .allMatch(field -> field.isEmpty() || field.charAt(0) == dialect.quote()));
+  }
 
-    @Override
-    public void close() {
-      try {
-        writer.close();
-      } catch (IOException failure) {
-        throw createWriteError(failure);
+  /**
+   * Quotes keep a name's surrounding spaces. Around the first name, they rule out other delimiters.
+   */
+  private List<String> formatNames(List<String> columnNames) {
+    String allNames = String.join("", columnNames);
+    boolean hasOtherDelimiter =
+        header.originalNames.isEmpty()
+            && CsvHeader.USUAL_DELIMITERS.stream()
+                .anyMatch(delimiter ->
+                    delimiter != dialect.delimiter() && allNames.indexOf(delimiter) >= 0);
+    List<String> fields = new ArrayList<>();
+    for (String name : columnNames) {
+      String text = header.originalNames.getOrDefault(name, name);
+      var field = new StringBuilder();
+      if (!text.isEmpty()) {
+        dialect.appendField(
+            text, !text.equals(text.strip()) || (hasOtherDelimiter && fields.isEmpty()), field);
       }
+      fields.add(field.toString());
     }
-
-    private FdRepairException createWriteError(IOException failure) {
-      return failure instanceof CharacterCodingException
-          ? new FdRepairException(
-              ErrorCode.INVALID_INPUT,
-              "a cell has a character that " + encoding + " cannot encode; pass --encoding utf-8")
-          : FdRepairException.from(failure);
-    }
+    return fields;
   }
 }

@@ -1,5 +1,7 @@
 package dev.fdrepair.cli.file;
 
+import com.google.common.collect.HashMultimap;
+import com.google.common.collect.SetMultimap;
 import de.siegmar.fastcsv.reader.CsvParseException;
 import de.siegmar.fastcsv.reader.CsvRecord;
 import de.siegmar.fastcsv.reader.CsvRecordHandler;
@@ -20,7 +22,9 @@ import java.util.stream.IntStream;
  * that is valid as one comma-separated column is read that way, whatever its cells contain.
  *
  * @param line 0 if the file has no header and the names are those of {@code --columns}
- * @param fields the header's fields without surrounding spaces; the last ones may be empty
+ * @param fields the header's fields; the last ones may be empty. Surrounding spaces are kept only
+ *     between the quotes of a header that also has an unquoted name
+ * @param isFullyQuoted whether all names are quoted
  * @param notices the properties of the file whose effect the user may not expect
  * @param sampleRows the first records that follow
  */
@@ -28,11 +32,12 @@ record CsvHeader(
     char delimiter,
     long line,
     List<String> fields,
+    boolean isFullyQuoted,
     List<String> notices,
     List<CsvRecord> sampleRows) {
   static final String UNNAMED_COLUMN_PREFIX = "column_";
 
-  private static final List<Character> USUAL_DELIMITERS = List.of(',', ';', '\t', '|');
+  static final List<Character> USUAL_DELIMITERS = List.of(',', ';', '\t', '|');
   private static final List<String> USUAL_NULL_VALUES = List.of("\\N", "NULL", "NA");
   private static final int MAX_TITLE_RECORDS = 5;
   private static final int SAMPLE_RECORDS = 20;
@@ -151,7 +156,7 @@ record CsvHeader(
       if (!sample.isEmpty() && sample.getFirst().getFields().equals(names)) {
         notices.add("the first row equals the names; if it is a header, omit --columns");
       }
-      return Optional.of(new CsvHeader(delimiter, 0, names, notices, sample));
+      return Optional.of(new CsvHeader(delimiter, 0, names, false, notices, sample));
     }
     if (sample.isEmpty()) {
       return Optional.empty();
@@ -166,12 +171,25 @@ record CsvHeader(
             .findFirst()
             .orElse(0);
     CsvRecord header = sample.get(headerIndex);
-    List<String> fields = header.getFields().stream().map(String::strip).toList();
-    notices.addAll(listNotices(header, headerIndex > 0));
+    Set<Integer> quotedIndexes = quoting.quotedIndexesByLine.get(header.getStartingLineNumber());
+    boolean isFullyQuoted =
+        IntStream.range(0, header.getFieldCount())
+            .allMatch(index -> quotedIndexes.contains(index) || header.getField(index).isEmpty());
+    List<String> fields =
+        IntStream.range(0, header.getFieldCount())
+            .mapToObj(index ->
+                quotedIndexes.contains(index) && !isFullyQuoted
+                    ? header.getField(index)
+                    : header.getField(index).strip())
+            .toList();
+    notices.addAll(listNotices(header, fields, headerIndex > 0));
     long line = input.getSkippedLineCount() + header.getStartingLineNumber();
-    return Optional.of(
-        new CsvHeader(
-            delimiter, line, fields, notices, sample.subList(headerIndex + 1, sample.size())));
+    List<CsvRecord> rows =
+        sample.stream()
+            .skip(headerIndex + 1L)
+            .filter(row -> !row.getFields().equals(header.getFields()))
+            .toList();
+    return Optional.of(new CsvHeader(delimiter, line, fields, isFullyQuoted, notices, rows));
   }
 
   /** A title has one value. So has the header of a row index and one column. */
@@ -179,7 +197,7 @@ record CsvHeader(
     return countValues(row) == 1 && !(row.getFieldCount() == 2 && row.getField(0).isEmpty());
   }
 
-  private static List<String> listNotices(CsvRecord header, boolean hasTitle) {
+  private static List<String> listNotices(CsvRecord header, List<String> fields, boolean hasTitle) {
     List<String> notices = new ArrayList<>();
     if (hasTitle) {
       notices.add("reading this line as the header and the lines above it as a title");
@@ -187,7 +205,7 @@ record CsvHeader(
     if (header.getFieldCount() == 1) {
       notices.add("reading the file as one column; if this line is a title, pass --skip-lines");
     }
-    if (header.getFields().stream().anyMatch(field -> !field.equals(field.strip()))) {
+    if (!fields.equals(header.getFields())) {
       notices.add("the spaces around column names are removed, but those around cells are kept");
     }
     return notices;
@@ -200,7 +218,7 @@ record CsvHeader(
     try {
       input.parseRecords(
           CsvRange.WHOLE_FILE,
-          delimiter,
+          input.options().createDialect(delimiter).withEscapeMark(false),
           CsvRecordHandler.builder().fieldModifier(fieldObserver).build(),
           null,
           row -> {
@@ -221,6 +239,7 @@ record CsvHeader(
 
   private static final class QuotingObserver implements FieldModifier {
     private final Set<String> unquotedFields = new HashSet<>();
+    private final SetMultimap<Long, Integer> quotedIndexesByLine = HashMultimap.create();
     private boolean hasQuotedEmptyField;
 
     /** Returns the field that probably stands for NULL but is not read that way. */
@@ -236,6 +255,7 @@ record CsvHeader(
     @Override
     public String modify(long line, int index, boolean isQuoted, String field) {
       if (isQuoted) {
+        quotedIndexesByLine.put(line, index);
         hasQuotedEmptyField |= field.isEmpty() && line > 1;
       } else {
         unquotedFields.add(field);

@@ -78,7 +78,7 @@ record CsvInput(
    */
   <T> void parseRecords(
       CsvRange range,
-      char delimiter,
+      CsvDialect dialect,
       CsvCallbackHandler<T> handler,
       CsvEscapeReader.@Nullable QuotingCheck quotingCheck,
       Predicate<T> visitor) {
@@ -95,9 +95,9 @@ record CsvInput(
           remainingLineCount--;
         }
       }
-      CsvDialect dialect = options.createDialect(delimiter);
+
       CsvReader<T> reader =
-          createParser(delimiter)
+          createParser(dialect.delimiter())
               .quoteCharacter(dialect.quote())
               .build(
                   handler,

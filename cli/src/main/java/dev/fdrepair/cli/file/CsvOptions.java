@@ -29,6 +29,9 @@ public record CsvOptions(Map<String, String> arguments) {
   /** If true, an unnamed first column of integers, which pandas and R write, is not read. */
   public static final String OMIT_ROW_INDEX = "omit-row-index";
 
+  /** If present, cells are read as {@link BareEscapes} describes. */
+  static final String MARK_BARE_ESCAPES = "mark-bare-escapes";
+
   private static final String TABLE_COLUMNS = "table-columns";
 
   /** The name of an unnamed first column. */
@@ -66,10 +69,11 @@ public record CsvOptions(Map<String, String> arguments) {
 
   CsvDialect createDialect(char delimiter) {
     return new CsvDialect(
-        delimiter,
-        getCharacter(QUOTE).orElse('"'),
-        getCharacter(ESCAPE).or(() -> getCharacter(QUOTE)).orElse('"'),
-        arguments.getOrDefault(NULL_VALUE, ""));
+            delimiter,
+            getCharacter(QUOTE).orElse('"'),
+            getCharacter(ESCAPE).or(() -> getCharacter(QUOTE)).orElse('"'),
+            arguments.getOrDefault(NULL_VALUE, ""))
+        .withEscapeMark(hasOption(MARK_BARE_ESCAPES));
   }
 
   boolean hasOption(String name) {

@@ -16,6 +16,9 @@ final class CsvRowHandler extends AbstractBaseCsvCallbackHandler<RowBuilder> {
   private final long precedingLineCount;
   private final RowBuilder row;
   private final @Nullable UnquotedLines unquotedLines;
+  private final HeaderFields header;
+  private boolean matchesHeader;
+  private boolean isFullyQuoted;
   private boolean isBlank;
   private boolean hasExtraValue;
 
@@ -23,14 +26,17 @@ final class CsvRowHandler extends AbstractBaseCsvCallbackHandler<RowBuilder> {
       int firstFieldIndex,
       int columnCount,
       CsvDialect dialect,
+      HeaderFields header,
       long precedingLineCount,
       @Nullable UnquotedLines unquotedLines) {
     this.firstFieldIndex = firstFieldIndex;
-    this.nullValue = dialect.getNullText().toCharArray();
+    this.nullValue =
+        dialect.getNullText().replace(dialect.escape(), dialect.bareEscape()).toCharArray();
     this.isNullQuoted = dialect.isNullQuoted();
     this.unquotedLines = unquotedLines;
     this.precedingLineCount = precedingLineCount;
     this.columnCount = columnCount;
+    this.header = header;
     this.row = new RowBuilder(columnCount);
   }
 
@@ -47,6 +53,12 @@ final class CsvRowHandler extends AbstractBaseCsvCallbackHandler<RowBuilder> {
   /** Whether the record consists of delimiters and unquoted white space. */
   boolean isBlank() {
     return isBlank;
+  }
+
+  boolean isHeader() {
+    return matchesHeader
+        && getFieldCount() == header.fields().size()
+        && (header.isFullyQuoted() || !isFullyQuoted);
   }
 
   /** Whether a field after the last column is not empty. */
@@ -66,6 +78,8 @@ final class CsvRowHandler extends AbstractBaseCsvCallbackHandler<RowBuilder> {
     }
     row.clear();
     isBlank = true;
+    matchesHeader = true;
+    isFullyQuoted = true;
     hasExtraValue = false;
   }
 
@@ -73,6 +87,10 @@ final class CsvRowHandler extends AbstractBaseCsvCallbackHandler<RowBuilder> {
   protected void handleField(int index, char[] buffer, int offset, int length, boolean isQuoted) {
     if (unquotedLines != null) {
       unquotedLines.addField(buffer, offset, isQuoted ? length : 0);
+    }
+    if (matchesHeader) {
+      matchesHeader = header.matchesField(index, CharBuffer.wrap(buffer, offset, length));
+      isFullyQuoted &= isQuoted || length == 0;
     }
     if (isBlank) {
       isBlank =

@@ -40,6 +40,7 @@ import org.jspecify.annotations.Nullable;
 public final class InputFiles implements RowSource {
   private final List<TableFile> files = new ArrayList<>();
   private final List<InputPath> inputPaths;
+  private final CsvOptions options;
 
   /** For each file, the values of the partition columns that it does not store. */
   private final List<Map<String, @Nullable String>> partitionValues = new ArrayList<>();
@@ -71,6 +72,7 @@ public final class InputFiles implements RowSource {
       Function<Consumer<String>, List<InputPath>> fileLister,
       CsvOptions options,
       List<StoredTypes> otherTypes) {
+    this.options = options;
     inputPaths = fileLister.apply(notices::add);
     var tableColumns = new ColumnMatcher(options.getTableColumns());
     for (InputPath inputPath : inputPaths) {
@@ -118,6 +120,30 @@ public final class InputFiles implements RowSource {
   public RowSource withKeyChecks(Map<String, List<String>> storedKeys) {
     new TypedColumns(this).checkKeyFormats(storedKeys);
     return UnusualKeySampler.wrapSource(KeyNotationCheck.wrapSource(this, storedKeys), storedKeys);
+  }
+
+  CsvOptions getOptions() {
+    return options;
+  }
+
+  /** Opens the same versions of the same files with {@code newOptions}. */
+  InputFiles withOptions(CsvOptions newOptions) {
+    var copy = new InputFiles(_ -> inputPaths, newOptions, List.of());
+    for (int index = 0; index < files.size(); index++) {
+      if (files.get(index) instanceof ParquetFile file) {
+        copy.files.set(index, file);
+      }
+    }
+    return copy;
+  }
+
+  /**
+   * From now on, reads the floats of a column that also has other numeric types as the doubles that
+   * they are in a merged Parquet file.
+   */
+  public void widenFloats() {
+    files.replaceAll(
+        file -> file instanceof ParquetFile parquet ? parquet.withWidenedFloats() : file);
   }
 
   FileListing createListing() {

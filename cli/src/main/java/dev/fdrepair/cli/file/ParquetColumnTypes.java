@@ -8,6 +8,7 @@ import static org.apache.parquet.schema.PrimitiveType.PrimitiveTypeName.FLOAT;
 import static org.apache.parquet.schema.PrimitiveType.PrimitiveTypeName.INT32;
 import static org.apache.parquet.schema.PrimitiveType.PrimitiveTypeName.INT64;
 
+import com.google.common.collect.Lists;
 import dev.fdrepair.cli.file.proto.StoredTypes;
 import dev.fdrepair.core.Value;
 import java.math.BigDecimal;
@@ -18,6 +19,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
 import org.apache.arrow.vector.types.pojo.Field;
+import org.apache.parquet.schema.GroupType;
 import org.apache.parquet.schema.LogicalTypeAnnotation;
 import org.apache.parquet.schema.LogicalTypeAnnotation.DecimalLogicalTypeAnnotation;
 import org.apache.parquet.schema.LogicalTypeAnnotation.IntLogicalTypeAnnotation;
@@ -37,8 +39,10 @@ import org.apache.parquet.schema.Types;
  * @param types the distinct types, nullable and with one name
  * @param durationExponent that of the finest unit, if the files may differ in the unit of a
  *     duration
+ * @param widensFloats whether a float among other numeric types has the text of the equal double
  */
-record ParquetColumnTypes(List<Type> types, Optional<Integer> durationExponent) {
+record ParquetColumnTypes(
+    List<Type> types, Optional<Integer> durationExponent, boolean widensFloats) {
   private static final String NAME = "column";
   private static final int INT64_DIGITS = 20;
   private static final int MAX_PLAIN_SCALE = 1_000;
@@ -46,11 +50,17 @@ record ParquetColumnTypes(List<Type> types, Optional<Integer> durationExponent) 
   private static final Type UNANNOTATED_BINARY = Types.optional(BINARY).named(NAME);
 
   static ParquetColumnTypes of(List<Type> fileTypes) {
-    List<Type> valueTypes = fileTypes.stream().filter(type -> !isUntyped(type)).toList();
-    return new ParquetColumnTypes(
-        (valueTypes.isEmpty() ? fileTypes : valueTypes)
-            .stream().map(type -> toNullable(type, NAME)).distinct().toList(),
-        Optional.empty());
+    List<Type> types = fileTypes.stream().map(type -> toNullable(type, NAME)).distinct().toList();
+    List<Type> valueTypes =
+        types.stream()
+            .filter(type ->
+                types.stream().noneMatch(other -> fitsType(type, other) && !fitsType(other, type)))
+            .toList();
+    return new ParquetColumnTypes(valueTypes, Optional.empty(), false);
+  }
+
+  ParquetColumnTypes withWidenedFloats() {
+    return new ParquetColumnTypes(types, durationExponent, true);
   }
 
   /** Adds the units that the column has in the files' Arrow schemas. */
@@ -59,7 +69,8 @@ record ParquetColumnTypes(List<Type> types, Optional<Integer> durationExponent) 
         types,
         fields.stream()
             .flatMap(field -> ArrowSchemas.findDurationExponent(field).stream())
-            .max(Integer::compare));
+            .max(Integer::compare),
+        widensFloats);
   }
 
   /** Adds the types that the column has on other nodes. */
@@ -72,7 +83,8 @@ record ParquetColumnTypes(List<Type> types, Optional<Integer> durationExponent) 
         of(Stream.concat(types.stream(), otherTypes).toList()).types,
         other.hasDurationExponent()
             ? Optional.of(Math.max(other.getDurationExponent(), durationExponent.orElse(0)))
-            : durationExponent);
+            : durationExponent,
+        widensFloats);
   }
 
   /** Returns the types that {@link #createCodec} depends on. */
@@ -125,7 +137,9 @@ record ParquetColumnTypes(List<Type> types, Optional<Integer> durationExponent) 
     }
     return types.stream().filter(ParquetColumnTypes::isNumber).count() > 1
         ? new ParquetCodec(
-            codec.reader().andThen(cell -> Value.of(normalizeNumber(cell.toString()))),
+            hasPhysicalType(type, FLOAT)
+                ? input -> Value.of(formatFloat(input.getFloat()))
+                : codec.reader().andThen(cell -> Value.of(normalizeNumber(cell.toString()))),
             codec.writer(),
             ParquetColumnTypes::normalizeNumber)
         : new ParquetCodec(
@@ -157,6 +171,15 @@ record ParquetColumnTypes(List<Type> types, Optional<Integer> durationExponent) 
           .named(name);
     }
     return createStringType(name);
+  }
+
+  /** The shortest text of a large float, such as 1.2345679E8 for 123456792, is another integer. */
+  private String formatFloat(float number) {
+    if (widensFloats) {
+      return normalizeNumber(Double.toString(number));
+    }
+    boolean isLong = number != 0 && Math.abs(number) < 0x1p63f && number == Math.rint(number);
+    return isLong ? Long.toString((long) number) : normalizeNumber(Float.toString(number));
   }
 
   private Type getCommonNumberType(String name) {
@@ -195,7 +218,26 @@ record ParquetColumnTypes(List<Type> types, Optional<Integer> durationExponent) 
       return text;
     }
     BigDecimal number = new BigDecimal(text).stripTrailingZeros();
+    if (number.signum() == 0 && text.startsWith("-")) {
+      return "-0";
+    }
     return Math.abs((long) number.scale()) > MAX_PLAIN_SCALE ? text : number.toPlainString();
+  }
+
+  /** Whether {@code type} equals {@code other}, apart from its fields that have only NULLs. */
+  private static boolean fitsType(Type type, Type other) {
+    if (type.equals(other) || isUntyped(type)) {
+      return true;
+    }
+    return type instanceof GroupType group
+        && other instanceof GroupType otherGroup
+        && group.withNewFields(otherGroup.getFields()).equals(other)
+        && Lists.transform(group.getFields(), Type::getName)
+            .equals(Lists.transform(otherGroup.getFields(), Type::getName))
+        && group.getFields().stream()
+            .allMatch(field ->
+                field.isRepetition(otherGroup.getType(field.getName()).getRepetition())
+                    && fitsType(field, otherGroup.getType(field.getName())));
   }
 
   static boolean isUntyped(Type type) {
@@ -214,7 +256,7 @@ record ParquetColumnTypes(List<Type> types, Optional<Integer> durationExponent) 
     return hasPhysicalType(type, FLOAT) || hasPhysicalType(type, DOUBLE);
   }
 
-  private static boolean hasPhysicalType(Type type, PrimitiveTypeName physicalType) {
+  static boolean hasPhysicalType(Type type, PrimitiveTypeName physicalType) {
     return type instanceof PrimitiveType primitive
         && primitive.getPrimitiveTypeName() == physicalType;
   }

@@ -12,15 +12,19 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
 import org.apache.arrow.vector.types.pojo.Field;
 import org.apache.parquet.ParquetReadOptions;
 import org.apache.parquet.column.ColumnDescriptor;
 import org.apache.parquet.column.ColumnReader;
+import org.apache.parquet.column.Dictionary;
 import org.apache.parquet.column.impl.ColumnReadStoreImpl;
 import org.apache.parquet.column.page.DataPage;
 import org.apache.parquet.column.page.DictionaryPage;
+import org.apache.parquet.column.page.DictionaryPageReadStore;
 import org.apache.parquet.column.page.PageReadStore;
 import org.apache.parquet.column.page.PageReader;
 import org.apache.parquet.conf.PlainParquetConfiguration;
@@ -31,6 +35,7 @@ import org.apache.parquet.hadoop.metadata.ColumnChunkMetaData;
 import org.apache.parquet.hadoop.metadata.FileMetaData;
 import org.apache.parquet.hadoop.metadata.ParquetMetadata;
 import org.apache.parquet.io.LocalInputFile;
+import org.apache.parquet.io.api.Binary;
 import org.apache.parquet.schema.MessageType;
 import org.apache.parquet.schema.PrimitiveType;
 import org.apache.parquet.schema.PrimitiveType.PrimitiveTypeName;
@@ -79,6 +84,34 @@ final class ParquetFile implements TableFile {
   /** Returns this file as one of several, in which its columns have {@code inputTypes}. */
   ParquetFile withColumnTypes(List<ParquetColumnTypes> inputTypes) {
     return new ParquetFile(path, footer, inputTypes);
+  }
+
+  ParquetFile withWidenedFloats() {
+    return withColumnTypes(
+        columnTypes.stream().map(ParquetColumnTypes::withWidenedFloats).toList());
+  }
+
+  /** Passes the values of each dictionary page of the binary {@code column} to {@code consumer}. */
+  void readDictionaries(int column, Consumer<List<Binary>> consumer) {
+    ColumnDescriptor descriptor =
+        schema.getColumnDescription(new String[] {getType(column).getName()});
+    var file = new LocalInputFile(path);
+    try (var reader = new ParquetFileReader(file, footer, createOptions(), file.newStream())) {
+      for (BlockMetaData group : footer.getBlocks()) {
+        DictionaryPageReadStore pages = reader.getDictionaryReader(group);
+        DictionaryPage page =
+            group.getRowCount() == 0 ? null : pages.readDictionaryPage(descriptor);
+        if (page != null) {
+          Dictionary dictionary = page.getEncoding().initDictionary(descriptor, page);
+          consumer.accept(
+              IntStream.rangeClosed(0, dictionary.getMaxId())
+                  .mapToObj(dictionary::decodeToBinary)
+                  .toList());
+        }
+      }
+    } catch (IOException failure) {
+      throw FileErrors.createAccessError(path, failure);
+    }
   }
 
   Type getType(int column) {

@@ -54,7 +54,8 @@ record ParquetFooter(Path file, FileMetaData metadata, List<List<SchemaElement>>
       FileMetaData metadata =
           Util.readFileMetaData(
               new BufferedInputStream(Channels.newInputStream(channel.position(offset))));
-      return new ParquetFooter(file, metadata, splitFields(requireNonNull(metadata.getSchema())));
+      return new ParquetFooter(
+          file, metadata, splitFields(file, requireNonNull(metadata.getSchema())));
     } catch (IOException failure) {
       throw FileErrors.createAccessError(file, failure);
     }
@@ -183,7 +184,7 @@ record ParquetFooter(Path file, FileMetaData metadata, List<List<SchemaElement>>
     }
   }
 
-  private static List<List<SchemaElement>> splitFields(List<SchemaElement> schema) {
+  private static List<List<SchemaElement>> splitFields(Path file, List<SchemaElement> schema) {
     List<List<SchemaElement>> fields = new ArrayList<>();
     int remainingCount = 0;
     for (SchemaElement element : schema.subList(1, schema.size())) {
@@ -194,7 +195,10 @@ record ParquetFooter(Path file, FileMetaData metadata, List<List<SchemaElement>>
       LogicalType annotation = element.getLogicalType();
       if (annotation != null && !annotation.isSet()) {
         // Thrift has skipped an annotation that is newer than the library.
-        element.unsetLogicalType();
+        throw FileErrors.createError(
+            file,
+            "the field \"%s\" has an unknown logical type, which Parquet output would lose; write CSV instead"
+                .formatted(element.getName()));
       }
       fields.getLast().add(element);
       remainingCount += element.getNum_children() - 1;

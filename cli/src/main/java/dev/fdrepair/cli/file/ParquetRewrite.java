@@ -11,6 +11,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
@@ -19,13 +20,13 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.IntStream;
-import org.apache.arrow.vector.types.pojo.ArrowType.ArrowTypeID;
 import org.apache.arrow.vector.types.pojo.Field;
 import org.apache.parquet.format.ColumnChunk;
 import org.apache.parquet.format.FieldRepetitionType;
 import org.apache.parquet.format.RowGroup;
 import org.apache.parquet.format.SchemaElement;
 import org.apache.parquet.hadoop.ParquetFileWriter;
+import org.apache.parquet.schema.PrimitiveType.PrimitiveTypeName;
 import org.apache.parquet.schema.Type;
 import org.jspecify.annotations.Nullable;
 
@@ -39,6 +40,9 @@ public final class ParquetRewrite implements FileFormat {
 
   /** The output type of each encoded column, by output index. */
   private final Map<Integer, Type> encodedTypes = new LinkedHashMap<>();
+
+  /** For the encoded categorical columns, by name. */
+  private final Map<String, Categories> categoriesByColumn = new HashMap<>();
 
   /** {@code fieldIndexes} has the file's field for each output column, or -1 if it has none. */
   private record Source(ParquetFile file, ParquetFooter footer, List<Integer> fieldIndexes) {
@@ -93,8 +97,43 @@ public final class ParquetRewrite implements FileFormat {
                   .count()
               > 1
           || rewrittenColumns.contains(columns.get(column))) {
-        encodedTypes.put(
-            column, sources.getFirst().file.getColumnTypes(column).getCommonType(name));
+        Type type = chooseEncodedType(column, name);
+        encodedTypes.put(column, type);
+        readCategories(column, type);
+      }
+    }
+  }
+
+  /** Floats stay floats if they can, because their text is not that of the equal double. */
+  private Type chooseEncodedType(int column, String name) {
+    ParquetFile first = sources.getFirst().file;
+    return sources.stream()
+                .allMatch(source ->
+                    ParquetColumnTypes.hasPhysicalType(
+                        source.file.getType(source.fieldIndexes.get(column)),
+                        PrimitiveTypeName.FLOAT))
+            && first.getColumnTypes(column).types().stream().allMatch(ParquetColumnTypes::isNumber)
+        ? ParquetColumnTypes.toNullable(first.getType(column), name)
+        : first.getColumnTypes(column).getCommonType(name);
+  }
+
+  /** Arrow restores a dictionary only for a binary column. */
+  private void readCategories(int column, Type type) {
+    for (Source source : sources) {
+      Optional<Field> field = source.findArrowField(column, type);
+      if (field.filter(ArrowSchemas::hasOrderedChild).isPresent()) {
+        throw FileErrors.createError(
+            source.file.getPath(),
+            "the nested ordered categories of the column \"%s\" would lose their order; write CSV instead"
+                .formatted(type.getName()));
+      }
+      if (field.map(Field::getDictionary).isPresent()
+          && ParquetColumnTypes.hasPhysicalType(type, PrimitiveTypeName.BINARY)) {
+        Categories categories =
+            categoriesByColumn.computeIfAbsent(
+                type.getName(),
+                name -> new Categories(name, ArrowSchemas.isOrdered(field.orElseThrow())));
+        source.file.readDictionaries(source.fieldIndexes.get(column), categories::addDictionary);
       }
     }
   }
@@ -127,24 +166,15 @@ public final class ParquetRewrite implements FileFormat {
   public RowWriter createWriter(Path file, List<String> columnNames) {
     List<Integer> columns = List.copyOf(encodedTypes.keySet());
     // A Parquet file needs at least one column.
+    List<Type> types =
+        columns.isEmpty()
+            ? List.of(ParquetColumnTypes.createStringType("unused"))
+            : List.copyOf(encodedTypes.values());
     RowWriter writer =
-        ParquetFormat.createTypedWriter(
-            file,
-            columns.isEmpty()
-                ? List.of(ParquetColumnTypes.createStringType("unused"))
-                : List.copyOf(encodedTypes.values()),
-            ParquetFormat.UNLIMITED_ROW_GROUP_BYTES);
-    return new RowWriter() {
-      @Override
-      public void writeRow(List<@Nullable Value> cells) {
-        writer.writeRow(Lists.<Integer, @Nullable Value>transform(columns, cells::get));
-      }
-
-      @Override
-      public void close() {
-        writer.close();
-      }
-    };
+        categoriesByColumn.isEmpty()
+            ? ParquetFormat.createTypedWriter(file, types, ParquetFormat.UNLIMITED_ROW_GROUP_BYTES)
+            : new CategoricalRowWriter(file, types, categoriesByColumn);
+    return writer.mapRows(cells -> Lists.<Integer, @Nullable Value>transform(columns, cells::get));
   }
 
   @Override
@@ -195,6 +225,7 @@ public final class ParquetRewrite implements FileFormat {
     ParquetFooter footer = first.footer.createEmptyCopy(fields, retypedColumns);
     boolean keepsArrowSchema =
         retypedColumns.isEmpty()
+            && categoriesByColumn.isEmpty()
             && fields.equals(first.footer.fields())
             && ParquetFile.haveSameArrowSchema(Lists.transform(sources, Source::file));
     if (!keepsArrowSchema) {
@@ -217,17 +248,10 @@ public final class ParquetRewrite implements FileFormat {
     Type type = encodedType == null ? firstFile.getType(column) : encodedType;
     List<Field> fields =
         sources.stream().flatMap(source -> source.findArrowField(column, type).stream()).toList();
-    if (fields.stream()
-            .map(field ->
-                List.of(
-                    field.getType().getTypeID() == ArrowTypeID.Duration,
-                    ArrowSchemas.listNestedDurationUnits(field)))
-            .distinct()
-            .count()
-        > 1) {
+    if (fields.stream().map(ArrowSchemas::describeMeaning).distinct().count() > 1) {
       throw FileErrors.createError(
           firstFile.getPath(),
-          "the files differ in the durations of the column \"%s\"; write a directory instead"
+          "the files differ in the durations, categories or Arrow type of the column \"%s\"; write a directory instead"
               .formatted(type.getName()));
     }
     return ArrowSchemas.findFinestField(fields)
@@ -238,10 +262,14 @@ public final class ParquetRewrite implements FileFormat {
   /** An encoded duration has the finest unit of the whole input, not only that of the sources. */
   private Field toEncodedField(Field field, int column, String name) {
     ParquetFile file = sources.getFirst().file;
+    Categories categories = categoriesByColumn.get(name);
     return ArrowSchemas.findDurationExponent(field)
         .flatMap(_ -> file.getColumnTypes(column).durationExponent())
         .map(exponent -> ArrowSchemas.createDurationField(name, exponent))
-        .orElseGet(() -> ArrowSchemas.toNullable(field, name));
+        .orElseGet(() ->
+            ArrowSchemas.widenIndex(
+                ArrowSchemas.toNullable(field, name),
+                categories == null ? 0 : categories.getMaxDictionarySize()));
   }
 
   private static boolean hasType(Type storedType, Type type) {

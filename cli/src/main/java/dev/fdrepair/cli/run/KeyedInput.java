@@ -41,6 +41,11 @@ public record KeyedInput(InputFiles files, RowSource rows, LoadRequest loadReque
         LoadRequest.of(name, List.of(referenceRows.getColumnNames().getLast()), List.of()));
   }
 
+  /** Returns {@link #rows} for another reading of the same files. */
+  RowSource createRows(InputFiles sameFiles) {
+    return rows instanceof NumberedRows ? new NumberedRows(sameFiles) : sameFiles;
+  }
+
   public String getTableName() {
     return loadRequest.table();
   }

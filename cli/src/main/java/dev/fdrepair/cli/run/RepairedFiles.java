@@ -2,8 +2,13 @@ package dev.fdrepair.cli.run;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.base.Suppliers;
+import com.google.common.collect.Comparators;
+import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
+import dev.fdrepair.cli.file.BareEscapes;
 import dev.fdrepair.cli.file.FileFormat;
+import dev.fdrepair.cli.file.FormulaFinder;
 import dev.fdrepair.cli.file.InputFiles;
 import dev.fdrepair.cli.file.ParquetRewrite;
 import dev.fdrepair.cli.file.RowWriter;
@@ -12,6 +17,7 @@ import dev.fdrepair.cli.file.TableFile;
 import dev.fdrepair.client.PassLog;
 import dev.fdrepair.client.admin.proto.PassStatistics;
 import dev.fdrepair.client.load.RowBuilder;
+import dev.fdrepair.client.load.RowSource;
 import dev.fdrepair.client.table.Key;
 import dev.fdrepair.client.table.RewriteEntry;
 import dev.fdrepair.core.ErrorCode;
@@ -26,10 +32,12 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.IntConsumer;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -44,11 +52,23 @@ public final class RepairedFiles {
   private final Set<Integer> rewrittenColumns;
   private final LongAdder writtenRowCount = new LongAdder();
   private final LongAdder appliedRewriteCount = new LongAdder();
+  private final FormulaFinder formulas = new FormulaFinder();
+  private final BareEscapes escapes;
+
+  /** The input's rows, with the marks of {@link BareEscapes}. */
+  private final Supplier<RowSource> markedRows;
+
+  /** How the input writes the new values that contain the escape character. */
+  private final Map<Value, Value> markedNewValues = new ConcurrentHashMap<>();
 
   public RepairedFiles(Scheduler scheduler, KeyedInput input, PassLog log) {
     this.scheduler = scheduler;
     this.input = input;
     this.log = log;
+    escapes = new BareEscapes(input.files());
+    markedRows =
+        Suppliers.memoize(
+            () -> escapes.isEnabled() ? input.createRows(escapes.openMarkedFiles()) : input.rows());
     this.keyColumns = input.getSchema().keyColumns();
     // All entries of a key are in one shard, so only one thread modifies each list.
     scheduler.runInParallel(
@@ -64,6 +84,11 @@ public final class RepairedFiles {
             .collect(Collectors.toSet());
   }
 
+  /** Returns what the user should know about the written cells. */
+  public Optional<String> findNotice() {
+    return formulas.findNotice();
+  }
+
   /** Writes all rows to one file, in the first input file's column order. */
   public void writeFile(Path file, FileFormat requestedFormat, Runnable beforeCommit) {
     List<String> columnNames = input.files().getColumnNames();
@@ -77,7 +102,7 @@ public final class RepairedFiles {
       writeSplits(split ->
           writeSplit(
               split,
-              format.createWriter(parts.get(split), columnNames),
+              createWriter(format, parts.get(split), columnNames),
               input.files().getColumnMapping(0),
               List.of()));
       output.mergeParts(parts, format, columnNames);
@@ -106,7 +131,7 @@ public final class RepairedFiles {
         TableFile file = files.getFiles().get(fileIndex);
         writeSplit(
             split,
-            formats.get(fileIndex).createWriter(parts.get(split), file.getColumnNames()),
+            createWriter(formats.get(fileIndex), parts.get(split), file.getColumnNames()),
             files.getColumnMapping(fileIndex).subList(0, file.getColumnNames().size()),
             files.getPartitionColumns(fileIndex));
       });
@@ -121,7 +146,11 @@ public final class RepairedFiles {
   /** Writes the rewrite log in order of key and column, which is independent of the node count. */
   public void writeLog(Path file, FileFormat format) {
     try (StagedOutput output = StagedOutput.createFile(file)) {
-      try (RowWriter writer = format.createWriter(output.getPath(), log.getColumnNames())) {
+      try (RowWriter writer =
+          formulas.wrapWriter(
+              format.createWriter(output.getPath(), log.getColumnNames()),
+              format,
+              log.getColumnNames())) {
         rewritesByKey.values().stream()
             .flatMap(List::stream)
             .sorted(PassLog.ENTRY_ORDER)
@@ -147,7 +176,46 @@ public final class RepairedFiles {
     }
   }
 
+  private RowWriter createWriter(FileFormat format, Path file, List<String> columnNames) {
+    return formulas.wrapWriter(
+        escapes.createWriter(format, file, columnNames), format, columnNames);
+  }
+
+  private void collectMarkedNewValues() {
+    RowSource rows = markedRows.get();
+    for (RewriteEntry entry : Iterables.concat(rewritesByKey.values())) {
+      Value value = entry.newValue();
+      if (value != null && escapes.hasEscape(value)) {
+        markedNewValues.put(value, value);
+      }
+    }
+    if (!markedNewValues.isEmpty()) {
+      scheduler.runInParallel(
+          rows.getSplitCount(),
+          split ->
+              rows.readSplit(
+                  split,
+                  (buffer, offsets, lengths, _) ->
+                      addMarkedNewValues(RowBuilder.copyCells(buffer, offsets, lengths))));
+    }
+  }
+
+  /**
+   * Of several ways to write a value, the greatest is taken, so that the output is reproducible.
+   */
+  private void addMarkedNewValues(List<@Nullable Value> markedCells) {
+    List<@Nullable Value> cells = escapes.removeMarks(markedCells);
+    for (int column : rewrittenColumns) {
+      Value marked = markedCells.get(column);
+      if (marked != null) {
+        markedNewValues.computeIfPresent(
+            requireNonNull(cells.get(column)), (_, other) -> Comparators.max(marked, other));
+      }
+    }
+  }
+
   private void writeSplits(IntConsumer splitWriter) {
+    collectMarkedNewValues();
     scheduler.runInParallel(input.files().getSplitCount(), splitWriter);
     input.files().checkUnmodified();
     PassStatistics statistics = log.pass().getStatistics();
@@ -164,8 +232,8 @@ public final class RepairedFiles {
   private void writeSplit(
       int split, RowWriter writer, List<Integer> columns, List<Integer> partitionColumns) {
     try (writer) {
-      input
-          .rows()
+      markedRows
+          .get()
           .readSplit(
               split,
               (buffer, offsets, lengths, _) -> {
@@ -177,7 +245,8 @@ public final class RepairedFiles {
     }
   }
 
-  private void applyRewrites(List<@Nullable Value> cells, List<Integer> partitionColumns) {
+  private void applyRewrites(List<@Nullable Value> markedCells, List<Integer> partitionColumns) {
+    List<@Nullable Value> cells = escapes.removeMarks(markedCells);
     var key = new Key(Lists.transform(keyColumns, column -> requireNonNull(cells.get(column))));
     for (RewriteEntry entry : rewritesByKey.getOrDefault(key, List.of())) {
       if (partitionColumns.contains(entry.column())) {
@@ -186,9 +255,13 @@ public final class RepairedFiles {
             "the repair changes the partition column \"%s\"; pass one file as --output"
                 .formatted(input.files().getColumnNames().get(entry.column())));
       }
-      if (Objects.equals(cells.set(entry.column(), entry.newValue()), entry.oldValue())) {
+      if (Objects.equals(cells.get(entry.column()), entry.oldValue())) {
         appliedRewriteCount.increment();
       }
+      Value newValue = entry.newValue();
+      markedCells.set(
+          entry.column(),
+          newValue == null ? null : markedNewValues.getOrDefault(newValue, newValue));
     }
   }
 }

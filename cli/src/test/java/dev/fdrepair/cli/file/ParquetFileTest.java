@@ -2,10 +2,12 @@ package dev.fdrepair.cli.file;
 
 import static dev.fdrepair.cli.file.FileRows.createRow;
 import static dev.fdrepair.cli.file.FileRows.readRows;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.fdrepair.client.load.RowBuilder;
+import dev.fdrepair.core.Value;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -23,15 +25,22 @@ import java.util.Set;
 import java.util.stream.IntStream;
 import org.apache.arrow.vector.types.TimeUnit;
 import org.apache.arrow.vector.types.pojo.ArrowType;
+import org.apache.arrow.vector.types.pojo.DictionaryEncoding;
 import org.apache.arrow.vector.types.pojo.Field;
+import org.apache.arrow.vector.types.pojo.FieldType;
+import org.apache.parquet.ParquetReadOptions;
 import org.apache.parquet.bytes.BytesInput;
+import org.apache.parquet.column.ColumnDescriptor;
 import org.apache.parquet.column.Encoding;
 import org.apache.parquet.column.ParquetProperties;
 import org.apache.parquet.column.statistics.Statistics;
 import org.apache.parquet.compression.CompressionCodecFactory;
+import org.apache.parquet.conf.PlainParquetConfiguration;
 import org.apache.parquet.format.KeyValue;
+import org.apache.parquet.hadoop.ParquetFileReader;
 import org.apache.parquet.hadoop.ParquetFileWriter;
 import org.apache.parquet.hadoop.metadata.CompressionCodecName;
+import org.apache.parquet.io.LocalInputFile;
 import org.apache.parquet.io.LocalOutputFile;
 import org.apache.parquet.schema.MessageType;
 import org.apache.parquet.schema.MessageTypeParser;
@@ -296,6 +305,120 @@ class ParquetFileTest {
     assertThat(ArrowSchemas.parseFields(output, merged.findArrowSchema().orElseThrow()))
         .containsExactly(millis, Field.nullable("v", new ArrowType.Decimal(7, 3, 128)), zone);
     assertThat(readWithDuckDb(output)).containsExactly("BIGINT 5000", "BIGINT 5000");
+  }
+
+  @Test
+  void rewriteKeepsTheOrderOfCategoriesAndRefusesANewOne() throws SQLException, IOException {
+    writeCategories("a.parquet", "['low', 'medium', 'high'][i % 3 + 1]", 8, true, Map.of());
+
+    Path output = replaceCells("high");
+
+    try (ParquetFileReader reader =
+        ParquetFileReader.open(
+            new LocalInputFile(output),
+            ParquetReadOptions.builder(new PlainParquetConfiguration()).build())) {
+      ColumnDescriptor column = reader.getFileMetaData().getSchema().getColumns().getFirst();
+      assertThat(
+              reader
+                  .getNextDictionaryReader()
+                  .readDictionaryPage(column)
+                  .getBytes()
+                  .toInputStream())
+          .asString(UTF_8)
+          .containsSubsequence("low", "medium", "high");
+    }
+    assertThat(readWithDuckDb(output)).containsOnly("VARCHAR high");
+    assertThatThrownBy(() -> replaceCells("top")).hasMessageContaining("'top' does not fit");
+  }
+
+  @Test
+  void newCategoryWidensAFullIndex() throws SQLException, IOException {
+    writeCategories("a.parquet", "'c' || i % 127", 8, false, Map.of());
+
+    assertThat(readIndexWidth(replaceCells("c0"))).isEqualTo(8);
+    assertThat(readIndexWidth(replaceCells("new"))).isEqualTo(32);
+  }
+
+  @Test
+  void mergedCategoriesTakeTheWidestIndex() throws SQLException, IOException {
+    writeCategories("a.parquet", "'a'", 8, false, Map.of());
+    writeCategories("b.parquet", "'b' || i % 300", 16, false, Map.of());
+    rewriteFiles(directory, directory.resolve("output"), Set.of());
+
+    assertThat(readIndexWidth(directory.resolve("output"))).isEqualTo(16);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"_PL_ENUM_VALUES2", "ARROW:extension:metadata"})
+  void refusesToMergePartsWhoseArrowTypesConflict(String key) throws SQLException, IOException {
+    writeCategories("a.parquet", "'a'", 8, false, Map.of(key, "1;a"));
+    writeCategories("b.parquet", "'b'", 8, false, Map.of(key, "1;b"));
+
+    assertThatThrownBy(() -> rewriteFiles(directory, directory.resolve("output"), Set.of()))
+        .hasMessageContainingAll("column \"v\"", "write a directory");
+  }
+
+  @Test
+  void refusesToDropAnUnknownLogicalType() throws SQLException, IOException {
+    Path input = writeWithDuckDb("SELECT uuid() AS v", "snappy");
+    // In Thrift's compact encoding, this changes the union's field from 14 (UUID) to the unused 9.
+    String bytes = HexFormat.of().formatHex(Files.readAllBytes(input));
+    Files.write(input, HexFormat.of().parseHex(bytes.replace("766cec0000", "766c9c0000")));
+
+    assertThatThrownBy(() -> rewriteFiles(input, directory.resolve("output"), Set.of()))
+        .hasMessageContaining("unknown logical type");
+  }
+
+  @Test
+  void structFieldWithOnlyNullsTakesTheTypeOfTheOtherParts() {
+    MessageType types =
+        MessageTypeParser.parseMessageType(
+            "message m { optional group a { optional int32 x (UNKNOWN); optional int64 y; } optional group b { optional double x; optional int64 y; } }");
+
+    assertThat(ParquetColumnTypes.of(types.getFields()).getCommonType("b"))
+        .isEqualTo(types.getType("b"));
+  }
+
+  private void writeCategories(
+      String name,
+      String expression,
+      int indexWidth,
+      boolean isOrdered,
+      Map<String, String> metadata)
+      throws SQLException, IOException {
+    var dictionary = new DictionaryEncoding(0, isOrdered, new ArrowType.Int(indexWidth, true));
+    var field =
+        new Field(
+            "v", new FieldType(true, ArrowType.Utf8.INSTANCE, dictionary, metadata), List.of());
+    String options =
+        "snappy, KV_METADATA {'ARROW:schema': '%s'}"
+            .formatted(ArrowSchemas.encodeSchema(List.of(field), Map.of()));
+    Files.move(
+        writeWithDuckDb("SELECT " + expression + " AS v FROM range(2000) t(i)", options),
+        directory.resolve(name));
+  }
+
+  /** Rewrites every cell of a.parquet to {@code text}, and returns the output. */
+  private Path replaceCells(String text) throws IOException {
+    var input = new InputFiles(List.of(directory.resolve("a.parquet")), CsvOptions.DEFAULT);
+    FileFormat format =
+        ParquetRewrite.chooseFormat(
+            FileFormats.PARQUET, input, List.of(0), input.getColumnNames(), Set.of(0));
+    Path part = directory.resolve(text + ".part");
+    try (RowWriter writer = format.createWriter(part, input.getColumnNames())) {
+      input.readSplit(0, (_, _, _, _) -> writer.writeRow(List.of(Value.of(text))));
+    }
+    format.mergeFiles(List.of(part), directory.resolve(text + ".parquet"), input.getColumnNames());
+    return directory.resolve(text + ".parquet");
+  }
+
+  private static int readIndexWidth(Path file) {
+    return ParquetFile.openFile(file)
+        .findArrowField(0)
+        .orElseThrow()
+        .getDictionary()
+        .getIndexType()
+        .getBitWidth();
   }
 
   private void writeArrowPart(String name, String columns, Field... fields)

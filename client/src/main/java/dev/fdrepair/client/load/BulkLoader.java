@@ -84,17 +84,27 @@ public final class BulkLoader {
       TableDescriptor table = operation.getTable();
       LoadPlan.Builder plan = request.createPlan(Schemas.fromTable(table), header);
       plan.getIdBuilder().setTableId(table.getTableId()).setOperationId(operation.getOperationId());
-      Collection<FinishShardResponse> shards =
-          new ShardStager(calls, controller, input, progressListener).stageAllShards(plan.build());
+      var stager = new ShardStager(calls, controller, input, progressListener);
+      Collection<FinishShardResponse> shards = stager.stageAllShards(plan.build());
       long rowCount = shards.stream().mapToLong(FinishShardResponse::getRowCount).sum();
       long keyCount = shards.stream().mapToLong(FinishShardResponse::getStagedRowCount).sum();
-      long skippedRowCount =
-          shards.stream().mapToLong(FinishShardResponse::getSkippedRowCount).sum();
+      boolean canSkipRows = tableExists && plan.hasIfNewerColumn();
+      if (canSkipRows) {
+        var _ =
+            calls
+                .scheduler()
+                .await(controller.pinVersion(request.table(), ControllerClient.DEFAULT_TIMEOUT));
+      }
       TableDescriptor committedTable = operation.commit();
+      ShardStager.SkippedRows skipped =
+          canSkipRows
+              ? stager.recountSkippedRows(table.getVersion())
+              : new ShardStager.SkippedRows(0, true);
       if (tableExists) {
         awaitCompaction(committedTable);
       }
-      return new LoadResult(committedTable, rowCount, rowCount - keyCount, skippedRowCount);
+      return new LoadResult(
+          committedTable, rowCount, rowCount - keyCount, skipped.count(), skipped.isExact());
     }
   }
 

@@ -7,7 +7,10 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 
-/** Resolves the column names in a header or an option: exactly, or else ignoring letter case. */
+/**
+ * Resolves the column names in a header or an option: exactly, or else ignoring letter case, or
+ * else also surrounding spaces.
+ */
 public final class ColumnNames {
   private ColumnNames() {}
 
@@ -19,9 +22,13 @@ public final class ColumnNames {
   public static List<Integer> resolveColumns(
       List<String> columnNames, List<String> names, String origin) {
     var matcher = new ColumnMatcher(columnNames);
+    var strippedMatcher = new ColumnMatcher(columnNames.stream().map(String::strip).toList());
     Set<Integer> columns = new LinkedHashSet<>();
     for (String name : names) {
       List<Integer> matches = matcher.findMatches(name);
+      if (matches.isEmpty()) {
+        matches = strippedMatcher.findMatches(name.strip());
+      }
       if (matches.size() != 1) {
         throw new FdRepairException(
             ErrorCode.UNKNOWN_COLUMN,

@@ -8,6 +8,8 @@ import dev.fdrepair.client.load.proto.FinishShardRequest;
 import dev.fdrepair.client.load.proto.FinishShardResponse;
 import dev.fdrepair.client.load.proto.OpenShardRequest;
 import dev.fdrepair.client.load.proto.OpenShardResponse;
+import dev.fdrepair.client.load.proto.RecountRequest;
+import dev.fdrepair.client.load.proto.RecountResponse;
 import dev.fdrepair.client.load.proto.SendPartRequest;
 import dev.fdrepair.client.load.proto.SendPartResponse;
 import dev.fdrepair.client.load.proto.SourceDescription;
@@ -38,6 +40,8 @@ public final class LoadMethods {
           Role.WRITER,
           FinishShardRequest.parser(),
           FinishShardResponse.parser());
+  public static final Method<RecountRequest, RecountResponse> RECOUNT =
+      Method.of("load.recount", Role.WRITER, RecountRequest.parser(), RecountResponse.parser());
   public static final Method<AwaitCompactionRequest, Empty> AWAIT_COMPACTION =
       Method.of(
           "load.await_compaction", Role.WRITER, AwaitCompactionRequest.parser(), Empty.parser());

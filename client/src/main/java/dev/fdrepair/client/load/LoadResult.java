@@ -8,7 +8,13 @@ import dev.fdrepair.client.controller.proto.TableDescriptor;
  * @param table the table with its new version
  * @param rowCount the number of rows in the source
  * @param duplicateRowCount the rows that lost to another row of the source with the same key
- * @param skippedRowCount the other rows that were not newer than their stored row before the commit
+ * @param skippedRowCount the other rows that were not newer than their stored row at the commit
+ * @param isSkippedRowCountExact false if a failure after the commit left some shard with its count
+ *     from before the commit
  */
 public record LoadResult(
-    TableDescriptor table, long rowCount, long duplicateRowCount, long skippedRowCount) {}
+    TableDescriptor table,
+    long rowCount,
+    long duplicateRowCount,
+    long skippedRowCount,
+    boolean isSkippedRowCountExact) {}

@@ -3,15 +3,19 @@ package dev.fdrepair.client.load;
 import static java.util.Objects.requireNonNull;
 
 import dev.fdrepair.client.controller.ControllerClient;
+import dev.fdrepair.client.load.proto.AttemptId;
 import dev.fdrepair.client.load.proto.DuplicateKey;
 import dev.fdrepair.client.load.proto.FinishShardRequest;
 import dev.fdrepair.client.load.proto.FinishShardResponse;
 import dev.fdrepair.client.load.proto.LoadPlan;
 import dev.fdrepair.client.load.proto.OpenShardRequest;
 import dev.fdrepair.client.load.proto.OpenShardResponse;
+import dev.fdrepair.client.load.proto.RecountRequest;
+import dev.fdrepair.client.load.proto.RecountResponse;
 import dev.fdrepair.core.ErrorCode;
 import dev.fdrepair.core.FdRepairException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
@@ -38,7 +42,13 @@ final class ShardStager {
   private final LongConsumer progressListener;
   private final AtomicLong readRowCount = new AtomicLong();
   private final Map<Integer, FinishShardResponse> stagedShards = new TreeMap<>();
+  private final List<Staging> stagings = new ArrayList<>();
   private volatile @Nullable FdRepairException lastFailure;
+
+  private record Staging(int nodeId, AttemptId attemptId, int shard, long skippedRowCount) {}
+
+  /** {@code isExact} is false if the count of some shard is that of its staging. */
+  record SkippedRows(long count, boolean isExact) {}
 
   ShardStager(
       NodeCalls calls,
@@ -66,6 +76,39 @@ final class ShardStager {
         lastFailure);
   }
 
+  /**
+   * Counts the skipped rows against the last state of {@code endedVersion}, which includes the
+   * writes between the staging and the commit. The load has committed, so this does not throw.
+   */
+  SkippedRows recountSkippedRows(long endedVersion) {
+    List<CompletableFuture<RecountResponse>> responses = new ArrayList<>();
+    for (Staging staged : stagings) {
+      var request =
+          RecountRequest.newBuilder()
+              .setId(staged.attemptId)
+              .setShard(staged.shard)
+              .setTableVersion(endedVersion)
+              .build();
+      responses.add(
+          NodeCalls.pollUntil(
+              () ->
+                  calls.callNode(
+                      staged.nodeId, LoadMethods.RECOUNT, request, LoadMethods.COMPACTION_TIMEOUT),
+              RecountResponse::hasSkippedRowCount));
+    }
+    long count = 0;
+    boolean isExact = true;
+    for (int index = 0; index < responses.size(); index++) {
+      try {
+        count += calls.scheduler().await(responses.get(index)).getSkippedRowCount();
+      } catch (FdRepairException _) {
+        count += stagings.get(index).skippedRowCount;
+        isExact = false;
+      }
+    }
+    return new SkippedRows(count, isExact);
+  }
+
   private void runAttempt(LoadPlan plan) {
     Map<Integer, Integer> nodeByShard = openShards(plan);
     readRowCount.set(0);
@@ -83,7 +126,14 @@ final class ShardStager {
     checkNoDuplicate(responses);
     for (int index = 0; index < shards.size(); index++) {
       if (responses.get(index).hasStagedRowCount()) {
-        stagedShards.put(shards.get(index), responses.get(index));
+        int shard = shards.get(index);
+        stagedShards.put(shard, responses.get(index));
+        stagings.add(
+            new Staging(
+                requireNonNull(nodeByShard.get(shard)),
+                plan.getId(),
+                shard,
+                responses.get(index).getSkippedRowCount()));
       }
     }
   }

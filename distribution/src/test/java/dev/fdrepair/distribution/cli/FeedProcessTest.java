@@ -5,8 +5,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.fdrepair.client.table.wire.RowLimits;
 import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.DriverManager;
+import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.List;
@@ -137,9 +140,7 @@ class FeedProcessTest {
     CLUSTER.writeFile("zips/a.csv", "zip,city\n1,Salem\n");
     CLUSTER.writeFile("rules.fd", "zip -> city from zips");
 
-    assertThat(
-            runRefusedRepair(
-                "--input DIR/in.csv --reference zips=DIR/" + reference + " " + options))
+    assertThat(runRepair(2, "--input DIR/in.csv --reference zips=DIR/" + reference + " " + options))
         .contains(expectedMessage);
     assertThat(CLUSTER.resolvePath("zips/a.csv")).hasContent("zip,city\n1,Salem\n");
   }
@@ -157,16 +158,95 @@ class FeedProcessTest {
     CLUSTER.writeFile("log.csv", "earlier log");
 
     assertThat(
-            runRefusedRepair(
+            runRepair(
+                2,
                 "--input DIR/in.parquet --reference plans=DIR/plans.csv --output DIR/out.parquet --log DIR/log.csv"))
         .contains("'300'", "premium");
     assertThat(CLUSTER.resolvePath("log.csv")).hasContent("earlier log");
   }
 
-  private static String runRefusedRepair(String arguments) {
+  @ParameterizedTest
+  @ValueSource(strings = {"", " --on-nodes"})
+  void skipsTheHeadersOfConcatenatedFilesWithANotice(String option) throws IOException {
+    CLUSTER.writeFile("joined.csv", "id,city\n1,Bern\nid,city\n2,Basel\n\uFEFF\"id\",\"city\"\n");
+
+    assertThat(
+            CLUSTER.runCommand(0, "load " + table + " DIR/joined.csv --key id" + option).stderr())
+        .contains("joined.csv:3: skipped");
+    assertThat(CLUSTER.readOutput("export " + table)).containsExactly("1,Bern", "2,Basel");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {".csv", " --on-nodes"})
+  void exportNamesAFormula(String suffix) throws IOException {
+    CLUSTER.writeFile("formulas.csv", "id,note\n-1,-2.5\n2,=1+2\n");
+    CLUSTER.runJson("load " + table + " DIR/formulas.csv --key id");
+
+    assertThat(
+            CLUSTER.runCommand(0, "export " + table + " --output DIR/" + table + suffix).stderr())
+        .contains("'=1+2' in the column \"note\"", "formula");
+    assertThat(CLUSTER.readOutput("export " + table)).containsExactly("-1,-2.5", "2,=1+2");
+  }
+
+  @Test
+  void logNamesAFormulaAndDecisionsKeepItText() throws IOException {
+    CLUSTER.createTable(table, "id,zip,=A1\n1,1,x\n2,1,x\n3,1,y\n", "zip -> \"=A1\"");
+    CLUSTER.runJson("repair " + table);
+
+    assertThat(
+            CLUSTER
+                .runCommand(0, "log " + table + " --pass 1 --output DIR/formula-log.csv")
+                .stderr())
+        .contains("'=A1'", "formula");
+    assertThat(CLUSTER.readOutput("decisions " + table + " --pass 1"))
+        .singleElement()
+        .asString()
+        .contains(",'=A1")
+        .doesNotContain(",=");
+  }
+
+  @Test
+  void runKeepsEscapeSequencesAndNamesAFormula() throws IOException {
+    String text = "zip\tcity\tnote\n1\ta\\tb\tC:\\\\temp\n1\ta\\tb\t\\N\n1\ttypo\t=x\\ny\n";
+    CLUSTER.writeFile("dump.tsv", text);
+    CLUSTER.writeFile("rules.fd", "zip -> city");
+
+    assertThat(
+            runRepair(
+                0,
+                "--input DIR/dump.tsv --output DIR/out.tsv --quote none --escape \\ --null-value \\N"))
+        .contains("formula");
+    assertThat(CLUSTER.resolvePath("out.tsv")).hasContent(text.replace("typo", "a\\tb"));
+  }
+
+  @Test
+  void runMergesFloatsAndDoublesExactly() throws IOException, SQLException {
+    CLUSTER.writeFile("rules.fd", "zip -> city");
+    Path parts = Files.createDirectory(CLUSTER.resolvePath("floats"));
+    try (Connection duckDb = DriverManager.getConnection("jdbc:duckdb:");
+        Statement statement = duckDb.createStatement()) {
+      List<String> values = List.of("0.1::FLOAT", "123456792::FLOAT", "'-0.0'::DOUBLE");
+      for (String value : values) {
+        statement.execute(
+            "COPY (SELECT %s AS v, 1 AS zip, 1 AS city) TO '%s/%d.parquet'"
+                .formatted(value, parts, values.indexOf(value)));
+      }
+      var _ = runRepair(0, "--input DIR/floats --output DIR/floats.parquet");
+      try (ResultSet result =
+          statement.executeQuery(
+              "SELECT list(v ORDER BY v)::VARCHAR FROM '" + parts + ".parquet'")) {
+        assertThat(result.next()).isTrue();
+        assertThat(result.getString(1)).isEqualTo("[-0.0, 0.10000000149011612, 123456792.0]");
+      }
+    }
+    CLUSTER.runJson("load floats DIR/floats --key v");
+    assertThat(CLUSTER.readOutput("export floats")).contains("0.1,1,1", "123456792,1,1");
+  }
+
+  private static String runRepair(int expectedExitCode, String arguments) {
     return CommandResult.runCommand(
             CLUSTER.resolvePath(""), "run --nodes 1 --rules DIR/rules.fd " + arguments)
-        .assertExitCode(2)
+        .assertExitCode(expectedExitCode)
         .stderr();
   }
 }

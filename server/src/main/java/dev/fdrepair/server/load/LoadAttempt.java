@@ -11,6 +11,7 @@ import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -48,6 +49,10 @@ final class LoadAttempt {
     }
     return LongPoll.awaitResult(
         context.getScheduler(), part.result(), () -> createProgress().build());
+  }
+
+  synchronized boolean hasShard(Predicate<ShardLoad> condition) {
+    return shardLoads.values().stream().anyMatch(condition);
   }
 
   /** Stops the work, and releases the files that have not been staged. */

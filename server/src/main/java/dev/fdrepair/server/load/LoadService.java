@@ -3,6 +3,7 @@ package dev.fdrepair.server.load;
 import com.google.protobuf.Empty;
 import dev.fdrepair.client.controller.ControllerClient;
 import dev.fdrepair.client.controller.ControllerMethods;
+import dev.fdrepair.client.controller.proto.OperationDecision;
 import dev.fdrepair.client.controller.proto.OperationId;
 import dev.fdrepair.client.controller.proto.Outcome;
 import dev.fdrepair.client.load.LoadMethods;
@@ -79,6 +80,11 @@ public final class LoadService {
     dispatcher.register(
         LoadMethods.FINISH_SHARD,
         request -> getShardLoad(request.getId(), request.getShard()).finish(request));
+    dispatcher.register(
+        LoadMethods.RECOUNT,
+        request ->
+            getShardLoad(request.getId(), request.getShard())
+                .recountSkippedRows(request.getTableVersion()));
     dispatcher.register(LoadMethods.AWAIT_COMPACTION, this::awaitCompaction);
   }
 
@@ -108,7 +114,9 @@ public final class LoadService {
     LocalShard shard = context.shards().getLocalShard(request.getShard());
     // A first attempt opens all shards at once, directly after the controller has begun the load.
     CompletableFuture<Boolean> decision =
-        id.getAttempt() == 1 ? CompletableFuture.completedFuture(false) : fetchIsDecided(id);
+        id.getAttempt() == 1
+            ? CompletableFuture.completedFuture(false)
+            : fetchOutcome(id).thenApply(outcome -> outcome != Outcome.UNDECIDED);
     return decision
         .thenCompose(isDecided -> {
           if (isDecided) {
@@ -160,24 +168,45 @@ public final class LoadService {
 
   private void discardIfDecided(LoadAttempt attempt) {
     Futures.onCompletion(
-        fetchIsDecided(attempt.getId()),
-        (isDecided, failure) -> {
-          if (failure == null ? isDecided : !failure.getCode().isRetryable()) {
-            attemptsByTableId.remove(attempt.getId().getTableId(), attempt);
-            attempt.cancel();
-          } else {
+        fetchOutcome(attempt.getId()),
+        (outcome, failure) -> {
+          if (failure == null ? outcome == Outcome.UNDECIDED : failure.getCode().isRetryable()) {
             scheduleDecisionPoll(attempt);
+          } else if (outcome == Outcome.COMMITTED && attempt.hasShard(ShardLoad::needsRecount)) {
+            discardAfterRecount(attempt);
+          } else {
+            discardAttempt(attempt);
           }
         });
   }
 
-  private CompletableFuture<Boolean> fetchIsDecided(AttemptId id) {
+  /** The client can start a recount for as long as its pin lasts. */
+  private void discardAfterRecount(LoadAttempt attempt) {
+    context
+        .getScheduler()
+        .schedule(
+            ControllerClient.PIN_LEASE_DURATION,
+            () -> {
+              if (attempt.hasShard(ShardLoad::isRecounting)) {
+                discardAfterRecount(attempt);
+              } else {
+                discardAttempt(attempt);
+              }
+            });
+  }
+
+  private void discardAttempt(LoadAttempt attempt) {
+    attemptsByTableId.remove(attempt.getId().getTableId(), attempt);
+    attempt.cancel();
+  }
+
+  private CompletableFuture<Outcome> fetchOutcome(AttemptId id) {
     return context
         .controller()
         .callLeader(
             ControllerMethods.GET_DECISION,
             OperationId.newBuilder().setId(id.getOperationId()).build(),
             DECISION_TIMEOUT)
-        .thenApply(decision -> decision.getOutcome() != Outcome.UNDECIDED);
+        .thenApply(OperationDecision::getOutcome);
   }
 }

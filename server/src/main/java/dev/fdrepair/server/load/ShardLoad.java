@@ -12,6 +12,7 @@ import dev.fdrepair.client.load.proto.FinishShardRequest;
 import dev.fdrepair.client.load.proto.FinishShardResponse;
 import dev.fdrepair.client.load.proto.LoadPlan;
 import dev.fdrepair.client.load.proto.OpenShardRequest;
+import dev.fdrepair.client.load.proto.RecountResponse;
 import dev.fdrepair.client.load.proto.SourcePart;
 import dev.fdrepair.client.table.wire.RowLimits;
 import dev.fdrepair.core.ErrorCode;
@@ -27,6 +28,7 @@ import dev.fdrepair.storage.DuplicateKeyException;
 import dev.fdrepair.storage.DuplicatePolicy;
 import dev.fdrepair.storage.LoadOptions;
 import dev.fdrepair.storage.LoadWriter;
+import dev.fdrepair.storage.SkippedRowCounter;
 import dev.fdrepair.storage.StagedLoad;
 import dev.fdrepair.storage.TableStore;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
@@ -91,6 +93,11 @@ final class ShardLoad {
   /** Null once the load is staging or has failed, which frees the writer's buffers. */
   private @Nullable LoadWriter writer;
 
+  /** Not null from the staging of a load with an if-newer column until its recount. */
+  private @Nullable SkippedRowCounter skippedRows;
+
+  private volatile @Nullable CompletableFuture<RecountResponse> recount;
+
   /** The estimated size of the rows since the last early flush. */
   private long segmentBytes;
 
@@ -151,24 +158,74 @@ final class ShardLoad {
               checkRowCount(request.getExpectedRowCount());
             }
             long skippedRowCount = openWriter.countSkippedRows(store);
-            stageFiles(openWriter.finish(), skippedRowCount);
+            StagedLoad load = openWriter.finish();
+            if (plan.hasIfNewerColumn()) {
+              skippedRows = new SkippedRowCounter(store, load);
+            }
+            stageFiles(load, skippedRowCount);
           }));
     }
     return LongPoll.awaitResult(context.getScheduler(), outcome, () -> createProgress().build())
-        .exceptionally(ShardLoad::throwFinalFailure);
+        .exceptionallyCompose(ShardLoad::createFinalFailure);
+  }
+
+  /** Starts to count the rows that the commit has skipped unless that has started, and polls it. */
+  synchronized CompletableFuture<RecountResponse> recountSkippedRows(long endedVersion) {
+    CompletableFuture<RecountResponse> result = recount;
+    if (result == null) {
+      if (store.getVersion() <= endedVersion) {
+        throw new FdRepairException(
+            ErrorCode.UNAVAILABLE, "shard " + shardNumber + " has not applied the commit");
+      }
+      result = CompletableFuture.supplyAsync(() -> countAtCommit(endedVersion), executor);
+      recount = result;
+    }
+    return LongPoll.awaitResult(context.getScheduler(), result, RecountResponse::getDefaultInstance)
+        .exceptionallyCompose(ShardLoad::createFinalFailure);
+  }
+
+  boolean needsRecount() {
+    return plan.hasIfNewerColumn();
+  }
+
+  boolean isRecounting() {
+    CompletableFuture<RecountResponse> result = recount;
+    return result != null && !result.isDone();
+  }
+
+  private RecountResponse countAtCommit(long endedVersion) {
+    if (skippedRows == null) {
+      throw createCancellation();
+    }
+    try {
+      return RecountResponse.newBuilder()
+          .setSkippedRowCount(skippedRows.countAtCommit(endedVersion))
+          .build();
+    } finally {
+      closeCounter();
+    }
+  }
+
+  private void closeCounter() {
+    if (skippedRows != null) {
+      skippedRows.close();
+      skippedRows = null;
+    }
   }
 
   /** After OVERLOADED the client would poll this failed attempt forever. */
-  private static FinishShardResponse throwFinalFailure(Throwable cause) {
+  private static <T> CompletableFuture<T> createFinalFailure(Throwable cause) {
     FdRepairException failure = FdRepairException.from(cause);
-    throw failure.getCode() == ErrorCode.OVERLOADED
-        ? new FdRepairException(ErrorCode.UNAVAILABLE, failure.getMessage(), failure)
-        : failure;
+    return CompletableFuture.failedFuture(
+        failure.getCode() == ErrorCode.OVERLOADED
+            ? new FdRepairException(ErrorCode.UNAVAILABLE, failure.getMessage(), failure)
+            : failure);
   }
 
   void cancel() {
     outcome.completeExceptionally(createCancellation());
     executor.execute(this::discardWriter);
+    executor.execute(this::closeCounter);
   }
 
   private void useWriter(Consumer<LoadWriter> action) {

@@ -8,9 +8,15 @@ import com.google.protobuf.BoolValue;
 import com.google.protobuf.Empty;
 import dev.fdrepair.client.admin.AdminMethods;
 import dev.fdrepair.client.load.LoadMethods;
+import dev.fdrepair.client.load.LoadRequest;
+import dev.fdrepair.client.load.LoadResult;
+import dev.fdrepair.client.table.Key;
+import dev.fdrepair.client.table.Mutation;
 import dev.fdrepair.client.table.Scan;
+import dev.fdrepair.client.table.Table;
 import dev.fdrepair.client.table.wire.RowLimits;
 import dev.fdrepair.core.ErrorCode;
+import dev.fdrepair.testkit.history.ListRowSource;
 import dev.fdrepair.testkit.sim.SimulatedProcess;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -24,6 +30,9 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 class BulkLoadTest {
   private static final List<String> COLUMNS = List.of("id", "note");
+
+  private static final LoadRequest IF_NEWER =
+      LoadRequest.of(TABLE, List.of(), List.of()).withIfNewerColumn("note");
 
   /** Enough bytes for several blocks per shard. */
   private static final List<List<String>> ROWS =
@@ -99,6 +108,48 @@ class BulkLoadTest {
       assertThat(fixture.cluster.getProcess(0).isAlive()).isFalse();
       IntStream.range(0, 3).forEach(fixture.cluster::startNode);
       assertThat(fixture.client.openTable(TABLE).scan(Scan.ALL).toList()).hasSize(ROWS.size() + 1);
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1, n/a, 1", "1, 9, 1", "9, 2, 0"})
+  void countsTheRowsThatItsCommitSkips(String storedNote, String laterNote, long expectedCount) {
+    try (var fixture = new ClusterFixture(5, 3)) {
+      fixture.loadRows(COLUMNS, List.of(List.of("0", storedNote)));
+      Table table = fixture.client.openTable(TABLE);
+      List<List<String>> rows =
+          createCompactedRows(fixture).stream().map(row -> List.of(row.getFirst(), "5")).toList();
+      // This write follows the staging, and reaches its shard before the commit does.
+      fixture.runOnNextRequest(
+          AdminMethods.COMMIT_LOAD.name(),
+          () -> {
+            var _ = table.writeAsync(Mutation.put(Key.of("0")).set("note", laterNote));
+          });
+
+      LoadResult result =
+          fixture.client.getLoader().loadRows(IF_NEWER, new ListRowSource(COLUMNS, rows), _ -> {});
+
+      assertThat(result.skippedRowCount()).isEqualTo(expectedCount);
+      assertThat(result.isSkippedRowCountExact()).isTrue();
+      assertThat(table.get(Key.of("0")).orElseThrow().getText("note"))
+          .isEqualTo(expectedCount == 1 ? laterNote : "5");
+    }
+  }
+
+  @Test
+  void reportsItsCommitWithTheEarlierCountIfTheShardsFailBeforeTheirRecount() {
+    try (var fixture = new ClusterFixture(6, 3)) {
+      List<List<String>> rows = List.of(List.of("0", "5"));
+      fixture.loadRows(COLUMNS, rows);
+      fixture.runOnNextRequest(
+          LoadMethods.RECOUNT.name(),
+          () -> IntStream.range(0, 3).forEach(node -> fixture.cluster.getProcess(node).kill()));
+
+      LoadResult result =
+          fixture.client.getLoader().loadRows(IF_NEWER, new ListRowSource(COLUMNS, rows), _ -> {});
+
+      assertThat(result.skippedRowCount()).isEqualTo(1);
+      assertThat(result.isSkippedRowCountExact()).isFalse();
     }
   }
 

@@ -1,0 +1,109 @@
+package dev.fdrepair.cli.file;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.common.base.CharMatcher;
+import dev.fdrepair.core.FdRepairException;
+import dev.fdrepair.core.SequenceValue;
+import dev.fdrepair.core.Value;
+import java.io.IOException;
+import java.io.Writer;
+import java.nio.charset.CharsetEncoder;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** Writes CSV rows, and refuses a cell that would be read back differently. */
+final class CsvRowWriter implements RowWriter {
+  private final Writer writer;
+  private final CsvDialect dialect;
+  private final List<String> columnNames;
+  private final HeaderFields header;
+  private final CharMatcher blankCharacters;
+  private final StringBuilder line = new StringBuilder();
+
+  /** Null if the encoding has every character. */
+  private final @Nullable CharsetEncoder encoder;
+
+  CsvRowWriter(Writer writer, CsvFormat format, List<String> columnNames) {
+    this.writer = writer;
+    this.columnNames = columnNames;
+    dialect = format.dialect();
+    header = format.getHeaderFields(columnNames);
+    blankCharacters = CharMatcher.whitespace().or(CharMatcher.is(dialect.delimiter()));
+    encoder = format.encoding().contains(UTF_8) ? null : format.encoding().newEncoder();
+  }
+
+  /** Names a cell in a message. */
+  static String describeCell(List<String> columnNames, List<@Nullable Value> cells, int column) {
+    return "the cell %s in the column \"%s\" of the row that starts with %s"
+        .formatted(
+            SequenceValue.quoteCell(cells.get(column)),
+            columnNames.get(column),
+            SequenceValue.quoteCell(cells.getFirst()));
+  }
+
+  @Override
+  public void writeRow(List<@Nullable Value> cells) {
+    boolean hasQuotes = dialect.quote() != CsvOptions.NO_QUOTE;
+    boolean equalsHeader = equalsHeader(cells);
+    if (equalsHeader && (!hasQuotes || header.isFullyQuoted())) {
+      throw createCellError(
+          cells, 0, "the row would be read as a repeated header; write Parquet instead");
+    }
+    formatRow(cells, equalsHeader ? cells.size() : 0);
+    if (blankCharacters.matchesAllOf(line) && cells.stream().anyMatch(Objects::nonNull)) {
+      if (!hasQuotes || dialect.isNullQuoted()) {
+        throw createCellError(
+            cells, 0, "the row would be skipped as blank; omit --quote and --null-value");
+      }
+      formatRow(cells, 1);
+    }
+    try {
+      writer.append(line);
+    } catch (IOException failure) {
+      throw FdRepairException.from(failure);
+    }
+  }
+
+  @Override
+  public void close() {
+    try {
+      writer.close();
+    } catch (IOException failure) {
+      throw FdRepairException.from(failure);
+    }
+  }
+
+  private boolean equalsHeader(List<@Nullable Value> cells) {
+    for (int column = 0; column < cells.size(); column++) {
+      if (!header.matchesField(column, Objects.toString(cells.get(column), dialect.nullValue()))) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  /** Sets {@code line}. The first {@code quotedCellCount} cells are quoted even without need. */
+  private void formatRow(List<@Nullable Value> cells, int quotedCellCount) {
+    line.setLength(0);
+    for (int column = 0; column < cells.size(); column++) {
+      Value cell = cells.get(column);
+      int start = line.length();
+      try {
+        dialect.appendField(cell == null ? null : cell.toString(), column < quotedCellCount, line);
+      } catch (FdRepairException failure) {
+        throw createCellError(cells, column, String.valueOf(failure.getMessage()));
+      }
+      if (encoder != null && !encoder.canEncode(line.substring(start))) {
+        throw createCellError(
+            cells, column, encoder.charset() + " cannot encode this text; pass --encoding utf-8");
+      }
+      line.append(column == cells.size() - 1 ? '\n' : dialect.delimiter());
+    }
+  }
+
+  private FdRepairException createCellError(List<@Nullable Value> cells, int column, String cause) {
+    return FileErrors.createError(describeCell(columnNames, cells, column), cause);
+  }
+}
