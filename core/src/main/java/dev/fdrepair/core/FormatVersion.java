@@ -17,9 +17,9 @@ public enum FormatVersion {
   /** A frame of a Raft log, of a replica's metadata, of a placement or of the shard map. */
   RAFT_FRAME(3),
   /** A shard's commands and checkpoints. */
-  SHARD_STATE(2),
+  SHARD_STATE(3),
   /** The controller's commands and checkpoints. */
-  CATALOG(2),
+  CATALOG(3),
   TABLE_MANIFEST(3),
   /** Segments, deltas, indexes, memtables, patches, lists and archives. */
   STORAGE_FILE(4);

@@ -181,7 +181,10 @@ public final class Node implements AutoCloseable {
         new Participants(scheduler, transport, options.config(), options.getNodeId());
     var operations =
         new OperationCoordinator(
-            scheduler, controller, participants, new RepairJobRunner(environment.random(), jobs));
+            scheduler,
+            controller,
+            participants,
+            new RepairJobRunner(environment.random(), controller, jobs));
     new ControllerService(scheduler, controller).registerHandlers(dispatcher);
     new OperationService(controller, operations).registerHandlers(dispatcher);
     new PassService(scheduler, controller, operations, createClient()).registerHandlers(dispatcher);

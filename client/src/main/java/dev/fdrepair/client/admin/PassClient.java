@@ -121,7 +121,7 @@ public final class PassClient {
    */
   public Optional<Pass> abortPass(String table) {
     PassClient passes = bindTable(table);
-    for (Pass pass : passes.listPasses(table).getPassesList()) {
+    for (Pass pass : passes.fetchPage(table, 0, true).getPassesList()) {
       if (pass.getState() == Pass.State.RUNNING) {
         calls.changeState(
             AdminMethods.ABORT_PASS, passes.createPassRequest(table, pass.getNumber()));
@@ -143,8 +143,26 @@ public final class PassClient {
 
   /** Returns the table's schedule and one page of its passes, from number {@code firstPass} on. */
   public PassList listPasses(String table, int firstPass) {
+    PassClient passes = bindTable(table);
+    boolean isRecentOnly = firstPass <= 0;
+    int maxCount = isRecentOnly ? Integer.MAX_VALUE : PAGE_SIZE;
+    PassList.Builder list = PassList.newBuilder().setNextPass(Math.max(1, firstPass));
+    while (list.getNextPass() != 0 && list.getPassesCount() < maxCount) {
+      PassList page = passes.fetchPage(table, list.getNextPass(), isRecentOnly);
+      list.clearNextPass().clearScheduleIntervalMillis().mergeFrom(page);
+    }
+    while (list.getPassesCount() > maxCount) {
+      int lastIndex = list.getPassesCount() - 1;
+      list.setNextPass(list.getPasses(lastIndex).getNumber()).removePasses(lastIndex);
+    }
+    return list.build();
+  }
+
+  /** A response has fewer than {@link #PAGE_SIZE} passes if they are large. */
+  private PassList fetchPage(String table, int firstPass, boolean isRecentOnly) {
     return calls.callLeader(
-        AdminMethods.LIST_PASSES, createListRequest(table).setFirstPass(firstPass).build());
+        AdminMethods.LIST_PASSES,
+        createListRequest(table).setFirstPass(firstPass).setRecentOnly(isRecentOnly).build());
   }
 
   /** Returns whether the nodes have updated the index that lets a pass skip the unchanged rows. */
@@ -158,10 +176,12 @@ public final class PassClient {
     Iterable<PassList> pages =
         () -> {
           PassClient passes = bindTable(table);
-          return new AbstractSequentialIterator<PassList>(passes.listPasses(table, 1)) {
+          return new AbstractSequentialIterator<PassList>(passes.fetchPage(table, 1, false)) {
             @Override
             protected @Nullable PassList computeNext(PassList page) {
-              return page.getNextPass() == 0 ? null : passes.listPasses(table, page.getNextPass());
+              return page.getNextPass() == 0
+                  ? null
+                  : passes.fetchPage(table, page.getNextPass(), false);
             }
           };
         };

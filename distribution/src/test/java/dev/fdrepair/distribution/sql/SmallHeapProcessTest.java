@@ -3,9 +3,14 @@ package dev.fdrepair.distribution.sql;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.fdrepair.cli.cluster.LocalCluster;
 import dev.fdrepair.cli.cluster.NodeOptions;
 import dev.fdrepair.client.FdRepairClient;
+import dev.fdrepair.client.admin.PassClient;
+import dev.fdrepair.client.admin.proto.Pass;
+import dev.fdrepair.client.admin.proto.PassOptions;
+import dev.fdrepair.client.load.LoadRequest;
 import dev.fdrepair.client.table.Filter;
 import dev.fdrepair.client.table.Key;
 import dev.fdrepair.client.table.Mutation;
@@ -14,6 +19,7 @@ import dev.fdrepair.client.table.WriteResult;
 import dev.fdrepair.core.Schema;
 import dev.fdrepair.rpc.ClusterDirectory;
 import dev.fdrepair.rpc.Role;
+import dev.fdrepair.testkit.history.ListRowSource;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -101,7 +107,7 @@ class SmallHeapProcessTest {
 
   @Test
   void transactionWhoseCellsExceedTheHeapIsRefused() throws SQLException {
-    var _ = createTable(TABLE, 70);
+    createTable(TABLE, 70);
     try (SqlClient sql = SqlClient.connect(new ClusterDirectory(directory), 0, Role.WRITER)) {
       sql.connection().setAutoCommit(false);
 
@@ -118,10 +124,86 @@ class SmallHeapProcessTest {
     }
   }
 
+  @Test
+  void tablesBeyondTheLimitsOfTheCatalogAreRefused() {
+    assertThatThrownBy(() -> createTable(TABLE, 12_000))
+        .hasMessageContaining("the table's column count");
+    IntStream.range(0, 6).forEach(index -> createTable(TABLE + index, 4_000));
+
+    assertThatThrownBy(() -> createTable(TABLE, 4_000))
+        .hasMessageContaining("the column count of all tables");
+    String rules = "c0 -> c1\n# " + "\u4e00".repeat(260_000);
+    IntStream.range(0, 5).forEach(index -> client.getAdminClient().setRules(TABLE + index, rules));
+    assertThatThrownBy(() -> client.getAdminClient().setRules(TABLE + 5, rules))
+        .hasMessageContaining("current rules of all tables");
+
+    client.getAdminClient().dropTable(TABLE + 0);
+    assertThat(createTable(TABLE, 4_000).getSchema().getColumnCount()).isEqualTo(4_002);
+  }
+
+  @Test
+  void idleSessionsDoNotKeepEveryTableThatTheyHaveRead() throws SQLException {
+    int tableCount = 6;
+    IntStream.range(0, tableCount).forEach(index -> createTable(TABLE + index, 4_000));
+    List<SqlClient> sessions = new ArrayList<>();
+
+    while (sessions.size() < 50) {
+      sessions.add(SqlClient.connect(new ClusterDirectory(directory), 0, Role.READER));
+      for (int index = 0; index < tableCount; index++) {
+        assertThat(
+                sessions
+                    .getLast()
+                    .selectRows("SELECT c1 FROM t" + index + " WHERE part = 'p' AND id = '1'"))
+            .isEmpty();
+      }
+    }
+
+    for (SqlClient session : sessions) {
+      session.close();
+    }
+  }
+
+  @Test
+  void rejectOfADryRunMayReadMoreKeysThanFitInTheHeap() {
+    loadRows("codes", List.of(List.of("1", "02134", "Boston")));
+    loadRows(
+        TABLE,
+        IntStream.range(0, 90_000)
+            .mapToObj(row -> List.of(row + "x".repeat(1_500), "02134", "Bostn"))
+            .toList());
+    client.getAdminClient().setRules(TABLE, "zip -> city from codes");
+    PassClient passes = client.getPassClient();
+    Pass dryRun =
+        passes.repairTable(
+            TABLE, PassOptions.newBuilder().setDryRun(true).setMaxRewriteShare(1).build());
+    long decisionId =
+        client
+            .openTable(TABLE)
+            .getReviewReader()
+            .readDecisions(dryRun, 2)
+            .iterator()
+            .next()
+            .getId();
+
+    int number = passes.startReject(TABLE, dryRun.getNumber(), List.of(decisionId));
+
+    assertThat(passes.awaitPass(TABLE, number, _ -> {}).getState()).isEqualTo(Pass.State.COMMITTED);
+  }
+
+  private void loadRows(String table, List<List<String>> rows) {
+    client
+        .getLoader()
+        .loadRows(
+            LoadRequest.of(table, List.of("id"), List.of()),
+            new ListRowSource(List.of("id", "zip", "city"), rows),
+            _ -> {});
+  }
+
   /**
    * Creates a table with the key (part, id) and {@code valueColumnCount} columns named c0, c1 and
    * so on.
    */
+  @CanIgnoreReturnValue
   private Table createTable(String name, int valueColumnCount) {
     List<String> columns =
         Stream.concat(

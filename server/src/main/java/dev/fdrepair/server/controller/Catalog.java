@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 
 /**
  * The controller's replicated state. Immutable, so any thread may read it.
@@ -28,6 +29,14 @@ public record Catalog(CatalogState state) {
 
   /** Returns the catalog after {@code command}, or throws the reason for rejecting it. */
   public Catalog applyCommand(long position, CatalogCommand command) {
+    Catalog changed = applyAction(position, command);
+    if (command.hasGrowthLimits()) {
+      CatalogLimits.checkGrowth(this, changed, command);
+    }
+    return changed;
+  }
+
+  private Catalog applyAction(long position, CatalogCommand command) {
     var base =
         new Catalog(
             state.toBuilder().setPosition(position).setTimeMillis(command.getTimeMillis()).build());
@@ -54,6 +63,7 @@ public record Catalog(CatalogState state) {
               command.getReferencedPass(),
               catalog -> PassTransitions.deletePasses(catalog, command.getDeletePasses()));
       case ARCHIVE_PASSES -> PassTransitions.archivePasses(base, command.getArchivePasses());
+      case ARCHIVE_RULES -> TableTransitions.archiveRules(base, command.getArchiveRules());
       case START_ATTEMPT -> OperationTransitions.startAttempt(base, command.getStartAttempt());
       case REPLACE_LOST_ATTEMPT ->
           OperationTransitions.replaceLostAttempt(base, command.getReplaceLostAttempt());
@@ -100,7 +110,10 @@ public record Catalog(CatalogState state) {
 
   List<String> listArchiveFiles() {
     return listTables().stream()
-        .flatMap(table -> Archive.listFileNames(table.getPassArchive()).stream())
+        .flatMap(table ->
+            Stream.of(
+                table.getPassArchive(), table.getExpiringPassArchive(), table.getRulesArchive()))
+        .flatMap(archive -> Archive.listFileNames(archive).stream())
         .toList();
   }
 

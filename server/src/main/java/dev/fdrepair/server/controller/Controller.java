@@ -1,5 +1,6 @@
 package dev.fdrepair.server.controller;
 
+import dev.fdrepair.client.admin.proto.Review;
 import dev.fdrepair.client.controller.ShardMap;
 import dev.fdrepair.client.controller.proto.ShardMapChanges;
 import dev.fdrepair.core.ErrorCode;
@@ -9,6 +10,8 @@ import dev.fdrepair.core.env.Environment;
 import dev.fdrepair.core.env.Futures;
 import dev.fdrepair.core.env.Scheduler;
 import dev.fdrepair.server.controller.proto.CatalogCommand;
+import dev.fdrepair.server.controller.proto.GrowthLimits;
+import dev.fdrepair.server.controller.proto.TableRecord;
 import dev.fdrepair.server.raft.RaftGroup;
 import dev.fdrepair.server.raft.StateMachine;
 import dev.fdrepair.server.time.LogicalClock;
@@ -38,6 +41,7 @@ public final class Controller {
   private final Scheduler scheduler;
   private final LogicalClock clock;
   private final Disk disk;
+  private final GrowthLimits growthLimits;
   private final CatalogWatch watch;
   private final Map<String, Consumer<Leadership>> leaderTasks = new LinkedHashMap<>();
   private volatile ShardMap shardMap;
@@ -47,6 +51,7 @@ public final class Controller {
   public Controller(Environment environment, LogicalClock clock, ShardMap initialShardMap) {
     this.scheduler = environment.scheduler();
     this.disk = environment.disk();
+    this.growthLimits = CatalogLimits.computeLimits(environment.memory().getHeapBytes());
     this.clock = clock;
     this.watch = new CatalogWatch(scheduler);
     this.shardMap = initialShardMap;
@@ -99,19 +104,24 @@ public final class Controller {
   /** Like {@link #readCatalog}, but calls {@code reader} in a task with all passes of a table. */
   public <T> CompletableFuture<T> readPasses(
       String table, long tableId, Function<PassArchive, T> reader) {
+    return readCatalog()
+        .thenCompose(catalog -> readArchives(catalog.getTable(table, tableId), reader));
+  }
+
+  /**
+   * Calls {@code reader} in a task. {@code table} must be fresh, because replaced files are
+   * deleted.
+   */
+  <T> CompletableFuture<T> readArchives(TableRecord table, Function<PassArchive, T> reader) {
     RaftGroup<?> current = getGroup();
     CompletableFuture<T> result =
-        readCatalog()
-            .thenApply(catalog -> catalog.getTable(table, tableId))
-            .thenCompose(record ->
-                scheduler.startTask(
-                    "read-passes",
-                    () -> {
-                      try (Arena arena = Arena.ofConfined()) {
-                        return reader.apply(
-                            new PassArchive(disk, current.getFiles(), record, arena));
-                      }
-                    }));
+        scheduler.startTask(
+            "read-passes",
+            () -> {
+              try (Arena arena = Arena.ofConfined()) {
+                return reader.apply(new PassArchive(disk, current.getFiles(), table, arena));
+              }
+            });
     Futures.onCompletion(
         result,
         (_, failure) -> {
@@ -148,6 +158,12 @@ public final class Controller {
         .setTimeMillis(scheduler.getCurrentTimeMillis());
     if (command.hasDecide()) {
       command.getDecideBuilder().setLogicalTime(clock.getTime());
+      PassRecordLimits.limitDecision(command.getDecideBuilder());
+    } else if (command.getStartPass().getReview().hasRemovedStatistics()) {
+      Review.Builder review = command.getStartPassBuilder().getReviewBuilder();
+      review.setRemovedStatistics(PassRecordLimits.limitStatistics(review.getRemovedStatistics()));
+    } else if (CatalogLimits.isLimited(command)) {
+      command.setGrowthLimits(growthLimits);
     }
     return getGroup()
         .propose(command.build().toByteString(), files)

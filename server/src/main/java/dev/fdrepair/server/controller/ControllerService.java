@@ -29,6 +29,7 @@ import dev.fdrepair.server.controller.proto.Heartbeat;
 import dev.fdrepair.server.controller.proto.RulesChange;
 import dev.fdrepair.server.controller.proto.RulesRecord;
 import dev.fdrepair.server.controller.proto.TableRecord;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 
@@ -102,21 +103,24 @@ public final class ControllerService {
   }
 
   private CompletableFuture<SetRulesResponse> setRules(SetRulesRequest request) {
-    return controller.readCatalog().thenCompose(catalog -> changeRules(catalog, request));
+    return controller
+        .readCatalog()
+        .thenCompose(catalog -> changeRules(catalog, request))
+        .thenCompose(table -> describeRulesChange(table, request.getRequestId()));
   }
 
-  private CompletableFuture<SetRulesResponse> changeRules(
-      Catalog catalog, SetRulesRequest request) {
+  /** Yields the table directly after the change. */
+  private CompletableFuture<TableRecord> changeRules(Catalog catalog, SetRulesRequest request) {
     String name = request.getTable();
     TableRecord table = catalog.getTable(name, request.getTableId());
     RulesVersion current = new PassHistory(table).getRules(0);
     if (current.getVersion() > 0 && current.getText().equals(request.getText())) {
-      return CompletableFuture.completedFuture(describeRulesChange(table, request.getRequestId()));
+      return CompletableFuture.completedFuture(table);
     }
     return scheduler
         .startTask("parse-rules", () -> validateRules(catalog, request))
         .thenCompose(command -> controller.executeWhenUnlocked(name, command))
-        .thenApply(changed -> describeRulesChange(changed.getTable(name), request.getRequestId()));
+        .thenApply(changed -> changed.getTable(name));
   }
 
   private static CatalogCommand.Builder validateRules(Catalog catalog, SetRulesRequest request) {
@@ -126,9 +130,9 @@ public final class ControllerService {
     ReferenceChecks.checkRules(catalog, table, rules);
     RulesVersion current = new PassHistory(catalog.getTable(request.getTable())).getRules(0);
     boolean isEquivalent =
-        RulesFormatter.formatStatements(rules, schema)
+        RulesFormatter.formatLabels(rules, schema)
             .equals(
-                RulesFormatter.formatStatements(
+                RulesFormatter.formatLabels(
                     RulesParser.parseRules(RULES_SOURCE_NAME, current.getText(), schema), schema));
     return CatalogCommand.newBuilder()
         .setSetRules(
@@ -140,17 +144,23 @@ public final class ControllerService {
   }
 
   /** A request that stored no version has the current rules as its previous ones too. */
-  private static SetRulesResponse describeRulesChange(TableRecord table, long requestId) {
-    SetRulesResponse.Builder response = SetRulesResponse.newBuilder();
-    for (RulesRecord record : table.getRulesList()) {
-      response.setCurrent(record.getRules());
-      if (record.getRequestId() == requestId) {
-        response.setScheduleDisabled(record.getScheduleDisabled());
-        break;
-      }
-      response.setPrevious(record.getRules());
-    }
-    return response.build();
+  private CompletableFuture<SetRulesResponse> describeRulesChange(
+      TableRecord table, long requestId) {
+    return controller.readArchives(
+        table,
+        passes -> {
+          Optional<RulesRecord> stored = passes.getRules().findByRequest(requestId);
+          RulesVersion current =
+              stored.map(RulesRecord::getRules).orElse(new PassHistory(table).getRules(0));
+          return SetRulesResponse.newBuilder()
+              .setCurrent(current)
+              .setPrevious(
+                  stored.isPresent()
+                      ? passes.getRules().getVersion(current.getVersion() - 1)
+                      : current)
+              .setScheduleDisabled(stored.filter(RulesRecord::getScheduleDisabled).isPresent())
+              .build();
+        });
   }
 
   private CompletableFuture<RulesVersion> getRules(GetRulesRequest request) {
@@ -163,7 +173,7 @@ public final class ControllerService {
               request.getPass() == 0
                   ? request.getVersion()
                   : passes.getPass(request.getPass()).getRulesVersion();
-          return version == 0 ? history.getRules(0) : history.getRulesVersion(version);
+          return version == 0 ? history.getRules(0) : passes.getRules().getVersion(version);
         });
   }
 

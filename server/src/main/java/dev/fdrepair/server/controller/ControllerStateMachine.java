@@ -13,13 +13,19 @@ import java.util.List;
 import java.util.OptionalInt;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Applies the controller's Raft log to the catalog. The group's executor owns it. */
 final class ControllerStateMachine implements StateMachine<ControllerStateMachine.Result> {
+  private static final Logger LOGGER = LoggerFactory.getLogger(ControllerStateMachine.class);
+  private static final int MIN_OBSOLETE_BYTES = 1 << 20;
+
   private final CatalogWatch watch;
   private final Consumer<String> fileVerifier;
   private final Consumer<OptionalInt> leaderTermListener;
   private Catalog catalog = Catalog.EMPTY;
+  private int checkpointBytes;
 
   /** The catalog directly after a command, and the reason if the command was rejected. */
   record Result(Catalog catalog, @Nullable FdRepairException rejection) {
@@ -49,13 +55,24 @@ final class ControllerStateMachine implements StateMachine<ControllerStateMachin
       return new Result(catalog, null);
     } catch (FdRepairException rejection) {
       return new Result(catalog, rejection);
+    } catch (RuntimeException failure) {
+      // A transition is a pure function, so it would stop every member at every replay.
+      LOGGER.error("The controller command at position {} failed", position, failure);
+      return new Result(catalog, FdRepairException.from(failure));
     }
   }
 
   @Override
   public Checkpoint getCheckpoint(long appliedPosition) {
+    checkpointBytes = catalog.state().getSerializedSize();
     return new Checkpoint(
         appliedPosition, catalog.state().toByteString(), catalog.listArchiveFiles());
+  }
+
+  @Override
+  public boolean hasShrunkSinceCheckpoint() {
+    return checkpointBytes > MIN_OBSOLETE_BYTES
+        && checkpointBytes - catalog.state().getSerializedSize() > MIN_OBSOLETE_BYTES;
   }
 
   @Override
@@ -70,6 +87,7 @@ final class ControllerStateMachine implements StateMachine<ControllerStateMachin
 
   @Override
   public void restore(Checkpoint checkpoint) {
+    checkpointBytes = checkpoint.manifest().size();
     catalog = checkpoint.manifest().isEmpty() ? Catalog.EMPTY : parseCatalog(checkpoint.manifest());
     leaderTermListener.accept(OptionalInt.empty());
     watch.publishCatalog(catalog);

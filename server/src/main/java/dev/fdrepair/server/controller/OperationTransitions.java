@@ -2,6 +2,7 @@ package dev.fdrepair.server.controller;
 
 import dev.fdrepair.client.controller.proto.OperationKind;
 import dev.fdrepair.client.controller.proto.Outcome;
+import dev.fdrepair.core.Abbreviations;
 import dev.fdrepair.core.ErrorCode;
 import dev.fdrepair.core.FdRepairException;
 import dev.fdrepair.server.controller.proto.CatalogState;
@@ -10,6 +11,7 @@ import dev.fdrepair.server.controller.proto.DecideOperation;
 import dev.fdrepair.server.controller.proto.OperationRecord;
 import dev.fdrepair.server.controller.proto.TableRecord;
 import java.util.Comparator;
+import java.util.List;
 import java.util.Optional;
 
 /**
@@ -20,8 +22,13 @@ final class OperationTransitions {
   /** Closed operations answer retried requests and shards that ask late. */
   private static final int MAX_CLOSED_OPERATIONS = 256;
 
+  private static final int MAX_ABORT_REASON_LENGTH = 4_000;
+
   /** Counted separately, so that a schedule does not evict the request ids of clients. */
   private static final int MAX_CLOSED_SCHEDULED_OPERATIONS = 32;
+
+  /** Beyond this size of their descriptors, the older closed operations omit the schema. */
+  private static final int MAX_CLOSED_DESCRIPTOR_BYTES = 256 << 10;
 
   private OperationTransitions() {}
 
@@ -70,7 +77,9 @@ final class OperationTransitions {
     long version =
         operation.getTable().getVersion() + (command.getOutcome() == Outcome.COMMITTED ? 1 : 0);
     OperationRecord.Builder decided =
-        operation.toBuilder().setAbortReason(command.getAbortReason());
+        operation.toBuilder()
+            .setAbortReason(
+                Abbreviations.abbreviateText(command.getAbortReason(), MAX_ABORT_REASON_LENGTH));
     decided
         .getDecisionBuilder()
         .setOutcome(command.getOutcome())
@@ -125,10 +134,24 @@ final class OperationTransitions {
 
   private static Catalog evictClosedOperations(Catalog catalog, boolean isScheduled) {
     CatalogState.Builder state = catalog.state().toBuilder();
-    catalog.state().getOperationsMap().values().stream()
-        .filter(
-            operation -> operation.hasClosePosition() && operation.getScheduled() == isScheduled)
-        .sorted(Comparator.comparingLong(OperationRecord::getClosePosition).reversed())
+    List<OperationRecord> closed =
+        catalog.state().getOperationsMap().values().stream()
+            .filter(operation ->
+                operation.hasClosePosition() && operation.getScheduled() == isScheduled)
+            .sorted(Comparator.comparingLong(OperationRecord::getClosePosition).reversed())
+            .toList();
+    long descriptorBytes = 0;
+    for (OperationRecord operation : closed) {
+      descriptorBytes += operation.getTable().getSerializedSize();
+      if (descriptorBytes > MAX_CLOSED_DESCRIPTOR_BYTES && operation.getTable().hasSchema()) {
+        state.putOperations(
+            operation.getId(),
+            operation.toBuilder()
+                .setTable(operation.getTable().toBuilder().clearSchema().clearIndexes())
+                .build());
+      }
+    }
+    closed.stream()
         .skip(isScheduled ? MAX_CLOSED_SCHEDULED_OPERATIONS : MAX_CLOSED_OPERATIONS)
         .forEach(operation -> state.removeOperations(operation.getId()));
     return new Catalog(state.build());

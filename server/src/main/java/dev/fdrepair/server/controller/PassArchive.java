@@ -12,13 +12,12 @@ import dev.fdrepair.server.files.ReplicatedFiles;
 import dev.fdrepair.storage.archive.Archive;
 import dev.fdrepair.storage.archive.proto.ArchiveRecord;
 import dev.fdrepair.storage.archive.proto.StoredArchive;
-import dev.fdrepair.storage.file.FileKind;
-import dev.fdrepair.storage.file.FramedFile;
 import java.lang.foreign.Arena;
 import java.util.Comparator;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.stream.Stream;
 
 /**
@@ -28,11 +27,21 @@ import java.util.stream.Stream;
 public final class PassArchive {
   private final TableRecord table;
   private final Archive archive;
+  private final Archive expiringArchive;
+  private final RulesArchive rules;
 
   /** The archive and its streams are valid until {@code arena} is closed. */
   PassArchive(Disk disk, ReplicatedFiles files, TableRecord table, Arena arena) {
     this.table = table;
-    this.archive = new Archive(new ControllerFiles(disk, files, arena), table.getPassArchive());
+    var owner =
+        new ControllerFiles(disk, files, arena, record -> decodePass(record).getOperationId());
+    this.archive = new Archive(owner, table.getPassArchive());
+    this.expiringArchive = new Archive(owner, table.getExpiringPassArchive());
+    this.rules = new RulesArchive(disk, files, table, arena);
+  }
+
+  public RulesArchive getRules() {
+    return rules;
   }
 
   public TableRecord getTable() {
@@ -49,15 +58,26 @@ public final class PassArchive {
 
   /** Lazily returns the passes from number {@code firstNumber} on, in order. */
   public Stream<Pass> streamPasses(int firstNumber) {
-    return mergeWithCatalog(archive.readRecords(firstNumber))
+    return mergeWithCatalog(source -> source.readRecords(firstNumber))
         .filter(pass -> pass.getNumber() >= firstNumber);
   }
 
-  /** Returns the passes that have one of {@code operationIds}, in order. */
+  /** Like {@link #streamPasses}, for the recent passes and the older ones that are not archived. */
+  public Stream<Pass> streamRecentPasses(int firstNumber) {
+    int firstArchivedNumber =
+        table.getFirstRecentPass() == 0
+            ? Integer.MAX_VALUE
+            : Math.max(firstNumber, table.getFirstRecentPass());
+    return mergeWithCatalog(source -> source.readRecords(firstArchivedNumber))
+        .filter(pass -> pass.getNumber() >= firstNumber);
+  }
+
+  /** Returns the totals of the passes that have one of {@code operationIds}, in order. */
   public List<Pass> findPasses(Set<Long> operationIds) {
     long[] keyHashes = operationIds.stream().mapToLong(Hashes::mixBits).toArray();
-    return mergeWithCatalog(archive.findCandidates(keyHashes, 0))
+    return mergeWithCatalog(source -> source.findCandidates(keyHashes, 0))
         .filter(pass -> operationIds.contains(pass.getOperationId()))
+        .map(pass -> PassHistory.clearDetails(pass.toBuilder()).build())
         .toList();
   }
 
@@ -69,10 +89,25 @@ public final class PassArchive {
         .stored();
   }
 
-  private Stream<Pass> mergeWithCatalog(Iterator<ArchiveRecord> records) {
+  /** Like {@link #writeArchive}, for the passes that expire once they are not recent. */
+  StoredArchive writeExpiringArchive(List<Pass> passes, int firstRecentPass) {
+    int firstNumber = Math.max(firstRecentPass, table.getDeletedBeforePass());
+    List<Pass> recentPasses =
+        passes.stream().filter(pass -> pass.getNumber() >= firstNumber).toList();
+    return expiringArchive
+        .writeChanges(firstNumber, Lists.transform(recentPasses, PassArchive::encodePass))
+        .stored();
+  }
+
+  private Stream<Pass> mergeWithCatalog(Function<Archive, Iterator<ArchiveRecord>> reader) {
+    var history = new PassHistory(table);
     List<Iterator<Pass>> sortedRuns =
         List.of(
-            Iterators.transform(records, PassArchive::decodePass),
+            Iterators.transform(
+                reader.apply(archive), record -> history.omitExpiredDetails(decodePass(record))),
+            Iterators.transform(
+                reader.apply(expiringArchive),
+                record -> history.omitExpiredDetails(decodePass(record))),
             table.getPassesList().iterator());
     return Streams.stream(
             Iterators.mergeSorted(sortedRuns, Comparator.comparingInt(Pass::getNumber)))
@@ -88,24 +123,5 @@ public final class PassArchive {
 
   private static Pass decodePass(ArchiveRecord record) {
     return Messages.parseMessage(Pass.parser(), record.getContent());
-  }
-
-  private record ControllerFiles(Disk disk, ReplicatedFiles files, Arena arena)
-      implements Archive.Owner {
-    @Override
-    public FramedFile openFile(String name) {
-      return FramedFile.open(disk, files.getDirectory().resolve(name), FileKind.ARCHIVE, arena);
-    }
-
-    @Override
-    public FramedFile.Writer createFile() {
-      String name = files.createName(FileKind.ARCHIVE.getSuffix().substring(1));
-      return new FramedFile.Writer(disk, files.getDirectory().resolve(name), FileKind.ARCHIVE);
-    }
-
-    @Override
-    public long[] computeKeyHashes(ArchiveRecord record) {
-      return new long[] {Hashes.mixBits(decodePass(record).getOperationId())};
-    }
   }
 }

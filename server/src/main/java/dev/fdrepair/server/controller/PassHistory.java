@@ -1,6 +1,7 @@
 package dev.fdrepair.server.controller;
 
 import com.google.common.collect.Lists;
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.fdrepair.client.admin.proto.Pass;
 import dev.fdrepair.client.admin.proto.PassStatistics;
 import dev.fdrepair.client.admin.proto.RulesVersion;
@@ -81,21 +82,34 @@ public record PassHistory(TableRecord table) {
         .toList();
   }
 
-  /** Returns the rules that pass {@code number} used, or the current rules if it is 0. */
+  /**
+   * Returns the rules of the running pass {@code number}, or the current rules if it is 0. {@link
+   * RulesArchive} has those of every pass.
+   */
   public RulesVersion getRules(int number) {
-    return getRulesVersion(number == 0 ? table.getRulesCount() : getPass(number).getRulesVersion());
+    return getRulesVersion(
+        number == 0 ? table.getTable().getRulesVersion() : getPass(number).getRulesVersion());
   }
 
-  /** Returns the rules under which any repair has committed, even one that has been deleted. */
-  public List<RulesVersion> listRepairedRules() {
+  /** Returns the unarchived rules, marked as if every repair had been removed from the catalog. */
+  List<RulesRecord> listRulesRecords() {
     Set<Integer> versions =
         table.getPassesList().stream()
             .filter(PassHistory::isCommittedRepair)
             .map(Pass::getRulesVersion)
             .collect(Collectors.toSet());
     return table.getRulesList().stream()
-        .filter(rules ->
-            rules.getHasRemovedRepair() || versions.contains(rules.getRules().getVersion()))
+        .map(rules ->
+            versions.contains(rules.getRules().getVersion())
+                ? rules.toBuilder().setHasRemovedRepair(true).build()
+                : rules)
+        .toList();
+  }
+
+  /** Returns the unarchived rules under which any repair has committed, even a deleted one. */
+  public List<RulesVersion> listRepairedRules() {
+    return listRulesRecords().stream()
+        .filter(RulesRecord::getHasRemovedRepair)
         .map(RulesRecord::getRules)
         .toList();
   }
@@ -116,14 +130,20 @@ public record PassHistory(TableRecord table) {
 
   /** Version 0 has no rules. */
   RulesVersion getRulesVersion(int version) {
-    if (version < 0 || version > table.getRulesCount()) {
+    if (version != 0
+        && (getRulesIndex(version) < 0 || version > table.getTable().getRulesVersion())) {
       throw new FdRepairException(
           ErrorCode.NOT_FOUND,
           "table \"%s\" has no rules version %d".formatted(table.getTable().getName(), version));
     }
     return version == 0
         ? RulesVersion.getDefaultInstance()
-        : table.getRules(version - 1).getRules();
+        : table.getRules(getRulesIndex(version)).getRules();
+  }
+
+  /** The result is negative for an archived version. */
+  int getRulesIndex(int version) {
+    return version - 1 - table.getTable().getRulesVersion() + table.getRulesCount();
   }
 
   FdRepairException createNotFoundError(int number) {
@@ -147,8 +167,8 @@ public record PassHistory(TableRecord table) {
     for (Pass pass : table.getPassesList()) {
       if (!isRemovedNumber.test(pass.getNumber())) {
         changed.addPasses(pass);
-      } else if (isCommittedRepair(pass)) {
-        changed.getRulesBuilder(pass.getRulesVersion() - 1).setHasRemovedRepair(true);
+      } else if (isCommittedRepair(pass) && getRulesIndex(pass.getRulesVersion()) >= 0) {
+        changed.getRulesBuilder(getRulesIndex(pass.getRulesVersion())).setHasRemovedRepair(true);
       }
     }
     return changed;
@@ -160,17 +180,28 @@ public record PassHistory(TableRecord table) {
         table.toBuilder().setLastPassNumber(number).addPasses(pass.setNumber(number));
     int summarizedIndex = table.getPassesCount() - DETAILED_PASSES;
     if (summarizedIndex >= 0) {
-      changed
-          .getPassesBuilder(summarizedIndex)
-          .getStatisticsBuilder()
-          .clearRewritesByRule()
-          .clearRewritesByColumn()
-          .clearRewritesBySource()
-          .clearSuspectedFalseRules()
-          .clearPhases()
-          .clearSuggestions();
+      clearDetails(changed.getPassesBuilder(summarizedIndex));
     }
     return changed.build();
+  }
+
+  /** Returns an archived pass with the details that the catalog would still have. */
+  Pass omitExpiredDetails(Pass pass) {
+    return pass.getNumber() > table.getLastPassNumber() - DETAILED_PASSES
+        ? pass
+        : clearDetails(pass.toBuilder()).build();
+  }
+
+  @CanIgnoreReturnValue
+  static Pass.Builder clearDetails(Pass.Builder pass) {
+    pass.getStatisticsBuilder()
+        .clearRewritesByRule()
+        .clearRewritesByColumn()
+        .clearRewritesBySource()
+        .clearSuspectedFalseRules()
+        .clearPhases()
+        .clearSuggestions();
+    return pass;
   }
 
   TableRecord replacePass(Pass.Builder pass) {

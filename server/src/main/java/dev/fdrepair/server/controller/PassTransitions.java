@@ -103,13 +103,16 @@ final class PassTransitions {
   static Catalog archivePasses(Catalog catalog, ArchivePasses change) {
     TableRecord table = catalog.getTable(change.getTable(), change.getTableId());
     checkPrecondition(
-        table.getPassArchive().equals(change.getOldArchive()),
+        table.getPassArchive().equals(change.getOldArchive())
+            && table.getExpiringPassArchive().equals(change.getOldExpiringArchive()),
         "another leader has replaced the table's pass archive");
     Set<Integer> numbers = Set.copyOf(change.getPassNumbersList());
     return catalog.withTable(
         new PassHistory(table)
             .removePasses(numbers::contains)
             .setPassArchive(change.getNewArchive())
+            .setExpiringPassArchive(change.getNewExpiringArchive())
+            .setFirstRecentPass(change.getFirstRecentPass())
             .build());
   }
 

@@ -15,9 +15,11 @@ import dev.fdrepair.core.ErrorCode;
 import dev.fdrepair.core.FdRepairException;
 import dev.fdrepair.core.Hashes;
 import dev.fdrepair.core.Schema;
+import dev.fdrepair.server.controller.proto.ArchiveRules;
 import dev.fdrepair.server.controller.proto.DecideOperation;
 import dev.fdrepair.server.controller.proto.OperationRecord;
 import dev.fdrepair.server.controller.proto.RulesChange;
+import dev.fdrepair.server.controller.proto.RulesRecord;
 import dev.fdrepair.server.controller.proto.TableRecord;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -87,8 +89,9 @@ final class TableTransitions {
   static Catalog setRules(Catalog catalog, RulesChange change) {
     SetRulesRequest request = change.getRequest();
     TableRecord table = catalog.getTable(request.getTable());
-    if (table.getRulesList().stream()
-        .anyMatch(rules -> rules.getRequestId() == request.getRequestId())) {
+    if (RecentRequests.isDuplicate(table, request.getRequestId())
+        || table.getRulesList().stream()
+            .anyMatch(rules -> rules.getRequestId() == request.getRequestId())) {
       return catalog;
     }
     if (table.getTable().getTableId() != change.getTableId()) {
@@ -99,10 +102,9 @@ final class TableTransitions {
     catalog.checkUnlocked(table);
     // Throws if a reference table was dropped while the rules were being validated.
     change.getReferenceTablesList().forEach(name -> checkNotBeingDropped(catalog, name));
-    int version = table.getRulesCount() + 1;
+    int version = table.getTable().getRulesVersion() + 1;
     boolean disablesSchedule =
-        table.getScheduleIntervalMillis() > 0
-            && change.getEquivalentVersion() != table.getRulesCount();
+        table.getScheduleIntervalMillis() > 0 && change.getEquivalentVersion() != version - 1;
     TableRecord.Builder changed = table.toBuilder();
     if (disablesSchedule) {
       changed.clearScheduleIntervalMillis();
@@ -117,6 +119,23 @@ final class TableTransitions {
         .setVersion(version)
         .setText(request.getText())
         .setTimeMillis(catalog.state().getTimeMillis());
+    return catalog.withTable(changed.build());
+  }
+
+  static Catalog archiveRules(Catalog catalog, ArchiveRules change) {
+    TableRecord table = catalog.getTable(change.getTable(), change.getTableId());
+    PassTransitions.checkPrecondition(
+        table.getRulesArchive().equals(change.getOldArchive()),
+        "another leader has replaced the table's rules archive");
+    TableRecord.Builder changed =
+        table.toBuilder().clearRules().setRulesArchive(change.getNewArchive());
+    for (RulesRecord record : table.getRulesList()) {
+      if (record.getRules().getVersion() > change.getLastVersion()) {
+        changed.addRules(record);
+      } else {
+        changed = RecentRequests.recordRequest(changed.build(), record.getRequestId());
+      }
+    }
     return catalog.withTable(changed.build());
   }
 

@@ -18,6 +18,7 @@ import dev.fdrepair.server.controller.Controller;
 import dev.fdrepair.server.controller.proto.CatalogCommand;
 import dev.fdrepair.server.controller.proto.DecideOperation;
 import dev.fdrepair.server.controller.proto.OperationRecord;
+import dev.fdrepair.server.controller.proto.TableRecord;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 
@@ -129,16 +130,23 @@ public final class OperationService {
       OperationId id, Predicate<OperationRecord> condition) {
     return controller
         .pollCatalog(catalog -> condition.test(catalog.getOperation(id.getId())))
-        .thenApply(catalog -> describeOperation(catalog.getOperation(id.getId())));
+        .thenApply(catalog -> describeOperation(catalog, catalog.getOperation(id.getId())));
   }
 
-  private static OperationStatus describeOperation(OperationRecord operation) {
+  private static OperationStatus describeOperation(Catalog catalog, OperationRecord operation) {
     var status =
         OperationStatus.newBuilder()
             .setOperationId(operation.getId())
             .setTable(operation.getTable())
             .setBegun(operation.getAttempt() > 0)
             .setAbortReason(operation.getAbortReason());
+    if (!operation.getTable().hasSchema()) {
+      catalog
+          .findTable(operation.getTable().getName())
+          .map(TableRecord::getTable)
+          .filter(table -> table.getTableId() == operation.getTable().getTableId())
+          .ifPresent(table -> status.getTableBuilder().setSchema(table.getSchema()));
+    }
     if (operation.hasDecision()) {
       status.setDecision(operation.getDecision());
     }

@@ -2,14 +2,17 @@ package dev.fdrepair.server.pass;
 
 import dev.fdrepair.client.admin.proto.RulesVersion;
 import dev.fdrepair.client.controller.Schemas;
+import dev.fdrepair.client.controller.proto.TableDescriptor;
 import dev.fdrepair.core.Schema;
 import dev.fdrepair.core.rules.Rule;
 import dev.fdrepair.core.rules.RulesParser;
+import dev.fdrepair.server.controller.Cancellation;
+import dev.fdrepair.server.controller.Controller;
 import dev.fdrepair.server.controller.ControllerService;
 import dev.fdrepair.server.controller.PassHistory;
+import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Set;
-import java.util.stream.Collectors;
+import java.util.Map;
 import java.util.stream.Stream;
 
 /** Selects the rules that the false-rule guard examines. */
@@ -17,22 +20,35 @@ final class GuardedRules {
   private GuardedRules() {}
 
   /** Returns the indexes of the current exact rules under which no repair has ever committed. */
-  static List<Integer> listRuleIndexes(PassHistory history) {
-    RulesVersion current = history.getRules(0);
+  static List<Integer> listRuleIndexes(
+      PassHistory history, Controller controller, Cancellation cancellation) {
     List<RulesVersion> repairedVersions = history.listRepairedRules();
-    if (repairedVersions.contains(current)) {
+    if (repairedVersions.contains(history.getRules(0))) {
       return List.of();
     }
+    if (history.table().getRulesArchive().getFilesCount() == 0) {
+      return listUnacceptedRules(history, repairedVersions.stream());
+    }
+    TableDescriptor table = history.table().getTable();
+    return cancellation.await(
+        controller.readPasses(
+            table.getName(),
+            table.getTableId(),
+            passes -> listUnacceptedRules(history, passes.getRules().streamRepairedRules())));
+  }
+
+  private static List<Integer> listUnacceptedRules(
+      PassHistory history, Stream<RulesVersion> repairedVersions) {
     Schema schema = Schemas.fromTable(history.table().getTable());
-    Set<String> acceptedRules =
-        repairedVersions.stream()
-            .flatMap(version -> parseRules(version, schema))
-            .map(Rule::text)
-            .collect(Collectors.toSet());
-    return parseRules(current, schema)
-        .filter(rule -> !rule.isApproximate() && !acceptedRules.contains(rule.text()))
-        .map(Rule::index)
-        .toList();
+    Map<String, Integer> indexesByText = new LinkedHashMap<>();
+    parseRules(history.getRules(0), schema)
+        .filter(rule -> !rule.isApproximate())
+        .forEach(rule -> indexesByText.put(rule.text(), rule.index()));
+    repairedVersions
+        .takeWhile(_ -> !indexesByText.isEmpty())
+        .flatMap(version -> parseRules(version, schema))
+        .forEach(rule -> indexesByText.remove(rule.text()));
+    return List.copyOf(indexesByText.values());
   }
 
   private static Stream<Rule> parseRules(RulesVersion version, Schema schema) {

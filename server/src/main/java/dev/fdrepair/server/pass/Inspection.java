@@ -2,6 +2,7 @@ package dev.fdrepair.server.pass;
 
 import dev.fdrepair.client.admin.proto.InspectRequest;
 import dev.fdrepair.client.admin.proto.InspectResponse;
+import dev.fdrepair.client.admin.proto.RulesVersion;
 import dev.fdrepair.client.admin.proto.ViolationReport;
 import dev.fdrepair.client.controller.proto.TableDescriptor;
 import dev.fdrepair.client.table.proto.ViewSelector;
@@ -141,7 +142,7 @@ final class Inspection {
     TableInput.Builder input = TableInput.newBuilder();
     if (pass == 0) {
       view.setVersion(table.getVersion());
-      input.addAllGuardedRules(GuardedRules.listRuleIndexes(history));
+      input.addAllGuardedRules(GuardedRules.listRuleIndexes(history, controller, cancellation));
     } else {
       view.setAfterOperationId(history.getRetainedPass(pass).getOperationId());
       input.setReferenceFingerprint(
@@ -150,9 +151,21 @@ final class Inspection {
     return input
         .setView(view)
         .setSchema(table.getSchema())
-        .setRulesText(history.getRules(pass).getText())
+        .setRulesText(readRules(controller, history).getText())
         .setSeed(seed)
         .setOmitsForecast(omitsForecast)
         .build();
+  }
+
+  private RulesVersion readRules(Controller controller, PassHistory history) {
+    if (request.getPass() == 0) {
+      return history.getRules(0);
+    }
+    int version = history.getPass(request.getPass()).getRulesVersion();
+    return cancellation.await(
+        controller.readPasses(
+            request.getTable(),
+            history.table().getTable().getTableId(),
+            passes -> passes.getRules().getVersion(version)));
   }
 }

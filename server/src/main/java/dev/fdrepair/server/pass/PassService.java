@@ -24,15 +24,20 @@ import dev.fdrepair.server.controller.proto.TableRecord;
 import dev.fdrepair.server.operation.OperationCoordinator;
 import dev.fdrepair.server.operation.OperationService;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 
 /** Serves the requests that start, observe, abort, schedule and delete passes. */
 public final class PassService {
   /** How long a client waits for the final statistics while a shard cannot apply the decision. */
   private static final Duration CLOSE_TIMEOUT = Duration.ofSeconds(5);
+
+  private static final int PAGE_BYTES = 1 << 20;
 
   private final Scheduler scheduler;
   private final Controller controller;
@@ -184,13 +189,28 @@ public final class PassService {
           "the number of operation ids", request.getOperationIdsCount(), PassClient.PAGE_SIZE);
       passes = archive.findPasses(Set.copyOf(request.getOperationIdsList()));
     } else if (request.getFirstPass() > 0) {
-      passes = archive.streamPasses(request.getFirstPass()).limit(PassClient.PAGE_SIZE).toList();
+      passes =
+          readPage(
+              request.getRecentOnly()
+                  ? archive.streamRecentPasses(request.getFirstPass())
+                  : archive.streamPasses(request.getFirstPass()));
       if (!passes.isEmpty() && passes.getLast().getNumber() < table.getLastPassNumber()) {
         list.setNextPass(passes.getLast().getNumber() + 1);
       }
     }
     passes.forEach(pass -> list.addPasses(addProgress(pass, table)));
     return list.build();
+  }
+
+  private static List<Pass> readPage(Stream<Pass> passes) {
+    List<Pass> page = new ArrayList<>();
+    long byteCount = 0;
+    Iterator<Pass> iterator = passes.iterator();
+    while (page.size() < PassClient.PAGE_SIZE && byteCount < PAGE_BYTES && iterator.hasNext()) {
+      page.add(iterator.next());
+      byteCount += page.getLast().getSerializedSize();
+    }
+    return page;
   }
 
   private Pass addProgress(Pass pass, TableRecord table) {

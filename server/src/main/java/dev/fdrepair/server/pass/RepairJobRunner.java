@@ -11,6 +11,7 @@ import dev.fdrepair.client.controller.proto.TableDescriptor;
 import dev.fdrepair.client.table.proto.ViewSelector;
 import dev.fdrepair.core.ErrorCode;
 import dev.fdrepair.core.FdRepairException;
+import dev.fdrepair.server.controller.Controller;
 import dev.fdrepair.server.controller.PassHistory;
 import dev.fdrepair.server.controller.proto.OperationRecord;
 import dev.fdrepair.server.job.JobAttempt;
@@ -35,6 +36,7 @@ public final class RepairJobRunner implements Stager {
   private static final int MAX_UNBALANCED_OPERATIONS = 100;
 
   private final RandomGenerator random;
+  private final Controller controller;
   private final JobCoordinator jobs;
 
   /**
@@ -43,7 +45,8 @@ public final class RepairJobRunner implements Stager {
   private final Queue<Long> unbalancedOperationIds =
       Queues.synchronizedQueue(EvictingQueue.create(MAX_UNBALANCED_OPERATIONS));
 
-  public RepairJobRunner(RandomGenerator random, JobCoordinator jobs) {
+  public RepairJobRunner(RandomGenerator random, Controller controller, JobCoordinator jobs) {
+    this.controller = controller;
     this.random = random;
     this.jobs = jobs;
   }
@@ -83,8 +86,7 @@ public final class RepairJobRunner implements Stager {
     try {
       return attempt.isInherited()
           ? jobs.adoptJob(RepairWorker.JOB, job)
-          : jobs.runJob(
-              RepairWorker.JOB, createParameters(attempt.operation(), history, jobOptions), job);
+          : jobs.runJob(RepairWorker.JOB, createParameters(attempt, history, jobOptions), job);
     } catch (FdRepairException failure) {
       if (failure.getCode() == ErrorCode.OVERLOADED) {
         unbalancedOperationIds.add(operationId);
@@ -105,7 +107,8 @@ public final class RepairJobRunner implements Stager {
   }
 
   private RepairParameters createParameters(
-      OperationRecord operation, PassHistory history, PassOptions options) {
+      StagingAttempt attempt, PassHistory history, PassOptions options) {
+    OperationRecord operation = attempt.operation();
     // A conflict that the baseline left may be decided differently once the table has changed.
     Optional<Pass> baseline =
         history
@@ -124,7 +127,7 @@ public final class RepairJobRunner implements Stager {
             .setRulesText(history.getRules(operation.getPassNumber()).getText())
             .addAllGuardedRules(
                 options.getMaxRewriteShare() < 1
-                    ? GuardedRules.listRuleIndexes(history)
+                    ? GuardedRules.listRuleIndexes(history, controller, attempt.cancellation())
                     : List.of())
             .setSeed(random.nextLong());
     return RepairParameters.newBuilder()

@@ -150,6 +150,7 @@ final class FileMaintenance {
         .ifPresent(instance::dropEntriesThrough);
     lastReleasePosition = log.getLogEnd().getPosition();
     if (log.getEntries().size() > context.options().getRetainedEntryCount()
+        || parts.stateMachine().hasShrunkSinceCheckpoint()
         || log.getReferencedFiles().stream().anyMatch(isObsolete)
         || parts.stateMachine().getCheckpointFiles().stream().anyMatch(isObsolete)) {
       instance.refreshSnapshot();

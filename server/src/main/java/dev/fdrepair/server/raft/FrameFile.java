@@ -1,5 +1,6 @@
 package dev.fdrepair.server.raft;
 
+import com.google.protobuf.CodedOutputStream;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.MessageLite;
 import com.google.protobuf.Parser;
@@ -7,6 +8,8 @@ import dev.fdrepair.core.ErrorCode;
 import dev.fdrepair.core.FdRepairException;
 import dev.fdrepair.core.FormatVersion;
 import dev.fdrepair.core.env.Disk;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
@@ -53,11 +56,16 @@ public final class FrameFile {
   }
 
   byte[] encodeFrame(MessageLite message) {
-    byte[] payload = message.toByteArray();
-    ByteBuffer frame = ByteBuffer.allocate(HEADER_BYTES + payload.length);
-    frame.putInt(FormatVersion.RAFT_FRAME.getCurrent()).putInt(payload.length);
-    frame.putInt(computePayloadChecksum(ByteBuffer.wrap(payload)));
-    return frame.putInt(computeHeaderChecksum(frame, 0)).put(payload).array();
+    int length = message.getSerializedSize();
+    ByteBuffer frame = ByteBuffer.allocate(HEADER_BYTES + length);
+    try {
+      message.writeTo(CodedOutputStream.newInstance(frame.array(), HEADER_BYTES, length));
+    } catch (IOException failure) {
+      throw new UncheckedIOException(failure);
+    }
+    frame.putInt(FormatVersion.RAFT_FRAME.getCurrent()).putInt(length);
+    frame.putInt(computePayloadChecksum(slicePayload(frame, 0)));
+    return frame.putInt(computeHeaderChecksum(frame, 0)).array();
   }
 
   /** Atomically and durably replaces the file with one frame. */

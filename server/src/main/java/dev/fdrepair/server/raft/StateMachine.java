@@ -42,6 +42,11 @@ public interface StateMachine<R> {
    */
   void restore(Checkpoint checkpoint);
 
+  /** Whether a new checkpoint's manifest would be much smaller than the last one. */
+  default boolean hasShrunkSinceCheckpoint() {
+    return false;
+  }
+
   /** Returns the files that the current state or an open reader needs; they are not deleted. */
   default Collection<String> getLiveFiles() {
     return List.of();

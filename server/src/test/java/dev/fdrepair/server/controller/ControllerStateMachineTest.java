@@ -3,6 +3,7 @@ package dev.fdrepair.server.controller;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.protobuf.ByteString;
 import dev.fdrepair.client.controller.proto.AddressChange;
 import dev.fdrepair.core.env.Environment;
 import dev.fdrepair.server.controller.proto.CatalogCommand;
@@ -39,6 +40,17 @@ class ControllerStateMachineTest {
   void commandOfAnotherFormatVersionStopsTheReplica() {
     assertThatThrownBy(() -> changeAddress(1, Catalog.FORMAT_VERSION + 1))
         .hasMessageContaining("format version");
+  }
+
+  @Test
+  void commandWhoseTransitionThrowsIsRejected() {
+    ByteString command =
+        CatalogCommand.newBuilder().setFormatVersion(Catalog.FORMAT_VERSION).build().toByteString();
+
+    assertThat(stateMachine.apply(1, command).rejection())
+        .hasMessageContaining("unknown controller command");
+    changeAddress(2, Catalog.FORMAT_VERSION);
+    assertThat(getPublishedEpoch()).isEqualTo(1);
   }
 
   private void changeAddress(long position, int formatVersion) {

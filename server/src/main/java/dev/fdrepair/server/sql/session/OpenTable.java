@@ -8,12 +8,21 @@ import java.util.Map;
 
 /** A table's handle and its columns. */
 public record OpenTable(Table table, Columns columns) {
+  private static final long HANDLE_BYTES = 2 << 10;
+  private static final long COLUMN_BYTES = 200;
+
   OpenTable(Table table) {
     this(table, Columns.ofTable(table.getSchema()));
   }
 
   public String getName() {
     return table.getDescriptor().getName();
+  }
+
+  long estimateHeapBytes() {
+    return HANDLE_BYTES
+        + COLUMN_BYTES * columns.getFields().size()
+        + 3L * table.getDescriptor().getSerializedSize();
   }
 
   long getId() {

@@ -15,9 +15,10 @@ import dev.fdrepair.server.sql.type.Field;
 import dev.fdrepair.server.sql.type.SqlException;
 import dev.fdrepair.server.sql.type.SqlState;
 import java.nio.file.Path;
-import java.util.HashMap;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
+import java.util.SequencedMap;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -41,6 +42,9 @@ public final class Session implements AutoCloseable {
           SqlState.CARDINALITY_VIOLATION,
           SqlState.FEATURE_NOT_SUPPORTED);
 
+  /** The table caches of 100 sessions then take a tenth of the heap. */
+  private static final int TABLE_CACHE_HEAP_DIVISOR = 1_000;
+
   private final FdRepairClient client;
   private final Path spoolDirectory;
   private final Role role;
@@ -52,7 +56,7 @@ public final class Session implements AutoCloseable {
   private final SessionMemory memory;
 
   /** Keeps the controller off the path of row requests. The shards refuse a dropped table's id. */
-  private final Map<String, OpenTable> tablesByName = new HashMap<>();
+  private final SequencedMap<String, OpenTable> tablesByName = new LinkedHashMap<>();
 
   private long tableCacheHitCount;
 
@@ -86,6 +90,22 @@ public final class Session implements AutoCloseable {
   /** Releases what only the current message needed. */
   public void endMessage() {
     memory.endMessage(transaction.estimateHeapBytes());
+    if (statementTable != null) {
+      statementTable = null;
+      trimTableCache();
+    }
+  }
+
+  private void trimTableCache() {
+    long remainingBytes =
+        client.getEnvironment().memory().getHeapBytes() / TABLE_CACHE_HEAP_DIVISOR;
+    for (Iterator<OpenTable> tables = tablesByName.reversed().values().iterator();
+        tables.hasNext(); ) {
+      remainingBytes -= tables.next().estimateHeapBytes();
+      if (remainingBytes < 0) {
+        tables.remove();
+      }
+    }
   }
 
   public Role getRole() {

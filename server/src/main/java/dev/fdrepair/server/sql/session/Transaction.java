@@ -179,7 +179,9 @@ public final class Transaction {
   }
 
   long estimateHeapBytes() {
-    return writes.estimateHeapBytes() + getSavepointBytes();
+    return writes.estimateHeapBytes()
+        + getSavepointBytes()
+        + usedTablesByName.values().stream().mapToLong(OpenTable::estimateHeapBytes).sum();
   }
 
   PendingWrites getWrites() {
