@@ -30,6 +30,16 @@ record FailureReporter(PrintWriter stdout, PrintWriter stderr, boolean isJson) {
     return ExitCodes.getExitCode(failure.getCode());
   }
 
+  /** A command that has already failed keeps its {@code exitCode}. */
+  int reportOutputError(int exitCode) {
+    if (exitCode >= ExitCodes.BAD_INPUT) {
+      return exitCode;
+    }
+    stderr.println(
+        "fdrepair: the command has completed, but its standard output could not be written");
+    return ExitCodes.getExitCode(ErrorCode.IO_ERROR);
+  }
+
   private void printError(ErrorCode code, String message) {
     stderr.println("fdrepair: " + TerminalText.escapeControls(message));
     if (isJson) {

@@ -63,7 +63,8 @@ public final class Main {
       commandLine.usage(stderr);
       return ExitCodes.BAD_INPUT;
     }
-    return commandLine.execute(arguments);
+    int exitCode = commandLine.execute(arguments);
+    return stdout.checkError() ? reporter.reportOutputError(exitCode) : exitCode;
   }
 
   /** Returns only the named command if it exists, because picocli's reflection slows start-up. */

@@ -4,8 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.fdrepair.cli.command.Commands;
 import java.io.IOException;
+import java.io.OutputStream;
+import java.io.PrintStream;
 import java.io.PrintWriter;
 import java.io.StringWriter;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
@@ -65,6 +68,17 @@ class MainTest {
     assertThat(stderr.toString()).contains(expectedMessage);
     assertThat(stdout.toString()).isEmpty();
     assertThat(directory.toFile().list()).hasSize(4);
+  }
+
+  @Test
+  void failsIfStandardOutputCannotBeWritten() throws IOException {
+    OutputStream closedStream = OutputStream.nullOutputStream();
+    closedStream.close();
+    var output = new PrintWriter(new PrintStream(closedStream), true, StandardCharsets.UTF_8);
+
+    assertThat(Main.runCommand(output, new PrintWriter(stderr), "--version"))
+        .isEqualTo(ExitCodes.ABORTED_OR_UNAVAILABLE);
+    assertThat(stderr.toString()).contains("standard output could not be written");
   }
 
   @Test

@@ -1,7 +1,6 @@
 package dev.fdrepair.cli.command;
 
 import dev.fdrepair.cli.ExitCodes;
-import dev.fdrepair.cli.terminal.TerminalText;
 import dev.fdrepair.client.FdRepairClient;
 import dev.fdrepair.client.admin.proto.RulesVersion;
 import java.util.List;
@@ -22,12 +21,12 @@ final class RulesShowCommand extends TableCommand {
   int runCommand(FdRepairClient client) {
     RulesVersion rules = client.getAdminClient().getRules(table, passNumber);
     String text = rules.getVersion() == 0 ? "# The table has no rules." : rules.getText();
-    terminal.printResult(
+    terminal.printDocument(
         new RulesJson(
             rules.getVersion(),
             RulesCommand.listStatements(rules, fetchSchema(client)),
             rules.getText()),
-        TerminalText.escapeDocument(text));
+        text);
     return ExitCodes.SUCCESS;
   }
 

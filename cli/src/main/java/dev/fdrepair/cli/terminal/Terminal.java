@@ -3,7 +3,12 @@ package dev.fdrepair.cli.terminal;
 import static java.util.stream.Collectors.joining;
 
 import com.google.common.collect.Iterators;
+import dev.fdrepair.core.FdRepairException;
 import java.io.PrintWriter;
+import java.lang.foreign.FunctionDescriptor;
+import java.lang.foreign.Linker;
+import java.lang.foreign.ValueLayout;
+import java.lang.invoke.MethodHandle;
 import java.time.Duration;
 import java.util.Iterator;
 import java.util.List;
@@ -21,6 +26,7 @@ import picocli.CommandLine.Spec;
 public final class Terminal {
   private static final Duration PROGRESS_INTERVAL = Duration.ofSeconds(1);
   private static final int JSON_CHUNK_SIZE = 1024;
+  private static final int STDOUT_DESCRIPTOR = 1;
 
   @Spec(Spec.Target.MIXEE)
   CommandSpec command;
@@ -35,6 +41,15 @@ public final class Terminal {
   /** Prints {@code json}, a map or a record, with {@code --json}, and otherwise {@code text}. */
   public void printResult(Object json, String text) {
     command.commandLine().getOut().println(isJson ? Json.formatObject(json) : text.stripTrailing());
+  }
+
+  /** Like {@link #printResult}, for the text of a file. Only a terminal gets it with escapes. */
+  public void printDocument(Object json, String text) {
+    if (isJson || isOutputTerminal()) {
+      printResult(json, TerminalText.escapeDocument(text));
+    } else {
+      command.commandLine().getOut().print(text.endsWith("\n") ? text : text + "\n");
+    }
   }
 
   public boolean isJson() {
@@ -68,6 +83,21 @@ public final class Terminal {
     if (nowNanos - lastProgressNanos >= PROGRESS_INTERVAL.toNanos()) {
       lastProgressNanos = nowNanos;
       printNotice(message);
+    }
+  }
+
+  /** {@link System#console} would miss a terminal whenever stdin is redirected. */
+  @SuppressWarnings("restricted")
+  private static boolean isOutputTerminal() {
+    Linker linker = Linker.nativeLinker();
+    MethodHandle isatty =
+        linker.downcallHandle(
+            linker.defaultLookup().findOrThrow("isatty"),
+            FunctionDescriptor.of(ValueLayout.JAVA_INT, ValueLayout.JAVA_INT));
+    try {
+      return (int) isatty.invokeExact(STDOUT_DESCRIPTOR) == 1;
+    } catch (Throwable failure) {
+      throw FdRepairException.from(failure);
     }
   }
 }

@@ -29,6 +29,7 @@ final class LineScanner {
 
   private final String location;
   private final String line;
+  private final boolean hasOnlyArrow;
   private final List<Token> tokens = new ArrayList<>();
   private int tokenIndex;
 
@@ -37,7 +38,9 @@ final class LineScanner {
    */
   private boolean isInValueList;
 
-  LineScanner(String sourceName, int lineNumber, String line) {
+  /** With {@code hasOnlyArrow}, the other operators and parentheses are parts of names. */
+  LineScanner(String sourceName, int lineNumber, String line, boolean hasOnlyArrow) {
+    this.hasOnlyArrow = hasOnlyArrow;
     this.location = sourceName + ":" + lineNumber;
     this.line = line;
     int offset = 0;
@@ -110,7 +113,10 @@ final class LineScanner {
     if (operator != null) {
       return addToken(operator, start, start + OPERATOR_LENGTH);
     }
-    if (line.charAt(start) == '(' && !tokens.isEmpty() && tokens.getLast().isKeyword("in")) {
+    if (!hasOnlyArrow
+        && line.charAt(start) == '('
+        && !tokens.isEmpty()
+        && tokens.getLast().isKeyword("in")) {
       isInValueList = true;
       return addToken(Kind.LEFT_PARENTHESIS, start, start + 1);
     }
@@ -138,14 +144,18 @@ final class LineScanner {
   private boolean isWordEnd(int start, int end) {
     return switch (line.charAt(end)) {
       case '(' ->
-          end - start == "in".length() && line.regionMatches(true, start, "in", 0, end - start);
+          !hasOnlyArrow
+              && end - start == "in".length()
+              && line.regionMatches(true, start, "in", 0, end - start);
       case ')' -> isInValueList;
       default -> WORD_DELIMITER.matches(line.charAt(end)) || findOperator(end) != null;
     };
   }
 
   private @Nullable Kind findOperator(int start) {
-    return OPERATORS.get(line.substring(start, Math.min(start + OPERATOR_LENGTH, line.length())));
+    Kind operator =
+        OPERATORS.get(line.substring(start, Math.min(start + OPERATOR_LENGTH, line.length())));
+    return hasOnlyArrow && operator != Kind.ARROW ? null : operator;
   }
 
   private int scanQuoted(Kind kind, int start) {

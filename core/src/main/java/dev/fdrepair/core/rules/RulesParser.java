@@ -73,10 +73,24 @@ public final class RulesParser {
           ErrorCode.LIMIT_EXCEEDED,
           sourceName + " has " + text.length() + " characters; the limit is " + MAX_TEXT_LENGTH);
     }
+    try {
+      return parseLines(sourceName, text, schema, /* hasOnlyArrow= */ false);
+    } catch (FdRepairException failure) {
+      // Release 0.2.0 had no other operator, so the rules that it stored have names such as a<>b.
+      try {
+        return parseLines(sourceName, text, schema, /* hasOnlyArrow= */ true);
+      } catch (FdRepairException _) {
+        throw failure;
+      }
+    }
+  }
+
+  private static RuleSet parseLines(
+      String sourceName, String text, Schema schema, boolean hasOnlyArrow) {
     var parser = new RulesParser(schema);
     List<String> lines = text.substring(text.startsWith(BYTE_ORDER_MARK) ? 1 : 0).lines().toList();
     for (int index = 0; index < lines.size(); index++) {
-      parser.parseStatement(new LineScanner(sourceName, index + 1, lines.get(index)));
+      parser.parseStatement(new LineScanner(sourceName, index + 1, lines.get(index), hasOnlyArrow));
     }
     return new RuleSet(
         List.copyOf(parser.rulesByDependency.values()),

@@ -18,6 +18,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class RulesParserTest {
   private static final Schema SCHEMA =
@@ -45,6 +46,16 @@ class RulesParserTest {
       phone -> feed where street is null and trust in (1, 2, 3) and trust <> 2
       prefer majority for feed
       """;
+
+  @ParameterizedTest
+  @ValueSource(strings = {"debit<>credit", "from~>to", "in(usd)", "valid!"})
+  void parsesTheUnquotedNamesThatTheFirstReleaseStored(String name) {
+    Schema schema = Schema.of(List.of("id", "zip", name), List.of("id"), List.of());
+    String text = "zip -> NAME\nignore NAME='x'\n";
+
+    assertThat(RulesParser.parseRules("rules", text.replace("NAME", name), schema))
+        .isEqualTo(RulesParser.parseRules("rules", text.replace("NAME", '"' + name + '"'), schema));
+  }
 
   @Test
   void parsesEveryClauseIntoItsCanonicalForm() {

@@ -104,6 +104,14 @@ class CommandsProcessTest {
   }
 
   @Test
+  void redirectedRulesAreExact() throws IOException {
+    String rules = "zip -> city\nignore zip = '\u202A000\u202C\032'\n";
+    CLUSTER.createTable("backed_up", DIRTY_CSV, rules);
+
+    assertThat(CLUSTER.runCommand(0, "rules show backed_up").stdout()).isEqualTo(rules);
+  }
+
+  @Test
   void refusesToReplaceARunningNode() {
     assertThat(CLUSTER.runCommand(2, "cluster replace-node 1").stderr())
         .contains("node 1 is running");
