@@ -53,21 +53,30 @@ public final class RewriteLogReader {
 
   /** Returns the log lines of the listed decisions, or all lines if none is listed. */
   public Iterable<RewriteEntry> readRewrites(Pass pass, Collection<Long> decisionIds) {
-    List<Long> copiedIds = List.copyOf(decisionIds);
+    RewriteLogRequest request = createRequest(pass, decisionIds);
     return Iterables.concat(
         IntStream.range(0, table.partitioner().getShardCount())
-            .mapToObj(shard -> readShard(pass, shard, copiedIds))
+            .mapToObj(shard -> readShard(pass, shard, request))
             .toList());
   }
 
   /** Returns one shard's part of the log of {@code pass}, for a parallel export. */
   public Iterable<RewriteEntry> readShard(Pass pass, int shard) {
-    return readShard(pass, shard, List.of());
+    return readShard(pass, shard, createRequest(pass, List.of()));
   }
 
-  private Iterable<RewriteEntry> readShard(Pass pass, int shard, Collection<Long> decisionIds) {
+  private Iterable<RewriteEntry> readShard(Pass pass, int shard, RewriteLogRequest request) {
+    return () -> Iterators.concat(new PageIterator(pass, request.toBuilder().setShard(shard)));
+  }
+
+  private RewriteLogRequest createRequest(Pass pass, Collection<Long> decisionIds) {
     checkHasResult(pass);
-    return () -> Iterators.concat(new PageIterator(pass, shard, decisionIds));
+    return RewriteLogRequest.newBuilder()
+        .setTableId(table.getTableId())
+        .setOperationId(pass.getOperationId())
+        .setOpenedVersion(table.fetchOpenedVersion(pass))
+        .addAllDecisionIds(decisionIds)
+        .build();
   }
 
   /** Returns the rewrites of one row by all committed passes and undos, in order of pass. */
@@ -138,14 +147,9 @@ public final class RewriteLogReader {
     private final MemoryAccount memory = table.resultMemory().get().openChild();
     private boolean hasMore = true;
 
-    PageIterator(Pass pass, int shard, Collection<Long> decisionIds) {
+    PageIterator(Pass pass, RewriteLogRequest.Builder request) {
       this.pass = pass;
-      this.request =
-          RewriteLogRequest.newBuilder()
-              .setShard(shard)
-              .setTableId(table.getTableId())
-              .setOperationId(pass.getOperationId())
-              .addAllDecisionIds(decisionIds);
+      this.request = request;
     }
 
     @Override

@@ -190,13 +190,24 @@ public final class Table {
   /** Returns the snapshot that pass number {@code pass} read. */
   public TableView openBeforePass(int pass) {
     return openView(
-        table.createSelector().setBeforeOperationId(getSnapshotOperationId(pass)).build());
+        table
+            .createSelector()
+            .setBeforeOperationId(getRetainedPass(pass).getOperationId())
+            .build());
   }
 
-  /** Returns the snapshot of pass number {@code pass} with its rewrites, without later writes. */
+  /**
+   * Returns the snapshot of pass number {@code pass} with its rewrites, without later writes. The
+   * view of a dry run expires when a reject changes that dry run.
+   */
   public TableView openAfterPass(int pass) {
+    Pass retainedPass = getRetainedPass(pass);
     return openView(
-        table.createSelector().setAfterOperationId(getSnapshotOperationId(pass)).build());
+        table
+            .createSelector()
+            .setAfterOperationId(retainedPass.getOperationId())
+            .setOpenedVersion(table.fetchOpenedVersion(retainedPass))
+            .build());
   }
 
   /** Opens a view that another handle, possibly in another process, keeps pinned. */
@@ -238,7 +249,7 @@ public final class Table {
     }
   }
 
-  private long getSnapshotOperationId(int passNumber) {
+  private Pass getRetainedPass(int passNumber) {
     Pass pass = table.getPasses().getPass(table.descriptor().getName(), passNumber);
     RewriteLogReader.checkHasResult(pass);
     if (!pass.getSnapshotRetained()) {
@@ -246,6 +257,6 @@ public final class Table {
           ErrorCode.VERSION_EXPIRED,
           "the snapshot of pass " + passNumber + " is no longer retained");
     }
-    return pass.getOperationId();
+    return pass;
   }
 }

@@ -4,7 +4,10 @@ import com.google.common.collect.Lists;
 import com.google.protobuf.MessageLite;
 import dev.fdrepair.client.admin.ExpectedTable;
 import dev.fdrepair.client.admin.PassClient;
+import dev.fdrepair.client.admin.proto.Pass;
+import dev.fdrepair.client.controller.ControllerMethods;
 import dev.fdrepair.client.controller.proto.TableDescriptor;
+import dev.fdrepair.client.controller.proto.TableName;
 import dev.fdrepair.client.routing.ChangeOutcomes;
 import dev.fdrepair.client.routing.LeaderRouter;
 import dev.fdrepair.client.routing.Partitioner;
@@ -123,5 +126,17 @@ record TableContext(
         .withExpectedTable(ExpectedTable.of(descriptor))
         .getPassClient()
         .withReadTimeout(timeout);
+  }
+
+  /**
+   * Returns the current table version if a reject can change the rewrites of {@code pass}, or 0.
+   */
+  long fetchOpenedVersion(Pass pass) {
+    if (pass.getState() != Pass.State.DRY_RUN) {
+      return 0;
+    }
+    TableName name = TableName.newBuilder().setName(descriptor.getName()).build();
+    return await(client.getController().callLeader(ControllerMethods.GET_TABLE, name, timeout))
+        .getVersion();
   }
 }

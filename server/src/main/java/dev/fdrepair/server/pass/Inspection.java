@@ -144,7 +144,8 @@ final class Inspection {
       view.setVersion(table.getVersion());
       input.addAllGuardedRules(GuardedRules.listRuleIndexes(history, controller, cancellation));
     } else {
-      view.setAfterOperationId(history.getRetainedPass(pass).getOperationId());
+      view.setAfterOperationId(history.getRetainedPass(pass).getOperationId())
+          .setOpenedVersion(table.getVersion());
       input.setReferenceFingerprint(
           history.getPass(pass).getStatistics().getReferenceFingerprint());
     }

@@ -199,7 +199,11 @@ final class OperationParticipant {
     if (decision.getOutcome() == Outcome.COMMITTED) {
 
       findDryRunReplacement()
-          .ifPresent(fileName -> store.stagePatch(operation.getSourceOperationId(), fileName));
+          .ifPresent(fileName -> {
+            store.stagePatch(operation.getSourceOperationId(), fileName);
+            retained.recordReplacement(
+                operation.getSourceOperationId(), decision.getTableVersion());
+          });
 
       long stagingId = getStagingOperationId(operation);
       if (operation.getKind() == OperationKind.REPAIR

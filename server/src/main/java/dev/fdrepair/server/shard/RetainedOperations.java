@@ -2,10 +2,14 @@ package dev.fdrepair.server.shard;
 
 import com.google.common.primitives.Longs;
 import dev.fdrepair.client.controller.proto.Retention;
+import dev.fdrepair.core.ErrorCode;
+import dev.fdrepair.core.FdRepairException;
 import dev.fdrepair.server.shard.proto.StoredRetention;
 import dev.fdrepair.storage.TableStore;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableSet;
+import java.util.TreeMap;
 import java.util.TreeSet;
 
 /**
@@ -19,12 +23,14 @@ final class RetainedOperations {
   private final TableStore store;
 
   private final NavigableSet<Long> snapshotOperationIds;
+  private final Map<Long, Long> replacementVersions;
   private long sequence;
 
   RetainedOperations(TableStore store, StoredRetention stored) {
     this.store = store;
 
     this.snapshotOperationIds = new TreeSet<>(stored.getSnapshotOperationIdsList());
+    this.replacementVersions = new TreeMap<>(stored.getReplacementVersionsMap());
     this.sequence = stored.getSequence();
     stored.getLoggedOperationIdsList().stream()
         .filter(operationId -> !snapshotOperationIds.contains(operationId))
@@ -34,6 +40,22 @@ final class RetainedOperations {
   void addOperation(long operationId) {
 
     snapshotOperationIds.add(operationId);
+  }
+
+  /** Records that the reject that committed {@code version} has replaced a dry run's patch. */
+  void recordReplacement(long dryRunOperationId, long version) {
+    replacementVersions.put(dryRunOperationId, version);
+  }
+
+  /**
+   * Throws VERSION_EXPIRED if the patch was replaced after {@code openedVersion}, unless that is 0.
+   */
+  void checkPatchUnchanged(long operationId, long openedVersion) {
+    if (openedVersion != 0 && replacementVersions.getOrDefault(operationId, 0L) > openedVersion) {
+      throw new FdRepairException(
+          ErrorCode.VERSION_EXPIRED,
+          "a reject has changed the dry run since this read began; read it again");
+    }
   }
 
   /**
@@ -53,6 +75,7 @@ final class RetainedOperations {
           && !retention.getSnapshotOperationIdsList().contains(operationId)) {
         store.finalizeLog(operationId);
         snapshotOperationIds.remove(operationId);
+        replacementVersions.remove(operationId);
       }
     }
     store.discardOperationsBefore(retention.getOldestLoggedOperationId());
@@ -61,6 +84,7 @@ final class RetainedOperations {
   StoredRetention toMessage() {
     return StoredRetention.newBuilder()
         .setSequence(sequence)
+        .putAllReplacementVersions(replacementVersions)
         .addAllSnapshotOperationIds(snapshotOperationIds)
         .build();
   }

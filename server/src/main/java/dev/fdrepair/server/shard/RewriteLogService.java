@@ -52,6 +52,10 @@ final class RewriteLogService {
         request.getShard(),
         request.getTableId(),
         table -> {
+          table
+              .participant()
+              .getRetained()
+              .checkPatchUnchanged(request.getOperationId(), request.getOpenedVersion());
           RewriteLog log = table.getRewriteLog(request.getOperationId());
           return () -> readPage(log, request);
         });

@@ -25,10 +25,12 @@ import java.util.List;
 import java.util.NavigableMap;
 import java.util.NavigableSet;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.function.Function;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
@@ -41,6 +43,11 @@ final class ShardState implements AutoCloseable {
 
   static final ShardManifest EMPTY_MANIFEST =
       ShardManifest.newBuilder().setFormatVersion(FORMAT_VERSION).build();
+
+  /**
+   * In commands before this version, any write of several mutations counts as one of several rows.
+   */
+  private static final int ROW_COUNT_FORMAT_VERSION = 3;
 
   private final Function<StoredTable, ShardTable> tableOpener;
   private final NavigableMap<Long, ShardTable> tables = new ConcurrentSkipListMap<>();
@@ -81,7 +88,7 @@ final class ShardState implements AutoCloseable {
             command.getWrite().getTimeMillis(),
             command.getOperation().getFinish().getDecision().getLogicalTime());
     return switch (command.getCommandCase()) {
-      case WRITE -> applyWrite(position, command.getWrite());
+      case WRITE -> applyWrite(position, command.getWrite(), command.getFormatVersion());
       case OPERATION -> applyOperationStep(position, command.getOperation());
       case COMPACTION -> applyCompaction(position, command.getCompaction());
       case RETAIN -> applyRetention(command.getRetain());
@@ -168,7 +175,7 @@ final class ShardState implements AutoCloseable {
     tables.values().forEach(table -> table.store().close());
   }
 
-  private CommandResult applyWrite(long position, WriteCommand command) {
+  private CommandResult applyWrite(long position, WriteCommand command, int formatVersion) {
     WriteRequest request = command.getRequest();
     WriteResponse earlierResponse = deduplicator.findResponse(request.getId());
     if (earlierResponse != null) {
@@ -191,11 +198,30 @@ final class ShardState implements AutoCloseable {
               .formatted(request.getRequiredVersion(), table.store().getVersion()));
     }
     WriteResponse response = AtomicWrite.executeWrite(table, command, position);
-    if (request.getMutationsCount() > 1) {
+    if (formatVersion < ROW_COUNT_FORMAT_VERSION
+        ? request.getMutationsCount() > 1
+        : countChangedRows(request, response) > 1) {
       table.multiRowWriteCount().incrementAndGet();
     }
     deduplicator.recordResponse(request.getId(), response);
     return new CommandResult.Written(response);
+  }
+
+  private static int countChangedRows(WriteRequest request, WriteResponse response) {
+    if (response.getStatus() != WriteResponse.Status.APPLIED) {
+      return 0;
+    }
+    int appliedCount = request.getMutationsCount() - response.getUnmatchedMutationsCount();
+    if (appliedCount <= 1) {
+      return appliedCount;
+    }
+    Set<Integer> skippedIndexes = Set.copyOf(response.getUnmatchedMutationsList());
+    return (int)
+        IntStream.range(0, request.getMutationsCount())
+            .filter(index -> !skippedIndexes.contains(index))
+            .mapToObj(index -> request.getMutations(index).getKey())
+            .distinct()
+            .count();
   }
 
   private CommandResult applyOperationStep(long position, OperationCommand command) {

@@ -62,7 +62,12 @@ record ShardTable(
       case STATE_NOT_SET -> store.openLive();
       case VERSION -> store.openVersion(view.getVersion());
       case BEFORE_OPERATION_ID -> store.openBeforePatch(view.getBeforeOperationId());
-      case AFTER_OPERATION_ID -> store.openAfterPatch(view.getAfterOperationId());
+      case AFTER_OPERATION_ID -> {
+        participant
+            .getRetained()
+            .checkPatchUnchanged(view.getAfterOperationId(), view.getOpenedVersion());
+        yield store.openAfterPatch(view.getAfterOperationId());
+      }
     };
   }
 

@@ -282,6 +282,25 @@ class RowApiTest {
   }
 
   @Test
+  void anInterruptedScanResumesAfterWritesThatChangeOneRow() {
+    loadLargeClaims();
+    try (TableView view = table.pinVersion();
+        RowCursor cursor = view.scanShard(0, Scan.ALL)) {
+      int rowCount = view.scanShard(0, Scan.ALL).toList().size();
+      List<Key> keys =
+          cursor.stream().limit(2).map(row -> Key.of(row.getText(0), row.getText(1))).toList();
+      Mutation update = Mutation.update(keys.getFirst()).set("amount", "7");
+      table.writeAll(List.of(update, Mutation.insert(keys.getFirst()).orSkip()));
+      table.writeAll(List.of(update, update, Mutation.insert(keys.getLast()).orSkip()));
+      assertThat(table.writeAll(List.of(update, Mutation.insert(keys.getLast()))).isApplied())
+          .isFalse();
+      cluster.getProcess(client.getControllerClient().getRouter().getPresumedLeader(0)).kill();
+
+      assertThat(cursor.toList()).hasSize(rowCount - keys.size());
+    }
+  }
+
+  @Test
   void aPinnedVersionOutlivesLaterLoadsUntilItIsClosed() {
     loadClaims(10, "Boston");
     TableView view = table.pinVersion();
