@@ -91,8 +91,7 @@ public final class Node implements AutoCloseable {
             transport,
             dispatcher,
             options.config().getNode(options.getNodeId()).address().requiresTls());
-    this.workers =
-        new WorkerService(options.getNodeId(), environment.scheduler(), transport, exchanges);
+    this.workers = new WorkerService(options.getNodeId(), environment, transport, exchanges);
     this.controllerClient = new ControllerClient(environment, transport, options.config());
     this.clocks =
         new ClockService(

@@ -6,6 +6,7 @@ import com.google.protobuf.Parser;
 import dev.fdrepair.rpc.Method;
 import dev.fdrepair.rpc.Role;
 import dev.fdrepair.rpc.TrafficClass;
+import dev.fdrepair.server.job.proto.Incarnation;
 import dev.fdrepair.server.job.proto.JobId;
 import dev.fdrepair.server.job.proto.PollRequest;
 import dev.fdrepair.server.job.proto.StartJobRequest;
@@ -19,6 +20,9 @@ import java.util.stream.IntStream;
 
 /** The methods of {@code job.proto}, all of which are idempotent. */
 final class JobMethods {
+  static final Method<Empty, Incarnation> GET_INCARNATION =
+      defineMethod("job.getIncarnation", Empty.parser(), Incarnation.parser());
+
   /** Starts the worker and responds with its status at once. */
   static final Method<StartJobRequest, WorkerStatus> START =
       defineMethod("job.start", StartJobRequest.parser(), WorkerStatus.parser());

@@ -1,6 +1,7 @@
 package dev.fdrepair.server.job;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import com.google.protobuf.Empty;
 import com.google.protobuf.MessageLite;
 import dev.fdrepair.core.ErrorCode;
 import dev.fdrepair.core.FdRepairException;
@@ -155,7 +156,7 @@ final class WorkerMonitor {
     CompletableFuture<WorkerStatus> response =
         unacknowledgedRequest == null
             ? callWorker(JobMethods.POLL, poll.build(), pollHoldTime)
-            : callWorker(JobMethods.START, unacknowledgedRequest, Duration.ZERO);
+            : sendStartRequest(unacknowledgedRequest);
     Futures.onCompletion(
         response,
         (status, failure) -> {
@@ -166,6 +167,23 @@ final class WorkerMonitor {
           }
         });
     return response;
+  }
+
+  /** All copies of the request name the same process, so that the worker starts at most once. */
+  private CompletableFuture<WorkerStatus> sendStartRequest(StartJobRequest request) {
+    if (request.hasIncarnation()) {
+      return callWorker(JobMethods.START, request, Duration.ZERO);
+    }
+    return callWorker(JobMethods.GET_INCARNATION, Empty.getDefaultInstance(), Duration.ZERO)
+        .thenCompose(incarnation -> {
+          if (output.isDone()) {
+            throw new FdRepairException(ErrorCode.ABORTED, "the job has been cancelled");
+          }
+          lastResponseNanos = context.scheduler().getNanoTime();
+          consecutiveFailureCount = 0;
+          unacknowledgedRequest = request.toBuilder().setIncarnation(incarnation.getId()).build();
+          return sendStartRequest(unacknowledgedRequest);
+        });
   }
 
   private <Q extends MessageLite, R extends MessageLite> CompletableFuture<R> callWorker(

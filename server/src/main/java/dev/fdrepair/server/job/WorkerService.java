@@ -5,6 +5,7 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.MessageLite;
 import dev.fdrepair.core.ErrorCode;
 import dev.fdrepair.core.FdRepairException;
+import dev.fdrepair.core.env.Environment;
 import dev.fdrepair.core.env.Futures;
 import dev.fdrepair.core.env.Scheduler;
 import dev.fdrepair.rpc.Dispatcher;
@@ -12,6 +13,7 @@ import dev.fdrepair.rpc.Messages;
 import dev.fdrepair.rpc.Transport;
 import dev.fdrepair.rpc.exchange.ExchangeService;
 import dev.fdrepair.rpc.exchange.NetworkExchange;
+import dev.fdrepair.server.job.proto.Incarnation;
 import dev.fdrepair.server.job.proto.JobId;
 import dev.fdrepair.server.job.proto.PollRequest;
 import dev.fdrepair.server.job.proto.StartJobRequest;
@@ -38,6 +40,7 @@ public final class WorkerService {
   private static final Logger LOGGER = LoggerFactory.getLogger(WorkerService.class);
 
   private final int nodeId;
+  private final long incarnation;
   private final Scheduler scheduler;
   private final Transport transport;
   private final ExchangeService exchanges;
@@ -50,9 +53,10 @@ public final class WorkerService {
   private CompletableFuture<?> cancelledWorkersEnded = CompletableFuture.allOf();
 
   public WorkerService(
-      int nodeId, Scheduler scheduler, Transport transport, ExchangeService exchanges) {
+      int nodeId, Environment environment, Transport transport, ExchangeService exchanges) {
     this.nodeId = nodeId;
-    this.scheduler = scheduler;
+    this.incarnation = environment.random().nextLong();
+    this.scheduler = environment.scheduler();
     this.transport = transport;
     this.exchanges = exchanges;
   }
@@ -75,6 +79,10 @@ public final class WorkerService {
   }
 
   public void registerHandlers(Dispatcher dispatcher) {
+    dispatcher.register(
+        JobMethods.GET_INCARNATION,
+        _ ->
+            CompletableFuture.completedFuture(Incarnation.newBuilder().setId(incarnation).build()));
     dispatcher.register(JobMethods.START, this::startWorker);
     dispatcher.register(JobMethods.DESCRIBE, this::describeWorker);
     dispatcher.register(JobMethods.POLL, this::pollWorker);
@@ -105,6 +113,11 @@ public final class WorkerService {
   }
 
   private synchronized CompletableFuture<WorkerStatus> startWorker(StartJobRequest request) {
+    // A second worker would wait for ever for the rounds that the first one has confirmed.
+    if (request.getIncarnation() != incarnation) {
+      return CompletableFuture.completedFuture(
+          Worker.createFailureStatus(ErrorCode.UNAVAILABLE, "node " + nodeId + " has restarted"));
+    }
     if (isBackground(request) && hasForegroundWorker()) {
       return CompletableFuture.completedFuture(
           Worker.createFailureStatus(

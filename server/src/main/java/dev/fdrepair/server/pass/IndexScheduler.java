@@ -13,7 +13,9 @@ import dev.fdrepair.client.table.proto.ViewSelector;
 import dev.fdrepair.core.ErrorCode;
 import dev.fdrepair.core.FdRepairException;
 import dev.fdrepair.core.env.Environment;
+import dev.fdrepair.core.env.Scheduler;
 import dev.fdrepair.rpc.Dispatcher;
+import dev.fdrepair.server.controller.Cancellation;
 import dev.fdrepair.server.controller.Catalog;
 import dev.fdrepair.server.controller.Controller;
 import dev.fdrepair.server.controller.Leadership;
@@ -48,6 +50,9 @@ public final class IndexScheduler {
   private static final Duration CHECK_INTERVAL = Duration.ofMinutes(1);
 
   private static final Duration CHECK_RETRY_DELAY = Duration.ofSeconds(5);
+
+  /** A build costs less than a full pass, which has this timeout by default. */
+  private static final Duration JOB_TIMEOUT = Duration.ofHours(2);
 
   /** A cancelled build is wasted, so the delay after each is twice the previous one, up to this. */
   private static final Duration MAX_RETRY_DELAY = Duration.ofMinutes(10);
@@ -184,7 +189,11 @@ public final class IndexScheduler {
     Pass lastPass = table.getPassesList().getLast();
     long ageMillis = environment.scheduler().getCurrentTimeMillis() - lastPass.getStartTimeMillis();
     boolean isFull =
-        table.getPasses(table.getPassesCount() - 2).getStatistics().getPlan().equals("full");
+        table.getPassesList().reversed().stream()
+            .skip(1)
+            .filter(Pass::getScheduled)
+            .limit(1)
+            .anyMatch(pass -> pass.getStatistics().getPlan().equals("full"));
     long delayNanos =
         state.lastPauseNanos * (isFull ? FULL_SCHEDULE_TIME_PER_PAUSE : SCHEDULE_TIME_PER_PAUSE);
     return lastPass.getScheduled()
@@ -275,11 +284,21 @@ public final class IndexScheduler {
             .setSeed(seed)
             .setOmitsReferenceValues(true)
             .build();
-    var attempt =
-        new JobAttempt(leadership, seed, 1, AVAILABILITY, leadership.getCancellation(), _ -> {});
+    var cancellation = new Cancellation(environment.scheduler());
+    var attempt = new JobAttempt(leadership, seed, 1, AVAILABILITY, cancellation, _ -> {});
     var parameters =
         IndexParameters.newBuilder().setInput(input).setHasEqualShares(state.hasEqualShares);
-    return jobs.runJob(type, parameters.build(), attempt).workerResults();
+    Scheduler scheduler = environment.scheduler();
+    var job =
+        scheduler.startTask(type.name(), () -> jobs.runJob(type, parameters.build(), attempt));
+    try {
+      return leadership
+          .getCancellation()
+          .await(scheduler.withTimeout(job, JOB_TIMEOUT, "the job " + type.name()))
+          .workerResults();
+    } finally {
+      cancellation.cancel(new FdRepairException(ErrorCode.ABORTED, "the index job was abandoned"));
+    }
   }
 
   private long getNanoTime() {
