@@ -44,6 +44,7 @@ public final class JobCoordinator {
   private final Transport transport;
   private final ClusterConfig config;
   private final int nodeId;
+  private final JobAdmission admission = new JobAdmission();
   private final Map<Long, List<WorkerMonitor>> monitorsByJob = new ConcurrentHashMap<>();
 
   public JobCoordinator(
@@ -72,6 +73,16 @@ public final class JobCoordinator {
    */
   public <P extends MessageLite, R extends MessageLite> JobResult<R> runJob(
       JobType<P, R> type, P parameters, JobAttempt attempt) {
+    if (type.kind() == JobType.Kind.BACKGROUND) {
+      return runWorkers(type, parameters, attempt);
+    }
+    // A job that waits for a node must not make others wait.
+    var _ = awaitAssignment(type, attempt);
+    return admission.runJob(attempt, () -> runWorkers(type, parameters, attempt));
+  }
+
+  private <P extends MessageLite, R extends MessageLite> JobResult<R> runWorkers(
+      JobType<P, R> type, P parameters, JobAttempt attempt) {
     SortedMap<Integer, List<Integer>> shardsByNode = awaitAssignment(type, attempt);
     if (type.kind() != JobType.Kind.LEADER && attempt.number() == 1) {
       // A node that has just lost its elections may still have a share of the retained index.
@@ -96,6 +107,11 @@ public final class JobCoordinator {
 
   /** Like {@link #runJob}, for an attempt whose workers an earlier leader has started. */
   public <R extends MessageLite> JobResult<R> adoptJob(JobType<?, R> type, JobAttempt attempt) {
+    return admission.runJob(attempt, () -> adoptWorkers(type, attempt));
+  }
+
+  private <R extends MessageLite> JobResult<R> adoptWorkers(
+      JobType<?, R> type, JobAttempt attempt) {
     StartJobRequest request =
         attempt
             .cancellation()

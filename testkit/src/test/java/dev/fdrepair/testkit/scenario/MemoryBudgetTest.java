@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.fail;
 import dev.fdrepair.client.admin.proto.Pass;
 import dev.fdrepair.client.admin.proto.PassOptions;
 import dev.fdrepair.client.admin.proto.ViolationReport;
+import dev.fdrepair.client.load.LoadRequest;
 import dev.fdrepair.client.table.Key;
 import dev.fdrepair.client.table.RowCursor;
 import dev.fdrepair.client.table.Scan;
@@ -18,8 +19,10 @@ import dev.fdrepair.core.memory.MemoryAccount;
 import dev.fdrepair.core.memory.MemoryBudget;
 import dev.fdrepair.core.memory.MemoryPool;
 import dev.fdrepair.server.NodeOptions;
+import dev.fdrepair.testkit.history.ListRowSource;
 import dev.fdrepair.testkit.sim.Simulation;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -76,6 +79,47 @@ class MemoryBudgetTest {
     }
     assertPoolIsEmpty(MemoryPool.JOBS);
     assertThat(fixture.countViolations()).isEqualTo(20);
+  }
+
+  @Test
+  void passesThatExceedTheBudgetTogetherRunOneAfterAnother() {
+    fixture.loadDirtyTable(20);
+    var _ =
+        fixture
+            .client
+            .getLoader()
+            .loadRows(
+                LoadRequest.of("other", List.of("id"), List.of()),
+                new ListRowSource(
+                    List.of("id", "zip", "city"),
+                    List.of(List.of("1", "a", "b"), List.of("2", "a", "c"))),
+                _ -> {});
+    fixture.admin.setRules("other", "zip -> city");
+    MemoryAccount exhaustedPool = fillPool(WORKER_ONLY_NODE, MemoryPool.JOBS);
+    List<String> jobCalls = new ArrayList<>();
+    fixture
+        .simulation
+        .getNetwork()
+        .setRequestDelays(method -> Duration.ofMillis(method.equals("job.start") ? 500 : 0));
+    fixture
+        .simulation
+        .getNetwork()
+        .setRequestListener(method -> {
+          if (method.equals("job.start") || method.equals("job.finish")) {
+            jobCalls.add(method);
+          }
+          if (jobCalls.size() == 4 * NODE_COUNT) {
+            exhaustedPool.close();
+          }
+        });
+
+    int number = fixture.passes.startRepair(TABLE, DEFAULTS);
+    Pass other = fixture.passes.repairTable("other", DEFAULTS);
+
+    assertThat(List.of(fixture.awaitPass(number), other))
+        .map(Pass::getState)
+        .containsOnly(Pass.State.COMMITTED);
+    assertThat(jobCalls.subList(5 * NODE_COUNT, 6 * NODE_COUNT)).containsOnly("job.finish");
   }
 
   @Test
