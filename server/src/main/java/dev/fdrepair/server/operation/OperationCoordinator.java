@@ -113,9 +113,10 @@ public final class OperationCoordinator {
       TableRecord table = catalog.getTable(operation.getTable().getName());
       Pass pass = new PassHistory(table).getPass(operation.getPassNumber());
       long timeoutMillis = pass.getOptions().getTimeoutMillis();
-      // A new leader starts the timeout again, because its clock may differ from the start time.
+      // A new leader's clock may differ from the one that gave the start time.
+      long elapsedMillis = scheduler.getCurrentTimeMillis() - pass.getStartTimeMillis();
       driver.setDeadline(
-          Duration.ofMillis(timeoutMillis),
+          Duration.ofMillis(Math.clamp(timeoutMillis - elapsedMillis, 0, timeoutMillis)),
           "the pass reached its timeout of " + timeoutMillis / 1e3 + " s");
     } else if (operation.getKind() == OperationKind.LOAD
         && operation.getAttempt() > 0

@@ -136,6 +136,25 @@ class PassCoordinationTest {
   }
 
   @Test
+  void newControllerLeaderKeepsThePassDeadline() {
+    fixture.loadDirtyTable(GROUP_COUNT);
+    int leader = fixture.cluster.getStatus().getControllerLeader();
+    int number =
+        startPassAndKillNode(
+            PassOptions.newBuilder().setRequireAllNodes(true).setTimeoutMillis(40_000).build(),
+            WORKER_ONLY_NODE);
+    fixture.simulation.runFor(Duration.ofSeconds(25));
+    SimulatedScheduler paused = fixture.cluster.getProcess(leader).getScheduler();
+    paused.pause();
+    fixture.simulation.schedule(Duration.ofSeconds(6), paused::resume);
+
+    Pass pass = fixture.awaitPass(number);
+
+    assertThat(pass.getAbortReason()).contains("timeout of 40.0 s");
+    assertThat(pass.getSeconds()).isBetween(39.9, 45.0);
+  }
+
+  @Test
   void isolationForOneSecondCostsNoAttempt() {
     fixture.loadDirtyTable(GROUP_COUNT);
     SimulatedNetwork network = fixture.simulation.getNetwork();
