@@ -28,7 +28,7 @@ public record PassHistory(TableRecord table) {
   /**
    * A committed pass's snapshot is released when this many later passes have committed. Repairs
    * without rewrites do not count against other passes, so a schedule on a clean table releases
-   * only its own.
+   * only its own. Reviews likewise count only against reviews.
    */
   public static final int RETAINED_COMMITTED_PASSES = 5;
 
@@ -73,6 +73,13 @@ public record PassHistory(TableRecord table) {
         .skip(getIndex(earlierPass.getNumber()))
         .anyMatch(pass ->
             pass.getKind() == OperationKind.UNDO && pass.getState() == Pass.State.COMMITTED);
+  }
+
+  /** Returns the repair that committed last, even if it has been deleted. */
+  public Optional<Pass> findLastCommittedRepair() {
+    return table.hasDeletedRepair()
+        ? Optional.of(table.getDeletedRepair())
+        : findPass(table.getLastCommittedRepair());
   }
 
   public List<Long> listRetainedOperationIds() {
@@ -221,7 +228,7 @@ public record PassHistory(TableRecord table) {
             .mergeStatistics(command.getStatistics());
     TableRecord.Builder changed = replacePass(pass).toBuilder();
     if (state == Pass.State.COMMITTED && pass.getKind() == OperationKind.REPAIR) {
-      changed.setLastCommittedRepair(pass.getNumber());
+      changed.setLastCommittedRepair(pass.getNumber()).clearDeletedRepair();
     }
     releaseOldSnapshots(changed, Pass.State.COMMITTED, RETAINED_COMMITTED_PASSES);
     releaseOldSnapshots(changed, Pass.State.DRY_RUN, RETAINED_DRY_RUNS);
@@ -235,7 +242,11 @@ public record PassHistory(TableRecord table) {
 
   TableRecord deletePassesBefore(int number) {
     Pass oldestRemaining = getPass(number);
-    return removePasses(removedNumber -> removedNumber < number)
+    TableRecord.Builder changed = removePasses(removedNumber -> removedNumber < number);
+    findPass(table.getLastCommittedRepair())
+        .filter(repair -> repair.getNumber() < number)
+        .ifPresent(changed::setDeletedRepair);
+    return changed
         .setDeletedBeforePass(number)
         .setOldestLoggedOperationId(oldestRemaining.getOperationId())
         .build();
@@ -282,17 +293,25 @@ public record PassHistory(TableRecord table) {
       TableRecord.Builder table, Pass.State state, int maxRetainedCount) {
     int laterCount = 0;
     int laterChangeCount = 0;
+    int laterReviewCount = 0;
+    // Only reviews can commit between a dry run and its APPLY, so the others are in commit order.
     for (int index = table.getPassesCount() - 1; index >= 0; index--) {
       Pass pass = table.getPasses(index);
       if (pass.getState() != state || !pass.getSnapshotRetained()) {
         continue;
       }
       boolean isChange = hasChangedCells(pass);
-      if ((isChange ? laterChangeCount : laterCount) >= maxRetainedCount) {
+      boolean isReview = pass.getReviewedDecisionIdsCount() > 0;
+      int age = (isChange ? laterChangeCount : laterCount) + (isReview ? laterReviewCount : 0);
+      if (age >= maxRetainedCount) {
         table.setPasses(index, pass.toBuilder().setSnapshotRetained(false));
       }
-      laterCount++;
-      laterChangeCount += isChange ? 1 : 0;
+      if (isReview) {
+        laterReviewCount++;
+      } else {
+        laterCount++;
+        laterChangeCount += isChange ? 1 : 0;
+      }
     }
   }
 }

@@ -1,6 +1,7 @@
 package dev.fdrepair.server.pass;
 
 import com.google.common.collect.Comparators;
+import dev.fdrepair.client.admin.proto.Pass;
 import dev.fdrepair.client.admin.proto.StartPassRequest;
 import dev.fdrepair.core.env.Environment;
 import dev.fdrepair.server.controller.Cancellation;
@@ -14,7 +15,8 @@ import java.util.concurrent.CompletableFuture;
 
 /**
  * Starts a table's scheduled pass when its interval has elapsed since the start of the table's last
- * pass, the table's lock is free, no client is waiting for it and its index is not being updated.
+ * scheduled pass or committed repair, the table's lock is free, no client is waiting for it and its
+ * index is not being updated.
  */
 public final class PassScheduler {
   private static final Duration RETRY_DELAY = Duration.ofMillis(100);
@@ -65,7 +67,12 @@ public final class PassScheduler {
   /** A last start in the future, after a step of the clock, does not suspend the schedule. */
   private Duration getTimeUntilDue(TableRecord table) {
     long lastStartMillis =
-        table.getPassesCount() == 0 ? 0 : table.getPassesList().getLast().getStartTimeMillis();
+        table.getPassesList().reversed().stream()
+            .filter(
+                pass -> pass.getScheduled() || pass.getNumber() == table.getLastCommittedRepair())
+            .mapToLong(Pass::getStartTimeMillis)
+            .findFirst()
+            .orElse(0);
     long elapsedMillis = Math.abs(environment.scheduler().getCurrentTimeMillis() - lastStartMillis);
     return Duration.ofMillis(table.getScheduleIntervalMillis() - elapsedMillis);
   }

@@ -183,6 +183,7 @@ public final class PassService {
   private PassList listPasses(PassArchive archive, ListPassesRequest request) {
     TableRecord table = archive.getTable();
     var list = PassList.newBuilder().setScheduleIntervalMillis(table.getScheduleIntervalMillis());
+    new PassHistory(table).findLastCommittedRepair().ifPresent(list::setLastCommittedRepair);
     List<Pass> passes = table.getPassesList();
     if (request.getOperationIdsCount() > 0) {
       RowLimits.checkLimit(
