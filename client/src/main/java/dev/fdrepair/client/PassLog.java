@@ -10,7 +10,6 @@ import dev.fdrepair.client.table.RewriteEntry;
 import dev.fdrepair.client.table.Table;
 import dev.fdrepair.core.Value;
 import dev.fdrepair.core.rules.Rule;
-import dev.fdrepair.core.rules.RulesParser;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -65,7 +64,7 @@ public record PassLog(Table table, Pass pass, List<Rule> rules) {
             pass,
             rulesByVersion.computeIfAbsent(
                 getLogRulesVersion(client, table, pass),
-                version -> fetchRules(client, table, version)));
+                version -> client.getAdminClient().readRules(table.getDescriptor(), version)));
   }
 
   /** An undo's entries keep the rule indexes of the repair that they reverse. */
@@ -79,14 +78,6 @@ public record PassLog(Table table, Pass pass, List<Rule> rules) {
             .getPassClient()
             .getPass(table.getDescriptor().getName(), pass.getUndonePass())
             .getRulesVersion();
-  }
-
-  private static List<Rule> fetchRules(FdRepairClient client, Table table, int version) {
-    String text =
-        getAdminClient(client, table)
-            .getRulesVersion(table.getDescriptor().getName(), version)
-            .getText();
-    return RulesParser.parseRules("rules version " + version, text, table.getSchema()).rules();
   }
 
   private static AdminClient getAdminClient(FdRepairClient client, Table table) {

@@ -105,7 +105,6 @@ record CellWrites(
       row.setCell(first);
     } else {
       row.writeCell(first, CellOrigin.EDIT, firstStamp);
-      row.updateHistory(history -> history.endExceptions(column, firstStamp.position()));
     }
     for (CellChange edit : laterEdits) {
       row.applyChange(column, row.getValue(column), edit, lastEditPosition);

@@ -39,6 +39,18 @@ record LayerStack(SegmentList base, List<LazyMerge> merges, List<RepairMarker> r
     return row;
   }
 
+  /** Like {@link #findRow}, but the row has its complete history. */
+  @Nullable MergedRow findRowWithHistory(PrimaryKey key) {
+    RowLocation baseRow = base.findRow(key);
+    MergedRow row = baseRow == null ? null : MergedRow.forMerge(baseRow);
+    for (Overlay overlay : overlays()) {
+      MergedRow changed = overlay.applyChanges(key, row);
+      RowLocation loaded = row == null && changed != null ? changed.getSource() : null;
+      row = loaded == null ? changed : MergedRow.forMerge(loaded);
+    }
+    return row;
+  }
+
   /** Returns the rows of all layers. It belongs in a task. */
   SegmentList mergeLayers(TableFiles files) {
     LayerStack remainder = skipMergedLayers();
@@ -83,6 +95,15 @@ record LayerStack(SegmentList base, List<LazyMerge> merges, List<RepairMarker> r
   /** Replaces the base and the lowest {@code mergedOverlayCount} overlays with their merge. */
   LayerStack withMergedBase(SegmentList mergedBase, int mergedOverlayCount) {
     return of(mergedBase, overlays().subList(mergedOverlayCount, merges.size()), repairs);
+  }
+
+  /** The result shares no merge with this stack. */
+  LayerStack withReplacedOverlay(String fileName, Overlay replacement) {
+    return of(
+        base,
+        Lists.transform(
+            overlays(), overlay -> overlay.fileName().equals(fileName) ? replacement : overlay),
+        repairs);
   }
 
   LayerStack withRepair(RepairMarker repair) {

@@ -199,7 +199,7 @@ final class LiveTable {
     cachedSnapshot = null;
   }
 
-  private void setLayers(LayerStack newLayers) {
+  void setLayers(LayerStack newLayers) {
     layers = newLayers;
     needsIndexUpdate = IndexUpdater.needsUpdate(layers.base(), indexedColumns);
     scanned = null;

@@ -7,6 +7,7 @@ import com.google.common.primitives.Ints;
 import dev.fdrepair.core.Schema;
 import dev.fdrepair.core.Value;
 import dev.fdrepair.core.table.CellChange;
+import dev.fdrepair.core.table.CellHistory;
 import dev.fdrepair.core.table.CellOrigin;
 import dev.fdrepair.storage.history.HistoryRecord;
 import dev.fdrepair.storage.history.WriteStamp;
@@ -140,6 +141,15 @@ final class MergedRow {
     return getHistory().isWrittenAfter(column, position);
   }
 
+  /** See {@link HistoryRecord#isChangedAfter}. The row of a point read lacks recent changes. */
+  boolean isChangedAfter(int column, long position) {
+    return getHistory().isChangedAfter(column, getValue(column), position);
+  }
+
+  CellHistory getCellHistory(int column) {
+    return getHistory().getCell(column, getValue(column));
+  }
+
   /** Sets a cell, and records a change if its value differs. */
   void writeCell(Cell cell, CellOrigin origin, WriteStamp stamp) {
     if (!recordsChanges) {
@@ -171,7 +181,7 @@ final class MergedRow {
    */
   void rewriteCell(CellEffect effect, WriteStamp stamp) {
     int column = effect.column();
-    if (isWrittenAfter(column, stamp.position())) {
+    if (isWrittenAfter(column, stamp.position()) && !marksUnchangedCell(effect, stamp.position())) {
       getHistory().recordSupersededRewrite(column, stamp.position());
       return;
     }
@@ -185,7 +195,12 @@ final class MergedRow {
       writeCell(cell, CellOrigin.REWRITE, stamp);
     }
     if (effect.exception() != null || effect.clearsException()) {
-      getHistory().setException(column, effect.exception(), stamp.position());
+      getHistory()
+          .setException(
+              column,
+              effect.exception(),
+              stamp.position(),
+              determinant -> isChangedAfter(determinant, stamp.position()));
     }
   }
 
@@ -196,6 +211,12 @@ final class MergedRow {
     }
     changedCells[cell.column()] = cell;
     changedByteCount += cell.getByteCount();
+  }
+
+  private boolean marksUnchangedCell(CellEffect effect, long markerPosition) {
+    return effect.exception() != null
+        && Objects.equals(getValue(effect.column()), effect.newValue())
+        && !isChangedAfter(effect.column(), markerPosition);
   }
 
   private void restoreCell(Cell cell, WriteStamp stamp) {

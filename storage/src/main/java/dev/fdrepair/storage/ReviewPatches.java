@@ -33,7 +33,8 @@ public final class ReviewPatches {
 
   /**
    * Writes the patch that restores the decisions' cells in {@code snapshot}, as an undo would, and
-   * marks them. A cell that has its old value, as after an undo, is only marked.
+   * marks them. A cell that has its old value, as after an undo, is only marked. A cell whose
+   * determinant has changed is skipped, because the decision was about another group.
    *
    * @param isDryRun if true, no cell is restored, because any new value is that of another pass
    */
@@ -43,10 +44,14 @@ public final class ReviewPatches {
     try (var writer = new PatchWriter(files)) {
       for (int index : findEntries(log)) {
         CellRewrite rewrite = log.getEntry(index).rewrite();
-        if (!isDryRun && snapshot.isInEffect(rewrite, log.getMarkerPosition())) {
+        MergedRow row = snapshot.findRowWithHistory(rewrite.key());
+        long markerPosition = log.getMarkerPosition();
+        if (row == null || hasChangedDeterminant(row, rewrite.column(), markerPosition)) {
+          skippedCount++;
+        } else if (!isDryRun && isRestorable(row, rewrite, markerPosition)) {
           writer.addRewrite(createRestoration(rewrite));
           restoredCount++;
-        } else if (hasOldValue(snapshot, rewrite)) {
+        } else if (Objects.equals(row.getValue(rewrite.column()), rewrite.oldValue())) {
           writer.addRewrite(createMarking(rewrite));
         } else {
           skippedCount++;
@@ -104,9 +109,16 @@ public final class ReviewPatches {
         .toArray();
   }
 
-  private static boolean hasOldValue(TableSnapshot snapshot, CellRewrite rewrite) {
-    List<@Nullable Value> cells = snapshot.getRow(rewrite.key(), List.of(rewrite.column()));
-    return cells != null && Objects.equals(cells.getFirst(), rewrite.oldValue());
+  private boolean hasChangedDeterminant(MergedRow row, int column, long markerPosition) {
+    return determinants.apply(column).stream()
+        .anyMatch(determinant -> row.isChangedAfter(determinant, markerPosition));
+  }
+
+  /** A later write is no obstacle if it wrote the old value, and a pass repeated the rewrite. */
+  private static boolean isRestorable(MergedRow row, CellRewrite rewrite, long markerPosition) {
+    return TableSnapshot.isInEffect(row, rewrite)
+        && (!row.isWrittenAfter(rewrite.column(), markerPosition)
+            || row.getCellHistory(rewrite.column()).isRewriteOf(rewrite.oldValue()));
   }
 
   private CellRewrite createRestoration(CellRewrite rewrite) {

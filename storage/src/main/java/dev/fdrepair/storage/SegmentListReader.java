@@ -1,6 +1,7 @@
 package dev.fdrepair.storage;
 
 import com.google.common.collect.Iterables;
+import dev.fdrepair.core.table.Determinants;
 import dev.fdrepair.storage.delta.SegmentDelta;
 import dev.fdrepair.storage.file.FileKind;
 import dev.fdrepair.storage.file.FramedFile;
@@ -85,7 +86,8 @@ final class SegmentListReader {
             .map(reference ->
                 indexFiles.computeIfAbsent(reference, _ -> IndexFile.open(files, reference)))
             .toList(),
-        0);
+        0,
+        Determinants.NONE);
   }
 
   private SegmentDelta readDelta(DeltaReference reference, BaseSegment base) {

@@ -7,6 +7,7 @@ import dev.fdrepair.core.table.CellHistory;
 import dev.fdrepair.core.table.CellOrigin;
 import dev.fdrepair.core.table.ColumnIndex;
 import dev.fdrepair.core.table.ColumnVector;
+import dev.fdrepair.core.table.Determinants;
 import dev.fdrepair.core.table.RowBatch;
 import dev.fdrepair.core.table.RowHashes;
 import dev.fdrepair.core.table.RowHistory;
@@ -38,6 +39,7 @@ import org.jspecify.annotations.Nullable;
  * @param deltas the oldest first
  * @param repairPosition cells that changed after this position are {@linkplain CellHistory#isNew
  *     new}
+ * @param determinants those of the reader's rules, which decide the exceptions that are in force
  */
 record TableSegment(
     BaseSegment base,
@@ -45,10 +47,11 @@ record TableSegment(
     BitSet deletedRows,
     List<SegmentDelta> deltas,
     List<IndexFile> indexFiles,
-    long repairPosition)
+    long repairPosition,
+    Determinants determinants)
     implements RowBatch {
   TableSegment(BaseSegment base, WriteStamp stamp) {
-    this(base, stamp, new BitSet(), List.of(), List.of(), 0);
+    this(base, stamp, new BitSet(), List.of(), List.of(), 0, Determinants.NONE);
   }
 
   Segment segment() {
@@ -211,12 +214,24 @@ record TableSegment(
     for (int i = 0; i < rows.length; i++) {
       HistoryDecoder stored = storedHistories[i];
       histories[i] = stored == null ? loadedRow : stored.toRowHistory(values, repairPosition);
+      if (stored != null && stored.hasException()) {
+        histories[i] = determinants.removeEndedExceptions(histories[i]);
+      }
     }
     return histories;
   }
 
   @Override
   public BitSet findRowsWithHistory(RowHistory.Feature feature) {
+    BitSet rows = findRowsWithStoredFeature(feature);
+    return feature == RowHistory.Feature.EXCEPTION
+        ? rows.stream()
+            .filter(row -> getHistory(row).hasFeature(feature))
+            .collect(BitSet::new, BitSet::set, BitSet::or)
+        : rows;
+  }
+
+  private BitSet findRowsWithStoredFeature(RowHistory.Feature feature) {
     BitSet baseRows = base.getHistories().findRows(feature);
     BitSet rows = deltas.isEmpty() ? baseRows : (BitSet) baseRows.clone();
     for (SegmentDelta delta : deltas) {
@@ -312,26 +327,33 @@ record TableSegment(
   }
 
   TableSegment withStamp(WriteStamp newStamp) {
-    return new TableSegment(base, newStamp, deletedRows, deltas, indexFiles, repairPosition);
+    return new TableSegment(
+        base, newStamp, deletedRows, deltas, indexFiles, repairPosition, determinants);
   }
 
   TableSegment withDeletedRows(BitSet rows) {
-    return new TableSegment(base, stamp, rows, deltas, indexFiles, repairPosition);
+    return new TableSegment(base, stamp, rows, deltas, indexFiles, repairPosition, determinants);
   }
 
   /** Returns the segment with its {@code keptCount} oldest deltas, followed by {@code delta}. */
   TableSegment withDelta(int keptCount, SegmentDelta delta) {
     List<SegmentDelta> newDeltas =
         Stream.concat(deltas.stream().limit(keptCount), Stream.of(delta)).toList();
-    return new TableSegment(base, stamp, deletedRows, newDeltas, indexFiles, repairPosition);
+    return new TableSegment(
+        base, stamp, deletedRows, newDeltas, indexFiles, repairPosition, determinants);
   }
 
   TableSegment withIndexFiles(List<IndexFile> files) {
-    return new TableSegment(base, stamp, deletedRows, deltas, files, repairPosition);
+    return new TableSegment(base, stamp, deletedRows, deltas, files, repairPosition, determinants);
   }
 
   TableSegment withRepairPosition(long position) {
-    return new TableSegment(base, stamp, deletedRows, deltas, indexFiles, position);
+    return new TableSegment(base, stamp, deletedRows, deltas, indexFiles, position, determinants);
+  }
+
+  TableSegment withDeterminants(Determinants newDeterminants) {
+    return new TableSegment(
+        base, stamp, deletedRows, deltas, indexFiles, repairPosition, newDeterminants);
   }
 
   /** Returns the number of the oldest deltas that {@code other} has too. */

@@ -3,6 +3,7 @@ package dev.fdrepair.storage;
 import com.google.common.base.Suppliers;
 import com.google.common.collect.Sets;
 import dev.fdrepair.core.Value;
+import dev.fdrepair.core.table.Determinants;
 import dev.fdrepair.core.table.Explanation;
 import dev.fdrepair.core.table.RewriteReason;
 import dev.fdrepair.core.table.RowBatch;
@@ -105,6 +106,13 @@ public final class TableSnapshot {
    */
   public List<RowBatch> getBatches() {
     return List.copyOf(getSegments());
+  }
+
+  /** Like {@link #getBatches()}, with only the exceptions in force under {@code determinants}. */
+  public List<RowBatch> getBatches(Determinants determinants) {
+    return getSegments().stream()
+        .<RowBatch>map(segment -> segment.withDeterminants(determinants))
+        .toList();
   }
 
   /**
@@ -256,7 +264,8 @@ public final class TableSnapshot {
 
   /**
    * Writes the patch that reverts {@code log} in this snapshot. A cell stays if a client or a load
-   * wrote it after the log's marker, even with the same value, or if another patch has changed it.
+   * wrote it after the log's marker, even with the same value, if another patch has changed it, or
+   * if it has an exception.
    */
   public UndoPatch writeUndoPatch(RewriteLog log) {
     try (var writer = new PatchWriter(files)) {
@@ -265,7 +274,10 @@ public final class TableSnapshot {
       long skippedCount = 0;
       for (int index = 0; index < entryCount; index++) {
         CellRewrite rewrite = log.getEntry(index).rewrite();
-        if (isInEffect(rewrite, log.getMarkerPosition())) {
+        MergedRow row = findRowWithHistory(rewrite.key());
+        if (row != null
+            && isInEffect(row, rewrite)
+            && !row.isWrittenAfter(rewrite.column(), log.getMarkerPosition())) {
           writer.addRewrite(invertRewrite(rewrite));
           restoredCount++;
         } else if (rewrite.exception() == null) {
@@ -276,11 +288,14 @@ public final class TableSnapshot {
     }
   }
 
-  boolean isInEffect(CellRewrite rewrite, long markerPosition) {
-    MergedRow row = layers.findRow(PrimaryKey.of(rewrite.key()));
-    return row != null
-        && rewrite.exception() == null
-        && !row.isWrittenAfter(rewrite.column(), markerPosition)
+  @Nullable MergedRow findRowWithHistory(List<Value> key) {
+    return layers.findRowWithHistory(PrimaryKey.of(key));
+  }
+
+  /** Whether the cell has the new value of {@code rewrite}, and no reviewer has confirmed that. */
+  static boolean isInEffect(MergedRow row, CellRewrite rewrite) {
+    return rewrite.exception() == null
+        && row.getCellHistory(rewrite.column()).exception() == null
         && Objects.equals(row.getValue(rewrite.column()), rewrite.newValue());
   }
 

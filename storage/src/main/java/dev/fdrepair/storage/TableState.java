@@ -8,6 +8,7 @@ import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.UnaryOperator;
 
 /**
  * Everything that a manifest describes. Its monitor is the store's lock, which guards all of it.
@@ -32,6 +33,29 @@ final class TableState {
     stacks.add(live.getSealedLayers());
     operations.values().stream().flatMap(OperationState::streamLayerStacks).forEach(stacks::add);
     return stacks;
+  }
+
+  /** Replaces the overlay {@code fileName} by an equivalent one in every layer stack. */
+  void replaceOverlay(String fileName, Overlay replacement) {
+    UnaryOperator<LayerStack> update = layers -> layers.withReplacedOverlay(fileName, replacement);
+    live.setLayers(update.apply(live.getSealedLayers()));
+    retainedVersions.replaceAll((_, layers) -> updateRetainedLayers(layers, update));
+    for (OperationState operation : operations.values()) {
+      if (operation.snapshot != null) {
+        operation.snapshot = updateRetainedLayers(operation.snapshot, update);
+      }
+      if (operation.layersAtCommit != null) {
+        operation.layersAtCommit = updateRetainedLayers(operation.layersAtCommit, update);
+      }
+    }
+  }
+
+  /** No compaction releases the merges of a stack that the live table does not share. */
+  private static LayerStack updateRetainedLayers(
+      LayerStack layers, UnaryOperator<LayerStack> update) {
+    LayerStack updated = update.apply(layers);
+    updated.merges().forEach(LazyMerge::releaseResult);
+    return updated;
   }
 
   /** Returns the sorted names of all referenced files, including memtables not flushed yet. */

@@ -67,7 +67,10 @@ public final class TableStore implements AutoCloseable {
         new BackgroundJob("compaction", files, host, state, new CompactionStep(files, host, state));
     this.jobs =
         List.of(
-            compaction, new BackgroundJob("log-maintenance", files, host, state, logMaintenance));
+            compaction,
+            new BackgroundJob("log-maintenance", files, host, state, logMaintenance),
+            new BackgroundJob(
+                "log-deletion", files, host, state, new OverlayTrimmer(files, state)));
     this.flushExecutor = files.getScheduler().createSerialExecutor("memtable-flush");
     files.getCache().setReferences(state::collectMappedFileNames);
     startDueWork();

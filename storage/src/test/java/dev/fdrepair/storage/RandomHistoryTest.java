@@ -259,6 +259,8 @@ class RandomHistoryTest {
         committedLogs.get(passId).stream()
             .map(LogEntry::rewrite)
             .filter(cell -> cell.exception() == null && !live.isSuperseded(cell, passId))
+            .filter(
+                cell -> live.rows.get(cell.key()).get(cell.column()).history().exception() == null)
             .filter(cell ->
                 Objects.equals(
                     Value.ofNullable(live.getRow(cell.key()).get(cell.column())), cell.newValue()))

@@ -62,6 +62,10 @@ final class TableModel {
       return createWritten(newValue, position, history.withChange(change));
     }
 
+    boolean isChangedAfter(long position) {
+      return Math.min(writePosition, changePosition) > position && !history.isRepeatedLoad();
+    }
+
     ModelCell withChangePosition(long position) {
       return new ModelCell(
           value,
@@ -143,7 +147,8 @@ final class TableModel {
       for (Cell cell : cells) {
         ModelCell written = row.get(cell.column()).withWrite(cell.value(), origin, position, time);
         ModelCell previous = row.set(cell.column(), written);
-        if (origin == CellOrigin.EDIT || !Objects.equals(previous.value(), written.value())) {
+        if (!Objects.equals(previous.value(), written.value())
+            && !written.history().isRepeatedLoad()) {
           endExceptions(row, cell.column(), position);
         }
       }
@@ -183,7 +188,11 @@ final class TableModel {
   private static ModelCell applyRewrite(
       List<ModelCell> row, CellRewrite rewrite, long markerPosition, long time) {
     ModelCell cell = row.get(rewrite.column());
-    if (cell.writePosition() > markerPosition) {
+    boolean marksUnchangedCell =
+        rewrite.exception() != null
+            && Objects.equals(Value.ofNullable(cell.value()), rewrite.newValue())
+            && !cell.isChangedAfter(markerPosition);
+    if (cell.writePosition() > markerPosition && !marksUnchangedCell) {
       return cell.withChangePosition(markerPosition + 1);
     }
     cell = cell.withRewrite(rewrite, markerPosition, time);
@@ -196,7 +205,7 @@ final class TableModel {
       return rewrite.isLogged() ? cell : cell.withException(null, markerPosition);
     }
     return mark.determinantColumns().stream()
-            .anyMatch(column -> row.get(column).writePosition() > markerPosition)
+            .anyMatch(column -> row.get(column).isChangedAfter(markerPosition))
         ? cell.withChangePosition(markerPosition + 1)
         : cell.withException(mark, markerPosition);
   }
@@ -204,9 +213,17 @@ final class TableModel {
   private static void endExceptions(List<ModelCell> row, int writtenColumn, long position) {
     for (int column = 0; column < row.size(); column++) {
       ExceptionMark mark = row.get(column).history().exception();
-      if (mark != null
-          && (column == writtenColumn || mark.determinantColumns().contains(writtenColumn))) {
-        row.set(column, row.get(column).withException(null, position).withChangePosition(position));
+      if (mark != null && !mark.changedColumns().contains(writtenColumn)) {
+        ExceptionMark changed =
+            mark.determinantColumns().contains(writtenColumn)
+                ? null
+                : new ExceptionMark(
+                    mark.id(),
+                    mark.determinantColumns(),
+                    Stream.concat(mark.changedColumns().stream(), Stream.of(writtenColumn))
+                        .toList());
+        row.set(
+            column, row.get(column).withException(changed, position).withChangePosition(position));
       }
     }
   }

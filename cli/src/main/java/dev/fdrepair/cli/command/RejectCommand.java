@@ -11,7 +11,7 @@ import picocli.CommandLine.Option;
     name = "reject",
     description = {
       "Revert decisions of a pass, or remove them from a dry run.",
-      "Passes then leave each value until its cell or its determinant is written; see `exceptions`."
+      "Passes then leave each value until its cell or its determinant changes; see `exceptions`."
     },
     customSynopsis = "fdrepair reject TABLE --pass N --decision ID... [OPTIONS]")
 final class RejectCommand extends PassCommand {

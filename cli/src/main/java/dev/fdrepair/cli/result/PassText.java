@@ -55,7 +55,7 @@ public final class PassText {
                         "rejected "
                             + formatCount(pass.getReviewedDecisionIdsCount(), "decision")
                             + " of"),
-                    "Passes now leave each of these values until its cell or its determinant is written.");
+                    describeExceptions(pass));
             case DELETE_EXCEPTIONS ->
                 List.of(
                     "Pass %d deleted %s. The next repair decides these cells again."
@@ -68,6 +68,21 @@ public final class PassText {
       lines.add(SCHEDULE_DISABLED);
     }
     return TerminalText.joinLines(lines);
+  }
+
+  private static String describeExceptions(Pass reject) {
+    long skippedCount = reject.getStatistics().getCellsSkipped();
+    if (skippedCount == 0
+        && reject.getStatistics().getRewritesSuperseded() == 0
+        && !reject.getCountsPending()) {
+      return "Passes now leave each of these values until its cell or its determinant changes.";
+    }
+    return ("No exception was recorded for %s: a write or a later pass has changed the row."
+            + " `exceptions` lists the values that passes now leave.")
+        .formatted(
+            skippedCount == 0
+                ? "any skipped or superseded cell"
+                : formatCount(skippedCount, "skipped cell"));
   }
 
   /** Returns the commands that review a pass that needs it, and that commit a dry run. */

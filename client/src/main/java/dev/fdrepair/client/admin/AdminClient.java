@@ -23,6 +23,8 @@ import dev.fdrepair.core.Schema;
 import dev.fdrepair.core.UnicodeText;
 import dev.fdrepair.core.env.Environment;
 import dev.fdrepair.core.env.Scheduler;
+import dev.fdrepair.core.rules.Rule;
+import dev.fdrepair.core.rules.RulesParser;
 import dev.fdrepair.rpc.Transport;
 import java.time.Duration;
 import java.util.List;
@@ -189,6 +191,19 @@ public final class AdminClient {
   public RulesVersion getRules(String table, int pass) {
     return calls.callLeader(
         AdminMethods.GET_RULES, createRulesRequest(table).setPass(pass).build());
+  }
+
+  /** Returns the parsed rules {@code version} of {@code table}, or the current ones if it is 0. */
+  public List<Rule> readRules(TableDescriptor table, int version) {
+    RulesVersion rules =
+        withExpectedTable(ExpectedTable.of(table)).getRulesVersion(table.getName(), version);
+    return rules.getVersion() == 0
+        ? List.of()
+        : RulesParser.parseRules(
+                "rules version " + rules.getVersion(),
+                rules.getText(),
+                Schemas.fromMessage(table.getSchema()))
+            .rules();
   }
 
   public RulesVersion getRulesVersion(String table, int version) {

@@ -3,6 +3,7 @@ package dev.fdrepair.client.table;
 import com.google.common.collect.AbstractIterator;
 import com.google.common.collect.ImmutableList;
 import com.google.common.collect.Iterators;
+import dev.fdrepair.client.admin.proto.ColumnList;
 import dev.fdrepair.client.admin.proto.Pass;
 import dev.fdrepair.client.controller.proto.OperationKind;
 import dev.fdrepair.client.table.proto.DecisionPage;
@@ -15,6 +16,7 @@ import dev.fdrepair.client.table.wire.ReviewMessages;
 import dev.fdrepair.core.ErrorCode;
 import dev.fdrepair.core.FdRepairException;
 import dev.fdrepair.core.memory.MemoryAccount;
+import dev.fdrepair.core.rules.Rule;
 import java.util.Collection;
 import java.util.Iterator;
 import java.util.List;
@@ -88,11 +90,15 @@ public final class ReviewReader {
   public List<ExceptionRecord> listExceptions() {
     Map<Long, ExceptionRecord> exceptionsById = new TreeMap<>(Long::compareUnsigned);
     try (TableView view = new Table(table).pinVersion()) {
+      Map<Integer, ColumnList> determinants = ReviewMessages.encodeDeterminants(fetchRules());
       List<CompletableFuture<ExceptionPage>> shards =
           IntStream.range(0, table.partitioner().getShardCount())
               .mapToObj(shard ->
                   fetchExceptions(
-                      ExceptionsRequest.newBuilder().setShard(shard).setView(view.getSelector())))
+                      ExceptionsRequest.newBuilder()
+                          .setShard(shard)
+                          .setView(view.getSelector())
+                          .putAllDeterminants(determinants)))
               .toList();
       for (CompletableFuture<ExceptionPage> shard : shards) {
         for (ExceptionRecord part : table.awaitPage(shard).getExceptionsList()) {
@@ -101,6 +107,10 @@ public final class ReviewReader {
       }
     }
     return List.copyOf(exceptionsById.values());
+  }
+
+  private List<Rule> fetchRules() {
+    return table.client().getAdminClient().readRules(table.descriptor(), 0);
   }
 
   /** Yields the concatenation of the requested page and all later ones. */

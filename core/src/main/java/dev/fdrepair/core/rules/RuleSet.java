@@ -1,8 +1,10 @@
 package dev.fdrepair.core.rules;
 
 import dev.fdrepair.core.Value;
+import dev.fdrepair.core.table.Determinants;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -75,4 +77,16 @@ public record RuleSet(
 
   /** Edits are no evidence: an edited cell counts like a loaded one. */
   public record PreferMajority(int column) implements Preference {}
+
+  public static Determinants listDeterminants(List<Rule> rules) {
+    Map<Integer, List<Integer>> columnsByDependent = new TreeMap<>();
+    for (Rule rule : rules) {
+      columnsByDependent.merge(
+          rule.dependent(),
+          rule.determinant(),
+          (first, second) ->
+              Stream.concat(first.stream(), second.stream()).distinct().sorted().toList());
+    }
+    return new Determinants(columnsByDependent);
+  }
 }

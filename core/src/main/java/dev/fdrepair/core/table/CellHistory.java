@@ -103,9 +103,28 @@ public record CellHistory(
         retained.add(older);
       }
     }
-    return change.origin().isMadeByPass()
-        ? new CellHistory(insertOrigin, insertTime, retained, isNew, exception)
-        : new CellHistory(insertOrigin, insertTime, retained, true, null);
+    return new CellHistory(
+        insertOrigin, insertTime, retained, isNew || !change.origin().isMadeByPass(), null);
+  }
+
+  /** Whether passes have replaced {@code writtenValue}, which a client or a load wrote last. */
+  public boolean isRewriteOf(@Nullable Value writtenValue) {
+    int index = countLeadingPassChanges() - 1;
+    return index >= 0
+        && isOldValueKnown(index)
+        && Objects.equals(changes.get(index).oldValue(), writtenValue);
+  }
+
+  /** Whether the last edit or load was a load that only repeated the value that passes replaced. */
+  public boolean isRepeatedLoad() {
+    int loadIndex = countLeadingPassChanges();
+    if (loadIndex == changes.size() || changes.get(loadIndex).origin() != CellOrigin.LOAD) {
+      return false;
+    }
+    return changes.stream()
+        .skip(loadIndex + 1L)
+        .takeWhile(change -> change.origin().isMadeByPass())
+        .anyMatch(change -> Objects.equals(change.oldValue(), changes.get(loadIndex).newValue()));
   }
 
   /**
@@ -126,9 +145,13 @@ public record CellHistory(
 
   /** Returns the history after a client or a load changed {@code column} of the same row. */
   public CellHistory withChangedDeterminant(int column) {
-    return exception != null && exception.determinantColumns().contains(column)
-        ? withException(null)
-        : this;
+    if (exception == null) {
+      return this;
+    }
+    return withException(
+        exception.determinantColumns().contains(column)
+            ? null
+            : exception.withChangedColumn(column));
   }
 
   public CellHistory withException(@Nullable ExceptionMark mark) {

@@ -1,13 +1,32 @@
 package dev.fdrepair.core.table;
 
+import com.google.common.collect.ImmutableList;
 import java.util.List;
 
 /**
- * A user's statement that passes must leave a cell's value. It lapses when a client writes, or a
- * load changes, the cell or the cell of one of {@code determinantColumns} in the same row.
+ * A user's statement that passes must leave a cell's value. It lapses when a client or a load
+ * changes the cell, or the cell of one of {@code determinantColumns} in the same row.
+ *
+ * @param changedColumns the other columns that a client or a load has changed since the statement.
+ *     It is not in force under rules that make one of them a determinant of the cell.
  */
-public record ExceptionMark(long id, List<Integer> determinantColumns) {
+public record ExceptionMark(
+    long id, List<Integer> determinantColumns, List<Integer> changedColumns) {
   public ExceptionMark {
     determinantColumns = List.copyOf(determinantColumns);
+    changedColumns = ImmutableList.sortedCopyOf(changedColumns);
+  }
+
+  public ExceptionMark(long id, List<Integer> determinantColumns) {
+    this(id, determinantColumns, List.of());
+  }
+
+  ExceptionMark withChangedColumn(int column) {
+    return changedColumns.contains(column)
+        ? this
+        : new ExceptionMark(
+            id,
+            determinantColumns,
+            ImmutableList.<Integer>builder().addAll(changedColumns).add(column).build());
   }
 }

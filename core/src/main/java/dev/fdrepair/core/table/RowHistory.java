@@ -61,8 +61,9 @@ public record RowHistory(CellHistory unchangedCell, Map<Integer, CellHistory> ce
   /** Returns the history after a change of one cell, without the exception marks that lapse. */
   public RowHistory withChange(int column, CellChange change) {
     Map<Integer, CellHistory> cells = new TreeMap<>(cellsByColumn);
-    cells.put(column, getCell(column).withChange(change));
-    if (!change.origin().isMadeByPass()) {
+    CellHistory changed = getCell(column).withChange(change);
+    cells.put(column, changed);
+    if (!change.origin().isMadeByPass() && !changed.isRepeatedLoad()) {
       cells.replaceAll((_, cell) -> cell.withChangedDeterminant(column));
     }
     return new RowHistory(unchangedCell, cells);

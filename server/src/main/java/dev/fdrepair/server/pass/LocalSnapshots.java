@@ -11,6 +11,8 @@ import dev.fdrepair.core.env.ScratchDirectory;
 import dev.fdrepair.core.env.ScratchSpace;
 import dev.fdrepair.core.memory.MemoryBudget;
 import dev.fdrepair.core.memory.MemoryPool;
+import dev.fdrepair.core.rules.RuleSet;
+import dev.fdrepair.core.table.Determinants;
 import dev.fdrepair.core.table.RowBatch;
 import dev.fdrepair.repair.WorkerContext;
 import dev.fdrepair.repair.count.index.SegmentTupleCache;
@@ -221,8 +223,11 @@ public final class LocalSnapshots {
     Schema schema = Schemas.fromMessage(input.getSchema());
     JobRules rules = JobRules.readRules(client, input, schema, share.exchange());
     share.mergeOverlays(scheduler);
+    Determinants determinants = RuleSet.listDeterminants(rules.rules().rules());
     List<RowBatch> batches =
-        share.parts().stream().flatMap(part -> part.snapshot().getBatches().stream()).toList();
+        share.parts().stream()
+            .flatMap(part -> part.snapshot().getBatches(determinants).stream())
+            .toList();
     var context =
         new WorkerContext(
             schema,

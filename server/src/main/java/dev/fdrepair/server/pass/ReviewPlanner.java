@@ -1,11 +1,9 @@
 package dev.fdrepair.server.pass;
 
 import com.google.common.collect.Lists;
-import com.google.common.collect.Maps;
 import com.google.common.collect.Sets;
 import dev.fdrepair.client.FdRepairClient;
 import dev.fdrepair.client.PassLog;
-import dev.fdrepair.client.admin.proto.ColumnList;
 import dev.fdrepair.client.admin.proto.Pass;
 import dev.fdrepair.client.admin.proto.Review;
 import dev.fdrepair.client.table.Key;
@@ -14,18 +12,16 @@ import dev.fdrepair.client.table.Table;
 import dev.fdrepair.client.table.TableView;
 import dev.fdrepair.client.table.proto.DecisionRecord;
 import dev.fdrepair.client.table.proto.ExceptionRecord;
+import dev.fdrepair.client.table.wire.ReviewMessages;
 import dev.fdrepair.client.table.wire.RowLimits;
 import dev.fdrepair.core.ErrorCode;
 import dev.fdrepair.core.FdRepairException;
 import dev.fdrepair.core.Value;
-import dev.fdrepair.core.rules.Rule;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.TreeMap;
-import java.util.TreeSet;
 
 /**
  * Validates a reject or a deletion of exceptions against the shards, and completes its {@link
@@ -69,7 +65,7 @@ final class ReviewPlanner {
       decisions.forEach(counts::countDecision);
       review.setRemovedStatistics(counts.toStatistics());
     }
-    return review.putAllDeterminants(listDeterminants(log.rules())).build();
+    return review.putAllDeterminants(ReviewMessages.encodeDeterminants(log.rules())).build();
   }
 
   private static List<DecisionRecord> findRejectableDecisions(PassLog log, Set<Long> ids) {
@@ -134,15 +130,5 @@ final class ReviewPlanner {
           .forEach((key, row) ->
               counts.countSource(row.values().getFirst(), countsByKey.getOrDefault(key, 0L)));
     }
-  }
-
-  private static Map<Integer, ColumnList> listDeterminants(List<Rule> rules) {
-    Map<Integer, Set<Integer>> columnsByDependent = new TreeMap<>();
-    rules.forEach(rule ->
-        columnsByDependent
-            .computeIfAbsent(rule.dependent(), _ -> new TreeSet<>())
-            .addAll(rule.determinant()));
-    return Maps.transformValues(
-        columnsByDependent, columns -> ColumnList.newBuilder().addAllColumns(columns).build());
   }
 }

@@ -12,6 +12,7 @@ import dev.fdrepair.client.table.wire.ReviewMessages;
 import dev.fdrepair.core.ErrorCode;
 import dev.fdrepair.core.FdRepairException;
 import dev.fdrepair.core.Schema;
+import dev.fdrepair.core.table.Determinants;
 import dev.fdrepair.core.table.MarkedCell;
 import dev.fdrepair.rpc.Dispatcher;
 import dev.fdrepair.storage.DecisionBlocks;
@@ -92,7 +93,8 @@ final class ReviewService {
       TableSnapshot snapshot, Schema schema, ExceptionsRequest request) {
     var exceptionsById = new TreeMap<Long, ExceptionRecord>();
     ExceptionPage.Builder page = ExceptionPage.newBuilder();
-    MarkedCell.findCells(snapshot.getBatches())
+    Determinants determinants = ReviewMessages.decodeDeterminants(request.getDeterminantsMap());
+    MarkedCell.findCells(snapshot.getBatches(determinants))
         .filter(cell -> !request.hasAfterId() || cell.exceptionId() > request.getAfterId())
         .forEach(cell -> {
           exceptionsById.merge(

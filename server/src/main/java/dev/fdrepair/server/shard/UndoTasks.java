@@ -1,7 +1,7 @@
 package dev.fdrepair.server.shard;
 
-import dev.fdrepair.client.admin.proto.ColumnList;
 import dev.fdrepair.client.admin.proto.Review;
+import dev.fdrepair.client.table.wire.ReviewMessages;
 import dev.fdrepair.server.shard.proto.OperationAttempt;
 import dev.fdrepair.server.shard.proto.StagedFile;
 import dev.fdrepair.storage.ReviewPatches;
@@ -24,10 +24,7 @@ final class UndoTasks {
         new ReviewPatches(
             table.files(),
             review.getDecisionIdsList(),
-            column ->
-                review
-                    .getDeterminantsOrDefault(column, ColumnList.getDefaultInstance())
-                    .getColumnsList());
+            ReviewMessages.decodeDeterminants(review.getDeterminantsMap())::getColumns);
     if (undo.hasReview() && review.getPass() == 0) {
       return () -> describePatch(patches.writeExceptionDeletion(snapshot));
     }

@@ -9,8 +9,8 @@
  * </pre>
  *
  * <p>Checksums are CRC-32C, and together they cover every byte. The last section is the file's
- * metadata, a message of {@code storage.proto}. This release writes format version 4 and also reads
- * 1 to 3.
+ * metadata, a message of {@code storage.proto}. This release writes format version 5 and also reads
+ * 1 to 4.
  *
  * <p>A mapped file can be damaged at any time, so every read is verified after it has happened. A
  * {@link dev.fdrepair.storage.file.SectionReader} does so at once. A {@link

@@ -52,10 +52,7 @@ final class CellRecord {
           new CellChange(ORIGINS.get(change.getOrigin()), change.getTime(), oldValue, newValue));
       impliedValue = oldValue;
     }
-    ExceptionMark exception =
-        stored.hasExceptionId()
-            ? new ExceptionMark(stored.getExceptionId(), stored.getExceptionDeterminantsList())
-            : null;
+    ExceptionMark exception = stored.hasExceptionId() ? decodeException(stored) : null;
     history =
         new CellHistory(
             insertion.insertOrigin(),
@@ -66,6 +63,13 @@ final class CellRecord {
     changePosition = stored.getChangePosition();
     overruledEditTime = stored.getOverruledEditTime();
     overrulingRewriteCount = stored.getOverrulingRewriteCount();
+  }
+
+  static ExceptionMark decodeException(StoredCellHistory stored) {
+    return new ExceptionMark(
+        stored.getExceptionId(),
+        stored.getExceptionDeterminantsList(),
+        stored.getExceptionChangedColumnsList());
   }
 
   /** Converts a stamp of format version 1, which has an edit's time but none of its values. */
@@ -118,7 +122,8 @@ final class CellRecord {
     ExceptionMark exception = history.exception();
     if (exception != null) {
       cell.setExceptionId(exception.id())
-          .addAllExceptionDeterminants(exception.determinantColumns());
+          .addAllExceptionDeterminants(exception.determinantColumns())
+          .addAllExceptionChangedColumns(exception.changedColumns());
     }
     if (overrulingRewriteCount > 0) {
       cell.setOverruledEditTime(overruledEditTime)

@@ -55,6 +55,15 @@ public final class HistoryDecoder {
     return cells.size();
   }
 
+  public boolean hasException() {
+    for (Cell cell : cells) {
+      if (cell.exception != null) {
+        return true;
+      }
+    }
+    return false;
+  }
+
   public int getColumn(int cellIndex) {
     return cells.get(cellIndex).column;
   }
@@ -119,13 +128,12 @@ public final class HistoryDecoder {
             cell.changes.add(
                 readChange(
                     input, cell.changes.isEmpty() ? null : cell.changes.getLast().oldValue()));
-        case StoredCellHistory.EXCEPTION_ID_FIELD_NUMBER ->
-            cell.exception =
-                new ExceptionMark(
-                    input.readFixed64(),
-                    StoredCellHistory.parser()
-                        .parseFrom(bytes, offset, length)
-                        .getExceptionDeterminantsList());
+        case StoredCellHistory.EXCEPTION_ID_FIELD_NUMBER -> {
+          input.skipField(tag);
+          cell.exception =
+              CellRecord.decodeException(
+                  StoredCellHistory.parser().parseFrom(bytes, offset, length));
+        }
         default -> input.skipField(tag);
       }
     }

@@ -13,6 +13,7 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -143,7 +144,9 @@ public final class HistoryRecord {
       storeCell(column, cell, position);
     } else {
       storeNewCell(column, cell, position);
-      endExceptions(column, position);
+      if (!cell.history.isRepeatedLoad()) {
+        endExceptions(column, position);
+      }
     }
   }
 
@@ -167,15 +170,14 @@ public final class HistoryRecord {
   }
 
   /**
-   * Sets or clears a mark. It lapses at once if a determinant was written after {@code
-   * markerPosition}.
+   * Sets or clears a mark. It lapses at once if a determinant was changed after {@code
+   * markerPosition}, which {@code isChanged} tells for a column.
    */
-  public void setException(int column, @Nullable ExceptionMark mark, long markerPosition) {
+  public void setException(
+      int column, @Nullable ExceptionMark mark, long markerPosition, IntPredicate isChanged) {
     CellRecord cell = decodeCell(column, null);
     boolean hasLapsed =
-        mark != null
-            && mark.determinantColumns().stream()
-                .anyMatch(determinant -> isWrittenAfter(determinant, markerPosition));
+        mark != null && mark.determinantColumns().stream().anyMatch(isChanged::test);
     if (hasLapsed) {
       recordSupersededRewrite(column, markerPosition);
     } else if (!Objects.equals(mark, cell.history.exception())) {
@@ -184,16 +186,34 @@ public final class HistoryRecord {
     }
   }
 
-  /** Removes the marks that lapse when {@code column} is written at {@code position}. */
-  public void endExceptions(int column, long position) {
+  /**
+   * Whether a client or a load changed the cell, which has {@code value}, after {@code position}. A
+   * {@linkplain CellHistory#isRepeatedLoad repeated load} does not count.
+   */
+  public boolean isChangedAfter(int column, @Nullable Value value, long position) {
+    CellRecord cell = decodeCell(column, value);
+    return insertPosition > position
+        || (cell.changePosition > position
+            && isWrittenAfter(column, position)
+            && !cell.history.isRepeatedLoad());
+  }
+
+  /** Returns the history of a cell that has {@code value}. */
+  public CellHistory getCell(int column, @Nullable Value value) {
+    return decodeCell(column, value).history;
+  }
+
+  /** Removes or updates the other cells' marks after a change of {@code column}. */
+  private void endExceptions(int column, long position) {
     for (int i = 0; i < cells.size(); i++) {
       StoredCellHistory stored = cells.get(i);
-      if (stored.hasExceptionId()
-          && (stored.getColumn() == column
-              || stored.getExceptionDeterminantsList().contains(column))) {
+      if (stored.hasExceptionId()) {
         CellRecord cell = decodeCell(stored.getColumn(), null);
-        cell.history = cell.history.withException(null);
-        storeNewCell(stored.getColumn(), cell, position);
+        ExceptionMark mark = cell.history.exception();
+        cell.history = cell.history.withChangedDeterminant(column);
+        if (!Objects.equals(mark, cell.history.exception())) {
+          storeNewCell(stored.getColumn(), cell, position);
+        }
       }
     }
   }

@@ -74,20 +74,27 @@ class HistoryRecordTest {
   void exceptionLapsesWhenAUserChangesTheCellOrItsDeterminant(
       CellOrigin origin, int column, boolean lapses) {
     var history = new HistoryRecord(CellOrigin.LOAD, new WriteStamp(1, 1));
-    history.setException(CITY, MARK, 2);
+    history.setException(CITY, MARK, 2, _ -> false);
 
     history.recordChange(column, AUSTIN, new CellChange(origin, 4, AUSTIN, BOSTON), 4);
 
-    assertThat(readCity(history).exception()).isEqualTo(lapses ? null : MARK);
-    assertThat(history.findColumnsChangedAfter(3, 4).get(CITY)).isEqualTo(lapses);
+    assertThat(readCity(history).exception())
+        .isEqualTo(
+            lapses
+                ? null
+                : new ExceptionMark(
+                    7, List.of(ZIP), origin.isMadeByPass() ? List.of() : List.of(column)));
+    assertThat(history.findColumnsChangedAfter(3, 4).get(CITY)).isEqualTo(!origin.isMadeByPass());
   }
 
   @Test
-  void exceptionLapsesIfItsDeterminantWasWrittenBeforeTheCommit() {
+  void exceptionLapsesIfItsDeterminantWasChangedBeforeTheCommit() {
     var history = new HistoryRecord(CellOrigin.LOAD, new WriteStamp(1, 1));
     history.recordWrite(BitSet.valueOf(new byte[] {1 << ZIP}), 3);
 
-    history.setException(CITY, MARK, 2);
+    history.recordChange(ZIP, AUSTIN, new CellChange(CellOrigin.EDIT, 3, AUSTIN, BOSTON), 3);
+
+    history.setException(CITY, MARK, 2, column -> history.isChangedAfter(column, BOSTON, 2));
 
     assertThat(readCity(history).exception()).isNull();
   }

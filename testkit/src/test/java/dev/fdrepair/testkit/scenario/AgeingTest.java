@@ -13,7 +13,10 @@ import dev.fdrepair.client.admin.proto.SetRulesResponse;
 import dev.fdrepair.client.table.Key;
 import dev.fdrepair.client.table.RewriteEntry;
 import dev.fdrepair.client.table.RewriteLogReader;
+import dev.fdrepair.client.table.Row;
+import dev.fdrepair.client.table.Scan;
 import dev.fdrepair.client.table.Table;
+import dev.fdrepair.client.table.TableView;
 import dev.fdrepair.core.env.Disk;
 import dev.fdrepair.server.controller.PassHistory;
 import dev.fdrepair.testkit.sim.SimulatedScheduler;
@@ -22,6 +25,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -138,13 +142,15 @@ class AgeingTest {
 
   @Test
   void deletingManyPassesFreesTheirFilesWithFewConcurrentTasks() {
-    // After exactly 40, each unarchived patch would still be an overlay, which cannot be freed.
-    int passCount = 4 * RECENT_PASS_COUNT + 4;
-    for (int count = 0; count < passCount; count++) {
+    int passCount = 4 * RECENT_PASS_COUNT;
+    for (int count = 1; count < passCount; count++) {
       loadAndRepair(GROUP_COUNT);
     }
+    List<Path> earlierPatches = listFiles(".patch");
+    loadAndRepair(GROUP_COUNT);
     fixture.simulation.runFor(RELEASE_TIME);
     int initialPatchCount = listFiles(".patch").size();
+    assertThat(listFiles(".patch")).containsAnyElementsOf(earlierPatches);
     List<SimulatedScheduler> schedulers =
         IntStream.range(0, NODE_COUNT)
             .mapToObj(nodeId -> fixture.cluster.getProcess(nodeId).getScheduler())
@@ -155,10 +161,40 @@ class AgeingTest {
     fixture.simulation.runFor(RELEASE_TIME);
 
     assertThat(listFiles(".archive")).isEmpty();
-    assertThat(listFiles(".patch")).hasSizeLessThan(initialPatchCount);
+    assertThat(listFiles(".patch"))
+        .hasSizeLessThanOrEqualTo(initialPatchCount)
+        .doesNotContainAnyElementsOf(earlierPatches);
     assertThat(schedulers)
         .allSatisfy(scheduler ->
             assertThat(scheduler.getPeakTaskCount()).isBetween(1, 2 * RECENT_PASS_COUNT));
+  }
+
+  @Test
+  void deletionFreesALogThatALaterSnapshotHasAsAnOverlay() {
+    fixture.loadDirtyTable(GROUP_COUNT);
+    SplittableRandom random = fixture.simulation.splitRandom();
+    String longValue =
+        random.longs(2_000).mapToObj(Long::toHexString).collect(Collectors.joining());
+    fixture.loadRows(List.of("id", "city"), List.of(List.of("0", longValue)));
+    PassOptions options = PassOptions.newBuilder().setMaxRewriteShare(1).build();
+    assertThat(passes.repairTable(TABLE, options).getStatistics().getRewrites())
+        .isEqualTo(GROUP_COUNT);
+    var _ = passes.repairTable(TABLE, options);
+    Table table = fixture.client.openTable(TABLE);
+    List<Row> expectedRows = table.scan(Scan.ALL).toList();
+    long initialByteCount = countPatchBytes();
+
+    passes.deletePassesBefore(TABLE, 2);
+    fixture.simulation.runFor(RELEASE_TIME);
+
+    assertThat(countPatchBytes()).isLessThan(initialByteCount / 4);
+    rebuildNode(1);
+    restartCluster();
+    assertThat(table.scan(Scan.ALL).toList()).containsExactlyInAnyOrderElementsOf(expectedRows);
+    try (TableView snapshot = table.openBeforePass(2)) {
+      assertThat(snapshot.scan(Scan.ALL).toList())
+          .containsExactlyInAnyOrderElementsOf(expectedRows);
+    }
   }
 
   @Test
@@ -234,6 +270,15 @@ class AgeingTest {
       content[FIRST_SECTION_OFFSET] ^= 1;
       disk.writeFileAtomically(file, content);
     }
+  }
+
+  private long countPatchBytes() {
+    Disk disk = fixture.cluster.getProcess(0).getEnvironment().disk();
+    return listFiles(".patch").stream()
+        .distinct()
+        .filter(disk::exists)
+        .mapToLong(file -> disk.readFile(file).length)
+        .sum();
   }
 
   private List<Path> listFiles(String suffix) {

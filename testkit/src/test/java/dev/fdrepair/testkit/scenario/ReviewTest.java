@@ -9,6 +9,7 @@ import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Multimaps;
 import com.google.common.collect.Streams;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import dev.fdrepair.cli.result.PassText;
 import dev.fdrepair.client.admin.proto.Pass;
 import dev.fdrepair.client.admin.proto.PassOptions;
 import dev.fdrepair.client.admin.proto.PassStatistics;
@@ -128,7 +129,7 @@ class ReviewTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"city,wrong", "zip,zip0", "zip,zip1"})
+  @CsvSource({"city,wrong2", "zip,zip1"})
   void writeOfTheCellOrItsDeterminantEndsTheException(String column, String value) {
     rejectRow(runPass(REPAIR), "0");
     runPass(REPAIR);
@@ -168,6 +169,120 @@ class ReviewTest {
 
     assertVerifies(0, 1);
     assertNextPassRewrites(0);
+  }
+
+  @Test
+  void upsertOfTheStoredValuesKeepsTheException() {
+    rejectRow(runPass(REPAIR), "0");
+
+    table.put(Key.of("0"), Map.of("zip", "zip0", "city", "wrong"));
+
+    assertVerifies(0, 1);
+    assertNextPassRewrites(0);
+  }
+
+  @Test
+  void upsertOfTheStoredValuesDuringARejectKeepsTheException() {
+    Pass dryRun = runPass(DRY_RUN);
+    long decisionId = findDecisionIds(dryRun, "0").getFirst();
+    fixture
+        .simulation
+        .getNetwork()
+        .setRequestDelays(method -> Duration.ofMillis(method.equals("shard.stageUndo") ? 500 : 0));
+    int number = fixture.passes.startReject(TABLE, dryRun.getNumber(), List.of(decisionId));
+    fixture.simulation.runFor(Duration.ofMillis(200));
+
+    table.put(Key.of("0"), Map.of("zip", "zip0", "city", "wrong"));
+
+    fixture.awaitPass(number);
+    assertThat(table.getReviewReader().listExceptions()).hasSize(1);
+  }
+
+  @Test
+  void feedThatRepeatsARepairedDeterminantKeepsTheException() {
+    fixture.admin.dropTable(TABLE);
+    loadBranches("Nortth");
+    fixture.admin.setRules(TABLE, "zip -> branch");
+    assertThat(runPass(REPAIR).getStatistics().getRewrites()).isOne();
+    fixture.admin.setRules(TABLE, "zip -> branch\nbranch -> city");
+    rejectRow(runPass(REPAIR), "0");
+
+    for (int feed = 0; feed < 3; feed++) {
+      loadBranches("Nortth");
+      assertThat(runPass(REPAIR).getStatistics().getRewrites()).isOne();
+      assertThat(getCity("0")).isEqualTo("Salm");
+      assertVerifies(0, 1);
+    }
+    loadBranches("South");
+    assertThat(table.getReviewReader().listExceptions()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void changeOfADeterminantOfALaterRuleEndsTheException(boolean isRejectedFirst) {
+    fixture.admin.dropTable(TABLE);
+    loadBranches("North");
+    fixture.admin.setRules(TABLE, "zip -> city");
+    Pass repair = runPass(REPAIR);
+    List<Runnable> steps =
+        List.of(
+            () -> rejectRow(repair, "0"),
+            () -> fixture.admin.setRules(TABLE, "zip -> city\nbranch -> city"));
+    (isRejectedFirst ? steps : steps.reversed()).forEach(Runnable::run);
+    runPass(REPAIR);
+    fixture.awaitRetainedIndex();
+    assertVerifies(0, 1);
+
+    table.put(Key.of("0"), Map.of("branch", "South"));
+
+    assertThat(table.getReviewReader().listExceptions()).isEmpty();
+    assertThat(fixture.countViolations()).isOne();
+    assertNextPassRewrites(1);
+    assertThat(runPass(REPAIR.toBuilder().putTuning("broadcast", "false").build()).getStatistics())
+        .extracting(PassStatistics::getPlan, PassStatistics::getRewrites)
+        .containsExactly("indexed", 1L);
+    fixture.admin.setRules(TABLE, "zip -> city");
+    assertVerifies(0, 0);
+  }
+
+  @Test
+  void undoOfAnOlderPassSkipsACellWithAnException() {
+    fixture.admin.setRules(TABLE, "zip -> city\nprotect zip\nprefer edits for city");
+    Pass first = runPass(REPAIR);
+    table.put(Key.of("1"), Map.of("city", "edited"));
+    rejectRow(runPass(REPAIR), "0");
+
+    Pass undo = fixture.awaitPass(fixture.passes.startUndo(TABLE, first.getNumber()));
+
+    assertThat(List.of(getCity("0"), getCity("5"))).containsExactly("city0", "wrong");
+    assertThat(undo.getStatistics().getCellsSkipped()).isOne();
+  }
+
+  @Test
+  void rejectRestoresACellWhoseFeedAndRewriteWereRepeated() {
+    Pass first = runPass(REPAIR);
+    fixture.loadDirtyTable(GROUP_COUNT);
+    runPass(REPAIR);
+
+    assertThat(rejectRow(first, "0").getStatistics().getRewrites()).isOne();
+
+    assertThat(getCity("0")).isEqualTo("wrong");
+    assertVerifies(0, 1);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"false,city0", "true,wrong"})
+  void rejectSkipsARowWhoseDeterminantHasChanged(boolean isDryRun, String expectedCity) {
+    Pass pass = runPass(isDryRun ? DRY_RUN : REPAIR);
+    table.put(Key.of("0"), Map.of("zip", "zip1"));
+
+    Pass reject = rejectRow(pass, "0");
+
+    assertThat(getCity("0")).isEqualTo(expectedCity);
+    assertThat(table.getReviewReader().listExceptions()).isEmpty();
+    assertThat(PassText.formatPass(reject))
+        .contains("No exception was recorded for 1 skipped cell")
+        .doesNotContain("each of these values");
   }
 
   @Test
@@ -238,13 +353,29 @@ class ReviewTest {
     return pass;
   }
 
+  /** Loads one zip. Row 0 has {@code firstBranch} and a typo in its city. */
+  private void loadBranches(String firstBranch) {
+    fixture.loadRows(
+        List.of("id", "zip", "branch", "city"),
+        IntStream.range(0, 6)
+            .mapToObj(row ->
+                row == 0
+                    ? List.of("0", "zip0", firstBranch, "Salm")
+                    : List.of(Integer.toString(row), "zip0", "North", "Salem"))
+            .toList());
+    table = fixture.client.openTable(TABLE);
+  }
+
+  private List<Long> findDecisionIds(Pass pass, String id) {
+    return Streams.stream(table.getRewriteLog().readPass(pass.getNumber()))
+        .filter(entry -> entry.key().equals(Key.of(id)))
+        .map(RewriteEntry::decisionId)
+        .toList();
+  }
+
   @CanIgnoreReturnValue
   private Pass rejectRow(Pass pass, String id) {
-    List<Long> decisionIds =
-        Streams.stream(table.getRewriteLog().readPass(pass.getNumber()))
-            .filter(entry -> entry.key().equals(Key.of(id)))
-            .map(RewriteEntry::decisionId)
-            .toList();
+    List<Long> decisionIds = findDecisionIds(pass, id);
     Pass reject =
         fixture.awaitPass(fixture.passes.startReject(TABLE, pass.getNumber(), decisionIds));
     assertThat(reject.getState()).isEqualTo(Pass.State.COMMITTED);

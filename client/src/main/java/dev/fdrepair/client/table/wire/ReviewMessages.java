@@ -3,6 +3,8 @@ package dev.fdrepair.client.table.wire;
 import com.google.common.base.Ascii;
 import com.google.common.collect.Comparators;
 import com.google.common.collect.Lists;
+import com.google.common.collect.Maps;
+import dev.fdrepair.client.admin.proto.ColumnList;
 import dev.fdrepair.client.table.proto.ColumnText;
 import dev.fdrepair.client.table.proto.DecisionPage;
 import dev.fdrepair.client.table.proto.DecisionRecord;
@@ -12,11 +14,15 @@ import dev.fdrepair.client.table.proto.ExceptionRecord;
 import dev.fdrepair.client.table.proto.ExceptionsRequest;
 import dev.fdrepair.client.table.proto.ExemptCell;
 import dev.fdrepair.core.Value;
+import dev.fdrepair.core.rules.Rule;
+import dev.fdrepair.core.rules.RuleSet;
+import dev.fdrepair.core.table.Determinants;
 import dev.fdrepair.rpc.Method;
 import dev.fdrepair.rpc.Role;
 import dev.fdrepair.rpc.TrafficClass;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -50,6 +56,16 @@ public final class ReviewMessages {
   private static final int MAX_TEXT_LENGTH = 200;
 
   private ReviewMessages() {}
+
+  public static Map<Integer, ColumnList> encodeDeterminants(List<Rule> rules) {
+    return Maps.transformValues(
+        RuleSet.listDeterminants(rules).columnsByDependent(),
+        columns -> ColumnList.newBuilder().addAllColumns(columns).build());
+  }
+
+  public static Determinants decodeDeterminants(Map<Integer, ColumnList> columnsByDependent) {
+    return new Determinants(Maps.transformValues(columnsByDependent, ColumnList::getColumnsList));
+  }
 
   public static List<String> encodeKey(List<Value> key) {
     return Lists.transform(key, ReviewMessages::truncateValue);
