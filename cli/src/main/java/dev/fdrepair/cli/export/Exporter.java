@@ -1,5 +1,6 @@
 package dev.fdrepair.cli.export;
 
+import dev.fdrepair.cli.file.ExportParts;
 import dev.fdrepair.cli.file.FileFormat;
 import dev.fdrepair.cli.file.FormulaFinder;
 import dev.fdrepair.cli.file.RowWriter;
@@ -75,7 +76,10 @@ public final class Exporter {
           int shard = shards.get(index);
           try (MemoryAccount writerMemory = memory.openChild();
               StagedOutput output =
-                  StagedOutput.createFile(directory.resolve(getPartName(shard)))) {
+                  StagedOutput.createFile(
+                      directory.resolve(
+                          ExportParts.formatName(shard, rows.shardCount())
+                              + format.getExtension()))) {
             writerMemory.awaitBytes(writerBytes, scheduler::sleep);
             writeShard(shard, format.limitBuffers(writerBytes), output.getPath());
             output.commit();

@@ -1,6 +1,7 @@
 package dev.fdrepair.cli.file;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.stream.Collectors.joining;
 
 import com.google.common.collect.Maps;
 import java.nio.ByteBuffer;
@@ -71,6 +72,16 @@ final class ArrowSchemas {
                 List.of(
                     describeMeaning(child), findDurationExponent(child), getIndexCapacity(child)))
             .toList());
+  }
+
+  /** Returns the units of the durations in {@code field}, except that of the field itself. */
+  static String formatNestedDurationUnits(Field field) {
+    return field.getChildren().stream()
+        .map(child ->
+            child.getType() instanceof ArrowType.Duration duration
+                ? duration.getUnit() + " "
+                : formatNestedDurationUnits(child))
+        .collect(joining());
   }
 
   static boolean isOrdered(Field field) {

@@ -1,5 +1,6 @@
 package dev.fdrepair.cli.file;
 
+import com.google.common.collect.Range;
 import de.siegmar.fastcsv.reader.CsvParseException;
 import dev.fdrepair.client.load.RowSink;
 import dev.fdrepair.core.FdRepairException;
@@ -67,7 +68,11 @@ final class CsvFile implements TableFile {
   public void readSplit(int split, RowSink sink) {
     CsvRange range = splitter.findRange(split);
     UnquotedLines unquotedLines =
-        isQuotingUncertain() ? new UnquotedLines(header.delimiter(), header.fields().size()) : null;
+        isQuotingUncertain()
+            ? new UnquotedLines(
+                header.delimiter(),
+                Range.closed(firstFieldIndex + columnNames.size(), header.fields().size()))
+            : null;
     // The translation of escapes is ahead of the parser, so its finding waits for the next row.
     var ambiguousLine = new AtomicLong();
     var handler =

@@ -1,14 +1,12 @@
 package dev.fdrepair.cli.file;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import com.google.common.base.CharMatcher;
 import dev.fdrepair.core.FdRepairException;
 import dev.fdrepair.core.SequenceValue;
 import dev.fdrepair.core.Value;
 import java.io.IOException;
 import java.io.Writer;
-import java.nio.charset.CharsetEncoder;
+import java.nio.charset.Charset;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -23,7 +21,7 @@ final class CsvRowWriter implements RowWriter {
   private final StringBuilder line = new StringBuilder();
 
   /** Null if the encoding has every character. */
-  private final @Nullable CharsetEncoder encoder;
+  private final @Nullable Charset partialEncoding;
 
   CsvRowWriter(Writer writer, CsvFormat format, List<String> columnNames) {
     this.writer = writer;
@@ -31,7 +29,7 @@ final class CsvRowWriter implements RowWriter {
     dialect = format.dialect();
     header = format.getHeaderFields(columnNames);
     blankCharacters = CharMatcher.whitespace().or(CharMatcher.is(dialect.delimiter()));
-    encoder = format.encoding().contains(UTF_8) ? null : format.encoding().newEncoder();
+    partialEncoding = format.encoding().name().startsWith("UTF-") ? null : format.encoding();
   }
 
   /** Names a cell in a message. */
@@ -95,12 +93,17 @@ final class CsvRowWriter implements RowWriter {
       } catch (FdRepairException failure) {
         throw createCellError(cells, column, String.valueOf(failure.getMessage()));
       }
-      if (encoder != null && !encoder.canEncode(line.substring(start))) {
+      if (partialEncoding != null && !isEncodable(line.substring(start), partialEncoding)) {
         throw createCellError(
-            cells, column, encoder.charset() + " cannot encode this text; pass --encoding utf-8");
+            cells, column, partialEncoding + " cannot encode this text; pass --encoding utf-8");
       }
       line.append(column == cells.size() - 1 ? '\n' : dialect.delimiter());
     }
+  }
+
+  /** An encoder also accepts characters that it maps to others, as Shift JIS does the yen sign. */
+  private static boolean isEncodable(String text, Charset encoding) {
+    return new String(text.getBytes(encoding), encoding).equals(text);
   }
 
   private FdRepairException createCellError(List<@Nullable Value> cells, int column, String cause) {

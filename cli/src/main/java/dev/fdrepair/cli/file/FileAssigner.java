@@ -2,7 +2,6 @@ package dev.fdrepair.cli.file;
 
 import static java.util.Objects.requireNonNullElse;
 
-import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Sets;
 import dev.fdrepair.cli.file.proto.FileAssignment;
@@ -12,25 +11,23 @@ import dev.fdrepair.cli.file.proto.StoredTypes;
 import dev.fdrepair.client.load.ColumnNames;
 import dev.fdrepair.core.ErrorCode;
 import dev.fdrepair.core.FdRepairException;
+import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.BitSet;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.Iterator;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
 
 /**
  * Assigns each split of the nodes' files to exactly one node. The nodes of one host that list the
  * same versions of the same files divide them.
  */
 final class FileAssigner {
-  private static final Pattern EXPORT_PART = Pattern.compile("part-(\\d{5})\\.(csv|parquet)");
 
   private FileAssigner() {}
 
@@ -42,7 +39,7 @@ final class FileAssigner {
       List<String> hosts,
       int shardCount,
       Consumer<String> noticeListener) {
-    checkComplete(listings, shardCount, noticeListener);
+    checkComplete(listings, shardCount);
     FileListing first =
         listings.stream().filter(listing -> listing.getFilesCount() > 0).findFirst().orElseThrow();
     List<StoredTypes> columnTypes = unifyTypes(first, listings);
@@ -78,31 +75,25 @@ final class FileAssigner {
    * A node that led no shard has no part of an export. In any other input, a node without files
    * suggests missing rows.
    */
-  private static void checkComplete(
-      List<FileListing> listings, int shardCount, Consumer<String> noticeListener) {
-    var shards = new BitSet();
-    boolean isExport = true;
-    for (ListedFile file : Iterables.concat(Lists.transform(listings, FileListing::getFilesList))) {
-      Matcher part = EXPORT_PART.matcher(file.getRelativePath());
-      if (part.matches()) {
-        shards.set(Integer.parseInt(part.group(1)));
-      } else {
-        isExport = false;
-      }
+  private static void checkComplete(List<FileListing> listings, int shardCount) {
+    var parts =
+        new ExportParts(
+            listings.stream()
+                .flatMap(listing -> listing.getFilesList().stream())
+                .map(file -> Path.of(file.getPath()))
+                .toList());
+    Optional<String> missingParts = parts.describeMissingParts();
+    if (missingParts.isPresent()) {
+      throw new FdRepairException(
+          ErrorCode.INVALID_INPUT,
+          missingParts.get() + "; copy them to a node, or load only some parts without --on-nodes");
     }
-    int missingShard = shards.nextClearBit(0);
-    boolean hasEveryShard = isExport && missingShard == shardCount && shards.length() == shardCount;
     for (int nodeId = 0; nodeId < listings.size(); nodeId++) {
-      if (listings.get(nodeId).getFilesCount() == 0 && !hasEveryShard) {
+      if (listings.get(nodeId).getFilesCount() == 0 && !parts.isComplete(shardCount)) {
         throw new FdRepairException(
             ErrorCode.INVALID_INPUT,
             NodeListings.prefixNode(nodeId, listings.get(nodeId).getEmptyReason()));
       }
-    }
-    if (isExport && missingShard < shards.length()) {
-      noticeListener.accept(
-          "the files are named like an export, but no node has part %d; its rows are not loaded"
-              .formatted(missingShard));
     }
   }
 

@@ -1,5 +1,7 @@
 package dev.fdrepair.cli.file;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.ListMultimap;
@@ -60,6 +62,9 @@ public final class InputFiles implements RowSource {
                 .toList(),
         options,
         List.of());
+    new ExportParts(Lists.transform(inputPaths, InputPath::path))
+        .describeMissingParts()
+        .ifPresent(notices::add);
   }
 
   /**
@@ -92,6 +97,14 @@ public final class InputFiles implements RowSource {
                     getColumnNames(), listColumnNames(index), files.get(index).describeHeader()))
             .toList();
     unifyParquetTypes(otherTypes);
+    if (files.size() > 1) {
+      // A shell pattern passes the files of such a table without their directory.
+      files.stream()
+          .filter(ParquetFile.class::isInstance)
+          .map(file -> requireNonNull(file.getPath().toAbsolutePath().getParent()))
+          .distinct()
+          .forEach(TableLayouts::checkWithParents);
+    }
   }
 
   /** Returns the files that an input of {@code path} has, without reading their headers. */
@@ -301,7 +314,7 @@ public final class InputFiles implements RowSource {
         for (int field = 0; field < file.getColumnNames().size(); field++) {
           int column = getColumnMapping(index).get(field);
           typesByColumn.put(column, file.getType(field));
-          if (includesArrowFields && file.isPlainInt64(field)) {
+          if (includesArrowFields && file.canHaveDurations(field)) {
             file.findArrowField(field).ifPresent(arrowFieldsByColumn.get(column)::add);
           }
         }
@@ -321,6 +334,14 @@ public final class InputFiles implements RowSource {
                 !ParquetFile.haveSameArrowSchema(Iterables.filter(files, ParquetFile.class))));
     for (int column = 0; column < otherTypes.size(); column++) {
       columnTypes.set(column, columnTypes.get(column).withStoredTypes(otherTypes.get(column)));
+    }
+    for (int column = 0; column < columnTypes.size(); column++) {
+      if (columnTypes.get(column).nestedDurationUnits().size() > 1) {
+        throw FileErrors.createError(
+            describeHeader(),
+            "the files differ in the units of the durations inside the column \"%s\"; write them with one unit"
+                .formatted(getColumnNames().get(column)));
+      }
     }
     for (int index = 0; index < files.size(); index++) {
       if (files.get(index) instanceof ParquetFile file) {

@@ -1,6 +1,7 @@
 package dev.fdrepair.cli.file;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.stream.Collectors.joining;
 import static org.apache.parquet.schema.PrimitiveType.PrimitiveTypeName.BINARY;
 import static org.apache.parquet.schema.PrimitiveType.PrimitiveTypeName.DOUBLE;
 import static org.apache.parquet.schema.PrimitiveType.PrimitiveTypeName.FIXED_LEN_BYTE_ARRAY;
@@ -8,23 +9,36 @@ import static org.apache.parquet.schema.PrimitiveType.PrimitiveTypeName.FLOAT;
 import static org.apache.parquet.schema.PrimitiveType.PrimitiveTypeName.INT32;
 import static org.apache.parquet.schema.PrimitiveType.PrimitiveTypeName.INT64;
 
+import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Lists;
+import com.google.common.collect.Maps;
+import com.google.common.collect.Sets;
 import dev.fdrepair.cli.file.proto.StoredTypes;
 import dev.fdrepair.core.Value;
 import java.math.BigDecimal;
 import java.math.BigInteger;
+import java.time.Instant;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.arrow.vector.types.pojo.Field;
+import org.apache.parquet.column.ColumnDescriptor;
 import org.apache.parquet.schema.GroupType;
 import org.apache.parquet.schema.LogicalTypeAnnotation;
 import org.apache.parquet.schema.LogicalTypeAnnotation.DecimalLogicalTypeAnnotation;
 import org.apache.parquet.schema.LogicalTypeAnnotation.IntLogicalTypeAnnotation;
 import org.apache.parquet.schema.LogicalTypeAnnotation.TimestampLogicalTypeAnnotation;
 import org.apache.parquet.schema.LogicalTypeAnnotation.UnknownLogicalTypeAnnotation;
+import org.apache.parquet.schema.MessageType;
 import org.apache.parquet.schema.MessageTypeParser;
 import org.apache.parquet.schema.PrimitiveType;
 import org.apache.parquet.schema.PrimitiveType.PrimitiveTypeName;
@@ -40,9 +54,15 @@ import org.apache.parquet.schema.Types;
  * @param durationExponent that of the finest unit, if the files may differ in the unit of a
  *     duration
  * @param widensFloats whether a float among other numeric types has the text of the equal double
+ * @param leaves the types of each primitive field of a nested column, by {@link #formatLeafPath}
+ * @param nestedDurationUnits the distinct results of {@link ArrowSchemas#formatNestedDurationUnits}
  */
 record ParquetColumnTypes(
-    List<Type> types, Optional<Integer> durationExponent, boolean widensFloats) {
+    List<Type> types,
+    Optional<Integer> durationExponent,
+    boolean widensFloats,
+    Map<String, ParquetColumnTypes> leaves,
+    Set<String> nestedDurationUnits) {
   private static final String NAME = "column";
   private static final int INT64_DIGITS = 20;
   private static final int MAX_PLAIN_SCALE = 1_000;
@@ -56,11 +76,31 @@ record ParquetColumnTypes(
             .filter(type ->
                 types.stream().noneMatch(other -> fitsType(type, other) && !fitsType(other, type)))
             .toList();
-    return new ParquetColumnTypes(valueTypes, Optional.empty(), false);
+    ListMultimap<String, Type> leafTypes = ArrayListMultimap.create();
+    types.stream()
+        .filter(type -> !type.isPrimitive())
+        .flatMap(type -> listLeaves(type).stream())
+        .forEach(leaf -> leafTypes.put(formatLeafPath(leaf), leaf.getPrimitiveType()));
+    return new ParquetColumnTypes(
+        valueTypes,
+        Optional.empty(),
+        false,
+        Maps.toMap(leafTypes.keySet(), path -> of(leafTypes.get(path))),
+        Set.of());
   }
 
   ParquetColumnTypes withWidenedFloats() {
-    return new ParquetColumnTypes(types, durationExponent, true);
+    return new ParquetColumnTypes(
+        types,
+        durationExponent,
+        true,
+        Map.copyOf(Maps.transformValues(leaves, ParquetColumnTypes::withWidenedFloats)),
+        nestedDurationUnits);
+  }
+
+  /** Returns the types of {@code leaf}, which are these unless the column is nested. */
+  ParquetColumnTypes getLeafTypes(ColumnDescriptor leaf) {
+    return leaves.getOrDefault(formatLeafPath(leaf), this);
   }
 
   /** Adds the units that the column has in the files' Arrow schemas. */
@@ -70,7 +110,12 @@ record ParquetColumnTypes(
         fields.stream()
             .flatMap(field -> ArrowSchemas.findDurationExponent(field).stream())
             .max(Integer::compare),
-        widensFloats);
+        widensFloats,
+        leaves,
+        fields.stream()
+            .map(ArrowSchemas::formatNestedDurationUnits)
+            .filter(units -> !units.isEmpty())
+            .collect(Collectors.toSet()));
   }
 
   /** Adds the types that the column has on other nodes. */
@@ -79,19 +124,30 @@ record ParquetColumnTypes(
         other.getTypesList().stream()
             .map(text ->
                 MessageTypeParser.parseMessageType("message m { " + text + "; }").getType(0));
+    Map<String, ParquetColumnTypes> allLeaves = new HashMap<>(leaves);
+    other
+        .getLeavesMap()
+        .forEach((path, leaf) ->
+            allLeaves.put(path, leaves.getOrDefault(path, of(List.of())).withStoredTypes(leaf)));
     return new ParquetColumnTypes(
         of(Stream.concat(types.stream(), otherTypes).toList()).types,
         other.hasDurationExponent()
             ? Optional.of(Math.max(other.getDurationExponent(), durationExponent.orElse(0)))
             : durationExponent,
-        widensFloats);
+        widensFloats,
+        allLeaves,
+        Set.copyOf(
+            Sets.union(nestedDurationUnits, Set.copyOf(other.getNestedDurationUnitsList()))));
   }
 
   /** Returns the types that {@link #createCodec} depends on. */
   StoredTypes toMessage() {
-    StoredTypes.Builder message = StoredTypes.newBuilder();
+    StoredTypes.Builder message =
+        StoredTypes.newBuilder()
+            .putAllLeaves(Maps.transformValues(leaves, ParquetColumnTypes::toMessage))
+            .addAllNestedDurationUnits(nestedDurationUnits);
     types.stream()
-        .filter(type -> isNumber(type) || type.equals(STRING))
+        .filter(type -> isNumber(type) || type.equals(STRING) || isUtcTimestamp(type))
         .forEach(type -> message.addTypes(type.toString()));
     durationExponent.ifPresent(message::setDurationExponent);
     return message.build();
@@ -132,6 +188,13 @@ record ParquetColumnTypes(
       return ParquetCodec.of(STRING.asPrimitiveType());
     }
     ParquetCodec codec = ParquetCodec.of(type);
+    if (hasPhysicalType(type, PrimitiveTypeName.INT96)
+        && types.stream().anyMatch(ParquetColumnTypes::isUtcTimestamp)) {
+      return new ParquetCodec(
+          codec.reader().andThen(cell -> Value.of(formatAsUtc(cell.toString()))),
+          codec.writer(),
+          text -> formatAsUtc(requireNonNull(codec.canonicalizer()).apply(text)));
+    }
     if (!isNumber(type)) {
       return codec;
     }
@@ -158,7 +221,10 @@ record ParquetColumnTypes(
     }
     List<TimestampLogicalTypeAnnotation> timestamps =
         listAnnotations(TimestampLogicalTypeAnnotation.class);
-    if (timestamps.size() == types.size()
+    if (timestamps.size()
+            == types.stream()
+                .filter(type -> !hasPhysicalType(type, PrimitiveTypeName.INT96))
+                .count()
         && timestamps.stream()
                 .map(TimestampLogicalTypeAnnotation::isAdjustedToUTC)
                 .distinct()
@@ -170,7 +236,52 @@ record ParquetColumnTypes(
                   timestamps, Comparator.comparing(TimestampLogicalTypeAnnotation::getUnit)))
           .named(name);
     }
-    return createStringType(name);
+    return types.stream()
+        .filter(this::holdsAllNestedTypes)
+        .findFirst()
+        .map(type -> toNullable(type, name))
+        .orElseGet(() -> createStringType(name));
+  }
+
+  private boolean holdsAllNestedTypes(Type candidate) {
+    List<ColumnDescriptor> candidateLeaves = listLeaves(candidate);
+    return !candidate.isPrimitive()
+        && types.stream()
+            .map(ParquetColumnTypes::listLeaves)
+            .allMatch(others ->
+                others.size() == candidateLeaves.size()
+                    && IntStream.range(0, others.size())
+                        .allMatch(
+                            index -> holdsLeaf(candidateLeaves.get(index), others.get(index))));
+  }
+
+  private boolean holdsLeaf(ColumnDescriptor leaf, ColumnDescriptor other) {
+    return formatLeafPath(leaf).equals(formatLeafPath(other))
+        && leaf.getMaxRepetitionLevel() == other.getMaxRepetitionLevel()
+        && leaf.getMaxDefinitionLevel() >= other.getMaxDefinitionLevel()
+        && getLeafTypes(leaf).getCommonType(NAME).equals(toNullable(leaf.getPrimitiveType(), NAME));
+  }
+
+  private static List<ColumnDescriptor> listLeaves(Type type) {
+    return new MessageType(NAME, type).getColumns();
+  }
+
+  /** Omits the column's name. Older Arrow calls the element of a list "item". */
+  private static String formatLeafPath(ColumnDescriptor leaf) {
+    return Arrays.stream(leaf.getPath())
+        .skip(1)
+        .map(name -> "/" + name)
+        .collect(joining())
+        .replace("/list/item", "/list/element");
+  }
+
+  private static boolean isUtcTimestamp(Type type) {
+    return type.getLogicalTypeAnnotation() instanceof TimestampLogicalTypeAnnotation timestamp
+        && timestamp.isAdjustedToUTC();
+  }
+
+  private static String formatAsUtc(String localTimestamp) {
+    return Instant.parse(localTimestamp + "Z").toString();
   }
 
   /** The shortest text of a large float, such as 1.2345679E8 for 123456792, is another integer. */

@@ -1,5 +1,9 @@
 package dev.fdrepair.cli.file;
 
+import static java.util.Objects.requireNonNullElse;
+
+import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.databind.ObjectMapper;
 import com.google.common.base.Suppliers;
 import com.google.common.collect.Streams;
 import com.google.common.math.LongMath;
@@ -10,6 +14,7 @@ import dev.fdrepair.core.FdRepairException;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
@@ -52,6 +57,8 @@ final class ParquetFile implements TableFile {
 
   /** A page is copied for its checksum, by the decompressor and for the column's reader. */
   private static final long PAGE_COPY_COUNT = 3;
+
+  private static final ObjectMapper JSON = new ObjectMapper();
 
   private final Path path;
   private final ParquetMetadata footer;
@@ -118,11 +125,12 @@ final class ParquetFile implements TableFile {
     return schema.getType(column);
   }
 
-  /** Whether {@code column} has the type in which Arrow stores a duration. */
-  boolean isPlainInt64(int column) {
-    return getType(column) instanceof PrimitiveType type
-        && type.getPrimitiveTypeName() == PrimitiveTypeName.INT64
-        && ParquetColumnTypes.isNumber(type);
+  /** Whether {@code column} is nested, or has the type in which Arrow stores a duration. */
+  boolean canHaveDurations(int column) {
+    Type type = getType(column);
+    return !type.isPrimitive()
+        || (ParquetColumnTypes.hasPhysicalType(type, PrimitiveTypeName.INT64)
+            && ParquetColumnTypes.isNumber(type));
   }
 
   ParquetColumnTypes getColumnTypes(int column) {
@@ -246,6 +254,22 @@ final class ParquetFile implements TableFile {
     return path.toString();
   }
 
+  /** pandas stores an index of consecutive integers only as a range in its metadata. */
+  @Override
+  public List<String> getNotices() {
+    String metadata = footer.getFileMetaData().getKeyValueMetaData().get(ParquetFooter.PANDAS_KEY);
+    try {
+      return Streams.stream(JSON.readTree(requireNonNullElse(metadata, "{}")).path("index_columns"))
+          .filter(index -> index.hasNonNull("name"))
+          .map(index ->
+              "%s: the pandas index %s is not a column of the file; to store it, pass index=True to to_parquet"
+                  .formatted(path, index.get("name")))
+          .toList();
+    } catch (JsonProcessingException _) {
+      return List.of(path + ": the pandas metadata is not valid JSON");
+    }
+  }
+
   private static ParquetReadOptions createOptions() {
     return ParquetReadOptions.builder(new PlainParquetConfiguration())
         .withCodecFactory(new ParquetCompression())
@@ -262,13 +286,20 @@ final class ParquetFile implements TableFile {
             metadata.getCreatedBy());
     List<ColumnReader> leaves = schema.getColumns().stream().map(store::getColumnReader).toList();
     List<FieldReader> columns = new ArrayList<>();
+    // A field creates the codecs of its leaves in the order of the schema.
+    Iterator<ColumnDescriptor> descriptors = schema.getColumns().iterator();
     int leafIndex = 0;
     for (int column = 0; column < schema.getFieldCount(); column++) {
       ParquetColumnTypes types = columnTypes.get(column);
       long factor = getDurationFactor(column);
       var field =
           new ParquetField(
-              getType(column), type -> types.createCodec(type).multiplyIntegers(factor));
+              getType(column),
+              type ->
+                  types
+                      .getLeafTypes(descriptors.next())
+                      .createCodec(type)
+                      .multiplyIntegers(factor));
       columns.add(
           new FieldReader(
               field, List.copyOf(leaves.subList(leafIndex, leafIndex + field.getLeafCount()))));

@@ -42,7 +42,7 @@ import org.apache.parquet.hadoop.ParquetFileWriter;
  */
 record ParquetFooter(Path file, FileMetaData metadata, List<List<SchemaElement>> fields) {
   private static final int TRAILER_BYTES = Integer.BYTES + ParquetFileWriter.MAGIC.length;
-  private static final String PANDAS_KEY = "pandas";
+  static final String PANDAS_KEY = "pandas";
   private static final String SPARK_SCHEMA_KEY = "org.apache.spark.sql.parquet.row.metadata";
   private static final ColumnOrder TYPE_ORDER = ColumnOrder.TYPE_ORDER(new TypeDefinedOrder());
 

@@ -41,6 +41,9 @@ public final class ParquetRewrite implements FileFormat {
   /** The output type of each encoded column, by output index. */
   private final Map<Integer, Type> encodedTypes = new LinkedHashMap<>();
 
+  /** For an encoded nested column, the Arrow field of an input file that has its output type. */
+  private final Map<Integer, Field> nestedArrowFields = new HashMap<>();
+
   /** For the encoded categorical columns, by name. */
   private final Map<String, Categories> categoriesByColumn = new HashMap<>();
 
@@ -100,8 +103,28 @@ public final class ParquetRewrite implements FileFormat {
         Type type = chooseEncodedType(column, name);
         encodedTypes.put(column, type);
         readCategories(column, type);
+        if (!type.isPrimitive()
+            && sources.stream()
+                .allMatch(source -> source.findArrowField(outputColumn, type).isEmpty())) {
+          findInputField(input, columns.get(column), type)
+              .ifPresent(field ->
+                  nestedArrowFields.put(outputColumn, ArrowSchemas.toNullable(field, name)));
+        }
       }
     }
+  }
+
+  private static Optional<Field> findInputField(InputFiles input, int inputColumn, Type type) {
+    for (int index = 0; index < input.getFiles().size(); index++) {
+      int field = input.getColumnMapping(index).indexOf(inputColumn);
+      if (input.getFiles().get(index) instanceof ParquetFile file
+          && file.findArrowSchema().isPresent()
+          && field < file.getColumnNames().size()
+          && hasType(file.getType(field), type)) {
+        return file.findArrowField(field);
+      }
+    }
+    return Optional.empty();
   }
 
   /** Floats stay floats if they can, because their text is not that of the equal double. */
@@ -256,7 +279,8 @@ public final class ParquetRewrite implements FileFormat {
     }
     return ArrowSchemas.findFinestField(fields)
         .map(field -> encodedType == null ? field : toEncodedField(field, column, type.getName()))
-        .or(() -> ArrowSchemas.convertCommonType(type));
+        .or(() -> ArrowSchemas.convertCommonType(type))
+        .or(() -> Optional.ofNullable(nestedArrowFields.get(column)));
   }
 
   /** An encoded duration has the finest unit of the whole input, not only that of the sources. */

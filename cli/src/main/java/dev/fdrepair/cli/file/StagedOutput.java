@@ -51,6 +51,16 @@ public final class StagedOutput implements AutoCloseable {
     if (Files.exists(target) && !Files.isRegularFile(target)) {
       throw FileErrors.createError(target, "expected the path of a regular file");
     }
+    if (target
+            .toAbsolutePath()
+            .normalize()
+            .toString()
+            .matches("/dev/std(in|out|err)|/(dev|proc/.+)/fd/\\d+")
+        && InputPath.readAttributes(target).size() > 0) {
+      throw FileErrors.createError(
+          target,
+          "the output would replace the file behind this descriptor; pass the path of a file");
+    }
     return new StagedOutput(target);
   }
 

@@ -1,17 +1,20 @@
 package dev.fdrepair.cli.file;
 
+import com.google.common.base.CharMatcher;
+import com.google.common.collect.Range;
+
 /** Counts the fields on each line of one CSV record as if its quotes were ordinary characters. */
 final class UnquotedLines {
   private final char delimiter;
-  private final int expectedFieldCount;
+  private final Range<Integer> validFieldCounts;
   private int fieldCount;
   private boolean hasLineBreak;
   private boolean areEarlierLinesRows;
   private boolean isLineBlank;
 
-  UnquotedLines(char delimiter, int expectedFieldCount) {
+  UnquotedLines(char delimiter, Range<Integer> validFieldCounts) {
     this.delimiter = delimiter;
-    this.expectedFieldCount = expectedFieldCount;
+    this.validFieldCounts = validFieldCounts;
   }
 
   void clear() {
@@ -37,19 +40,19 @@ final class UnquotedLines {
   /** Adds a character between quotes that is not escaped. */
   void addQuotedCharacter(char character) {
     if (character == delimiter) {
-      startField();
+      fieldCount++;
     } else if (character != '\n' && character != '\r') {
-      isLineBlank &= character == ' ';
-    } else if (!isLineBlank) {
+      isLineBlank &= CharMatcher.whitespace().matches(character);
+    } else {
       hasLineBreak = true;
-      areEarlierLinesRows &= fieldCount == expectedFieldCount;
+      areEarlierLinesRows &= isLineBlank || validFieldCounts.contains(fieldCount);
       fieldCount = 1;
       isLineBlank = true;
     }
   }
 
-  /** Whether the record has several lines, and each that is not empty has the expected fields. */
+  /** Whether the record has several lines, and each that is not blank has the expected fields. */
   boolean isSeveralRows() {
-    return hasLineBreak && areEarlierLinesRows && fieldCount == expectedFieldCount;
+    return hasLineBreak && areEarlierLinesRows && validFieldCounts.contains(fieldCount);
   }
 }

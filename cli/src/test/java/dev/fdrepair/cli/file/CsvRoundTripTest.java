@@ -9,6 +9,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -52,6 +53,14 @@ class CsvRoundTripTest {
     assertThatThrownBy(
             () -> writeParts(options, List.of(createRow("id", "note"), createRow(id, note))))
         .hasMessageContainingAll("starts with '" + id + "'", expectedCause);
+  }
+
+  @Test
+  void refusesACharacterThatTheEncodingWouldSubstitute() {
+    CsvOptions options = CsvOptions.DEFAULT.withOption(CsvOptions.ENCODING, "shift_jis");
+
+    assertThatThrownBy(() -> writeParts(options, List.of(createRow("price"), createRow("¥100"))))
+        .hasMessageContainingAll("'¥100'", "--encoding");
   }
 
   /** Merges an empty part and one with {@code rows}, as an export does. */

@@ -96,6 +96,26 @@ class InputFilesTest {
         .endsWith(createRow("1", "a\nb\tc"), createRow("2", "d\ne"));
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {"id\tname\t\n1\t\"a\n2\tb\n3\tc\"\n", "id\tname\n1\t\"a\n\t \t\n3\tc\"\n"})
+  void literalQuotesAroundShortOrBlankRowsNeedTheQuoteOption(String text) throws IOException {
+    Path file = writeFile("items.tsv", text);
+
+    assertThatThrownBy(() -> readRows(file))
+        .hasMessageContainingAll("items.tsv:2:", "--quote none");
+  }
+
+  @Test
+  void refusesTheFilesOfADeltaTable() throws IOException {
+    Files.createDirectory(directory.resolve("_delta_log"));
+    List<Path> files = List.of(directory.resolve("a.parquet"), directory.resolve("b.parquet"));
+    files.forEach(file -> FileRows.writeRows(file, FileFormats.PARQUET, List.of(createRow("id"))));
+
+    assertThatThrownBy(() -> new InputFiles(files, CsvOptions.DEFAULT))
+        .hasMessageContaining("Delta table");
+  }
+
   @CanIgnoreReturnValue
   private Path writeFile(String name, String text) throws IOException {
     return Files.writeString(directory.resolve(name), text);

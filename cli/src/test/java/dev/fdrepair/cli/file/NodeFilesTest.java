@@ -29,7 +29,7 @@ class NodeFilesTest {
     writeFiles("feeds", "b", "c", "d");
     NodeSource source = createSource(listFiles("feeds"), listFiles("feeds"));
     assertThat(readPart(source, 0)).containsExactly("b");
-    writeFiles("feeds", "e");
+    writeFiles("feeds", "a", "e");
 
     assertThat(readPart(source, 1)).containsExactly("c", "d");
   }

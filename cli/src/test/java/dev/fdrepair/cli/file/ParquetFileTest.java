@@ -189,6 +189,7 @@ class ParquetFileTest {
         "1.5::DECIMAL(9,2)|1.5::DECIMAL(9,4)|1.5|1.5|DECIMAL(11,4)",
         "'a'::BLOB|'a'|a|a|VARCHAR",
         "7|'007'|7|007|VARCHAR",
+        "[1::BIGINT]|[1::DOUBLE]|[1]|[1]|DOUBLE[]",
         "'2026-01-02'::TIMESTAMP_MS|'2026-01-02 00:00:00.000001'::TIMESTAMP|2026-01-02T00:00:00|2026-01-02T00:00:00.000001|TIMESTAMP"
       })
   void unifiesTheTypesOfParts(
@@ -377,6 +378,55 @@ class ParquetFileTest {
 
     assertThat(ParquetColumnTypes.of(types.getFields()).getCommonType("b"))
         .isEqualTo(types.getType("b"));
+  }
+
+  @Test
+  void int96HasTheTextAndTypeOfAnotherPartsUtcTimestamps() throws SQLException, IOException {
+    MessageType schema = MessageTypeParser.parseMessageType("message m { optional int96 v; }");
+    try (RowWriter writer =
+        ParquetFormat.createTypedWriter(
+            directory.resolve("a.parquet"),
+            schema.getFields(),
+            ParquetFormat.UNLIMITED_ROW_GROUP_BYTES)) {
+      writer.writeRow(List.of(Value.of("2026-01-31T08:30:00.25")));
+    }
+    Path part = writeWithDuckDb("SELECT TIMESTAMPTZ '2026-01-31 08:30:00.25Z' AS v", "snappy");
+
+    assertThat(readRows(directory))
+        .containsOnly(createRow("v"), createRow("2026-01-31T08:30:00.250Z"));
+    rewriteFiles(directory, directory.resolve("output.parquet"), Set.of());
+    assertThat(readWithDuckDb(directory.resolve("output.parquet")))
+        .containsOnly(readWithDuckDb(part).getFirst());
+  }
+
+  @Test
+  void refusesNestedDurationsInDifferentUnits() throws SQLException, IOException {
+    for (TimeUnit unit : List.of(TimeUnit.SECOND, TimeUnit.MILLISECOND)) {
+      writeArrowPart(
+          unit + ".parquet",
+          "{d: 5::BIGINT} AS v",
+          new Field(
+              "v",
+              FieldType.nullable(ArrowType.Struct.INSTANCE),
+              List.of(Field.nullable("d", new ArrowType.Duration(unit)))),
+          Field.nullable("t", new ArrowType.Timestamp(TimeUnit.MICROSECOND, "UTC")));
+    }
+
+    assertThatThrownBy(() -> readRows(directory))
+        .hasMessageContaining("durations inside the column \"v\"");
+  }
+
+  @Test
+  void givesNoticeOfANamedRangeIndex() throws SQLException {
+    Path file =
+        writeWithDuckDb(
+            "SELECT 1 AS v",
+            "snappy, KV_METADATA {pandas: '{\"index_columns\": [{\"kind\": \"range\", \"name\": \"id\"}]}'}");
+
+    assertThat(ParquetFile.openFile(file).getNotices())
+        .singleElement()
+        .asString()
+        .contains("pandas index \"id\"");
   }
 
   private void writeCategories(

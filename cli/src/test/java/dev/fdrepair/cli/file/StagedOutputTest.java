@@ -91,4 +91,19 @@ class StagedOutputTest {
     assertThatThrownBy(() -> StagedOutput.checkDistinct(link, List.of(input)))
         .hasMessageContaining("would overwrite");
   }
+
+  @Test
+  void refusesToReplaceTheFileBehindADescriptor() throws IOException {
+    Path file = Files.writeString(directory.resolve("rows.csv"), "old");
+    Process process =
+        new ProcessBuilder("cat")
+            .redirectOutput(ProcessBuilder.Redirect.appendTo(file.toFile()))
+            .start();
+    try {
+      assertThatThrownBy(() -> StagedOutput.createFile(Path.of("/proc/" + process.pid() + "/fd/1")))
+          .hasMessageContaining("behind this descriptor");
+    } finally {
+      process.destroy();
+    }
+  }
 }

@@ -12,9 +12,11 @@ import java.sql.DriverManager;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
+import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.extension.RegisterExtension;
@@ -69,13 +71,13 @@ class FeedProcessTest {
       List<String> keys = List.of("7::TINYINT", "7::DOUBLE", "7::DECIMAL(30, 2)");
       for (String key : keys) {
         statement.execute(
-            "COPY (SELECT %s AS id) TO '%s'"
+            "COPY (SELECT %1$s AS id, [%1$s] AS ids, NULL::TIMESTAMPTZ AS t) TO '%2$s'"
                 .formatted(key, CLUSTER.resolvePath("typed-" + keys.indexOf(key) + ".parquet")));
       }
     }
     CLUSTER.runJson("load typed DIR/typed-{node}.parquet --key id --on-nodes --on-duplicate last");
 
-    assertThat(CLUSTER.readOutput("export typed")).containsExactly("7");
+    assertThat(CLUSTER.readOutput("export typed")).containsExactly("7,[7],");
   }
 
   @Test
@@ -89,6 +91,27 @@ class FeedProcessTest {
                 .runCommand(2, "load surplus DIR/surplus-{node}.csv --key id --on-nodes")
                 .stderr())
         .contains("surplus-3.csv: no node would read");
+  }
+
+  @Test
+  void restoresAnExportOfTheNodesOnlyWithAllOfItsParts() throws IOException {
+    CLUSTER.writeFile("complete.csv", "id,city\n1,Bonn\n2,Ulm\n");
+    CLUSTER.runJson("load complete DIR/complete.csv --key id");
+    CLUSTER.runJson("export complete --output DIR/parts --on-nodes");
+    Path lastPart;
+    try (Stream<Path> parts = Files.list(CLUSTER.resolvePath("parts"))) {
+      lastPart = Collections.max(parts.toList());
+    }
+    Files.move(
+        lastPart,
+        Files.createDirectory(CLUSTER.resolvePath("rest")).resolve(lastPart.getFileName()));
+
+    assertThat(CLUSTER.runCommand(2, "load " + table + " DIR/parts --key id --on-nodes").stderr())
+        .contains("lacks 1 of the");
+    CLUSTER.runJson("load " + table + " DIR/parts DIR/rest --key id --on-nodes");
+    assertThat(CLUSTER.readOutput("export " + table)).containsExactly("1,Bonn", "2,Ulm");
+    assertThat(CLUSTER.runCommand(0, "load " + table + " DIR/parts").stderr())
+        .contains("lacks 1 of the");
   }
 
   @Test
