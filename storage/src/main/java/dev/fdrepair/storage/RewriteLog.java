@@ -47,9 +47,11 @@ public final class RewriteLog {
     return patch.getEntryCount();
   }
 
-  /** Returns the number of superseded entries, which is 0 if the patch is not committed. */
+  /** Returns the number of superseded log lines, which is 0 if the patch is not committed. */
   public int getSupersededCount() {
-    return supersededEntries.get().cardinality();
+    BitSet entries = supersededEntries.get();
+    return ReadScope.readVerified(
+        () -> (int) entries.stream().filter(index -> getEntry(index).rewrite().isLogged()).count());
   }
 
   /** Returns one entry. Entries have the same indexes on all replicas. */
