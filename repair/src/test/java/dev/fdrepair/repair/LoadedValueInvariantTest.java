@@ -12,6 +12,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Random;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -241,6 +242,32 @@ class LoadedValueInvariantTest {
     catalog.table.runPass();
 
     assertThat(catalog.listLabels(rows)).containsOnly("Salem-Harbor");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {100, 600, 2000})
+  void lossyCopyOfALongValueIsReverted(int length) {
+    var random = new Random(length);
+    var table = new VersionedTable("sku text", "sku -> text");
+    Map<Integer, String> copiesByRow = new HashMap<>();
+    for (int sku = 0; sku < 200; sku++) {
+      String text =
+          random.ints(length, 'a', 'z').mapToObj(Character::toString).collect(Collectors.joining());
+      for (int copy = 0; copy < 8; copy++) {
+        if (sku < 10 && copy > 0) {
+          copiesByRow.put(
+              table.getRowCount(),
+              sku % 2 == 0 ? text.toUpperCase(Locale.ROOT) : text.substring(0, length / 2));
+        }
+        table.addRows("S" + sku + " " + text);
+      }
+    }
+    table.runPass();
+    List<String> expectedRows = table.getRows();
+    table.loadCells("text", copiesByRow);
+
+    assertThat(table.runPass().size()).isEqualTo(copiesByRow.size());
+    assertThat(table.getRows()).isEqualTo(expectedRows);
   }
 
   /** Adds items whose rows come from {@code sourceCount} sources in turn, and runs a pass. */

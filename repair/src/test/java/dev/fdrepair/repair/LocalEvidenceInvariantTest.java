@@ -9,7 +9,9 @@ import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
 import java.util.SplittableRandom;
+import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -125,5 +127,24 @@ class LocalEvidenceInvariantTest {
 
     assertThat(table.getRows().subList(0, 9)).containsOnly("B0 731/846295 D7");
     assertThat(table.getRows().subList(9, 18)).containsOnly("B1 512/100003 D7");
+  }
+
+  @Test
+  void majorityInARareLongerFormatIsNoTypo() {
+    var random = new Random(1);
+    var table = new VersionedTable("book pages source", "book -> pages");
+    for (int book = 0; book < 1000; book++) {
+      int page = random.nextInt(100, 900);
+      String section =
+          random.ints(10, 'a', 'z').mapToObj(Character::toString).collect(Collectors.joining());
+      String shortForm = "B%d %d/%s S".formatted(book, page, section);
+      String rangeForm = "B%d %d-%d/%s S".formatted(book, page, page + 4, section);
+      table.addRows(book < 30 ? 12 : 0, _ -> rangeForm + random.nextInt(12));
+      table.addRows(book < 20 ? 3 : book < 30 ? 0 : 7, _ -> shortForm + random.nextInt(12));
+    }
+
+    table.runPass();
+
+    assertThat(table.getRows().subList(0, 300)).allMatch(row -> row.contains("-"));
   }
 }
