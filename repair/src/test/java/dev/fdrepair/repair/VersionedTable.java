@@ -14,16 +14,21 @@ import dev.fdrepair.core.rules.RulesParser;
 import dev.fdrepair.core.table.CellChange;
 import dev.fdrepair.core.table.CellOrigin;
 import dev.fdrepair.core.table.Decision;
+import dev.fdrepair.core.table.ExceptionMark;
 import dev.fdrepair.core.table.Rewrite;
 import dev.fdrepair.core.table.RowBatch;
 import dev.fdrepair.core.table.RowHistory;
+import dev.fdrepair.repair.decision.model.InferenceParameters;
+import dev.fdrepair.repair.decision.model.Parameter;
 import dev.fdrepair.repair.table.WorkingTable;
 import dev.fdrepair.testkit.local.HeapRowBatch;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.Function;
 import java.util.function.IntFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -34,6 +39,11 @@ import java.util.stream.IntStream;
  * The primary key {@code id} is the row's index.
  */
 public final class VersionedTable {
+  /** A guarded pass that holds no vote. */
+  static final RepairOptions FALLBACK_ONLY =
+      new RepairOptions(RepairPolicy.GUARDED, 1, 1)
+          .withParameters(InferenceParameters.DEFAULT.withValue(Parameter.MAX_ITERATIONS, 0));
+
   private static final int WORKER_COUNT = 3;
   private static final long WRITE_INTERVAL_MILLIS = 5000;
 
@@ -74,9 +84,22 @@ public final class VersionedTable {
   }
 
   void setReferenceValue(int ruleIndex, String key, String value) {
-    rules =
-        rules.withReferenceValues(
-            Map.of(ruleIndex, Map.of(List.of(Value.of(key)), Value.of(value))));
+    Map<Integer, Map<List<Value>, Value>> valuesByRule = new HashMap<>(rules.referenceValues());
+    valuesByRule
+        .computeIfAbsent(ruleIndex, _ -> new HashMap<>())
+        .put(List.of(Value.of(key)), Value.of(value));
+    rules = rules.withReferenceValues(valuesByRule);
+  }
+
+  /** Gives a cell {@code value} and an exception, as the rejection of its rewrite does. */
+  void addException(int row, String column, String value) {
+    int index = schema.columnNames().indexOf(column);
+    rows.get(row)[index] = parseCell(value);
+    RowHistory history = histories.get(row);
+    histories.set(
+        row,
+        history.withCell(
+            index, history.getCell(index).withException(new ExceptionMark(1, List.of()))));
   }
 
   void advanceTime(long millis) {
@@ -135,8 +158,13 @@ public final class VersionedTable {
   /** Runs and commits a pass. Returns the decision of each rewrite, and those that it withheld. */
   @CanIgnoreReturnValue
   public List<Decision> runPass() {
+    return runPass(new RepairOptions(RepairPolicy.GUARDED, 1, 1));
+  }
+
+  @CanIgnoreReturnValue
+  List<Decision> runPass(RepairOptions options) {
     List<Decision> decisions = new ArrayList<>();
-    List<RepairResult> results = runWorkers();
+    List<RepairResult> results = runJob(context -> RepairPass.runFullPass(context, options));
     for (int worker = 0; worker < WORKER_COUNT; worker++) {
       decisions.addAll(results.get(worker).withheldDecisions());
       for (Rewrite rewrite : results.get(worker).rewritesByBatch().getFirst()) {
@@ -154,7 +182,8 @@ public final class VersionedTable {
     return decisions;
   }
 
-  private List<RepairResult> runWorkers() {
+  /** Returns each worker's result. */
+  <T> List<T> runJob(Function<WorkerContext, T> job) {
     try (Scheduler scheduler = Environment.createReal().scheduler()) {
       return new InMemoryCluster(scheduler, WORKER_COUNT)
           .runJob(exchange -> {
@@ -166,7 +195,7 @@ public final class VersionedTable {
             RowBatch batch =
                 HeapRowBatch.of(schema.getColumnCount(), Lists.transform(ids, rows::get))
                     .withHistories(row -> histories.get(ids.get(row)));
-            return RepairPass.runFullPass(
+            return job.apply(
                 new WorkerContext(
                     schema,
                     rules,
@@ -175,8 +204,7 @@ public final class VersionedTable {
                     scheduler,
                     1 << 24,
                     ScratchSpace.HEAP,
-                    _ -> {}),
-                new RepairOptions(RepairPolicy.GUARDED, 1, 1));
+                    _ -> {}));
           });
     }
   }

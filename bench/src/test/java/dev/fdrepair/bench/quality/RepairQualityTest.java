@@ -92,6 +92,22 @@ class RepairQualityTest {
     }
   }
 
+  /**
+   * Late votes must neither pass a value through a class of two independent determinants, as the
+   * first table has, nor move a detached row of the second to another entity.
+   */
+  @ParameterizedTest
+  @CsvSource({"random, 100000, 4030, , 0.74", "insurer, 200000, 4001, 0.2, 0.9925"})
+  void lateVotesKeepThePrecision(
+      String name, int rowCount, long seed, String errorRate, double minPrecision) {
+    Map<String, String> parameters = errorRate == null ? Map.of() : Map.of("error-rate", errorRate);
+
+    assertThat(
+            evaluatePass(Workloads.createWorkload(name, rowCount, seed, parameters), 2)
+                .getPrecision())
+        .isGreaterThanOrEqualTo(minPrecision);
+  }
+
   private static List<String> listRewrites(WorkloadTable table, InferenceParameters parameters) {
     RepairOptions options =
         new RepairOptions(RepairPolicy.GUARDED, 1, 1).withParameters(parameters);

@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
  * @param ruleIndex the rule that caused the rewrite
  * @param spreadEditTime the logical time of the edit whose value this rewrite spreads, or 0
  * @param decision the decision that this rewrite is part of
- * @param overrulesEdit whether the cell's snapshot value is a client's edit
+ * @param overrulesEdit whether the cell's snapshot value is a client's edit or insert
  */
 public record Rewrite(
     int row,

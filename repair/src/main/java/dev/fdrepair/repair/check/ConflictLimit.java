@@ -111,11 +111,12 @@ public final class ConflictLimit {
         ColumnSummary counts = group.summary().getColumn(rule.dependent());
         if (counts.isViolated()
             && !rule.isApproximate()
-            && !isProbablePlaceholder(group.summary(), rule, tableRowCount)) {
+            && !isProbablePlaceholder(group, rule, tableRowCount)) {
           Value mostFrequent = findMostFrequentValue(counts);
           for (int row : group.rows()) {
             Value value = table.getValue(row, rule.dependent());
-            rowCounts[rule.index()] += value == null || value.equals(mostFrequent) ? 0 : 1;
+            rowCounts[rule.index()] +=
+                value == null || value.equals(mostFrequent) || table.isExempt(row, rule) ? 0 : 1;
           }
         }
       }
@@ -123,10 +124,10 @@ public final class ConflictLimit {
     return rowCounts;
   }
 
-  private static boolean isProbablePlaceholder(GroupSummary group, Rule rule, long tableRowCount) {
-    return rule.determinant().size() == 1
-        && group.rowCount() > MIN_PLACEHOLDER_SHARE * tableRowCount
-        && group.isDispersed(rule.dependent());
+  private static boolean isProbablePlaceholder(GroupRows group, Rule rule, long tableRowCount) {
+    GroupSummary summary = group.summary();
+    return summary.getColumn(rule.dependent()).rowCount() > MIN_PLACEHOLDER_SHARE * tableRowCount
+        && summary.indicatesPlaceholder(group.key().values(), rule.dependent());
   }
 
   private static @Nullable Value findMostFrequentValue(ColumnSummary counts) {

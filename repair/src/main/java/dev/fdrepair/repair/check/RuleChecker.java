@@ -62,7 +62,10 @@ public final class RuleChecker {
       List<GroupRows> groups = selectGroupsToReport(violations.localGroups(), exchange);
       tallies = TALLY_SUMS.reduceAll(exchange, tallyGroups(groups, rules.size()));
     }
-    long[] rowCounts = exchange.sumLongs(countApplicableRows(context, counter.getDeterminants()));
+    long[] rowCounts =
+        exchange.sumLongs(
+            countApplicableRows(
+                context, counter.getDeterminants(), !table.getExceptedCells().isEmpty()));
     return IntStream.range(0, rules.size())
         .mapToObj(i -> tallies.get(i).createReport(i, rowCounts[i]))
         .toList();
@@ -106,7 +109,8 @@ public final class RuleChecker {
     return tallies;
   }
 
-  private static long[] countApplicableRows(WorkerContext context, List<Determinant> determinants) {
+  private static long[] countApplicableRows(
+      WorkerContext context, List<Determinant> determinants, boolean hasExceptions) {
     long[] rowCounts = new long[context.rules().rules().size()];
     context
         .scheduler()
@@ -114,10 +118,16 @@ public final class RuleChecker {
             determinants.size(),
             i -> {
               List<Rule> rules = determinants.get(i).rules();
-              long rowCount =
-                  ApplicableRows.countRows(
-                      context.batches(), context.rules(), rules.getFirst(), Long.MAX_VALUE);
-              rules.forEach(rule -> rowCounts[rule.index()] = rowCount);
+              // Only an exception on a dependent makes the rules of a determinant differ.
+              long rowCount = 0;
+              for (Rule rule : rules) {
+                if (hasExceptions || rule.equals(rules.getFirst())) {
+                  rowCount =
+                      ApplicableRows.countRows(
+                          context.batches(), context.rules(), rule, Long.MAX_VALUE);
+                }
+                rowCounts[rule.index()] = rowCount;
+              }
             });
     return rowCounts;
   }

@@ -10,7 +10,6 @@ import dev.fdrepair.repair.count.ColumnSummary;
 import dev.fdrepair.repair.count.GroupSummary;
 import dev.fdrepair.repair.wire.MessageReader;
 import dev.fdrepair.repair.wire.MessageWriter;
-import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.stream.LongStream;
@@ -35,17 +34,9 @@ record RuleTally(
               GroupSample::key, Comparators.lexicographical(Comparator.<Value>naturalOrder()));
 
   static RuleTally ofGroup(List<Value> key, GroupSummary summary, ColumnSummary counts) {
-    long rowCount = summary.rowCount();
-    List<ValueCount> topValues = new ArrayList<>();
-    counts
-        .topValues()
-        .forEach(tally -> topValues.add(new ValueCount(tally.value(), tally.rowCount())));
-    if (counts.nullRowCount() > 0) {
-      topValues.add(new ValueCount(null, counts.nullRowCount()));
-    }
-    topValues.sort(Comparator.comparingLong(ValueCount::count).reversed());
-    var sample = new GroupSample(key, rowCount, List.copyOf(topValues));
-    boolean isPlaceholder = key.size() == 1 && summary.isDispersed(counts.column());
+    long rowCount = counts.rowCount();
+    var sample = new GroupSample(key, rowCount, counts.listValueCounts());
+    boolean isPlaceholder = summary.indicatesPlaceholder(key, counts.column());
     return new RuleTally(
         1,
         rowCount,

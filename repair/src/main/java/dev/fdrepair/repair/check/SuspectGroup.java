@@ -11,8 +11,8 @@ import dev.fdrepair.repair.collective.Reduction;
 import dev.fdrepair.repair.count.ColumnSummary;
 import dev.fdrepair.repair.count.GroupRows;
 import dev.fdrepair.repair.count.GroupSummary;
-import dev.fdrepair.repair.decision.model.NullMarkers;
 import dev.fdrepair.repair.decision.statistics.ValueSimilarity;
+import dev.fdrepair.repair.table.NullMarkers;
 import dev.fdrepair.repair.table.WorkingTable;
 import dev.fdrepair.repair.wire.MessageReader;
 import dev.fdrepair.repair.wire.MessageWriter;
@@ -128,7 +128,7 @@ record SuspectGroup(
     // A placeholder key has many values under a true rule too, and the pass only clears it.
     boolean mayBeScattered =
         repeatedCount == 0
-            && column.distinctCount() == group.summary().rowCount() - column.nullRowCount()
+            && column.distinctCount() == column.rowCount() - column.nullRowCount()
             && column.distinctCount() >= MIN_SCATTERED_VALUE_COUNT
             && !group.summary().isDispersed(rule.dependent());
     if (repeatedCount < 2 && !mayBeScattered) {

@@ -67,6 +67,21 @@ public final class TimestampCheck {
     NUMBER_OF_UNKNOWN_UNIT
   }
 
+  /** Some rows of one worker, each with the id of the rows that it is compared with. */
+  @FunctionalInterface
+  public interface GroupedRows {
+    void visitRows(ObjIntConsumer<Value> visitor);
+
+    private void visitRange(int range, int rangeCount, ObjIntConsumer<Value> visitor) {
+      visitRows((group, row) -> {
+        if (Integer.remainderUnsigned((int) Hashes.mixBits(group.hashCode()), rangeCount)
+            == range) {
+          visitor.accept(group, row);
+        }
+      });
+    }
+  }
+
   private final WorkingTable table;
   private final Exchange exchange;
   private final List<Integer> columns;
@@ -90,6 +105,25 @@ public final class TimestampCheck {
     }
   }
 
+  /**
+   * Throws ABORTED on every worker if the times of a class of {@code dependent} have no order, as
+   * after a rewrite has moved a row to another group. Collective.
+   */
+  public static void checkClasses(
+      WorkingTable table, Exchange exchange, int dependent, GroupedRows classes) {
+    Integer column = table.findMixedTimeColumn(dependent);
+    if (column != null) {
+      new TimestampCheck(table, exchange, List.of(column)).checkGroups(classes, column);
+    }
+  }
+
+  private Reduction<List<Value>> createExampleReduction(int column) {
+    return new Reduction<>(
+        CELLS_CODEC,
+        (left, right) ->
+            List.copyOf(selectExamples(column, Iterables.concat(left, right)).values()));
+  }
+
   private ToLongFunction<BigDecimal> computeOrder() {
     var range = new DecimalRange();
     columns.forEach(column -> checkColumn(column, range::addNumber));
@@ -104,13 +138,11 @@ public final class TimestampCheck {
   private void checkColumn(int column, Consumer<BigDecimal> numberSink) {
     Map<CellKind, Value> examples = new EnumMap<>(CellKind.class);
     scanColumn(column, numberSink, (kind, cell) -> examples.merge(kind, cell, Comparators::min));
-    var reduction =
-        new Reduction<>(
-            CELLS_CODEC,
-            (left, right) ->
-                List.copyOf(selectExamples(column, Iterables.concat(left, right)).values()));
+
     Map<CellKind, Value> allExamples =
-        selectExamples(column, reduction.reduceAll(exchange, List.copyOf(examples.values())));
+        selectExamples(
+            column,
+            createExampleReduction(column).reduceAll(exchange, List.copyOf(examples.values())));
     if (allExamples.containsKey(CellKind.INVALID)) {
       throw createError(
           column, SequenceValue.SUPPORTED_FORMATS, List.of(allExamples.get(CellKind.INVALID)));
@@ -118,7 +150,8 @@ public final class TimestampCheck {
     if (allExamples.size() > 1) {
       for (Rule rule : table.getRuleSet().rules()) {
         if (table.getRuleSet().preferences().contains(new PreferLatest(rule.dependent(), column))) {
-          checkGroups(rule, column, reduction);
+          table.setMixedTimeColumn(rule.dependent(), column);
+          checkGroups(visitor -> visitRows(rule, visitor), column);
         }
       }
     }
@@ -128,14 +161,14 @@ public final class TimestampCheck {
    * A column may have both timestamps and numbers of an unknown unit, but a group must not. The
    * heap holds one range of the groups' hashes at a time.
    */
-  private void checkGroups(Rule rule, int column, Reduction<List<Value>> reduction) {
+  private void checkGroups(GroupedRows rows, int column) {
+    Reduction<List<Value>> reduction = createExampleReduction(column);
     List<Value> mixedCells = List.of();
-    int rangeCount = countRanges(rule);
+    int rangeCount = countRanges(rows);
     for (int range = 0; range < rangeCount; range++) {
       try (MemoryAccount memory = exchange.getMemory().openChild()) {
         Map<Value, List<Value>> examplesByGroup = new HashMap<>();
-        visitRows(
-            rule,
+        rows.visitRange(
             range,
             rangeCount,
             (group, row) -> {
@@ -160,9 +193,9 @@ public final class TimestampCheck {
   }
 
   /** Returns the number of ranges that fit even if each row has its own group. Collective. */
-  private int countRanges(Rule rule) {
+  private int countRanges(GroupedRows rows) {
     long[] byteCount = new long[1];
-    visitRows(rule, 0, 1, (group, _) -> byteCount[0] += estimateGroupBytes(group));
+    rows.visitRows((group, _) -> byteCount[0] += estimateGroupBytes(group));
     long rangeBytes = Math.max(MIN_RANGE_BYTES, exchange.getMemory().getAvailableBytes() / 2);
     return (int) exchange.reduceLongs(new long[] {1 + byteCount[0] / rangeBytes}, Math::max)[0];
   }
@@ -171,8 +204,8 @@ public final class TimestampCheck {
     return BYTES_PER_GROUP + KEY_COPY_COUNT * group.getLength();
   }
 
-  /** Passes the encoded key and the index of each live row in {@code range} to {@code visitor}. */
-  private void visitRows(Rule rule, int range, int rangeCount, ObjIntConsumer<Value> visitor) {
+  /** Passes the encoded key and the index of each row in a group to {@code visitor}. */
+  private void visitRows(Rule rule, ObjIntConsumer<Value> visitor) {
     Snapshot snapshot = table.getSnapshot();
     var writer = new MessageWriter();
     for (int batchIndex = 0; batchIndex < snapshot.getBatchCount(); batchIndex++) {
@@ -182,14 +215,10 @@ public final class TimestampCheck {
           batchRow < batch.getRowCount();
           batchRow = deletedRows.nextClearBit(batchRow + 1)) {
         int row = snapshot.getFirstRow(batchIndex) + batchRow;
-        List<Value> key = table.getKey(row, rule.determinant(), rule.conditions());
+        List<Value> key = table.getKey(row, rule);
         if (key != null) {
           key.forEach(writer::writeValue);
-          Value group = Value.wrap(writer.drainBytes());
-          if (Integer.remainderUnsigned((int) Hashes.mixBits(group.hashCode()), rangeCount)
-              == range) {
-            visitor.accept(group, row);
-          }
+          visitor.accept(Value.wrap(writer.drainBytes()), row);
         }
       }
     }

@@ -12,31 +12,39 @@ import dev.fdrepair.repair.collective.SortedLists;
 import dev.fdrepair.repair.count.ColumnSummary;
 import dev.fdrepair.repair.count.PreferredValue;
 import dev.fdrepair.repair.table.ClassIds;
+import dev.fdrepair.repair.table.NullMarkers;
 import dev.fdrepair.repair.table.Recency;
 import dev.fdrepair.repair.table.RewriteCause;
 import dev.fdrepair.repair.wire.MessageReader;
 import dev.fdrepair.repair.wire.MessageWriter;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The votes of some cells of one class.
  *
  * @param firstRowHash the least primary key hash among the cells
- * @param candidates the best non-NULL values, in rank order
+ * @param candidates the heaviest non-NULL values and the first in {@link Candidate#KIND_ORDER}, in
+ *     rank order
  * @param preferred the most recent value, whose recency is {@link Recency#NONE} if there is none
  */
 record ClassTally(
     long cellCount,
     long weight,
+    long nullCount,
     long nullWeight,
     long firstRowHash,
     List<Candidate> candidates,
     PreferredValue preferred) {
-  /** Makes the NULL of a detached cell win over every other value. */
-  static final long DETACHED_RECENCY = Long.MAX_VALUE;
+  /** Makes a value that a reference table forces win over every other. */
+  static final long FORCED_RECENCY = Long.MAX_VALUE;
+
+  /** Makes the NULL of a detached cell win over every value that is not forced. */
+  static final long DETACHED_RECENCY = FORCED_RECENCY - 1;
 
   /**
    * The odds of the winner are the ratio of the weights, each with a prior weight, to this power.
@@ -47,26 +55,45 @@ record ClassTally(
 
   private static final PreferredValue NO_PREFERENCE = new PreferredValue(null, Recency.NONE);
 
-  static final ClassTally EMPTY = new ClassTally(0, 0, 0, Long.MAX_VALUE, List.of(), NO_PREFERENCE);
+  static final ClassTally EMPTY =
+      new ClassTally(0, 0, 0, 0, Long.MAX_VALUE, List.of(), NO_PREFERENCE);
   static final RecordCodec<ClassTally> CODEC =
       new RecordCodec<>(ClassTally::writeTo, ClassTally::readFrom);
 
-  /** A non-NULL value with the weight and the least primary key hash of its cells. */
-  record Candidate(Value value, long weight, long firstRowHash) {
+  /** The kinds of values, in descending order of their claim to win. */
+  enum ValueKind {
+    REAL,
+    MISSING,
+    IGNORED
+  }
+
+  /** A non-NULL value with the number, the weight and the least primary key hash of its cells. */
+  record Candidate(Value value, ValueKind kind, long cellCount, long weight, long firstRowHash) {
     static final Comparator<Candidate> RANK_ORDER =
         Comparator.comparingLong(Candidate::weight)
             .reversed()
             .thenComparingLong(Candidate::firstRowHash)
             .thenComparing(Candidate::value);
+    static final Comparator<Candidate> KIND_ORDER =
+        Comparator.comparing(Candidate::kind).thenComparing(RANK_ORDER);
   }
 
-  static ClassTally ofCell(@Nullable Value value, int weight, long rowHash, long recency) {
+  static ClassTally ofCell(
+      @Nullable Value value, boolean isIgnored, int weight, long rowHash, long recency) {
     PreferredValue preferred =
         recency == Recency.NONE ? NO_PREFERENCE : new PreferredValue(value, recency);
-    return value == null
-        ? new ClassTally(1, weight, weight, rowHash, List.of(), preferred)
-        : new ClassTally(
-            1, weight, 0, rowHash, List.of(new Candidate(value, weight, rowHash)), preferred);
+    if (value == null) {
+      return new ClassTally(1, weight, 1, weight, rowHash, List.of(), preferred);
+    }
+    var candidate = new Candidate(value, classifyValue(value, isIgnored), 1, weight, rowHash);
+    return new ClassTally(1, weight, 0, 0, rowHash, List.of(candidate), preferred);
+  }
+
+  private static ValueKind classifyValue(Value value, boolean isIgnored) {
+    if (isIgnored) {
+      return ValueKind.IGNORED;
+    }
+    return NullMarkers.isMissingValue(value) ? ValueKind.MISSING : ValueKind.REAL;
   }
 
   /** Combines two tallies whose cells all hold the same value. */
@@ -79,25 +106,49 @@ record ClassTally(
         List.of(
             new Candidate(
                 candidates.getFirst().value(),
+                candidates.getFirst().kind(),
+                cellCount + other.cellCount,
                 weight + other.weight,
                 Math.min(firstRowHash, other.firstRowHash))));
   }
 
   /** Combines two tallies that have no value in common. */
   ClassTally addOtherValues(ClassTally other) {
+    List<Candidate> all =
+        SortedLists.mergeFirst(
+            candidates, other.candidates, Candidate.RANK_ORDER, Integer.MAX_VALUE);
     return addTotals(
         other,
-        SortedLists.mergeFirst(
-            candidates, other.candidates, Candidate.RANK_ORDER, ColumnSummary.TOP_VALUE_COUNT));
+        Stream.concat(
+                all.stream().limit(ColumnSummary.TOP_VALUE_COUNT),
+                all.stream().min(Candidate.KIND_ORDER).stream())
+            .distinct()
+            .toList());
   }
 
   @Nullable Value getWinner() {
     if (preferred.recency() != Recency.NONE) {
       return preferred.value();
     }
-    return nullWeight >= ColumnSummary.NULL_MAJORITY_FACTOR * (weight - nullWeight)
-        ? null
-        : candidates.getFirst().value();
+    if (isOverwhelming(nullWeight)) {
+      return null;
+    }
+    Candidate heaviest = candidates.getFirst();
+    if (heaviest.kind() == ValueKind.MISSING && isOverwhelming(heaviest.weight())) {
+      return heaviest.value();
+    }
+    Candidate best = Collections.min(candidates, Candidate.KIND_ORDER);
+    boolean losesToNull =
+        switch (best.kind()) {
+          case REAL -> false;
+          case MISSING -> nullWeight >= best.weight();
+          case IGNORED -> nullCount > 0;
+        };
+    return losesToNull ? null : best.value();
+  }
+
+  private boolean isOverwhelming(long valueWeight) {
+    return valueWeight >= ColumnSummary.NULL_MAJORITY_FACTOR * (weight - valueWeight);
   }
 
   /**
@@ -107,9 +158,9 @@ record ClassTally(
   RewriteCause createCause(List<Rule> rules, Rule rule, List<Value> key) {
     List<ValueCount> values = new ArrayList<>();
     candidates.forEach(
-        candidate -> values.add(new ValueCount(candidate.value(), candidate.weight())));
+        candidate -> values.add(new ValueCount(candidate.value(), candidate.cellCount())));
     if (nullWeight > 0) {
-      values.add(new ValueCount(null, nullWeight));
+      values.add(new ValueCount(null, nullCount));
     }
     values.sort(Comparator.comparingLong(ValueCount::count).reversed());
     long classId = ClassIds.forRow(firstRowHash, rule.dependent(), getWinner());
@@ -123,7 +174,7 @@ record ClassTally(
             cellCount,
             List.copyOf(values)),
         createDecision(classId, rule, key),
-        preferred.recency() == DETACHED_RECENCY ? 0 : Recency.toEditTime(preferred.recency()));
+        preferred.recency() >= DETACHED_RECENCY ? 0 : Recency.toEditTime(preferred.recency()));
   }
 
   /**
@@ -174,14 +225,21 @@ record ClassTally(
     return preferred.recency() == Recency.NONE
         && getWinner() != null
         && candidates.size() > 1
+        && candidates.get(0).kind() == candidates.get(1).kind()
         && candidates.get(0).weight() == candidates.get(1).weight();
   }
 
   private String choosePhrase() {
+    if (preferred.recency() == FORCED_RECENCY) {
+      return "a protected determinant ties the cell to a reference value";
+    }
     if (preferred.recency() != Recency.NONE) {
       return preferred.recency() == DETACHED_RECENCY
           ? "a protected determinant ties the cell to a detached cell"
           : "newest value under a prefer directive";
+    }
+    if (!isOverwhelming(nullWeight) && !candidates.getFirst().value().equals(getWinner())) {
+      return "the most frequent value is a marker or ignored";
     }
     if (getWinner() == null) {
       return "NULL outnumbers all values " + ColumnSummary.NULL_MAJORITY_FACTOR + " to 1";
@@ -193,6 +251,7 @@ record ClassTally(
     return new ClassTally(
         cellCount + other.cellCount,
         weight + other.weight,
+        nullCount + other.nullCount,
         nullWeight + other.nullWeight,
         Math.min(firstRowHash, other.firstRowHash),
         combinedCandidates,
@@ -208,12 +267,22 @@ record ClassTally(
         cellCount,
         reader.readVarint(),
         reader.readVarint(),
+        reader.readVarint(),
         reader.readFixedLong(),
-        reader.readList(() ->
-            new Candidate(reader.readNonNullValue(), reader.readVarint(), reader.readFixedLong())),
+        reader.readList(() -> readCandidate(reader)),
         reader.readBoolean()
             ? new PreferredValue(reader.readValue(), reader.readFixedLong())
             : NO_PREFERENCE);
+  }
+
+  private static Candidate readCandidate(MessageReader reader) {
+    Value value = reader.readNonNullValue();
+    return new Candidate(
+        value,
+        classifyValue(value, reader.readBoolean()),
+        reader.readVarint(),
+        reader.readVarint(),
+        reader.readFixedLong());
   }
 
   private void writeTo(MessageWriter writer) {
@@ -222,12 +291,15 @@ record ClassTally(
       return;
     }
     writer.writeVarint(weight);
+    writer.writeVarint(nullCount);
     writer.writeVarint(nullWeight);
     writer.writeFixedLong(firstRowHash);
     writer.writeList(
         candidates,
         candidate -> {
           writer.writeValue(candidate.value());
+          writer.writeBoolean(candidate.kind() == ValueKind.IGNORED);
+          writer.writeVarint(candidate.cellCount());
           writer.writeVarint(candidate.weight());
           writer.writeFixedLong(candidate.firstRowHash());
         });

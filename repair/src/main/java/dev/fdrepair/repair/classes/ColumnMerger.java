@@ -6,6 +6,7 @@ import dev.fdrepair.core.Value;
 import dev.fdrepair.core.exchange.Exchange;
 import dev.fdrepair.core.memory.MemoryAccount;
 import dev.fdrepair.core.rules.Rule;
+import dev.fdrepair.repair.check.TimestampCheck;
 import dev.fdrepair.repair.collective.GroupIds;
 import dev.fdrepair.repair.collective.Reduction;
 import dev.fdrepair.repair.count.GroupCounter;
@@ -22,7 +23,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -65,10 +65,10 @@ public final class ColumnMerger {
     column = rules.getFirst().dependent();
   }
 
-  /** Repairs the column once. A class becomes NULL if one of its rows {@code isDetached}. */
-  public void mergeClasses(IntPredicate isDetached) {
+  /** Repairs the column once. A forced value wins its class, and otherwise a cleared cell does. */
+  public void mergeClasses(CellStates states) {
     rows = rules.size() == 1 ? findViolatingRows() : listLiveRows();
-    repairClasses(createKeyFunctions(), isDetached);
+    repairClasses(createKeyFunctions(), states);
   }
 
   /** Repairs the column, keeping together the cells that an earlier call has merged. */
@@ -77,19 +77,26 @@ public final class ColumnMerger {
     long[] previousLabels = labels;
     List<ClassLabeler.KeyFunction> keyFunctions = createKeyFunctions();
     keyFunctions.add(i -> i < previousLabels.length ? encodeLabel(previousLabels[i]) : null);
-    repairClasses(keyFunctions, _ -> false);
+    repairClasses(keyFunctions, CellStates.UNTRACKED);
   }
 
-  private void repairClasses(List<ClassLabeler.KeyFunction> keyFunctions, IntPredicate isDetached) {
+  private void repairClasses(List<ClassLabeler.KeyFunction> keyFunctions, CellStates states) {
     try (MemoryAccount memory = exchange.getMemory().openChild()) {
       memory.reserveBytes(BYTES_PER_ROW * rows.length);
       int rangeCount = countRanges(keyFunctions, memory.getLimitBytes());
       labels =
           new ClassLabeler(exchange, memory, rows.length, rangeCount).computeLabels(keyFunctions);
+      TimestampCheck.checkClasses(
+          table,
+          exchange,
+          column,
+          visitor ->
+              IntStream.range(0, rows.length)
+                  .forEach(i -> visitor.accept(encodeLabel(labels[i]), rows[i])));
       for (int range = 0; range < rangeCount; range++) {
         try (MemoryAccount rangeMemory = memory.openChild()) {
           int[] members = selectMembers(range, rangeCount);
-          applyWinners(members, tallyClasses(members, isDetached, rangeMemory));
+          applyWinners(members, tallyClasses(members, states, rangeMemory), states);
         }
       }
     }
@@ -130,7 +137,7 @@ public final class ColumnMerger {
     List<ClassLabeler.KeyFunction> keyFunctions = new ArrayList<>();
     for (Rule rule : rules) {
       keyFunctions.add(i -> {
-        List<Value> key = table.getKey(rows[i], rule.determinant(), rule.conditions());
+        List<Value> key = table.getKey(rows[i], rule);
         return key == null ? null : GroupIds.encodeGroup(rule.index(), key);
       });
     }
@@ -146,7 +153,7 @@ public final class ColumnMerger {
 
   /** Returns the complete tally of each member's class, by encoded label. */
   private Map<Value, ClassTally> tallyClasses(
-      int[] members, IntPredicate isDetached, MemoryAccount memory) {
+      int[] members, CellStates states, MemoryAccount memory) {
     Map<Value, ClassTally> talliesByValue = new HashMap<>();
     Map<Value, ClassTally> talliesByClass = new HashMap<>();
     var keyWriter = new MessageWriter();
@@ -155,11 +162,21 @@ public final class ColumnMerger {
       Value value = table.getValue(row, column);
       keyWriter.writeFixedLong(labels[member]);
       keyWriter.writeValue(value);
-      long recency = isDetached.test(row) ? ClassTally.DETACHED_RECENCY : getRecency(row);
+      long recency =
+          switch (states.getState(row, column)) {
+            case FORCED -> ClassTally.FORCED_RECENCY;
+            case CLEARED -> ClassTally.DETACHED_RECENCY;
+            case FREE, ASSIGNED -> getRecency(row);
+          };
       int entryCount = talliesByValue.size();
       talliesByValue.merge(
           Value.wrap(keyWriter.drainBytes()),
-          ClassTally.ofCell(value, table.getWeight(row), table.hashPrimaryKey(row), recency),
+          ClassTally.ofCell(
+              value,
+              table.isIgnored(column, value),
+              table.getWeight(row),
+              table.hashPrimaryKey(row),
+              recency),
           ClassTally::addSameValue);
       // One class with many distinct values can exceed the share of its range.
       if (talliesByValue.size() > entryCount) {
@@ -183,17 +200,21 @@ public final class ColumnMerger {
     return table.getCause(row, column) == null ? table.getRecency(row, column) : Recency.NONE;
   }
 
-  private void applyWinners(int[] members, Map<Value, ClassTally> talliesByClass) {
+  private void applyWinners(
+      int[] members, Map<Value, ClassTally> talliesByClass, CellStates states) {
     Map<List<Value>, RewriteCause> causesByClassAndGroup = new HashMap<>();
     for (int member : members) {
       Value label = encodeLabel(labels[member]);
       ClassTally tally = Objects.requireNonNull(talliesByClass.get(label));
-      if (!Objects.equals(table.getValue(rows[member], column), tally.getWinner())) {
+      if (!Objects.equals(table.getValue(rows[member], column), tally.getWinner())
+          && states.tryAdvanceState(
+              rows[member],
+              column,
+              CellState.forValue(
+                  tally.getWinner(), tally.preferred().recency() == ClassTally.FORCED_RECENCY))) {
         int row = rows[member];
         Rule rule = findRule(row);
-        List<Value> key =
-            Objects.requireNonNullElse(
-                table.getKey(row, rule.determinant(), rule.conditions()), List.of());
+        List<Value> key = Objects.requireNonNullElse(table.getKey(row, rule), List.of());
         RewriteCause cause =
             causesByClassAndGroup.computeIfAbsent(
                 List.of(label, GroupIds.encodeGroup(rule.index(), key)),
@@ -206,7 +227,7 @@ public final class ColumnMerger {
   /** Returns the first rule that applies to {@code row}, unless the row has left all groups. */
   private Rule findRule(int row) {
     return rules.stream()
-        .filter(rule -> table.getKey(row, rule.determinant(), rule.conditions()) != null)
+        .filter(rule -> table.getKey(row, rule) != null)
         .findFirst()
         .orElse(rules.getFirst());
   }

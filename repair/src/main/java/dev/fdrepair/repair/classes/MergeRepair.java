@@ -61,7 +61,7 @@ public final class MergeRepair {
         if (protection.getGraph().hasPath(column, column)) {
           cycleMergers.computeIfAbsent(column, this::createMerger).growClasses();
         } else {
-          createMerger(column).mergeClasses(_ -> false);
+          createMerger(column).mergeClasses(CellStates.UNTRACKED);
         }
       }
     }

@@ -20,7 +20,6 @@ import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
@@ -107,20 +106,19 @@ public final class ProtectedConflicts {
         .filter(group -> group.determinant().rules().contains(rule))
         .filter(group -> group.summary().isViolated(rule.dependent()))
         .flatMap(group ->
-            Arrays.stream(group.rows()).mapToObj(row -> createWitness(rule, group.key(), row)));
+            Arrays.stream(group.rows())
+                .filter(row -> !table.isExempt(row, rule))
+                .mapToObj(row -> createWitness(rule, group.key(), row)));
   }
 
   private Witness createWitness(Rule rule, GroupKey key, int row) {
     var dependent = new MessageWriter();
     dependent.writeValue(table.getValue(row, rule.dependent()));
-    String primaryKey =
-        table.getSchema().keyColumns().stream()
-            .map(column -> String.valueOf(table.getValue(row, column)))
-            .collect(Collectors.joining(","));
+
     return new Witness(
         GroupIds.encodeGroup(rule.index(), key.values()),
         Value.wrap(dependent.toByteArray()),
-        Value.of(primaryKey));
+        Value.of(table.formatPrimaryKey(row)));
   }
 
   /** Returns the primary key of the first row, in {@code rowOrder}, of the table's first group. */

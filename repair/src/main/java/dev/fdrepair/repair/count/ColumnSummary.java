@@ -1,13 +1,17 @@
 package dev.fdrepair.repair.count;
 
 import dev.fdrepair.core.Value;
+import dev.fdrepair.core.table.ValueCount;
+import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The exact value counts of one column in one group.
+ * The exact value counts of one column in one group. Cells with an exception are in none of them.
  *
+ * @param rowCount the number of counted cells, which have the total trust {@code weight}
  * @param distinctCount the number of distinct non-NULL values
  * @param topValues the first {@link #TOP_VALUE_COUNT} non-NULL values in {@link
  *     ValueTally#RANK_ORDER}
@@ -15,6 +19,8 @@ import org.jspecify.annotations.Nullable;
  */
 public record ColumnSummary(
     int column,
+    long rowCount,
+    long weight,
     long nullRowCount,
     long nullWeight,
     long distinctCount,
@@ -32,9 +38,16 @@ public record ColumnSummary(
   /** Returns the summary of {@code rowCount} cells, possibly none, that all hold {@code value}. */
   static ColumnSummary ofUniform(int column, @Nullable Value value, long rowCount, long weight) {
     return value == null
-        ? new ColumnSummary(column, rowCount, weight, 0, List.of(), null)
+        ? new ColumnSummary(column, rowCount, weight, rowCount, weight, 0, List.of(), null)
         : new ColumnSummary(
-            column, 0, 0, 1, List.of(new ValueTally(value, rowCount, weight)), null);
+            column,
+            rowCount,
+            weight,
+            0,
+            0,
+            1,
+            List.of(new ValueTally(value, rowCount, weight)),
+            null);
   }
 
   /** Whether the cells are not all identical. NULL beside a value is a violation. */
@@ -42,22 +55,35 @@ public record ColumnSummary(
     return distinctCount + Long.signum(nullRowCount) > 1;
   }
 
-  /**
-   * Whether {@code value} outweighs every alternative, NULL included, and also wins the vote.
-   *
-   * @param groupWeight the weight of all rows of the group
-   */
-  public boolean isUndisputed(@Nullable Value value, long groupWeight) {
+  /** Whether {@code value} outweighs every alternative, NULL included, and also wins the vote. */
+  public boolean isUndisputed(@Nullable Value value) {
     if (preferred != null && !Objects.equals(preferred.value(), value)) {
       return false;
     }
     if (value == null) {
-      return nullWeight >= NULL_MAJORITY_FACTOR * (groupWeight - nullWeight);
+      return nullWeight >= NULL_MAJORITY_FACTOR * (weight - nullWeight);
     }
     if (topValues.isEmpty() || !topValues.getFirst().value().equals(value)) {
       return false;
     }
     long runnerUpWeight = topValues.size() > 1 ? topValues.get(1).weight() : 0;
     return topValues.getFirst().weight() > Math.max(runnerUpWeight, nullWeight);
+  }
+
+  /** Returns the top values and NULL with their row counts, in descending order of count. */
+  public List<ValueCount> listValueCounts() {
+    List<ValueCount> counts = new ArrayList<>(topValues.size() + 1);
+    topValues.forEach(tally -> counts.add(new ValueCount(tally.value(), tally.rowCount())));
+    if (nullRowCount > 0) {
+      counts.add(new ValueCount(null, nullRowCount));
+    }
+    counts.sort(Comparator.comparingLong(value -> -value.count()));
+    return counts;
+  }
+
+  /** Whether a directive prefers a value, or one has over {@code share} of the non-NULL weight. */
+  public boolean hasDominantValue(double share) {
+    return preferred != null
+        || (!topValues.isEmpty() && topValues.getFirst().weight() > share * (weight - nullWeight));
   }
 }

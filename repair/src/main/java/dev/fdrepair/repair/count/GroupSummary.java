@@ -4,6 +4,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.collect.Iterables;
 import dev.fdrepair.core.Value;
+import dev.fdrepair.repair.table.NullMarkers;
 import dev.fdrepair.repair.wire.ByteSlice;
 import dev.fdrepair.repair.wire.MessageReader;
 import java.util.List;
@@ -70,6 +71,7 @@ public final class GroupSummary {
     return columns.equals(valueColumns) ? this : new GroupSummary(this, columns);
   }
 
+  /** Unlike {@link ColumnSummary#rowCount}, this includes the rows with an excepted dependent. */
   public long rowCount() {
     return rowCount;
   }
@@ -115,7 +117,7 @@ public final class GroupSummary {
 
   /** Whether {@code column} is violated and {@code value} is not its undisputed value. */
   public boolean isDissenting(int column, @Nullable Value value) {
-    return isViolated(column) && !getColumn(column).isUndisputed(value, weight);
+    return isViolated(column) && !getColumn(column).isUndisputed(value);
   }
 
   /**
@@ -129,8 +131,21 @@ public final class GroupSummary {
     SummaryFormat.LeadingCounts counts =
         format.readLeadingCounts(openColumn(column).readValueBytes().openReader());
     return counts.distinctCount() >= MIN_DISPERSED_VALUE_COUNT
-        && 2 * counts.nullRowCount() < rowCount
-        && counts.topRowCount() <= MAX_DISPERSED_TOP_SHARE * (rowCount - counts.nullRowCount());
+        && 2 * counts.nullRowCount() < counts.rowCount()
+        && counts.topRowCount()
+            <= MAX_DISPERSED_TOP_SHARE * (counts.rowCount() - counts.nullRowCount());
+  }
+
+  /**
+   * Whether {@code column} shows that {@code key}, which is this group's, identifies nothing. A
+   * value that {@code prefer} or {@code trust} selects is dominant, unless the key is a marker. A
+   * composite key does not show which of its columns holds a placeholder.
+   */
+  public boolean indicatesPlaceholder(List<Value> key, int column) {
+    return key.size() == 1
+        && isDispersed(column)
+        && (NullMarkers.isBuiltInMarker(key.getFirst())
+            || !decodeColumn(column).hasDominantValue(MAX_DISPERSED_TOP_SHARE));
   }
 
   /** Whether any value column {@linkplain #isDispersed is dispersed}. */

@@ -21,7 +21,7 @@ import java.util.List;
  */
 public final class SummaryFormat {
   /** The counts of a column up to the rows of its first top value. */
-  record LeadingCounts(long nullRowCount, long distinctCount, long topRowCount) {}
+  record LeadingCounts(long rowCount, long nullRowCount, long distinctCount, long topRowCount) {}
 
   static final int VIOLATED_FLAG = 1;
   static final int DETAILED_FLAG = 2;
@@ -74,6 +74,7 @@ public final class SummaryFormat {
   }
 
   void writeDetails(MessageWriter writer, ColumnSummary counts) {
+    writeCounts(writer, counts.rowCount(), counts.weight());
     writeCounts(writer, counts.nullRowCount(), counts.nullWeight());
     writer.writeVarint(counts.distinctCount());
     for (int rank = 0; rank < counts.topValues().size(); rank++) {
@@ -90,6 +91,8 @@ public final class SummaryFormat {
 
   /** Reads the result of {@link #writeDetails}, with which {@code reader} must end. */
   ColumnSummary readDetails(MessageReader reader, int column) {
+    long cellCount = reader.readVarint();
+    long weight = readWeight(reader, cellCount);
     long nullRowCount = reader.readVarint();
     long nullWeight = readWeight(reader, nullRowCount);
     long distinctCount = reader.readVarint();
@@ -104,19 +107,28 @@ public final class SummaryFormat {
             ? new PreferredValue(reader.readValue(), reader.readFixedLong())
             : null;
     return new ColumnSummary(
-        column, nullRowCount, nullWeight, distinctCount, List.of(topValues), preferred);
+        column,
+        cellCount,
+        weight,
+        nullRowCount,
+        nullWeight,
+        distinctCount,
+        List.of(topValues),
+        preferred);
   }
 
   /** Like {@link #readDetails}, but decodes no value. */
   LeadingCounts readLeadingCounts(MessageReader reader) {
+    long rowCount = reader.readVarint();
+    var _ = readWeight(reader, rowCount);
     long nullRowCount = reader.readVarint();
     var _ = readWeight(reader, nullRowCount);
     long distinctCount = reader.readVarint();
     if (distinctCount == 0) {
-      return new LeadingCounts(nullRowCount, 0, 0);
+      return new LeadingCounts(rowCount, nullRowCount, 0, 0);
     }
     reader.skipValues(1);
-    return new LeadingCounts(nullRowCount, distinctCount, reader.readVarint());
+    return new LeadingCounts(rowCount, nullRowCount, distinctCount, reader.readVarint());
   }
 
   void writeCounts(MessageWriter writer, long rowCount, long weight) {

@@ -7,7 +7,6 @@ import dev.fdrepair.core.rules.Rule;
 import dev.fdrepair.core.table.Decision;
 import dev.fdrepair.core.table.Explanation;
 import dev.fdrepair.core.table.RewriteReason;
-import dev.fdrepair.core.table.ValueCount;
 import dev.fdrepair.repair.count.ColumnSummary;
 import dev.fdrepair.repair.count.GroupSummary;
 import dev.fdrepair.repair.decision.cost.HarmModel;
@@ -24,7 +23,6 @@ import dev.fdrepair.repair.table.WorkingTable;
 import dev.fdrepair.repair.table.WorkingTable.CellRewrite;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Comparator;
 import java.util.List;
 
 /**
@@ -45,13 +43,8 @@ record DecisionWriter(
   /** Describes the counts of the dependent of {@code rule} in one of its groups. */
   static Explanation createExplanation(String phrase, Rule rule, GroupSummary summary) {
     ColumnSummary counts = summary.getColumn(rule.dependent());
-    List<ValueCount> values = new ArrayList<>(counts.topValues().size() + 1);
-    counts.topValues().forEach(tally -> values.add(new ValueCount(tally.value(), tally.weight())));
-    if (counts.nullWeight() > 0) {
-      values.add(new ValueCount(null, counts.nullWeight()));
-      values.sort(Comparator.comparingLong(value -> -value.count()));
-    }
-    return new Explanation(phrase, List.of(rule.index()), summary.rowCount(), values);
+    return new Explanation(
+        phrase, List.of(rule.index()), counts.rowCount(), counts.listValueCounts());
   }
 
   /** Records the states of the rewrites of {@code choice} for later iterations. */
@@ -130,6 +123,13 @@ record DecisionWriter(
                 isSingleRow(plan) ? choice.row().hashPrimaryKey() : 0),
             repairs.getFirst().column(),
             repairs.getFirst().newValue());
+    for (CellRepair repair : repairs.subList(1, repairs.size())) {
+      id =
+          ClassIds.forRow(
+              Hashes.combineHashes(id, rules.getRule(repair.conflict()).index()),
+              repair.column(),
+              repair.newValue());
+    }
     double confidence =
         choice.getConfidence()
             * (Iterables.any(repairs, DecisionWriter::writesDetachedNull)
@@ -166,7 +166,7 @@ record DecisionWriter(
     return Arrays.asList(cells);
   }
 
-  private static boolean writesDetachedNull(CellRepair repair) {
+  static boolean writesDetachedNull(CellRepair repair) {
     return repair.isDetach()
         || (repair.newValue() == null && repair.conflict().rival().support().isPinned());
   }

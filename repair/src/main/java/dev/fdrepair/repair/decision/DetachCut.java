@@ -1,11 +1,14 @@
 package dev.fdrepair.repair.decision;
 
 import com.google.common.collect.Iterables;
+import dev.fdrepair.core.Value;
+import dev.fdrepair.repair.count.ColumnSummary;
 import dev.fdrepair.repair.decision.cost.HarmModel;
 import dev.fdrepair.repair.decision.model.Dispute;
 import dev.fdrepair.repair.decision.model.Group;
 import dev.fdrepair.repair.decision.model.RuleIndex;
 import java.util.Comparator;
+import java.util.function.IntPredicate;
 
 /**
  * Bounds a detach. A detached NULL violates each upstream group in which the cell is the dependent.
@@ -14,7 +17,10 @@ import java.util.Comparator;
  * most the groups of its own row.
  */
 record DetachCut(RuleIndex rules, HarmModel harms) {
-  /** Decides {@code dispute} if one of its sides is a detached NULL. */
+  /**
+   * Decides whether a detached NULL among the sides of {@code dispute} spreads. If it does not, the
+   * other values hold their vote first, and the rows with NULL give way to the one that remains.
+   */
   void prescribeValue(Dispute dispute) {
     Dispute.Side nulls = dispute.findSide(null);
     if (nulls == null || !nulls.support().isPinned() || dispute.isPrescribed()) {
@@ -23,7 +29,7 @@ record DetachCut(RuleIndex rules, HarmModel harms) {
     Group group = dispute.getGroup();
     int column = dispute.getColumn();
     int input = chooseInput(group.getDeterminant());
-    long valueCount = group.getRowCount() - group.countRows(column, null);
+    long valueCount = group.countCells(column) - group.countRows(column, null);
     boolean spreadsNull =
         !dispute.getRule().isApproximate()
             && (input == RuleIndex.NONE
@@ -31,8 +37,15 @@ record DetachCut(RuleIndex rules, HarmModel harms) {
                     && !Iterables.any(
                         dispute.getSides(),
                         side -> side.value() != null && side.support().isPinned())));
-    dispute.prescribeValue(
-        spreadsNull ? null : group.getSummary().getColumn(column).topValues().getFirst().value());
+    ColumnSummary counts = group.getSummary().getColumn(column);
+    Value topValue = counts.topValues().getFirst().value();
+    if (spreadsNull) {
+      dispute.prescribeValue(null);
+    } else if (dispute.getRule().isApproximate() || counts.distinctCount() > 1) {
+      dispute.excludeNull();
+    } else {
+      dispute.prescribeValue(dispute.isLosingMarker(topValue) ? null : topValue);
+    }
   }
 
   /**
@@ -40,7 +53,7 @@ record DetachCut(RuleIndex rules, HarmModel harms) {
    * in {@code column}, together with at most {@code maxDetachedCount - 1} other rows.
    */
   boolean forcesDetach(Group group, int column, long maxDetachedCount) {
-    long valueCount = group.getRowCount() - maxDetachedCount;
+    long valueCount = group.countCells(column) - maxDetachedCount;
     return valueCount > 0
         && group.countRows(column, null) == 0
         && !prefersSpreading(
@@ -52,7 +65,13 @@ record DetachCut(RuleIndex rules, HarmModel harms) {
    * rigid.
    */
   int chooseInput(int determinant) {
+    return chooseInput(determinant, _ -> true);
+  }
+
+  /** Chooses among the inputs that {@code filter} accepts. */
+  int chooseInput(int determinant, IntPredicate filter) {
     return rules.listDetachableInputs(determinant).stream()
+        .filter(filter::test)
         .min(Comparator.comparingDouble(harms::getWeight))
         .orElse(RuleIndex.NONE);
   }

@@ -1,12 +1,19 @@
 package dev.fdrepair.repair.decision;
 
 import com.google.common.collect.Iterables;
+import dev.fdrepair.core.ErrorCode;
+import dev.fdrepair.core.FdRepairException;
 import dev.fdrepair.core.Value;
 import dev.fdrepair.core.rules.Rule;
 import dev.fdrepair.core.table.Decision;
 import dev.fdrepair.core.table.RewriteReason;
+import dev.fdrepair.repair.classes.CellState;
 import dev.fdrepair.repair.classes.ColumnMerger;
+import dev.fdrepair.repair.collective.RecordCodec;
+import dev.fdrepair.repair.collective.Reduction;
+import dev.fdrepair.repair.collective.SortedLists;
 import dev.fdrepair.repair.count.Determinant;
+import dev.fdrepair.repair.decision.FallbackConstraints.Constraint;
 import dev.fdrepair.repair.decision.model.Dispute;
 import dev.fdrepair.repair.decision.model.DisputedRow;
 import dev.fdrepair.repair.decision.model.Group;
@@ -16,8 +23,11 @@ import dev.fdrepair.repair.table.ClassIds;
 import dev.fdrepair.repair.table.Recency;
 import dev.fdrepair.repair.table.RewriteCause;
 import dev.fdrepair.repair.table.WorkingTable.CellRewrite;
+import dev.fdrepair.repair.wire.MessageReader;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.Collection;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -26,37 +36,78 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Removes the violations of exact rules that the iterations have left. It gives each class of the
- * rigid rules one value, and otherwise only sets cells to NULL, so it terminates.
+ * Removes the violations of exact rules that the votes have left. A row that lacks the value of a
+ * group leaves that group if it can, and otherwise takes the value or becomes NULL. Each rewrite
+ * advances the {@link CellState} of its cell, so a cell has at most three. The pass task owns it.
  */
 final class DetachFallback {
+  private static final Reduction<List<Value>> FIRST_MESSAGE =
+      new Reduction<>(
+          new RecordCodec<Value>(
+                  (value, writer) -> writer.writeValue(value), MessageReader::readNonNullValue)
+              .toListCodec(),
+          (left, right) -> SortedLists.mergeFirst(left, right, Comparator.naturalOrder(), 1));
+
   /**
-   * A cell that a row clears because of {@code rule} in {@code group}.
+   * A cell that a row rewrites because of {@code rule} in {@code group}.
    *
    * @param maxDetachedCount an upper bound of the rows that clear this column for the same cause
    */
-  private record ClearedCell(int column, Group group, Rule rule, long maxDetachedCount) {
+  private record ChangedCell(
+      int column, Target target, Group group, Rule rule, long maxDetachedCount) {
     boolean isDetach() {
-      return column != rule.dependent();
+      return column != rule.dependent() && target.value == null;
+    }
+  }
+
+  /** A value for a cell or for a whole group. */
+  private record Target(@Nullable Value value, boolean isForced) {
+    static final Target NULL = new Target(null, false);
+
+    CellState getState() {
+      return CellState.forValue(value, isForced);
     }
   }
 
   private final EngineContext context;
   private final RuleIndex rules;
   private final DetachCut cut;
-  private final int iteration;
+  private final FallbackStates states;
 
-  DetachFallback(EngineContext context, DetachCut cut, int iteration) {
+  /**
+   * Describes the first conflict of forced values that a step has found since the latest rewrite.
+   */
+  private List<Value> conflictMessage = List.of();
+
+  DetachFallback(EngineContext context, DetachCut cut) {
     this.context = context;
     this.cut = cut;
-    this.iteration = iteration;
     rules = context.rules();
+    states = new FallbackStates(context);
   }
 
-  /** Repairs the violated rigid rules, and returns whether there were any. Collective. */
+  /**
+   * Gives each class of the violated rigid rules one value, and returns whether there were any.
+   * Collective.
+   */
   boolean mergeRigidClasses(long[] groupCountsByRule) {
+    Collection<List<Rule>> ruleLists = listRigidRules(groupCountsByRule);
+    ruleLists.forEach(rigidRules ->
+        new ColumnMerger(rules.getTable(), context.counter(), context.exchange(), rigidRules)
+            .mergeClasses(states));
+    return !ruleLists.isEmpty();
+  }
+
+  boolean hasRigidViolation(long[] groupCountsByRule) {
+    return !listRigidRules(groupCountsByRule).isEmpty();
+  }
+
+  /** Returns the rigid rules of each rewritable column in which one of them is violated. */
+  private Collection<List<Rule>> listRigidRules(long[] groupCountsByRule) {
     Map<Integer, List<Rule>> rulesByColumn = new TreeMap<>();
     for (Determinant determinant : context.counter().getDeterminants()) {
       for (Rule rule : determinant.rules()) {
@@ -71,87 +122,215 @@ final class DetachFallback {
         .values()
         .removeIf(rigidRules ->
             rigidRules.stream().allMatch(rule -> groupCountsByRule[rule.index()] == 0));
-    rulesByColumn.forEach((column, rigidRules) ->
-        new ColumnMerger(rules.getTable(), context.counter(), context.exchange(), rigidRules)
-            .mergeClasses(row -> isDetached(row, column)));
-    return !rulesByColumn.isEmpty();
+    return rulesByColumn.values();
+  }
+
+  /** Starts a step. The caller adds each batch to the result, with {@link #isConstraint}. */
+  FallbackConstraints startStep(IterationProgress previous) {
+    if (previous.reducesMeasure()) {
+      conflictMessage = List.of();
+    }
+    return new FallbackConstraints(context);
+  }
+
+  /** Whether {@code row} can neither leave the group of {@code dispute} nor follow its counts. */
+  boolean isConstraint(DisputedRow row, Dispute dispute) {
+    return !dispute.getRule().isApproximate()
+        && !states.getState(row.getIndex(), dispute.getColumn()).isBefore(CellState.CLEARED)
+        && chooseInput(row, dispute.getGroup().getDeterminant()) == RuleIndex.NONE
+        && findRestorableInput(row, dispute) == RuleIndex.NONE;
   }
 
   /**
-   * Takes each row that lacks the prescribed or the plurality value of a group out of that group,
-   * and out of the upstream groups that its NULLs would then violate. Collective.
+   * Takes each row that lacks the winning value of a group out of that group, and out of the
+   * upstream groups that its NULLs would then violate. Collective.
    *
-   * @param affectedGroups receives the upstream groups that such a row stays in
+   * @param constraints returns the constraint of a dispute, if it has one
    */
   void detachMinorities(
-      DisputeSet disputes, PendingRewrites pending, Consumer<Group> affectedGroups) {
+      DisputeSet disputes,
+      Function<Dispute, @Nullable Constraint> constraints,
+      int iteration,
+      PendingRewrites pending,
+      VotingIteration.Result result) {
+    var winners = new @Nullable Target[disputes.getDisputes().size()];
+    for (Dispute dispute : disputes.getDisputes()) {
+      if (dispute.getRule().isApproximate()) {
+        continue;
+      }
+      Target winner = chooseWinner(dispute, constraints.apply(dispute));
+      if (dispute.hasUnreadMajority()
+          && !Objects.equals(
+              winner.value, dispute.getGroup().getPluralityValue(dispute.getColumn()))) {
+        // One of the unread rows may have a stronger constraint.
+        result.groupsToLoad.addKey(dispute.getGroup().getKey());
+      } else {
+        winners[dispute.getIndex()] = winner;
+      }
+    }
     Set<Group> upstreamGroups = new LinkedHashSet<>();
     for (DisputedRow row : disputes.getRows()) {
       var visitedColumns = new BitSet();
-      for (ClearedCell cell : listLostCells(row)) {
+      for (ChangedCell cell : listLostCells(row, winners, _ -> {})) {
         addUpstreamGroups(row, cell, visitedColumns, upstreamGroups);
       }
     }
     upstreamGroups.removeIf(Group::isKnown);
     var _ = new SearchRunner(context).lookUpGroups(List.copyOf(upstreamGroups));
-
     for (DisputedRow row : disputes.getRows()) {
-      List<ClearedCell> cells = listLostCells(row);
-      addForcedCells(row, cells, affectedGroups);
-      for (ClearedCell cell : cells) {
+      List<ChangedCell> cells =
+          listLostCells(
+              row, winners, dispute -> addConflict(row, dispute, constraints.apply(dispute)));
+      addForcedCells(row, cells, result::addAffectedGroup);
+      for (ChangedCell cell : cells) {
         List<CellRewrite> rewrites = List.of(createRewrite(row, cell));
         pending.addRow(
             rules.getTable().encodeRewrites(row.getIndex(), rewrites, /* isSingleRow= */ false));
-        recordState(row, cell);
+        recordState(row, cell, iteration);
       }
     }
   }
 
-  /** Returns the distinct cells that {@code row} clears for the disputes that it has lost. */
-  private List<ClearedCell> listLostCells(DisputedRow row) {
-    Map<Integer, ClearedCell> cellsByColumn = new LinkedHashMap<>();
+  /** Returns the error of a pass whose latest steps could not change any row. Collective. */
+  FdRepairException createConflictError() {
+    // Without such a condition a NULL never adds a violation, so each forced value is in every
+    // repair.
+    boolean isProven =
+        rules.getTable().getRuleSet().rules().stream()
+            .filter(rule -> !rule.isApproximate())
+            .flatMap(rule -> rule.conditions().stream())
+            .noneMatch(
+                condition -> condition.matchesCell(null) && rules.isRewritable(condition.column()));
+    return new FdRepairException(
+        ErrorCode.ABORTED,
+        (isProven ? "no repair exists" : "the pass found no repair")
+            + ": protected columns and reference tables demand different values under "
+            + FIRST_MESSAGE.reduceAll(context.exchange(), conflictMessage).getFirst());
+  }
+
+  private void addConflict(DisputedRow row, Dispute dispute, @Nullable Constraint constraint) {
+    Rule rule = dispute.getRule();
+    String rival =
+        constraint == null
+                || rules.findReferenceValue(dispute.getGroup(), dispute.getColumn()) != null
+            ? "table \"%s\"".formatted(rule.referenceTable())
+            : "row (%s)".formatted(constraint.primaryKey());
+    String message =
+        "%s: row (%s) conflicts with %s"
+            .formatted(
+                rule.toMessageSubject(), rules.getTable().formatPrimaryKey(row.getIndex()), rival);
+    conflictMessage = FIRST_MESSAGE.combiner().apply(conflictMessage, List.of(Value.of(message)));
+  }
+
+  private Target chooseWinner(Dispute dispute, @Nullable Constraint constraint) {
+    Value reference = rules.findReferenceValue(dispute.getGroup(), dispute.getColumn());
+    if (reference != null) {
+      return new Target(reference, true);
+    }
+    if (constraint != null) {
+      return new Target(constraint.value(), constraint.value() != null);
+    }
+    Dispute.Verdict verdict = dispute.getVerdict();
+    return new Target(verdict != null ? verdict.value() : dispute.chooseValueByCounts(), false);
+  }
+
+  /**
+   * Returns the distinct cells that {@code row} rewrites for the disputes that it has lost.
+   *
+   * @param conflicts receives each of those disputes in which the row can change nothing
+   */
+  private List<ChangedCell> listLostCells(
+      DisputedRow row, @Nullable Target[] winners, Consumer<Dispute> conflicts) {
+    Map<Integer, ChangedCell> cellsByColumn = new LinkedHashMap<>();
     for (Dispute dispute : row.getDisputes()) {
-      Group group = dispute.getGroup();
-      int dependent = dispute.getColumn();
-      Dispute.Verdict verdict = dispute.getVerdict();
-      Value winner = verdict != null ? verdict.value() : group.getPluralityValue(dependent);
-      if (dispute.getRule().isApproximate() || Objects.equals(winner, row.getValue(dependent))) {
+      Target winner = winners[dispute.getIndex()];
+      if (winner == null || Objects.equals(winner.value, row.getValue(dispute.getColumn()))) {
         continue;
       }
-      boolean takesNull = verdict != null && winner == null && row.isRewritable(dependent);
-      int column = takesNull ? dependent : cut.chooseInput(group.getDeterminant());
-      if (column != RuleIndex.NONE && row.getValue(column) != null) {
-        long loserCount = group.getRowCount() - group.countRows(dependent, winner);
-        cellsByColumn.putIfAbsent(
-            column, new ClearedCell(column, group, dispute.getRule(), loserCount));
+      ChangedCell cell = chooseCell(row, dispute, winner);
+      if (cell == null) {
+        conflicts.accept(dispute);
+      } else {
+        cellsByColumn.merge(
+            cell.column,
+            cell,
+            (first, second) ->
+                first.target.getState().isBefore(second.target.getState()) ? second : first);
       }
     }
     return new ArrayList<>(cellsByColumn.values());
   }
 
-  /** Returns the cell by which {@code row} can leave each group whose dependent is {@code cell}. */
-  private List<ClearedCell> listUpstreamCells(DisputedRow row, ClearedCell cell) {
-    List<ClearedCell> cells = new ArrayList<>();
-    for (int determinant : rules.getDeterminantsOf(cell.column)) {
-      Rule rule = rules.getRule(determinant, cell.column);
-      int input = cut.chooseInput(determinant);
-      Group group = row.findGroup(determinant, row);
-      if (cell.isDetach()
-          && !rule.isApproximate()
-          && group != null
-          && input != RuleIndex.NONE
-          && row.getValue(input) != null) {
-        cells.add(new ClearedCell(input, group, rule, cell.maxDetachedCount));
+  private @Nullable ChangedCell chooseCell(DisputedRow row, Dispute dispute, Target winner) {
+    Group group = dispute.getGroup();
+    Rule rule = dispute.getRule();
+    int dependent = dispute.getColumn();
+    long loserCount = group.countCells(dependent) - group.countRows(dependent, winner.value);
+    CellState state = states.getState(row.getIndex(), dependent);
+    boolean takesNull =
+        winner.value == null
+            && state.isBefore(CellState.CLEARED)
+            && ((dispute.isPrescribed() && !dispute.isLostBy(null))
+                || dispute.isLosingMarker(row.getValue(dependent)));
+    int input = chooseInput(row, group.getDeterminant());
+    if (input != RuleIndex.NONE && !takesNull) {
+      return new ChangedCell(input, Target.NULL, group, rule, loserCount);
+    }
+    for (Target target : List.of(winner, Target.NULL)) {
+      if (state.isBefore(target.getState())) {
+        return new ChangedCell(dependent, target, group, rule, loserCount);
       }
     }
-    return row.hasException(cell.column) ? List.of() : cells;
+    input = findRestorableInput(row, dispute);
+    if (input == RuleIndex.NONE) {
+      return null;
+    }
+    Value snapshotValue = rules.getTable().getSnapshot().getValue(row.getIndex(), input);
+    return new ChangedCell(input, new Target(snapshotValue, true), group, rule, loserCount);
+  }
+
+  private int chooseInput(DisputedRow row, int determinant) {
+    return cut.chooseInput(determinant, column -> !isForced(row, column));
+  }
+
+  /**
+   * Returns a column under {@code is null} in which the pass has cleared the row's value, or {@link
+   * RuleIndex#NONE}. Only a row whose dependent is forced leaves a group by restoring that value.
+   */
+  private int findRestorableInput(DisputedRow row, Dispute dispute) {
+    for (int input : rules.getInputs(dispute.getGroup().getDeterminant())) {
+      if (row.getValue(input) == null
+          && rules.getTable().getSnapshot().getValue(row.getIndex(), input) != null
+          && isForced(row, dispute.getColumn())) {
+        return input;
+      }
+    }
+    return RuleIndex.NONE;
+  }
+
+  private boolean isForced(DisputedRow row, int column) {
+    return states.getState(row.getIndex(), column) == CellState.FORCED;
+  }
+
+  /** Returns the cell by which {@code row} can leave each group whose dependent is {@code cell}. */
+  private List<ChangedCell> listUpstreamCells(DisputedRow row, ChangedCell cell) {
+    List<ChangedCell> cells = new ArrayList<>();
+    for (int determinant : rules.getDeterminantsOf(cell.column)) {
+      Rule rule = rules.getRule(determinant, cell.column);
+      int input = chooseInput(row, determinant);
+      Group group = row.findGroup(determinant, row);
+      if (cell.isDetach() && !rule.isApproximate() && group != null && input != RuleIndex.NONE) {
+        cells.add(new ChangedCell(input, Target.NULL, group, rule, cell.maxDetachedCount));
+      }
+    }
+    return cells;
   }
 
   private void addUpstreamGroups(
-      DisputedRow row, ClearedCell cell, BitSet visitedColumns, Set<Group> groups) {
+      DisputedRow row, ChangedCell cell, BitSet visitedColumns, Set<Group> groups) {
     if (cell.isDetach() && !visitedColumns.get(cell.column)) {
       visitedColumns.set(cell.column);
-      for (ClearedCell upstream : listUpstreamCells(row, cell)) {
+      for (ChangedCell upstream : listUpstreamCells(row, cell)) {
         groups.add(upstream.group);
         addUpstreamGroups(row, upstream, visitedColumns, groups);
       }
@@ -160,9 +339,9 @@ final class DetachFallback {
 
   /** Extends {@code cells} by those that later iterations would clear, one rule at a time. */
   private void addForcedCells(
-      DisputedRow row, List<ClearedCell> cells, Consumer<Group> affectedGroups) {
+      DisputedRow row, List<ChangedCell> cells, Consumer<Group> affectedGroups) {
     for (int index = 0; index < cells.size(); index++) {
-      for (ClearedCell upstream : listUpstreamCells(row, cells.get(index))) {
+      for (ChangedCell upstream : listUpstreamCells(row, cells.get(index))) {
         List<Integer> inputs = rules.listDetachableInputs(upstream.group.getDeterminant());
         if (Iterables.any(cells, cell -> inputs.contains(cell.column))) {
           continue;
@@ -177,16 +356,17 @@ final class DetachFallback {
     }
   }
 
-  private CellRewrite createRewrite(DisputedRow row, ClearedCell cell) {
+  private CellRewrite createRewrite(DisputedRow row, ChangedCell cell) {
+    Value newValue = cell.target.value;
     int column = cell.column;
     Value oldValue = row.getValue(column);
     List<Value> key = cell.group.getKey().values();
     var decision =
         new Decision(
-            ClassIds.forRow(ClassIds.forGroup(cell.rule, key, null), column, null),
+            ClassIds.forRow(ClassIds.forGroup(cell.rule, key, null), column, newValue),
             cell.rule.index(),
             key,
-            List.of(new Decision.ColumnValue(column, null)),
+            List.of(new Decision.ColumnValue(column, newValue)),
             List.of(new Decision.ColumnValue(column, oldValue)),
             0,
             (float) cut.harms().getWeight(column),
@@ -195,27 +375,25 @@ final class DetachFallback {
     return new CellRewrite(
         column,
         oldValue,
-        null,
+        newValue,
         new RewriteCause(
-            ClassIds.forRow(row.hashPrimaryKey(), column, null),
+            ClassIds.forRow(row.hashPrimaryKey(), column, newValue),
             cell.rule.index(),
-            RewriteReason.DETACH,
+            newValue == null ? RewriteReason.DETACH : RewriteReason.VOTE,
             DecisionWriter.createExplanation(
-                "detached from a group whose dispute no iteration settled",
+                newValue == null
+                    ? "detached from a group whose dispute no iteration settled"
+                    : "the value of a group that the row cannot leave",
                 cell.rule,
                 cell.group.getSummary()),
             decision,
             0));
   }
 
-  private void recordState(DisputedRow row, ClearedCell cell) {
+  private void recordState(DisputedRow row, ChangedCell cell, int iteration) {
+    states.setState(row.getIndex(), cell.column, cell.target.getState());
     var state =
         new RewriteStates.State(iteration, Recency.NONE, false, cell.isDetach(), RuleIndex.NONE);
     context.rewrites().setState(row.getIndex(), cell.column, state);
-  }
-
-  private boolean isDetached(int row, int column) {
-    RewriteCause cause = rules.getTable().getCause(row, column);
-    return cause != null && cause.reason() == RewriteReason.DETACH;
   }
 }

@@ -36,6 +36,16 @@ record EngineContext(
     PhaseTimer timer) {
   private static final int ELEMENTS_PER_TASK = 128;
 
+  /**
+   * The lookups of a suspect key, of the groups that a row's history predicts, and of a lost key.
+   */
+  private static final int EXTRA_LOOKUP_BATCH_COUNT = 3;
+
+  /** A search follows a chain of rules by one rule per batch of lookups. */
+  int getMaxLookupBatchCount() {
+    return rules.getMaxChainLength() + EXTRA_LOOKUP_BATCH_COUNT;
+  }
+
   WorkingTable getTable() {
     return rules.getTable();
   }

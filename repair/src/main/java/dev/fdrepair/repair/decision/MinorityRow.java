@@ -78,7 +78,7 @@ record MinorityRow(EngineContext context, MinorityCells cells, int position) {
     }
     var dispute = new Dispute(context.rules(), group, column);
     dispute.setSides(List.of(new Dispute.Side(value, own)), context.parameters());
-    if (isReloaded && !dispute.hasUnreadMajority() && group.getRowCount() == 2) {
+    if (isReloaded && !dispute.hasUnreadMajority() && group.countCells(column) == 2) {
       // The other row of a pair is still what the last pass accepted if it has the previous value.
       Value previousValue = row.getTimeline().findPreviousValue(column);
       if (previousValue != null && group.countRows(column, previousValue) == 1) {

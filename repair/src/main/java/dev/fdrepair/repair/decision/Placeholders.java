@@ -26,11 +26,9 @@ import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The keys that identify nothing, such as a default phone number. Their groups can have millions of
@@ -74,10 +72,7 @@ final class Placeholders {
     for (int index = 0; index < groups.size(); index++) {
       GroupRows group = groups.get(index);
       List<Integer> keyColumns = group.determinant().grouping().getKeyColumns();
-      // A composite key does not show which of its columns holds the placeholder.
-      if (keyColumns.size() == 1
-          && table.isRewritable(keyColumns.getFirst())
-          && findDispersedRule(group) != null) {
+      if (table.isRewritable(keyColumns.getFirst()) && !listDispersedRules(group).isEmpty()) {
         dispersedIndexes.add(index);
         Arrays.stream(group.rows())
             .forEach(
@@ -119,13 +114,14 @@ final class Placeholders {
     List<Condition> keys = new ArrayList<>();
     for (int index : dispersedIndexes.toIntArray()) {
       GroupRows group = groups.get(index);
-      Rule rule = Objects.requireNonNull(findDispersedRule(group));
-      var key = new Condition(rule.determinant().getFirst(), group.key().values().getFirst());
-      keys.add(key);
-      RewriteCause cause = createCause(group, rule, harms.getWeight(key.column()));
-      Arrays.stream(group.rows())
-          .filter(row -> table.getCause(row, key.column()) == null)
-          .forEach(row -> table.replaceValue(row, key.column(), key.value(), null, cause));
+      for (Rule rule : listDispersedRules(group)) {
+        var key = new Condition(rule.determinant().getFirst(), group.key().values().getFirst());
+        keys.add(key);
+        RewriteCause cause = createCause(group, rule, harms.getWeight(key.column()));
+        Arrays.stream(group.rows())
+            .filter(row -> table.getValue(row, key.column()) != null && !table.isExempt(row, rule))
+            .forEach(row -> table.replaceValue(row, key.column(), key.value(), null, cause));
+      }
     }
     return reduction.addRecord(
         new Reduction<>(CODEC.toListCodec(), Placeholders::mergeLists),
@@ -133,22 +129,21 @@ final class Placeholders {
   }
 
   private static boolean isNoisy(GroupRows group, TableSample sample) {
-    Rule rule = Objects.requireNonNull(findDispersedRule(group));
+    Rule rule = listDispersedRules(group).getFirst();
     ValueModel keys = sample.getModel(rule.determinant().getFirst());
     return Math.min(keys.getMinorityCellShare(), keys.getMinorityValueShare()) >= MAX_MINORITY_SHARE
         || sample.getModel(rule.dependent()).getMinorityCellShare() >= MAX_MINORITY_SHARE;
   }
 
-  private static @Nullable Rule findDispersedRule(GroupRows group) {
+  private static List<Rule> listDispersedRules(GroupRows group) {
     GroupSummary summary = group.summary();
-    for (Rule rule : group.determinant().rules()) {
-      if (!rule.isApproximate()
-          && rule.referenceTable() == null
-          && summary.isDispersed(rule.dependent())) {
-        return rule;
-      }
+    if (!summary.hasDispersedColumn()) {
+      return List.of();
     }
-    return null;
+    return group.determinant().rules().stream()
+        .filter(rule -> !rule.isApproximate() && rule.referenceTable() == null)
+        .filter(rule -> summary.indicatesPlaceholder(group.key().values(), rule.dependent()))
+        .toList();
   }
 
   private static RewriteCause createCause(GroupRows group, Rule rule, double harm) {
@@ -172,7 +167,7 @@ final class Placeholders {
             false,
             false);
     return new RewriteCause(
-        id,
+        ClassIds.forRow(id, column, null),
         rule.index(),
         RewriteReason.PLACEHOLDER,
         DecisionWriter.createExplanation(

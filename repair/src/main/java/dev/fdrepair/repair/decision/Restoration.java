@@ -10,12 +10,12 @@ import dev.fdrepair.repair.decision.model.Conflict;
 import dev.fdrepair.repair.decision.model.Dispute;
 import dev.fdrepair.repair.decision.model.DisputedRow;
 import dev.fdrepair.repair.decision.model.Group;
-import dev.fdrepair.repair.decision.model.NullMarkers;
 import dev.fdrepair.repair.decision.model.RowTimeline;
 import dev.fdrepair.repair.decision.model.RuleIndex;
 import dev.fdrepair.repair.decision.model.Support;
 import dev.fdrepair.repair.decision.statistics.ErrorModel;
 import dev.fdrepair.repair.decision.statistics.ValueModel;
+import dev.fdrepair.repair.table.NullMarkers;
 import dev.fdrepair.repair.table.Recency;
 import dev.fdrepair.repair.table.RowCells;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
@@ -219,6 +219,7 @@ final class Restoration implements RowCells {
         && row.isRewritable(column)
         && !hasReloadedInput(conflict.group().getDeterminant(), false)
         && Objects.equals(value, timeline.findPreviousValue(column))
+        && !rules.getTable().isIgnored(column, value)
         // Only a lookup shows whether other rows confirm a value that fills a gap.
         && (value != null
             || !NullMarkers.isRealValue(rules.getTable(), column, conflict.own().value()));
@@ -245,6 +246,7 @@ final class Restoration implements RowCells {
         }
         Value value = timeline.findPreviousValue(column);
         if (value == null
+            || rules.getTable().isIgnored(column, value)
             || timeline.getHistory(column).getWriteTime() != loadTime
             || group.isKnown()
             || rule.referenceTable() != null

@@ -13,11 +13,11 @@ import dev.fdrepair.repair.decision.model.Dispute;
 import dev.fdrepair.repair.decision.model.DisputedRow;
 import dev.fdrepair.repair.decision.model.Group;
 import dev.fdrepair.repair.decision.model.InferenceParameters;
-import dev.fdrepair.repair.decision.model.NullMarkers;
 import dev.fdrepair.repair.decision.model.Parameter;
 import dev.fdrepair.repair.decision.model.RowTimeline;
 import dev.fdrepair.repair.decision.model.RuleIndex;
 import dev.fdrepair.repair.decision.statistics.ValueModel;
+import dev.fdrepair.repair.table.NullMarkers;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -152,6 +152,9 @@ final class RowEvaluation {
     Conflict conflict = conflicts.get(index);
     if (isLeftToVote) {
       return false;
+    }
+    if (rules.getTable().isIgnored(conflict.column(), conflict.rival().value())) {
+      return true;
     }
     RowTimeline timeline = row.getTimeline();
     int determinant = conflict.group().getDeterminant();
@@ -396,7 +399,7 @@ final class RowEvaluation {
     return Iterables.any(
             best.plan().repairs(), repair -> rules.getRule(repair.conflict()).isApproximate())
         && (best.getConfidence() < Rule.MIN_APPROXIMATE_CONFIDENCE
-            || Iterables.any(best.plan().repairs(), CellRepair::isDetach));
+            || Iterables.any(best.plan().repairs(), DecisionWriter::writesDetachedNull));
   }
 
   /**

@@ -26,8 +26,6 @@ import org.jspecify.annotations.Nullable;
  */
 record UnambiguousRepairPhase(
     EngineContext context, CostFunction costs, DecisionWriter writer, MinorityCells cells) {
-  /** A search follows a chain of rules by one rule per batch of lookups. */
-  private static final int MAX_LOOKUP_BATCH_COUNT = 4;
 
   private static final int ROWS_PER_TASK = 256;
 
@@ -98,7 +96,7 @@ record UnambiguousRepairPhase(
     new SearchRunner(context)
         .completeSearches(
             waiting,
-            MAX_LOOKUP_BATCH_COUNT,
+            context.getMaxLookupBatchCount(),
             evaluation -> {
               int position = findPosition(cells::getRow, evaluation.getRow().getIndex());
               outcomes[position - start] = createOutcome(evaluation, position);
@@ -128,7 +126,8 @@ record UnambiguousRepairPhase(
     for (int position : positions) {
       RowEvaluation evaluation =
           new MinorityRow(context, cells, position)
-              .createEvaluation(reader.readRowWithGroups(), costs, MAX_LOOKUP_BATCH_COUNT);
+              .createEvaluation(
+                  reader.readRowWithGroups(), costs, context.getMaxLookupBatchCount());
       if (evaluation != null) {
         evaluation.advanceSearch();
         if (evaluation.isComplete()) {

@@ -3,6 +3,7 @@ package dev.fdrepair.repair.decision;
 import dev.fdrepair.core.Value;
 import dev.fdrepair.repair.collective.RecordCodec;
 import dev.fdrepair.repair.collective.ReductionBatch;
+import dev.fdrepair.repair.decision.cost.DirectiveTerm;
 import dev.fdrepair.repair.decision.model.Conflict;
 import dev.fdrepair.repair.decision.model.Dispute;
 import dev.fdrepair.repair.decision.model.Parameter;
@@ -91,8 +92,7 @@ final class VoteAggregator implements AutoCloseable {
             if (dispute.isPrescribed()) {
               verdicts[dispute.getIndex()] = dispute.getVerdict();
             } else if (votes.isEmpty()) {
-              verdicts[dispute.getIndex()] =
-                  new Dispute.Verdict(dispute.getGroup().getPluralityValue(dispute.getColumn()), 0);
+              verdicts[dispute.getIndex()] = new Dispute.Verdict(dispute.chooseValueByCounts(), 0);
             } else if (!dispute.hasUnreadMajority()) {
               // Any vote against an unread majority is close enough for the next iteration to read
               // it.
@@ -128,18 +128,23 @@ final class VoteAggregator implements AutoCloseable {
     }
   }
 
-  private static void castVotes(RowEvaluation evaluation, BiConsumer<Dispute, Vote> collector) {
+  private void castVotes(RowEvaluation evaluation, BiConsumer<Dispute, Vote> collector) {
     for (int index = 0;
         evaluation.isComplete() && index < evaluation.getConflicts().size();
         index++) {
       Conflict conflict = evaluation.getConflicts().get(index);
       Dispute dispute = conflict.getDispute();
       if (!dispute.hasUnreadMajority() || evaluation.requiresMajorityRows(index)) {
+        // An ignored value loses even to a row that could cheaply leave the group.
+        double lead =
+            context.getTable().isIgnored(conflict.column(), conflict.own().value())
+                ? Math.min(evaluation.getLead(index), -DirectiveTerm.DIRECTIVE_COST)
+                : evaluation.getLead(index);
         collector.accept(
             dispute,
             new Vote(
                 conflict.own().value(),
-                Math.round(evaluation.getLead(index) * LEAD_SCALE),
+                Math.round(lead * LEAD_SCALE),
                 evaluation.getRow().hashPrimaryKey()));
       }
     }

@@ -2,7 +2,6 @@ package dev.fdrepair.repair.decision;
 
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
-import com.google.common.primitives.ImmutableIntArray;
 import com.google.common.primitives.Longs;
 import dev.fdrepair.core.table.Decision;
 import dev.fdrepair.repair.collective.ReductionBatch;
@@ -33,10 +32,13 @@ final class VotingIteration implements AutoCloseable {
    * In so many iterations, a close column waits for a clearer one, and a row that wins one dispute
    * gives up no key and no edit in another.
    */
-  private static final int DEFERRING_ITERATION_COUNT = 2;
+  static final int DEFERRING_ITERATION_COUNT = 2;
 
-  /** The batches of lookups of a search, by iteration. The last entry applies to later ones too. */
-  private static final ImmutableIntArray MAX_LOOKUP_BATCH_COUNTS = ImmutableIntArray.of(3, 2, 1);
+  /**
+   * In so many iterations, a value can advance to a further group of its class. Without this bound,
+   * one wrong key could make a class take the value of another.
+   */
+  private static final int PROPAGATING_ITERATION_COUNT = 3;
 
   /**
    * Of a majority with more rows, about so many search and vote. The others only add support. The
@@ -56,13 +58,13 @@ final class VotingIteration implements AutoCloseable {
   /**
    * The state of all workers at the start of the iteration.
    *
-   * @param hasProgress whether the previous iteration has changed or requested anything
+   * @param progress that of the previous iteration
    * @param hasNewChange whether a selected row has changed since the last pass
    * @param rulesWithNewValues the indexes of the rules under which a new value is disputed
    * @param hasNonVoter whether a selected row is outside the sample of its majorities
    */
   record Status(
-      boolean hasProgress,
+      IterationProgress progress,
       boolean hasDispute,
       boolean hasExactDispute,
       boolean hasNewChange,
@@ -83,7 +85,7 @@ final class VotingIteration implements AutoCloseable {
       withheldDecisions = new DecisionList(context.getTable());
     }
 
-    private void addAffectedGroup(Group group) {
+    void addAffectedGroup(Group group) {
       if (group.getRowCount() <= MAX_PREFETCHED_ROW_COUNT) {
         groupsToLoad.addKey(group.getKey());
       }
@@ -116,7 +118,7 @@ final class VotingIteration implements AutoCloseable {
    *
    * @param selectedRowCount that of all workers
    */
-  Status shareStatus(boolean hasProgress, long selectedRowCount) {
+  Status shareStatus(IterationProgress progress, long selectedRowCount) {
     long[] editFilter = new long[OverruledEdits.FILTER_LENGTH];
     boolean hasDispute = false;
     boolean hasExactDispute = false;
@@ -134,7 +136,7 @@ final class VotingIteration implements AutoCloseable {
       hasNonVoter |= !Iterables.all(disputes.getRows(), this::isVoter);
     }
     var reduction = new ReductionBatch();
-    Supplier<Boolean> anyProgress = reduction.addDisjunction(hasProgress);
+    Supplier<IterationProgress> anyProgress = progress.shareProgress(reduction);
     Supplier<Boolean> anyDispute = reduction.addDisjunction(hasDispute);
     Supplier<Boolean> anyExactDispute = reduction.addDisjunction(hasExactDispute);
     Supplier<Boolean> anyNewChange = reduction.addDisjunction(hasNewChange);
@@ -186,7 +188,7 @@ final class VotingIteration implements AutoCloseable {
           List<RowEvaluation> losers =
               selectRows(evaluated.evaluations, row -> !isVoter(row) && hasLost(row, verdicts));
           searches.advanceSearches(losers, _ -> {});
-          searches.completeSearches(losers, getMaxLookupBatchCount(), _ -> {});
+          searches.completeSearches(losers, context.getMaxLookupBatchCount(), _ -> {});
         }
         for (Dispute dispute : disputes.getDisputes()) {
           dispute.setVerdict(verdicts[dispute.getIndex()]);
@@ -205,18 +207,22 @@ final class VotingIteration implements AutoCloseable {
   }
 
   /** Removes violations without a vote. */
-  Result applyFallback(Status status, long[] groupCountsByRule) {
-    var fallback =
-        new DetachFallback(context, new DetachCut(context.rules(), model.harms()), iteration);
+  Result applyFallback(Status status, DetachFallback fallback) {
     aggregateSupport(status, new ReductionBatch());
     var result = new Result(context);
-    boolean hasMerged = fallback.mergeRigidClasses(groupCountsByRule);
-    try (var pending = new PendingRewrites(context)) {
+    try (FallbackConstraints constraints = fallback.startStep(status.progress);
+        var pending = new PendingRewrites(context)) {
       for (int batch = 0; batch < status.batchCount; batch++) {
-        DisputeSet disputes = loadSides(batch, result);
-        if (!hasMerged) {
-          fallback.detachMinorities(disputes, pending, result::addAffectedGroup);
-        }
+        constraints.addBatch(loadBatch(batch), fallback::isConstraint);
+      }
+      constraints.shareConstraints(supports.getAggregation().isGathered());
+      for (int batch = 0; batch < status.batchCount; batch++) {
+        fallback.detachMinorities(
+            loadSides(batch, result),
+            constraints.getConstraints(batch),
+            iteration,
+            pending,
+            result);
       }
       pending.applyRewrites();
     }
@@ -274,6 +280,9 @@ final class VotingIteration implements AutoCloseable {
    */
   private EvaluatedBatch searchRows(
       DisputeSet disputes, Status status, Predicate<DisputedRow> filter) {
+    if (iteration >= PROPAGATING_ITERATION_COUNT) {
+      disputes.getRows().forEach(DisputedRow::stopPropagation);
+    }
     var loadedChanges = new LoadedChanges(context.rules(), model.costs().getErrorModel());
     List<Dispute> disputeList = disputes.getDisputes();
     context.runInParallel(
@@ -287,10 +296,10 @@ final class VotingIteration implements AutoCloseable {
                     model.costs(),
                     disputes.getRows().get(index),
                     true,
-                    getMaxLookupBatchCount()));
+                    context.getMaxLookupBatchCount()));
     List<RowEvaluation> waiting = selectRows(evaluations, filter);
     searches.advanceSearches(waiting, _ -> {});
-    int remainingBatchCount = getMaxLookupBatchCount();
+    int remainingBatchCount = context.getMaxLookupBatchCount();
     if (status.hasNewChange) {
       var sharedValues = new SharedValues(context.rules(), model.sharingCosts());
       List<Group> groups = SearchRunner.listRequests(waiting);
@@ -373,9 +382,5 @@ final class VotingIteration implements AutoCloseable {
       List<RowEvaluation> evaluations, Predicate<DisputedRow> filter) {
     return Lists.newArrayList(
         Iterables.filter(evaluations, evaluation -> filter.test(evaluation.getRow())));
-  }
-
-  private int getMaxLookupBatchCount() {
-    return MAX_LOOKUP_BATCH_COUNTS.get(Math.min(iteration, MAX_LOOKUP_BATCH_COUNTS.length() - 1));
   }
 }

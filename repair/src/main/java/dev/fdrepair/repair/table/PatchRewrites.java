@@ -148,10 +148,10 @@ public final class PatchRewrites {
       return;
     }
     RowBatch batch = snapshot.getBatch(batchIndex);
-    BitSet editedRows = batch.findRowsWithHistory(RowHistory.Feature.EDIT);
+
     var columns = new BitSet();
     for (; row < endRow; row = log.findNextChangedRow(row + 1)) {
-      RowHistory history = editedRows.get(row - firstRow) ? batch.getHistory(row - firstRow) : null;
+      RowHistory history = batch.getHistory(row - firstRow);
       int rowChange = log.findLatestChange(row);
       columns.clear();
       log.collectColumns(rowChange, columns);
@@ -160,8 +160,8 @@ public final class PatchRewrites {
           column = columns.nextSetBit(column + 1)) {
         int change = log.findCellChange(rowChange, column);
         if (log.isRewrite(change)) {
-          boolean overrulesEdit =
-              history != null && history.getCell(column).getOrigin() == CellOrigin.EDIT;
+          CellOrigin origin = history.getCell(column).getOrigin();
+          boolean overrulesEdit = origin == CellOrigin.EDIT || origin == CellOrigin.INSERT;
           changes.add(((long) change << 1) | (overrulesEdit ? 1 : 0));
         }
       }

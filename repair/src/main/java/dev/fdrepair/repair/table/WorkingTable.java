@@ -1,5 +1,9 @@
 package dev.fdrepair.repair.table;
 
+import static com.google.common.base.Preconditions.checkState;
+
+import com.google.common.base.Suppliers;
+import com.google.common.collect.Iterables;
 import dev.fdrepair.core.Hashes;
 import dev.fdrepair.core.Schema;
 import dev.fdrepair.core.SequenceValue;
@@ -8,6 +12,7 @@ import dev.fdrepair.core.env.ScratchSpace;
 import dev.fdrepair.core.memory.MemoryAccount;
 import dev.fdrepair.core.rules.ColumnPredicate;
 import dev.fdrepair.core.rules.Condition;
+import dev.fdrepair.core.rules.Rule;
 import dev.fdrepair.core.rules.RuleSet;
 import dev.fdrepair.core.rules.RuleSet.PreferEdits;
 import dev.fdrepair.core.rules.RuleSet.PreferLatest;
@@ -20,11 +25,15 @@ import dev.fdrepair.repair.wire.ByteSlice;
 import dev.fdrepair.repair.wire.MessageReader;
 import dev.fdrepair.repair.wire.MessageWriter;
 import java.math.BigDecimal;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -45,6 +54,8 @@ public final class WorkingTable {
   private final @Nullable TouchedCells touchedCells;
   private final Set<Condition> ignoredValues;
   private final ChangeLog changeLog;
+  private final Supplier<ExceptedCells> exceptedCells;
+  private final Map<Integer, Integer> mixedTimeColumnsByDependent = new HashMap<>();
   private final MessageWriter valueWriter = new MessageWriter();
 
   /** A job that decides nothing needs no exact order, and keeps this one. */
@@ -85,6 +96,7 @@ public final class WorkingTable {
     this.schema = schema;
     this.ruleSet = ruleSet;
     this.snapshot = new Snapshot(batches);
+    exceptedCells = Suppliers.memoize(() -> ExceptedCells.findCells(snapshot));
     this.touchedCells = touchedCells;
 
     this.ignoredValues = Set.copyOf(ruleSet.ignoredValues());
@@ -238,9 +250,22 @@ public final class WorkingTable {
     return !schema.isKeyColumn(column) && !ruleSet.protectedColumns().contains(column);
   }
 
+  public ExceptedCells getExceptedCells() {
+    return exceptedCells.get();
+  }
+
+  /** Whether {@code row} has an exception in a column that {@code rule} names. */
+  public boolean isExempt(int row, Rule rule) {
+    ExceptedCells cells = getExceptedCells();
+    return cells.hasExceptedCell(row)
+        && Iterables.any(rule.listColumns(), column -> cells.isExcepted(row, column));
+  }
+
   /** Whether an {@code ignore} directive names {@code value} in {@code column}. */
-  public boolean isIgnored(int column, Value value) {
-    return !ignoredValues.isEmpty() && ignoredValues.contains(new Condition(column, value));
+  public boolean isIgnored(int column, @Nullable Value value) {
+    return value != null
+        && !ignoredValues.isEmpty()
+        && ignoredValues.contains(new Condition(column, value));
   }
 
   /**
@@ -272,6 +297,11 @@ public final class WorkingTable {
     return List.of(key);
   }
 
+  /** Returns the key of the row's group under {@code rule}, or null if it is exempt or in none. */
+  public @Nullable List<Value> getKey(int row, Rule rule) {
+    return isExempt(row, rule) ? null : getKey(row, rule.determinant(), rule.conditions());
+  }
+
   /** Returns the weight of the row's votes under the rules' {@code trust} directives. */
   public int getWeight(int row) {
     return getWeight(row, ruleSet.trusts());
@@ -291,7 +321,7 @@ public final class WorkingTable {
 
   /**
    * Returns the {@link Recency} of the cell's snapshot value. A client's edit to NULL has one, but
-   * {@code prefer latest} never selects NULL.
+   * {@code prefer latest} never selects a missing value, and no directive an ignored one.
    */
   public long getRecency(int row, int column) {
     long recency = Recency.NONE;
@@ -304,14 +334,18 @@ public final class WorkingTable {
   }
 
   private long getRecency(int row, Preference preference) {
+    Value value = snapshot.getValue(row, preference.column());
+    if (value != null && isIgnored(preference.column(), value)) {
+      return Recency.NONE;
+    }
     return switch (preference) {
       case PreferMajority _ -> Recency.NONE;
       case PreferEdits(int column) -> {
         long editTimeMillis = snapshot.getEditTimeMillis(row, column);
         yield editTimeMillis == 0 ? Recency.NONE : Recency.fromEditTime(editTimeMillis);
       }
-      case PreferLatest(int column, int timestampColumn) ->
-          snapshot.getValue(row, column) == null
+      case PreferLatest(_, int timestampColumn) ->
+          NullMarkers.isMissingValue(value)
               ? Recency.NONE
               : getLatestRecency(timestampColumn, snapshot.getValue(row, timestampColumn));
     };
@@ -334,6 +368,25 @@ public final class WorkingTable {
     latestOrder = order;
   }
 
+  public void setMixedTimeColumn(int dependent, int timeColumn) {
+    mixedTimeColumnsByDependent.put(dependent, timeColumn);
+  }
+
+  /**
+   * Returns the {@code prefer latest} column of {@code dependent} if it has several units, so that
+   * only the recencies within one group of the snapshot are comparable.
+   */
+  public @Nullable Integer findMixedTimeColumn(int dependent) {
+    return mixedTimeColumnsByDependent.get(dependent);
+  }
+
+  /** Returns the cells of the row's primary key, separated by commas. */
+  public String formatPrimaryKey(int row) {
+    return schema.keyColumns().stream()
+        .map(column -> String.valueOf(getValue(row, column)))
+        .collect(Collectors.joining(","));
+  }
+
   /** Returns a hash of the row's primary key that depends on no seed and no placement. */
   public long hashPrimaryKey(int row) {
     return hashPrimaryKey(column -> snapshot.getValue(row, column));
@@ -351,6 +404,11 @@ public final class WorkingTable {
 
   private void addChange(
       int row, int column, boolean isCurrentNull, ByteSlice newValue, int causeIndex) {
+    // The recheck skips these cells, so nothing else would detect such a rewrite.
+    checkState(
+        !getExceptedCells().isExcepted(row, column),
+        "a pass must not rewrite a cell of column %s that has an exception",
+        column);
     int change = findChange(row, column);
     boolean isRestored =
         changeLog.isRewrite(change)

@@ -109,7 +109,11 @@ final class CounterComparison {
     this.scratchSpace = scratchSpace;
   }
 
+  /** Skips an excepted cell, which a working table refuses to rewrite. */
   void setValue(int row, int column, Value value) {
+    if (wholeTable.getExceptedCells().isExcepted(row, column)) {
+      return;
+    }
     wholeTable.setValue(row, column, value, CAUSE);
     steps.add(part -> {
       if (part.containsRow(row)) {

@@ -179,8 +179,11 @@ final class HashMapGroupCounter implements GroupCounter {
     }
     tallies.sort(ValueTally.RANK_ORDER);
     List<Integer> nullRows = rowsByValue.getOrDefault(null, List.of());
+    List<Integer> countedRows = rowsByValue.values().stream().flatMap(List::stream).toList();
     return new ColumnSummary(
         column,
+        countedRows.size(),
+        sumWeights(key, countedRows),
         nullRows.size(),
         sumWeights(key, nullRows),
         tallies.size(),

@@ -111,12 +111,16 @@ final class MergeReference {
       return preferred.get().value();
     }
     Map<@Nullable Value, Long> weights = table.sumWeights(members, column);
-    if (ReferenceTable.isNullMajority(weights)) {
+    if (ReferenceTable.isNullMajority(weights)
+        || (weights.containsKey(null)
+            && weights.keySet().stream()
+                .allMatch(value -> value == null || table.cells().isIgnored(column, value)))) {
       return null;
     }
     Comparator<Integer> order =
-        Comparator.<Integer>comparingLong(
-                row -> -weights.getOrDefault(table.getValue(row, column), 0L))
+        Comparator.<Integer, Boolean>comparing(
+                row -> table.cells().isIgnored(column, table.getValue(row, column)))
+            .thenComparingLong(row -> -weights.getOrDefault(table.getValue(row, column), 0L))
             .thenComparingLong(table.cells()::hashPrimaryKey);
     return table.getValue(
         members.stream()

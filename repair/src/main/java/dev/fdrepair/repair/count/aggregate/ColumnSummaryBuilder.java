@@ -13,6 +13,8 @@ import org.jspecify.annotations.Nullable;
 final class ColumnSummaryBuilder {
   private final int column;
   private final List<ValueTally> topValues = new ArrayList<>(ColumnSummary.TOP_VALUE_COUNT + 1);
+  private long totalRowCount;
+  private long totalWeight;
   private long nullRowCount;
   private long nullWeight;
   private long distinctCount;
@@ -23,6 +25,8 @@ final class ColumnSummaryBuilder {
   }
 
   void addValue(@Nullable Value value, long rowCount, long weight, long recency) {
+    totalRowCount += rowCount;
+    totalWeight += weight;
     if (value == null) {
       nullRowCount += rowCount;
       nullWeight += weight;
@@ -36,6 +40,8 @@ final class ColumnSummaryBuilder {
   }
 
   void addSummary(ColumnSummary part) {
+    totalRowCount += part.rowCount();
+    totalWeight += part.weight();
     nullRowCount += part.nullRowCount();
     nullWeight += part.nullWeight();
     distinctCount += part.distinctCount();
@@ -46,7 +52,15 @@ final class ColumnSummaryBuilder {
   }
 
   ColumnSummary buildSummary() {
-    return new ColumnSummary(column, nullRowCount, nullWeight, distinctCount, topValues, preferred);
+    return new ColumnSummary(
+        column,
+        totalRowCount,
+        totalWeight,
+        nullRowCount,
+        nullWeight,
+        distinctCount,
+        topValues,
+        preferred);
   }
 
   private void rankValue(ValueTally tally) {

@@ -118,22 +118,21 @@ final class ViolationSearch {
         variant != GroupStore.NONE;
         variant = store.getNextVariant(variant)) {
       if ((isSplit || store.getRowCount(variant) != 0)
-          && (selectsAll
-              || isInMinority(store.getValues(variant), summary.weight(), endPosition))) {
+          && (selectsAll || isInMinority(store.getValues(variant), endPosition))) {
         selectedRowCount += store.getRowCount(variant);
         store.listAddresses(variant, addresses);
       }
     }
   }
 
-  private boolean isInMinority(ByteSlice values, long groupWeight, int endPosition) {
+  private boolean isInMinority(ByteSlice values, int endPosition) {
     MessageReader cells = values.openReader();
     for (int position = 0; position < endPosition; position++) {
       ByteSlice cell = cells.readEncodedValue();
       ColumnSummary counts = violatedColumns[position];
       if (counts != null
           && !TupleCursor.isExcepted(cell)
-          && !counts.isUndisputed(cell.openReader().readValue(), groupWeight)) {
+          && !counts.isUndisputed(cell.openReader().readValue())) {
         return true;
       }
     }

@@ -2,9 +2,9 @@ package dev.fdrepair.repair.count.codec;
 
 import com.google.common.primitives.Ints;
 import dev.fdrepair.core.rules.ColumnPredicate;
-import dev.fdrepair.repair.count.ExceptedCells;
 import dev.fdrepair.repair.count.Grouping;
 import dev.fdrepair.repair.table.ChangeLog;
+import dev.fdrepair.repair.table.ExceptedCells;
 import dev.fdrepair.repair.table.WorkingTable;
 import dev.fdrepair.repair.wire.ByteSlice;
 import dev.fdrepair.repair.wire.MessageReader;

@@ -3,11 +3,11 @@ package dev.fdrepair.repair.count.index;
 import dev.fdrepair.core.env.Scheduler;
 import dev.fdrepair.core.exchange.Exchange;
 import dev.fdrepair.repair.count.CountOptions;
-import dev.fdrepair.repair.count.ExceptedCells;
 import dev.fdrepair.repair.count.Grouping;
 import dev.fdrepair.repair.count.codec.CellCache;
 import dev.fdrepair.repair.count.codec.TupleCursor;
 import dev.fdrepair.repair.spill.SlabPool;
+import dev.fdrepair.repair.table.ExceptedCells;
 import dev.fdrepair.repair.table.Snapshot;
 import dev.fdrepair.repair.table.WorkingTable;
 

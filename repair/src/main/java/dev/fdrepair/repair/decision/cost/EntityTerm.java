@@ -123,7 +123,11 @@ record EntityTerm(RuleIndex rules, ErrorModel errors, KeyAgreement agreement) im
     if (repair.conflict().dispute() == null) {
       // A record that other rows have too was copied with its key, which is one error.
       Group source = weight == 0 ? null : candidate.findSource(repair.conflict().group());
-      return source == null || mayBeCopied(candidate, source) ? 0 : weight;
+      return source == null
+              || mayBeCopied(candidate, source)
+              || values.getSimilarityCost(oldValue, newValue) > 0
+          ? 0
+          : weight;
     }
     return rules.isImplied(determinant, repair.column())
             || values.getSimilarityCost(oldValue, newValue) > 0

@@ -44,7 +44,7 @@ record ExceptionTerm(RuleIndex rules, ErrorModel errors) {
       // The more rows contradict a rule, the more probably it has exceptions.
       return cost + Math.min(errorCost, MAX_EXACT_RULE_COST);
     }
-    long groupRowCount = conflict.group().getRowCount();
+    long groupRowCount = conflict.group().countCells(conflict.column());
     double otherRowShare =
         groupRowCount == 0 ? 0 : 1 - (double) (ownRowCount + rivalRowCount) / groupRowCount;
     return cost + APPROXIMATE_RULE_COST - MAX_SHARING_EVIDENCE * otherRowShare;

@@ -76,7 +76,8 @@ final class KeyAgreement {
     for (int column : rules.getDependents(determinant)) {
       long agreeingCount = countAgreeingRows(row, version, group, column) - excludedRowCount;
       if (agreeingCount > 0) {
-        double agreeingShare = (double) agreeingCount / (group.getRowCount() - excludedRowCount);
+        double agreeingShare =
+            (double) agreeingCount / (group.countCells(column) - excludedRowCount);
         information +=
             Math.max(
                 0,

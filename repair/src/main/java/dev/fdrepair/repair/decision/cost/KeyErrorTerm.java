@@ -44,7 +44,7 @@ record KeyErrorTerm(RuleIndex rules) implements CostTerm {
   private static double computeDetachCost(CellRepair repair, DisputedRow row) {
     Group group = repair.conflict().group();
     int column = repair.conflict().column();
-    if (group.getRowCount() == 0) {
+    if (group.countCells(column) == 0) {
       return UNKNOWN_KEY_COST;
     }
     long minorityValueCount =
@@ -59,7 +59,8 @@ record KeyErrorTerm(RuleIndex rules) implements CostTerm {
       return UNKNOWN_KEY_COST;
     }
     double pluralityShare =
-        (double) group.countRows(column, group.getPluralityValue(column)) / group.getRowCount();
+        (double) group.countRows(column, group.getPluralityValue(column))
+            / group.countCells(column);
     return UNKNOWN_KEY_COST
         - SHARED_KEY_FACTOR * (1 - pluralityShare) * StrictMath.log((double) minorityValueCount);
   }

@@ -4,12 +4,12 @@ import dev.fdrepair.core.Value;
 import dev.fdrepair.repair.decision.model.Candidate;
 import dev.fdrepair.repair.decision.model.CellRepair;
 import dev.fdrepair.repair.decision.model.Conflict;
-import dev.fdrepair.repair.decision.model.NullMarkers;
 import dev.fdrepair.repair.decision.model.RuleIndex;
 import dev.fdrepair.repair.decision.model.Support;
 import dev.fdrepair.repair.decision.statistics.ErrorModel;
 import dev.fdrepair.repair.decision.statistics.ValueModel;
 import dev.fdrepair.repair.decision.statistics.ValueSimilarity;
+import dev.fdrepair.repair.table.NullMarkers;
 import java.util.List;
 
 /**

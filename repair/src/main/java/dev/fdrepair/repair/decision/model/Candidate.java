@@ -5,6 +5,7 @@ import com.google.common.primitives.Ints;
 import dev.fdrepair.core.Value;
 import dev.fdrepair.core.rules.Rule;
 import dev.fdrepair.core.table.RewriteReason;
+import dev.fdrepair.repair.table.Recency;
 import dev.fdrepair.repair.table.RowCells;
 import java.util.ArrayList;
 import java.util.List;
@@ -452,7 +453,7 @@ public final class Candidate implements RowCells {
       Rule rule = rules.getRule(move.determinant(), column);
       Value reference = rules.findReferenceValue(group, column);
       if (rule.isApproximate()
-          || (reference == null && group.getRowCount() == 0)
+          || (reference == null && group.countCells(column) == 0)
           || row.hasException(column)) {
         continue;
       }
@@ -486,22 +487,35 @@ public final class Candidate implements RowCells {
               ? null
               : examinesGroups ? row.findGroup(determinant, row) : row.findKnownGroup(determinant);
       requireGroup(group);
-      if (group != null
-          && group.countRows(column, repair.oldValue())
-              > (repair.reason() == RewriteReason.VOTE ? correlatedRowCount : maxCorrelatedRowCount)
-          && Objects.equals(group.getPluralityValue(column), repair.oldValue())) {
+      Support rivals = group == null ? null : findRemainingSupport(group, repair);
+      if (group != null && rivals != null) {
         heapBytes += CONFLICT_BYTES;
         conflicts.add(
             new Conflict(
                 group,
                 column,
                 new Dispute.Side(repair.newValue(), repair.support()),
-                new Dispute.Side(
-                    repair.oldValue(), group.getCountedSupport(column, repair.oldValue())),
+                new Dispute.Side(repair.oldValue(), rivals),
                 null,
                 true));
       }
     }
+  }
+
+  /**
+   * Returns the support of the old value if further rows or a reference keep it in {@code group}.
+   */
+  private @Nullable Support findRemainingSupport(Group group, CellRepair repair) {
+    int column = repair.column();
+    Value oldValue = repair.oldValue();
+    if (group.countRows(column, oldValue)
+            > (repair.reason() == RewriteReason.VOTE ? correlatedRowCount : maxCorrelatedRowCount)
+        && Objects.equals(group.getPluralityValue(column), oldValue)) {
+      return group.getCountedSupport(column, oldValue);
+    }
+    return oldValue != null && oldValue.equals(rules.findReferenceValue(group, column))
+        ? Support.ofUnreadRows(correlatedRowCount, correlatedRowCount, Recency.NONE)
+        : null;
   }
 
   private void requireGroup(@Nullable Group group) {

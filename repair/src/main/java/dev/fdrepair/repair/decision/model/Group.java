@@ -64,6 +64,11 @@ public final class Group {
     return summary == null ? 0 : summary.rowCount();
   }
 
+  /** Like {@link #getRowCount}, but omits the rows whose cell in {@code column} is excepted. */
+  public long countCells(int column) {
+    return getRowCount() == 0 ? 0 : getSummary().getColumn(column).rowCount();
+  }
+
   /** Returns the number of rows with {@code value}, or 0 if it is not among the top values. */
   public long countRows(int column, @Nullable Value value) {
     if (getRowCount() == 0) {

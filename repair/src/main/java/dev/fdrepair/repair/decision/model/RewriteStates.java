@@ -35,6 +35,7 @@ public final class RewriteStates {
   private final SpillableLongList states;
 
   private final SpillableIntMap latestStatesByRow;
+  private long cellCount;
 
   /** Creates states that never change. */
   public RewriteStates() {
@@ -46,7 +47,13 @@ public final class RewriteStates {
     latestStatesByRow = new SpillableIntMap(pool);
   }
 
+  /** Returns the number of cells that have a state. */
+  public long getCellCount() {
+    return cellCount;
+  }
+
   public void setState(int row, int column, State state) {
+    cellCount += findState(row, column) == null ? 1 : 0;
     int flags = (state.isStale ? STALE_FLAG : 0) | (state.isPinned ? PINNED_FLAG : 0);
     states.addInts(column, latestStatesByRow.put(row, states.getSize()));
     states.addInts(state.substitutingDeterminant, (state.iteration << FLAG_BITS) | flags);

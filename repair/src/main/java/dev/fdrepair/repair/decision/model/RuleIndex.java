@@ -38,6 +38,7 @@ public final class RuleIndex {
   private final int[][] determinantsByInput;
   private final int[][] determinantsByDependent;
   private final int[] descendantCounts;
+  private final int maxChainLength;
   private final int[] parents;
   private final int[][][] chainLinks;
   private final RuleSet.@Nullable Preference[] preferences;
@@ -93,6 +94,7 @@ public final class RuleIndex {
     }
     determinantsByInput = invertIndex(inputs, columnCount);
     determinantsByDependent = invertIndex(dependents, columnCount);
+    maxChainLength = IntStream.range(0, count).map(this::countReachedDeterminants).max().orElse(0);
     parents = IntStream.range(0, count).map(this::chooseParent).toArray();
     chainLinks = new int[count][columnCount][];
     for (int index = 0; index < count; index++) {
@@ -193,6 +195,11 @@ public final class RuleIndex {
         : table.getRuleSet().findReferenceValue(rule, group.getKey().values());
   }
 
+  /** Returns an upper bound of the determinants through which one repair can lead a row. */
+  public int getMaxChainLength() {
+    return maxChainLength;
+  }
+
   /** Returns the number of columns downstream, which is greater for a determinant further up. */
   public int getDescendantCount(int determinant) {
     return descendantCounts[determinant];
@@ -227,6 +234,16 @@ public final class RuleIndex {
   /** Whether a chain of rules leads from {@code source} to {@code target}. */
   public boolean hasPath(int source, int target) {
     return paths.hasPath(source, target);
+  }
+
+  private int countReachedDeterminants(int determinant) {
+    return (int)
+        IntStream.range(0, determinants.size())
+            .filter(other ->
+                other == determinant
+                    || Arrays.stream(inputs[other])
+                        .anyMatch(input -> reachesColumn(determinant, input)))
+            .count();
   }
 
   private boolean reachesColumn(int determinant, int column) {

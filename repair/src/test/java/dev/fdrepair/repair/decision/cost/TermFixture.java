@@ -196,7 +196,17 @@ public final class TermFixture {
               .sorted(ValueTally.RANK_ORDER)
               .limit(ColumnSummary.TOP_VALUE_COUNT)
               .toList();
-      columns.add(new ColumnSummary(column, nullCount, nullCount, counts.size(), topValues, null));
+
+      columns.add(
+          new ColumnSummary(
+              column,
+              rows.size(),
+              rows.size(),
+              nullCount,
+              nullCount,
+              counts.size(),
+              topValues,
+              null));
     }
     group.setSummary(GroupSummary.of(rows.size(), rows.size(), columns));
   }

@@ -1,8 +1,7 @@
-package dev.fdrepair.repair.count;
+package dev.fdrepair.repair.table;
 
 import dev.fdrepair.core.table.RowBatch;
 import dev.fdrepair.core.table.RowHistory;
-import dev.fdrepair.repair.table.Snapshot;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.BitSet;
@@ -21,7 +20,7 @@ public final class ExceptedCells {
 
   private ExceptedCells() {}
 
-  public static ExceptedCells findCells(Snapshot snapshot) {
+  static ExceptedCells findCells(Snapshot snapshot) {
     var cells = new ExceptedCells();
     for (int batchIndex = 0; batchIndex < snapshot.getBatchCount(); batchIndex++) {
       RowBatch batch = snapshot.getBatch(batchIndex);
@@ -30,6 +29,10 @@ public final class ExceptedCells {
           .forEach(row -> cells.addRow(firstRow + row, batch.getHistory(row)));
     }
     return cells;
+  }
+
+  public boolean isEmpty() {
+    return rows.isEmpty();
   }
 
   public boolean hasExceptedCell(int row) {

@@ -1,8 +1,8 @@
-package dev.fdrepair.repair.decision.model;
+package dev.fdrepair.repair.table;
 
 import com.google.common.collect.ImmutableSet;
 import dev.fdrepair.core.Value;
-import dev.fdrepair.repair.table.WorkingTable;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -14,6 +14,11 @@ public final class NullMarkers {
               "?", "UNKNOWN", "Unknown", "unknown")
           .map(Value::of)
           .collect(ImmutableSet.toImmutableSet());
+
+  /** The markers that are also a surname or an amount. */
+  private static final Pattern PLAUSIBLE_MARKER =
+      Pattern.compile("Null|[-+$]?(0|[1-9][0-9,]*)([.,][0-9]+)?%?");
+
   private static final int MAX_MARKER_LENGTH = 7;
 
   private static final int MIN_DEFAULT_DIGIT_COUNT = 5;
@@ -40,6 +45,15 @@ public final class NullMarkers {
   public static boolean isDominantMarker(
       WorkingTable table, int column, @Nullable Value marker, long rowCount, long groupRowCount) {
     return marker != null && !table.isIgnored(column, marker) && 4 * rowCount > 3 * groupRowCount;
+  }
+
+  /**
+   * Whether {@code value} counts as NULL where no evidence is weighed. Such a decision takes a
+   * marker that is also a plausible value, such as Null or 999.99, as real.
+   */
+  public static boolean isMissingValue(@Nullable Value value) {
+    return value == null
+        || (isBuiltInMarker(value) && !PLAUSIBLE_MARKER.matcher(value.toString()).matches());
   }
 
   /** Whether {@code value} is neither NULL nor a marker. */

@@ -1,0 +1,137 @@
+package dev.fdrepair.repair;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Directives and markers hold on every path that chooses a value. */
+class DirectiveInvariantTest {
+  private static final List<RepairOptions> PATHS =
+      List.of(
+          new RepairOptions(RepairPolicy.GUARDED, 1, 1),
+          new RepairOptions(RepairPolicy.MERGE, 1, 1),
+          VersionedTable.FALLBACK_ONLY);
+
+  @ParameterizedTest
+  @ValueSource(strings = {"prefer latest month for price", "trust month = '12' weight 1000"})
+  void selectedValueWinsAmongManyValues(String directive) {
+    VersionedTable table = createPriceHistory("SKU0", directive);
+
+    table.runPass();
+
+    assertThat(table.getRows().subList(0, 12)).allMatch(row -> row.startsWith("SKU0 20.77 "));
+  }
+
+  @Test
+  void markerKeyIsClearedDespiteAPreference() {
+    VersionedTable table = createPriceHistory("N/A", "prefer latest month for price");
+
+    table.runPass();
+
+    assertThat(table.getRows()).contains("- 20.00 1", "- 20.77 12");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"TBD, protect customer", "TBD, ''", "N/A, protect customer", "unknown, ''"})
+  void frequentPlaceholderLosesToManyValues(String placeholder, String directive) {
+    for (RepairOptions options : PATHS) {
+      var table =
+          new VersionedTable(
+                  "customer phone", "customer -> phone", "ignore phone = 'TBD'", directive)
+              .addRows(800, row -> "A%d 617-555-%d".formatted(row / 4, 1000 + row / 4))
+              .addRows(6, row -> "C1 617-556-" + (1000 + row * 137))
+              .addRows(2, _ -> "C1 " + placeholder);
+
+      table.runPass(options);
+
+      assertThat(table.getRows().subList(800, 808))
+          .doesNotContain("C1 " + placeholder)
+          .anyMatch(row -> row.startsWith("C1 617"));
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"TBD, 20.50", "N/A, 20.50", "999.99, 999.99"})
+  void newestValueWinsUnlessItIsMissing(String newestPrice, String expectedPrice) {
+    for (RepairOptions options : PATHS) {
+      var table =
+          new VersionedTable(
+                  "sku price month",
+                  "sku -> price",
+                  "protect sku",
+                  "ignore price = 'TBD'",
+                  "prefer latest month for price")
+              .addRows("S 10.25 1", "S 10.25 2", "S 20.50 3", "S %s 4".formatted(newestPrice));
+
+      table.runPass(options);
+
+      assertThat(table.getRows()).allMatch(row -> row.startsWith("S " + expectedPrice));
+    }
+  }
+
+  @Test
+  void ignoredValueLosesAfterADetachInItsGroup() {
+    var table =
+        new VersionedTable(
+                "customer phone zip city",
+                "customer ~> zip",
+                "zip -> city",
+                "phone -> city",
+                "ignore zip = 'TBD'")
+            .addRows(
+                "C015 555-1555 10226 Tulsaa",
+                "C015 555-1518 10791 Tulsaa",
+                "C015 555-1555 TBD TBD",
+                "C018 555-1444 10565 Tulsaa",
+                "C015 555-1555 TBD Tulsaa",
+                "TBD - 10226 Denvera",
+                "C004 555-1000 10226 Denvera");
+
+    table.runPass();
+
+    assertThat(table.getCell(1, "zip")).isEqualTo("10791");
+  }
+
+  @Test
+  void mergeRefusesToOrderAMovedRowWithAnotherTimeUnit() {
+    var table =
+        new VersionedTable(
+                "phone zip city time", "phone -> zip", "zip -> city", "prefer latest time for city")
+            .addRows(5, _ -> "555-0100 10001 Salem 2026-03-01")
+            .addRows("555-0100 10002 Lynn 1577836800000");
+
+    assertThatThrownBy(() -> table.runPass(new RepairOptions(RepairPolicy.MERGE, 1, 1)))
+        .hasMessageContainingAll("1577836800000", "2026-03-01");
+  }
+
+  @Test
+  void rewriteCarriesNoTimeToAGroupWithAnotherUnit() {
+    var table =
+        new VersionedTable(
+                "phone zip city time",
+                "phone -> city",
+                "zip -> city",
+                "prefer latest time for city")
+            .addRows(
+                "555-0100 10001 Salem 2026-03-01",
+                "555-0200 10001 Salem -",
+                "555-0200 10002 Lynn 1577836800000",
+                "555-0200 10003 Salem -");
+
+    table.runPass();
+
+    assertThat(table.getCell(0, "city")).isEqualTo("Salem");
+  }
+
+  private static VersionedTable createPriceHistory(String sku, String directive) {
+    return new VersionedTable("sku price month", "sku -> price", directive)
+        .addRows(12, month -> "%s 20.%02d %d".formatted(sku, month * 7, month + 1))
+        .addRows(
+            1200, row -> "SKU%d %d.00 %d".formatted(1 + row / 12, 21 + row / 12, 1 + row % 12));
+  }
+}
