@@ -43,9 +43,15 @@ public record ClusterConfig(String clusterId, int shardCount, List<NodeConfig> n
 
   /** Returns a copy in which node {@code nodeId} has a new address. */
   public ClusterConfig withAddress(int nodeId, NodeAddress address) {
+    return withAddress(nodeId, address, getNode(nodeId).replacementCount());
+  }
+
+  /** Returns a copy in which node {@code nodeId} has a new address and replacement count. */
+  public ClusterConfig withAddress(int nodeId, NodeAddress address, int replacementCount) {
     List<NodeConfig> newNodes = new ArrayList<>(nodes);
     NodeConfig node = getNode(nodeId);
-    newNodes.set(nodeId, new NodeConfig(address, node.zone(), node.initialHost()));
+    newNodes.set(
+        nodeId, new NodeConfig(address, node.zone(), node.initialHost(), replacementCount));
     return new ClusterConfig(clusterId, shardCount, newNodes);
   }
 
@@ -55,10 +61,13 @@ public record ClusterConfig(String clusterId, int shardCount, List<NodeConfig> n
    * @param zone the node's failure domain, or empty if none was declared
    * @param initialHost the node's host when the cluster was created, on which the initial placement
    *     depends
+   * @param replacementCount the number of the node's moves by {@code replace-node} that precede
+   *     {@code address}, and therefore do not override it
    */
-  public record NodeConfig(NodeAddress address, String zone, String initialHost) {
+  public record NodeConfig(
+      NodeAddress address, String zone, String initialHost, int replacementCount) {
     public NodeConfig(NodeAddress address, String zone) {
-      this(address, zone, address.host());
+      this(address, zone, address.host(), 0);
     }
   }
 }

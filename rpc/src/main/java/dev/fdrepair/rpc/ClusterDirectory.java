@@ -23,6 +23,8 @@ import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Properties;
+import java.util.Set;
+import java.util.stream.Collectors;
 
 /**
  * The directory that holds a cluster's addresses and credentials. Every file has mode 0600.
@@ -39,6 +41,7 @@ import java.util.Properties;
 public record ClusterDirectory(Path path) {
   private static final String FORMAT_VERSION = "1";
   private static final String INITIAL_HOST_SUFFIX = ".initial_host";
+  private static final String REPLACEMENT_COUNT_SUFFIX = ".replacement_count";
   private static final int PASSWORD_BYTES = 24;
   private static final int CLUSTER_ID_BYTES = 8;
   private static final List<String> LOOPBACK_NAMES = List.of("127.0.0.1", "localhost");
@@ -74,7 +77,7 @@ public record ClusterDirectory(Path path) {
 
   /** Whether a cluster has been completely created here. */
   public boolean exists() {
-    return Files.exists(getConfigFile());
+    return DISK.exists(getConfigFile());
   }
 
   public ClusterConfig readConfig() {
@@ -114,6 +117,10 @@ public record ClusterDirectory(Path path) {
       if (!node.initialHost().equals(node.address().host())) {
         properties.setProperty("node." + nodeId + INITIAL_HOST_SUFFIX, node.initialHost());
       }
+      if (node.replacementCount() > 0) {
+        properties.setProperty(
+            "node." + nodeId + REPLACEMENT_COUNT_SUFFIX, Integer.toString(node.replacementCount()));
+      }
     }
     var text = new StringWriter();
     try {
@@ -127,12 +134,18 @@ public record ClusterDirectory(Path path) {
     }
   }
 
-  /** Restricts a {@code pgpass} of release 0.2.0, which matches every server, to the nodes. */
+  /**
+   * Restricts {@code pgpass} to the nodes if it does not name all of them, because it has the
+   * wildcards of release 0.2.0, or because an operator has edited their addresses.
+   */
   public void migratePgpass() {
-    if (Files.isWritable(path)
-        && Files.isReadable(getPgpassFile())
-        && readFile(getPgpassFile()).startsWith("*:")) {
-      writePgpass(readConfig(), readPgpassCredentials());
+    if (Files.isWritable(path) && Files.isReadable(getPgpassFile()) && exists()) {
+      ClusterConfig config = readConfig();
+      List<String> credentials = readPgpassCredentials();
+      Set<String> lines = readFile(getPgpassFile()).lines().collect(Collectors.toSet());
+      if (!formatPgpass(config, credentials).lines().allMatch(lines::contains)) {
+        writePgpass(config, credentials);
+      }
     }
   }
 
@@ -174,8 +187,12 @@ public record ClusterDirectory(Path path) {
     }
   }
 
-  /** Names every node, because libpq offers a password to any server that its line matches. */
   private void writePgpass(ClusterConfig config, List<String> credentials) {
+    writePrivateFile(getPgpassFile(), formatPgpass(config, credentials));
+  }
+
+  /** Names every node, because libpq offers a password to any server that its line matches. */
+  private static String formatPgpass(ClusterConfig config, List<String> credentials) {
     var text = new StringBuilder();
     for (NodeConfig node : config.nodes()) {
       String nodeHost = node.address().host().replace(":", "\\:");
@@ -185,13 +202,14 @@ public record ClusterDirectory(Path path) {
         }
       }
     }
-    writePrivateFile(getPgpassFile(), text.toString());
+    return text.toString();
   }
 
   /** Returns the distinct {@code USER:PASSWORD} suffixes of the lines of {@code pgpass}. */
   private List<String> readPgpassCredentials() {
     return readFile(getPgpassFile())
         .lines()
+        .filter(line -> line.contains(":*:") && !line.startsWith("#"))
         .map(line -> line.replaceFirst(".*:\\*:", ""))
         .distinct()
         .toList();
@@ -237,7 +255,10 @@ public record ClusterDirectory(Path path) {
     List<String> fields = Splitter.on(' ').limit(2).splitToList(getProperty(properties, name));
     NodeAddress address = NodeAddress.parse(fields.getFirst());
     String initialHost = properties.getProperty(name + INITIAL_HOST_SUFFIX, address.host());
-    return new NodeConfig(address, fields.size() > 1 ? fields.get(1) : "", initialHost);
+    int replacementCount =
+        Integer.parseInt(properties.getProperty(name + REPLACEMENT_COUNT_SUFFIX, "0").strip());
+    return new NodeConfig(
+        address, fields.size() > 1 ? fields.get(1) : "", initialHost, replacementCount);
   }
 
   private static String getProperty(Properties properties, String name) {

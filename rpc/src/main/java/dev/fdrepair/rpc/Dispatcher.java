@@ -5,11 +5,13 @@ import com.google.protobuf.MessageLite;
 import dev.fdrepair.core.ErrorCode;
 import dev.fdrepair.core.FdRepairException;
 import dev.fdrepair.core.env.Futures;
+import dev.fdrepair.rpc.proto.Hello;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
+import java.util.function.ObjIntConsumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -18,6 +20,7 @@ public final class Dispatcher {
   private static final Logger LOGGER = LoggerFactory.getLogger(Dispatcher.class);
 
   private final Map<Integer, Registration<?, ?>> registrations = new ConcurrentHashMap<>();
+  private volatile ObjIntConsumer<Hello> callerCheck = (_, _) -> {};
 
   /**
    * Registers the handler of {@code method}. It runs on a network thread and must not block. An
@@ -46,6 +49,25 @@ public final class Dispatcher {
     Optional.ofNullable(registrations.get(methodId))
         .orElseThrow(() -> createNoHandlerError(methodId))
         .checkRole(role);
+  }
+
+  /**
+   * Sets the check that receives the handshake and the method id of each remote request, and throws
+   * FdRepairException to refuse it.
+   */
+  public void setCallerCheck(ObjIntConsumer<Hello> check) {
+    callerCheck = check;
+  }
+
+  /** Like {@link #dispatch}, for a request on a connection that began with {@code hello}. */
+  public CompletableFuture<? extends MessageLite> dispatchRemoteRequest(
+      Hello hello, int methodId, Role role, ByteString payload) {
+    try {
+      callerCheck.accept(hello, methodId);
+    } catch (FdRepairException refusal) {
+      return CompletableFuture.failedFuture(refusal);
+    }
+    return dispatch(methodId, role, payload);
   }
 
   /** Parses and handles one request. Every failure is reported through the future. */

@@ -57,4 +57,24 @@ class ClusterDirectoryTest {
             FdRepairException.class,
             failure -> assertThat(failure.getCode()).isEqualTo(ErrorCode.IO_ERROR));
   }
+
+  @Test
+  void pgpassFollowsAnEditedAddressAndOtherwiseKeepsAddedLines() throws IOException {
+    String extended =
+        Files.readString(pgpassFile)
+            + "# comment\nbalancer:5432:*:reader:"
+            + cluster.readPassword(Role.READER)
+            + "\n";
+    Files.writeString(pgpassFile, extended);
+    cluster.migratePgpass();
+    assertThat(pgpassFile).hasContent(extended);
+
+    Path configFile = cluster.path().resolve("cluster.properties");
+    Files.writeString(configFile, Files.readString(configFile).replace("node.0=db1", "node.0=db2"));
+    cluster.migratePgpass();
+
+    assertThat(Files.readAllLines(pgpassFile))
+        .hasSize(3)
+        .allMatch(line -> line.startsWith("db2:7401:"));
+  }
 }

@@ -53,7 +53,7 @@ final class DataDirectory {
     }
   }
 
-  private static Path getIdentityFile(NodeOptions options) {
+  static Path getIdentityFile(NodeOptions options) {
     return options.dataDirectory().resolve("identity");
   }
 

@@ -5,6 +5,7 @@ import dev.fdrepair.client.admin.proto.NodeStatus;
 import dev.fdrepair.client.admin.proto.ReplicaStatus;
 import dev.fdrepair.client.controller.ControllerClient;
 import dev.fdrepair.client.controller.ShardMap;
+import dev.fdrepair.core.FdRepairException;
 import dev.fdrepair.core.env.Environment;
 import dev.fdrepair.core.env.Futures;
 import dev.fdrepair.core.env.Scheduler;
@@ -22,6 +23,7 @@ import dev.fdrepair.server.job.JobCoordinator;
 import dev.fdrepair.server.job.WorkerService;
 import dev.fdrepair.server.load.LoadService;
 import dev.fdrepair.server.membership.MembershipService;
+import dev.fdrepair.server.membership.ShardMapView;
 import dev.fdrepair.server.membership.WitnessPlanner;
 import dev.fdrepair.server.operation.DelegateService;
 import dev.fdrepair.server.operation.OperationCoordinator;
@@ -41,6 +43,7 @@ import dev.fdrepair.server.pass.RepairWorker;
 import dev.fdrepair.server.pass.RetainedIndexStore;
 import dev.fdrepair.server.raft.GroupId;
 import dev.fdrepair.server.raft.GroupStatus;
+import dev.fdrepair.server.raft.RaftLibraryCheck;
 import dev.fdrepair.server.raft.RaftService;
 import dev.fdrepair.server.raft.ReplicaState;
 import dev.fdrepair.server.shard.ShardHost;
@@ -50,6 +53,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.UnaryOperator;
 
 /**
  * One node, assembled from its services. It takes its clock, threads, disk and network as
@@ -70,6 +74,9 @@ public final class Node implements AutoCloseable {
   private final RaftService raft;
   private final ShardHost shards;
   private final WorkerService workers;
+  private final CompletableFuture<FdRepairException> replacementError = new CompletableFuture<>();
+
+  private volatile UnaryOperator<NodeStatus> diskCheck = UnaryOperator.identity();
 
   private Node(
       Environment environment,
@@ -107,7 +114,8 @@ public final class Node implements AutoCloseable {
             environment,
             directTransport,
             options.raft(),
-            new WitnessPlanner(controllerClient::getShardMap, options.getNodeId()));
+            new WitnessPlanner(controllerClient::getShardMap, options.getNodeId()),
+            new ShardMapView(environment.scheduler(), transport, controllerClient));
     this.shards =
         new ShardHost(
             environment, clocks.getClock(), this.transport, options.getNodeId(), controllerClient);
@@ -119,6 +127,7 @@ public final class Node implements AutoCloseable {
    */
   public static Node start(
       Environment environment, Transport transport, Dispatcher dispatcher, NodeOptions options) {
+    RaftLibraryCheck.checkCommitQuorum();
     DataDirectory.claimDirectory(environment.disk(), options);
     var node = new Node(environment, transport, dispatcher, options);
     node.transport.registerHandlers(dispatcher);
@@ -137,6 +146,11 @@ public final class Node implements AutoCloseable {
     return controllerClient;
   }
 
+  /** Yields the error with which the process must end, once another one has replaced it. */
+  CompletableFuture<FdRepairException> getReplacementError() {
+    return replacementError;
+  }
+
   WorkerService getWorkers() {
     return workers;
   }
@@ -150,14 +164,20 @@ public final class Node implements AutoCloseable {
     List<ReplicaStatus> replicas = new ArrayList<>();
     raft.getStatuses().forEach((group, status) -> replicas.add(describeReplica(group, status)));
     boolean isUp = replicas.stream().allMatch(ReplicaStatus::getActive);
-    return NodeStatus.newBuilder()
-        .setId(options.getNodeId())
-        .setState(isUp ? NodeStatus.State.UP : NodeStatus.State.RECOVERING)
-        .setPid(options.processId())
-        .setDataDirectory(options.dataDirectory().toString())
-        .setConnectionCount(transport.getConnectionCount())
-        .addAllReplicas(replicas)
-        .build();
+    return diskCheck.apply(
+        NodeStatus.newBuilder()
+            .setId(options.getNodeId())
+            .setState(isUp ? NodeStatus.State.UP : NodeStatus.State.RECOVERING)
+            .setPid(options.processId())
+            .setDataDirectory(options.dataDirectory().toString())
+            .setConnectionCount(transport.getConnectionCount())
+            .addAllReplicas(replicas)
+            .build());
+  }
+
+  /** Makes {@link #getStatus} depend on a periodic fsync in the data directory. */
+  void startDiskProbe() {
+    diskCheck = DiskProbe.start(environment, DataDirectory.getIdentityFile(options))::applyResult;
   }
 
   /** Blocks briefly, while the replicas leave their fences with other nodes. */
@@ -184,12 +204,17 @@ public final class Node implements AutoCloseable {
             controller,
             participants,
             new RepairJobRunner(environment.random(), controller, jobs));
-    new ControllerService(scheduler, controller).registerHandlers(dispatcher);
+    new ControllerService(scheduler, transport, controller).registerHandlers(dispatcher);
     new OperationService(controller, operations).registerHandlers(dispatcher);
     new PassService(scheduler, controller, operations, createClient()).registerHandlers(dispatcher);
     new InspectionService(environment, controller, jobs).registerHandlers(dispatcher);
     new MembershipService(environment, transport, raft, controller, controllerClient)
-        .start(dispatcher, options.dataDirectory(), options.rebuildDelay());
+        .start(
+            dispatcher,
+            options.getNodeId(),
+            options.dataDirectory(),
+            options.rebuildDelay(),
+            replacementError::complete);
     controller.addLeaderTask(
         "pass-archive", new PassArchiver(controller, options.recentPassCount())::archivePasses);
     var indexes =

@@ -48,6 +48,7 @@ public final class NodeProcess implements AutoCloseable {
 
   private final Dispatcher dispatcher = new Dispatcher();
   private @Nullable FdRepairClient client;
+  private @Nullable CompletableFuture<FdRepairException> replacementError;
 
   private NodeProcess() {}
 
@@ -87,6 +88,11 @@ public final class NodeProcess implements AutoCloseable {
     return requireNonNull(client);
   }
 
+  /** Blocks until another process has replaced this node, and returns the error to end with. */
+  public FdRepairException awaitReplacement() {
+    return requireNonNull(replacementError).join();
+  }
+
   @Override
   public void close() {
     try {
@@ -109,6 +115,8 @@ public final class NodeProcess implements AutoCloseable {
     resources.register(environment::close);
     Node node = Node.start(environment, transport, dispatcher, options);
     resources.register(node::close);
+    node.startDiskProbe();
+    replacementError = node.getReplacementError();
     resources.register(HeapMonitor.start(node.getWorkers())::close);
     BooleanSupplier isWarmingUp =
         WarmUp.start(

@@ -14,6 +14,7 @@ import dev.fdrepair.rpc.NodeAddress;
 import dev.fdrepair.server.NodeProcess;
 import java.io.IOException;
 import java.io.OutputStream;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
@@ -65,7 +66,7 @@ final class NodeCommand implements Callable<Integer> {
   boolean exitsOnStdinClose;
 
   @Override
-  public Integer call() throws IOException, InterruptedException {
+  public Integer call() throws IOException {
     ClusterDirectory directory = cluster.getDirectory();
     ClusterConfig config = directory.readConfig();
     NodeAddress address = config.getNode(nodeId).address();
@@ -85,13 +86,20 @@ final class NodeCommand implements Callable<Integer> {
     terminal.printResult(
         new NodeJson(nodeId, ProcessHandle.current().pid()), "Node " + nodeId + " has started.");
     if (exitsOnStdinClose) {
+      Thread.ofPlatform().daemon().start(NodeCommand::haltAtEndOfInput);
+    }
+    throw node.awaitReplacement();
+  }
+
+  private static void haltAtEndOfInput() {
+    try {
       System.in.transferTo(OutputStream.nullOutputStream());
+    } catch (IOException failure) {
+      throw new UncheckedIOException(failure);
+    } finally {
       // The parent has ended, and an orderly shutdown would race with the directory's deletion.
       Runtime.getRuntime().halt(ExitCodes.SUCCESS);
-    } else {
-      Thread.currentThread().join();
     }
-    return ExitCodes.SUCCESS;
   }
 
   private void restartInNodeJvm(ClusterConfig config, NodeAddress address) {

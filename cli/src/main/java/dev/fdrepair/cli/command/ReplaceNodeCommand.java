@@ -5,6 +5,8 @@ import dev.fdrepair.cli.cluster.LocalCluster;
 import dev.fdrepair.cli.cluster.LocalNode;
 import dev.fdrepair.cli.cluster.NodeOptionsFile;
 import dev.fdrepair.client.FdRepairClient;
+import dev.fdrepair.client.controller.ControllerClient;
+import dev.fdrepair.client.controller.ShardMap;
 import dev.fdrepair.client.membership.MembershipClient;
 import dev.fdrepair.client.membership.proto.RebuildProgress;
 import dev.fdrepair.core.ErrorCode;
@@ -14,6 +16,7 @@ import dev.fdrepair.rpc.ClusterConfig;
 import dev.fdrepair.rpc.ClusterDirectory;
 import dev.fdrepair.rpc.NodeAddress;
 import java.time.Duration;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -42,17 +45,22 @@ final class ReplaceNodeCommand extends ClientCommand {
   int runCommand(FdRepairClient client) {
     ClusterDirectory directory = cluster.getDirectory();
     ClusterConfig config = directory.readConfig();
-    NodeAddress oldAddress = config.getNode(nodeId).address();
-    NodeAddress address = addressText == null ? oldAddress : NodeAddress.parse(addressText);
+    var _ = config.getNode(nodeId);
+    Optional<NodeAddress> newAddress = Optional.ofNullable(addressText).map(NodeAddress::parse);
     if (LocalCluster.open(directory.path()).getNode(nodeId).isRunning()) {
       throw new FdRepairException(
           ErrorCode.INVALID_INPUT,
           "node " + nodeId + " is running; stop its process before you replace it");
     }
     Scheduler scheduler = client.getEnvironment().scheduler();
-    var membership = new MembershipClient(client.getControllerClient());
+    ControllerClient controller = client.getControllerClient();
+    NodeAddress address =
+        newAddress.orElseGet(() -> scheduler.await(controller.readShardMap()).getAddress(nodeId));
+    var membership = new MembershipClient(controller);
     scheduler.await(membership.replaceNode(nodeId, address));
-    directory.writeConfig(config.withAddress(nodeId, address));
+    directory.writeConfig(
+        updateAddresses(config, scheduler.await(controller.readShardMap()))
+            .withAddress(nodeId, address));
 
     LocalCluster localCluster = LocalCluster.open(directory.path());
     boolean isLocal = localCluster.getNode(nodeId).wasEverStarted() && !address.requiresTls();
@@ -64,6 +72,15 @@ final class ReplaceNodeCommand extends ClientCommand {
         new ReplacementJson(nodeId, address.toString(), isLocal),
         isLocal ? "Node " + nodeId + " has been rebuilt." : formatInstructions(directory, address));
     return ExitCodes.SUCCESS;
+  }
+
+  /** Also adds the replacements that were made with other copies of the cluster directory. */
+  private static ClusterConfig updateAddresses(ClusterConfig config, ShardMap shardMap) {
+    ClusterConfig updated = config;
+    for (int id = 0; id < config.getNodeCount(); id++) {
+      updated = updated.withAddress(id, shardMap.getAddress(id), shardMap.getReplacementCount(id));
+    }
+    return updated;
   }
 
   private void awaitRebuild(Scheduler scheduler, MembershipClient membership, LocalNode node) {

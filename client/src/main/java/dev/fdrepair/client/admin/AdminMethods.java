@@ -12,6 +12,7 @@ import dev.fdrepair.client.admin.proto.GetRulesRequest;
 import dev.fdrepair.client.admin.proto.InspectRequest;
 import dev.fdrepair.client.admin.proto.InspectResponse;
 import dev.fdrepair.client.admin.proto.ListPassesRequest;
+import dev.fdrepair.client.admin.proto.LoadHandle;
 import dev.fdrepair.client.admin.proto.NodeStatus;
 import dev.fdrepair.client.admin.proto.OperationStatus;
 import dev.fdrepair.client.admin.proto.Pass;
@@ -75,11 +76,11 @@ public final class AdminMethods {
       Method.of(
           "admin.awaitLoadBegin", Role.WRITER, OperationId.parser(), OperationStatus.parser());
 
-  public static final Method<OperationId, Empty> RENEW_LOAD =
-      Method.of("admin.renewLoad", Role.WRITER, OperationId.parser(), Empty.parser());
+  public static final Method<LoadHandle, Empty> RENEW_LOAD =
+      Method.of("admin.renewLoad", Role.WRITER, LoadHandle.parser(), Empty.parser());
 
-  public static final Method<OperationId, Empty> COMMIT_LOAD =
-      Method.of("admin.commitLoad", Role.WRITER, OperationId.parser(), Empty.parser());
+  public static final Method<LoadHandle, Empty> COMMIT_LOAD =
+      Method.of("admin.commitLoad", Role.WRITER, LoadHandle.parser(), Empty.parser());
 
   public static final Method<AbortLoadRequest, Empty> ABORT_LOAD =
       Method.of("admin.abortLoad", Role.WRITER, AbortLoadRequest.parser(), Empty.parser());

@@ -3,6 +3,7 @@ package dev.fdrepair.client.admin;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.fdrepair.client.admin.proto.AbortLoadRequest;
 import dev.fdrepair.client.admin.proto.BeginLoadRequest;
+import dev.fdrepair.client.admin.proto.LoadHandle;
 import dev.fdrepair.client.admin.proto.OperationStatus;
 import dev.fdrepair.client.controller.proto.OperationId;
 import dev.fdrepair.client.controller.proto.TableDescriptor;
@@ -10,6 +11,7 @@ import dev.fdrepair.core.ErrorCode;
 import dev.fdrepair.core.FdRepairException;
 import dev.fdrepair.core.env.Futures;
 import dev.fdrepair.rpc.Method;
+import java.security.SecureRandom;
 import java.time.Duration;
 
 /**
@@ -23,12 +25,16 @@ public final class LoadOperation implements AutoCloseable {
 
   private static final Duration RENEWAL_INTERVAL = Duration.ofSeconds(2);
 
+  private static final SecureRandom TOKEN_GENERATOR = new SecureRandom();
+
   private final AdminCalls calls;
+  private final LoadHandle handle;
   private final OperationId id;
   private final TableDescriptor table;
   private volatile boolean isOpen = true;
 
-  private LoadOperation(AdminCalls calls, OperationId id, TableDescriptor table) {
+  private LoadOperation(AdminCalls calls, OperationId id, long token, TableDescriptor table) {
+    this.handle = LoadHandle.newBuilder().setOperationId(id.getId()).setLoadToken(token).build();
     this.calls = calls;
     this.id = id;
     this.table = table;
@@ -36,14 +42,15 @@ public final class LoadOperation implements AutoCloseable {
 
   static LoadOperation begin(
       AdminCalls calls, Method<BeginLoadRequest, OperationId> method, BeginLoadRequest request) {
-    OperationId id = calls.callLeader(method, request);
+    long token = TOKEN_GENERATOR.nextLong();
+    OperationId id = calls.callLeader(method, request.toBuilder().setLoadToken(token).build());
     OperationStatus status =
         calls.pollUntil(
             AdminMethods.AWAIT_LOAD_BEGIN, id, polled -> polled.getBegun() || polled.hasDecision());
     if (status.hasDecision()) {
       throw new FdRepairException(ErrorCode.ABORTED, status.getAbortReason());
     }
-    var load = new LoadOperation(calls, id, status.getTable());
+    var load = new LoadOperation(calls, id, token, status.getTable());
     load.scheduleRenewal();
     return load;
   }
@@ -65,7 +72,7 @@ public final class LoadOperation implements AutoCloseable {
   @CanIgnoreReturnValue
   public TableDescriptor commit() {
     isOpen = false;
-    calls.changeState(AdminMethods.COMMIT_LOAD, id);
+    calls.changeState(AdminMethods.COMMIT_LOAD, handle);
     return calls.awaitCommit(id);
   }
 
@@ -75,7 +82,11 @@ public final class LoadOperation implements AutoCloseable {
       isOpen = false;
       calls.callLeader(
           AdminMethods.ABORT_LOAD,
-          AbortLoadRequest.newBuilder().setOperationId(id.getId()).setReason(reason).build());
+          AbortLoadRequest.newBuilder()
+              .setOperationId(id.getId())
+              .setLoadToken(handle.getLoadToken())
+              .setReason(reason)
+              .build());
     }
   }
 
@@ -92,7 +103,8 @@ public final class LoadOperation implements AutoCloseable {
     if (isOpen) {
       // An expired lease is reported by the next staging call or by commit().
       Futures.onCompletion(
-          calls.controller().callLeader(AdminMethods.RENEW_LOAD, id), (_, _) -> scheduleRenewal());
+          calls.controller().callLeader(AdminMethods.RENEW_LOAD, handle),
+          (_, _) -> scheduleRenewal());
     }
   }
 }

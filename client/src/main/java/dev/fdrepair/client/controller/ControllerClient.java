@@ -2,7 +2,6 @@ package dev.fdrepair.client.controller;
 
 import com.google.protobuf.Empty;
 import com.google.protobuf.MessageLite;
-import dev.fdrepair.client.controller.proto.AddressChange;
 import dev.fdrepair.client.controller.proto.OperationDecision;
 import dev.fdrepair.client.controller.proto.OperationId;
 import dev.fdrepair.client.controller.proto.ShardMapChanges;
@@ -81,22 +80,62 @@ public final class ControllerClient {
     return transport
         .call(
             nodeId, ControllerMethods.GET_SHARD_MAP, Empty.getDefaultInstance(), SHARD_MAP_TIMEOUT)
-        .thenAccept(this::updateShardMap)
+        .thenAccept(changes -> {
+          updateShardMap(changes);
+          checkForRestore(nodeId, changes);
+        })
         .handle((_, _) -> shardMap);
+  }
+
+  /** Caches and yields a map that includes every change acknowledged before the call. */
+  public CompletableFuture<ShardMap> readShardMap() {
+    ShardMap cachedMap = shardMap;
+    return callLeader(ControllerMethods.READ_SHARD_MAP, Empty.getDefaultInstance())
+        .thenAccept(changes -> adoptLeaderMap(cachedMap, changes))
+        .thenApply(_ -> shardMap);
+  }
+
+  /** A node with an older or a different map either lags, or has been restored from a backup. */
+  private void checkForRestore(int nodeId, ShardMapChanges nodeChanges) {
+    ShardMap cachedMap = shardMap;
+    if (!nodeChanges.equals(cachedMap.getChanges())) {
+      // A failure needs no handling, because the next refresh repeats the check.
+      var _ =
+          transport
+              .call(
+                  nodeId,
+                  ControllerMethods.FORWARD_SHARD_MAP_READ,
+                  Empty.getDefaultInstance(),
+                  SHARD_MAP_TIMEOUT)
+              .thenAccept(changes -> adoptLeaderMap(cachedMap, changes));
+    }
+  }
+
+  /** The leader's map replaces one that was cached before the read, whatever their epochs. */
+  private synchronized void adoptLeaderMap(ShardMap cachedMap, ShardMapChanges changes) {
+    if (shardMap.equals(cachedMap)) {
+      replaceShardMap(changes);
+    } else {
+      updateShardMap(changes);
+    }
   }
 
   /** Caches the map with {@code changes}, and redirects the transport, if their epoch is newer. */
   public synchronized void updateShardMap(ShardMapChanges changes) {
     if (changes.getEpoch() > shardMap.getEpoch()) {
-      ShardMap newMap = shardMap.withChanges(changes);
-      for (AddressChange change : changes.getAddressesList()) {
-        NodeAddress address = newMap.getAddress(change.getNodeId());
-        if (!address.equals(shardMap.getAddress(change.getNodeId()))) {
-          transport.setAddress(change.getNodeId(), address);
-        }
-      }
-      shardMap = newMap;
+      replaceShardMap(changes);
     }
+  }
+
+  private synchronized void replaceShardMap(ShardMapChanges changes) {
+    ShardMap newMap = shardMap.withChanges(changes);
+    for (int nodeId = 0; nodeId < newMap.getNodeCount(); nodeId++) {
+      NodeAddress address = newMap.getAddress(nodeId);
+      if (!address.equals(shardMap.getAddress(nodeId))) {
+        transport.setAddress(nodeId, address);
+      }
+    }
+    shardMap = newMap;
   }
 
   /** Yields the table with its current version, or fails with TABLE_NOT_FOUND. */

@@ -17,6 +17,14 @@ public final class ControllerMethods {
   public static final Method<Empty, ShardMapChanges> GET_SHARD_MAP =
       Method.of("controller.getShardMap", Role.READER, Empty.parser(), ShardMapChanges.parser());
 
+  public static final Method<Empty, ShardMapChanges> READ_SHARD_MAP =
+      Method.of("controller.readShardMap", Role.READER, Empty.parser(), ShardMapChanges.parser());
+
+  /** Every node answers this by calling {@link #READ_SHARD_MAP} on the leader. */
+  public static final Method<Empty, ShardMapChanges> FORWARD_SHARD_MAP_READ =
+      Method.of(
+          "controller.forwardShardMapRead", Role.READER, Empty.parser(), ShardMapChanges.parser());
+
   public static final Method<TableName, TableDescriptor> GET_TABLE =
       Method.of("controller.getTable", Role.READER, TableName.parser(), TableDescriptor.parser());
 

@@ -1,12 +1,16 @@
 package dev.fdrepair.client.controller;
 
+import dev.fdrepair.client.controller.proto.AddressChange;
 import dev.fdrepair.client.controller.proto.GroupPlacement;
 import dev.fdrepair.client.controller.proto.ReplicaPlacement;
 import dev.fdrepair.client.controller.proto.ShardMapChanges;
 import dev.fdrepair.rpc.ClusterConfig;
 import dev.fdrepair.rpc.NodeAddress;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 
 /**
  * Which nodes hold each Raft group: the initial placement plus the changes that the controller has
@@ -23,11 +27,16 @@ public final class ShardMap {
   /** Indexed by group number plus 1. */
   private final List<List<Integer>> replicasByGroup = new ArrayList<>();
 
+  private final Map<Integer, AddressChange> addressChangesByNode = new HashMap<>();
+
   private ShardMap(
       ClusterConfig config, InitialPlacement initialPlacement, ShardMapChanges changes) {
     this.config = config;
     this.initialPlacement = initialPlacement;
     this.changes = changes;
+    changes
+        .getAddressesList()
+        .forEach(change -> addressChangesByNode.put(change.getNodeId(), change));
     replicasByGroup.add(initialPlacement.placeController());
     for (int shard = 0; shard < config.shardCount(); shard++) {
       replicasByGroup.add(initialPlacement.placeShard(shard));
@@ -84,13 +93,39 @@ public final class ShardMap {
 
   /** Returns the node's current address, which differs from the initial one after a replacement. */
   public NodeAddress getAddress(int nodeId) {
-    NodeAddress configured = config.getNode(nodeId).address();
-    return changes.getAddressesList().stream()
-        .filter(change -> change.getNodeId() == nodeId)
-        .filter(change -> change.getFormerAddressesList().contains(configured.toString()))
-        .map(change -> NodeAddress.parse(change.getAddress()))
-        .findFirst()
-        .orElse(configured);
+    ClusterConfig.NodeConfig node = config.getNode(nodeId);
+    return findNewAddress(nodeId, node.address().toString(), node.replacementCount())
+        .orElse(node.address());
+  }
+
+  /**
+   * Returns where node {@code nodeId} has moved since it had {@code address} and {@code
+   * replacementCount}, if it has.
+   */
+  public Optional<NodeAddress> findNewAddress(int nodeId, String address, int replacementCount) {
+    return Optional.ofNullable(addressChangesByNode.get(nodeId))
+        .filter(change ->
+            replacementCount < getReplacementCount(change)
+                && change.getFormerAddressesList().contains(address)
+                && !change.getAddress().equals(address))
+        .map(change -> NodeAddress.parse(change.getAddress()));
+  }
+
+  /** Returns the number of the node's moves that the configuration or the changes show. */
+  public int getReplacementCount(int nodeId) {
+    AddressChange change = addressChangesByNode.get(nodeId);
+    return Math.max(
+        config.getNode(nodeId).replacementCount(),
+        change == null ? 0 : getReplacementCount(change));
+  }
+
+  private static int getReplacementCount(AddressChange change) {
+    return Math.max(1, change.getReplacementCount());
+  }
+
+  /** Returns the node's address in this process's cluster directory. */
+  public NodeAddress getConfiguredAddress(int nodeId) {
+    return config.getNode(nodeId).address();
   }
 
   public String getZone(int nodeId) {

@@ -5,10 +5,12 @@ import com.google.common.hash.Hashing;
 import com.google.protobuf.ByteString;
 import dev.fdrepair.core.ErrorCode;
 import dev.fdrepair.core.FdRepairException;
+import dev.fdrepair.rpc.ClusterConfig;
 import dev.fdrepair.rpc.ClusterDirectory;
 import dev.fdrepair.rpc.Role;
 import dev.fdrepair.rpc.proto.Acceptance;
 import dev.fdrepair.rpc.proto.Challenge;
+import dev.fdrepair.rpc.proto.ConfiguredNode;
 import dev.fdrepair.rpc.proto.Hello;
 import java.nio.charset.StandardCharsets;
 import java.security.MessageDigest;
@@ -17,6 +19,7 @@ import java.util.EnumMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.OptionalInt;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import org.slf4j.Logger;
@@ -32,22 +35,25 @@ final class Authenticator {
   private static final int NONCE_BYTES = 16;
   private static final SecureRandom RANDOM = new SecureRandom();
 
-  private final String clusterId;
+  private final ClusterConfig config;
+  private final OptionalInt localNodeId;
   private final Map<Role, String> passwords = new EnumMap<>(Role.class);
 
   /** The nodes whose last challenge had another protocol version, which has been logged. */
   private final Set<Integer> incompatibleNodeIds = ConcurrentHashMap.newKeySet();
 
   /** Reads the passwords of {@code roles} from {@code directory}. */
-  Authenticator(ClusterDirectory directory, String clusterId, List<Role> roles) {
-    this.clusterId = clusterId;
+  Authenticator(
+      ClusterDirectory directory, ClusterConfig config, OptionalInt localNodeId, List<Role> roles) {
+    this.config = config;
+    this.localNodeId = localNodeId;
     roles.forEach(role -> passwords.put(role, directory.readPassword(role)));
   }
 
   Challenge createChallenge(int nodeId) {
     return Challenge.newBuilder()
         .setProtocolVersion(PROTOCOL_VERSION)
-        .setClusterId(clusterId)
+        .setClusterId(config.clusterId())
         .setNodeId(nodeId)
         .setNonce(generateNonce())
         .build();
@@ -56,6 +62,7 @@ final class Authenticator {
   /** Checks that {@code challenge} comes from the intended node, and answers it as {@code role}. */
   Hello createHello(Challenge challenge, Route route, Role role) {
     checkNodeVersion(challenge.getProtocolVersion(), route.nodeId(), role);
+    String clusterId = config.clusterId();
     if (!challenge.getClusterId().equals(clusterId) || challenge.getNodeId() != route.nodeId()) {
       throw new FdRepairException(
           ErrorCode.UNAVAILABLE,
@@ -64,7 +71,11 @@ final class Authenticator {
                   route.nodeId(), clusterId, challenge.getNodeId(), challenge.getClusterId()));
     }
     ByteString nonce = generateNonce();
-    return Hello.newBuilder()
+    Hello.Builder hello =
+        Hello.newBuilder()
+            .setTargetReplacementCount(config.getNode(route.nodeId()).replacementCount());
+    localNodeId.ifPresent(nodeId -> hello.setCaller(describeNode(nodeId)));
+    return hello
         .setProtocolVersion(PROTOCOL_VERSION)
         .setRole(role.name())
         .setTrafficClass(route.trafficClass().name())
@@ -87,6 +98,15 @@ final class Authenticator {
 
   void checkAcceptance(Challenge challenge, Hello hello, Acceptance acceptance) {
     checkProof(acceptance.getProof(), Prover.NODE, challenge, hello);
+  }
+
+  private ConfiguredNode describeNode(int nodeId) {
+    ClusterConfig.NodeConfig node = config.getNode(nodeId);
+    return ConfiguredNode.newBuilder()
+        .setNodeId(nodeId)
+        .setAddress(node.address().toString())
+        .setReplacementCount(node.replacementCount())
+        .build();
   }
 
   private void checkProof(ByteString proof, Prover prover, Challenge challenge, Hello hello) {

@@ -36,6 +36,7 @@ final class InboundConnection extends SimpleChannelInboundHandler<Frame> {
 
   private @Nullable Future<?> handshakeTimer;
   private @Nullable Role role;
+  private Hello callerHello = Hello.getDefaultInstance();
 
   /** False for the traffic between nodes that a window bounds and that serves no client. */
   private boolean chargesResponses;
@@ -71,7 +72,8 @@ final class InboundConnection extends SimpleChannelInboundHandler<Frame> {
       context.writeAndFlush(Frame.encodePing());
     } else {
       int callId = frame.callId();
-      var response = dispatcher.dispatch(frame.methodId(), role, frame.payload());
+      var response =
+          dispatcher.dispatchRemoteRequest(callerHello, frame.methodId(), role, frame.payload());
       if (callId != Frame.NO_CALL_ID) {
         response
             .thenApply(message -> Frame.encodeResponse(callId, message))
@@ -111,6 +113,7 @@ final class InboundConnection extends SimpleChannelInboundHandler<Frame> {
     ByteBuf acceptance = Frame.encodeHandshake(authenticator.acceptHello(challenge, hello));
     TrafficClass trafficClass = TrafficClass.valueOf(hello.getTrafficClass());
     role = Role.valueOf(hello.getRole());
+    callerHello = hello;
     chargesResponses = role != Role.NODE || trafficClass == TrafficClass.INTERACTIVE;
     Objects.requireNonNull(handshakeTimer).cancel(false);
     channel.pipeline().get(FrameDecoder.class).allowLargeFrames();

@@ -23,6 +23,7 @@ import io.netty.handler.ssl.SslContext;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalInt;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.RejectedExecutionException;
@@ -51,7 +52,8 @@ public final class NettyTransport implements Transport {
     this.authenticator =
         new Authenticator(
             directory,
-            config.clusterId(),
+            config,
+            localNode == null ? OptionalInt.empty() : OptionalInt.of(localNode.nodeId()),
             localNode == null ? List.of(role) : List.of(Role.values()));
     this.resources = new ChannelResources(directory);
     this.role = role;

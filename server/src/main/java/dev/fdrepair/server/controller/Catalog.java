@@ -41,10 +41,13 @@ public record Catalog(CatalogState state) {
         new Catalog(
             state.toBuilder().setPosition(position).setTimeMillis(command.getTimeMillis()).build());
     return switch (command.getActionCase()) {
-      case CREATE_TABLE -> TableTransitions.createTable(base, command.getCreateTable());
+      case CREATE_TABLE ->
+          TableTransitions.createTable(
+              base, command.getCreateTable(), command.getUsesRandomTableId());
       case DROP_TABLE -> TableTransitions.dropTable(base, command.getDropTable());
       case BEGIN_DROP -> TableTransitions.beginDrop(base, command.getBeginDrop());
-      case BEGIN_LOAD -> TableTransitions.beginLoad(base, command.getBeginLoad());
+      case BEGIN_LOAD ->
+          TableTransitions.beginLoad(base, command.getBeginLoad(), command.getUsesRandomTableId());
       case SET_RULES -> TableTransitions.setRules(base, command.getSetRules());
       case SET_INDEX -> TableTransitions.setIndex(base, command.getSetIndex());
       case SET_SCHEDULE -> PassTransitions.setSchedule(base, command.getSetSchedule());

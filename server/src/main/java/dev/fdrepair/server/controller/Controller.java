@@ -71,13 +71,22 @@ public final class Controller {
     return factory;
   }
 
-  /** Returns this node's current leadership, or throws NOT_LEADER. */
+  /**
+   * Returns this node's current leadership, or throws NOT_LEADER. A stalled replica cannot learn
+   * that it has been deposed.
+   */
   public Leadership getLeadership() {
     Leadership current = leadership;
-    if (current == null) {
+    if (current == null || getGroup().isStalled()) {
       throw createNotLeaderException();
     }
     return current;
+  }
+
+  /** Blocks until a majority has confirmed that {@code expected} still lasts, or throws. */
+  public void confirmLeadership(Leadership expected) {
+    var _ = expected.getCancellation().await(readCatalog());
+    expected.getCancellation().throwIfCancelled();
   }
 
   /** Returns the local replica's catalog, which may be outdated. */

@@ -19,11 +19,13 @@ import dev.fdrepair.client.controller.proto.VersionPin;
 import dev.fdrepair.core.ErrorCode;
 import dev.fdrepair.core.FdRepairException;
 import dev.fdrepair.core.Schema;
+import dev.fdrepair.core.env.Futures;
 import dev.fdrepair.core.env.Scheduler;
 import dev.fdrepair.core.rules.RuleSet;
 import dev.fdrepair.core.rules.RulesFormatter;
 import dev.fdrepair.core.rules.RulesParser;
 import dev.fdrepair.rpc.Dispatcher;
+import dev.fdrepair.rpc.Transport;
 import dev.fdrepair.server.controller.proto.CatalogCommand;
 import dev.fdrepair.server.controller.proto.Heartbeat;
 import dev.fdrepair.server.controller.proto.RulesChange;
@@ -32,6 +34,7 @@ import dev.fdrepair.server.controller.proto.TableRecord;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.stream.IntStream;
 
 /** Serves the requests that involve no shard: catalog reads, pins, heartbeats and rule changes. */
 public final class ControllerService {
@@ -40,8 +43,10 @@ public final class ControllerService {
 
   private final Scheduler scheduler;
   private final Controller controller;
+  private final Transport transport;
 
-  public ControllerService(Scheduler scheduler, Controller controller) {
+  public ControllerService(Scheduler scheduler, Transport transport, Controller controller) {
+    this.transport = transport;
     this.scheduler = scheduler;
     this.controller = controller;
   }
@@ -55,7 +60,8 @@ public final class ControllerService {
         ControllerMethods.LIST_TABLES, _ -> queryCatalog(ControllerService::listTables));
     dispatcher.register(ControllerMethods.PIN_VERSION, name -> queryCatalog(_ -> pinVersion(name)));
     dispatcher.register(
-        AdminMethods.GET_CLUSTER_STATUS, _ -> queryCatalog(_ -> getClusterStatus()));
+        AdminMethods.GET_CLUSTER_STATUS,
+        _ -> controller.readCatalog().thenCompose(_ -> getClusterStatus()));
     dispatcher.register(
         ControllerMethods.GET_TABLE,
         name -> queryCatalog(catalog -> catalog.getTable(name.getName()).getTable()));
@@ -77,13 +83,17 @@ public final class ControllerService {
         isNewer ? changes : ShardMapChanges.getDefaultInstance());
   }
 
-  private ClusterStatus getClusterStatus() {
+  private CompletableFuture<ClusterStatus> getClusterStatus() {
     NodeLiveness liveness = controller.getLeadership().getLiveness();
     if (!liveness.isComplete()) {
       throw new FdRepairException(
           ErrorCode.UNAVAILABLE, "the controller's new leader is still collecting heartbeats");
     }
-    return ClusterStatuses.assembleStatus(controller.getShardMap(), liveness.getStatuses());
+    return Futures.collectResults(
+            IntStream.range(0, controller.getShardMap().getNodeCount())
+                .mapToObj(nodeId -> liveness.confirmStatus(transport, nodeId))
+                .toList())
+        .thenApply(statuses -> ClusterStatuses.assembleStatus(controller.getShardMap(), statuses));
   }
 
   private TableDescriptor pinVersion(TableName name) {

@@ -1,11 +1,15 @@
 package dev.fdrepair.server.controller;
 
+import com.google.protobuf.Empty;
+import dev.fdrepair.client.admin.AdminMethods;
 import dev.fdrepair.client.admin.ClusterStatuses;
 import dev.fdrepair.client.admin.proto.NodeStatus;
+import dev.fdrepair.rpc.Transport;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.LongSupplier;
 import java.util.stream.IntStream;
 
@@ -13,6 +17,9 @@ import java.util.stream.IntStream;
 public final class NodeLiveness {
   /** A node is down after this much silence, in addition to two retry intervals of heartbeats. */
   private static final Duration MAX_HEARTBEAT_DELAY = Duration.ofMillis(2_500);
+
+  /** Shorter than the timeout of the callers that request the cluster's status. */
+  private static final Duration CONFIRMATION_TIMEOUT = Duration.ofMillis(1_500);
 
   private final Duration heartbeatTimeout;
   private final LongSupplier nanoClock;
@@ -68,7 +75,24 @@ public final class NodeLiveness {
     return IntStream.range(0, statuses.length).mapToObj(this::getStatus).toList();
   }
 
-  private NodeStatus getStatus(int nodeId) {
+  /**
+   * Yields the status that the node reports after this call, because its last heartbeat may be that
+   * of an ended process. A node without a recent heartbeat is not asked.
+   */
+  public CompletableFuture<NodeStatus> confirmStatus(Transport transport, int nodeId) {
+    NodeStatus lastStatus = getStatus(nodeId);
+    return lastStatus.getState() == NodeStatus.State.DOWN
+        ? CompletableFuture.completedFuture(lastStatus)
+        : transport
+            .call(
+                nodeId,
+                AdminMethods.GET_NODE_STATUS,
+                Empty.getDefaultInstance(),
+                CONFIRMATION_TIMEOUT)
+            .exceptionally(_ -> ClusterStatuses.createDownStatus(nodeId));
+  }
+
+  private synchronized NodeStatus getStatus(int nodeId) {
     return isHeartbeatExpired(nodeId) ? ClusterStatuses.createDownStatus(nodeId) : statuses[nodeId];
   }
 

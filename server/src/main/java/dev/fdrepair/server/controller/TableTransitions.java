@@ -31,12 +31,13 @@ final class TableTransitions {
 
   private TableTransitions() {}
 
-  static Catalog createTable(Catalog catalog, CreateTableRequest request) {
+  static Catalog createTable(Catalog catalog, CreateTableRequest request, boolean usesRandomId) {
     if (catalog.findOperationByRequest(request.getRequestId()).isPresent()) {
       return catalog;
     }
     TableRecord table =
-        findOrCreateTable(catalog, request.getTable(), request.getSchema(), request.getRequestId());
+        findOrCreateTable(
+            catalog, request.getTable(), request.getSchema(), request.getRequestId(), usesRandomId);
     if (table.getTable().getVersion() > 0) {
       throw new FdRepairException(
           ErrorCode.TABLE_EXISTS, "table \"" + request.getTable() + "\" already exists");
@@ -45,19 +46,24 @@ final class TableTransitions {
         catalog, table, createOperation(OperationKind.CREATE, request.getRequestId()));
   }
 
-  static Catalog beginLoad(Catalog catalog, BeginLoadRequest request) {
+  static Catalog beginLoad(Catalog catalog, BeginLoadRequest request, boolean usesRandomId) {
     if (catalog.findOperationByRequest(request.getRequestId()).isPresent()) {
       return catalog;
     }
     TableRecord table =
         request.hasSchema()
             ? findOrCreateTable(
-                catalog, request.getTable(), request.getSchema(), request.getRequestId())
+                catalog,
+                request.getTable(),
+                request.getSchema(),
+                request.getRequestId(),
+                usesRandomId)
             : catalog.getTable(request.getTable(), request.getTableId());
     return OperationTransitions.openOperation(
         catalog,
         checkVersion(table, request.getRequiredVersion()),
-        createOperation(OperationKind.LOAD, request.getRequestId()));
+        createOperation(OperationKind.LOAD, request.getRequestId())
+            .setLoadToken(request.getLoadToken()));
   }
 
   /** The shards must be prepared, or they would acknowledge writes after the commit. */
@@ -183,18 +189,20 @@ final class TableTransitions {
   }
 
   /**
-   * A request id is random, and equal on all controller replicas, so it can seed the row hashes.
+   * A request id is random, and equal on all controller replicas, so it can seed the row hashes. It
+   * also supplies the high bits of the table's id, because a restored cluster reuses log positions.
    */
   private static TableRecord findOrCreateTable(
-      Catalog catalog, String name, TableSchema schema, long requestId) {
+      Catalog catalog, String name, TableSchema schema, long requestId, boolean usesRandomId) {
     if (!TABLE_NAME.matcher(name).matches()) {
       throw new FdRepairException(
           ErrorCode.INVALID_INPUT,
           "a table name needs 1 to 63 characters, none of which is a control character");
     }
+    long highBits = usesRandomId ? (requestId & Integer.MAX_VALUE) << Integer.SIZE : 0;
     var descriptor =
         TableDescriptor.newBuilder()
-            .setTableId(catalog.state().getPosition())
+            .setTableId(highBits ^ catalog.state().getPosition())
             .setName(name)
             .setSchema(
                 validateSchema(schema).toBuilder().setRowHashSeed(Hashes.mixBits(requestId)));

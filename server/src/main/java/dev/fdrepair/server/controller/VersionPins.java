@@ -43,7 +43,10 @@ public final class VersionPins {
     renewalNanos.put(pin, nanoClock.getAsLong());
   }
 
-  /** Returns what the shards must keep of {@code table}, which belongs to {@code catalog}. */
+  /**
+   * Returns what the shards must keep of {@code table}, which belongs to {@code catalog}. The
+   * caller must then confirm its leadership, because a successor may have received the renewals.
+   */
   public Retention computeRetention(Catalog catalog, TableRecord table) {
     boolean areAllPinsKnown = nanoClock.getAsLong() - startNanos >= LEASE_NANOS;
     return Retention.newBuilder()

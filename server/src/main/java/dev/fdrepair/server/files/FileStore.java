@@ -69,6 +69,11 @@ public final class FileStore implements ReplicatedFiles {
   }
 
   @Override
+  public void extendLeases(List<String> names) {
+    garbageCollector.extendLeases(names);
+  }
+
+  @Override
   public void release(List<String> names) {
     if (names.isEmpty()) {
       return;

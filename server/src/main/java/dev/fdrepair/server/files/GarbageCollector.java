@@ -37,6 +37,12 @@ final class GarbageCollector {
     expiryNanosByName.computeIfPresent(name, (_, previous) -> Math.max(previous, expiryNanos));
   }
 
+  /** Gives {@code names} the lease of a new file again. */
+  synchronized void extendLeases(List<String> names) {
+    long expiryNanos = getExpiryNanos(NEW_FILE_LEASE);
+    names.forEach(name -> expiryNanosByName.put(name, expiryNanos));
+  }
+
   /** Gives {@code names} the short lease, whatever lease they had. */
   synchronized void shortenLeases(List<String> names) {
     long expiryNanos = getExpiryNanos(SHORT_LEASE);

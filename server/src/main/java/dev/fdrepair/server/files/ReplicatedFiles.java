@@ -34,6 +34,9 @@ public interface ReplicatedFiles {
   /** Downloads each missing file from the first of {@code sourceNodes} that can deliver it. */
   CompletableFuture<Void> fetchFiles(Collection<String> names, List<Integer> sourceNodes);
 
+  /** Gives local files another hour to become referenced. */
+  void extendLeases(List<String> names);
+
   /** Lets all replicas delete these files as soon as nothing references them. */
   void release(List<String> names);
 }

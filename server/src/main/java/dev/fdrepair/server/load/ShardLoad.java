@@ -33,11 +33,12 @@ import dev.fdrepair.storage.StagedLoad;
 import dev.fdrepair.storage.TableStore;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
-import java.util.ArrayList;
+import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.OptionalInt;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
@@ -74,6 +75,8 @@ final class ShardLoad {
    */
   private static final int ROW_HEAP_DIVISOR = 32;
 
+  private static final Duration LEASE_EXTENSION_INTERVAL = Duration.ofMinutes(1);
+
   private final LoadContext context;
   private final LoadPlan plan;
   private final int shardNumber;
@@ -88,7 +91,7 @@ final class ShardLoad {
   private final AtomicLong rowCount = new AtomicLong();
   private final AtomicBoolean isFinishing = new AtomicBoolean();
   private final LongSet blockIds = new LongOpenHashSet();
-  private final List<String> unstagedFiles = new ArrayList<>();
+  private final List<String> unstagedFiles = new CopyOnWriteArrayList<>();
 
   /** Null once the load is staging or has failed, which frees the writer's buffers. */
   private @Nullable LoadWriter writer;
@@ -376,8 +379,25 @@ final class ShardLoad {
 
   private void replicateSegment(String fileName) {
     unstagedFiles.add(fileName);
+    if (unstagedFiles.size() == 1) {
+      scheduleLeaseExtension();
+    }
     Futures.logFailure(
         "Replicating a loaded segment", shard.getFiles().replicate(List.of(fileName)));
+  }
+
+  /** Keeps the unstaged segments from the garbage collector, however long the load takes. */
+  private void scheduleLeaseExtension() {
+    context
+        .getScheduler()
+        .schedule(
+            LEASE_EXTENSION_INTERVAL,
+            () -> {
+              if (!unstagedFiles.isEmpty()) {
+                shard.getFiles().extendLeases(List.copyOf(unstagedFiles));
+                scheduleLeaseExtension();
+              }
+            });
   }
 
   private void discardWriter() {

@@ -5,6 +5,7 @@ import dev.fdrepair.client.admin.AdminMethods;
 import dev.fdrepair.client.admin.proto.NodeStatus;
 import dev.fdrepair.client.admin.proto.ReplicaStatus;
 import dev.fdrepair.client.controller.ControllerClient;
+import dev.fdrepair.client.controller.ControllerMethods;
 import dev.fdrepair.client.controller.ShardMap;
 import dev.fdrepair.client.controller.proto.AddressChange;
 import dev.fdrepair.client.membership.MembershipClient;
@@ -25,6 +26,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 
 /** Starts this package's work on a node, and serves {@link MembershipClient}. */
 public final class MembershipService {
@@ -49,9 +51,32 @@ public final class MembershipService {
     this.controllerClient = controllerClient;
   }
 
-  /** Must be called before the Raft groups are registered. */
-  public void start(Dispatcher dispatcher, Path dataDirectory, Duration rebuildDelay) {
-    new ShardMapFile(environment, controllerClient, dataDirectory).start();
+  /**
+   * Must be called before the Raft groups are registered. {@code replacementListener} receives an
+   * error once another process has replaced this one.
+   */
+  public void start(
+      Dispatcher dispatcher,
+      int nodeId,
+      Path dataDirectory,
+      Duration rebuildDelay,
+      Consumer<FdRepairException> replacementListener) {
+    var addressChecks =
+        new AddressChecks(
+            controllerClient,
+            nodeId,
+            controllerClient.getShardMap().getConfiguredAddress(nodeId).toString());
+    dispatcher.setCallerCheck(addressChecks::checkCaller);
+    new ShardMapFile(
+            environment, controllerClient, addressChecks, dataDirectory, replacementListener)
+        .start();
+    dispatcher.register(
+        ControllerMethods.READ_SHARD_MAP,
+        _ -> controller.readCatalog().thenApply(catalog -> catalog.state().getShardMap()));
+    dispatcher.register(
+        ControllerMethods.FORWARD_SHARD_MAP_READ,
+        request ->
+            controllerClient.callLeader(ControllerMethods.READ_SHARD_MAP, request, STATUS_TIMEOUT));
     controller.addLeaderTask(
         "rebuild-replicas",
         leadership -> new ReplicaRebuilder(raft, controller, leadership, rebuildDelay).run());
@@ -59,7 +84,10 @@ public final class MembershipService {
     dispatcher.register(
         MembershipClient.GET_REBUILD_PROGRESS,
         request ->
-            controller.readCatalog().thenApply(_ -> getRebuildProgress(request.getNodeId())));
+            controller
+                .readCatalog()
+                .thenCompose(_ -> confirmStatus(request.getNodeId()))
+                .thenApply(this::getRebuildProgress));
   }
 
   private CompletableFuture<Empty> replaceNode(AddressChange change) {
@@ -68,6 +96,7 @@ public final class MembershipService {
         .thenRun(() -> checkAddress(change))
         .thenCompose(_ -> isRunning(change.getNodeId()))
         .thenCompose(isRunning -> recordAddress(change, isRunning))
+        .thenAccept(catalog -> controllerClient.updateShardMap(catalog.state().getShardMap()))
         .thenApply(_ -> Empty.getDefaultInstance());
   }
 
@@ -88,6 +117,9 @@ public final class MembershipService {
           "node %d is running at %s; stop it before you replace it"
               .formatted(change.getNodeId(), currentAddress));
     }
+    if (currentAddress.equals(NodeAddress.parse(change.getAddress()))) {
+      return controller.readCatalog();
+    }
     return controller.executeCommand(
         CatalogCommand.newBuilder().setSetAddress(addFormerAddresses(change, currentAddress)));
   }
@@ -97,7 +129,11 @@ public final class MembershipService {
     controller.getShardMap().getChanges().getAddressesList().stream()
         .filter(earlier -> earlier.getNodeId() == change.getNodeId())
         .forEach(earlier -> addresses.addAll(earlier.getFormerAddressesList()));
-    return change.toBuilder().clearFormerAddresses().addAllFormerAddresses(addresses).build();
+    return change.toBuilder()
+        .clearFormerAddresses()
+        .addAllFormerAddresses(addresses)
+        .setReplacementCount(controller.getShardMap().getReplacementCount(change.getNodeId()) + 1)
+        .build();
   }
 
   private void checkAddress(AddressChange change) {
@@ -118,8 +154,13 @@ public final class MembershipService {
     }
   }
 
-  private RebuildProgress getRebuildProgress(int nodeId) {
+  private CompletableFuture<NodeStatus> confirmStatus(int nodeId) {
     checkNodeId(nodeId);
+    return controller.getLeadership().getLiveness().confirmStatus(transport, nodeId);
+  }
+
+  private RebuildProgress getRebuildProgress(NodeStatus status) {
+    int nodeId = status.getId();
     ShardMap currentMap = controller.getShardMap();
     ShardMap initialMap = Placements.getInitialMap(currentMap);
     List<Integer> groups =
@@ -127,7 +168,7 @@ public final class MembershipService {
             .filter(group -> initialMap.getReplicas(group).contains(nodeId))
             .boxed()
             .toList();
-    NodeStatus status = controller.getLeadership().getLiveness().getStatuses().get(nodeId);
+
     long activeCount =
         status.getReplicasList().stream()
             .filter(ReplicaStatus::getActive)

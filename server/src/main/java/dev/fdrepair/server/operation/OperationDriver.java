@@ -225,11 +225,14 @@ final class OperationDriver {
 
   private Retention computeRetention(OperationRecord operation) {
     Catalog catalog = dependencies.controller().getLocalCatalog();
-    return catalog
-        .findTable(operation.getTable().getName())
-        .filter(table -> table.getLockOperationId() == operationId)
-        .map(table -> leadership.getVersionPins().computeRetention(catalog, table))
-        .orElse(Retention.getDefaultInstance());
+    Retention retention =
+        catalog
+            .findTable(operation.getTable().getName())
+            .filter(table -> table.getLockOperationId() == operationId)
+            .map(table -> leadership.getVersionPins().computeRetention(catalog, table))
+            .orElse(Retention.getDefaultInstance());
+    dependencies.controller().confirmLeadership(leadership);
+    return retention;
   }
 
   private OperationRecord getOperation() {

@@ -6,6 +6,7 @@ import dev.fdrepair.client.admin.proto.AbortLoadRequest;
 import dev.fdrepair.client.admin.proto.BeginLoadRequest;
 import dev.fdrepair.client.admin.proto.CreateTableRequest;
 import dev.fdrepair.client.admin.proto.DropTableRequest;
+import dev.fdrepair.client.admin.proto.LoadHandle;
 import dev.fdrepair.client.admin.proto.OperationStatus;
 import dev.fdrepair.client.controller.proto.OperationId;
 import dev.fdrepair.client.controller.proto.OperationKind;
@@ -84,43 +85,50 @@ public final class OperationService {
   private CompletableFuture<OperationId> openOperation(
       String table, long requestId, CatalogCommand.Builder command) {
     return controller
-        .executeWhenUnlocked(table, command)
+        .executeWhenUnlocked(table, command.setUsesRandomTableId(true))
         .thenApply(catalog -> catalog.findOperationByRequest(requestId).orElseThrow())
         .thenApply(operation -> OperationId.newBuilder().setId(operation.getId()).build());
   }
 
-  private CompletableFuture<Empty> renewLoad(OperationId id) {
-    return readCatalogWithLoad(id.getId()).thenApply(catalog -> renewLease(catalog, id));
+  private CompletableFuture<Empty> renewLoad(LoadHandle load) {
+    return readCatalogWithLoad(load.getOperationId(), load.getLoadToken())
+        .thenApply(catalog -> renewLease(catalog, load));
   }
 
-  private CompletableFuture<Empty> commitLoad(OperationId id) {
-    return readCatalogWithLoad(id.getId())
+  private CompletableFuture<Empty> commitLoad(LoadHandle load) {
+    return readCatalogWithLoad(load.getOperationId(), load.getLoadToken())
         .thenCompose(_ ->
-            controller.executeCommand(CatalogCommand.newBuilder().setRequestCommit(id.getId())))
-        .thenApply(catalog -> renewLease(catalog, id));
+            controller.executeCommand(
+                CatalogCommand.newBuilder().setRequestCommit(load.getOperationId())))
+        .thenApply(catalog -> renewLease(catalog, load));
   }
 
-  private Empty renewLease(Catalog catalog, OperationId id) {
-    coordinator.renewLoadLease(catalog, id.getId());
+  private Empty renewLease(Catalog catalog, LoadHandle load) {
+    coordinator.renewLoadLease(catalog, load.getOperationId());
     return Empty.getDefaultInstance();
   }
 
   private CompletableFuture<Empty> abortLoad(AbortLoadRequest request) {
-    return readCatalogWithLoad(request.getOperationId())
+    return readCatalogWithLoad(request.getOperationId(), request.getLoadToken())
         .thenCompose(_ ->
             controller.executeCommand(
                 createAbortCommand(request.getOperationId(), request.getReason())))
         .thenApply(_ -> Empty.getDefaultInstance());
   }
 
-  /** The writer role may end loads, but no other kind of operation. */
-  private CompletableFuture<Catalog> readCatalogWithLoad(long operationId) {
+  /** The writer role may end its own loads, but no other operation. */
+  private CompletableFuture<Catalog> readCatalogWithLoad(long operationId, long loadToken) {
     return controller
         .readCatalog()
         .thenApply(catalog -> {
           if (catalog.getOperation(operationId).getKind() != OperationKind.LOAD) {
             throw new FdRepairException(
                 ErrorCode.INVALID_INPUT, "operation " + operationId + " is not a load");
+          }
+          if (catalog.getOperation(operationId).getLoadToken() != loadToken) {
+            throw new FdRepairException(
+                ErrorCode.PERMISSION_DENIED,
+                "operation " + operationId + " is the load of another client");
           }
           return catalog;
         });

@@ -46,6 +46,7 @@ public final class RetentionPublisher {
         Retention retention = leadership.getVersionPins().computeRetention(catalog, table);
         Retention content = retention.toBuilder().clearSequence().build();
         if (!Objects.equals(content, published.get(tableId))) {
+          controller.confirmLeadership(leadership);
           participants.retainAll(tableId, retention, leadership.getCancellation());
         }
         current.put(tableId, content);

@@ -18,6 +18,7 @@ record GroupContext(
     Transport transport,
     RaftOptions options,
     FenceOwner.Services fencing,
+    MembershipView membership,
     GroupId group,
     Placement initialPlacement,
     Executor executor) {

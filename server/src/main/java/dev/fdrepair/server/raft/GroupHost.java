@@ -15,6 +15,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -131,10 +132,17 @@ final class GroupHost<R> {
     if (replica == null) {
       openPlacedReplica();
     }
-    return peers
-        .mergeRemovalReport(report)
+    return addReplacementCounts(peers.mergeRemovalReport(report))
         .addAllPlacement(peers.getPlacement().toMessages())
         .build();
+  }
+
+  private Report.Builder addReplacementCounts(Report.Builder report) {
+    return report.putAllReplacementCounts(
+        Stream.concat(peers.getPlacement().getNodes().stream(), report.getVoterNodesList().stream())
+            .distinct()
+            .filter(node -> context.membership().getReplacementCount(node) > 0)
+            .collect(Collectors.toMap(node -> node, context.membership()::getReplacementCount)));
   }
 
   private Report.Builder createLocalReport(int requestingNode) {

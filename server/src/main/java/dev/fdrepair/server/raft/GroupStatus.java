@@ -25,4 +25,8 @@ public record GroupStatus(
   static GroupStatus ofStopped(ReplicaState state, Placement placement, String detail) {
     return new GroupStatus(state, 0, OptionalInt.empty(), false, placement.getNodes(), detail);
   }
+
+  GroupStatus withProblem(ReplicaState newState, String newDetail) {
+    return new GroupStatus(newState, term, OptionalInt.empty(), false, voters, newDetail);
+  }
 }

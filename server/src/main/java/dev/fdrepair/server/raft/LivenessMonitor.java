@@ -23,6 +23,10 @@ final class LivenessMonitor {
   private static final long SILENCE_RAFT_MILLIS =
       RaftTiming.toRaftMillis(RaftTiming.HEARTBEAT_PERIOD) * 7 / 4;
 
+  /** Longer than an election. */
+  private static final long MAX_LEADERLESS_TICKS =
+      Duration.ofSeconds(5).dividedBy(RaftTiming.HEARTBEAT_PERIOD);
+
   /** Matches no request, so that a confirmation does not count as a response to one. */
   private static final long NO_FLOW_SEQUENCE = -1;
 
@@ -30,6 +34,7 @@ final class LivenessMonitor {
   private final RaftNodeImpl node;
   private final RaftClock clock;
   private long lastAppendRaftMillis;
+  private volatile long leaderlessTickCount;
 
   LivenessMonitor(GroupContext context, RaftNodeImpl node, RaftClock clock) {
     this.context = context;
@@ -47,10 +52,21 @@ final class LivenessMonitor {
     return term.getTerm() == check.getTerm()
         && Endpoint.fromMessage(check.getLeader()).equals(term.getLeaderEndpoint())
         && node.state().isKnownMember(Endpoint.fromMessage(check.getSender()))
-        && !clock.isStalledFor(MAX_STALL);
+        && !isStalled();
+  }
+
+  /** Thread-safe. */
+  boolean isStalled() {
+    return clock.isStalledFor(MAX_STALL);
+  }
+
+  /** Whether the replica has had no leader for several seconds. Thread-safe. */
+  boolean isLeaderless() {
+    return leaderlessTickCount > MAX_LEADERLESS_TICKS && node.getTerm().getLeaderEndpoint() == null;
   }
 
   void checkSilentPeers() {
+    leaderlessTickCount = node.getLeaderEndpoint() == null ? leaderlessTickCount + 1 : 0;
     long oldestRaftMillis = clock.millis() - SILENCE_RAFT_MILLIS;
     LeaderState leaderState = node.state().leaderState();
     if (leaderState != null) {

@@ -31,6 +31,9 @@ public interface RaftGroup<R> {
 
   GroupStatus getStatus();
 
+  /** Whether the executor has been blocked for so long that {@link #getStatus} may be outdated. */
+  boolean isStalled();
+
   /** Proposes a command that names no files. */
   default CompletableFuture<R> propose(ByteString command) {
     return propose(command, List.of());

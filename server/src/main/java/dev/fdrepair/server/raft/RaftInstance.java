@@ -24,6 +24,7 @@ import java.time.Duration;
 import java.time.ZoneOffset;
 import java.util.Collection;
 import java.util.List;
+import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
@@ -205,6 +206,16 @@ final class RaftInstance<R> implements MessageSender.Owner {
   }
 
   /** Thread-safe. */
+  boolean isStalled() {
+    return liveness.isStalled();
+  }
+
+  /** Thread-safe. */
+  boolean isLeaderless() {
+    return liveness.isLeaderless();
+  }
+
+  /** Thread-safe. */
   boolean confirmsLiveness(LivenessCheck check) {
     return liveness.confirmsCheck(check) && !executor.isStopped();
   }
@@ -217,8 +228,12 @@ final class RaftInstance<R> implements MessageSender.Owner {
   GroupStatus getStatus(boolean areFilesVerified) {
     RaftEndpoint leader = node.getLeaderEndpoint();
     Collection<RaftEndpoint> voters = node.state().votingMembers();
+    Optional<String> blockingFence = fences.describeBlockingFence();
     boolean isActive =
-        areFilesVerified && isActive() && (isLeader() || receiver.getDiskFailure().isEmpty());
+        areFilesVerified
+            && blockingFence.isEmpty()
+            && isActive()
+            && (isLeader() || receiver.getDiskFailure().isEmpty());
     String activity = isActive() ? "verifying its files" : "catching up with the other replicas";
     return new GroupStatus(
         isActive ? ReplicaState.ACTIVE : ReplicaState.CATCHING_UP,
@@ -226,7 +241,7 @@ final class RaftInstance<R> implements MessageSender.Owner {
         leader == null ? OptionalInt.empty() : OptionalInt.of(Endpoint.getReplica(leader).node()),
         isLeader(),
         voters.stream().map(voter -> Endpoint.getReplica(voter).node()).toList(),
-        isActive ? "" : receiver.getDiskFailure().orElse(activity));
+        isActive ? "" : receiver.getDiskFailure().or(() -> blockingFence).orElse(activity));
   }
 
   boolean hasDiskFailure() {

@@ -12,12 +12,12 @@ import java.util.stream.IntStream;
  * Rejects the unpatched MicroRaft, whose jar stays on the class path if a release is extracted over
  * an earlier one.
  */
-final class RaftLibraryCheck {
+public final class RaftLibraryCheck {
   private static final int VOTER_COUNT = 4;
 
   private RaftLibraryCheck() {}
 
-  static void checkCommitQuorum() {
+  public static void checkCommitQuorum() {
     List<RaftEndpoint> voters =
         IntStream.range(0, VOTER_COUNT)
             .<RaftEndpoint>mapToObj(node -> new Endpoint(new ReplicaId(node, 0)))

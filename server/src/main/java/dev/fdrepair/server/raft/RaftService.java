@@ -31,14 +31,16 @@ public final class RaftService {
   private final RaftOptions options;
   private final FileService fileService;
   private final FenceOwner.Services fencing;
+  private final MembershipView membership;
   private final Map<Integer, GroupHost<?>> hostsByGroup = new ConcurrentHashMap<>();
 
   public RaftService(
       Environment environment,
       Transport transport,
       RaftOptions options,
-      WitnessSelector witnessSelector) {
-    RaftLibraryCheck.checkCommitQuorum();
+      WitnessSelector witnessSelector,
+      MembershipView membership) {
+    this.membership = membership;
     this.environment = environment;
     this.transport = transport;
     this.options = options;
@@ -80,6 +82,7 @@ public final class RaftService {
             transport,
             options,
             fencing,
+            membership,
             group,
             Placement.ofInitialNodes(initialNodes),
             executor);
@@ -94,7 +97,7 @@ public final class RaftService {
     for (GroupHost<?> host : hostsByGroup.values()) {
       Replica<?> replica = host.getReplica();
       if (replica != null) {
-        statuses.put(replica.getId(), replica.getStatus());
+        statuses.put(replica.getId(), replica.getOperatorStatus());
       }
     }
     return statuses;

@@ -89,6 +89,25 @@ final class Replica<R> implements RaftGroup<R>, FileOwner {
   }
 
   @Override
+  public boolean isStalled() {
+    return lifecycle.findInstance().filter(RaftInstance::isStalled).isPresent();
+  }
+
+  /** Like {@link #getStatus}, but not ACTIVE if the replica has been unable to store entries. */
+  GroupStatus getOperatorStatus() {
+    GroupStatus current = status;
+    if (isStalled()) {
+      return current.withProblem(
+          ReplicaState.FAILED, "blocked for several seconds; the disk may hang");
+    }
+    return current.state() == ReplicaState.ACTIVE
+            && lifecycle.findInstance().filter(RaftInstance::isLeaderless).isPresent()
+        ? current.withProblem(
+            ReplicaState.CATCHING_UP, "no leader has reached it for several seconds")
+        : current;
+  }
+
+  @Override
   public CompletableFuture<R> propose(ByteString payload, List<String> names) {
     var result = new CompletableFuture<R>();
 

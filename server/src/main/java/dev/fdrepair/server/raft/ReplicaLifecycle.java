@@ -377,7 +377,11 @@ final class ReplicaLifecycle<R> implements RaftInstance.Listener {
     if (!(phase instanceof AwaitingReports<R>(var openLog, var guard))) {
       return;
     }
-    if (guard.canResume()) {
+    if (!guard.confirmPlacement(this::checkReports)) {
+      publishStoppedStatus(
+          ReplicaState.AWAITING_REPORTS,
+          "most replicas are empty; waiting for the controller, or for all nodes to start");
+    } else if (guard.canResume()) {
       runOrFail(() -> startInstance(openLog, guard));
     } else {
       guard.requestFenceConfirmation(this::checkReports);

@@ -14,6 +14,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
 
 /**
  * Bounds what a starting replica may have forgotten, because its disk can be old or empty.
@@ -23,7 +24,8 @@ import java.util.TreeSet;
  * is safe in the highest reported term + 1, provided that it votes as if it had the greatest
  * reported log. A new cluster is the case in which all reports are empty.
  *
- * <p>A fence that all of its holders still have replaces the report of the fenced node.
+ * <p>A fence that all of its holders still have replaces the report of the fenced node. A report
+ * does not count if another one shows that it may come from a replaced process.
  */
 final class StaleDiskGuard {
   /** How long {@link RaftOptions#trustDisk} waits for the members that are still reachable. */
@@ -35,6 +37,11 @@ final class StaleDiskGuard {
   private final boolean mayTrustDisk;
   private final long startNanos;
   private final Map<Integer, Report> reportsByNode = new TreeMap<>();
+
+  /** Each node's replacement count when its report was requested. */
+  private final Map<Integer, Integer> requestedReplacementCounts = new TreeMap<>();
+
+  private boolean isAwaitingShardMap;
 
   StaleDiskGuard(GroupContext context, Peers peers, ReplicaId owner, Report localReport) {
     this.context = context;
@@ -49,10 +56,12 @@ final class StaleDiskGuard {
 
   /** Requests the report of {@code node}, and runs {@code listener} once it is recorded. */
   void requestReport(int node, Runnable listener) {
+    int replacementCount = context.membership().getReplacementCount(node);
     peers.probeNodeForFence(
         node,
         report -> {
           reportsByNode.put(node, report);
+          requestedReplacementCounts.put(node, replacementCount);
           listener.run();
         });
   }
@@ -73,7 +82,16 @@ final class StaleDiskGuard {
   void collectReports(Runnable listener) {
     getMissingNodes().stream()
         .findFirst()
-        .ifPresentOrElse(node -> requestReport(node, () -> collectReports(listener)), listener);
+        .ifPresentOrElse(
+            node ->
+                requestReport(
+                    node,
+                    () -> {
+                      if (hasReport(node)) {
+                        collectReports(listener);
+                      }
+                    }),
+            listener);
   }
 
   /**
@@ -88,6 +106,7 @@ final class StaleDiskGuard {
             (_, failure) -> {
               if (failure == null && canReplaceMissingReport(fence)) {
                 reportsByNode.put(fence.getFencedNode(), fence.getOwnerReport());
+                requestedReplacementCounts.remove(fence.getFencedNode());
                 listener.run();
               }
             });
@@ -122,7 +141,11 @@ final class StaleDiskGuard {
   }
 
   boolean hasReport(int node) {
-    return reportsByNode.containsKey(node);
+    int requestedCount = requestedReplacementCounts.getOrDefault(node, Integer.MAX_VALUE);
+    return reportsByNode.containsKey(node)
+        && context.membership().getReplacementCount(node) <= requestedCount
+        && reportsByNode.values().stream()
+            .allMatch(report -> report.getReplacementCountsOrDefault(node, 0) <= requestedCount);
   }
 
   /** Returns the nodes that may be voters and have not reported. */
@@ -146,8 +169,34 @@ final class StaleDiskGuard {
     if (lastList.getPosition() > newestListPosition) {
       lastList.getVotersList().forEach(voter -> nodes.add(voter.getNode()));
     }
-    nodes.removeAll(reportsByNode.keySet());
+    nodes.removeIf(this::hasReport);
     return nodes;
+  }
+
+  /**
+   * Returns whether the reports are known to come from the group's current nodes. Mostly empty ones
+   * may come from the replacements of nodes that the group has left, so the shard map must confirm
+   * the placement. If that is pending, {@code listener} runs afterwards.
+   */
+  boolean confirmPlacement(Runnable listener) {
+    long emptyCount =
+        reportsByNode.values().stream()
+            .filter(report ->
+                report.getLogEnd().getPosition() == 0 && report.getMemberListPosition() == 0)
+            .count();
+    if (2 * emptyCount <= reportsByNode.size() || !getMissingNodes().isEmpty()) {
+      return true;
+    }
+    CompletableFuture<?> confirmation = context.membership().confirmShardMap(context.group());
+    if (confirmation.isDone()) {
+      peers.adoptPlacement(context.membership().getPlacement(context.group()));
+      return true;
+    }
+    if (!isAwaitingShardMap) {
+      isAwaitingShardMap = true;
+      context.onCompletion(confirmation, (_, _) -> listener.run());
+    }
+    return false;
   }
 
   /** Whether the replica may start to exchange Raft messages. */

@@ -13,12 +13,12 @@ import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
 
 /** Changes the files of a node that is not running. */
-final class DiskDamage {
+public final class DiskDamage {
   private static final int MAX_TORN_BYTES = 200;
 
   private DiskDamage() {}
 
-  static void copyDirectory(Path source, Path target) throws IOException {
+  public static void copyDirectory(Path source, Path target) throws IOException {
     try (Stream<Path> paths = Files.walk(source)) {
       for (Path path : paths.toList()) {
         Files.copy(

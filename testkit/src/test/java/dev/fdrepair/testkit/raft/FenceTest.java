@@ -288,6 +288,8 @@ class FenceTest {
 
     assertThat(cluster.streamLeaders()).isEmpty();
 
+    assertThat(cluster.getStatus(0).detail()).contains("nodes [1, 3] to drop the fence of node 2");
+
     // This start uses the fence, and would lose whatever nodes 0 and 2 had committed.
     cluster.processes[2].kill();
     restartWithDisk(0, oldDisk);

@@ -8,6 +8,7 @@ import dev.fdrepair.core.FdRepairException;
 import dev.fdrepair.core.env.Environment;
 import dev.fdrepair.server.raft.GroupId;
 import dev.fdrepair.server.raft.GroupStatus;
+import dev.fdrepair.server.raft.MembershipView;
 import dev.fdrepair.server.raft.Placement;
 import dev.fdrepair.server.raft.RaftOptions;
 import dev.fdrepair.server.raft.RaftService;
@@ -26,6 +27,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
+import java.util.function.IntUnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -44,6 +46,10 @@ final class RaftCluster implements AutoCloseable {
   final SimulatedProcess[] processes;
   final ListStateMachine[] replicas;
   final StallingScheduler[] schedulers;
+
+  /** By node, the number of moves of each node that it knows of. */
+  final int[][] replacementCounts;
+
   private final RaftService[] services;
   private final int snapshotInterval;
   private final Map<Long, String> commandsByPosition = new HashMap<>();
@@ -67,6 +73,7 @@ final class RaftCluster implements AutoCloseable {
     this.processes = new SimulatedProcess[nodeCount];
     this.replicas = new ListStateMachine[nodeCount];
     this.schedulers = new StallingScheduler[nodeCount];
+    this.replacementCounts = new int[nodeCount][nodeCount];
     this.services = new RaftService[nodeCount];
     Arrays.setAll(disks, _ -> simulation.createDisk());
     IntStream.range(0, nodeCount).forEach(this::startNode);
@@ -89,7 +96,8 @@ final class RaftCluster implements AutoCloseable {
             environment,
             processes[node].getTransport(),
             options,
-            (_, _, excludedNodes) -> selectWitnesses(excludedNodes));
+            (_, _, excludedNodes) -> selectWitnesses(excludedNodes),
+            new FixedMembership(initialPlacement, peer -> replacementCounts[node][peer]));
     services[node].registerHandlers(processes[node].getDispatcher());
     services[node].<Integer>register(
         GROUP,
@@ -242,5 +250,23 @@ final class RaftCluster implements AutoCloseable {
     return Arrays.stream(services)
         .map(service -> service.getStatuses().toString())
         .collect(Collectors.joining("\n"));
+  }
+
+  private record FixedMembership(Placement placement, IntUnaryOperator replacementCounts)
+      implements MembershipView {
+    @Override
+    public int getReplacementCount(int node) {
+      return replacementCounts.applyAsInt(node);
+    }
+
+    @Override
+    public CompletableFuture<?> confirmShardMap(GroupId group) {
+      return CompletableFuture.allOf();
+    }
+
+    @Override
+    public Placement getPlacement(GroupId group) {
+      return placement;
+    }
   }
 }

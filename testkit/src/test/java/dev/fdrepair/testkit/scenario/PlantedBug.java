@@ -31,6 +31,8 @@ enum PlantedBug {
   COMMIT_WITHOUT_ONE_SHARD("dev.fdrepair.server.shard.", "TableStore#commitOperation"),
   VOTE_FROM_OLD_DISK("dev.fdrepair.server.raft.StaleDiskGuard", "RaftOptions#trustDisk"),
   CONFIRM_DROPPED_FENCE("dev.fdrepair.server.raft.FenceOwner", "Transport#call"),
+  UNPATCHED_RAFT_LIBRARY(
+      "dev.fdrepair.server.raft.RaftLibraryCheck", "RaftState#logReplicationQuorumSize"),
   COMMIT_WITH_HALF_OF_THE_VOTERS(
       "io.microraft.impl.RaftNodeImpl|dev.fdrepair.server.raft.LivenessMonitor",
       "RaftState#logReplicationQuorumSize");

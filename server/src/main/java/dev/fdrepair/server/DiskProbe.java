@@ -1,0 +1,75 @@
+package dev.fdrepair.server;
+
+import dev.fdrepair.client.admin.proto.NodeStatus;
+import dev.fdrepair.client.admin.proto.ReplicaStatus;
+import dev.fdrepair.core.env.Disk;
+import dev.fdrepair.core.env.Environment;
+import dev.fdrepair.core.env.Scheduler;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.concurrent.Executor;
+
+/**
+ * Fsyncs a file of one byte periodically, because idle replicas do not notice that their disk
+ * hangs, fails or has been emptied. Thread-safe.
+ */
+final class DiskProbe {
+  private static final Duration PROBE_INTERVAL = Duration.ofSeconds(2);
+  private static final Duration MAX_RESULT_AGE = Duration.ofSeconds(10);
+
+  private final Scheduler scheduler;
+  private final Disk disk;
+  private final Path identityFile;
+  private final Executor executor;
+  private volatile long resultNanos;
+
+  /** Empty if the last probe succeeded. */
+  private volatile String failureMessage = "";
+
+  /** Probes the directory of {@code identityFile} until the scheduler is closed. */
+  static DiskProbe start(Environment environment, Path identityFile) {
+    var probe = new DiskProbe(environment, identityFile);
+    probe.executor.execute(probe::probeDisk);
+    return probe;
+  }
+
+  private DiskProbe(Environment environment, Path identityFile) {
+    this.scheduler = environment.scheduler();
+    this.disk = environment.disk();
+    this.identityFile = identityFile;
+    this.executor = scheduler.createSerialExecutor("disk-probe");
+    this.resultNanos = scheduler.getNanoTime();
+  }
+
+  /** Returns {@code status}, but without an active replica unless the disk works. */
+  NodeStatus applyResult(NodeStatus status) {
+    boolean isOverdue = scheduler.getNanoTime() - resultNanos > MAX_RESULT_AGE.toNanos();
+    String detail =
+        isOverdue
+            ? "the disk has completed no fsync for " + MAX_RESULT_AGE.toSeconds() + " s"
+            : failureMessage;
+    if (detail.isEmpty()) {
+      return status;
+    }
+    NodeStatus.Builder result = status.toBuilder().setState(NodeStatus.State.RECOVERING);
+    result.getReplicasBuilderList().stream()
+        .filter(ReplicaStatus.Builder::getActive)
+        .forEach(replica -> replica.setActive(false).setDetail(detail));
+    return result.build();
+  }
+
+  private void probeDisk() {
+    try (Disk.OutputFile file = disk.openForAppend(identityFile.resolveSibling("disk-probe"), 0)) {
+      file.append(ByteBuffer.allocate(1));
+      file.sync();
+      failureMessage =
+          disk.exists(identityFile) ? "" : identityFile + " has been deleted; restart the node";
+    } catch (UncheckedIOException failure) {
+      failureMessage = "cannot write to the data directory: " + failure.getMessage();
+    }
+    resultNanos = scheduler.getNanoTime();
+    scheduler.schedule(PROBE_INTERVAL, () -> executor.execute(this::probeDisk));
+  }
+}

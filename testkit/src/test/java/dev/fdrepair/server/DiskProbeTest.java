@@ -1,0 +1,54 @@
+package dev.fdrepair.server;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.fdrepair.client.admin.proto.NodeStatus;
+import dev.fdrepair.client.admin.proto.ReplicaStatus;
+import dev.fdrepair.testkit.sim.SimulatedDisk;
+import dev.fdrepair.testkit.sim.SimulatedProcess;
+import dev.fdrepair.testkit.sim.Simulation;
+import java.nio.file.Path;
+import java.time.Duration;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class DiskProbeTest {
+  private static final Path DIRECTORY = Path.of("/data");
+  private static final Path IDENTITY_FILE = DIRECTORY.resolve("identity");
+  private static final NodeStatus UP =
+      NodeStatus.newBuilder()
+          .setState(NodeStatus.State.UP)
+          .addReplicas(ReplicaStatus.newBuilder().setActive(true))
+          .build();
+
+  enum Fault {
+    HANG,
+    FULL,
+    EMPTIED
+  }
+
+  @ParameterizedTest
+  @CsvSource({"HANG, no fsync", "FULL, No space left", "EMPTIED, has been deleted"})
+  void idleNodeWithAFaultyDiskIsRecovering(Fault fault, String expectedDetail) {
+    try (var simulation = new Simulation(1)) {
+      SimulatedDisk disk = simulation.createDisk();
+      disk.mount().createDirectories(DIRECTORY);
+      disk.mount().writeFileAtomically(IDENTITY_FILE, new byte[1]);
+      SimulatedProcess process = simulation.startProcess(0, disk);
+      DiskProbe probe = DiskProbe.start(process.getEnvironment(), IDENTITY_FILE);
+      simulation.runFor(Duration.ofSeconds(15));
+      assertThat(probe.applyResult(UP)).isEqualTo(UP);
+
+      switch (fault) {
+        case HANG -> process.getScheduler().pause();
+        case FULL -> disk.setCapacityBytes(0);
+        case EMPTIED -> disk.mount().deleteRecursively(IDENTITY_FILE);
+      }
+      simulation.runFor(Duration.ofSeconds(15));
+
+      NodeStatus status = probe.applyResult(UP);
+      assertThat(status.getState()).isEqualTo(NodeStatus.State.RECOVERING);
+      assertThat(status.getReplicas(0).getDetail()).contains(expectedDetail);
+    }
+  }
+}

@@ -1,0 +1,41 @@
+package dev.fdrepair.testkit.raft;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.fdrepair.testkit.sim.SimulatedDisk;
+import org.junit.jupiter.api.Test;
+
+class FormerProcessTest {
+  /** Node 1 loses its disk, and with it the knowledge that node 2 has been replaced. */
+  @Test
+  void reportOfAFormerProcessDoesNotLetAnEmptyReplicaVote() {
+    try (var cluster = new RaftCluster(1, 3)) {
+      cluster.commitCommands(10);
+      cluster.assertConvergence();
+      SimulatedDisk formerDisk = cluster.disks[2].copy();
+      SimulatedDisk currentDisk = cluster.disks[2];
+      cluster.replacementCounts[0][2] = 1;
+      cluster.simulation.getNetwork().isolateEndpoint(0);
+      cluster.runForSeconds(10);
+      cluster.commitCommands(10);
+
+      restartNode(cluster, 2, formerDisk);
+      restartNode(cluster, 1, cluster.simulation.createDisk());
+      cluster.runForSeconds(10);
+      cluster.processes[2].kill();
+      cluster.simulation.getNetwork().healPartition();
+      cluster.runForSeconds(20);
+      assertThat(cluster.streamLeaders()).isEmpty();
+
+      cluster.replacementCounts[1][2] = 1;
+      restartNode(cluster, 2, currentDisk);
+      cluster.assertConvergence();
+    }
+  }
+
+  private static void restartNode(RaftCluster cluster, int node, SimulatedDisk disk) {
+    cluster.processes[node].kill();
+    cluster.disks[node] = disk;
+    cluster.startNode(node);
+  }
+}

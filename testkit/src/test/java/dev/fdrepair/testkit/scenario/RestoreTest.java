@@ -1,0 +1,93 @@
+package dev.fdrepair.testkit.scenario;
+
+import static dev.fdrepair.testkit.scenario.ClusterFixture.TABLE;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.fdrepair.client.table.Filter;
+import dev.fdrepair.client.table.Key;
+import dev.fdrepair.client.table.Table;
+import dev.fdrepair.core.ErrorCode;
+import dev.fdrepair.core.Schema;
+import dev.fdrepair.testkit.sim.SimulatedDisk;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** A client keeps running while all nodes are restored from a backup. */
+class RestoreTest {
+  private static final int NODE_COUNT = 4;
+
+  private final ClusterFixture fixture = new ClusterFixture(1, NODE_COUNT);
+  private List<SimulatedDisk> backup;
+
+  @BeforeEach
+  void takeBackup() {
+    fixture.loadDirtyTable(10);
+    fixture.simulation.runFor(Duration.ofSeconds(2));
+    backup =
+        IntStream.range(0, NODE_COUNT)
+            .mapToObj(node -> fixture.cluster.getDisk(node).copy())
+            .toList();
+    restoreBackup();
+  }
+
+  @AfterEach
+  void closeCluster() {
+    fixture.close();
+  }
+
+  @Test
+  void handleOfARemovedTableDoesNotReachALaterTable() {
+    Table orders = createTable("orders");
+    restoreBackup();
+    Table payroll = createTable("payroll");
+
+    assertThat((int) payroll.getDescriptor().getTableId())
+        .as("the log position")
+        .isEqualTo((int) orders.getDescriptor().getTableId());
+    assertThatThrownBy(() -> orders.put(Key.of("1"), Map.of("cell", "lamp")))
+        .hasFieldOrPropertyWithValue("code", ErrorCode.TABLE_NOT_FOUND);
+    assertThat(payroll.get(Key.of("1"))).isEmpty();
+  }
+
+  @Test
+  void clientReturnsToTheRestoredShardMap() {
+    Table table = fixture.client.openTable(TABLE);
+    fixture.cluster.getProcess(3).kill();
+    fixture.simulation.runFor(Duration.ofSeconds(90));
+    while (fixture.client.getControllerClient().getShardMap().getEpoch() == 0) {
+      var _ =
+          fixture
+              .client
+              .getEnvironment()
+              .scheduler()
+              .await(fixture.client.getControllerClient().refreshShardMap());
+    }
+
+    restoreBackup();
+
+    assertThat(table.count(Filter.ALL)).isEqualTo(50);
+  }
+
+  private Table createTable(String name) {
+    return fixture.client.openTable(
+        fixture.admin.createTable(
+            name, Schema.of(List.of("id", "cell"), List.of("id"), List.of())));
+  }
+
+  private void restoreBackup() {
+    IntStream.range(0, NODE_COUNT).forEach(node -> fixture.cluster.getProcess(node).kill());
+    fixture.simulation.runFor(Duration.ofSeconds(1));
+    for (int node = 0; node < NODE_COUNT; node++) {
+      fixture.cluster.replaceDisk(node, backup.get(node).copy());
+      fixture.cluster.startNode(node);
+    }
+    fixture.cluster.awaitReady();
+    fixture.simulation.runFor(Duration.ofSeconds(5));
+  }
+}
