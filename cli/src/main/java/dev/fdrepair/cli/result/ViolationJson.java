@@ -39,7 +39,9 @@ public final class ViolationJson {
         report.getRulesList().stream().map(ViolationJson::toRuleJson).toList(),
         List.copyOf(report.getSuggestionsList()),
         report.getApproximateViolations(),
-        report.getExceptions());
+        report.getExceptions(),
+        report.getOmitsForecast(),
+        report.getOmitsSamples());
   }
 
   private static RuleJson toRuleJson(RuleViolations rule) {
@@ -54,6 +56,7 @@ public final class ViolationJson {
         rule.getApproximate(),
         rule.getReferenceMismatches(),
         rule.getWhereMatchesNoRow(),
+        rule.getReferenceMatchesNoRow(),
         rule.getSamplesList().stream().map(ViolationJson::toGroupJson).toList());
   }
 
@@ -83,7 +86,9 @@ public final class ViolationJson {
       List<RuleJson> rules,
       List<String> suggestions,
       long approximateViolations,
-      long exceptions) {}
+      long exceptions,
+      boolean omitsForecast,
+      boolean omitsSamples) {}
 
   record RuleJson(
       String rule,
@@ -96,6 +101,7 @@ public final class ViolationJson {
       boolean approximate,
       long referenceMismatches,
       boolean whereMatchesNoRow,
+      boolean referenceMatchesNoRow,
       List<GroupJson> samples) {}
 
   record GroupJson(

@@ -41,6 +41,13 @@ public final class ViolationText {
             lines, "", "The rule `%s` looks false. A pass would abort:".formatted(rule.getRule()));
         rule.getAbortReasonsList().forEach(reason -> lines.add("  " + reason));
       }
+      if (rule.getReferenceMatchesNoRow()) {
+        Collections.addAll(
+            lines,
+            "",
+            "The reference table of rule `%s` matches no row.".formatted(rule.getRule()),
+            "Keys are compared as exact text, and `where` also filters the reference table.");
+      }
       if (rule.getWhereMatchesNoRow()) {
         Collections.addAll(
             lines,

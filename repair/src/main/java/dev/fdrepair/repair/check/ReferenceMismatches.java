@@ -133,6 +133,18 @@ public final class ReferenceMismatches {
     return new UnanimousGroups(tally.groupCount(), tally.rowCount(), tally.samples());
   }
 
+  /** Whether {@code rule} has a reference table that decides no row of the table. Collective. */
+  public static boolean hasUnmatchedReference(WorkerContext context, Rule rule) {
+    if (rule.referenceTable() == null) {
+      return false;
+    }
+    boolean hasMatch =
+        context.batches().stream()
+            .flatMap(batch -> new ReferenceMismatches(batch, context.rules(), rule).groups.stream())
+            .anyMatch(group -> group.referenceValue != null);
+    return context.exchange().sumLongs(hasMatch ? 1 : 0)[0] == 0;
+  }
+
   private void addRow(int row) {
     int code = dependent.getCode(row);
     BatchGroup group = findOrCreateGroup(row, code);

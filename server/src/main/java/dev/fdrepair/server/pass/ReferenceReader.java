@@ -12,9 +12,11 @@ import dev.fdrepair.core.Schema;
 import dev.fdrepair.core.Value;
 import dev.fdrepair.core.memory.MemoryAccount;
 import dev.fdrepair.core.memory.MemoryPool;
+import dev.fdrepair.core.rules.Condition;
 import dev.fdrepair.core.rules.ReferenceColumns;
 import dev.fdrepair.core.rules.Rule;
 import dev.fdrepair.core.rules.RuleSet;
+import dev.fdrepair.repair.table.NullMarkers;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
@@ -105,6 +107,9 @@ final class ReferenceReader {
     Value value = cells.apply(columns.dependent());
     if (value == null
         || key.size() < columns.determinant().size()
+        || key.stream().anyMatch(NullMarkers::isMissingValue)
+        || NullMarkers.isMissingValue(value)
+        || rules.ignoredValues().contains(new Condition(rule.dependent(), value))
         || !columns.conditions().stream()
             .allMatch(condition -> condition.matchesCell(cells.apply(condition.column())))) {
       return;

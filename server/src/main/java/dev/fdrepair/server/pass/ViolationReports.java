@@ -53,6 +53,7 @@ final class ViolationReports {
           .setWhereMatchesNoRow(
               ruleReport.applicableRowCount() == 0
                   && RuleChecker.hasUnmatchedWhereClause(context, rule))
+          .setReferenceMatchesNoRow(ReferenceMismatches.hasUnmatchedReference(context, rule))
           .addAllSamples(convertSamples(context.rules(), rule, ruleReport.samples()));
       suggestions.addAll(suggestIgnoreLines(context, ruleReport));
     }

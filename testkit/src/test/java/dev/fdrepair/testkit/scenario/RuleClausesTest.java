@@ -171,6 +171,28 @@ class RuleClausesTest {
         .containsExactly(true, false);
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"N/A", "", "TBD"})
+  void missingReferenceValueSaysNothing(String city) {
+    createReferencedTable().put(Key.of("a"), Map.of("city", city));
+    fixture.admin.setRules(TABLE, "zip -> city from zips\nignore city = 'TBD'");
+
+    fixture.passes.repairTable(TABLE, DEFAULTS);
+
+    assertThat(readCities()).containsExactly("Salm", "Salm", "Lynn", "Lynn", "Lynn");
+    assertThat(fixture.countViolations()).isZero();
+  }
+
+  @Test
+  void checkReportsAReferenceTableThatMatchesNoRow() {
+    Table reference = createReferencedTable();
+    assertThat(checkRule().getReferenceMatchesNoRow()).isFalse();
+
+    reference.put(Key.of("a"), Map.of("ZIP", "01"));
+
+    assertThat(checkRule().getReferenceMatchesNoRow()).isTrue();
+  }
+
   @CanIgnoreReturnValue
   private Table createReferencedTable() {
     fixture.loadRows(
