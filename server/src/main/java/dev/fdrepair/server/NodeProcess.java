@@ -113,6 +113,8 @@ public final class NodeProcess implements AutoCloseable {
     lockDirectory(options.dataDirectory());
     Environment environment = Environment.createReal().withMemory(memory);
     resources.register(environment::close);
+    // Peers must see a closed connection, and not the final errors of the interrupted tasks.
+    resources.register(transport::close);
     Node node = Node.start(environment, transport, dispatcher, options);
     resources.register(node::close);
     node.startDiskProbe();

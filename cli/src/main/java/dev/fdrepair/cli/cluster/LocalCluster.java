@@ -129,10 +129,7 @@ public final class LocalCluster implements AutoCloseable {
           "node %d has the address %s; start it on that machine with `fdrepair node`"
               .formatted(nodeId, address));
     }
-    LocalNode node = getNode(nodeId);
-    if (!node.isRunning()) {
-      node.start(config, options);
-    }
+    getNode(nodeId).startUnlessRunning(config, options);
   }
 
   /** Sends SIGTERM to all nodes, and SIGKILL to those that remain. The data stays. */
