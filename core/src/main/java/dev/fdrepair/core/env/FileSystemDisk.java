@@ -43,6 +43,9 @@ public final class FileSystemDisk implements Disk {
         runUnchecked(() -> Files.delete(directory));
         throw failure;
       }
+    } else if (parent != null && Files.isWritable(parent) && Files.isReadable(parent)) {
+      // The process that created the directory may have been killed before its fsync.
+      syncDirectory(parent);
     }
   }
 
