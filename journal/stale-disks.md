@@ -122,7 +122,7 @@ requested the vote that recreates B's replica, and the group committed nothing a
 
 We first took it for the wait above, but B's node was running. A leader now steps down unless another voter of the committed
 list answers. Until B's node returns, A is re-elected about every 2 s; the group cannot commit then in any case.
-`PlacementChangeTest` has the case, and fails without the change.
+`PlacementChangeTest` has the case; see [the tests that passed without their fixes](bug-tests-without-effect.md).
 
 ## Two damaged replicas waited for each other
 

@@ -4,6 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.fdrepair.core.Value;
+import dev.fdrepair.repair.count.codec.BitReader;
+import dev.fdrepair.repair.count.codec.BitWriter;
+import java.util.Arrays;
 import org.junit.jupiter.api.Test;
 
 final class MessageReaderTest {
@@ -18,6 +21,21 @@ final class MessageReaderTest {
         .isInstanceOf(IndexOutOfBoundsException.class);
     assertThatThrownBy(writer.getSlice(0, 100).openReader()::readValue)
         .isInstanceOf(IndexOutOfBoundsException.class);
+  }
+
+  @Test
+  void rejectsAnElementCountThatTheMessageCannotHold() {
+    var writer = new MessageWriter();
+    writer.writeVarint(1 << 30);
+    var bitWriter = new BitWriter();
+    bitWriter.writeGamma(1 << 30);
+    byte[] bits = bitWriter.drainBytes();
+    var bitReader =
+        new BitReader(Arrays.copyOf(bits, bits.length + BitReader.PADDING_BYTES), 0, bits.length);
+
+    assertThatThrownBy(writer.asSlice().openReader()::readElementCount)
+        .isInstanceOf(IndexOutOfBoundsException.class);
+    assertThatThrownBy(bitReader::readElementCount).isInstanceOf(IndexOutOfBoundsException.class);
   }
 
   @Test

@@ -20,7 +20,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class PlacementChangeTest {
-  private final RaftCluster cluster = new RaftCluster(1, 6);
+  private RaftCluster cluster = new RaftCluster(1, 6);
 
   @BeforeEach
   void commitInitialCommands() {
@@ -133,8 +133,12 @@ class PlacementChangeTest {
   }
 
   /** Node 4 answers the leader, but cannot get its promotion before node 3 has it. */
-  @Test
-  void promotionSurvivesTheDiskLossOfTheOnlyOtherVoter() {
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3, 4, 5, 6, 7, 8})
+  void promotionSurvivesTheDiskLossOfTheOnlyOtherVoter(long seed) {
+    cluster.close();
+    cluster = new RaftCluster(seed, 6);
+    commitInitialCommands();
     Placement first = cluster.initialPlacement.replaceReplica(2, 3);
     cluster.assertConvergence(first);
     cluster.processes[1].kill();

@@ -50,7 +50,7 @@ class MalformedExchangeTest {
 
   @Test
   @Timeout(60)
-  void classStageFailsWhenNoRewriteRemovesAViolation() {
+  void mutationThatLeavesAnUnremovableViolationCausesNoHang() {
     runMutatedJobs(UNREMOVABLE_VIOLATION_SEED);
   }
 

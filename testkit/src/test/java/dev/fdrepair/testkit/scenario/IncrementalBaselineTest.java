@@ -17,7 +17,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
-import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterEach;
@@ -144,20 +144,26 @@ class IncrementalBaselineTest {
 
   @Test
   void failedBuildsDoNotLengthenThePauseThatALaterOneNeeds() {
-    fixture = new ClusterFixture(1, 3);
+    int nodeCount = 4;
+    int workerOnlyNode = 3; // The restart of a controller member would reset the retry delay.
+    fixture = new ClusterFixture(1, nodeCount);
     fixture.loadDirtyTable(GROUP_COUNT);
-    for (int failureCount = 0; failureCount < 4; failureCount++) {
-      var hasStarted = new AtomicBoolean();
-      fixture.runOnNextRequest(
-          "job.start",
-          () -> {
-            hasStarted.set(true);
-            fixture.cluster.getProcess(2).kill();
+    for (int failureCount = 0; failureCount < 2; failureCount++) {
+      var startCount = new AtomicInteger();
+      fixture
+          .simulation
+          .getNetwork()
+          .setRequestListener(method -> {
+            // The first job checks the index, and the second builds it.
+            if (method.equals("job.start") && startCount.incrementAndGet() == nodeCount + 1) {
+              fixture.simulation.schedule(
+                  Duration.ZERO, fixture.cluster.getProcess(workerOnlyNode)::kill);
+            }
           });
-      while (!hasStarted.get()) {
+      while (startCount.get() <= nodeCount) {
         fixture.simulation.runFor(Duration.ofMillis(100));
       }
-      fixture.cluster.startNode(2);
+      fixture.cluster.startNode(workerOnlyNode);
       fixture.cluster.awaitReady();
     }
     for (int second = 0; second < 90; second++) {
