@@ -1,6 +1,6 @@
 # `reject` restored a value in a row that had moved to another group
 
-A lead of the tester of the review workflow, which repeats. After a client changed a row's zip, `reject` restored the
+The testers listed it as a lead, and it repeats. After a client changed a row's zip, `reject` restored the
 city of the former zip, and its exception hid the violation.
 
 ## Cause

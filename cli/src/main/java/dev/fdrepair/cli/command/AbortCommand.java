@@ -4,6 +4,7 @@ import dev.fdrepair.cli.ExitCodes;
 import dev.fdrepair.cli.result.PassJson;
 import dev.fdrepair.cli.result.PassText;
 import dev.fdrepair.client.FdRepairClient;
+import dev.fdrepair.client.admin.PassKind;
 import dev.fdrepair.client.admin.proto.Pass;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -16,7 +17,8 @@ import picocli.CommandLine.Command;
 final class AbortCommand extends TableCommand {
   @Override
   int runCommand(FdRepairClient client) {
-    Optional<Pass> pass = client.getPassClient().abortPass(table);
+    Optional<Pass> pass =
+        client.getPassClient().abortPass(table).map(PassKind::resolveAbortedApply);
     Map<String, @Nullable Object> json = pass.map(PassJson::toJson).orElseGet(LinkedHashMap::new);
     json.put("aborted", pass.isPresent() && pass.get().getState() == Pass.State.ABORTED);
     terminal.printResult(json, pass.map(PassText::formatPass).orElse("No pass is running."));

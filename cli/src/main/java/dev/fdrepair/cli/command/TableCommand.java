@@ -5,6 +5,7 @@ import dev.fdrepair.cli.result.PassJson;
 import dev.fdrepair.cli.result.PassText;
 import dev.fdrepair.client.FdRepairClient;
 import dev.fdrepair.client.admin.PassClient;
+import dev.fdrepair.client.admin.PassKind;
 import dev.fdrepair.client.admin.proto.Pass;
 import dev.fdrepair.client.controller.Schemas;
 import dev.fdrepair.core.Schema;
@@ -29,10 +30,7 @@ abstract class TableCommand extends ClientCommand {
                 table,
                 starter,
                 running -> terminal.printProgress(PassText.formatProgress(running)));
-    if (pass.getState() == Pass.State.DRY_RUN && !pass.getAbortReason().isEmpty()) {
-      // After an aborted --apply, the stored pass is a dry run again.
-      pass = pass.toBuilder().setState(Pass.State.ABORTED).build();
-    }
+    pass = PassKind.resolveAbortedApply(pass);
     terminal.printResult(
         PassJson.toJson(pass), PassText.formatPass(pass) + PassText.formatNextSteps(table, pass));
     return ExitCodes.getExitCode(pass);

@@ -10,6 +10,13 @@ public enum PassKind {
   REJECT,
   DELETE_EXCEPTIONS;
 
+  /** Reports a dry run whose last apply was aborted as an aborted pass. */
+  public static Pass resolveAbortedApply(Pass pass) {
+    return pass.getState() == Pass.State.DRY_RUN && !pass.getAbortReason().isEmpty()
+        ? pass.toBuilder().setState(Pass.State.ABORTED).build()
+        : pass;
+  }
+
   public static PassKind of(Pass pass) {
     if (pass.getKind() != OperationKind.UNDO) {
       return REPAIR;

@@ -4,6 +4,10 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.fdrepair.cli.cluster.LocalCluster;
+import dev.fdrepair.client.FdRepairClient;
+import dev.fdrepair.client.admin.PassClient;
+import dev.fdrepair.client.admin.proto.Pass;
+import dev.fdrepair.client.admin.proto.PassOptions;
 import dev.fdrepair.rpc.ClusterConfig;
 import dev.fdrepair.rpc.ClusterDirectory;
 import dev.fdrepair.rpc.NodeAddress;
@@ -49,6 +53,26 @@ class EndpointsProcessTest {
             "fdrepair_last_committed_pass_rewrites{table=\"measured\"} 1",
             "fdrepair_last_committed_pass_decisions{table=\"measured\"} 1")
         .doesNotContain("Bost");
+  }
+
+  @Test
+  void dryRunsAndDeletionsDoNotHideAMissingRepair() throws Exception {
+    CLUSTER.createDirtyTable("failing");
+    CLUSTER.repairTable("failing");
+    try (var client = FdRepairClient.connect(CLUSTER.getDirectory().path(), Role.ADMIN)) {
+      PassClient passes = client.getPassClient();
+      client.getAdminClient().setRules("failing", "zip -> id\nprotect zip");
+      assertThat(passes.repairTable("failing", PassOptions.getDefaultInstance()).getState())
+          .isEqualTo(Pass.State.ABORTED);
+      client.getAdminClient().setRules("failing", "zip -> city");
+      var _ = passes.repairTable("failing", PassOptions.newBuilder().setDryRun(true).build());
+      passes.deletePassesBefore("failing", 2);
+    }
+
+    assertThat(requestAsReader(CLUSTER.getDirectory(), "/metrics"))
+        .contains(
+            "fdrepair_last_committed_pass_age_seconds{table=\"failing\"}",
+            "fdrepair_last_pass_aborted{table=\"failing\"} 1");
   }
 
   @ParameterizedTest

@@ -64,7 +64,7 @@ public record Catalog(CatalogState state) {
               base,
               command.getDeletePasses().getTable(),
               command.getReferencedPass(),
-              catalog -> PassTransitions.deletePasses(catalog, command.getDeletePasses()));
+              catalog -> PassTransitions.deletePasses(catalog, command));
       case ARCHIVE_PASSES -> PassTransitions.archivePasses(base, command.getArchivePasses());
       case ARCHIVE_RULES -> TableTransitions.archiveRules(base, command.getArchiveRules());
       case START_ATTEMPT -> OperationTransitions.startAttempt(base, command.getStartAttempt());

@@ -16,8 +16,10 @@ import java.lang.foreign.Arena;
 import java.util.Comparator;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
@@ -60,6 +62,22 @@ public final class PassArchive {
   public Stream<Pass> streamPasses(int firstNumber) {
     return mergeWithCatalog(source -> source.readRecords(firstNumber))
         .filter(pass -> pass.getNumber() >= firstNumber);
+  }
+
+  /**
+   * Returns, by the number of each undo of release 0.2.0 that outlives its repair when the passes
+   * before {@code firstKeptNumber} are deleted, the rules version of that repair.
+   */
+  public Map<Integer, Integer> findUndoneRulesVersions(int firstKeptNumber) {
+    return streamPasses(firstKeptNumber)
+        .filter(pass -> pass.getUndonePass() != 0)
+        .takeWhile(undo -> undo.getUndoneRulesVersion() == 0)
+        .filter(undo ->
+            undo.getUndonePass() >= table.getDeletedBeforePass()
+                && undo.getUndonePass() < firstKeptNumber)
+        .collect(
+            Collectors.toMap(
+                Pass::getNumber, undo -> getPass(undo.getUndonePass()).getRulesVersion()));
   }
 
   /** Like {@link #streamPasses}, for the recent passes and the older ones that are not archived. */

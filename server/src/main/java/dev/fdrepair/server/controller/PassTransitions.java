@@ -94,10 +94,15 @@ final class PassTransitions {
             .build());
   }
 
-  static Catalog deletePasses(Catalog catalog, PassRequest request) {
+  static Catalog deletePasses(Catalog catalog, CatalogCommand command) {
+    PassRequest request = command.getDeletePasses();
     TableRecord table = catalog.getTable(request.getTable(), request.getTableId());
     catalog.checkUnlocked(table);
-    return catalog.withTable(new PassHistory(table).deletePassesBefore(request.getPass()));
+    return catalog.withTable(
+        new PassHistory(table)
+            .deletePassesBefore(request.getPass()).toBuilder()
+                .putAllUndoneRulesVersions(command.getUndoneRulesVersionsMap())
+                .build());
   }
 
   static Catalog archivePasses(Catalog catalog, ArchivePasses change) {

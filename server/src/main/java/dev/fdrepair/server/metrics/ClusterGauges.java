@@ -4,9 +4,11 @@ import com.google.common.base.Ascii;
 import com.google.common.base.Splitter;
 import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.ListMultimap;
+import dev.fdrepair.client.admin.PassKind;
 import dev.fdrepair.client.admin.proto.ClusterStatus;
 import dev.fdrepair.client.admin.proto.NodeStatus;
 import dev.fdrepair.client.admin.proto.Pass;
+import dev.fdrepair.client.admin.proto.PassList;
 import dev.fdrepair.client.admin.proto.PassStatistics;
 import dev.fdrepair.client.controller.proto.OperationKind;
 import dev.fdrepair.client.controller.proto.TableDescriptor;
@@ -15,6 +17,7 @@ import dev.fdrepair.core.FdRepairException;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.MultiGauge;
 import io.micrometer.core.instrument.Tags;
+import java.util.Comparator;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
@@ -30,7 +33,7 @@ final class ClusterGauges {
     CLUSTER_LEADERLESS_SHARDS("The number of shards that have no leader"),
     PASS_PHASE("1 for the phase of the table's running pass, or for idle"),
     PASS_RUNNING_SECONDS("The duration so far of the table's running pass"),
-    LAST_PASS_ABORTED("1 if the table's latest finished pass was aborted"),
+    LAST_PASS_ABORTED("1 if the table's latest finished repair was aborted"),
     LAST_COMMITTED_PASS_AGE_SECONDS("The time since the table's latest repair committed"),
     LAST_COMMITTED_PASS_DURATION_SECONDS("The duration of the table's latest committed repair"),
     LAST_COMMITTED_PASS_REWRITES("The cells that the table's latest committed repair rewrote"),
@@ -81,8 +84,7 @@ final class ClusterGauges {
     try {
       sampleCluster(controller.getClusterStatus());
       for (TableDescriptor table : controller.listTables()) {
-        samplePasses(
-            Tags.of("table", table.getName()), controller.listPasses(table.getName()).reversed());
+        samplePasses(Tags.of("table", table.getName()), controller.listPasses(table.getName()));
       }
       return true;
     } catch (FdRepairException failure) {
@@ -101,8 +103,8 @@ final class ClusterGauges {
     addSample(Family.CLUSTER_LEADERLESS_SHARDS, Tags.empty(), status.getLeaderlessShardsCount());
   }
 
-  /** {@code passes} begins with the newest. */
-  private void samplePasses(Tags tags, List<Pass> passes) {
+  private void samplePasses(Tags tags, PassList list) {
+    List<Pass> passes = list.getPassesList().reversed();
     Optional<Pass> running =
         passes.stream().filter(pass -> pass.getState() == Pass.State.RUNNING).findFirst();
     addSample(
@@ -111,16 +113,26 @@ final class ClusterGauges {
         1);
     addSample(Family.PASS_RUNNING_SECONDS, tags, running.map(Pass::getSeconds).orElse(0.0));
     passes.stream()
-        .filter(pass -> pass.getState() != Pass.State.RUNNING)
-        .findFirst()
+        .filter(ClusterGauges::isFinishedRepair)
+        .max(Comparator.comparingLong(Pass::getEndTimeMillis))
+        .map(PassKind::resolveAbortedApply)
         .ifPresent(pass ->
             addSample(
                 Family.LAST_PASS_ABORTED, tags, pass.getState() == Pass.State.ABORTED ? 1 : 0));
-    passes.stream()
-        .filter(pass ->
-            pass.getState() == Pass.State.COMMITTED && pass.getKind() == OperationKind.REPAIR)
-        .findFirst()
-        .ifPresent(pass -> sampleCommittedRepair(tags, pass));
+    if (list.hasLastCommittedRepair()) {
+      sampleCommittedRepair(tags, list.getLastCommittedRepair());
+    }
+  }
+
+  /** A dry run counts only once its apply has committed or aborted. */
+  private static boolean isFinishedRepair(Pass pass) {
+    return pass.getKind() == OperationKind.REPAIR
+        && switch (pass.getState()) {
+          case COMMITTED -> true;
+          case ABORTED -> !pass.getOptions().getDryRun();
+          case DRY_RUN -> !pass.getAbortReason().isEmpty();
+          case RUNNING, UNRECOGNIZED -> false;
+        };
   }
 
   /** Omits the cause in "waiting: CAUSE", which would give the label unboundedly many values. */

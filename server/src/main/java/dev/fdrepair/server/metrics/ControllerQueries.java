@@ -6,7 +6,7 @@ import dev.fdrepair.client.FdRepairClient;
 import dev.fdrepair.client.admin.AdminMethods;
 import dev.fdrepair.client.admin.proto.ClusterStatus;
 import dev.fdrepair.client.admin.proto.ListPassesRequest;
-import dev.fdrepair.client.admin.proto.Pass;
+import dev.fdrepair.client.admin.proto.PassList;
 import dev.fdrepair.client.controller.ControllerMethods;
 import dev.fdrepair.client.controller.proto.TableDescriptor;
 import dev.fdrepair.rpc.Method;
@@ -25,10 +25,9 @@ record ControllerQueries(FdRepairClient client) {
     return callLeader(ControllerMethods.LIST_TABLES, Empty.getDefaultInstance()).getTablesList();
   }
 
-  List<Pass> listPasses(String table) {
+  PassList listPasses(String table) {
     return callLeader(
-            AdminMethods.LIST_PASSES, ListPassesRequest.newBuilder().setTable(table).build())
-        .getPassesList();
+        AdminMethods.LIST_PASSES, ListPassesRequest.newBuilder().setTable(table).build());
   }
 
   private <Q extends MessageLite, R extends MessageLite> R callLeader(

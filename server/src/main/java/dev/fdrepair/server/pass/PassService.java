@@ -166,17 +166,18 @@ public final class PassService {
         .readPasses(
             request.getTable(),
             request.getTableId(),
-            passes ->
-                passes
-                    .streamPasses(request.getPass())
-                    .findFirst()
-                    .orElseGet(() -> passes.getPass(request.getPass())))
-        .thenCompose(pass ->
-            controller.executeWhenUnlocked(
-                request.getTable(),
-                CatalogCommand.newBuilder()
-                    .setDeletePasses(request.toBuilder().setPass(pass.getNumber()))
-                    .setReferencedPass(pass)))
+            passes -> {
+              Pass pass =
+                  passes
+                      .streamPasses(request.getPass())
+                      .findFirst()
+                      .orElseGet(() -> passes.getPass(request.getPass()));
+              return CatalogCommand.newBuilder()
+                  .setDeletePasses(request.toBuilder().setPass(pass.getNumber()))
+                  .setReferencedPass(pass)
+                  .putAllUndoneRulesVersions(passes.findUndoneRulesVersions(pass.getNumber()));
+            })
+        .thenCompose(command -> controller.executeWhenUnlocked(request.getTable(), command))
         .thenApply(_ -> Empty.getDefaultInstance());
   }
 
@@ -215,6 +216,11 @@ public final class PassService {
   }
 
   private Pass addProgress(Pass pass, TableRecord table) {
+    if (table.containsUndoneRulesVersions(pass.getNumber())) {
+      return pass.toBuilder()
+          .setUndoneRulesVersion(table.getUndoneRulesVersionsOrThrow(pass.getNumber()))
+          .build();
+    }
     if (pass.getState() != Pass.State.RUNNING) {
       return pass;
     }

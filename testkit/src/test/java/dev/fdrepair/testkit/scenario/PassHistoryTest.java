@@ -4,6 +4,7 @@ import static dev.fdrepair.testkit.scenario.ClusterFixture.TABLE;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.ImmutableList;
+import dev.fdrepair.client.admin.PassKind;
 import dev.fdrepair.client.admin.proto.Pass;
 import dev.fdrepair.client.admin.proto.PassOptions;
 import dev.fdrepair.server.controller.PassHistory;
@@ -57,6 +58,23 @@ class PassHistoryTest {
           .isPositive();
     }
     assertThat(fixture.passes.getPass(TABLE, number).getSnapshotRetained()).isFalse();
+  }
+
+  @Test
+  void abortedApplyIsReportedAsAborted() {
+    int number = fixture.passes.repairTable(TABLE, DRY_RUN).getNumber();
+    fixture
+        .simulation
+        .getNetwork()
+        .setRequestDelays(method ->
+            Duration.ofSeconds(
+                method.startsWith("shard.") || method.startsWith("operation.") ? 1 : 0));
+    var _ = fixture.passes.startApply(TABLE, number);
+
+    assertThat(
+            fixture.passes.abortPass(TABLE).map(PassKind::resolveAbortedApply).map(Pass::getState))
+        .contains(Pass.State.ABORTED);
+    assertThat(fixture.passes.getPass(TABLE, number).getState()).isEqualTo(Pass.State.DRY_RUN);
   }
 
   @Test
