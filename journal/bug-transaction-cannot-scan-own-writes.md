@@ -8,5 +8,6 @@
 
 **Fix.** The scan also fetches the key columns, and the connection's node omits the changed keys. All changed
 rows share a partition key, so a count streams only that partition and lets the shards count the others.
+[A later fix](bug-select-sees-half-a-write.md) replaced the two reads of that shard with one.
 
 **Test.** `TransactionsProcessTest.transactionScansAndCountsItsManyWrites`.

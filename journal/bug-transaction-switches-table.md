@@ -11,4 +11,7 @@ table id, so the commit did not see the old pin.
 **Fix.** The transaction records the table of each successful statement, and the name means that table until
 the transaction ends, also after `ROLLBACK TO`. If it has been dropped, statements and open scans give 40001.
 
+The tester of the fix found that a statement that named a column of the new table got 42703, from the old
+schema. After any error that a stale schema can cause, the session checks whether the table still exists.
+
 **Test.** `ReplacedTableProcessTest.transactionNeverContinuesOnTheReplacement`.

@@ -55,7 +55,7 @@ public final class Filter {
   /**
    * Matches the rows in which each of {@code columns} has the corresponding one of {@code values}.
    */
-  public static Filter matchCells(List<String> columns, List<Value> values) {
+  static Filter matchCells(List<String> columns, List<Value> values) {
     checkArgument(
         columns.size() == values.size(),
         "expected %s values, but got %s",

@@ -14,6 +14,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,8 +29,18 @@ public final class TableView implements AutoCloseable {
   private final ViewSelector selector;
   private final RowReader reader;
   private final @Nullable PinLease lease;
+  private final IntPredicate isShardScanned;
 
   TableView(TableContext table, ViewSelector selector, @Nullable PinLease lease) {
+    this(table, selector, lease, _ -> true);
+  }
+
+  private TableView(
+      TableContext table,
+      ViewSelector selector,
+      @Nullable PinLease lease,
+      IntPredicate isShardScanned) {
+    this.isShardScanned = isShardScanned;
     this.table = table;
     this.selector = selector;
     this.reader = new RowReader(table, selector);
@@ -39,6 +50,11 @@ public final class TableView implements AutoCloseable {
   /** Returns the message with which {@link Table#openView} opens this view in another process. */
   public ViewSelector getSelector() {
     return selector;
+  }
+
+  /** Returns a view whose scans and counts omit {@code shard}. This view must stay open. */
+  public TableView withoutShard(int shard) {
+    return new TableView(table, selector, null, isShardScanned.and(other -> other != shard));
   }
 
   /** Returns the pinned version. The view must not be the snapshot of a pass. */
@@ -122,7 +138,9 @@ public final class TableView implements AutoCloseable {
   }
 
   private List<Integer> selectShards(Filter filter) {
-    return ShardPruner.selectShards(table.schema(), table.partitioner(), filter);
+    return ShardPruner.selectShards(table.schema(), table.partitioner(), filter).stream()
+        .filter(isShardScanned::test)
+        .toList();
   }
 
   private RowCursor scanShards(List<Integer> shards, Scan scan) {

@@ -88,6 +88,7 @@ class ReplacedTableProcessTest {
         "SELECT * FROM target WHERE id = 3",
         "SELECT * FROM target",
         "SELECT count(*) FROM target",
+        "SELECT added FROM target",
         "UPDATE target SET city = 'Lynn' WHERE id = 3"
       })
   void transactionNeverContinuesOnTheReplacement(String statement) throws Exception {
@@ -162,7 +163,7 @@ class ReplacedTableProcessTest {
 
   private void replaceTable() throws SQLException {
     other.execute("DROP TABLE target");
-    other.execute("CREATE TABLE target (id text PRIMARY KEY, zip text, city text)");
+    other.execute("CREATE TABLE target (id text PRIMARY KEY, zip text, city text, added text)");
     other.execute("INSERT INTO target VALUES (3, '01970', 'Salem')");
   }
 }

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 
 import dev.fdrepair.client.FdRepairClient;
+import dev.fdrepair.client.table.Key;
 import dev.fdrepair.core.ErrorCode;
 import dev.fdrepair.rpc.Role;
 import dev.fdrepair.testkit.ExpectedFailure;
@@ -20,6 +21,7 @@ import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.Arrays;
+import java.util.Map;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -173,6 +175,60 @@ class TransactionsProcessTest {
     ExpectedFailure.expectFailure(
         "statements reported as applied",
         () -> assertThat(reportedCount).as("statements reported as applied").isEqualTo(3));
+  }
+
+  @Test
+  void conditionThatFailsOnAnOutdatedVersionIsAConflict() throws Exception {
+    CLUSTER.createDirtyTable("outdated");
+    assertThat(sql.selectRows("SELECT id FROM outdated")).hasSize(3);
+    CLUSTER.repairTable("outdated");
+    other.execute("DELETE FROM outdated WHERE id = 1");
+    other.execute("INSERT INTO outdated VALUES (4)");
+
+    assertThat(sql.execute("DELETE FROM outdated WHERE id = 4")).isZero();
+    sql.execute("SAVEPOINT first");
+    sql.assertFailure("40001", "INSERT INTO outdated VALUES (1)");
+    sql.execute("ROLLBACK TO first");
+    SqlClient.assertSqlState("40001", sql.connection()::commit);
+  }
+
+  @Test
+  void scanWithAPendingWriteSeesAnAtomicWriteWhole() throws SQLException {
+    other.execute(
+        "CREATE TABLE amounts (policy text, claim text, amount text, note text, PRIMARY KEY (policy, claim)) PARTITION BY HASH (policy)");
+    other.execute("INSERT INTO amounts VALUES (1, 'a', 'old'), (1, 'b', 'old')");
+    sql.execute("UPDATE amounts SET note = 'pending' WHERE policy = 1 AND claim = 'a'");
+    sql.execute("DECLARE claims CURSOR FOR SELECT amount, note FROM amounts WHERE policy = '1'");
+    sql.execute("DELETE FROM amounts WHERE policy = 1 AND claim = 'b'");
+
+    other.execute("UPDATE amounts SET amount = 'new' WHERE policy = 1 AND claim IN ('a', 'b')");
+
+    assertThat(sql.selectRows("FETCH ALL FROM claims")).containsExactly("new,null", "new,pending");
+    assertThat(sql.selectRows("SELECT amount FROM amounts WHERE note = 'pending'"))
+        .containsExactly("new");
+  }
+
+  @Test
+  void cursorCannotContinueAfterAFailedFetch() throws SQLException {
+    try (var client = FdRepairClient.connect(CLUSTER.getDirectory().path(), Role.WRITER)) {
+      other.execute("CREATE TABLE unsendable (id text PRIMARY KEY)");
+      client.openTable("unsendable").put(Key.of("\0"), Map.of());
+    }
+    sql.execute("DECLARE ids CURSOR FOR SELECT id FROM unsendable");
+    sql.execute("SAVEPOINT first");
+    sql.assertFailure("22021", "FETCH ALL FROM ids");
+    sql.execute("ROLLBACK TO first");
+
+    sql.assertFailure("55000", "FETCH ALL FROM ids");
+  }
+
+  @Test
+  void refusedBeginFailsTheStatementsAfterIt() throws SQLException {
+    other.assertFailure("0A000", "BEGIN ISOLATION LEVEL SERIALIZABLE");
+    other.assertFailure("25P02", "INSERT INTO items VALUES ('n', 1)");
+    other.execute("COMMIT");
+
+    assertThat(other.selectRows("SELECT * FROM items WHERE owner = 'n'")).isEmpty();
   }
 
   @Test

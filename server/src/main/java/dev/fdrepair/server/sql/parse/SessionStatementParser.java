@@ -50,7 +50,21 @@ record SessionStatementParser(TokenReader reader) {
 
   private Statement parseBegin(String tag) {
     reader.skipAnyOf("work", "transaction");
-    Optional<Boolean> isReadOnly = readTransactionModes();
+    Optional<Boolean> isReadOnly;
+    try {
+      isReadOnly = readTransactionModes();
+    } catch (SqlException refusal) {
+      while (!reader.isAtEnd()) {
+        var _ = reader.readToken();
+      }
+      // A script that continues after the error must not commit its statements one by one.
+      return SessionStatements.ofAction(
+          tag,
+          session -> {
+            session.getTransaction().begin();
+            throw refusal;
+          });
+    }
     return SessionStatements.ofAction(
         tag,
         session -> {

@@ -1,17 +1,13 @@
 package dev.fdrepair.server.sql.session;
 
-import static java.util.Objects.requireNonNull;
-
 import com.google.common.collect.ListMultimap;
 import com.google.common.collect.MultimapBuilder;
-import dev.fdrepair.client.table.Filter;
 import dev.fdrepair.client.table.Key;
 import dev.fdrepair.client.table.Mutation;
 import dev.fdrepair.client.table.Row;
 import dev.fdrepair.client.table.WriteResult;
 import dev.fdrepair.core.Schema;
 import dev.fdrepair.core.Value;
-import dev.fdrepair.server.sql.relation.Columns;
 import dev.fdrepair.server.sql.type.SqlException;
 import dev.fdrepair.server.sql.type.SqlState;
 import java.util.List;
@@ -68,24 +64,16 @@ final class PendingWrites {
     return writesTo(table) ? changesByKey.keySet() : Set.of();
   }
 
-  /** Returns a filter for the partition key that all changed rows share. There must be one. */
-  Filter matchChangedPartition() {
-    Columns columns = requireNonNull(changes).getTable().columns();
-    Schema schema = columns.getSchema();
-    return Filter.matchCells(
-        columns.getNames(schema.partitionColumns()),
-        changes.getChanges().getFirst().getPartitionKey(schema));
+  ListMultimap<Key, RowChange> getChangesByKey() {
+    return changesByKey;
   }
 
   /** Returns {@code storedRow} after the pending changes, or null if it then does not exist. */
   @Nullable List<@Nullable Value> applyChanges(OpenTable table, Key key, @Nullable Row storedRow) {
     List<@Nullable Value> row = storedRow == null ? null : storedRow.values();
-    if (writesTo(table)) {
-      for (RowChange change : changesByKey.get(key)) {
-        row = change.applyTo(table.columns().getSchema(), row);
-      }
-    }
-    return row;
+    return writesTo(table)
+        ? RowChange.applyAll(changesByKey.get(key), table.columns().getSchema(), row)
+        : row;
   }
 
   /**

@@ -19,6 +19,7 @@ public final class Portal implements AutoCloseable {
   private @Nullable Result result;
   private @Nullable MemoryAccount resultMemory;
   private long savepointSequence;
+  private boolean hasLostRows;
 
   public Portal(ParsedStatement parsed, List<Datum> parameters, FormatCodes resultFormats) {
     this.statement = parsed.statement();
@@ -47,6 +48,7 @@ public final class Portal implements AutoCloseable {
   @CanIgnoreReturnValue
   public Result execute(Session session) {
     session.getTransaction().checkAccepts(statement);
+    checkNoRowsLost();
     if (result == null) {
       savepointSequence = session.getTransaction().getSavepointSequence();
       result = session.executeStatement(statement, arguments);
@@ -58,6 +60,14 @@ public final class Portal implements AutoCloseable {
           SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE, "the portal has already been executed");
     }
     return result;
+  }
+
+  /** Records a failure while rows were being sent. The client discards those that it received. */
+  public void markRowsAsLost(Session session) {
+    if (!hasLostRows) {
+      hasLostRows = true;
+      statement.handleLostRows(session);
+    }
   }
 
   boolean hasStartedAfterSavepoint(long sequence) {
@@ -84,6 +94,7 @@ public final class Portal implements AutoCloseable {
 
   /** Returns the remaining rows of a query that has started. */
   public Result.Rows getOpenRows() {
+    checkNoRowsLost();
     if (result instanceof Result.Rows rows) {
       return rows;
     }
@@ -100,6 +111,14 @@ public final class Portal implements AutoCloseable {
       rows.stream().close();
     } else if (result instanceof Result.CopyOut copy) {
       copy.rows().stream().close();
+    }
+  }
+
+  private void checkNoRowsLost() {
+    if (hasLostRows) {
+      throw new SqlException(
+          SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+          "the cursor cannot continue after a failed fetch");
     }
   }
 }

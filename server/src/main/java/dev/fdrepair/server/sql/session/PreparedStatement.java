@@ -44,6 +44,11 @@ public final class PreparedStatement {
       this.query = query;
     }
 
+    @Override
+    public void handleLostRows(Session session) {
+      query.handleLostRows(session);
+    }
+
     void deferDescription() {
       isDescriptionDeferred = true;
     }

@@ -55,6 +55,16 @@ public record RowChange(
     };
   }
 
+  /** Returns {@code row} after {@code changes}, or null if it then does not exist. */
+  static @Nullable List<@Nullable Value> applyAll(
+      List<RowChange> changes, Schema schema, @Nullable List<@Nullable Value> row) {
+    List<@Nullable Value> newRow = row;
+    for (RowChange change : changes) {
+      newRow = change.applyTo(schema, newRow);
+    }
+    return newRow;
+  }
+
   /** Returns {@code row} after the change, or null if it then does not exist. */
   @Nullable List<@Nullable Value> applyTo(Schema schema, @Nullable List<@Nullable Value> row) {
     if (kind == Kind.DELETE || (kind == Kind.UPDATE && row == null)) {

@@ -263,11 +263,14 @@ public final class Session implements AutoCloseable {
     try {
       return action.get();
     } catch (SqlException | FdRepairException failure) {
+      boolean mayBeStale = STALE_TABLE_STATES.contains(SqlException.from(failure).getState());
       if (statementTable != null && transaction.findUsedTable(statementTable.getName()) != null) {
+        if (mayBeStale) {
+          transaction.fetchCurrentTable(statementTable);
+        }
         throw SqlException.translateMissingTable(failure, statementTable.getName());
       }
-      if (tableCacheHitCount == initialHitCount
-          || !STALE_TABLE_STATES.contains(SqlException.from(failure).getState())) {
+      if (tableCacheHitCount == initialHitCount || !mayBeStale) {
         throw failure;
       }
       transaction.getWrites().truncate(initialWriteCount);

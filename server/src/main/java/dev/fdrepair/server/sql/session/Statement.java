@@ -18,4 +18,7 @@ public interface Statement {
   default boolean isAllowedInFailedTransaction() {
     return false;
   }
+
+  /** Called if the rows of this statement were consumed, but not delivered. */
+  default void handleLostRows(Session session) {}
 }

@@ -2,9 +2,7 @@ package dev.fdrepair.server.sql.session;
 
 import com.google.common.collect.AbstractIterator;
 import com.google.common.collect.Iterators;
-import com.google.common.collect.Lists;
 import com.google.common.collect.Streams;
-import com.google.common.math.LongMath;
 import dev.fdrepair.client.table.Filter;
 import dev.fdrepair.client.table.Key;
 import dev.fdrepair.client.table.Row;
@@ -24,7 +22,6 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Reads a table at its transaction's pinned version, with the transaction's pending writes. */
@@ -57,12 +54,8 @@ record TableReader(Transaction transaction, OpenTable table) implements Relation
     if (getChangedKeys().isEmpty()) {
       return pinVersion().count(filter);
     }
-    Filter changedPartition = transaction.getWrites().matchChangedPartition();
-    try (RowStream rows =
-        scanWithPendingWrites(
-            filter.and(changedPartition), getColumns().getSchema().keyColumns(), Long.MAX_VALUE)) {
-      return pinVersion().count(filter.and(changedPartition.negate()))
-          + Streams.stream(rows.iterator()).count();
+    try (RowStream rows = scanChangedShard(filter, List.of())) {
+      return pinUnchangedShards().count(filter) + Streams.stream(rows.iterator()).count();
     }
   }
 
@@ -81,30 +74,45 @@ record TableReader(Transaction transaction, OpenTable table) implements Relation
         return RowStream.of(Iterators.transform(rows.get().iterator(), Row::values));
       }
     }
-    return scanStoredRows(scan);
+    return streamRows(pinVersion().scan(scan));
   }
 
-  /** Omits the changed rows on this node, because a filter cannot list as many keys as a write. */
   private RowStream scanWithPendingWrites(Filter filter, List<Integer> columns, long limit) {
-    List<Key> changedKeys = getChangedKeys();
-    Iterator<List<@Nullable Value>> changedRows = lookUpRows(changedKeys, columns, filter);
-    Set<List<Value>> omittedKeys = Set.copyOf(Lists.transform(changedKeys, Key::values));
-    List<String> names = new ArrayList<>(getColumns().getNames(columns));
-    names.addAll(getColumns().getSchema().getKeyNames());
-    RowStream storedRows =
-        scanStoredRows(new Scan(names, filter, LongMath.saturatedAdd(limit, changedKeys.size())));
-    Iterator<List<@Nullable Value>> unchangedRows =
-        Iterators.transform(
-            Iterators.filter(
-                storedRows.iterator(),
-                row -> !omittedKeys.contains(row.subList(columns.size(), row.size()))),
-            row -> row.subList(0, columns.size()));
-    return new RowStream(Iterators.concat(changedRows, unchangedRows), storedRows::close)
+    RowStream changedShard = scanChangedShard(filter, columns);
+    RowStream otherShards =
+        streamRows(
+            pinUnchangedShards().scan(new Scan(getColumns().getNames(columns), filter, limit)));
+    return new RowStream(
+            Iterators.concat(changedShard.iterator(), otherShards.iterator()),
+            () -> {
+              changedShard.close();
+              otherShards.close();
+            })
         .limitRows(limit);
   }
 
-  private RowStream scanStoredRows(Scan scan) {
-    RowCursor cursor = pinVersion().scan(scan);
+  /**
+   * Reads the changed rows and their shard's other rows in one scan, so atomic writes are whole.
+   */
+  private RowStream scanChangedShard(Filter filter, List<Integer> columns) {
+    var overlay =
+        new PendingOverlay(
+            getColumns().getSchema(), transaction.getWrites().getChangesByKey(), filter, columns);
+    RowStream storedRows = streamRows(pinVersion().scanShard(getChangedShard(), overlay.getScan()));
+    return new RowStream(
+        getColumns().scanRows(overlay.applyChanges(storedRows.iterator()), columns, filter),
+        storedRows::close);
+  }
+
+  private TableView pinUnchangedShards() {
+    return pinVersion().withoutShard(getChangedShard());
+  }
+
+  private int getChangedShard() {
+    return table.table().getShard(getChangedKeys().getFirst());
+  }
+
+  private RowStream streamRows(RowCursor cursor) {
     return new RowStream(
         new AbstractIterator<>() {
           @Override

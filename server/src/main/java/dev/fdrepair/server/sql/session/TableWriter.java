@@ -46,7 +46,13 @@ record TableWriter(Transaction transaction, OpenTable table) {
         writes.addChange(table, change);
         appliedCount++;
       } else if (change.kind() == RowChange.Kind.INSERT) {
+        if (transaction.getVersions().isPinned(table)) {
+          // An outdated version keeps rows that have since been deleted.
+          transaction.checkCurrent(table);
+        }
         throw change.createDuplicateKeyError();
+      } else {
+        transaction.recordSkippedChange();
       }
     }
     return appliedCount;

@@ -1,6 +1,7 @@
 package dev.fdrepair.server.sql.session;
 
 import com.google.common.collect.Lists;
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.fdrepair.client.FdRepairClient;
 import dev.fdrepair.client.admin.AdminClient;
 import dev.fdrepair.client.admin.ExpectedTable;
@@ -60,6 +61,7 @@ public final class Transaction {
   private Settings settings;
   private boolean isReadOnly;
   private boolean isAtEndOfBatch;
+  private boolean hasSkippedChange;
   private long savepointSequence;
 
   Transaction(FdRepairClient client, Cancellation cancellation, Settings settings) {
@@ -200,6 +202,11 @@ public final class Transaction {
     usedTablesByName.put(table.getName(), table);
   }
 
+  /** A change whose condition failed on a pinned version requires that version, as a write does. */
+  void recordSkippedChange() {
+    hasSkippedChange = true;
+  }
+
   void checkAccepts(Statement statement) {
     if (state == State.FAILED && !statement.isAllowedInFailedTransaction()) {
       throw new SqlException(
@@ -222,6 +229,8 @@ public final class Transaction {
       if (writes.size() > 0) {
         cancellation.beginWrite();
         writes.commit(this::writeMutations);
+      } else if (hasSkippedChange && !versions.isEmpty()) {
+        usedTablesByName.values().forEach(this::checkCurrent);
       }
       committedSettings = settings;
     } finally {
@@ -233,6 +242,7 @@ public final class Transaction {
     writes.truncate(0);
     versions.releaseAll();
     usedTablesByName.clear();
+    hasSkippedChange = false;
     savepoints.clear();
     endActions.forEach(Runnable::run);
     endActions.clear();
@@ -256,13 +266,17 @@ public final class Transaction {
   }
 
   /** Throws if {@code table} has been dropped, or has a later version than the pinned one. */
-  private void checkCurrent(OpenTable table) {
-    TableDescriptor current =
-        admin
-            .findTable(table.getName())
-            .filter(found -> found.getTableId() == table.getId())
-            .orElseThrow(() -> SqlException.ofReplacedTable(table.getName()));
-    versions.getExpectedTable(table.getId()).checkVersion(current);
+  void checkCurrent(OpenTable table) {
+    versions.getExpectedTable(table.getId()).checkVersion(fetchCurrentTable(table));
+  }
+
+  /** Returns {@code table} with its current version, or throws if it has been dropped. */
+  @CanIgnoreReturnValue
+  TableDescriptor fetchCurrentTable(OpenTable table) {
+    return admin
+        .findTable(table.getName())
+        .filter(found -> found.getTableId() == table.getId())
+        .orElseThrow(() -> SqlException.ofReplacedTable(table.getName()));
   }
 
   private long getSavepointBytes() {

@@ -132,6 +132,11 @@ public final class SessionStatements {
 
   private record CursorFetch(String cursor, long maxRowCount) implements Query {
     @Override
+    public void handleLostRows(Session session) {
+      session.getPortals().getOrThrow(cursor).markRowsAsLost(session);
+    }
+
+    @Override
     public List<Field> describeResult(Session session, List<Datum> arguments) {
       return session.getPortals().getOrThrow(cursor).getOpenRows().fields();
     }

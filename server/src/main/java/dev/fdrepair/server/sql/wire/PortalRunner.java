@@ -53,7 +53,7 @@ record PortalRunner(
           if (result instanceof Result.Rows) {
             describePortal(portal);
           }
-          sendResult(result, FormatCodes.TEXT, Long.MAX_VALUE);
+          sendPortalResult(portal, result, Long.MAX_VALUE);
         });
   }
 
@@ -67,7 +67,7 @@ record PortalRunner(
           if (needsDescription) {
             describePortal(portal);
           }
-          sendResult(result, portal.getResultFormats(), maxRowCount);
+          sendPortalResult(portal, result, maxRowCount);
         });
   }
 
@@ -80,6 +80,15 @@ record PortalRunner(
       isSuccess = true;
     } finally {
       observer.recordRequest(REQUEST_NAME, System.nanoTime() - startNanos, isSuccess);
+    }
+  }
+
+  private void sendPortalResult(Portal portal, Result result, long maxRowCount) {
+    try {
+      sendResult(result, portal.getResultFormats(), maxRowCount);
+    } catch (RuntimeException failure) {
+      portal.markRowsAsLost(session);
+      throw failure;
     }
   }
 

@@ -133,7 +133,6 @@ class SqlParserTest {
         "CREATE INDEX ON t (a, b)",
         "DROP TABLE t, u",
         "TRUNCATE t",
-        "BEGIN ISOLATION LEVEL SERIALIZABLE",
         "SET TRANSACTION ISOLATION LEVEL REPEATABLE READ",
         "COMMIT AND CHAIN",
         "SET LOCAL application_name = 'x'",

@@ -41,6 +41,9 @@ class ParameterTypeTest {
     "-0.0,-0",
     "123456789012345,123456789012345",
     "1.5E15,1.5e+15",
+    "1e23,9.999999999999999e+22",
+    "-1e23,-9.999999999999999e+22",
+    "4.9E-324,5e-324",
     "NaN,NaN"
   })
   void doubleHasTheSameTextInBothFormats(String text, String expectedText) {
