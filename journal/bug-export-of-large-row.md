@@ -11,4 +11,10 @@ thirty-second of its heap, which is what partial loads can reach. The limit of 8
 A larger row gets an error that names the heap it needs. A row is one request, so a fifteenth of the heap and 63 MiB
 also bound it.
 
-**Test.** `FeedProcessTest.restoresTheLargestRowThatWritesCanGrow`, on nodes of 384 MiB.
+With only that change, `--on-nodes` and 24 such CSV rows ended all nodes with an `OutOfMemoryError`: the header's sample
+held 20 rows, and a split reserves its memory before it knows the row sizes. The sample is limited to about a million
+characters, and one split per process reads large rows at a time. Rows of 7 MiB then load on nodes of 128 MiB, and rows
+of 16 MiB on nodes of 256 MiB. On those heaps, such Parquet files get `LIMIT_EXCEEDED` and load only through the client.
+
+**Test.** `FeedProcessTest.restoresTheLargestRowThatWritesCanGrow` and `nodesReadLargeRowsWithinTheirHeap`, on nodes of
+384 MiB.

@@ -18,6 +18,8 @@ final class CsvFile implements TableFile {
       "; if quotes are ordinary characters in this file, pass --quote none";
   static final String ESCAPE_HINT = ", and if a backslash escapes them, --escape '\\'";
 
+  private static final int MAX_FIELD_LENGTH = 16 << 20;
+
   private final CsvInput input;
   private final CsvSplitter splitter;
   private final CsvFormat format;
@@ -84,10 +86,11 @@ final class CsvFile implements TableFile {
                 header.isInFile() ? header.fields() : List.of(), header.isFullyQuoted()),
             range.precedingLineCount(),
             format.dialect().hasEscape() ? null : unquotedLines);
-    try {
+    try (handler) {
       input.parseRecords(
           range,
           format.dialect(),
+          MAX_FIELD_LENGTH,
           handler,
           unquotedLines == null
               ? null

@@ -41,6 +41,10 @@ record CsvHeader(
   private static final List<String> USUAL_NULL_VALUES = List.of("\\N", "NULL", "NA");
   private static final int MAX_TITLE_RECORDS = 5;
   private static final int SAMPLE_RECORDS = 20;
+
+  /** The sample ends before a longer record, and once it has this many characters. */
+  private static final int MAX_SAMPLE_LENGTH = 1 << 20;
+
   private static final Comparator<CsvHeader> BEST_FIRST =
       Comparator.comparingLong(CsvHeader::line)
           .thenComparing(CsvHeader::hasOneField)
@@ -219,13 +223,23 @@ record CsvHeader(
       input.parseRecords(
           CsvRange.WHOLE_FILE,
           input.options().createDialect(delimiter).withEscapeMark(false),
-          CsvRecordHandler.builder().fieldModifier(fieldObserver).build(),
+          MAX_SAMPLE_LENGTH,
+          CsvRecordHandler.builder()
+              .maxFieldSize(MAX_SAMPLE_LENGTH)
+              .maxRecordSize(MAX_SAMPLE_LENGTH)
+              .fieldModifier(fieldObserver)
+              .build(),
           null,
           row -> {
             if (countValues(row) > 0) {
               sample.add(row);
             }
-            return sample.size() < SAMPLE_RECORDS;
+            return sample.size() < SAMPLE_RECORDS
+                && sample.stream()
+                        .flatMap(sampled -> sampled.getFields().stream())
+                        .mapToLong(String::length)
+                        .sum()
+                    < MAX_SAMPLE_LENGTH;
           });
     } catch (CsvParseException _) {
       // Either the delimiter is wrong, or reading the rows reports this record with its line.

@@ -79,6 +79,7 @@ record CsvInput(
   <T> void parseRecords(
       CsvRange range,
       CsvDialect dialect,
+      int maxFieldLength,
       CsvCallbackHandler<T> handler,
       CsvEscapeReader.@Nullable QuotingCheck quotingCheck,
       Predicate<T> visitor) {
@@ -99,6 +100,7 @@ record CsvInput(
       CsvReader<T> reader =
           createParser(dialect.delimiter())
               .quoteCharacter(dialect.quote())
+              .maxBufferSize(maxFieldLength)
               .build(
                   handler,
                   dialect.hasEscape() ? new CsvEscapeReader(text, dialect, quotingCheck) : text);

@@ -5,10 +5,20 @@ import de.siegmar.fastcsv.reader.AbstractBaseCsvCallbackHandler;
 import dev.fdrepair.client.load.RowBuilder;
 import java.nio.CharBuffer;
 import java.util.Arrays;
+import java.util.concurrent.Semaphore;
 import org.jspecify.annotations.Nullable;
 
 /** Copies the parser's current record into a {@link RowBuilder} without creating strings. */
-final class CsvRowHandler extends AbstractBaseCsvCallbackHandler<RowBuilder> {
+final class CsvRowHandler extends AbstractBaseCsvCallbackHandler<RowBuilder>
+    implements AutoCloseable {
+  /**
+   * A node reserves memory for a split before it knows the row sizes. Only one split at a time may
+   * therefore have a row of more than {@link #MAX_ORDINARY_ROW_LENGTH} characters.
+   */
+  private static final Semaphore LARGE_ROW_PERMIT = new Semaphore(1);
+
+  private static final int MAX_ORDINARY_ROW_LENGTH = 2 << 20;
+
   private final int firstFieldIndex;
   private final int columnCount;
   private final char[] nullValue;
@@ -19,6 +29,8 @@ final class CsvRowHandler extends AbstractBaseCsvCallbackHandler<RowBuilder> {
   private final HeaderFields header;
   private boolean matchesHeader;
   private boolean isFullyQuoted;
+  private long rowLength;
+  private boolean hasLargeRowPermit;
   private boolean isBlank;
   private boolean hasExtraValue;
 
@@ -77,6 +89,7 @@ final class CsvRowHandler extends AbstractBaseCsvCallbackHandler<RowBuilder> {
       unquotedLines.clear();
     }
     row.clear();
+    rowLength = 0;
     isBlank = true;
     matchesHeader = true;
     isFullyQuoted = true;
@@ -87,6 +100,11 @@ final class CsvRowHandler extends AbstractBaseCsvCallbackHandler<RowBuilder> {
   protected void handleField(int index, char[] buffer, int offset, int length, boolean isQuoted) {
     if (unquotedLines != null) {
       unquotedLines.addField(buffer, offset, isQuoted ? length : 0);
+    }
+    rowLength += length;
+    if (rowLength > MAX_ORDINARY_ROW_LENGTH && !hasLargeRowPermit) {
+      LARGE_ROW_PERMIT.acquireUninterruptibly();
+      hasLargeRowPermit = true;
     }
     if (matchesHeader) {
       matchesHeader = header.matchesField(index, CharBuffer.wrap(buffer, offset, length));
@@ -114,5 +132,13 @@ final class CsvRowHandler extends AbstractBaseCsvCallbackHandler<RowBuilder> {
   @Override
   protected RowBuilder buildRecord() {
     return row;
+  }
+
+  @Override
+  public void close() {
+    if (hasLargeRowPermit) {
+      hasLargeRowPermit = false;
+      LARGE_ROW_PERMIT.release();
+    }
   }
 }

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.fdrepair.client.table.wire.RowLimits;
 import java.io.IOException;
+import java.io.Writer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
@@ -78,6 +79,24 @@ class FeedProcessTest {
     CLUSTER.runJson("load typed DIR/typed-{node}.parquet --key id --on-nodes --on-duplicate last");
 
     assertThat(CLUSTER.readOutput("export typed")).containsExactly("7,[7],");
+  }
+
+  @Test
+  void nodesReadLargeRowsWithinTheirHeap() throws IOException {
+    String cells = ("," + "x".repeat(RowLimits.MAX_CELL_BYTES - 1)).repeat(15);
+    try (Writer writer = Files.newBufferedWriter(CLUSTER.resolvePath("many.csv"))) {
+      writer.write(
+          IntStream.range(0, 15)
+              .mapToObj(column -> ",c" + column)
+              .collect(joining("", "id", "\n")));
+      for (int id = 0; id < 20; id++) {
+        writer.write(id + cells + "\n");
+      }
+    }
+
+    assertThat(CLUSTER.runJson("load many DIR/many.csv --key id --on-nodes").get("rows").asInt())
+        .isEqualTo(20);
+    CLUSTER.runJson("drop many --yes");
   }
 
   @Test
