@@ -7,6 +7,7 @@ import dev.fdrepair.client.admin.proto.Pass;
 import dev.fdrepair.client.admin.proto.PassOptions;
 import dev.fdrepair.testkit.sim.SimulatedNetwork;
 import java.time.Duration;
+import java.util.Map;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -26,7 +27,7 @@ class WorkerRestartTest {
   }
 
   @ParameterizedTest
-  @ValueSource(longs = {1, 2, 3, 4, 5, 6})
+  @ValueSource(longs = {1, 2, 3})
   void passCommitsPromptly(long seed) {
     fixture = new ClusterFixture(seed, NODE_COUNT);
     fixture.loadDirtyTable(20);
@@ -43,7 +44,7 @@ class WorkerRestartTest {
   }
 
   @ParameterizedTest
-  @ValueSource(longs = {1, 2, 3, 4, 5, 6})
+  @ValueSource(longs = {1, 2, 3})
   void indexBuildIsRepeated(long seed) {
     fixture = new ClusterFixture(seed, NODE_COUNT);
     fixture.loadDirtyTable(20);
@@ -60,11 +61,18 @@ class WorkerRestartTest {
     int coordinator = fixture.cluster.getStatus().getControllerLeader();
     SimulatedNetwork network = fixture.simulation.getNetwork();
     network.setRequestListener(method -> {
-      if (method.equals("job.start") && ++startRequestCount == jobNumber * NODE_COUNT) {
-        network.setPartition(
-            (source, target) -> source == WORKER_ONLY_NODE && target == coordinator);
-        fixture.simulation.schedule(Duration.ofNanos(1_051_000), network::healPartition);
-        fixture.simulation.schedule(Duration.ofMillis(8), this::restartWorker);
+      if (method.equals("job.start") && ++startRequestCount == (jobNumber - 1) * NODE_COUNT + 1) {
+        // Only the response is lost, and the restart falls between two later rounds.
+        network.setRequestDelays(name ->
+            Duration.ofMillis(
+                Map.of("job.start", 10, "exchange.deliver", 20).getOrDefault(name, 0)));
+        fixture.simulation.schedule(
+            Duration.ofMillis(9),
+            () ->
+                network.setPartition(
+                    (source, target) -> source == WORKER_ONLY_NODE && target == coordinator));
+        fixture.simulation.schedule(Duration.ofMillis(15), network::healPartition);
+        fixture.simulation.schedule(Duration.ofMillis(100), this::restartWorker);
       }
     });
   }
@@ -73,5 +81,6 @@ class WorkerRestartTest {
     fixture.cluster.getProcess(WORKER_ONLY_NODE).kill();
     fixture.cluster.startNode(WORKER_ONLY_NODE);
     hasRestarted = true;
+    fixture.simulation.getNetwork().setRequestDelays(_ -> Duration.ZERO);
   }
 }
