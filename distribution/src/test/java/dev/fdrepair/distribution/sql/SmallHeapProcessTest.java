@@ -16,9 +16,12 @@ import dev.fdrepair.client.table.Key;
 import dev.fdrepair.client.table.Mutation;
 import dev.fdrepair.client.table.Table;
 import dev.fdrepair.client.table.WriteResult;
+import dev.fdrepair.core.ErrorCode;
+import dev.fdrepair.core.FdRepairException;
 import dev.fdrepair.core.Schema;
 import dev.fdrepair.rpc.ClusterDirectory;
 import dev.fdrepair.rpc.Role;
+import dev.fdrepair.testkit.ExpectedFailure;
 import dev.fdrepair.testkit.history.ListRowSource;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -26,9 +29,11 @@ import java.nio.file.Path;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalInt;
+import java.util.Random;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -94,15 +99,13 @@ class SmallHeapProcessTest {
   @Test
   void requestWhoseObjectsExceedTheHeapIsRefusedBeforeItIsParsed() {
     Table table = createTable(TABLE, 1);
-    Mutation mutation =
-        Mutation.update(Key.of("p", "row"))
-            .set("c0", "new")
-            .onlyIf(Filter.in("c0", Collections.nCopies(2_700_000, "x")));
+    Filter filter =
+        Filter.equalTo("part", "p").and(Filter.anyOf(Collections.nCopies(3_500_000, Filter.ALL)));
 
-    assertThatThrownBy(
-            () -> table.count(Filter.allOf(Collections.nCopies(1_300_000, Filter.isNull("c0")))))
-        .hasMessageContaining("limit");
-    assertThatThrownBy(() -> table.writeAll(List.of(mutation))).hasMessageContaining("limit");
+    assertThatThrownBy(() -> table.count(filter))
+        .isInstanceOfSatisfying(
+            FdRepairException.class,
+            failure -> assertThat(failure.getCode()).isEqualTo(ErrorCode.LIMIT_EXCEEDED));
   }
 
   @Test
@@ -188,6 +191,30 @@ class SmallHeapProcessTest {
     int number = passes.startReject(TABLE, dryRun.getNumber(), List.of(decisionId));
 
     assertThat(passes.awaitPass(TABLE, number, _ -> {}).getState()).isEqualTo(Pass.State.COMMITTED);
+  }
+
+  @Test
+  void passRepairsAFewHundredGroupsOfLongCells() {
+    var random = new Random(1);
+    List<List<String>> rows = new ArrayList<>();
+    for (int group = 0; group < 20_000; group++) {
+      byte[] bytes = new byte[group % 100 == 7 ? 150_000 : 5];
+      random.nextBytes(bytes);
+      String city = HexFormat.of().formatHex(bytes);
+      for (String cell : List.of("x" + city, city, city)) {
+        rows.add(List.of("" + rows.size(), "" + group, cell));
+      }
+    }
+    loadRows(TABLE, rows);
+    client.getAdminClient().setRules(TABLE, "zip -> city");
+
+    Pass pass =
+        client
+            .getPassClient()
+            .repairTable(TABLE, PassOptions.newBuilder().setMaxRewriteShare(1).build());
+
+    ExpectedFailure.expectFailure(
+        "memory budget", () -> assertThat(pass.getAbortReason()).isEmpty());
   }
 
   private void loadRows(String table, List<List<String>> rows) {

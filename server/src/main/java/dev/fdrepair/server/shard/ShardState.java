@@ -41,6 +41,9 @@ final class ShardState implements AutoCloseable {
   /** The version of {@link ShardCommand} and of {@link ShardManifest}. */
   static final int FORMAT_VERSION = FormatVersion.SHARD_STATE.getCurrent();
 
+  /** A discarded response would change the result of a later command of an earlier version. */
+  private static final int FIRST_VERSION_WITH_RESPONSE_LIMIT = 3;
+
   static final ShardManifest EMPTY_MANIFEST =
       ShardManifest.newBuilder().setFormatVersion(FORMAT_VERSION).build();
 
@@ -204,6 +207,9 @@ final class ShardState implements AutoCloseable {
       table.multiRowWriteCount().incrementAndGet();
     }
     deduplicator.recordResponse(request.getId(), response);
+    if (formatVersion >= FIRST_VERSION_WITH_RESPONSE_LIMIT) {
+      deduplicator.limitResponses();
+    }
     return new CommandResult.Written(response);
   }
 

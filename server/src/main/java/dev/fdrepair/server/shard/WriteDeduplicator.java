@@ -5,6 +5,7 @@ import dev.fdrepair.client.table.proto.WriteResponse;
 import dev.fdrepair.server.shard.proto.StoredSession;
 import dev.fdrepair.server.shard.proto.StoredSessions;
 import java.util.LinkedHashMap;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.SequencedMap;
 import java.util.TreeMap;
@@ -23,6 +24,14 @@ final class WriteDeduplicator {
   static final int MAX_SESSIONS = 4_096;
   static final int MAX_RESPONSES_PER_SESSION = 65_536;
 
+  /** About 4 MB of heap. A response weighs 1, plus 1 per 25 unmatched mutations. */
+  static final int MAX_TOTAL_WEIGHT = 32_768;
+
+  /** All sessions together may keep half of {@link #MAX_TOTAL_WEIGHT} in this way. */
+  private static final int MIN_SESSION_WEIGHT = 4;
+
+  private static final int UNMATCHED_MUTATIONS_PER_WEIGHT = 25;
+
   private static final WriteResponse EVICTED =
       WriteResponse.newBuilder().setStatus(WriteResponse.Status.RESULT_EVICTED).build();
 
@@ -32,13 +41,15 @@ final class WriteDeduplicator {
   /** The log position of the last write of any evicted session. */
   private long evictedPosition;
 
+  private long totalWeight;
+
   WriteDeduplicator(StoredSessions stored) {
     evictedPosition = stored.getEvictedPosition();
     for (StoredSession storedSession : stored.getSessionsList()) {
       var session = new Session(storedSession.getEvictedPosition());
       session.lastPosition = storedSession.getLastPosition();
       session.firstRetainedSequence = storedSession.getFirstRetainedSequence();
-      session.responses.putAll(storedSession.getResponsesMap());
+      storedSession.getResponsesMap().forEach(session::addResponse);
       sessions.put(storedSession.getClientId(), session);
     }
   }
@@ -65,13 +76,32 @@ final class WriteDeduplicator {
     }
     session.lastPosition = response.getPosition();
     sessions.putLast(id.getClientId(), session);
-    session.responses.put(id.getSequence(), response);
+    session.addResponse(id.getSequence(), response);
     session.discardResponsesBefore(id.getFirstIncompleteSequence());
     if (session.responses.size() > MAX_RESPONSES_PER_SESSION) {
       session.discardResponsesBefore(session.responses.firstKey() + 1);
     }
     if (sessions.size() > MAX_SESSIONS) {
-      evictedPosition = sessions.pollFirstEntry().getValue().lastPosition;
+      Session evicted = sessions.pollFirstEntry().getValue();
+      evictedPosition = evicted.lastPosition;
+      totalWeight -= evicted.weight;
+    }
+  }
+
+  /**
+   * Discards the oldest responses of the least recently used clients, but none of the latest
+   * client. A client that has ended after many concurrent writes never reports them as complete.
+   */
+  void limitResponses() {
+    Session latest = sessions.lastEntry().getValue();
+    if (totalWeight - latest.weight <= MAX_TOTAL_WEIGHT) {
+      return;
+    }
+    for (Session session : sessions.values()) {
+      while (totalWeight - latest.weight > MAX_TOTAL_WEIGHT * 3 / 4
+          && session.weight > MIN_SESSION_WEIGHT) {
+        session.discardFirstResponse();
+      }
     }
   }
 
@@ -104,7 +134,7 @@ final class WriteDeduplicator {
         : null;
   }
 
-  private static final class Session {
+  private final class Session {
     final NavigableMap<Long, WriteResponse> responses = new TreeMap<>();
 
     /** An earlier session of this client may have executed writes up to this position. */
@@ -115,13 +145,38 @@ final class WriteDeduplicator {
     /** The responses of writes with a lower sequence have been discarded. */
     long firstRetainedSequence;
 
+    long weight;
+
     Session(long evictedPosition) {
       this.evictedPosition = evictedPosition;
     }
 
     void discardResponsesBefore(long sequence) {
       firstRetainedSequence = Math.max(firstRetainedSequence, sequence);
-      responses.headMap(firstRetainedSequence).clear();
+      while (!responses.isEmpty() && responses.firstKey() < firstRetainedSequence) {
+        addWeight(-getWeight(responses.pollFirstEntry().getValue()));
+      }
+    }
+
+    /** Also handles the greatest sequence, which has no successor. */
+    void discardFirstResponse() {
+      Map.Entry<Long, WriteResponse> first = responses.pollFirstEntry();
+      addWeight(-getWeight(first.getValue()));
+      discardResponsesBefore(first.getKey() + 1);
+    }
+
+    void addResponse(long sequence, WriteResponse response) {
+      responses.put(sequence, response);
+      addWeight(getWeight(response));
+    }
+
+    private void addWeight(int change) {
+      weight += change;
+      totalWeight += change;
+    }
+
+    private static int getWeight(WriteResponse response) {
+      return 1 + response.getUnmatchedMutationsCount() / UNMATCHED_MUTATIONS_PER_WEIGHT;
     }
   }
 }

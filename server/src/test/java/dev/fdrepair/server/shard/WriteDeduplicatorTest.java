@@ -7,7 +7,9 @@ import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.fdrepair.client.table.proto.WriteId;
 import dev.fdrepair.client.table.proto.WriteResponse;
 import dev.fdrepair.client.table.proto.WriteResponse.Status;
+import dev.fdrepair.server.shard.proto.StoredSession;
 import dev.fdrepair.server.shard.proto.StoredSessions;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class WriteDeduplicatorTest {
@@ -52,11 +54,32 @@ class WriteDeduplicatorTest {
         .isEqualTo(WriteDeduplicator.MAX_SESSIONS);
   }
 
+  @Test
+  void boundsTheResponsesOfClientsThatEndAfterConcurrentWrites() {
+    executeWrite(createId(CLIENT, 0));
+    for (long client = 0; client < 100; client++) {
+      for (long sequence = 0; sequence < 1_000; sequence++) {
+        executeWrite(createId(client, sequence));
+      }
+    }
+
+    assertThat(
+            deduplicator.toMessage().getSessionsList().stream()
+                .mapToInt(StoredSession::getResponsesCount)
+                .sum())
+        .isLessThanOrEqualTo(WriteDeduplicator.MAX_TOTAL_WEIGHT + 1_000);
+    assertIsEvicted(createId(0, 0).setRetry(true));
+    assertIsEvicted(createId(0, 0));
+    assertThat(Stream.of(createId(CLIENT, 0), createId(0, 999), createId(90, 0)))
+        .allMatch(id -> requireNonNull(deduplicator.findResponse(id.build())).getPosition() > 0);
+  }
+
   @CanIgnoreReturnValue
   private WriteResponse executeWrite(WriteId.Builder id) {
     assertThat(deduplicator.findResponse(id.build())).isNull();
     WriteResponse response = WriteResponse.newBuilder().setPosition(++position).build();
     deduplicator.recordResponse(id.build(), response);
+    deduplicator.limitResponses();
     return response;
   }
 
