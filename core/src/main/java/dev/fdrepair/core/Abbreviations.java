@@ -10,6 +10,7 @@ public final class Abbreviations {
   public static final int MAX_LABEL_LENGTH = 1_000;
 
   private static final int SUFFIX_LENGTH = 50;
+  private static final String ELLIPSIS = "...";
 
   private Abbreviations() {}
 
@@ -27,5 +28,17 @@ public final class Abbreviations {
             text.substring(0, end),
             text.length(),
             Hashing.sha256().hashString(text, UTF_8).asLong());
+  }
+
+  /**
+   * Returns at most {@code maxLength} characters, ending in "..." if any are omitted. It splits no
+   * surrogate pair.
+   */
+  public static String truncateText(String text, int maxLength) {
+    if (text.length() <= maxLength) {
+      return text;
+    }
+    int end = maxLength - ELLIPSIS.length();
+    return text.substring(0, Character.isLowSurrogate(text.charAt(end)) ? end - 1 : end) + ELLIPSIS;
   }
 }

@@ -1,6 +1,5 @@
 package dev.fdrepair.core;
 
-import com.google.common.base.Ascii;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.time.DateTimeException;
@@ -87,7 +86,7 @@ public record SequenceValue(Kind kind, BigDecimal number) {
 
   /** Returns {@code cell} in quotes, shortened for an error message. */
   public static String quoteCell(@Nullable Value cell) {
-    return "'" + Ascii.truncate(String.valueOf(cell), MAX_TEXT_BYTES, "...") + "'";
+    return "'" + Abbreviations.truncateText(String.valueOf(cell), MAX_TEXT_BYTES) + "'";
   }
 
   /** Returns a positive number if this value is newer than {@code other}, and 0 if they tie. */

@@ -5,6 +5,9 @@ import dev.fdrepair.client.table.RowCursor;
 import dev.fdrepair.client.table.Scan;
 import dev.fdrepair.client.table.Table;
 import dev.fdrepair.client.table.TableView;
+import dev.fdrepair.core.Schema;
+import dev.fdrepair.core.SequenceValue;
+import dev.fdrepair.core.UnicodeText;
 import dev.fdrepair.core.Value;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -17,7 +20,7 @@ public record ShardedRows(List<String> columnNames, int shardCount, ShardReader 
         table.getShardCount(),
         (shard, consumer) -> {
           try (RowCursor cursor = view.scanShard(shard, Scan.ALL)) {
-            cursor.forEach(row -> consumer.accept(row.values()));
+            cursor.forEach(row -> consumer.accept(checkCells(table.getSchema(), row.values())));
           }
         });
   }
@@ -28,6 +31,23 @@ public record ShardedRows(List<String> columnNames, int shardCount, ShardReader 
         log.table().getShardCount(),
         (shard, consumer) ->
             log.readShard(shard).forEach(entry -> consumer.accept(log.toRow(entry))));
+  }
+
+  /** Earlier releases stored any bytes, which no file could restore. */
+  private static List<@Nullable Value> checkCells(Schema schema, List<@Nullable Value> cells) {
+    for (int index = 0; index < cells.size(); index++) {
+      int column = index;
+      UnicodeText.checkUtf8(
+          cells.get(column),
+          () ->
+              "the cell \"%s\" of the row with the key %s"
+                  .formatted(
+                      schema.getColumnName(column),
+                      schema.keyColumns().stream()
+                          .map(key -> SequenceValue.quoteCell(cells.get(key)))
+                          .toList()));
+    }
+    return cells;
   }
 
   /** Passes the rows of one shard to {@code consumer}. */

@@ -1,7 +1,7 @@
 package dev.fdrepair.cli.report;
 
-import com.google.common.base.Ascii;
 import dev.fdrepair.cli.terminal.TerminalText;
+import dev.fdrepair.core.Abbreviations;
 import dev.fdrepair.core.Value;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -15,7 +15,7 @@ record ReportCell(String text, String style) {
       return new ReportCell(text == null ? "NULL" : "empty string", "keyword");
     }
     return new ReportCell(
-        TerminalText.escapeInvisible(Ascii.truncate(text, MAX_TEXT_LENGTH, "...")), "value");
+        TerminalText.escapeInvisible(Abbreviations.truncateText(text, MAX_TEXT_LENGTH)), "value");
   }
 
   static ReportCell ofValue(@Nullable Value value) {

@@ -1,5 +1,6 @@
 package dev.fdrepair.client.load;
 
+import com.google.common.base.Utf8;
 import dev.fdrepair.client.controller.Schemas;
 import dev.fdrepair.client.load.proto.LoadPlan;
 import dev.fdrepair.client.routing.Partitioner;
@@ -8,6 +9,7 @@ import dev.fdrepair.core.ErrorCode;
 import dev.fdrepair.core.FdRepairException;
 import dev.fdrepair.core.Schema;
 import dev.fdrepair.core.SequenceValue;
+import dev.fdrepair.core.UnicodeText;
 import dev.fdrepair.core.Value;
 import dev.fdrepair.rpc.Transport;
 import java.util.Arrays;
@@ -81,6 +83,12 @@ public final class RowPartitioner {
                     SequenceValue.SUPPORTED_FORMATS,
                     cellNames.get(cell),
                     SequenceValue.quoteCell(time)));
+      }
+    }
+    for (int cell = 0; cell < lengths.length; cell++) {
+      if (lengths[cell] > 0 && !Utf8.isWellFormed(buffer, offsets[cell], lengths[cell])) {
+        throw UnicodeText.createUtf8Error(
+            location.get() + ": the cell \"" + cellNames.get(cell) + "\"");
       }
     }
     return checkSize(lengths, location);

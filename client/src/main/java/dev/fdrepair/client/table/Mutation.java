@@ -5,6 +5,7 @@ import dev.fdrepair.client.table.proto.RowMutation;
 import dev.fdrepair.client.table.proto.RowMutation.Kind;
 import dev.fdrepair.client.table.wire.CellWriter;
 import dev.fdrepair.core.Schema;
+import dev.fdrepair.core.UnicodeText;
 import dev.fdrepair.core.Value;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -57,7 +58,7 @@ public final class Mutation {
     return setValue(column, Value.ofNullable(text));
   }
 
-  /** Like {@link #set}, for bytes. */
+  /** Like {@link #set}, for UTF-8 bytes. */
   @CanIgnoreReturnValue
   public Mutation setValue(String column, @Nullable Value value) {
     cells.put(column, value);
@@ -90,6 +91,12 @@ public final class Mutation {
   }
 
   RowMutation toMessage(Schema schema) {
+    // A row that an earlier release stored under an invalid key can be updated and deleted.
+    if (kind == Kind.PUT || kind == Kind.INSERT) {
+      key.values().forEach(value -> UnicodeText.checkUtf8(value, () -> "the key"));
+    }
+    cells.forEach((column, value) ->
+        UnicodeText.checkUtf8(value, () -> "the cell of column \"" + column + "\""));
     var message =
         RowMutation.newBuilder()
             .setKind(kind)

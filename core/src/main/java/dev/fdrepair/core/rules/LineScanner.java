@@ -1,8 +1,8 @@
 package dev.fdrepair.core.rules;
 
-import com.google.common.base.Ascii;
 import com.google.common.base.CharMatcher;
 import com.google.common.collect.ImmutableMap;
+import dev.fdrepair.core.Abbreviations;
 import dev.fdrepair.core.ErrorCode;
 import dev.fdrepair.core.FdRepairException;
 import dev.fdrepair.core.rules.Token.Kind;
@@ -94,7 +94,7 @@ final class LineScanner {
   }
 
   static String describeToken(Token token) {
-    String text = Ascii.truncate(token.text(), MAX_DISPLAYED_LENGTH, "...");
+    String text = Abbreviations.truncateText(token.text(), MAX_DISPLAYED_LENGTH);
     return token.kind() == Kind.END
         ? "the end of the line"
         : "\"" + CharMatcher.javaIsoControl().replaceFrom(text, '?') + "\"";

@@ -7,11 +7,22 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.fdrepair.cli.cluster.LocalCluster;
 import dev.fdrepair.cli.cluster.LocalNode;
+import dev.fdrepair.client.FdRepairClient;
+import dev.fdrepair.client.table.Key;
+import dev.fdrepair.client.table.Table;
+import dev.fdrepair.client.table.proto.RowMutation;
+import dev.fdrepair.client.table.proto.WriteRequest;
+import dev.fdrepair.client.table.wire.CellWriter;
+import dev.fdrepair.client.table.wire.RowMethods;
+import dev.fdrepair.core.Value;
 import dev.fdrepair.core.env.FileSystemDisk;
+import dev.fdrepair.rpc.Role;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -101,6 +112,38 @@ class CommandsProcessTest {
         .contains("4,78701,Austin");
     assertThat(CLUSTER.runCommand(0, "rules show durable").stdout()).isEqualTo("zip -> city\n");
     assertThat(CLUSTER.readOutput("log durable --pass 1")).hasSize(1).isEqualTo(log);
+  }
+
+  @Test
+  void exportRefusesAStoredCellThatIsNotUtf8() throws IOException {
+    CLUSTER.createTable("latin1", DIRTY_CSV, "zip -> city");
+    try (var client = FdRepairClient.connect(CLUSTER.resolvePath("cluster"), Role.WRITER)) {
+      Table table = client.openTable("latin1");
+      Key key = Key.of("1");
+      // The request of an earlier release's client, which did not check its bytes.
+      var request =
+          WriteRequest.newBuilder()
+              .setShard(table.getShard(key))
+              .setTableId(table.getDescriptor().getTableId());
+      request.getIdBuilder().setClientId(1);
+      request
+          .addMutationsBuilder()
+          .setKind(RowMutation.Kind.PUT)
+          .setKey(CellWriter.encodeCells(key.values()))
+          .addColumns(2)
+          .setCells(
+              CellWriter.encodeCells(
+                  List.of(Value.wrap("Köln".getBytes(StandardCharsets.ISO_8859_1)))));
+      client
+          .getControllerClient()
+          .getRouter()
+          .callLeader(
+              request.getShard(), RowMethods.WRITE_ROWS, request.build(), Duration.ofMinutes(1))
+          .join();
+    }
+
+    assertThat(CLUSTER.runCommand(2, "export latin1 --output DIR/latin1.csv").stderr())
+        .contains("\"city\" of the row with the key ['1'] is not valid UTF-8");
   }
 
   @Test

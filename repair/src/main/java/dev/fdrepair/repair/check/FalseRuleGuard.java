@@ -2,8 +2,8 @@ package dev.fdrepair.repair.check;
 
 import static java.util.stream.Collectors.joining;
 
-import com.google.common.base.Ascii;
 import com.google.common.collect.Maps;
+import dev.fdrepair.core.Abbreviations;
 import dev.fdrepair.core.Value;
 import dev.fdrepair.core.rules.Rule;
 import dev.fdrepair.core.rules.RuleSet;
@@ -241,6 +241,6 @@ public final class FalseRuleGuard {
   }
 
   private static String quoteValue(Value value) {
-    return "'" + Ascii.truncate(value.toString(), MAX_EXAMPLE_VALUE_LENGTH, "...") + "'";
+    return "'" + Abbreviations.truncateText(value.toString(), MAX_EXAMPLE_VALUE_LENGTH) + "'";
   }
 }

@@ -32,6 +32,7 @@ import dev.fdrepair.server.controller.proto.RulesChange;
 import dev.fdrepair.server.controller.proto.RulesRecord;
 import dev.fdrepair.server.controller.proto.TableRecord;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.stream.IntStream;
@@ -140,10 +141,12 @@ public final class ControllerService {
     ReferenceChecks.checkRules(catalog, table, rules);
     RulesVersion current = new PassHistory(catalog.getTable(request.getTable())).getRules(0);
     boolean isEquivalent =
-        RulesFormatter.formatLabels(rules, schema)
+        Set.copyOf(RulesFormatter.formatLabels(rules, schema))
             .equals(
-                RulesFormatter.formatLabels(
-                    RulesParser.parseRules(RULES_SOURCE_NAME, current.getText(), schema), schema));
+                Set.copyOf(
+                    RulesFormatter.formatLabels(
+                        RulesParser.parseRules(RULES_SOURCE_NAME, current.getText(), schema),
+                        schema)));
     return CatalogCommand.newBuilder()
         .setSetRules(
             RulesChange.newBuilder()

@@ -9,6 +9,8 @@ import dev.fdrepair.client.admin.PassClient;
 import dev.fdrepair.client.admin.proto.PassOptions;
 import dev.fdrepair.client.controller.ControllerClient;
 import dev.fdrepair.client.load.LoadRequest;
+import dev.fdrepair.client.load.RowSink;
+import dev.fdrepair.client.load.RowSource;
 import dev.fdrepair.client.table.Filter;
 import dev.fdrepair.client.table.Key;
 import dev.fdrepair.client.table.Mutation;
@@ -23,9 +25,11 @@ import dev.fdrepair.client.table.wire.RowLimits;
 import dev.fdrepair.core.ErrorCode;
 import dev.fdrepair.core.FdRepairException;
 import dev.fdrepair.core.Schema;
+import dev.fdrepair.core.Value;
 import dev.fdrepair.testkit.history.ListRowSource;
 import dev.fdrepair.testkit.scenario.SimulatedCluster;
 import dev.fdrepair.testkit.sim.Simulation;
+import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -118,6 +122,40 @@ class RowApiTest {
     assertFails(ErrorCode.INVALID_INPUT, () -> table.put(FIRST, Map.of("city", text)));
     assertFails(ErrorCode.INVALID_INPUT, () -> table.count(Filter.equalTo("city", text)));
     assertFails(ErrorCode.INVALID_INPUT, () -> client.getAdminClient().dropTable(text));
+    assertThat(table.count(Filter.ALL)).isZero();
+  }
+
+  @Test
+  void refusesBytesThatAreNotUtf8() {
+    Value latin1 = Value.wrap("Müller".getBytes(StandardCharsets.ISO_8859_1));
+    RowSource source =
+        new RowSource() {
+          @Override
+          public List<String> getColumnNames() {
+            return SCHEMA.getKeyNames();
+          }
+
+          @Override
+          public int getSplitCount() {
+            return 1;
+          }
+
+          @Override
+          public void readSplit(int split, RowSink sink) {
+            sink.addRow(latin1.getBytes(), new int[] {0, 0}, new int[] {1, latin1.getLength()}, 1);
+          }
+        };
+
+    assertFails(
+        ErrorCode.INVALID_INPUT, () -> table.put(new Key(List.of(latin1, latin1)), Map.of()));
+    assertFails(
+        ErrorCode.INVALID_INPUT, () -> table.write(Mutation.put(FIRST).setValue("city", latin1)));
+    assertFails(
+        ErrorCode.INVALID_INPUT,
+        () ->
+            client
+                .getLoader()
+                .loadRows(LoadRequest.of("claims", List.of(), List.of()), source, _ -> {}));
     assertThat(table.count(Filter.ALL)).isZero();
   }
 

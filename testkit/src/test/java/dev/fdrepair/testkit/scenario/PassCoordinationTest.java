@@ -296,6 +296,16 @@ class PassCoordinationTest {
   }
 
   @Test
+  void reorderedStatementsLeaveTheScheduleOn() {
+    fixture.loadDirtyTable(1);
+    fixture.admin.setRules(TABLE, "zip -> city\ncity -> zip");
+    passes.setSchedule(TABLE, Duration.ofHours(1));
+
+    assertThat(fixture.admin.setRules(TABLE, "city -> zip\nzip -> city").getScheduleDisabled())
+        .isFalse();
+  }
+
+  @Test
   void rewriteLimitStopsAPassAndAnApplyButNotADryRun() {
     fixture.loadDirtyTable(201);
 

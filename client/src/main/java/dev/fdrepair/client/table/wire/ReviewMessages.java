@@ -1,6 +1,5 @@
 package dev.fdrepair.client.table.wire;
 
-import com.google.common.base.Ascii;
 import com.google.common.collect.Comparators;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
@@ -13,6 +12,7 @@ import dev.fdrepair.client.table.proto.ExceptionPage;
 import dev.fdrepair.client.table.proto.ExceptionRecord;
 import dev.fdrepair.client.table.proto.ExceptionsRequest;
 import dev.fdrepair.client.table.proto.ExemptCell;
+import dev.fdrepair.core.Abbreviations;
 import dev.fdrepair.core.Value;
 import dev.fdrepair.core.rules.Rule;
 import dev.fdrepair.core.rules.RuleSet;
@@ -90,6 +90,6 @@ public final class ReviewMessages {
   }
 
   private static String truncateValue(Value value) {
-    return Ascii.truncate(value.toString(), MAX_TEXT_LENGTH, "...");
+    return Abbreviations.truncateText(value.toString(), MAX_TEXT_LENGTH);
   }
 }

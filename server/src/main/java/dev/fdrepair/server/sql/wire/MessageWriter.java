@@ -2,7 +2,7 @@ package dev.fdrepair.server.sql.wire;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import com.google.common.base.Ascii;
+import dev.fdrepair.core.Abbreviations;
 import dev.fdrepair.server.sql.type.SqlException;
 import dev.fdrepair.server.sql.type.SqlState;
 import io.netty.buffer.ByteBuf;
@@ -68,7 +68,8 @@ final class MessageWriter implements AutoCloseable {
           writeString(body.writeByte('V'), severity);
           writeString(body.writeByte('C'), error.getState().getCode());
           writeString(
-              body.writeByte('M'), Ascii.truncate(error.getMessage(), MAX_ERROR_LENGTH, "..."));
+              body.writeByte('M'),
+              Abbreviations.truncateText(error.getMessage(), MAX_ERROR_LENGTH));
           body.writeByte(0);
         });
   }
