@@ -19,6 +19,7 @@ class WorkerRestartTest {
 
   private ClusterFixture fixture;
   private int startRequestCount;
+  private int remainingMessageCount;
   private boolean hasRestarted;
 
   @AfterEach
@@ -72,7 +73,9 @@ class WorkerRestartTest {
                 network.setPartition(
                     (source, target) -> source == WORKER_ONLY_NODE && target == coordinator));
         fixture.simulation.schedule(Duration.ofMillis(15), network::healPartition);
-        fixture.simulation.schedule(Duration.ofMillis(100), this::restartWorker);
+        remainingMessageCount = 6 * NODE_COUNT;
+      } else if (method.equals("exchange.deliver") && --remainingMessageCount == 0) {
+        fixture.simulation.schedule(Duration.ofMillis(10), this::restartWorker);
       }
     });
   }
