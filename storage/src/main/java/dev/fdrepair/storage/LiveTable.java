@@ -1,6 +1,7 @@
 package dev.fdrepair.storage;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import dev.fdrepair.core.memory.MemoryPool;
 import dev.fdrepair.storage.file.FileKind;
 import dev.fdrepair.storage.history.WriteStamp;
 import dev.fdrepair.storage.proto.OpenCompaction;
@@ -19,13 +20,11 @@ final class LiveTable {
   /** Each overlay adds one hash lookup to every point read. */
   private static final int COMPACTION_OVERLAY_COUNT = 16;
 
-  /**
-   * How many times the memtables may exceed their compaction threshold before writes are refused.
-   */
-  private static final int BACKLOG_FACTOR = 10;
-
   /** More writes than this between two scans are merged together with the earlier ones. */
   private static final int MAX_UNSCANNED_KEY_COUNT = 2_048;
+
+  /** Packing a write of fewer cells saves too little. */
+  private static final int MIN_PACKED_CELL_COUNT = 4;
 
   /** The rows of the last scan, which are probably merged, and the writes since then. */
   private record ScannedLayers(LayerStack layers, Memtable laterWrites) {}
@@ -58,7 +57,10 @@ final class LiveTable {
   }
 
   void putRow(PrimaryKey key, List<Cell> cells, WriteStamp stamp) {
-    applyWrite(target -> target.putRow(key, cells, stamp));
+    boolean isPacked =
+        (isWriteBacklogFull() || files.getMemory().getAvailableBytes(MemoryPool.REPLICATION) < 0)
+            && cells.size() >= MIN_PACKED_CELL_COUNT;
+    applyWrite(target -> target.putRow(key, cells, stamp, isPacked));
   }
 
   void deleteRow(PrimaryKey key) {
@@ -178,7 +180,7 @@ final class LiveTable {
   }
 
   boolean isWriteBacklogFull() {
-    return estimateHeapBytes() >= BACKLOG_FACTOR * files.getLimits().compactionHeapBytes();
+    return estimateHeapBytes() >= files.getLimits().getBacklogBytes();
   }
 
   long estimateOpenMemtableBytes() {

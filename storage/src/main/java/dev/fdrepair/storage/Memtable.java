@@ -2,11 +2,11 @@ package dev.fdrepair.storage;
 
 import static com.google.common.base.Preconditions.checkState;
 
+import com.google.common.collect.Iterables;
 import dev.fdrepair.core.Schema;
 import dev.fdrepair.core.Value;
 import dev.fdrepair.storage.file.FileKind;
 import dev.fdrepair.storage.file.FramedFile;
-import dev.fdrepair.storage.file.SectionBuffer;
 import dev.fdrepair.storage.history.WriteStamp;
 import dev.fdrepair.storage.proto.MemtableMetadata;
 import dev.fdrepair.storage.proto.StoredCellWrite;
@@ -39,9 +39,9 @@ final class Memtable implements Overlay {
   private final String fileName;
 
   /** Null once the memtable is unloaded. */
-  private volatile @Nullable Map<PrimaryKey, RowWrites> loadedWrites = new LinkedHashMap<>();
+  private volatile @Nullable Map<PrimaryKey, MemtableRow> loadedWrites = new LinkedHashMap<>();
 
-  private Supplier<@Nullable Map<PrimaryKey, RowWrites>> reloadedWrites = () -> null;
+  private Supplier<@Nullable Map<PrimaryKey, MemtableRow>> reloadedWrites = () -> null;
   private int keyCount;
   private long heapBytes;
 
@@ -59,15 +59,23 @@ final class Memtable implements Overlay {
 
   private static Memtable decodeFile(Schema schema, FramedFile file) {
     var memtable = new Memtable(schema, file.getName());
-    for (StoredRowDelta row : file.parseMetadata(MemtableMetadata.parser()).getRowsList()) {
-      file.checkFormat(row.getKeyCount() == schema.keyColumns().size(), "invalid key length");
-      for (StoredCellWrite cell : row.getCellsList()) {
-        int column = cell.getColumn();
-        file.checkFormat(column >= 0 && column < schema.getColumnCount(), "invalid column index");
-      }
-      PrimaryKey key = PrimaryKey.of(row.getKeyList().stream().map(Messages::decodeValue).toList());
-      memtable.setWrites(key, RowWrites.decodeWrites(row));
-    }
+    file.visitMetadataElements(
+        MemtableMetadata.ROWS_FIELD_NUMBER,
+        StoredRowDelta.parser(),
+        row -> {
+          file.checkFormat(row.getKeyCount() == schema.keyColumns().size(), "invalid key length");
+          for (StoredCellWrite cell : row.getCellsList()) {
+            int column = cell.getColumn();
+            file.checkFormat(
+                column >= 0 && column < schema.getColumnCount(), "invalid column index");
+          }
+          PrimaryKey key =
+              PrimaryKey.of(row.getKeyList().stream().map(Messages::decodeValue).toList());
+          memtable.setWrites(
+              key,
+              RowWrites.decodeWrites(row),
+              memtable.heapBytes >= StorageLimits.DEFAULT.getBacklogBytes());
+        });
     memtable.flushedFile = file;
     return memtable;
   }
@@ -77,17 +85,16 @@ final class Memtable implements Overlay {
     if (isFlushed()) {
       return;
     }
-    // Concatenated messages parse as one. The objects of all rows would be as large as the
-    // memtable.
-    var metadata = new SectionBuffer();
-    getWrites()
-        .forEach((key, writes) -> {
-          byte[] row =
-              MemtableMetadata.newBuilder().addRows(writes.encodeWrites(key)).build().toByteArray();
-          metadata.appendBytes(row, row.length);
-        });
+    // Concatenated messages parse as one, so only one row is encoded at a time.
+    Iterable<MemtableMetadata> rows =
+        Iterables.transform(
+            getWrites().entrySet(),
+            row ->
+                MemtableMetadata.newBuilder()
+                    .addRows(row.getValue().getWrites().encodeWrites(row.getKey()))
+                    .build());
     try (FramedFile.Writer writer = files.createFile(fileName, FileKind.MEMTABLE)) {
-      flushedFile = files.openFile(writer.finishDurably(metadata.getContent()), FileKind.MEMTABLE);
+      flushedFile = files.openFile(writer.finishDurably(rows), FileKind.MEMTABLE);
     }
   }
 
@@ -105,12 +112,15 @@ final class Memtable implements Overlay {
     return loadedWrites != null;
   }
 
-  void putRow(PrimaryKey key, List<Cell> cells, WriteStamp stamp) {
-    setWrites(key, getWrites().getOrDefault(key, RowWrites.UNCHANGED).withPut(cells, stamp));
+  void putRow(PrimaryKey key, List<Cell> cells, WriteStamp stamp, boolean isPacked) {
+    setWrites(
+        key,
+        getWrites().getOrDefault(key, RowWrites.UNCHANGED).getWrites().withPut(cells, stamp),
+        isPacked);
   }
 
   void deleteRow(PrimaryKey key) {
-    setWrites(key, RowWrites.DELETED);
+    setWrites(key, RowWrites.DELETED, false);
   }
 
   /** Returns a copy for readers, which later writes do not affect and which is never flushed. */
@@ -151,8 +161,8 @@ final class Memtable implements Overlay {
 
   @Override
   public @Nullable MergedRow applyChanges(PrimaryKey key, @Nullable MergedRow row) {
-    RowWrites writes = getWrites().get(key);
-    return writes == null ? row : writes.applyWrites(schema, key, row);
+    MemtableRow writes = getWrites().get(key);
+    return writes == null ? row : writes.getWrites().applyWrites(schema, key, row);
   }
 
   @Override
@@ -183,7 +193,8 @@ final class Memtable implements Overlay {
     int keyIndex = schema.keyColumns().indexOf(column);
     getWrites()
         .forEach((key, writes) -> {
-          Value value = keyIndex >= 0 ? key.values().get(keyIndex) : writes.findLastValue(column);
+          Value value =
+              keyIndex >= 0 ? key.values().get(keyIndex) : writes.getWrites().findLastValue(column);
           if (value != null && values.contains(value)) {
             action.accept(key);
           }
@@ -193,19 +204,19 @@ final class Memtable implements Overlay {
   /** Returns the greatest time of a cell's first write. */
   long findLatestFirstWriteTime() {
     return getWrites().values().stream()
-        .flatMap(row -> row.cells().stream())
+        .flatMap(row -> row.getWrites().cells().stream())
         .mapToLong(cell -> cell.firstStamp().time())
         .max()
         .orElse(0);
   }
 
-  private Map<PrimaryKey, RowWrites> getWrites() {
-    Map<PrimaryKey, RowWrites> writes = loadedWrites;
+  private Map<PrimaryKey, MemtableRow> getWrites() {
+    Map<PrimaryKey, MemtableRow> writes = loadedWrites;
     return writes == null ? reloadWrites() : writes;
   }
 
-  private synchronized Map<PrimaryKey, RowWrites> reloadWrites() {
-    Map<PrimaryKey, RowWrites> writes = reloadedWrites.get();
+  private synchronized Map<PrimaryKey, MemtableRow> reloadWrites() {
+    Map<PrimaryKey, MemtableRow> writes = reloadedWrites.get();
     if (writes == null) {
       writes = decodeFile(schema, Objects.requireNonNull(flushedFile)).getWrites();
       reloadedWrites = new SoftReference<>(writes)::get;
@@ -223,9 +234,10 @@ final class Memtable implements Overlay {
     }
   }
 
-  private void setWrites(PrimaryKey key, RowWrites writes) {
-    RowWrites previous = getWrites().put(key, writes);
-    heapBytes += writes.estimateHeapBytes();
+  private void setWrites(PrimaryKey key, RowWrites writes, boolean isPacked) {
+    MemtableRow row = isPacked ? MemtableRow.Packed.packWrites(writes, key) : writes;
+    MemtableRow previous = getWrites().put(key, row);
+    heapBytes += row.estimateHeapBytes();
     if (previous == null) {
       keyCount++;
       heapBytes += ROW_OVERHEAD_BYTES;

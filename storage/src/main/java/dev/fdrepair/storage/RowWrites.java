@@ -18,7 +18,8 @@ import org.jspecify.annotations.Nullable;
  * @param firstPut the first put after the last delete, or NONE if the delete came last
  * @param cells the writes after the last delete, in column order
  */
-record RowWrites(boolean deletesOlderRow, WriteStamp firstPut, List<CellWrites> cells) {
+record RowWrites(boolean deletesOlderRow, WriteStamp firstPut, List<CellWrites> cells)
+    implements MemtableRow {
   static final RowWrites UNCHANGED = new RowWrites(false, WriteStamp.NONE, List.of());
   static final RowWrites DELETED = new RowWrites(true, WriteStamp.NONE, List.of());
 
@@ -85,7 +86,13 @@ record RowWrites(boolean deletesOlderRow, WriteStamp firstPut, List<CellWrites> 
     return null;
   }
 
-  long estimateHeapBytes() {
+  @Override
+  public RowWrites getWrites() {
+    return this;
+  }
+
+  @Override
+  public long estimateHeapBytes() {
     long byteCount = 0;
     for (CellWrites cell : cells) {
       byteCount += cell.estimateHeapBytes();

@@ -17,6 +17,7 @@ record StorageLimits(
     SegmentLimits otherSegments,
     int compactionRowCount,
     long compactionHeapBytes) {
+  private static final int BACKLOG_FACTOR = 10;
   private static final long MAX_HEAP_BYTES = Math.min(Runtime.getRuntime().maxMemory(), 4L << 30);
 
   static final StorageLimits DEFAULT =
@@ -25,4 +26,9 @@ record StorageLimits(
           new SegmentLimits(1 << 17, MAX_HEAP_BYTES / 50),
           1 << 13,
           MAX_HEAP_BYTES / 500);
+
+  /** Returns the size of a table's memtables at which writes are refused. */
+  long getBacklogBytes() {
+    return BACKLOG_FACTOR * compactionHeapBytes;
+  }
 }

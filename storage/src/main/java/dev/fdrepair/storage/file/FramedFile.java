@@ -3,17 +3,23 @@ package dev.fdrepair.storage.file;
 import static java.util.Objects.requireNonNull;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import com.google.protobuf.CodedInputStream;
+import com.google.protobuf.ExtensionRegistryLite;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.MessageLite;
 import com.google.protobuf.Parser;
+import com.google.protobuf.WireFormat;
 import dev.fdrepair.core.FormatVersion;
 import dev.fdrepair.core.env.Disk;
 import dev.fdrepair.core.env.DiskReserve;
+import java.io.IOException;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.concurrent.atomic.AtomicReferenceArray;
+import java.util.function.Consumer;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
@@ -139,6 +145,24 @@ public final class FramedFile {
     }
   }
 
+  /**
+   * Parses one element at a time of metadata that has only the repeated field {@code fieldNumber}.
+   */
+  public <T extends MessageLite> void visitMetadataElements(
+      int fieldNumber, Parser<T> parser, Consumer<T> visitor) {
+    CodedInputStream input =
+        CodedInputStream.newInstance(openSection(getDataSectionCount()).readRemainingBytes());
+    try {
+      while (!input.isAtEnd()) {
+        checkFormat(
+            WireFormat.getTagFieldNumber(input.readTag()) == fieldNumber, "unknown metadata field");
+        visitor.accept(input.readMessage(parser, ExtensionRegistryLite.getEmptyRegistry()));
+      }
+    } catch (IOException failure) {
+      throw new CorruptFileException(path, "malformed message: " + failure.getMessage());
+    }
+  }
+
   /** Throws a {@link CorruptFileException} with {@code problem} unless {@code isValid}. */
   public void checkFormat(boolean isValid, String problem) {
     if (!isValid) {
@@ -250,6 +274,7 @@ public final class FramedFile {
     /** Bounds the dirty pages behind which an fsync of a Raft log can queue. */
     private static final long SYNC_INTERVAL_BYTES = 6 << 20;
 
+    private static final int METADATA_BATCH_BYTES = 256 << 10;
     private static final long SPACE_CHECK_INTERVAL_BYTES = 1 << 20;
 
     private final Disk disk;
@@ -278,6 +303,19 @@ public final class FramedFile {
     }
 
     public void appendSection(MemorySegment section) {
+      beginSection();
+      footer.appendInt(Math.toIntExact(section.byteSize()));
+      footer.appendInt(computeChecksum(section));
+      appendBytes(section);
+    }
+
+    private void beginSection() {
+      if (sectionCount++ == 0) {
+        output.append(header.getContent().asByteBuffer());
+      }
+    }
+
+    private void appendBytes(MemorySegment section) {
       uncheckedByteCount += section.byteSize();
       if (uncheckedByteCount >= SPACE_CHECK_INTERVAL_BYTES
           && FileKind.keepsDiskReserve(path.toString())) {
@@ -285,11 +323,6 @@ public final class FramedFile {
         DiskReserve.checkFreeSpace(
             disk, requireNonNull(path.getParent()), path, section.byteSize());
       }
-      if (sectionCount++ == 0) {
-        output.append(header.getContent().asByteBuffer());
-      }
-      footer.appendInt(Math.toIntExact(section.byteSize()));
-      footer.appendInt(computeChecksum(section));
       output.append(section.asByteBuffer());
       unsyncedByteCount += section.byteSize();
       if (unsyncedByteCount >= SYNC_INTERVAL_BYTES) {
@@ -301,11 +334,14 @@ public final class FramedFile {
     /** Completes the file, fsyncs it and its directory, and returns its name. */
     @CanIgnoreReturnValue
     public String finishDurably(MessageLite metadata) {
-      return finishDurably(MemorySegment.ofArray(metadata.toByteArray()));
+      return finishDurably(List.of(metadata));
     }
 
-    /** Like {@link #finishDurably(MessageLite)}, for an encoded message. */
-    public String finishDurably(MemorySegment metadata) {
+    /**
+     * Like {@link #finishDurably(MessageLite)}, for the concatenation of messages, which are
+     * written one batch at a time.
+     */
+    public String finishDurably(Iterable<? extends MessageLite> metadata) {
       String name = appendFooter(metadata);
       output.sync();
       directory.sync();
@@ -318,11 +354,27 @@ public final class FramedFile {
      */
     @CanIgnoreReturnValue
     public String finishTemporarily(MessageLite metadata) {
-      return appendFooter(MemorySegment.ofArray(metadata.toByteArray()));
+      return appendFooter(List.of(metadata));
     }
 
-    private String appendFooter(MemorySegment metadata) {
-      appendSection(metadata);
+    private String appendFooter(Iterable<? extends MessageLite> metadata) {
+      beginSection();
+      var checksum = new CRC32C();
+      var batch = new SectionBuffer();
+      int length = 0;
+      for (MessageLite message : metadata) {
+        if (batch.getContent().byteSize() >= METADATA_BATCH_BYTES) {
+          appendBytes(batch.getContent());
+          batch.clear();
+        }
+        byte[] bytes = message.toByteArray();
+        batch.appendBytes(bytes, bytes.length);
+        checksum.update(bytes);
+        length = Math.addExact(length, bytes.length);
+      }
+      appendBytes(batch.getContent());
+      footer.appendInt(length);
+      footer.appendInt((int) checksum.getValue());
       footer.appendInt(sectionCount);
       footer.appendInt(computeChecksum(header.getContent(), footer.getContent()));
       output.append(footer.getContent().asByteBuffer());
