@@ -45,9 +45,8 @@ final class DiskProbe {
 
   /** Returns {@code status}, but without an active replica unless the disk works. */
   NodeStatus applyResult(NodeStatus status) {
-    boolean isOverdue = scheduler.getNanoTime() - resultNanos > MAX_RESULT_AGE.toNanos();
     String detail =
-        isOverdue
+        isOverdueBy(Duration.ZERO)
             ? "the disk has completed no fsync for " + MAX_RESULT_AGE.toSeconds() + " s"
             : failureMessage;
     if (detail.isEmpty()) {
@@ -58,6 +57,11 @@ final class DiskProbe {
         .filter(ReplicaStatus.Builder::getActive)
         .forEach(replica -> replica.setActive(false).setDetail(detail));
     return result.build();
+  }
+
+  /** Whether the disk has counted as hung for more than {@code delay}. */
+  boolean isOverdueBy(Duration delay) {
+    return scheduler.getNanoTime() - resultNanos > MAX_RESULT_AGE.plus(delay).toNanos();
   }
 
   private void probeDisk() {

@@ -60,6 +60,11 @@ import java.util.function.UnaryOperator;
  * arguments, so a process and the simulator run the same code.
  */
 public final class Node implements AutoCloseable {
+  /**
+   * The shards of a hung disk have other leaders after this time, so the next attempt avoids it.
+   */
+  private static final Duration HANDOVER_TIME = Duration.ofSeconds(10);
+
   private static final Duration SHUTDOWN_TIMEOUT = Duration.ofSeconds(3);
 
   private final Environment environment;
@@ -175,9 +180,15 @@ public final class Node implements AutoCloseable {
             .build());
   }
 
-  /** Makes {@link #getStatus} depend on a periodic fsync in the data directory. */
+  /**
+   * Makes {@link #getStatus}, the leaders and the workers depend on a periodic fsync in the data
+   * directory.
+   */
   void startDiskProbe() {
-    diskCheck = DiskProbe.start(environment, DataDirectory.getIdentityFile(options))::applyResult;
+    DiskProbe probe = DiskProbe.start(environment, DataDirectory.getIdentityFile(options));
+    diskCheck = probe::applyResult;
+    raft.setDiskHangDetector(() -> probe.isOverdueBy(Duration.ZERO));
+    workers.setDiskHangDetector(() -> probe.isOverdueBy(HANDOVER_TIME));
   }
 
   /** Blocks briefly, while the replicas leave their fences with other nodes. */

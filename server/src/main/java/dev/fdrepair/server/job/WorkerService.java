@@ -30,6 +30,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
+import java.util.function.BooleanSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -51,6 +52,8 @@ public final class WorkerService {
 
   /** A new worker waits for this, so that two attempts of a pass never share the heap. */
   private CompletableFuture<?> cancelledWorkersEnded = CompletableFuture.allOf();
+
+  private volatile BooleanSupplier diskHangDetector = () -> false;
 
   public WorkerService(
       int nodeId, Environment environment, Transport transport, ExchangeService exchanges) {
@@ -76,6 +79,11 @@ public final class WorkerService {
             function
                 .apply(context, Messages.parseMessage(type.parameterParser(), bytes))
                 .map(MessageLite::toByteString));
+  }
+
+  /** Reports every worker as lost while {@code detector}, which must be thread-safe, is true. */
+  public void setDiskHangDetector(BooleanSupplier detector) {
+    diskHangDetector = detector;
   }
 
   public void registerHandlers(Dispatcher dispatcher) {
@@ -171,6 +179,11 @@ public final class WorkerService {
       return CompletableFuture.completedFuture(
           Worker.createFailureStatus(
               ErrorCode.UNAVAILABLE, "node " + nodeId + " has restarted or cancelled the job"));
+    }
+    if (diskHangDetector.getAsBoolean()) {
+      return CompletableFuture.completedFuture(
+          Worker.createFailureStatus(
+              ErrorCode.UNAVAILABLE, "the disk of node " + nodeId + " hangs"));
     }
     worker.getNeighbors().setCoordinatorNode(poll.getCoordinatorNode());
     return worker.pollStatus(scheduler, Duration.ofMillis(poll.getHoldMillis()));

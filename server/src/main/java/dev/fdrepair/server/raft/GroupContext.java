@@ -10,6 +10,7 @@ import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.BiConsumer;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** What the parts of one group share on one node. */
@@ -19,6 +20,7 @@ record GroupContext(
     RaftOptions options,
     FenceOwner.Services fencing,
     MembershipView membership,
+    BooleanSupplier isDiskHung,
     GroupId group,
     Placement initialPlacement,
     Executor executor) {

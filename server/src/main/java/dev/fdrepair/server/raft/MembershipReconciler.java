@@ -8,6 +8,7 @@ import io.microraft.impl.state.FollowerState;
 import io.microraft.impl.state.RaftState;
 import io.microraft.model.message.AppendEntriesRequest;
 import java.time.Duration;
+import java.util.BitSet;
 import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;
@@ -42,6 +43,8 @@ final class MembershipReconciler {
   /** A replica joins only once it runs, so that it need not assume that it was a member before. */
   private final Set<RaftEndpoint> startedReplicas = new HashSet<>();
 
+  private final BitSet nodesWithImpairedDisk = new BitSet();
+
   MembershipReconciler(ReplicaParts<?> parts, RaftNodeImpl node, WriteDrain writeDrain) {
     this.parts = parts;
     this.node = node;
@@ -56,7 +59,12 @@ final class MembershipReconciler {
         && node.state().votingMembers().containsAll(placed);
   }
 
-  void reconcileMembers() {
+  void recordDiskState(int nodeId, boolean isImpaired) {
+    nodesWithImpairedDisk.set(nodeId, isImpaired);
+  }
+
+  void reconcileMembers(boolean hasImpairedDisk) {
+    recordDiskState(parts.context().localNode(), hasImpairedDisk);
     hasTriedPromotion = false;
     List<RaftEndpoint> placed = getPlacedMembers();
     boolean isPlacementStale = isPlacementStale();
@@ -171,16 +179,20 @@ final class MembershipReconciler {
 
   /**
    * Clients look for a leader only in the placement, so one outside it hands over to any placed
-   * voter, even when busy. Any other leader hands over to the preferred one.
+   * voter, even when busy. So does one with an impaired disk, which can neither compact nor run a
+   * pass. Any other leader hands over to the preferred one.
    */
   private Optional<RaftEndpoint> findSuccessor(List<RaftEndpoint> placed) {
     boolean isPlaced = placed.contains(node.getLocalEndpoint());
+    boolean canStay = isPlaced && !nodesWithImpairedDisk.get(parts.context().localNode());
     if (!parts.context().hasElapsed(lastTransferNanos, MIN_TRANSFER_INTERVAL)
-        || (isPlaced && parts.stateMachine().isBusy())) {
+        || (canStay && parts.stateMachine().isBusy())) {
       return Optional.empty();
     }
-    List<RaftEndpoint> candidates = isPlaced ? placed.subList(0, 1) : placed;
+    List<RaftEndpoint> candidates = canStay ? placed.subList(0, 1) : placed;
     return candidates.stream()
+        .filter(
+            member -> !isPlaced || !nodesWithImpairedDisk.get(Endpoint.getReplica(member).node()))
         .filter(member -> node.state().remoteVotingMembers().contains(member) && isCaughtUp(member))
         .findFirst();
   }

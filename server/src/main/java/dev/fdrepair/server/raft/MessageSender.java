@@ -37,6 +37,9 @@ final class MessageSender implements io.microraft.transport.Transport {
     boolean isFenced(int node);
 
     void receiveMessage(Envelope message);
+
+    /** Whether the disk is nearly full or hangs. */
+    boolean hasImpairedDisk();
   }
 
   MessageSender(ReplicaParts<?> parts, LogStore log, InstanceExecutor executor, Owner owner) {
@@ -76,6 +79,7 @@ final class MessageSender implements io.microraft.transport.Transport {
     envelope
         .setGroup(context.group().value())
         .setSender(localMember)
+        .setHasImpairedDisk(owner.hasImpairedDisk())
         .setTargetGeneration(targetReplica.generation());
     boolean isAppendResponse = envelope.hasAppendSuccess() || envelope.hasAppendFailure();
     if (envelope.hasAppend()) {

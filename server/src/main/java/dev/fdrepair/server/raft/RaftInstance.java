@@ -2,6 +2,7 @@ package dev.fdrepair.server.raft;
 
 import dev.fdrepair.core.ErrorCode;
 import dev.fdrepair.core.FdRepairException;
+import dev.fdrepair.core.env.DiskReserve;
 import dev.fdrepair.server.raft.proto.Envelope;
 import dev.fdrepair.server.raft.proto.LivenessCheck;
 import dev.fdrepair.server.raft.proto.Report;
@@ -60,6 +61,7 @@ final class RaftInstance<R> implements MessageSender.Owner {
   private final MembershipReconciler reconciler;
   private final FenceOwner fences;
   private volatile boolean isCaughtUp;
+  private boolean hasImpairedDisk;
 
   /** The term in which this replica leads, or 0. */
   private int leaderTerm;
@@ -161,6 +163,7 @@ final class RaftInstance<R> implements MessageSender.Owner {
   public void receiveMessage(Envelope message) {
     if (!executor.isStopped() && !isFenced(message.getSender().getNode())) {
       if (message.hasAppendSuccess()) {
+        reconciler.recordDiskState(message.getSender().getNode(), message.getHasImpairedDisk());
         throttle.recordAcknowledgement(
             Endpoint.fromMessage(message.getSender()), message.getAppendSuccess());
       }
@@ -244,6 +247,11 @@ final class RaftInstance<R> implements MessageSender.Owner {
         isActive ? "" : receiver.getDiskFailure().or(() -> blockingFence).orElse(activity));
   }
 
+  @Override
+  public boolean hasImpairedDisk() {
+    return hasImpairedDisk;
+  }
+
   boolean hasDiskFailure() {
     return receiver.getDiskFailure().isPresent();
   }
@@ -268,10 +276,13 @@ final class RaftInstance<R> implements MessageSender.Owner {
 
   /** Does the periodic work that MicroRaft's own timers do not. */
   void runMaintenance() {
+    hasImpairedDisk =
+        parts.context().isDiskHung().getAsBoolean()
+            || DiskReserve.isNearlyFull(parts.context().disk(), parts.directory());
     if (!isCaughtUp) {
       guard.refreshReports(this::checkCatchUp);
     } else if (isLeader()) {
-      reconciler.reconcileMembers();
+      reconciler.reconcileMembers(hasImpairedDisk);
     }
     if (logMemory.needsSnapshot()) {
       takeSnapshot();

@@ -17,6 +17,7 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
@@ -33,6 +34,8 @@ public final class RaftService {
   private final FenceOwner.Services fencing;
   private final MembershipView membership;
   private final Map<Integer, GroupHost<?>> hostsByGroup = new ConcurrentHashMap<>();
+
+  private volatile BooleanSupplier diskHangDetector = () -> false;
 
   public RaftService(
       Environment environment,
@@ -83,6 +86,7 @@ public final class RaftService {
             options,
             fencing,
             membership,
+            () -> diskHangDetector.getAsBoolean(),
             group,
             Placement.ofInitialNodes(initialNodes),
             executor);
@@ -101,6 +105,13 @@ public final class RaftService {
       }
     }
     return statuses;
+  }
+
+  /**
+   * Makes the local leaders hand over while {@code detector}, which must be thread-safe, is true.
+   */
+  public void setDiskHangDetector(BooleanSupplier detector) {
+    diskHangDetector = detector;
   }
 
   /**

@@ -110,6 +110,23 @@ class FileReplicationTest {
   }
 
   @Test
+  void leaderWithANearlyFullDiskHandsOverUntilItHasSpace() {
+    cluster.disks[0].setCapacityBytes(60 << 20);
+    cluster.disks[1].setCapacityBytes(60 << 20);
+    cluster.runForSeconds(15);
+    assertThat(cluster.streamLeaders()).containsExactly(2);
+
+    int term = cluster.getStatus(2).term();
+    cluster.disks[2].setCapacityBytes(60 << 20);
+    cluster.runForSeconds(30);
+    assertThat(cluster.getStatus(2).term()).isEqualTo(term);
+
+    cluster.disks[0].setCapacityBytes(Long.MAX_VALUE);
+    cluster.runForSeconds(10);
+    assertThat(cluster.streamLeaders()).containsExactly(0);
+  }
+
+  @Test
   void replicaThatStoppedOnAFullDiskDeletesItsGarbageAndRejoins() {
     String referencedName = cluster.commitFile(content);
     String garbageName = cluster.replicas[0].writeFile("data", content);
