@@ -13,7 +13,7 @@ covers heartbeats, pins and inspection polls. Idle replicas never touch the disk
 `recovering` if that fails, has not completed for 10 s, or finds the data directory emptied. Only real processes run the probe, because
 it would consume the simulator's injected fsync failures.
 
-The replicas of such a node are not rebuilt elsewhere until it is stopped, like those on a full disk.
+The replicas of such a node are [rebuilt elsewhere](bug-failed-disk-never-rebuilt.md).
 
 **Cost.** One fsync per node every 2 s.
 

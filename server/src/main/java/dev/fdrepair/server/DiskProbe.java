@@ -24,6 +24,7 @@ final class DiskProbe {
   private final Path identityFile;
   private final Executor executor;
   private volatile long resultNanos;
+  private volatile long successNanos;
 
   /** Empty if the last probe succeeded. */
   private volatile String failureMessage = "";
@@ -41,6 +42,7 @@ final class DiskProbe {
     this.identityFile = identityFile;
     this.executor = scheduler.createSerialExecutor("disk-probe");
     this.resultNanos = scheduler.getNanoTime();
+    this.successNanos = resultNanos;
   }
 
   /** Returns {@code status}, but without an active replica unless the disk works. */
@@ -52,7 +54,11 @@ final class DiskProbe {
     if (detail.isEmpty()) {
       return status;
     }
-    NodeStatus.Builder result = status.toBuilder().setState(NodeStatus.State.RECOVERING);
+    NodeStatus.Builder result =
+        status.toBuilder()
+            .setState(NodeStatus.State.RECOVERING)
+            .setDiskFailureMillis(
+                Math.max(1, Duration.ofNanos(scheduler.getNanoTime() - successNanos).toMillis()));
     result.getReplicasBuilderList().stream()
         .filter(ReplicaStatus.Builder::getActive)
         .forEach(replica -> replica.setActive(false).setDetail(detail));
@@ -74,6 +80,9 @@ final class DiskProbe {
       failureMessage = "cannot write to the data directory: " + failure.getMessage();
     }
     resultNanos = scheduler.getNanoTime();
+    if (failureMessage.isEmpty()) {
+      successNanos = resultNanos;
+    }
     scheduler.schedule(PROBE_INTERVAL, () -> executor.execute(this::probeDisk));
   }
 }

@@ -4,11 +4,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.fdrepair.client.admin.proto.NodeStatus;
 import dev.fdrepair.client.admin.proto.ReplicaStatus;
+import dev.fdrepair.testkit.scenario.SimulatedCluster;
 import dev.fdrepair.testkit.sim.SimulatedDisk;
 import dev.fdrepair.testkit.sim.SimulatedProcess;
 import dev.fdrepair.testkit.sim.Simulation;
 import java.nio.file.Path;
 import java.time.Duration;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -50,5 +52,32 @@ class DiskProbeTest {
       assertThat(status.getState()).isEqualTo(NodeStatus.State.RECOVERING);
       assertThat(status.getReplicas(0).getDetail()).contains(expectedDetail);
     }
+  }
+
+  @Test
+  void replicasOfANodeThatCannotWriteAreRebuilt() {
+    try (var simulation = new Simulation(1)) {
+      var cluster = new SimulatedCluster(simulation, 4, 10);
+      cluster.awaitReady();
+      long replicaCount = countActiveReplicas(cluster, 4);
+      cluster.getNode(3).startDiskProbe();
+
+      cluster.getDisk(3).setCapacityBytes(0);
+      simulation.runFor(Duration.ofSeconds(90));
+      assertThat(countActiveReplicas(cluster, 3)).isEqualTo(replicaCount);
+
+      cluster.getDisk(3).setCapacityBytes(SimulatedDisk.DEFAULT_CAPACITY_BYTES);
+      simulation.runFor(Duration.ofSeconds(40));
+      assertThat(cluster.getStatus().getReady()).isTrue();
+      assertThat(countActiveReplicas(cluster, 3)).isLessThan(replicaCount);
+    }
+  }
+
+  private static long countActiveReplicas(SimulatedCluster cluster, int nodeCount) {
+    return cluster.getStatus().getNodesList().stream()
+        .limit(nodeCount)
+        .flatMap(node -> node.getReplicasList().stream())
+        .filter(ReplicaStatus::getActive)
+        .count();
   }
 }

@@ -1,9 +1,11 @@
 package dev.fdrepair.client.admin;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import com.google.protobuf.Empty;
 import com.google.protobuf.MessageLite;
 import dev.fdrepair.client.admin.proto.OperationStatus;
 import dev.fdrepair.client.controller.ControllerClient;
+import dev.fdrepair.client.controller.ControllerMethods;
 import dev.fdrepair.client.controller.proto.OperationId;
 import dev.fdrepair.client.controller.proto.Outcome;
 import dev.fdrepair.client.controller.proto.TableDescriptor;
@@ -15,6 +17,9 @@ import dev.fdrepair.core.env.Environment;
 import dev.fdrepair.core.env.Scheduler;
 import dev.fdrepair.rpc.Method;
 import java.time.Duration;
+import java.util.Objects;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.LongFunction;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 
@@ -66,6 +71,35 @@ record AdminCalls(
     return retryWhileLocked(() ->
         ChangeOutcomes.awaitChange(
             environment.scheduler(), () -> controller.changeState(method, request)));
+  }
+
+  /**
+   * Like {@link #changeState(Method, MessageLite)}, for a request that must apply at most once.
+   * {@code requestFactory} receives its known position, which advances while the table is locked
+   * and no attempt may have been executed.
+   */
+  @CanIgnoreReturnValue
+  <Q extends MessageLite, R extends MessageLite> R changeStateOnce(
+      Method<Q, R> method, LongFunction<Q> requestFactory) {
+    Scheduler scheduler = environment.scheduler();
+    var ambiguousRequest = new AtomicReference<Q>();
+    return retryWhileLocked(() -> {
+      Q request =
+          Objects.requireNonNullElseGet(
+              ambiguousRequest.get(),
+              () ->
+                  requestFactory.apply(
+                      callLeader(ControllerMethods.GET_CATALOG_POSITION, Empty.getDefaultInstance())
+                          .getValue()));
+      try {
+        return ChangeOutcomes.awaitChange(scheduler, () -> controller.changeState(method, request));
+      } catch (FdRepairException failure) {
+        if (failure.getCode() == ErrorCode.OUTCOME_UNKNOWN) {
+          ambiguousRequest.set(request);
+        }
+        throw failure;
+      }
+    });
   }
 
   /** The wait for a lock outlasts an ambiguous attempt, but its failure is then ambiguous too. */

@@ -106,7 +106,9 @@ public final class AdminClient {
             .setRequestId(calls.createRequestId())
             .setTable(AdminCalls.checkTableName(table))
             .setSchema(encodeSchema(schema));
-    return calls.awaitCommit(calls.changeState(AdminMethods.CREATE_TABLE, request.build()));
+    return calls.awaitCommit(
+        calls.changeStateOnce(
+            AdminMethods.CREATE_TABLE, position -> request.setKnownPosition(position).build()));
   }
 
   /** Deletes the table with its rules, passes and rewrite logs. */
@@ -136,16 +138,14 @@ public final class AdminClient {
    * the background. The columns of rules are indexed without this.
    */
   public void createIndex(String table, String column, String name) {
-    calls.changeState(
-        AdminMethods.SET_INDEX,
+    setIndex(
         createIndexRequest(table, name)
-            .setColumn(UnicodeText.checkEncodable(column, "the column name"))
-            .build());
+            .setColumn(UnicodeText.checkEncodable(column, "the column name")));
   }
 
   /** Removes the index, if it exists. {@link #getTable} lists a table's indexes. */
   public void dropIndex(String table, String name) {
-    calls.changeState(AdminMethods.SET_INDEX, createIndexRequest(table, name).build());
+    setIndex(createIndexRequest(table, name));
   }
 
   /** Locks an existing table for a load, and returns once every shard accepts staged files. */
@@ -179,7 +179,8 @@ public final class AdminClient {
             .setTable(table)
             .setTableId(calls.fetchTableId(table))
             .setText(UnicodeText.checkEncodable(text, "the text of the rules"));
-    return calls.changeState(AdminMethods.SET_RULES, request.build());
+    return calls.changeStateOnce(
+        AdminMethods.SET_RULES, position -> request.setKnownPosition(position).build());
   }
 
   /** Returns the current rules, or version 0 with empty text if there are none. */
@@ -209,6 +210,11 @@ public final class AdminClient {
   public RulesVersion getRulesVersion(String table, int version) {
     return calls.callLeader(
         AdminMethods.GET_RULES, createRulesRequest(table).setVersion(version).build());
+  }
+
+  private void setIndex(IndexRequest.Builder request) {
+    calls.changeStateOnce(
+        AdminMethods.SET_INDEX, position -> request.setKnownPosition(position).build());
   }
 
   private IndexRequest.Builder createIndexRequest(String table, String name) {

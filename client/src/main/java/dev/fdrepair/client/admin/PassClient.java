@@ -206,14 +206,14 @@ public final class PassClient {
 
   /** Starts a pass with default options every {@code interval}; zero turns the schedule off. */
   public void setSchedule(String table, Duration interval) {
-    calls.changeState(
-        AdminMethods.SET_SCHEDULE,
+    var request =
         ScheduleRequest.newBuilder()
             .setRequestId(calls.createRequestId())
             .setTable(table)
             .setTableId(calls.fetchTableId(table))
-            .setIntervalMillis(interval.toMillis())
-            .build());
+            .setIntervalMillis(interval.toMillis());
+    calls.changeStateOnce(
+        AdminMethods.SET_SCHEDULE, position -> request.setKnownPosition(position).build());
   }
 
   /**
@@ -235,7 +235,10 @@ public final class PassClient {
         .setRequestId(calls.createRequestId())
         .setTable(table)
         .setTableId(calls.fetchTableId(table));
-    return calls.changeState(AdminMethods.START_PASS, request.build()).getPass();
+    return calls
+        .changeStateOnce(
+            AdminMethods.START_PASS, position -> request.setKnownPosition(position).build())
+        .getPass();
   }
 
   private ViolationReport inspectTable(

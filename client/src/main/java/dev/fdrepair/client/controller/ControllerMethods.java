@@ -1,6 +1,7 @@
 package dev.fdrepair.client.controller;
 
 import com.google.protobuf.Empty;
+import com.google.protobuf.Int64Value;
 import dev.fdrepair.client.controller.proto.OperationDecision;
 import dev.fdrepair.client.controller.proto.OperationId;
 import dev.fdrepair.client.controller.proto.ShardMapChanges;
@@ -40,6 +41,9 @@ public final class ControllerMethods {
   public static final Method<OperationId, OperationDecision> GET_DECISION =
       Method.of(
           "controller.getDecision", Role.NODE, OperationId.parser(), OperationDecision.parser());
+
+  public static final Method<Empty, Int64Value> GET_CATALOG_POSITION =
+      Method.of("controller.getCatalogPosition", Role.READER, Empty.parser(), Int64Value.parser());
 
   private ControllerMethods() {}
 }

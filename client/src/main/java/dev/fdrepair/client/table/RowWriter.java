@@ -1,6 +1,7 @@
 package dev.fdrepair.client.table;
 
 import com.google.common.collect.Lists;
+import dev.fdrepair.client.table.proto.ViewSelector;
 import dev.fdrepair.client.table.proto.WriteId;
 import dev.fdrepair.client.table.proto.WriteRequest;
 import dev.fdrepair.client.table.proto.WriteResponse;
@@ -12,16 +13,18 @@ import dev.fdrepair.core.Schema;
 import dev.fdrepair.core.env.Scheduler;
 import java.time.Duration;
 import java.util.List;
-import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 
 /** Sends atomic writes to their shard. */
 final class RowWriter {
   private RowWriter() {}
 
-  /** Writes {@code mutations}, if the table has {@code requiredVersion} or none is given. */
+  /**
+   * Writes {@code mutations}, if the table has the version of {@code requiredView} or that has
+   * none.
+   */
   static CompletableFuture<WriteResult> writeRows(
-      TableContext table, List<Mutation> mutations, OptionalLong requiredVersion) {
+      TableContext table, List<Mutation> mutations, ViewSelector requiredView) {
     if (mutations.isEmpty()) {
       return CompletableFuture.completedFuture(new WriteResult(true, List.of()));
     }
@@ -31,7 +34,11 @@ final class RowWriter {
               .setShard(getCommonShard(table, mutations))
               .setTableId(table.getTableId());
       mutations.forEach(mutation -> request.addMutations(mutation.toMessage(table.schema())));
-      requiredVersion.ifPresent(request::setRequiredVersion);
+      if (requiredView.hasVersion()) {
+        request
+            .setRequiredVersion(requiredView.getVersion())
+            .setRequiredStartTimeMillis(requiredView.getStartTimeMillis());
+      }
       return sendRequest(table, request, table.timeout());
     });
   }

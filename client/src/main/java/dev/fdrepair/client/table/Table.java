@@ -13,7 +13,6 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -134,7 +133,7 @@ public final class Table {
   }
 
   public CompletableFuture<WriteResult> writeAllAsync(List<Mutation> mutations) {
-    return RowWriter.writeRows(table, mutations, OptionalLong.empty());
+    return RowWriter.writeRows(table, mutations, ViewSelector.getDefaultInstance());
   }
 
   /**
@@ -189,10 +188,12 @@ public final class Table {
 
   /** Returns the snapshot that pass number {@code pass} read. */
   public TableView openBeforePass(int pass) {
+    Pass retainedPass = getRetainedPass(pass);
     return openView(
         table
             .createSelector()
-            .setBeforeOperationId(getRetainedPass(pass).getOperationId())
+            .setBeforeOperationId(retainedPass.getOperationId())
+            .setStartTimeMillis(retainedPass.getSnapshotTimeMillis())
             .build());
   }
 
@@ -206,6 +207,7 @@ public final class Table {
         table
             .createSelector()
             .setAfterOperationId(retainedPass.getOperationId())
+            .setStartTimeMillis(retainedPass.getSnapshotTimeMillis())
             .setOpenedVersion(table.fetchOpenedVersion(retainedPass))
             .build());
   }
@@ -229,7 +231,13 @@ public final class Table {
     checkSameTable(pinned.getTableId());
     long version = pinned.getVersion();
     return new TableView(
-        table, table.createSelector().setVersion(version).build(), PinLease.start(table, version));
+        table,
+        table
+            .createSelector()
+            .setVersion(version)
+            .setStartTimeMillis(pinned.getVersionStartTimeMillis())
+            .build(),
+        PinLease.start(table, version));
   }
 
   private <T> CompletableFuture<T> readPinnedVersion(

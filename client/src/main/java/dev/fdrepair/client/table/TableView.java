@@ -12,7 +12,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
@@ -59,7 +58,7 @@ public final class TableView implements AutoCloseable {
 
   /** Returns the pinned version. The view must not be the snapshot of a pass. */
   public long getVersion() {
-    checkState(selector.hasVersion(), "the view is not a pinned version");
+    checkIsPinnedVersion();
     return selector.getVersion();
   }
 
@@ -122,7 +121,8 @@ public final class TableView implements AutoCloseable {
   }
 
   public CompletableFuture<WriteResult> writeAllAsync(List<Mutation> mutations) {
-    return RowWriter.writeRows(table, mutations, OptionalLong.of(getVersion()));
+    checkIsPinnedVersion();
+    return RowWriter.writeRows(table, mutations, selector);
   }
 
   /** Stops renewing the pin. */
@@ -161,5 +161,9 @@ public final class TableView implements AutoCloseable {
             .setFilter(filter.toMessage(table.schema()))
             .setLimit(Long.MAX_VALUE);
     return shards.stream().map(shard -> request.setShard(shard).build()).toList();
+  }
+
+  private void checkIsPinnedVersion() {
+    checkState(selector.hasVersion(), "the view is not a pinned version");
   }
 }

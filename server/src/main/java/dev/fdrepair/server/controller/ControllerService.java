@@ -1,6 +1,7 @@
 package dev.fdrepair.server.controller;
 
 import com.google.protobuf.Empty;
+import com.google.protobuf.Int64Value;
 import dev.fdrepair.client.admin.AdminMethods;
 import dev.fdrepair.client.admin.ClusterStatuses;
 import dev.fdrepair.client.admin.proto.ClusterStatus;
@@ -55,6 +56,9 @@ public final class ControllerService {
   public void registerHandlers(Dispatcher dispatcher) {
     dispatcher.register(HeartbeatSender.HEARTBEAT, this::recordHeartbeat);
     dispatcher.register(ControllerMethods.RENEW_PIN, this::renewPin);
+    dispatcher.register(
+        ControllerMethods.GET_CATALOG_POSITION,
+        _ -> queryCatalog(catalog -> Int64Value.of(catalog.state().getPosition())));
     dispatcher.register(AdminMethods.SET_RULES, this::setRules);
     dispatcher.register(AdminMethods.SET_INDEX, this::setIndex);
     dispatcher.register(

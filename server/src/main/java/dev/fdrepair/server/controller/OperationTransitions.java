@@ -38,7 +38,12 @@ final class OperationTransitions {
     long operationId = catalog.state().getPosition();
     return catalog
         .withTable(table.toBuilder().setLockOperationId(operationId).build())
-        .withOperation(operation.setId(operationId).setTable(table.getTable()).build());
+        .withOperation(
+            operation
+                .setId(operationId)
+                .setStartTimeMillis(catalog.state().getTimeMillis())
+                .setTable(table.getTable())
+                .build());
   }
 
   static Catalog startAttempt(Catalog catalog, long operationId) {
@@ -125,6 +130,9 @@ final class OperationTransitions {
     }
     TableRecord.Builder table = catalog.state().getTablesOrThrow(name).toBuilder();
     table.getTableBuilder().setVersion(version);
+    if (isCommitted) {
+      table.setVersionStartTimeMillis(operation.getStartTimeMillis());
+    }
     return catalog.withTable(
         operation.getPassNumber() == 0
             ? table.build()
@@ -153,7 +161,12 @@ final class OperationTransitions {
     }
     closed.stream()
         .skip(isScheduled ? MAX_CLOSED_SCHEDULED_OPERATIONS : MAX_CLOSED_OPERATIONS)
-        .forEach(operation -> state.removeOperations(operation.getId()));
+        .forEach(operation -> {
+          state.removeOperations(operation.getId());
+          if (!isScheduled) {
+            state.setEvictedOperationId(Math.max(state.getEvictedOperationId(), operation.getId()));
+          }
+        });
     return new Catalog(state.build());
   }
 }

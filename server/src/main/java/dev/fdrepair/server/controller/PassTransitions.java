@@ -31,13 +31,13 @@ final class PassTransitions {
   /** Runs {@code transition} with {@code pass} in the catalog, unless the pass has been deleted. */
   static Catalog runWithReferencedPass(
       Catalog catalog, String tableName, Pass pass, UnaryOperator<Catalog> transition) {
-    // Ids are log positions, so the passes of a dropped table precede the id of its successor.
+    // Operation ids are log positions, so the passes of a dropped table precede its successor.
     Optional<PassHistory> history =
         catalog
             .findTable(tableName)
             .filter(table ->
                 pass.getOperationId()
-                    >= Math.max(table.getTable().getTableId(), table.getOldestLoggedOperationId()))
+                    >= Math.max(getCreationPosition(table), table.getOldestLoggedOperationId()))
             .map(PassHistory::new)
             .filter(passes -> !passes.hasPass(pass.getNumber()));
     if (history.isEmpty()) {
@@ -55,6 +55,9 @@ final class PassTransitions {
     StartPassRequest request = command.getStartPass();
     if (catalog.findOperationByRequest(request.getRequestId()).isPresent()) {
       return catalog;
+    }
+    if (request.hasKnownPosition()) {
+      RecentRequests.checkOperationNotEvicted(catalog, request.getKnownPosition());
     }
     TableRecord table = catalog.getTable(request.getTable(), request.getTableId());
     catalog.checkUnlocked(table);
@@ -84,12 +87,15 @@ final class PassTransitions {
     if (RecentRequests.isDuplicate(table, request.getRequestId())) {
       return catalog;
     }
+    if (request.hasKnownPosition()) {
+      RecentRequests.checkSettingNotEvicted(table, request.getKnownPosition());
+    }
     if (request.getIntervalMillis() != 0) {
       checkDuration("the schedule's interval", request.getIntervalMillis());
       new PassHistory(table).checkRulesExist();
     }
     return catalog.withTable(
-        RecentRequests.recordRequest(table, request.getRequestId())
+        RecentRequests.recordRequest(catalog, table, request.getRequestId())
             .setScheduleIntervalMillis(request.getIntervalMillis())
             .build());
   }
@@ -178,6 +184,7 @@ final class PassTransitions {
   static Catalog openNewPass(
       Catalog catalog, TableRecord table, Pass.Builder pass, OperationRecord.Builder operation) {
     pass.setOperationId(catalog.state().getPosition())
+        .setSnapshotTimeMillis(catalog.state().getTimeMillis())
         .setKind(operation.getKind())
         .setRulesVersion(table.getTable().getRulesVersion())
         .setBaseVersion(table.getTable().getVersion())
@@ -228,5 +235,11 @@ final class PassTransitions {
     if (!condition) {
       throw new FdRepairException(ErrorCode.FAILED_PRECONDITION, message);
     }
+  }
+
+  private static long getCreationPosition(TableRecord table) {
+    return table.hasCreationPosition()
+        ? table.getCreationPosition()
+        : table.getTable().getTableId();
   }
 }

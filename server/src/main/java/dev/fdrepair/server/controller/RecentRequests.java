@@ -1,6 +1,8 @@
 package dev.fdrepair.server.controller;
 
 import com.google.common.collect.Iterables;
+import dev.fdrepair.core.ErrorCode;
+import dev.fdrepair.core.FdRepairException;
 import dev.fdrepair.server.controller.proto.TableRecord;
 
 /**
@@ -17,11 +19,34 @@ final class RecentRequests {
     return requestId != 0 && table.getRecentRequestIdsList().contains(requestId);
   }
 
-  static TableRecord.Builder recordRequest(TableRecord table, long requestId) {
+  static TableRecord.Builder recordRequest(Catalog catalog, TableRecord table, long requestId) {
     return table.toBuilder()
+        .clearRecentRequestPositions()
+        .addRecentRequestPositions(catalog.state().getPosition())
+        .addAllRecentRequestPositions(
+            Iterables.limit(table.getRecentRequestPositionsList(), MAX_REQUEST_IDS))
         .clearRecentRequestIds()
         .addRecentRequestIds(requestId)
         .addAllRecentRequestIds(
             Iterables.limit(table.getRecentRequestIdsList(), MAX_REQUEST_IDS - 1));
+  }
+
+  /** Refuses a change of {@code table}'s settings whose id may have been recorded and evicted. */
+  static void checkSettingNotEvicted(TableRecord table, long knownPosition) {
+    checkNotEvicted(
+        knownPosition, Iterables.get(table.getRecentRequestPositionsList(), MAX_REQUEST_IDS, 0L));
+  }
+
+  /** Refuses a request whose operation may have been opened and evicted. */
+  static void checkOperationNotEvicted(Catalog catalog, long knownPosition) {
+    checkNotEvicted(knownPosition, catalog.state().getEvictedOperationId());
+  }
+
+  private static void checkNotEvicted(long knownPosition, long evictedPosition) {
+    if (knownPosition < evictedPosition) {
+      throw new FdRepairException(
+          ErrorCode.FENCED,
+          "the request was delayed for so long that the controller has no record of its other attempts");
+    }
   }
 }

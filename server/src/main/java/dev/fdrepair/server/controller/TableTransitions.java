@@ -35,6 +35,9 @@ final class TableTransitions {
     if (catalog.findOperationByRequest(request.getRequestId()).isPresent()) {
       return catalog;
     }
+    if (request.hasKnownPosition()) {
+      RecentRequests.checkOperationNotEvicted(catalog, request.getKnownPosition());
+    }
     TableRecord table =
         findOrCreateTable(
             catalog, request.getTable(), request.getSchema(), request.getRequestId(), usesRandomId);
@@ -100,6 +103,9 @@ final class TableTransitions {
             .anyMatch(rules -> rules.getRequestId() == request.getRequestId())) {
       return catalog;
     }
+    if (request.hasKnownPosition()) {
+      RecentRequests.checkSettingNotEvicted(table, request.getKnownPosition());
+    }
     if (table.getTable().getTableId() != change.getTableId()) {
       throw new FdRepairException(
           ErrorCode.FAILED_PRECONDITION,
@@ -139,7 +145,7 @@ final class TableTransitions {
       if (record.getRules().getVersion() > change.getLastVersion()) {
         changed.addRules(record);
       } else {
-        changed = RecentRequests.recordRequest(changed.build(), record.getRequestId());
+        changed = RecentRequests.recordRequest(catalog, changed.build(), record.getRequestId());
       }
     }
     return catalog.withTable(changed.build());
@@ -151,7 +157,11 @@ final class TableTransitions {
     if (RecentRequests.isDuplicate(current, request.getRequestId())) {
       return catalog;
     }
-    TableRecord.Builder table = RecentRequests.recordRequest(current, request.getRequestId());
+    if (request.hasKnownPosition()) {
+      RecentRequests.checkSettingNotEvicted(current, request.getKnownPosition());
+    }
+    TableRecord.Builder table =
+        RecentRequests.recordRequest(catalog, current, request.getRequestId());
     String name = request.getName();
     if (!request.hasColumn()) {
       table.getTableBuilder().removeIndexes(name);
@@ -206,7 +216,11 @@ final class TableTransitions {
             .setName(name)
             .setSchema(
                 validateSchema(schema).toBuilder().setRowHashSeed(Hashes.mixBits(requestId)));
-    return catalog.findTable(name).orElse(TableRecord.newBuilder().setTable(descriptor).build());
+    TableRecord.Builder table = TableRecord.newBuilder().setTable(descriptor);
+    if (usesRandomId) {
+      table.setCreationPosition(catalog.state().getPosition());
+    }
+    return catalog.findTable(name).orElse(table.build());
   }
 
   private static TableSchema validateSchema(TableSchema schema) {

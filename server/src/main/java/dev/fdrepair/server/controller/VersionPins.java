@@ -30,13 +30,14 @@ public final class VersionPins {
 
   /** Reads and pins a table's version in one step, so that no release can come between the two. */
   public synchronized TableDescriptor pinCurrentVersion(Supplier<Catalog> catalog, String name) {
-    TableDescriptor table = catalog.get().getTable(name).getTable();
+    TableRecord record = catalog.get().getTable(name);
+    TableDescriptor table = record.getTable();
     renewPin(
         VersionPin.newBuilder()
             .setTableId(table.getTableId())
             .setVersion(table.getVersion())
             .build());
-    return table;
+    return table.toBuilder().setVersionStartTimeMillis(record.getVersionStartTimeMillis()).build();
   }
 
   synchronized void renewPin(VersionPin pin) {

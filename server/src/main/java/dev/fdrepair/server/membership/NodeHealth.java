@@ -3,8 +3,8 @@ package dev.fdrepair.server.membership;
 /** What a node's heartbeats say about it. */
 enum NodeHealth {
   RUNNING,
-  /** Silent, but for so short a time that it may only be restarting. */
+  /** Silent or without a working disk, but for so short a time that it may only be restarting. */
   DOWN,
-  /** Silent for so long that its replicas are rebuilt elsewhere. */
+  /** Silent or without a working disk for so long that its replicas are rebuilt elsewhere. */
   LOST
 }

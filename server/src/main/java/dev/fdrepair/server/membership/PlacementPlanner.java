@@ -5,6 +5,7 @@ import dev.fdrepair.server.raft.Placement;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 
@@ -24,7 +25,22 @@ record PlacementPlanner(ShardMap initialMap, ShardMap currentMap, List<NodeHealt
     if (nodes.stream().filter(this::isRunning).count() <= nodes.size() / 2) {
       return Optional.empty();
     }
-    return planReturn(group, nodes).or(() -> planRebuild(group, nodes));
+    return planReturn(group, nodes).or(() -> planRebuild(group, nodes, Set.of()));
+  }
+
+  /**
+   * Like {@link #planMove(int)}. If a move was interrupted, a running majority includes a replica
+   * outside the placement, and the group can still leave a lost node.
+   *
+   * @param activeNodes the nodes that have an active replica of the group
+   */
+  Optional<Placement> planMove(int group, Set<Integer> activeNodes) {
+    List<Integer> nodes = currentMap.getReplicas(group);
+    return planMove(group)
+        .or(() ->
+            activeNodes.size() > nodes.size() / 2
+                ? planRebuild(group, nodes, activeNodes)
+                : Optional.empty());
   }
 
   private Optional<Placement> planReturn(int group, List<Integer> nodes) {
@@ -35,20 +51,23 @@ record PlacementPlanner(ShardMap initialMap, ShardMap currentMap, List<NodeHealt
         .map(node -> moveReplica(group, initialNodes.indexOf(node), node));
   }
 
-  private Optional<Placement> planRebuild(int group, List<Integer> nodes) {
+  private Optional<Placement> planRebuild(
+      int group, List<Integer> nodes, Set<Integer> excludedNodes) {
     return nodes.stream()
         .filter(node -> health.get(node) == NodeHealth.LOST)
         .findFirst()
         .map(nodes::indexOf)
-        .flatMap(
-            index -> chooseSubstitute(nodes, index).map(node -> moveReplica(group, index, node)));
+        .flatMap(index ->
+            chooseSubstitute(nodes, index, excludedNodes)
+                .map(node -> moveReplica(group, index, node)));
   }
 
   /**
    * Prefers another zone, then another host, then fewer leaders, then a node outside the
    * controller, then fewer replicas.
    */
-  private Optional<Integer> chooseSubstitute(List<Integer> nodes, int lostIndex) {
+  private Optional<Integer> chooseSubstitute(
+      List<Integer> nodes, int lostIndex, Set<Integer> excludedNodes) {
     List<Integer> survivors =
         nodes.stream().filter(node -> !node.equals(nodes.get(lostIndex))).toList();
     int[] leaderCounts = new int[health.size()];
@@ -66,7 +85,7 @@ record PlacementPlanner(ShardMap initialMap, ShardMap currentMap, List<NodeHealt
             .thenComparingInt(node -> replicaCounts[node]);
     return IntStream.range(0, health.size())
         .boxed()
-        .filter(node -> isRunning(node) && !nodes.contains(node))
+        .filter(node -> isRunning(node) && !nodes.contains(node) && !excludedNodes.contains(node))
         .min(preference);
   }
 

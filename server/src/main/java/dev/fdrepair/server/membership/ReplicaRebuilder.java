@@ -1,6 +1,9 @@
 package dev.fdrepair.server.membership;
 
+import com.google.common.collect.HashMultimap;
+import com.google.common.collect.SetMultimap;
 import dev.fdrepair.client.admin.proto.NodeStatus;
+import dev.fdrepair.client.admin.proto.ReplicaStatus;
 import dev.fdrepair.client.controller.ShardMap;
 import dev.fdrepair.client.controller.proto.GroupPlacement;
 import dev.fdrepair.server.controller.Controller;
@@ -13,6 +16,7 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -53,18 +57,20 @@ final class ReplicaRebuilder {
   void run() {
     while (true) {
       leadership.getCancellation().sleep(PLANNING_INTERVAL);
-      List<NodeHealth> health =
-          leadership.getLiveness().getStatuses().stream().map(this::getHealth).toList();
-      Placements.streamGroups(initialMap).forEach(group -> planGroup(group, health));
+      List<NodeStatus> statuses = leadership.getLiveness().getStatuses();
+      SetMultimap<Integer, Integer> activeNodesByGroup = collectActiveNodes(statuses);
+      List<NodeHealth> health = statuses.stream().map(this::getHealth).toList();
+      Placements.streamGroups(initialMap)
+          .forEach(group -> planGroup(group, health, activeNodesByGroup.get(group)));
       for (GroupPlacement changed : controller.getShardMap().getChanges().getPlacementsList()) {
         announcePlacement(changed.getGroup());
       }
     }
   }
 
-  private void planGroup(int group, List<NodeHealth> health) {
+  private void planGroup(int group, List<NodeHealth> health, Set<Integer> activeNodes) {
     new PlacementPlanner(initialMap, controller.getShardMap(), health)
-        .planMove(group)
+        .planMove(group, activeNodes)
         .ifPresent(placement -> recordPlacement(group, placement));
   }
 
@@ -85,11 +91,25 @@ final class ReplicaRebuilder {
     }
   }
 
+  private static SetMultimap<Integer, Integer> collectActiveNodes(List<NodeStatus> statuses) {
+    SetMultimap<Integer, Integer> nodesByGroup = HashMultimap.create();
+    for (NodeStatus status : statuses) {
+      status.getReplicasList().stream()
+          .filter(ReplicaStatus::getActive)
+          .forEach(replica -> nodesByGroup.put(replica.getGroup(), status.getId()));
+    }
+    return nodesByGroup;
+  }
+
   private NodeHealth getHealth(NodeStatus status) {
-    if (status.getState() != NodeStatus.State.DOWN) {
+    boolean isDown = status.getState() == NodeStatus.State.DOWN;
+    if (!isDown && status.getDiskFailureMillis() == 0) {
       return NodeHealth.RUNNING;
     }
-    Duration heartbeatAge = leadership.getLiveness().getHeartbeatAge(status.getId());
-    return heartbeatAge.compareTo(rebuildDelay) > 0 ? NodeHealth.LOST : NodeHealth.DOWN;
+    Duration failureDuration =
+        isDown
+            ? leadership.getLiveness().getHeartbeatAge(status.getId())
+            : Duration.ofMillis(status.getDiskFailureMillis());
+    return failureDuration.compareTo(rebuildDelay) > 0 ? NodeHealth.LOST : NodeHealth.DOWN;
   }
 }

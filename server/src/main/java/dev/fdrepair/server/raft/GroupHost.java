@@ -120,7 +120,7 @@ final class GroupHost<R> {
     if (isClosed) {
       throw new FdRepairException(ErrorCode.UNAVAILABLE, "the node is shutting down");
     }
-    peers.adoptPlacement(Placement.fromMessages(probe.getPlacementList()));
+    adoptPlacement(Placement.fromMessages(probe.getPlacementList()));
     Report.Builder report = createLocalReport(probe.getSenderNode());
     if (probe.getRequestsFence()) {
       context
@@ -135,6 +135,19 @@ final class GroupHost<R> {
     return addReplacementCounts(peers.mergeRemovalReport(report))
         .addAllPlacement(peers.getPlacement().toMessages())
         .build();
+  }
+
+  /** A replica that cannot store a placement stops, or its group would wait for it to move. */
+  private void adoptPlacement(Placement placement) {
+    try {
+      peers.adoptPlacement(placement);
+    } catch (UncheckedIOException failure) {
+      Replica<R> current = replica;
+      if (current != null) {
+        current.getLifecycle().fail(FdRepairException.from(failure));
+      }
+      throw failure;
+    }
   }
 
   private Report.Builder addReplacementCounts(Report.Builder report) {

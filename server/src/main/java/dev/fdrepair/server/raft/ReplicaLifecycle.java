@@ -414,7 +414,7 @@ final class ReplicaLifecycle<R> implements RaftInstance.Listener {
     }
   }
 
-  private void fail(FdRepairException failure) {
+  void fail(FdRepairException failure) {
     if (!(phase instanceof Stopped || phase instanceof Closed)) {
       stop(new Stopped<>());
       scheduleRestart(failure);

@@ -4,6 +4,7 @@ import dev.fdrepair.client.controller.proto.OperationDecision;
 import dev.fdrepair.client.controller.proto.OperationKind;
 import dev.fdrepair.client.controller.proto.Outcome;
 import dev.fdrepair.client.controller.proto.Retention;
+import dev.fdrepair.client.table.proto.ViewSelector;
 import dev.fdrepair.core.ErrorCode;
 import dev.fdrepair.server.shard.CommandResult.Rejected;
 import dev.fdrepair.server.shard.proto.FinishStep;
@@ -80,6 +81,15 @@ final class OperationParticipant {
     return latest.getPhase() == Phase.PREPARED && getLatestId() != undecidedOperationId
         ? Optional.of(latest.getOperation())
         : Optional.empty();
+  }
+
+  /** Whether {@code view} precedes a restore, after which its number was reused. Thread-safe. */
+  boolean isReplaced(ViewSelector view) {
+    if (view.getStartTimeMillis() == 0) {
+      return false;
+    }
+    long startTimeMillis = retained.getStartTimeMillis(view, latest.getOperation());
+    return startTimeMillis != 0 && startTimeMillis != view.getStartTimeMillis();
   }
 
   CommandResult applyStep(OperationCommand command, long position) {
@@ -215,6 +225,7 @@ final class OperationParticipant {
       store.commitOperation(
           stagingId, decision.getTableVersion(), position, decision.getLogicalTime());
     }
+    retained.recordStartTime(operation, decision, hasOwnPatch(operation));
     OperationProgress.Builder finished =
         latest.toBuilder().setOperation(operation).setPhase(Phase.FINISHED);
     if (decision.getOutcome() == Outcome.ABORTED) {

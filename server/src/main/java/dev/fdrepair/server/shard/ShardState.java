@@ -4,6 +4,7 @@ import com.google.common.collect.Iterables;
 import com.google.common.primitives.Longs;
 import dev.fdrepair.client.controller.proto.OperationKind;
 import dev.fdrepair.client.controller.proto.Outcome;
+import dev.fdrepair.client.table.proto.ViewSelector;
 import dev.fdrepair.client.table.proto.WriteRequest;
 import dev.fdrepair.client.table.proto.WriteResponse;
 import dev.fdrepair.core.ErrorCode;
@@ -199,6 +200,16 @@ final class ShardState implements AutoCloseable {
           ErrorCode.VERSION_EXPIRED,
           "the write requires table version %d, but the current version is %d"
               .formatted(request.getRequiredVersion(), table.store().getVersion()));
+    }
+    if (request.hasRequiredVersion()
+        && table
+            .participant()
+            .isReplaced(
+                ViewSelector.newBuilder()
+                    .setVersion(request.getRequiredVersion())
+                    .setStartTimeMillis(request.getRequiredStartTimeMillis())
+                    .build())) {
+      return ShardTable.REPLACED_VIEW;
     }
     WriteResponse response = AtomicWrite.executeWrite(table, command, position);
     if (formatVersion < ROW_COUNT_FORMAT_VERSION

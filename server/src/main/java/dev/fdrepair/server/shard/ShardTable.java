@@ -26,6 +26,11 @@ record ShardTable(
     TableStore store,
     OperationParticipant participant,
     AtomicLong multiRowWriteCount) {
+  static final CommandResult.Rejected REPLACED_VIEW =
+      new CommandResult.Rejected(
+          ErrorCode.VERSION_EXPIRED,
+          "the cluster has been restored from a backup that precedes the view");
+
   /** Opens a checkpointed table, or an empty one if {@code stored} has no store manifest. */
   static ShardTable open(TableFiles files, StoreHost host, StoredTable stored) {
     TableStore store =
@@ -46,7 +51,9 @@ record ShardTable(
   /** Whether {@code view} selects the rows that {@link TableStore#getRow} reads. */
   boolean isLive(ViewSelector view) {
     return view.getStateCase() == ViewSelector.StateCase.STATE_NOT_SET
-        || (view.hasVersion() && view.getVersion() == store.getVersion());
+        || (view.hasVersion()
+            && view.getVersion() == store.getVersion()
+            && !participant.isReplaced(view));
   }
 
   /** Returns the operation whose decision could change what a read of {@code view} must see. */
@@ -58,6 +65,9 @@ record ShardTable(
   }
 
   TableSnapshot openSnapshot(ViewSelector view) {
+    if (participant.isReplaced(view)) {
+      throw REPLACED_VIEW.toException();
+    }
     return switch (view.getStateCase()) {
       case STATE_NOT_SET -> store.openLive();
       case VERSION -> store.openVersion(view.getVersion());

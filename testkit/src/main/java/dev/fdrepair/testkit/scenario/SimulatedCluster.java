@@ -111,6 +111,10 @@ public final class SimulatedCluster {
     return processes[nodeId];
   }
 
+  public Node getNode(int nodeId) {
+    return nodes[nodeId];
+  }
+
   public SimulatedDisk getDisk(int nodeId) {
     return disks.get(nodeId);
   }

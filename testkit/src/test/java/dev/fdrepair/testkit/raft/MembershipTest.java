@@ -80,10 +80,37 @@ class MembershipTest {
   }
 
   @Test
+  void secondLossIsRebuiltAfterTheFirstLostNodeHasReturnedBriefly() {
+    int replicaCount = listReplicas().size();
+    cluster.getProcess(4).kill();
+    simulation.runFor(Duration.ofSeconds(90));
+    simulation
+        .getNetwork()
+        .setRequestDelays(method -> Duration.ofSeconds(method.equals("raft.probe") ? 4 : 0));
+    cluster.startNode(4);
+    simulation.runFor(Duration.ofSeconds(2));
+    cluster.getProcess(4).kill();
+    simulation.getNetwork().setRequestDelays(_ -> Duration.ZERO);
+    simulation.runFor(Duration.ofSeconds(15));
+
+    cluster.getProcess(3).kill();
+    simulation.runFor(Duration.ofSeconds(100));
+
+    assertThat(listReplicas()).filteredOn(ReplicaStatus::getActive).hasSize(replicaCount);
+    assertAllRowsAreReadable();
+  }
+
+  @Test
   void runningNodeUnknownNodeAndUsedAddressAreRefused() {
     assertRefused(1, new NodeAddress("replacement", 1), "node 1 is running");
     assertRefused(NODE_COUNT, new NodeAddress("replacement", 1), "expected a node id from 0 to 4");
     assertRefused(1, new NodeAddress("host2", 2), "overlap those of node 2");
+  }
+
+  private List<ReplicaStatus> listReplicas() {
+    return cluster.getStatus().getNodesList().stream()
+        .flatMap(node -> node.getReplicasList().stream())
+        .toList();
   }
 
   private void assertRefused(int node, NodeAddress address, String message) {

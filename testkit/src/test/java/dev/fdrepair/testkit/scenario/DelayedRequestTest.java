@@ -14,6 +14,7 @@ import dev.fdrepair.client.table.Table;
 import dev.fdrepair.client.table.wire.RowMethods;
 import dev.fdrepair.core.ErrorCode;
 import dev.fdrepair.core.FdRepairException;
+import dev.fdrepair.core.Schema;
 import dev.fdrepair.rpc.Method;
 import java.time.Duration;
 import java.util.List;
@@ -27,6 +28,7 @@ import org.junit.jupiter.api.Test;
 class DelayedRequestTest {
   private static final Duration REQUEST_DELAY = Duration.ofSeconds(60);
   private static final int EVICTING_CLIENT_COUNT = 4_100;
+  private static final int EVICTING_REQUEST_COUNT = 260;
 
   private final ClusterFixture fixture = new ClusterFixture(1, 3);
 
@@ -129,6 +131,53 @@ class DelayedRequestTest {
 
     assertThat(table.get(key).orElseThrow().getText("city"))
         .isEqualTo("city" + (EVICTING_CLIENT_COUNT - 1));
+  }
+
+  @Test
+  void delayedPassDoesNotRunAgainAfterItsRecordWasEvicted() {
+    fixture.loadDirtyTable(1);
+    delayNextRequest(AdminMethods.START_PASS);
+    var _ = fixture.passes.repairTable(TABLE, PassOptions.getDefaultInstance());
+
+    evictAndDeliver(() -> fixture.admin.beginLoad(TABLE).close());
+
+    assertThat(fixture.passes.listPasses(TABLE).getPassesList()).hasSize(1);
+  }
+
+  @Test
+  void delayedCreationDoesNotRevertADropAfterItsRecordWasEvicted() {
+    fixture.loadDirtyTable(1);
+    delayNextRequest(AdminMethods.CREATE_TABLE);
+    fixture.admin.createTable("dropped", Schema.of(List.of("id"), List.of("id"), List.of()));
+    fixture.admin.dropTable("dropped");
+
+    evictAndDeliver(() -> fixture.admin.beginLoad(TABLE).close());
+
+    assertThat(fixture.admin.findTable("dropped")).isEmpty();
+  }
+
+  @Test
+  void delayedIndexCreationDoesNotRevertItsDropAfterItsRecordWasEvicted() {
+    fixture.loadDirtyTable(1);
+    delayNextRequest(AdminMethods.SET_INDEX);
+    String name = fixture.admin.createIndex(TABLE, "city");
+
+    evictAndDeliver(() -> fixture.admin.dropIndex(TABLE, name));
+
+    assertThat(fixture.admin.getTable(TABLE).getIndexesMap()).isEmpty();
+  }
+
+  /**
+   * Repeats {@code request} more often than the controller remembers, and awaits the delayed one.
+   */
+  private void evictAndDeliver(Runnable request) {
+    long startNanos = fixture.simulation.getNanoTime();
+    for (int index = 0; index < EVICTING_REQUEST_COUNT; index++) {
+      request.run();
+    }
+    assertThat(fixture.simulation.getNanoTime() - startNanos)
+        .isLessThan(REQUEST_DELAY.toNanos() / 2);
+    fixture.simulation.runFor(REQUEST_DELAY);
   }
 
   @CanIgnoreReturnValue

@@ -4,9 +4,13 @@ import static dev.fdrepair.testkit.scenario.ClusterFixture.TABLE;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.fdrepair.client.admin.proto.Pass;
+import dev.fdrepair.client.admin.proto.PassOptions;
 import dev.fdrepair.client.table.Filter;
 import dev.fdrepair.client.table.Key;
+import dev.fdrepair.client.table.Mutation;
 import dev.fdrepair.client.table.Table;
+import dev.fdrepair.client.table.TableView;
 import dev.fdrepair.core.ErrorCode;
 import dev.fdrepair.core.Schema;
 import dev.fdrepair.testkit.sim.SimulatedDisk;
@@ -14,6 +18,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
+import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -72,6 +77,45 @@ class RestoreTest {
     restoreBackup();
 
     assertThat(table.count(Filter.ALL)).isEqualTo(50);
+  }
+
+  @Test
+  void viewOfARemovedVersionDoesNotReachALaterOne() {
+    fixture.loadRows(List.of("id", "city"), List.of(List.of("1", "removed")));
+    TableView view = fixture.client.openTable(TABLE).pinVersion();
+    restoreBackup();
+    fixture.loadRows(List.of("id", "city"), List.of(List.of("1", "later")));
+
+    assertThat(fixture.admin.getTable(TABLE).getVersion()).isEqualTo(view.getVersion());
+    assertIsExpired(() -> view.get(Key.of("1")));
+    assertIsExpired(() -> view.count(Filter.ALL));
+    assertIsExpired(() -> view.writeAll(List.of(Mutation.delete(Key.of("1")))));
+  }
+
+  @Test
+  void viewOfARemovedPassDoesNotReachALaterOne() {
+    Pass removed = runPass();
+    TableView view = fixture.client.openTable(TABLE).openBeforePass(removed.getNumber());
+    restoreBackup();
+
+    assertThat(runPass().getOperationId()).isEqualTo(removed.getOperationId());
+    assertIsExpired(() -> view.count(Filter.ALL));
+  }
+
+  @Test
+  void viewOfAVersionInTheBackupStaysReadable() {
+    TableView view = fixture.client.openTable(TABLE).pinVersion();
+    restoreBackup();
+
+    assertThat(view.count(Filter.ALL)).isEqualTo(50);
+  }
+
+  private Pass runPass() {
+    return fixture.passes.repairTable(TABLE, PassOptions.getDefaultInstance());
+  }
+
+  private static void assertIsExpired(ThrowingCallable request) {
+    assertThatThrownBy(request).hasFieldOrPropertyWithValue("code", ErrorCode.VERSION_EXPIRED);
   }
 
   private Table createTable(String name) {
