@@ -126,12 +126,7 @@ public final class FramedFile {
       openSections.compareAndSet(
           index,
           null,
-          Section.open(
-              path,
-              describeSection(index),
-              sliceSection(index),
-              mappingScope,
-              sectionChecksums[index]));
+          Section.open(path, index, sliceSection(index), mappingScope, sectionChecksums[index]));
       section = requireNonNull(openSections.get(index));
     }
     return new SectionReader(section);

@@ -27,7 +27,7 @@ final class Section {
   static final int BLOCK_BUFFER_BYTES = BLOCK_BYTES + Long.BYTES;
 
   private final Path path;
-  private final String description;
+  private final int index;
   private final MemorySegment content;
   private final MemorySegment.Scope mappingScope;
   private final int[] blockChecksums;
@@ -36,25 +36,25 @@ final class Section {
   /** Spares the scope's hash lookup. Threads race for it, and each checks that it is its own. */
   private ReadScope.@Nullable SectionReads latestScopeReads;
 
-  private Section(Path path, String description, MemorySegment content, MemorySegment.Scope scope) {
+  private Section(Path path, int index, MemorySegment content, MemorySegment.Scope scope) {
     this.path = path;
-    this.description = description;
+    this.index = index;
     this.content = content;
     this.mappingScope = scope;
     this.blockChecksums = new int[(int) Math.ceilDiv(content.byteSize(), BLOCK_BYTES)];
     this.sharedReads = new ReadBlocks(blockChecksums.length);
   }
 
-  /** Verifies {@code content}, which errors call {@code description}. */
+  /** Verifies {@code content}, which is section number {@code index} of its file. */
   static Section open(
       Path path,
-      String description,
+      int index,
       MemorySegment content,
       MemorySegment.Scope mappingScope,
       int expectedChecksum) {
-    var section = new Section(path, description, content, mappingScope);
+    var section = new Section(path, index, content, mappingScope);
     if (checkPages(path, section::computeChecksums) != expectedChecksum) {
-      throw new CorruptFileException(path, "checksum mismatch in " + description);
+      throw new CorruptFileException(path, "checksum mismatch in section " + index);
     }
     return section;
   }
@@ -119,7 +119,7 @@ final class Section {
       // The copy of an unreadable page is arbitrary, and its error may still be pending.
       checkPages(path, () -> copyBlock(block, buffer));
       throw new CorruptFileException(
-          path, "checksum mismatch in block " + block + " of " + description);
+          path, "checksum mismatch in block " + block + " of section " + index);
     }
   }
 

@@ -11,6 +11,7 @@ import dev.fdrepair.storage.column.EncodedColumn;
 import dev.fdrepair.storage.file.FramedFile;
 import dev.fdrepair.storage.file.SectionReader;
 import dev.fdrepair.storage.proto.SegmentFileMetadata;
+import java.lang.ref.WeakReference;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.IntFunction;
@@ -29,17 +30,26 @@ public final class Segment {
   /** One less than a power of two. */
   public static final int MAX_ROW_COUNT = KeyIndex.MAX_ROW_COUNT;
 
+  /**
+   * An open column takes 0.5 to 3 kB whatever its rows, so a smaller segment keeps it only while it
+   * is used.
+   */
+  private static final int MIN_ROW_COUNT_TO_KEEP_COLUMNS = 1 << 12;
+
   private final SegmentLayout layout;
   private final int rowCount;
   private final IntFunction<SectionReader> sections;
-  private final @Nullable EncodedColumn[] columns;
+
+  /** Each is null, a column or a weak reference to one. */
+  private final @Nullable Object[] columns;
+
   private @Nullable KeyIndex keyIndex;
 
   Segment(SegmentLayout layout, int rowCount, IntFunction<SectionReader> sections) {
     this.layout = layout;
     this.rowCount = rowCount;
     this.sections = sections;
-    this.columns = new EncodedColumn[layout.columnCount()];
+    this.columns = new Object[layout.columnCount()];
   }
 
   /** Returns the segments of {@code file} without reading their rows. */
@@ -64,11 +74,14 @@ public final class Segment {
   }
 
   public EncodedColumn getColumn(int column) {
-    EncodedColumn vector = columns[column];
-    if (vector == null) {
-      vector = new EncodedColumn(sections.apply(column), rowCount);
-      columns[column] = vector;
+    Object entry = columns[column];
+    if ((entry instanceof WeakReference<?> reference ? reference.get() : entry)
+        instanceof EncodedColumn openColumn) {
+      return openColumn;
     }
+    var vector = new EncodedColumn(sections.apply(column), rowCount);
+    columns[column] =
+        rowCount < MIN_ROW_COUNT_TO_KEEP_COLUMNS ? new WeakReference<>(vector) : vector;
     return vector;
   }
 

@@ -6,6 +6,7 @@ import com.sun.management.ThreadMXBean;
 import dev.fdrepair.core.Value;
 import dev.fdrepair.storage.column.Compression;
 import java.lang.management.ManagementFactory;
+import java.lang.ref.WeakReference;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -30,5 +31,20 @@ class SegmentBuilderTest {
     Segment segment = builder.buildInMemory(Compression.NONE);
     assertThat(IntStream.range(0, values.size()).mapToObj(row -> segment.getRequiredValue(row, 1)))
         .isEqualTo(values);
+  }
+
+  @Test
+  void smallSegmentKeepsAColumnOnlyWhileItIsUsed() {
+    var builder =
+        new SegmentBuilder(new SegmentLayout(1, List.of(0), null), new SegmentLimits(100, 1 << 20));
+    builder.getColumn(0).addValue(Value.of("key"));
+    Segment segment = builder.buildInMemory(Compression.NONE);
+    assertThat(segment.getColumn(0)).isSameAs(segment.getKeyColumns().getFirst());
+    var column = new WeakReference<>(segment.getColumn(0));
+
+    System.gc();
+
+    assertThat(column.get()).isNull();
+    assertThat(segment.getRequiredValue(0, 0)).isEqualTo(Value.of("key"));
   }
 }
