@@ -10,4 +10,5 @@ prefers two digits to one, as in `4.9E-324`.
 **Fix.** `NumberText` searches for the shortest decimal strictly inside the interval, from the JDK's precision
 on.
 
-**Test.** `ParameterTypeTest.doubleHasTheSameTextInBothFormats`.
+**Test.** `ParameterTypeTest.doubleHasTheSameTextInBothFormats`. Its new cases follow from the rule above, and
+were not compared with a running PostgreSQL.

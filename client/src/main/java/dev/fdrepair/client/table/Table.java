@@ -175,7 +175,14 @@ public final class Table {
 
   /** Pins the current version, which stays readable until the view is closed. */
   public TableView pinVersion() {
-    return table.await(pinVersionAsync());
+    CompletableFuture<TableView> view = pinVersionAsync();
+    try {
+      return table.await(view);
+    } catch (FdRepairException failure) {
+      // After an interrupt the pin may still be granted, and no caller could close it.
+      var _ = view.thenAccept(TableView::close);
+      throw failure;
+    }
   }
 
   public CompletableFuture<TableView> pinVersionAsync() {

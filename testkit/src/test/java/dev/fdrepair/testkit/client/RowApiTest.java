@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.reflect.Reflection;
 import dev.fdrepair.client.FdRepairClient;
 import dev.fdrepair.client.admin.PassClient;
 import dev.fdrepair.client.admin.proto.PassOptions;
@@ -26,6 +27,8 @@ import dev.fdrepair.core.ErrorCode;
 import dev.fdrepair.core.FdRepairException;
 import dev.fdrepair.core.Schema;
 import dev.fdrepair.core.Value;
+import dev.fdrepair.core.env.Environment;
+import dev.fdrepair.core.env.Scheduler;
 import dev.fdrepair.testkit.history.ListRowSource;
 import dev.fdrepair.testkit.scenario.SimulatedCluster;
 import dev.fdrepair.testkit.sim.Simulation;
@@ -336,6 +339,35 @@ class RowApiTest {
 
       assertThat(cursor.toList()).hasSize(rowCount - keys.size());
     }
+  }
+
+  @Test
+  void anInterruptedPinIsNotRenewed() {
+    Environment environment = client.getEnvironment();
+    Scheduler scheduler =
+        Reflection.newProxy(
+            Scheduler.class,
+            (_, method, arguments) -> {
+              if (method.getName().equals("await")) {
+                throw FdRepairException.from(new InterruptedException());
+              }
+              return method.invoke(environment.scheduler(), arguments);
+            });
+    Table interrupted =
+        FdRepairClient.create(
+                new Environment(
+                    scheduler, environment.disk(), environment.random(), environment.memory()),
+                client.getTransport(),
+                client.getControllerClient())
+            .openTable(table.getDescriptor());
+    TableView closedView = table.pinVersion();
+    closedView.close();
+
+    assertFails(ErrorCode.ABORTED, interrupted::pinVersion);
+    loadClaims(10, "Boston");
+    simulation.runFor(ControllerClient.PIN_LEASE_DURATION.multipliedBy(3));
+
+    assertFails(ErrorCode.VERSION_EXPIRED, () -> closedView.get(FIRST));
   }
 
   @Test
