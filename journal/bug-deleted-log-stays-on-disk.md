@@ -17,5 +17,7 @@ snapshots on each replica would give the replicas different segments.
 
 ## Test
 
-`AgeingTest.deletionFreesALogThatALaterSnapshotHasAsAnOverlay`. `deletingManyPasses...` runs 40 passes again. It used to
-require one patch file fewer, and now requires that no file of a deleted pass remains, and that the count does not grow.
+`AgeingTest.deletionFreesALogThatALaterSnapshotHasAsAnOverlay`. `deletingManyPasses...` runs 40 passes as well as 44.
+Both require that no file of a deleted pass remains, and that the patches shrink. Only 44 still requires fewer files, because
+at 40 each patch is replaced by its copy. The tester of the fix found a first version without the size and without 44 looser
+than its predecessors, and proposed this one.

@@ -118,7 +118,8 @@ public final class ReviewPatches {
   private static boolean isRestorable(MergedRow row, CellRewrite rewrite, long markerPosition) {
     return TableSnapshot.isInEffect(row, rewrite)
         && (!row.isWrittenAfter(rewrite.column(), markerPosition)
-            || row.getCellHistory(rewrite.column()).isRewriteOf(rewrite.oldValue()));
+            || (row.getHistory().isLastWriteRewritten(rewrite.column())
+                && row.getCellHistory(rewrite.column()).isRewriteOf(rewrite.oldValue())));
   }
 
   private CellRewrite createRestoration(CellRewrite rewrite) {

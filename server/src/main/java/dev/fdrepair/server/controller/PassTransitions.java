@@ -194,6 +194,9 @@ final class PassTransitions {
       pass.setUndoneRulesVersion(history.getPass(pass.getUndonePass()).getRulesVersion());
     }
     TableRecord changed = history.appendPass(pass);
+    if (pass.getScheduled()) {
+      changed = changed.toBuilder().setScheduledStartMillis(pass.getStartTimeMillis()).build();
+    }
     return OperationTransitions.openOperation(
         catalog,
         changed,

@@ -8,6 +8,7 @@ import dev.fdrepair.server.controller.Cancellation;
 import dev.fdrepair.server.controller.Catalog;
 import dev.fdrepair.server.controller.Controller;
 import dev.fdrepair.server.controller.Leadership;
+import dev.fdrepair.server.controller.PassHistory;
 import dev.fdrepair.server.controller.proto.CatalogCommand;
 import dev.fdrepair.server.controller.proto.TableRecord;
 import java.time.Duration;
@@ -66,14 +67,13 @@ public final class PassScheduler {
 
   /** A last start in the future, after a step of the clock, does not suspend the schedule. */
   private Duration getTimeUntilDue(TableRecord table) {
-    long lastStartMillis =
-        table.getPassesList().reversed().stream()
-            .filter(
-                pass -> pass.getScheduled() || pass.getNumber() == table.getLastCommittedRepair())
-            .mapToLong(Pass::getStartTimeMillis)
-            .findFirst()
-            .orElse(0);
-    long elapsedMillis = Math.abs(environment.scheduler().getCurrentTimeMillis() - lastStartMillis);
+    long nowMillis = environment.scheduler().getCurrentTimeMillis();
+    long repairStartMillis =
+        new PassHistory(table).findLastCommittedRepair().map(Pass::getStartTimeMillis).orElse(0L);
+    long elapsedMillis =
+        Math.min(
+            Math.abs(nowMillis - repairStartMillis),
+            Math.abs(nowMillis - table.getScheduledStartMillis()));
     return Duration.ofMillis(table.getScheduleIntervalMillis() - elapsedMillis);
   }
 }

@@ -28,6 +28,8 @@ final class CellRecord {
   /** See the fields of {@code StoredCellHistory}. */
   long changePosition;
 
+  long rewritePosition;
+
   private long overruledEditTime;
   private int overrulingRewriteCount;
 
@@ -61,6 +63,7 @@ final class CellRecord {
             insertion.isNew(),
             exception);
     changePosition = stored.getChangePosition();
+    rewritePosition = stored.getRewritePosition();
     overruledEditTime = stored.getOverruledEditTime();
     overrulingRewriteCount = stored.getOverrulingRewriteCount();
   }
@@ -113,7 +116,10 @@ final class CellRecord {
 
   StoredCellHistory encodeCell(int column) {
     StoredCellHistory.Builder cell =
-        StoredCellHistory.newBuilder().setColumn(column).setChangePosition(changePosition);
+        StoredCellHistory.newBuilder()
+            .setColumn(column)
+            .setChangePosition(changePosition)
+            .setRewritePosition(rewritePosition);
     CellChange successor = null;
     for (CellChange change : history.changes()) {
       cell.addChanges(encodeChange(change, successor));

@@ -139,6 +139,11 @@ public final class HistoryRecord {
    */
   public void recordChange(int column, @Nullable Value value, CellChange change, long position) {
     CellRecord cell = decodeCell(column, value);
+    if (!change.origin().isMadeByPass()) {
+      cell.rewritePosition = 0;
+    } else if (!cell.history.changes().isEmpty() && !cell.history.getOrigin().isMadeByPass()) {
+      cell.rewritePosition = position;
+    }
     cell.addChange(change);
     if (change.origin().isMadeByPass()) {
       storeCell(column, cell, position);
@@ -196,6 +201,11 @@ public final class HistoryRecord {
         || (cell.changePosition > position
             && isWrittenAfter(column, position)
             && !cell.history.isRepeatedLoad());
+  }
+
+  /** Whether a pass has replaced an edit or a load of the cell, and nobody has written it since. */
+  public boolean isLastWriteRewritten(int column) {
+    return !isWrittenAfter(column, decodeCell(column, null).rewritePosition);
   }
 
   /** Returns the history of a cell that has {@code value}. */

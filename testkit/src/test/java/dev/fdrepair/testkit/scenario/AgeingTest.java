@@ -29,6 +29,8 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** What a cluster keeps and frees after many operations. */
 class AgeingTest {
@@ -140,9 +142,11 @@ class AgeingTest {
     assertThat(PassLog.openLog(fixture.client, table, undo.getNumber()).rules()).hasSize(1);
   }
 
-  @Test
-  void deletingManyPassesFreesTheirFilesWithFewConcurrentTasks() {
-    int passCount = 4 * RECENT_PASS_COUNT;
+  /** After 40 passes each unarchived patch is still an overlay, so a smaller file replaces it. */
+  @ParameterizedTest
+  @CsvSource({"40,0", "44,1"})
+  void deletingManyPassesFreesTheirFilesWithFewConcurrentTasks(
+      int passCount, int minFreedFileCount) {
     for (int count = 1; count < passCount; count++) {
       loadAndRepair(GROUP_COUNT);
     }
@@ -150,6 +154,7 @@ class AgeingTest {
     loadAndRepair(GROUP_COUNT);
     fixture.simulation.runFor(RELEASE_TIME);
     int initialPatchCount = listFiles(".patch").size();
+    long initialByteCount = countPatchBytes();
     assertThat(listFiles(".patch")).containsAnyElementsOf(earlierPatches);
     List<SimulatedScheduler> schedulers =
         IntStream.range(0, NODE_COUNT)
@@ -162,8 +167,9 @@ class AgeingTest {
 
     assertThat(listFiles(".archive")).isEmpty();
     assertThat(listFiles(".patch"))
-        .hasSizeLessThanOrEqualTo(initialPatchCount)
+        .hasSizeLessThanOrEqualTo(initialPatchCount - minFreedFileCount)
         .doesNotContainAnyElementsOf(earlierPatches);
+    assertThat(countPatchBytes()).isLessThan(initialByteCount);
     assertThat(schedulers)
         .allSatisfy(scheduler ->
             assertThat(scheduler.getPeakTaskCount()).isBetween(1, 2 * RECENT_PASS_COUNT));

@@ -77,6 +77,22 @@ class PassHistoryTest {
     assertThat(fixture.passes.getPass(TABLE, number).getState()).isEqualTo(Pass.State.DRY_RUN);
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"zip -> city", "zip -> id\nprotect zip"})
+  void deletionOfTheLastScheduledPassStartsNoOther(String rules) {
+    fixture.admin.setRules(TABLE, rules);
+    fixture.passes.setSchedule(TABLE, Duration.ofDays(1));
+    fixture.simulation.runFor(Duration.ofSeconds(5));
+    int number = fixture.passes.repairTable(TABLE, DRY_RUN).getNumber();
+
+    fixture.passes.deletePassesBefore(TABLE, number);
+    fixture.simulation.runFor(Duration.ofSeconds(5));
+
+    assertThat(fixture.passes.listPasses(TABLE).getPassesList())
+        .map(Pass::getNumber)
+        .containsExactly(2);
+  }
+
   @Test
   void dryRunsDoNotPostponeTheSchedule() {
     var _ = fixture.passes.repairTable(TABLE, REPAIR);

@@ -258,9 +258,29 @@ class ReviewTest {
     assertThat(undo.getStatistics().getCellsSkipped()).isOne();
   }
 
+  @ParameterizedTest
+  @CsvSource({"0,false", "0,true", "1,false", "1,true"})
+  void rejectLeavesACellToWhichTheNewValueWasWritten(int repeatedFeedCount, boolean isLoad) {
+    Pass first = runPass(REPAIR);
+    for (int feed = 0; feed < repeatedFeedCount; feed++) {
+      fixture.loadDirtyTable(GROUP_COUNT);
+      runPass(REPAIR);
+    }
+    if (isLoad) {
+      fixture.loadRows(List.of("id", "city"), List.of(List.of("0", "city0")));
+    } else {
+      table.put(Key.of("0"), Map.of("city", "city0"));
+    }
+
+    assertThat(rejectRow(first, "0").getStatistics().getCellsSkipped()).isOne();
+
+    assertThat(getCity("0")).isEqualTo("city0");
+  }
+
   @Test
   void rejectRestoresACellWhoseFeedAndRewriteWereRepeated() {
     Pass first = runPass(REPAIR);
+    fixture.loadDirtyTable(GROUP_COUNT);
     fixture.loadDirtyTable(GROUP_COUNT);
     runPass(REPAIR);
 
