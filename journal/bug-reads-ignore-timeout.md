@@ -13,4 +13,8 @@ handle's.
 attempt gets a quarter of it, so a slow count that fits in the timeout would never finish. A timeout is capped
 at ten years.
 
+The tester of the fix found that a stalled scan waited once more for its resumption, and that
+`PassClient.withReadTimeout` overflowed. One timeout covers a page and its resumptions, so a scan with a short
+explicit timeout throws `UNAVAILABLE` when its node is paused, instead of resuming.
+
 **Test.** `RowApiTest.readsEndAtTheirTimeout` and `veryLongTimeoutDoesNotOverflow`.

@@ -11,4 +11,7 @@ grammar has no escapes.
 **Fix.** It escapes only if the standard output is a terminal. `System.console` cannot tell, because it is
 also absent if only the input is redirected, so the command calls `isatty`.
 
+The tester of the fix found that the final line feed took a text of the maximum length over the limit. It is
+omitted there.
+
 **Test.** `CommandsProcessTest.redirectedRulesAreExact`.

@@ -3,6 +3,7 @@ package dev.fdrepair.cli.command;
 import dev.fdrepair.cli.ExitCodes;
 import dev.fdrepair.client.FdRepairClient;
 import dev.fdrepair.client.admin.proto.RulesVersion;
+import dev.fdrepair.core.rules.RulesParser;
 import java.util.List;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -21,6 +22,10 @@ final class RulesShowCommand extends TableCommand {
   int runCommand(FdRepairClient client) {
     RulesVersion rules = client.getAdminClient().getRules(table, passNumber);
     String text = rules.getVersion() == 0 ? "# The table has no rules." : rules.getText();
+    // A backup must stay within the limit of `rules set`.
+    if (!text.endsWith("\n") && text.length() < RulesParser.MAX_TEXT_LENGTH) {
+      text += "\n";
+    }
     terminal.printDocument(
         new RulesJson(
             rules.getVersion(),

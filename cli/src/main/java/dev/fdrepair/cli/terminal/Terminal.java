@@ -48,7 +48,7 @@ public final class Terminal {
     if (isJson || isOutputTerminal()) {
       printResult(json, TerminalText.escapeDocument(text));
     } else {
-      command.commandLine().getOut().print(text.endsWith("\n") ? text : text + "\n");
+      command.commandLine().getOut().print(text);
     }
   }
 

@@ -17,6 +17,7 @@ import dev.fdrepair.client.admin.proto.StartPassRequest;
 import dev.fdrepair.client.admin.proto.ViolationReport;
 import dev.fdrepair.client.controller.proto.TableName;
 import dev.fdrepair.client.routing.ChangeOutcomes;
+import dev.fdrepair.client.routing.LeaderRouter;
 import dev.fdrepair.core.ErrorCode;
 import dev.fdrepair.core.FdRepairException;
 import java.time.Duration;
@@ -43,7 +44,7 @@ public final class PassClient {
 
   /** Returns a client whose reads, including their retries, end after {@code timeout}. */
   public PassClient withReadTimeout(Duration timeout) {
-    return new PassClient(calls.withReadTimeout(timeout));
+    return new PassClient(calls.withReadTimeout(LeaderRouter.clampTimeout(timeout)));
   }
 
   /** Starts a repair pass or a dry run, and returns its number. */

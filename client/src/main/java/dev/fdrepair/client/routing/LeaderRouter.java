@@ -1,5 +1,6 @@
 package dev.fdrepair.client.routing;
 
+import com.google.common.collect.Comparators;
 import com.google.protobuf.MessageLite;
 import dev.fdrepair.client.routing.proto.LeaderClaim;
 import dev.fdrepair.client.routing.proto.LeaderProbe;
@@ -32,6 +33,7 @@ public final class LeaderRouter {
   public static final Method<LeaderProbe, LeaderClaim> PROBE_LEADER =
       Method.of("routing.probeLeader", Role.READER, LeaderProbe.parser(), LeaderClaim.parser());
 
+  private static final Duration MAX_TIMEOUT = Duration.ofDays(3_650);
   private static final long REFRESH_INTERVAL_NANOS = Duration.ofMillis(500).toNanos();
 
   private final Scheduler scheduler;
@@ -82,6 +84,11 @@ public final class LeaderRouter {
     return new RoutedCall<>(
             this, getHint(group), new RoutedRequest<>(method, request, retryMarker, timeout))
         .start();
+  }
+
+  /** Limits a caller's {@code timeout}, so that nanosecond arithmetic stays in range. */
+  public static Duration clampTimeout(Duration timeout) {
+    return Comparators.max(Duration.ZERO, Comparators.min(timeout, MAX_TIMEOUT));
   }
 
   /** Returns the node that most recently acted as the leader of {@code group}. */

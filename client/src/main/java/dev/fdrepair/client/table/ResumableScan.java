@@ -92,15 +92,16 @@ final class ResumableScan {
   }
 
   private @Nullable ScanPage readPage() {
+    long startNanos = table.client().getScheduler().getNanoTime();
     while (true) {
       try {
-        ScanPage page = scan.readPage();
+        ScanPage page = scan.readPage(startNanos);
         if (page != null || partition + 1 == partitionCount) {
           return page;
         }
         startPartition(partition + 1);
       } catch (FdRepairException failure) {
-        if (!canResumeAfter(failure)) {
+        if (!canResumeAfter(failure) || table.hasExplicitTimeoutElapsed(startNanos)) {
           throw failure;
         }
         resumeCount++;

@@ -45,12 +45,12 @@ final class ShardScan {
   }
 
   /** Blocks until the next page of complete rows has arrived. Returns null after the last page. */
-  @Nullable ScanPage readPage() {
-    ScanPage page = receivePage();
+  @Nullable ScanPage readPage(long startNanos) {
+    ScanPage page = receivePage(startNanos);
     while (page != null
         && page.getChunksCount() > 0
         && page.getChunksList().getLast().getIsIncomplete()) {
-      page = reservePage(joinPages(page, Objects.requireNonNull(receivePage())));
+      page = reservePage(joinPages(page, Objects.requireNonNull(receivePage(startNanos))));
     }
     return page;
   }
@@ -72,11 +72,11 @@ final class ShardScan {
     return TableContext.reservePage(memory, page, PAGE_COPY_COUNT);
   }
 
-  private @Nullable ScanPage receivePage() {
+  private @Nullable ScanPage receivePage(long startNanos) {
     if (nextPage == null) {
       return null;
     }
-    ScanPage page = table.awaitPage(nextPage);
+    ScanPage page = table.awaitPage(nextPage, startNanos);
     if (page.hasNextPage()) {
       lastToken = page.getNextPage();
       nextPage =

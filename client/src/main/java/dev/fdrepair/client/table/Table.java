@@ -1,9 +1,9 @@
 package dev.fdrepair.client.table;
 
-import com.google.common.collect.Comparators;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.fdrepair.client.admin.proto.Pass;
 import dev.fdrepair.client.controller.proto.TableDescriptor;
+import dev.fdrepair.client.routing.LeaderRouter;
 import dev.fdrepair.client.table.proto.ViewSelector;
 import dev.fdrepair.core.ErrorCode;
 import dev.fdrepair.core.FdRepairException;
@@ -30,8 +30,6 @@ import org.jspecify.annotations.Nullable;
  * have no defined order. Thread-safe.
  */
 public final class Table {
-  /** Keeps nanosecond arithmetic in range. */
-  private static final Duration MAX_TIMEOUT = Duration.ofDays(3_650);
 
   private final TableContext table;
   private final RowReader liveReader;
@@ -70,7 +68,7 @@ public final class Table {
             table.descriptor(),
             table.schema(),
             table.partitioner(),
-            Comparators.max(Duration.ZERO, Comparators.min(timeout, MAX_TIMEOUT)),
+            LeaderRouter.clampTimeout(timeout),
             /* hasExplicitTimeout= */ true,
             table.resultMemory()));
   }

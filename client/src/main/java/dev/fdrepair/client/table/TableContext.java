@@ -103,14 +103,36 @@ record TableContext(
     return await(applyExplicitTimeout(page));
   }
 
+  /**
+   * Like {@link #awaitPage(CompletableFuture)}, for a caller that has waited since {@code
+   * startNanos}.
+   */
+  <T> T awaitPage(CompletableFuture<T> page, long startNanos) {
+    return await(applyExplicitTimeout(page, getRemainingTime(startNanos)));
+  }
+
+  boolean hasExplicitTimeoutElapsed(long startNanos) {
+    return hasExplicitTimeout && getRemainingTime(startNanos).isZero();
+  }
+
+  private Duration getRemainingTime(long startNanos) {
+    return LeaderRouter.clampTimeout(
+        timeout.minusNanos(client.getScheduler().getNanoTime() - startNanos));
+  }
+
   /** Yields the result of {@code read}, or fails with UNAVAILABLE after an explicit timeout. */
   <T> CompletableFuture<T> applyExplicitTimeout(CompletableFuture<T> read) {
+    return applyExplicitTimeout(read, timeout);
+  }
+
+  private <T> CompletableFuture<T> applyExplicitTimeout(
+      CompletableFuture<T> read, Duration remainingTime) {
     if (!hasExplicitTimeout) {
       return read;
     }
     return client
         .getScheduler()
-        .withTimeout(read, timeout, "the read of table " + descriptor.getName())
+        .withTimeout(read, remainingTime, "the read of table " + descriptor.getName())
         .exceptionally(cause -> {
           FdRepairException failure = FdRepairException.from(cause);
           throw failure.getCode() == ErrorCode.TIMEOUT

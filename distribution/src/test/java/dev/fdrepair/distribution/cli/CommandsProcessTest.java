@@ -5,6 +5,7 @@ import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.google.common.base.Strings;
 import dev.fdrepair.cli.cluster.LocalCluster;
 import dev.fdrepair.cli.cluster.LocalNode;
 import dev.fdrepair.client.FdRepairClient;
@@ -16,6 +17,7 @@ import dev.fdrepair.client.table.wire.CellWriter;
 import dev.fdrepair.client.table.wire.RowMethods;
 import dev.fdrepair.core.Value;
 import dev.fdrepair.core.env.FileSystemDisk;
+import dev.fdrepair.core.rules.RulesParser;
 import dev.fdrepair.rpc.Role;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
@@ -144,6 +146,15 @@ class CommandsProcessTest {
 
     assertThat(CLUSTER.runCommand(2, "export latin1 --output DIR/latin1.csv").stderr())
         .contains("\"city\" of the row with the key ['1'] is not valid UTF-8");
+  }
+
+  @Test
+  void backupOfTheLongestRulesStaysWithinTheLimit() throws IOException {
+    CLUSTER.createTable(
+        "long_rules", DIRTY_CSV, Strings.padEnd("zip -> city ", RulesParser.MAX_TEXT_LENGTH, '#'));
+
+    assertThat(CLUSTER.runCommand(0, "rules show long_rules").stdout().length())
+        .isEqualTo(RulesParser.MAX_TEXT_LENGTH);
   }
 
   @Test

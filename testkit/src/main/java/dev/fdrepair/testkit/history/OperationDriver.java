@@ -10,6 +10,7 @@ import dev.fdrepair.client.load.LoadRequest;
 import dev.fdrepair.client.table.Scan;
 import dev.fdrepair.client.table.Table;
 import dev.fdrepair.client.table.TableView;
+import dev.fdrepair.core.ErrorCode;
 import dev.fdrepair.core.FdRepairException;
 import dev.fdrepair.core.Schema;
 import dev.fdrepair.core.env.Scheduler;
@@ -178,8 +179,20 @@ final class OperationDriver {
       }
       lastPassNumber = passCount;
     }
-    Pass pass = retryRequest(() -> passes.awaitPass(tableName, lastPassNumber, _ -> {}));
+    Pass pass = retryRequest(this::awaitLastPass);
     recordPass(pass, recorder.endInterval(startNanos));
+  }
+
+  /** Throws the failure of the poll itself, so that only a transient one is retried. */
+  private Pass awaitLastPass() {
+    try {
+      return passes.awaitPass(tableName, lastPassNumber, _ -> {});
+    } catch (FdRepairException failure) {
+      throw failure.getCode() == ErrorCode.OUTCOME_UNKNOWN
+              && failure.getCause() instanceof FdRepairException cause
+          ? cause
+          : failure;
+    }
   }
 
   private void recordPass(Pass pass, Interval interval) {

@@ -20,9 +20,7 @@ public final class Retries {
         return request.get();
       } catch (FdRepairException failure) {
         boolean isTransient =
-            failure.getCode().isRetryable()
-                || failure.getCode() == ErrorCode.ABORTED
-                || failure.getCode() == ErrorCode.OUTCOME_UNKNOWN;
+            failure.getCode().isRetryable() || failure.getCode() == ErrorCode.ABORTED;
         if (!isTransient || scheduler.getNanoTime() - startNanos > TIMEOUT.toNanos()) {
           throw failure;
         }

@@ -206,6 +206,13 @@ class RowApiTest {
     handle.put(FIRST, Map.of("city", "Boston"));
 
     assertThat(handle.count(Filter.ALL)).isOne();
+    assertThat(
+            client
+                .getPassClient()
+                .withReadTimeout(Duration.ofSeconds(seconds))
+                .listPasses("claims")
+                .getPassesList())
+        .isEmpty();
   }
 
   @Test
@@ -338,6 +345,23 @@ class RowApiTest {
       cluster.getProcess(client.getControllerClient().getRouter().getPresumedLeader(0)).kill();
 
       assertThat(cursor.toList()).hasSize(rowCount - keys.size());
+    }
+  }
+
+  @Test
+  void aScanThatStallsAfterItsFirstPageEndsAtItsTimeout() {
+    loadLargeClaims();
+    try (TableView view = table.withTimeout(Duration.ofSeconds(1)).pinVersion();
+        RowCursor cursor = view.scanShard(0, Scan.ALL)) {
+      assertThat(cursor.iterator().hasNext()).isTrue();
+      simulation
+          .getNetwork()
+          .setRequestDelays(method -> Duration.ofMinutes(method.startsWith("rows.") ? 5 : 0));
+      long startNanos = simulation.getNanoTime();
+
+      assertFails(ErrorCode.UNAVAILABLE, cursor::toList);
+      assertThat(Duration.ofNanos(simulation.getNanoTime() - startNanos))
+          .isLessThan(Duration.ofMillis(1_100));
     }
   }
 
