@@ -87,7 +87,8 @@ public final class Node implements AutoCloseable {
       Environment environment,
       Transport directTransport,
       Dispatcher dispatcher,
-      NodeOptions options) {
+      NodeOptions options,
+      long rowHashSecret) {
     this.environment = environment;
     this.transport =
         new RelayingTransport(
@@ -123,7 +124,12 @@ public final class Node implements AutoCloseable {
             new ShardMapView(environment.scheduler(), transport, controllerClient));
     this.shards =
         new ShardHost(
-            environment, clocks.getClock(), this.transport, options.getNodeId(), controllerClient);
+            environment,
+            clocks.getClock(),
+            this.transport,
+            options.getNodeId(),
+            controllerClient,
+            rowHashSecret);
   }
 
   /**
@@ -132,9 +138,19 @@ public final class Node implements AutoCloseable {
    */
   public static Node start(
       Environment environment, Transport transport, Dispatcher dispatcher, NodeOptions options) {
+    return start(environment, transport, dispatcher, options, 0);
+  }
+
+  /** Takes a secret that all nodes share, without which a client can construct hash collisions. */
+  static Node start(
+      Environment environment,
+      Transport transport,
+      Dispatcher dispatcher,
+      NodeOptions options,
+      long rowHashSecret) {
     RaftLibraryCheck.checkCommitQuorum();
     DataDirectory.claimDirectory(environment.disk(), options);
-    var node = new Node(environment, transport, dispatcher, options);
+    var node = new Node(environment, transport, dispatcher, options, rowHashSecret);
     node.transport.registerHandlers(dispatcher);
     node.clocks.start(dispatcher);
     node.registerControllerServices(dispatcher);

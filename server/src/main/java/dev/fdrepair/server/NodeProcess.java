@@ -1,7 +1,9 @@
 package dev.fdrepair.server;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.hash.Hashing;
 import com.google.common.io.Closer;
 import com.google.protobuf.BoolValue;
 import com.google.protobuf.DoubleValue;
@@ -15,6 +17,7 @@ import dev.fdrepair.core.env.FileSystemDisk;
 import dev.fdrepair.core.memory.MemoryBudget;
 import dev.fdrepair.rpc.ClusterDirectory;
 import dev.fdrepair.rpc.Dispatcher;
+import dev.fdrepair.rpc.Role;
 import dev.fdrepair.rpc.Transport;
 import dev.fdrepair.rpc.netty.Listeners;
 import dev.fdrepair.rpc.netty.NettyTransport;
@@ -115,7 +118,11 @@ public final class NodeProcess implements AutoCloseable {
     resources.register(environment::close);
     // Peers must see a closed connection, and not the final errors of the interrupted tasks.
     resources.register(transport::close);
-    Node node = Node.start(environment, transport, dispatcher, options);
+    long rowHashSecret =
+        Hashing.hmacSha256(cluster.readPassword(Role.NODE).getBytes(UTF_8))
+            .hashString("row hashes", UTF_8)
+            .asLong();
+    Node node = Node.start(environment, transport, dispatcher, options, rowHashSecret);
     resources.register(node::close);
     node.startDiskProbe();
     replacementError = node.getReplacementError();

@@ -1,26 +1,36 @@
 package dev.fdrepair.core.table;
 
+import static com.google.common.hash.Hashing.sipHash24;
+
 import com.dynatrace.hash4j.hashing.Hasher64;
 import com.dynatrace.hash4j.hashing.Hashing;
+import com.google.common.hash.HashFunction;
 import dev.fdrepair.core.Hashes;
 
 /**
- * The seeded hash of the cells of one column: rapidhash, version 3. Columns have unrelated seeds
- * and NULL counts as 0, so a plain sum of cell hashes identifies a tuple. Stored {@link RowHashes}
- * depend on it. Immutable.
+ * The seeded hash of the cells of one column: rapidhash, version 3, or SipHash for long cells.
+ * Columns have unrelated seeds and NULL counts as 0, so a plain sum of cell hashes identifies a
+ * tuple. Stored {@link RowHashes} depend on it. Immutable.
  */
 public final class CellHasher {
   public static final long NULL_HASH = 0;
 
+  /** Beyond this length, rapidhash has collisions in UTF-8 text that hold under every seed. */
+  private static final int MAX_RAPIDHASH_LENGTH = 112;
+
   private final Hasher64 hasher;
+  private final HashFunction longCellHasher;
 
   public CellHasher(long seed, int column) {
     hasher = Hashing.rapidhashV3(Hashes.mixBits(Hashes.combineHashes(seed, column)));
+    longCellHasher = sipHash24(seed, column);
   }
 
   /** Returns the hash of a cell that is not NULL. */
   public long hashCell(byte[] bytes, int offset, int length) {
-    return hasher.hashBytesToLong(bytes, offset, length);
+    return length <= MAX_RAPIDHASH_LENGTH
+        ? hasher.hashBytesToLong(bytes, offset, length)
+        : longCellHasher.hashBytes(bytes, offset, length).asLong();
   }
 
   /** Returns the sum of the hashes of the cells of the ascending {@code rows}. */

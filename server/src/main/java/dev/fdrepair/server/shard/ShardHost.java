@@ -42,6 +42,7 @@ public final class ShardHost {
   private final LogicalClock clock;
   private final int nodeId;
   private final DecisionRelay decisions;
+  private final long rowHashSecret;
   private final Map<Integer, ShardReplica> replicasByShard = new ConcurrentHashMap<>();
 
   public ShardHost(
@@ -49,7 +50,9 @@ public final class ShardHost {
       LogicalClock clock,
       Transport transport,
       int nodeId,
-      ControllerClient controller) {
+      ControllerClient controller,
+      long rowHashSecret) {
+    this.rowHashSecret = rowHashSecret;
     this.environment = environment;
     this.clock = clock;
     this.nodeId = nodeId;
@@ -166,6 +169,7 @@ public final class ShardHost {
         new ShardStateMachine(
             environment,
             mappings,
+            rowHashSecret,
             clock,
             group,
             () -> replicasByShard.values().removeIf(replica -> replica.getGroup().equals(group)));

@@ -40,6 +40,7 @@ final class ShardStateMachine implements StateMachine<CommandResult> {
   private final MemoryAccount memtableMemory;
   private final Environment environment;
   private final MappingReclaimer mappings;
+  private final long rowHashSecret;
   private final LogicalClock clock;
   private final RaftGroup<CommandResult> group;
   private final Runnable closeListener;
@@ -51,12 +52,14 @@ final class ShardStateMachine implements StateMachine<CommandResult> {
   ShardStateMachine(
       Environment environment,
       MappingReclaimer mappings,
+      long rowHashSecret,
       LogicalClock clock,
       RaftGroup<CommandResult> group,
       Runnable closeListener) {
     this.environment = environment;
     this.memtableMemory = environment.memory().openAccount(MemoryPool.REPLICATION);
     this.mappings = mappings;
+    this.rowHashSecret = rowHashSecret;
     this.clock = clock;
     this.group = group;
     this.closeListener = closeListener;
@@ -190,7 +193,7 @@ final class ShardStateMachine implements StateMachine<CommandResult> {
                 group.getFiles().getDirectory(),
                 Schemas.fromMessage(stored.getSchema()))
             .withReclaimer(mappings)
-            .withRowHashSeed(stored.getSchema().getRowHashSeed());
+            .withRowHashSeed(stored.getSchema().getRowHashSeed() ^ rowHashSecret);
     return ShardTable.open(files, new GroupStoreHost(group, stored.getTableId()), stored);
   }
 }

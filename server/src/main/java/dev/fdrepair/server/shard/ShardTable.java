@@ -19,10 +19,12 @@ import java.util.concurrent.atomic.AtomicLong;
 /**
  * One table on one replica. Only the shard's Raft executor may change it.
  *
+ * @param schemaSeed the part of the row hash seed that clients can read
  * @param multiRowWriteCount a scan can resume on another replica only while this is unchanged
  */
 record ShardTable(
     TableFiles files,
+    long schemaSeed,
     TableStore store,
     OperationParticipant participant,
     AtomicLong multiRowWriteCount) {
@@ -39,6 +41,7 @@ record ShardTable(
             : TableStore.restore(files, host, stored.getStoreManifest());
     return new ShardTable(
         files,
+        stored.getSchema().getRowHashSeed(),
         store,
         new OperationParticipant(store, stored.getLatestOperation(), stored.getRetention()),
         new AtomicLong(stored.getMultiRowWriteCount()));
@@ -93,8 +96,7 @@ record ShardTable(
   StoredTable toMessage(long tableId, ByteString storeManifest) {
     return StoredTable.newBuilder()
         .setTableId(tableId)
-        .setSchema(
-            Schemas.toMessage(getSchema()).toBuilder().setRowHashSeed(files.getRowHashSeed()))
+        .setSchema(Schemas.toMessage(getSchema()).toBuilder().setRowHashSeed(schemaSeed))
         .setStoreManifest(storeManifest)
         .setLatestOperation(participant.getLatest())
         .setMultiRowWriteCount(multiRowWriteCount.get())

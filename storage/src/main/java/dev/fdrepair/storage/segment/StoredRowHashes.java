@@ -12,8 +12,11 @@ import org.jspecify.annotations.Nullable;
 
 /** The row hashes of a segment, read directly from their section. Immutable. */
 final class StoredRowHashes implements RowHashes {
-  /** Follows the sums. Segments of version 0.2.0 have no id, and another function. */
-  private static final int HASH_FUNCTION_ID = 2;
+  /**
+   * Follows the sums. Segments of version 0.2.0 have no id, and another function. Id 2 is this
+   * function under a seed that clients can read.
+   */
+  private static final int HASH_FUNCTION_ID = 3;
 
   private final BitSet columns;
   private final long seed;
