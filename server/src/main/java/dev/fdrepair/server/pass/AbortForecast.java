@@ -28,8 +28,7 @@ final class AbortForecast {
   /** Every worker calls this with an equal {@code report}. */
   static void addAbortReasons(
       WorkerContext context, TableInput input, ViolationReport.Builder report) {
-    if (input.getOmitsForecast()
-        || report.getRulesList().stream().noneMatch(AbortForecast::mayTripGuard)) {
+    if (report.getRulesList().stream().noneMatch(AbortForecast::mayTripGuard)) {
       return;
     }
     for (String reason : findAbortReasons(context, input)) {
@@ -52,11 +51,13 @@ final class AbortForecast {
             .setMaxRewriteShare(RepairOptions.DEFAULT_MAX_REWRITE_SHARE)
             .build();
     try {
-      RepairResult result =
-          RepairPass.runFullPass(
-              context,
-              EngineOptions.createOptions(options, input.getSeed(), context.memoryBudgetBytes())
-                  .withGuardedRules(input.getGuardedRulesList()));
+      RepairOptions engineOptions =
+          EngineOptions.createOptions(options, input.getSeed(), context.memoryBudgetBytes())
+              .withGuardedRules(input.getGuardedRulesList());
+      if (input.getOmitsForecast()) {
+        return RepairPass.checkFirstCount(context, engineOptions);
+      }
+      RepairResult result = RepairPass.runFullPass(context, engineOptions);
       return Iterables.concat(result.suspectedRules(), result.limitBreaches());
     } catch (FdRepairException failure) {
       // An abort that names a rule is thrown on every worker.

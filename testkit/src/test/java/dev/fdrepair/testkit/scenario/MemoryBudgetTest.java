@@ -14,6 +14,7 @@ import dev.fdrepair.client.table.RowCursor;
 import dev.fdrepair.client.table.Scan;
 import dev.fdrepair.client.table.Table;
 import dev.fdrepair.core.ErrorCode;
+import dev.fdrepair.core.Hashes;
 import dev.fdrepair.core.Schema;
 import dev.fdrepair.core.memory.MemoryAccount;
 import dev.fdrepair.core.memory.MemoryBudget;
@@ -257,6 +258,30 @@ class MemoryBudgetTest {
         .hasSize(20);
     assertThat(List.of(logMemory, decisionMemory))
         .allMatch(memory -> memory.getPeakBytes() > 0 && memory.getReservedBytes() == 0);
+  }
+
+  @Test
+  void checkWhosePassExceedsTheBudgetNamesAFalseRule() {
+    fixture.loadRows(
+        List.of("id", "zip", "city"),
+        IntStream.range(0, 200_000)
+            .mapToObj(id ->
+                List.of(
+                    Integer.toString(id),
+                    "z" + id / 1000,
+                    Long.toHexString(Hashes.mixBits(id % 2000 < 300 ? ~(id / 1000) : id / 1000))))
+            .toList());
+    fixture.admin.setRules(TABLE, "zip -> city");
+    MemoryAccount otherJobs = getBudget(WORKER_ONLY_NODE).openAccount(MemoryPool.JOBS);
+    otherJobs.reserveBytes(otherJobs.getLimitBytes() - (1200 << 10));
+
+    ViolationReport report = fixture.passes.checkTable(TABLE, _ -> {});
+
+    assertThat(report.getOmitsForecast()).isTrue();
+    assertThat(report.getRules(0).getAbortReasonsList())
+        .singleElement()
+        .asString()
+        .contains("looks false");
   }
 
   private void replaceCluster(long heapBytes) {
