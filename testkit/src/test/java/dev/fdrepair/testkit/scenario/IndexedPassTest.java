@@ -91,6 +91,36 @@ class IndexedPassTest {
     assertPassEqualsFullPass("indexed");
   }
 
+  /** The checksums of the columns cannot show these changes. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void passFindsSwappedCells(boolean isLoad) {
+    fixture = new ClusterFixture(1, 1);
+    fixture.loadRows(
+        COLUMNS,
+        IntStream.range(0, ROW_COUNT)
+            .mapToObj(id ->
+                List.of(
+                    Integer.toString(id), "a" + id % GROUP_COUNT, "b" + id % GROUP_COUNT, "c", "d"))
+            .toList());
+    fixture.admin.setRules(TABLE, "a -> b");
+    table = fixture.client.openTable(TABLE);
+    awaitCommit(fixture.passes.startRepair(TABLE, OPTIONS));
+    fixture.awaitRetainedIndex();
+
+    if (isLoad) {
+      fixture.loadRows(List.of("id", "b"), List.of(List.of("0", "b1"), List.of("1", "b0")));
+    } else {
+      table.put(Key.of("0"), Map.of("b", "b1"));
+      table.put(Key.of("1"), Map.of("b", "b0"));
+    }
+
+    assertPassEqualsFullPass("indexed");
+    assertThat(fixture.passes.repairTable(TABLE, OPTIONS).getStatistics().getPlan())
+        .isEqualTo("broadcast");
+    assertThat(fixture.countViolations()).isZero();
+  }
+
   private void editRows() {
     for (int count = 0; count < 8; count++) {
       table.put(drawKey(), Map.of(COLUMNS.get(random.nextInt(1, COLUMNS.size())), drawValue()));
