@@ -9,7 +9,8 @@ of 0.95.
 
 ## Fix
 
-A value that adds more characters to its rival than a typo does is no such suspect.
+A value that adds more characters to its rival than a typo does is no such suspect. The first attempt also required equal
+first characters, and its tester found that `pp. 214 Bacedi` still lost.
 
 ## Test
 

@@ -3,6 +3,7 @@ package dev.fdrepair.repair;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.fdrepair.core.table.CellOrigin;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -56,7 +57,15 @@ class DirectiveInvariantTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"TBD, 20.50", "N/A, 20.50", "999.99, 999.99"})
+  @CsvSource({
+    "TBD, 20.50",
+    "N/A, 20.50",
+    "000-000-0000, 20.50",
+    "9999999999, 20.50",
+    "999.99, 999.99",
+    "00:00:00, 00:00:00",
+    "11/11/11, 11/11/11"
+  })
   void newestValueWinsUnlessItIsMissing(String newestPrice, String expectedPrice) {
     for (RepairOptions options : PATHS) {
       var table =
@@ -126,6 +135,45 @@ class DirectiveInvariantTest {
     table.runPass();
 
     assertThat(table.getCell(0, "city")).isEqualTo("Salem");
+  }
+
+  @Test
+  void sequentialIdKeepsItsPriceHistory() {
+    VersionedTable table = createPriceHistory("11111", "prefer latest month for price");
+
+    table.runPass();
+
+    assertThat(table.getRows().subList(0, 12)).allMatch(row -> row.startsWith("11111 20.77 "));
+  }
+
+  @Test
+  void editDoesNotOverwriteTheRowsOfAPlaceholder() {
+    VersionedTable table = createTableWithDefaultPhone("prefer edits for street");
+    table.writeCells(CellOrigin.EDIT, 5, "street=Harbor12");
+
+    table.runPass();
+
+    assertThat(table.getRow(1)).isEqualTo("- Elm37 1");
+  }
+
+  @Test
+  void newestValueAmongHundredsTripsAGuard() {
+    RepairResult result =
+        createTableWithDefaultPhone("prefer latest time for street")
+            .runJob(context ->
+                RepairPass.runFullPass(context, new RepairOptions(RepairPolicy.GUARDED, 0.1, 1)))
+            .getFirst();
+
+    assertThat(result.limitBreaches())
+        .singleElement()
+        .asString()
+        .contains("300 different values", "ignore phone = '123-456-7890'");
+  }
+
+  private static VersionedTable createTableWithDefaultPhone(String directive) {
+    return new VersionedTable("phone street time", "phone -> street", directive)
+        .addRows(300, row -> "123-456-7890 Elm%d %d".formatted(row * 37, row))
+        .addRows(4000, row -> "617-555-%d Oak%1$d 1".formatted(1000 + row / 4));
   }
 
   private static VersionedTable createPriceHistory(String sku, String directive) {

@@ -129,8 +129,9 @@ class LocalEvidenceInvariantTest {
     assertThat(table.getRows().subList(9, 18)).containsOnly("B1 512/100003 D7");
   }
 
-  @Test
-  void majorityInARareLongerFormatIsNoTypo() {
+  @ParameterizedTest
+  @ValueSource(strings = {"B%d %d-%d/%s S", "B%1$d pp-%2$d/%4$s S"})
+  void majorityInARareLongerFormatIsNoTypo(String format) {
     var random = new Random(1);
     var table = new VersionedTable("book pages source", "book -> pages");
     for (int book = 0; book < 1000; book++) {
@@ -138,7 +139,7 @@ class LocalEvidenceInvariantTest {
       String section =
           random.ints(10, 'a', 'z').mapToObj(Character::toString).collect(Collectors.joining());
       String shortForm = "B%d %d/%s S".formatted(book, page, section);
-      String rangeForm = "B%d %d-%d/%s S".formatted(book, page, page + 4, section);
+      String rangeForm = format.formatted(book, page, page + 4, section);
       table.addRows(book < 30 ? 12 : 0, _ -> rangeForm + random.nextInt(12));
       table.addRows(book < 20 ? 3 : book < 30 ? 0 : 7, _ -> shortForm + random.nextInt(12));
     }

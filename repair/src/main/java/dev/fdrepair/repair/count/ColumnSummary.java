@@ -2,6 +2,7 @@ package dev.fdrepair.repair.count;
 
 import dev.fdrepair.core.Value;
 import dev.fdrepair.core.table.ValueCount;
+import dev.fdrepair.repair.table.Recency;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -30,6 +31,9 @@ public record ColumnSummary(
 
   /** NULL wins a vote only with at least this multiple of the weight of all non-NULL values. */
   public static final int NULL_MAJORITY_FACTOR = 4;
+
+  /** The edits between two passes do not explain a group with more distinct values. */
+  private static final int MAX_EDITED_VALUE_COUNT = 32;
 
   public ColumnSummary {
     topValues = List.copyOf(topValues);
@@ -83,7 +87,9 @@ public record ColumnSummary(
 
   /** Whether a directive prefers a value, or one has over {@code share} of the non-NULL weight. */
   public boolean hasDominantValue(double share) {
-    return preferred != null
+    return (preferred != null
+            && (Recency.toEditTime(preferred.recency()) == 0
+                || distinctCount <= MAX_EDITED_VALUE_COUNT))
         || (!topValues.isEmpty() && topValues.getFirst().weight() > share * (weight - nullWeight));
   }
 }

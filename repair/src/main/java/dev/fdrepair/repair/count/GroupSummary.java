@@ -138,13 +138,13 @@ public final class GroupSummary {
 
   /**
    * Whether {@code column} shows that {@code key}, which is this group's, identifies nothing. A
-   * value that {@code prefer} or {@code trust} selects is dominant, unless the key is a marker. A
-   * composite key does not show which of its columns holds a placeholder.
+   * value that {@code prefer} or {@code trust} selects is dominant, unless the key is a missing
+   * value. A composite key does not show which of its columns holds a placeholder.
    */
   public boolean indicatesPlaceholder(List<Value> key, int column) {
     return key.size() == 1
         && isDispersed(column)
-        && (NullMarkers.isBuiltInMarker(key.getFirst())
+        && (NullMarkers.isMissingValue(key.getFirst())
             || !decodeColumn(column).hasDominantValue(MAX_DISPERSED_TOP_SHARE));
   }
 

@@ -9,8 +9,6 @@ import dev.fdrepair.core.table.Decision;
 import dev.fdrepair.core.table.RewriteReason;
 import dev.fdrepair.repair.classes.CellState;
 import dev.fdrepair.repair.classes.ColumnMerger;
-import dev.fdrepair.repair.collective.RecordCodec;
-import dev.fdrepair.repair.collective.Reduction;
 import dev.fdrepair.repair.collective.SortedLists;
 import dev.fdrepair.repair.count.Determinant;
 import dev.fdrepair.repair.decision.FallbackConstraints.Constraint;
@@ -23,11 +21,9 @@ import dev.fdrepair.repair.table.ClassIds;
 import dev.fdrepair.repair.table.Recency;
 import dev.fdrepair.repair.table.RewriteCause;
 import dev.fdrepair.repair.table.WorkingTable.CellRewrite;
-import dev.fdrepair.repair.wire.MessageReader;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collection;
-import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -45,12 +41,6 @@ import org.jspecify.annotations.Nullable;
  * advances the {@link CellState} of its cell, so a cell has at most three. The pass task owns it.
  */
 final class DetachFallback {
-  private static final Reduction<List<Value>> FIRST_MESSAGE =
-      new Reduction<>(
-          new RecordCodec<Value>(
-                  (value, writer) -> writer.writeValue(value), MessageReader::readNonNullValue)
-              .toListCodec(),
-          (left, right) -> SortedLists.mergeFirst(left, right, Comparator.naturalOrder(), 1));
 
   /**
    * A cell that a row rewrites because of {@code rule} in {@code group}.
@@ -205,7 +195,7 @@ final class DetachFallback {
         ErrorCode.ABORTED,
         (isProven ? "no repair exists" : "the pass found no repair")
             + ": protected columns and reference tables demand different values under "
-            + FIRST_MESSAGE.reduceAll(context.exchange(), conflictMessage).getFirst());
+            + SortedLists.LEAST_VALUE.reduceAll(context.exchange(), conflictMessage).getFirst());
   }
 
   private void addConflict(DisputedRow row, Dispute dispute, @Nullable Constraint constraint) {
@@ -219,7 +209,8 @@ final class DetachFallback {
         "%s: row (%s) conflicts with %s"
             .formatted(
                 rule.toMessageSubject(), rules.getTable().formatPrimaryKey(row.getIndex()), rival);
-    conflictMessage = FIRST_MESSAGE.combiner().apply(conflictMessage, List.of(Value.of(message)));
+    conflictMessage =
+        SortedLists.LEAST_VALUE.combiner().apply(conflictMessage, List.of(Value.of(message)));
   }
 
   private Target chooseWinner(Dispute dispute, @Nullable Constraint constraint) {

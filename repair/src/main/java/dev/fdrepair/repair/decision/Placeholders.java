@@ -81,6 +81,10 @@ final class Placeholders {
     }
   }
 
+  static boolean mayHavePlaceholder(Rule rule) {
+    return rule.determinant().size() == 1 && !rule.isApproximate() && rule.referenceTable() == null;
+  }
+
   /** Returns the groups whose key cannot be a placeholder. */
   List<GroupRows> getOtherGroups() {
     // The result's index of each run of other groups. A dispersed group ends each but the last.
@@ -141,7 +145,7 @@ final class Placeholders {
       return List.of();
     }
     return group.determinant().rules().stream()
-        .filter(rule -> !rule.isApproximate() && rule.referenceTable() == null)
+        .filter(Placeholders::mayHavePlaceholder)
         .filter(rule -> summary.indicatesPlaceholder(group.key().values(), rule.dependent()))
         .toList();
   }

@@ -1,5 +1,6 @@
 package dev.fdrepair.repair.table;
 
+import com.google.common.base.CharMatcher;
 import com.google.common.collect.ImmutableSet;
 import dev.fdrepair.core.Value;
 import java.util.regex.Pattern;
@@ -15,9 +16,16 @@ public final class NullMarkers {
           .map(Value::of)
           .collect(ImmutableSet.toImmutableSet());
 
-  /** The markers that are also a surname or an amount. */
-  private static final Pattern PLAUSIBLE_MARKER =
-      Pattern.compile("Null|[-+$]?(0|[1-9][0-9,]*)([.,][0-9]+)?%?");
+  private static final Value SURNAME_MARKER = Value.of("Null");
+  private static final CharMatcher DIGITS = CharMatcher.inRange('0', '9');
+  private static final Pattern FIELD_SEPARATOR = Pattern.compile("\\d[-/ )]++\\d|\\.\\d++\\.");
+
+  /**
+   * A repeated digit in several fields, as in a phone number or a date, is missing from this count.
+   */
+  private static final int MIN_MISSING_FIELD_DIGIT_COUNT = 7;
+
+  private static final int MIN_MISSING_INTEGER_DIGIT_COUNT = 9;
 
   private static final int MAX_MARKER_LENGTH = 7;
 
@@ -49,11 +57,17 @@ public final class NullMarkers {
 
   /**
    * Whether {@code value} counts as NULL where no evidence is weighed. Such a decision takes a
-   * marker that is also a plausible value, such as Null or 999.99, as real.
+   * marker that is also a plausible value, such as Null, 999.99 or 00:00:00, as real.
    */
   public static boolean isMissingValue(@Nullable Value value) {
-    return value == null
-        || (isBuiltInMarker(value) && !PLAUSIBLE_MARKER.matcher(value.toString()).matches());
+    if (value == null || !isDefaultNumber(value)) {
+      return value == null || (isBuiltInMarker(value) && !value.equals(SURNAME_MARKER));
+    }
+    String text = value.toString();
+    return DIGITS.matchesAllOf(text)
+        ? text.startsWith("0") || text.length() >= MIN_MISSING_INTEGER_DIGIT_COUNT
+        : DIGITS.countIn(text) >= MIN_MISSING_FIELD_DIGIT_COUNT
+            && FIELD_SEPARATOR.matcher(text).find();
   }
 
   /** Whether {@code value} is neither NULL nor a marker. */

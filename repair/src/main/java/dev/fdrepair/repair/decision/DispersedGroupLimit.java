@@ -1,0 +1,64 @@
+package dev.fdrepair.repair.decision;
+
+import dev.fdrepair.core.Value;
+import dev.fdrepair.core.rules.Condition;
+import dev.fdrepair.core.rules.Rule;
+import dev.fdrepair.core.rules.RulesFormatter;
+import dev.fdrepair.repair.collective.ReductionBatch;
+import dev.fdrepair.repair.collective.SortedLists;
+import dev.fdrepair.repair.count.GroupRows;
+import dev.fdrepair.repair.count.GroupSummary;
+import dev.fdrepair.repair.table.WorkingTable;
+import java.util.List;
+import java.util.Locale;
+import java.util.function.Supplier;
+
+/**
+ * Stops a pass in which a directive would overwrite very many values of one key. The counts do not
+ * show whether that key has a long history or is a placeholder.
+ */
+final class DispersedGroupLimit {
+  private static final int MAX_VALUE_COUNT = 200;
+
+  private DispersedGroupLimit() {}
+
+  /** Adds the message for one such group of any worker to {@code reduction}. */
+  static Supplier<List<Value>> findBreach(
+      WorkingTable table, List<GroupRows> groups, ReductionBatch reduction) {
+    List<Value> message = List.of();
+    if (!table.getRuleSet().preferences().isEmpty() || !table.getRuleSet().trusts().isEmpty()) {
+      for (GroupRows group : groups) {
+        for (Rule rule : group.determinant().rules()) {
+          if (exceedsLimit(table, group, rule)) {
+            message =
+                SortedLists.LEAST_VALUE
+                    .combiner()
+                    .apply(message, List.of(describeBreach(table, group, rule)));
+          }
+        }
+      }
+    }
+    return reduction.addRecord(SortedLists.LEAST_VALUE, message);
+  }
+
+  private static boolean exceedsLimit(WorkingTable table, GroupRows group, Rule rule) {
+    GroupSummary summary = group.summary();
+    return Placeholders.mayHavePlaceholder(rule)
+        && table.isRewritable(rule.determinant().getFirst())
+        && summary.isDispersed(rule.dependent())
+        && summary.getColumn(rule.dependent()).distinctCount() > MAX_VALUE_COUNT
+        && !summary.indicatesPlaceholder(group.key().values(), rule.dependent());
+  }
+
+  private static Value describeBreach(WorkingTable table, GroupRows group, Rule rule) {
+    var key = new Condition(rule.determinant().getFirst(), group.key().values().getFirst());
+    return Value.of(
+        String.format(
+            Locale.ROOT,
+            "%s would replace %,d different values of one key because of a directive; add `%s` if that key is a placeholder,"
+                + " or pass --max-rewrite-share 1",
+            rule.toMessageSubject(),
+            group.summary().getColumn(rule.dependent()).distinctCount(),
+            RulesFormatter.formatIgnore(table.getSchema(), key)));
+  }
+}
