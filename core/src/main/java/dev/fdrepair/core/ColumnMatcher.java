@@ -15,23 +15,32 @@ public final class ColumnMatcher {
 
   private final List<String> columnNames;
   private final ListMultimap<String, Integer> columnsByLowerCaseName = ArrayListMultimap.create();
+  private final ListMultimap<String, Integer> columnsByStrippedName = ArrayListMultimap.create();
 
   public ColumnMatcher(List<String> columnNames) {
     this.columnNames = List.copyOf(columnNames);
     for (int column = 0; column < columnNames.size(); column++) {
       columnsByLowerCaseName.put(toLowerCase(columnNames.get(column)), column);
+      columnsByStrippedName.put(toLowerCase(columnNames.get(column).strip()), column);
     }
   }
 
-  /** Returns the index of the exact match, or else of every name that differs only in case. */
+  /**
+   * Returns the index of the exact match, or else of every name that differs only in case, or else
+   * of those that match in this way without surrounding spaces.
+   */
   public List<Integer> findMatches(String name) {
     List<Integer> matches = columnsByLowerCaseName.get(toLowerCase(name));
-    for (int column : matches) {
-      if (columnNames.get(column).equals(name)) {
-        return List.of(column);
-      }
+    if (matches.isEmpty()) {
+      matches = columnsByStrippedName.get(toLowerCase(name.strip()));
     }
-    return List.copyOf(matches);
+    List<Integer> sameCaseMatches =
+        matches.size() > 1
+            ? matches.stream()
+                .filter(column -> columnNames.get(column).strip().equals(name.strip()))
+                .toList()
+            : matches;
+    return List.copyOf(sameCaseMatches.isEmpty() ? matches : sameCaseMatches);
   }
 
   /** Returns the column name with the smallest edit distance from {@code name}, ignoring case. */

@@ -1,5 +1,6 @@
 package dev.fdrepair.core;
 
+import com.google.common.primitives.Bytes;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.time.DateTimeException;
@@ -38,9 +39,13 @@ public record SequenceValue(Kind kind, BigDecimal number) {
       Pattern.compile(
           "(?!0[1-9]/\\d\\d$|(?:0?[1-9]|1[0-2])/(?:19|20)\\d\\d$)(\\p{XDigit}{1,8})/(\\p{XDigit}{1,8})");
 
-  /** A part of a date, such as 1/26, or hexadecimal digits, such as 07E1. */
+  /** An LSN that could be a month with a day or a year, such as 1/26 or 26/1. */
+  private static final Pattern PARTIAL_DATE =
+      Pattern.compile("(0?[1-9]|1[0-2])/(?!0$)\\d\\d?|([12]\\d|3[01])/(0?[1-9]|1[0-2])");
+
+  /** A part of a date, or padded hexadecimal digits, such as 07E1. */
   private static final Pattern AMBIGUOUS_TEXT =
-      Pattern.compile("(?!0/)\\d\\d?/(?!0$)\\d\\d?|\\d{2,}+[eE]\\d+");
+      Pattern.compile(PARTIAL_DATE.pattern() + "|0\\d++[eE]\\d+");
 
   /** The seconds since the epoch of the years 2001 to 2286 have this many digits. */
   private static final int EPOCH_SECOND_DIGIT_COUNT = 10;
@@ -82,6 +87,30 @@ public record SequenceValue(Kind kind, BigDecimal number) {
     }
     Matcher timestamp = TIMESTAMP.matcher(text);
     return timestamp.matches() ? convertTimestamp(timestamp) : parseLogSequenceNumber(text);
+  }
+
+  /**
+   * Like {@link #tryParse}, for a column in which a {@linkplain #isPartialDate partial date} is an
+   * LSN.
+   */
+  public static Optional<SequenceValue> tryParseBesideLsn(@Nullable Value cell) {
+    return isPartialDate(cell) ? tryParseCommitted(cell) : tryParse(cell);
+  }
+
+  /**
+   * Whether {@code cell} has an order only beside an {@linkplain #isUnambiguousLsn unambiguous
+   * LSN}.
+   */
+  public static boolean isPartialDate(@Nullable Value cell) {
+    return cell != null && hasSlash(cell) && PARTIAL_DATE.matcher(cell.toString().trim()).matches();
+  }
+
+  public static boolean isUnambiguousLsn(@Nullable Value cell) {
+    return cell != null && hasSlash(cell) && tryParse(cell).isPresent();
+  }
+
+  private static boolean hasSlash(Value cell) {
+    return Bytes.contains(cell.getBytes(), (byte) '/');
   }
 
   /** Returns {@code cell} in quotes, shortened for an error message. */

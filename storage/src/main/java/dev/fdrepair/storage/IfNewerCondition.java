@@ -36,7 +36,12 @@ record IfNewerCondition(int column, boolean isExact) {
       @Nullable Value loaded,
       @Nullable Value other,
       String otherOrigin) {
-    return tryCompareCells(loaded, other, SequenceValue::tryParse)
+    return tryCompareCells(
+            loaded,
+            other,
+            SequenceValue.isPartialDate(other) && SequenceValue.isUnambiguousLsn(loaded)
+                ? SequenceValue::tryParseBesideLsn
+                : SequenceValue::tryParse)
         .orElseThrow(() ->
             new FdRepairException(
                 ErrorCode.INVALID_INPUT,

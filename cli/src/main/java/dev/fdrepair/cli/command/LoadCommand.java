@@ -179,7 +179,7 @@ final class LoadCommand extends TableCommand {
     Set<String> printedNotices = new HashSet<>();
     return report -> {
       report.getNoticesList().stream().filter(printedNotices::add).forEach(terminal::printNotice);
-      keyCheck.ifPresent(check -> check.checkKeys(report.getUnusualKeysList()));
+      keyCheck.ifPresent(check -> check.checkKeys(report));
     };
   }
 

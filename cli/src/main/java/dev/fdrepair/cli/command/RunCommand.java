@@ -77,11 +77,6 @@ final class RunCommand implements Callable<Integer> {
     }
     KeyedInput input = temporaryTable.openInput(inputPath, terminal);
     checkOutputPaths(input.files());
-    if (outputPath != null
-        && !FileFormats.isDirectoryOutput(outputPath)
-        && chooseFormat(outputPath, input.files()).equals(FileFormats.PARQUET)) {
-      input.files().widenFloats();
-    }
     Pass pass =
         temporaryTable.runOnTable(
             input, rulesPath, terminal, client -> repairInput(client, input, options));

@@ -1,16 +1,17 @@
 package dev.fdrepair.cli.file;
 
 import static java.util.Objects.requireNonNull;
-import static java.util.stream.Collectors.joining;
 
 import com.google.common.collect.Maps;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Base64;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import org.apache.arrow.vector.types.FloatingPointPrecision;
 import org.apache.arrow.vector.types.TimeUnit;
 import org.apache.arrow.vector.types.pojo.ArrowType;
@@ -65,8 +66,7 @@ final class ArrowSchemas {
         field.getType() instanceof ArrowType.FixedSizeList list ? list.getListSize() : -1,
         isOrdered(field),
         Maps.filterKeys(
-            field.getMetadata(),
-            key -> key.startsWith("ARROW:extension:") || key.startsWith("_PL_ENUM")),
+            field.getMetadata(), key -> key.startsWith("ARROW:extension:") || isEnumKey(key)),
         field.getChildren().stream()
             .map(child ->
                 List.of(
@@ -74,14 +74,58 @@ final class ArrowSchemas {
             .toList());
   }
 
-  /** Returns the units of the durations in {@code field}, except that of the field itself. */
-  static String formatNestedDurationUnits(Field field) {
-    return field.getChildren().stream()
-        .map(child ->
-            child.getType() instanceof ArrowType.Duration duration
-                ? duration.getUnit() + " "
-                : formatNestedDurationUnits(child))
-        .collect(joining());
+  /**
+   * Returns {@code fields} as plain categoricals unless all are Polars enums, because Polars reads
+   * a value that its enum lacks as NULL.
+   */
+  static List<Field> removePartialEnums(List<Field> fields) {
+    if (fields.stream()
+        .allMatch(
+            field -> field.getMetadata().keySet().stream().anyMatch(ArrowSchemas::isEnumKey))) {
+      return fields;
+    }
+    return fields.stream()
+        .map(field ->
+            new Field(
+                field.getName(),
+                new FieldType(
+                    field.isNullable(),
+                    field.getType(),
+                    field.getDictionary(),
+                    Maps.filterKeys(field.getMetadata(), key -> !isEnumKey(key))),
+                field.getChildren()))
+        .toList();
+  }
+
+  private static boolean isEnumKey(String metadataKey) {
+    return metadataKey.startsWith("_PL_ENUM");
+  }
+
+  /**
+   * Returns "PATH UNIT" for each duration inside {@code field}. A path has positions for the
+   * children of lists and maps, whose names depend on the writer.
+   */
+  static List<String> formatNestedDurationUnits(Field field) {
+    List<String> units = new ArrayList<>();
+    for (int index = 0; index < field.getChildren().size(); index++) {
+      Field child = field.getChildren().get(index);
+      String path =
+          "/"
+              + (field.getType() instanceof ArrowType.Struct
+                  ? child.getName()
+                  : Integer.toString(index));
+      if (child.getType() instanceof ArrowType.Duration duration) {
+        units.add(path + " " + duration.getUnit());
+      }
+      formatNestedDurationUnits(child).forEach(unit -> units.add(path + unit));
+    }
+    return units;
+  }
+
+  /** Whether {@code units}, from {@link #formatNestedDurationUnits}, has two for one path. */
+  static boolean hasConflictingUnits(Set<String> units) {
+    return units.stream().map(unit -> unit.substring(0, unit.lastIndexOf(' '))).distinct().count()
+        < units.size();
   }
 
   static boolean isOrdered(Field field) {

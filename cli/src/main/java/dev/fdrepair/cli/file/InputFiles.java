@@ -152,11 +152,16 @@ public final class InputFiles implements RowSource {
 
   /**
    * From now on, reads the floats of a column that also has other numeric types as the doubles that
-   * they are in a merged Parquet file.
+   * they are in a merged Parquet file, except in {@code excludedColumns}.
    */
-  public void widenFloats() {
-    files.replaceAll(
-        file -> file instanceof ParquetFile parquet ? parquet.withWidenedFloats() : file);
+  public void widenFloats(Set<Integer> excludedColumns) {
+    for (int index = 0; index < files.size(); index++) {
+      if (files.get(index) instanceof ParquetFile file) {
+        List<Integer> columns = getColumnMapping(index);
+        files.set(
+            index, file.withWidenedFloats(field -> !excludedColumns.contains(columns.get(field))));
+      }
+    }
   }
 
   FileListing createListing() {
@@ -256,7 +261,8 @@ public final class InputFiles implements RowSource {
 
   /**
    * Returns the partition values that {@code file} does not store. The input directory and those
-   * above it count only if they name one of {@code tableColumns}.
+   * above it count only if they name one of {@code tableColumns}. Those above a file argument never
+   * count.
    */
   private static Map<String, @Nullable String> selectPartitionValues(
       InputPath inputPath,
@@ -268,7 +274,7 @@ public final class InputFiles implements RowSource {
     values.keySet().removeIf(name -> !storedColumns.findMatches(name).isEmpty());
     for (String name :
         List.copyOf(Sets.difference(values.keySet(), inputPath.parsePartitionValues().keySet()))) {
-      if (tableColumns.findMatches(name).isEmpty()) {
+      if (inputPath.isArgument() || tableColumns.findMatches(name).isEmpty()) {
         values.remove(name);
         noticeListener.accept(
             "the directory %s=... is not read as a column, because it is not below PATH"
@@ -336,7 +342,7 @@ public final class InputFiles implements RowSource {
       columnTypes.set(column, columnTypes.get(column).withStoredTypes(otherTypes.get(column)));
     }
     for (int column = 0; column < columnTypes.size(); column++) {
-      if (columnTypes.get(column).nestedDurationUnits().size() > 1) {
+      if (ArrowSchemas.hasConflictingUnits(columnTypes.get(column).nestedDurationUnits())) {
         throw FileErrors.createError(
             describeHeader(),
             "the files differ in the units of the durations inside the column \"%s\"; write them with one unit"

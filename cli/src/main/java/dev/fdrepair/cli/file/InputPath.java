@@ -16,7 +16,6 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -28,8 +27,16 @@ import org.jspecify.annotations.Nullable;
  *
  * @param relativePath the file name, after any Hive partition directories below the input directory
  * @param version differs after the file has been modified or replaced
+ * @param status the permissions, owner and link count, whose changes also set {@code changeTime}
+ * @param isArgument whether the user named this file, and not its directory
  */
-record InputPath(Path path, Path relativePath, String version) {
+record InputPath(
+    Path path,
+    Path relativePath,
+    String version,
+    String changeTime,
+    String status,
+    boolean isArgument) {
   private static final Pattern PARTITION_NAME = Pattern.compile("([^=]+)=(.*)");
   private static final String NULL_PARTITION = "__HIVE_DEFAULT_PARTITION__";
 
@@ -51,7 +58,7 @@ record InputPath(Path path, Path relativePath, String version) {
     }
     BasicFileAttributes attributes = readAttributes(path);
     if (attributes.isRegularFile()) {
-      return List.of(new InputPath(path, requireNonNull(path.getFileName()), readVersion(path)));
+      return List.of(readVersion(path, requireNonNull(path.getFileName()), true));
     }
     if (!attributes.isDirectory()) {
       throw FileErrors.createError(
@@ -59,7 +66,7 @@ record InputPath(Path path, Path relativePath, String version) {
     }
     TableLayouts.checkWithParents(path);
     return listDirectory(path, noticeListener).stream()
-        .map(file -> new InputPath(file, path.relativize(file), readVersion(file)))
+        .map(file -> readVersion(file, path.relativize(file), false))
         .toList();
   }
 
@@ -81,7 +88,12 @@ record InputPath(Path path, Path relativePath, String version) {
 
   static InputPath fromMessage(ListedFile file) {
     return new InputPath(
-        Path.of(file.getPath()), Path.of(file.getRelativePath()), file.getVersion());
+        Path.of(file.getPath()),
+        Path.of(file.getRelativePath()),
+        file.getVersion(),
+        file.getChangeTime(),
+        file.getStatus(),
+        file.getIsArgument());
   }
 
   ListedFile toMessage() {
@@ -89,6 +101,9 @@ record InputPath(Path path, Path relativePath, String version) {
         .setPath(path.toString())
         .setRelativePath(relativePath.toString())
         .setVersion(version)
+        .setChangeTime(changeTime)
+        .setStatus(status)
+        .setIsArgument(isArgument)
         .build();
   }
 
@@ -96,7 +111,10 @@ record InputPath(Path path, Path relativePath, String version) {
    * Throws INVALID_INPUT if the file has been modified, replaced or deleted since it was listed.
    */
   void checkUnmodified() {
-    if (!readVersion(path).equals(version)) {
+    InputPath current = readVersion(path, relativePath, isArgument);
+    // A program can restore the modification time, as cp -p does, but not the change time.
+    if (!current.version.equals(version)
+        || (!current.changeTime.equals(changeTime) && current.status.equals(status))) {
       throw FileErrors.createError(path, "the file changed while it was being read");
     }
   }
@@ -124,16 +142,24 @@ record InputPath(Path path, Path relativePath, String version) {
     return values;
   }
 
-  /**
-   * A program can restore the modification time, as {@code cp -p} does, but not the change time.
-   */
-  private static String readVersion(Path file) {
+  private static InputPath readVersion(Path file, Path relativePath, boolean isArgument) {
     try {
-      return new TreeMap<>(Files.readAttributes(file, "unix:ino,size,lastModifiedTime,ctime"))
-          .values().stream().map(String::valueOf).collect(joining(" "));
+      Map<String, Object> attributes =
+          Files.readAttributes(file, "unix:ino,size,lastModifiedTime,ctime,mode,uid,gid,nlink");
+      return new InputPath(
+          file,
+          relativePath,
+          joinAttributes(attributes, "ino", "size", "lastModifiedTime"),
+          joinAttributes(attributes, "ctime"),
+          joinAttributes(attributes, "mode", "uid", "gid", "nlink"),
+          isArgument);
     } catch (IOException failure) {
       throw FileErrors.createAccessError(file, failure);
     }
+  }
+
+  private static String joinAttributes(Map<String, Object> attributes, String... names) {
+    return Stream.of(names).map(name -> String.valueOf(attributes.get(name))).collect(joining(" "));
   }
 
   /** A plus sign, and a percent sign without two hexadecimal digits, are literal. */

@@ -2,6 +2,7 @@ package dev.fdrepair.cli.file;
 
 import com.google.common.base.Joiner;
 import com.google.common.collect.Lists;
+import dev.fdrepair.cli.file.proto.ReadReport;
 import dev.fdrepair.cli.file.proto.SampledKey;
 import dev.fdrepair.client.table.Key;
 import dev.fdrepair.client.table.Table;
@@ -11,6 +12,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Stream;
 
 /**
  * Refuses a feed that would insert a key whose value the table has in another notation, such as
@@ -34,9 +36,12 @@ public final class KeySpellingCheck {
             .toList();
   }
 
-  /** Throws INVALID_INPUT if one of {@code keys} is stored only in another notation. */
-  public void checkKeys(List<SampledKey> keys) {
-    List<List<Key>> spellingsByKey = keys.stream().map(this::listSpellings).toList();
+  /** Throws INVALID_INPUT if a key of {@code report} is stored only in another notation. */
+  public void checkKeys(ReadReport report) {
+    List<SampledKey> keys = report.getUnusualKeysList();
+    Set<Integer> counterColumns = findCounterColumns(report);
+    List<List<Key>> spellingsByKey =
+        keys.stream().map(key -> listSpellings(key, counterColumns)).toList();
     Set<Key> storedKeys =
         findStoredKeys(
             spellingsByKey.stream()
@@ -57,16 +62,33 @@ public final class KeySpellingCheck {
     }
   }
 
+  private Set<Integer> findCounterColumns(ReadReport report) {
+    Set<Integer> columns = new HashSet<>();
+    for (int column = 0; column < keyColumns.size(); column++) {
+      String name = keyColumns.get(column);
+      List<String> cells =
+          Stream.concat(report.getUnusualKeysList().stream(), report.getUsualCellsList().stream())
+              .map(key -> key.getCellsOrDefault(name, ""))
+              .toList();
+      if (spellingsByColumn.get(column).hasDottedCounters(cells)) {
+        columns.add(column);
+      }
+    }
+    return columns;
+  }
+
   /** The first element is the key as the file has it. */
-  private List<Key> listSpellings(SampledKey key) {
+  private List<Key> listSpellings(SampledKey key, Set<Integer> counterColumns) {
     List<List<Value>> cells = new ArrayList<>();
     int spellingCount = 1;
     for (int column = 0; column < keyColumns.size(); column++) {
+      String text = key.getCellsOrDefault(keyColumns.get(column), "");
+      boolean hasCounters = counterColumns.contains(column);
       cells.add(
-          spellingsByColumn
-              .get(column)
-              .listSpellings(key.getCellsOrDefault(keyColumns.get(column), ""))
-              .stream()
+          spellingsByColumn.get(column).listSpellings(text).stream()
+              .filter(spelling ->
+                  !hasCounters
+                      || KeySpellings.getCounter(spelling).equals(KeySpellings.getCounter(text)))
               .limit(MAX_SPELLINGS_PER_KEY / spellingCount)
               .map(Value::of)
               .toList());

@@ -31,6 +31,11 @@ final class KeySpellings {
   private static final Pattern UUID =
       Pattern.compile("\\p{XDigit}{8}(-\\p{XDigit}{4}){3}-\\p{XDigit}{12}");
   private static final Pattern BOOLEAN = Pattern.compile("(?i)true|false");
+  private static final Pattern DOTTED_COUNTER = Pattern.compile("\\d+\\.([1-9]\\d*)");
+  private static final Pattern SMALL_FRACTION = Pattern.compile("\\d+\\.0\\d+");
+  private static final int TIME_COLON_INDEX = "2026-01-31T08".length();
+
+  private final List<String> storedValues;
 
   /** One stored value of each shape. */
   private final Map<Long, String> examplesByShape = new TreeMap<>();
@@ -38,6 +43,7 @@ final class KeySpellings {
   private final long[] shapes;
 
   KeySpellings(List<String> storedValues) {
+    this.storedValues = storedValues;
     for (String value : storedValues) {
       if (isTyped(value)) {
         byte[] bytes = value.getBytes(UTF_8);
@@ -58,28 +64,81 @@ final class KeySpellings {
 
   /**
    * Returns a hash of the text's notation. Of its hexadecimal digits, only the positions, the
-   * letter case and a leading zero count.
+   * letter case, a leading zero, a fraction's trailing zero and a timestamp's offset count.
    */
   static long computeShape(byte[] buffer, int offset, int length) {
     long shape = length > 1 && buffer[offset] == '0' ? 1 : 0;
     int letterCases = 0;
+    boolean hasPoint = false;
+    boolean hasTrailingZero = false;
+    int zoneIndex = findZoneOffset(buffer, offset, length);
     for (int index = offset; index < offset + length; index++) {
       byte current = buffer[index];
-      boolean isDigit = HexFormat.isHexDigit(current);
+      boolean isDigit = index < zoneIndex && HexFormat.isHexDigit(current);
       if (isDigit && current >= 'A') {
         letterCases |= current >= 'a' ? 1 : 2;
       }
+      hasPoint |= current == '.';
+      if (hasPoint && isDigit) {
+        hasTrailingZero = current == '0';
+      }
       shape = 31 * shape + (isDigit ? '0' : current);
     }
-    return 31 * shape + letterCases;
+    return 31 * shape + letterCases + (hasTrailingZero ? 4 : 0);
   }
 
   boolean hasExamples() {
     return shapes.length > 0;
   }
 
-  boolean hasShape(long shape) {
-    return Arrays.binarySearch(shapes, shape) >= 0;
+  int getShapeCount() {
+    return shapes.length;
+  }
+
+  /** Returns a negative number if no stored value has {@code shape}. */
+  int findShapeIndex(long shape) {
+    return Arrays.binarySearch(shapes, shape);
+  }
+
+  /** Returns the index of the sign of a timestamp's UTC offset, or else {@code offset + length}. */
+  static int findZoneOffset(byte[] buffer, int offset, int length) {
+    if (length > TIME_COLON_INDEX && buffer[offset + TIME_COLON_INDEX] == ':') {
+      for (int index = offset + TIME_COLON_INDEX; index < offset + length; index++) {
+        if (buffer[index] == '+' || buffer[index] == '-') {
+          return index;
+        }
+      }
+    }
+    return offset + length;
+  }
+
+  /**
+   * Whether the digits after a point count lines or versions, so that 7.10 differs from 7.1. A
+   * writer of decimals pads all fractions or none, and a counter has no leading zero.
+   */
+  boolean hasDottedCounters(List<String> feedValues) {
+    return (hasPartialPadding(storedValues) || hasPartialPadding(feedValues))
+        && Stream.concat(storedValues.stream(), feedValues.stream())
+            .noneMatch(SMALL_FRACTION.asMatchPredicate());
+  }
+
+  private static boolean hasPartialPadding(List<String> values) {
+    List<String> counters =
+        values.stream()
+            .map(KeySpellings::getCounter)
+            .filter(counter -> !counter.isEmpty())
+            .toList();
+    int minLength = counters.stream().mapToInt(String::length).min().orElse(0);
+    return counters.stream()
+        .anyMatch(counter -> counter.endsWith("0") && counter.length() > minLength);
+  }
+
+  /**
+   * Returns the digits after the point, or the empty string if they cannot be a positive counter.
+   */
+  static String getCounter(String text) {
+    Matcher fields = DOTTED_COUNTER.matcher(text);
+    return fields.matches() ? fields.group(1) : "";
   }
 
   /** Returns {@code text}, followed by the texts of the same value in the stored notations. */
@@ -114,7 +173,11 @@ final class KeySpellings {
     }
     return TimestampText.tryParse(example)
         .flatMap(stored ->
-            TimestampText.tryParse(text).map(parsed -> stored.formatAlike(parsed.instant())))
+            TimestampText.tryParse(text)
+                .map(parsed ->
+                    stored.listSeasonalVariants().stream()
+                        .flatMap(variant -> variant.formatAlike(parsed.instant()).stream())
+                        .toList()))
         .orElse(List.of());
   }
 

@@ -25,6 +25,7 @@ import java.time.temporal.JulianFields;
 import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.Locale;
+import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
@@ -47,6 +48,7 @@ import org.apache.parquet.schema.LogicalTypeAnnotation.TimestampLogicalTypeAnnot
 import org.apache.parquet.schema.LogicalTypeAnnotation.UUIDLogicalTypeAnnotation;
 import org.apache.parquet.schema.PrimitiveType;
 import org.apache.parquet.schema.PrimitiveType.PrimitiveTypeName;
+import org.apache.parquet.schema.Type;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -93,6 +95,23 @@ record ParquetCodec(
               text -> requireLength(type, HexFormat.of().parseHex(text.replace("-", ""))));
       case null, default -> createPhysicalCodec(type);
     };
+  }
+
+  /**
+   * Returns the conversion of a number to the text of the nearest value of a floating-point {@code
+   * type}.
+   */
+  static Optional<UnaryOperator<String>> findRounder(Type type) {
+    if (type.getLogicalTypeAnnotation() instanceof Float16LogicalTypeAnnotation) {
+      return Optional.of(text ->
+          Float.toString(Float.float16ToFloat(Float.floatToFloat16(Float.parseFloat(text)))));
+    }
+    if (ParquetColumnTypes.hasPhysicalType(type, PrimitiveTypeName.FLOAT)) {
+      return Optional.of(text -> Float.toString(Float.parseFloat(text)));
+    }
+    return ParquetColumnTypes.hasPhysicalType(type, PrimitiveTypeName.DOUBLE)
+        ? Optional.of(text -> Double.toString(Double.parseDouble(text)))
+        : Optional.empty();
   }
 
   /** Returns a codec that reads each 64-bit integer times {@code factor}. */

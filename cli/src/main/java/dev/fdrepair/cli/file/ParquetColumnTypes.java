@@ -113,8 +113,7 @@ record ParquetColumnTypes(
         widensFloats,
         leaves,
         fields.stream()
-            .map(ArrowSchemas::formatNestedDurationUnits)
-            .filter(units -> !units.isEmpty())
+            .flatMap(field -> ArrowSchemas.formatNestedDurationUnits(field).stream())
             .collect(Collectors.toSet()));
   }
 
@@ -284,11 +283,12 @@ record ParquetColumnTypes(
     return Instant.parse(localTimestamp + "Z").toString();
   }
 
-  /** The shortest text of a large float, such as 1.2345679E8 for 123456792, is another integer. */
   private String formatFloat(float number) {
-    if (widensFloats) {
-      return normalizeNumber(Double.toString(number));
-    }
+    return widensFloats ? normalizeNumber(Double.toString(number)) : formatUnwidenedFloat(number);
+  }
+
+  /** The shortest text of a large float, such as 1.2345679E8 for 123456792, is another integer. */
+  static String formatUnwidenedFloat(float number) {
     boolean isLong = number != 0 && Math.abs(number) < 0x1p63f && number == Math.rint(number);
     return isLong ? Long.toString((long) number) : normalizeNumber(Float.toString(number));
   }

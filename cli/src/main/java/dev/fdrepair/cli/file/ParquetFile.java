@@ -18,6 +18,7 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.function.IntPredicate;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
@@ -93,9 +94,14 @@ final class ParquetFile implements TableFile {
     return new ParquetFile(path, footer, inputTypes);
   }
 
-  ParquetFile withWidenedFloats() {
+  ParquetFile withWidenedFloats(IntPredicate isWidened) {
     return withColumnTypes(
-        columnTypes.stream().map(ParquetColumnTypes::withWidenedFloats).toList());
+        IntStream.range(0, columnTypes.size())
+            .mapToObj(column ->
+                isWidened.test(column)
+                    ? columnTypes.get(column).withWidenedFloats()
+                    : columnTypes.get(column))
+            .toList());
   }
 
   /** Passes the values of each dictionary page of the binary {@code column} to {@code consumer}. */

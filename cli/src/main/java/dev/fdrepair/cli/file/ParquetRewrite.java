@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
+import com.google.common.primitives.Floats;
 import dev.fdrepair.core.Value;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
@@ -19,6 +20,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import org.apache.arrow.vector.types.pojo.Field;
 import org.apache.parquet.format.ColumnChunk;
@@ -71,7 +73,8 @@ public final class ParquetRewrite implements FileFormat {
       InputFiles input,
       List<Integer> fileIndexes,
       List<String> columnNames,
-      Set<Integer> rewrittenColumns) {
+      Set<Integer> rewrittenColumns,
+      IntPredicate fitsFloats) {
     List<Integer> columns = input.getColumnMapping(fileIndexes.getFirst());
     for (int fileIndex : fileIndexes) {
       var file = (ParquetFile) input.getFiles().get(fileIndex);
@@ -100,7 +103,11 @@ public final class ParquetRewrite implements FileFormat {
                   .count()
               > 1
           || rewrittenColumns.contains(columns.get(column))) {
-        Type type = chooseEncodedType(column, name);
+        ParquetFile first = sources.getFirst().file;
+        Type type =
+            hasFloatsAmongNumbers(column) && fitsFloats.test(columns.get(column))
+                ? ParquetColumnTypes.toNullable(first.getType(column), name)
+                : first.getColumnTypes(column).getCommonType(name);
         encodedTypes.put(column, type);
         readCategories(column, type);
         if (!type.isPrimitive()
@@ -127,17 +134,21 @@ public final class ParquetRewrite implements FileFormat {
     return Optional.empty();
   }
 
-  /** Floats stay floats if they can, because their text is not that of the equal double. */
-  private Type chooseEncodedType(int column, String name) {
+  /** Whether {@code cell} is the text of a float in a column that has several numeric types. */
+  public static boolean fitsFloat(Value cell) {
+    Float number = Floats.tryParse(cell.toString());
+    return number != null
+        && ParquetColumnTypes.formatUnwidenedFloat(number).equals(cell.toString());
+  }
+
+  /** Whether all sources store {@code column} as floats, and the other files as numbers. */
+  private boolean hasFloatsAmongNumbers(int column) {
     ParquetFile first = sources.getFirst().file;
     return sources.stream()
-                .allMatch(source ->
-                    ParquetColumnTypes.hasPhysicalType(
-                        source.file.getType(source.fieldIndexes.get(column)),
-                        PrimitiveTypeName.FLOAT))
-            && first.getColumnTypes(column).types().stream().allMatch(ParquetColumnTypes::isNumber)
-        ? ParquetColumnTypes.toNullable(first.getType(column), name)
-        : first.getColumnTypes(column).getCommonType(name);
+            .allMatch(source ->
+                ParquetColumnTypes.hasPhysicalType(
+                    source.file.getType(source.fieldIndexes.get(column)), PrimitiveTypeName.FLOAT))
+        && first.getColumnTypes(column).types().stream().allMatch(ParquetColumnTypes::isNumber);
   }
 
   /** Arrow restores a dictionary only for a binary column. */
@@ -166,17 +177,20 @@ public final class ParquetRewrite implements FileFormat {
    *
    * @param columnNames the columns of the first file, with or without its partition columns
    * @param rewrittenColumns the indexes in {@code input} of the columns that have a rewrite
+   * @param fitsFloats whether all new values of a column of {@code input} satisfy {@link
+   *     #fitsFloat}
    */
   public static FileFormat chooseFormat(
       FileFormat format,
       InputFiles input,
       List<Integer> fileIndexes,
       List<String> columnNames,
-      Set<Integer> rewrittenColumns) {
+      Set<Integer> rewrittenColumns,
+      IntPredicate fitsFloats) {
     return format instanceof ParquetFormat
             && fileIndexes.stream()
                 .allMatch(index -> input.getFiles().get(index) instanceof ParquetFile)
-        ? new ParquetRewrite(input, fileIndexes, columnNames, rewrittenColumns)
+        ? new ParquetRewrite(input, fileIndexes, columnNames, rewrittenColumns, fitsFloats)
         : format;
   }
 
@@ -270,7 +284,10 @@ public final class ParquetRewrite implements FileFormat {
     Type encodedType = encodedTypes.get(column);
     Type type = encodedType == null ? firstFile.getType(column) : encodedType;
     List<Field> fields =
-        sources.stream().flatMap(source -> source.findArrowField(column, type).stream()).toList();
+        ArrowSchemas.removePartialEnums(
+            sources.stream()
+                .flatMap(source -> source.findArrowField(column, type).stream())
+                .toList());
     if (fields.stream().map(ArrowSchemas::describeMeaning).distinct().count() > 1) {
       throw FileErrors.createError(
           firstFile.getPath(),

@@ -25,6 +25,7 @@ import java.util.stream.Stream;
 record TimestampText(String text, Instant instant) {
   private static final Pattern FIELDS =
       Pattern.compile("(?<date>.{10})(?:(?<separator>.)(?<time>[\\d:.]+))?(?<zone>.*)");
+  private static final Pattern OFFSET_HOURS = Pattern.compile("(.{16,})([+-]\\d\\d)(.*)");
   private static final DateTimeFormatter FULL_TIME =
       DateTimeFormatter.ofPattern("HH:mm:ss.SSSSSSSSS", Locale.ROOT);
   private static final int MAX_TIME_LENGTH = "00:00:00.000000000".length();
@@ -75,6 +76,27 @@ record TimestampText(String text, Instant instant) {
         .distinct()
         .filter(
             result -> tryParse(result).filter(parsed -> parsed.instant.equals(other)).isPresent())
+        .toList();
+  }
+
+  /**
+   * Returns this timestamp, and its local time with the offsets that daylight saving time can give
+   * its zone.
+   */
+  List<TimestampText> listSeasonalVariants() {
+    Matcher fields = OFFSET_HOURS.matcher(text);
+    if (!fields.matches()) {
+      return List.of(this);
+    }
+    int hours = Integer.parseInt(fields.group(2));
+    return Stream.concat(
+            Stream.of(this),
+            Stream.of(hours - 1, hours + 1)
+                .flatMap(otherHours ->
+                    tryParse(
+                        String.format(
+                            Locale.ROOT, "%s%+03d%s", fields.group(1), otherHours, fields.group(3)))
+                        .stream()))
         .toList();
   }
 

@@ -15,6 +15,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicReferenceArray;
 
 /**
  * Reports a sample of the keys whose notation no sampled stored key has, for {@link
@@ -22,14 +23,45 @@ import java.util.concurrent.ConcurrentHashMap;
  * keys at the start of a file nor a frequent notation hide the others. Thread-safe.
  */
 final class UnusualKeySampler extends ForwardingRows {
-  private static final int MAX_SHAPE_COUNT = 32;
+  private static final int MAX_SHAPE_COUNT = 64;
   private static final int KEYS_PER_SHAPE = 64;
   private static final int MAX_KEY_BYTES = 500;
 
   private final List<KeyColumn> keyColumns;
   private final Map<Long, ShapeSample> samplesByShape = new ConcurrentHashMap<>();
 
-  private record KeyColumn(String name, int index, KeySpellings spellings) {}
+  /** {@code usualCells} has one cell of the input for each shape of {@code spellings}. */
+  private record KeyColumn(
+      String name, int index, KeySpellings spellings, AtomicReferenceArray<String> usualCells) {
+    KeyColumn(String name, int index, KeySpellings spellings) {
+      this(name, index, spellings, new AtomicReferenceArray<>(spellings.getShapeCount()));
+    }
+
+    /**
+     * Returns the cell's shape, or 0 if it is usual. No UTC offset is usual, because a zone has
+     * several.
+     */
+    long classifyCell(byte[] buffer, int offset, int length) {
+      long shape = KeySpellings.computeShape(buffer, offset, length);
+      int shapeIndex = spellings.findShapeIndex(shape);
+      if (shapeIndex < 0 || KeySpellings.findZoneOffset(buffer, offset, length) < offset + length) {
+        return shape;
+      }
+      if (usualCells.get(shapeIndex) == null) {
+        usualCells.set(shapeIndex, new String(buffer, offset, length, UTF_8));
+      }
+      return 0;
+    }
+
+    void reportUsualCells(ReadReport.Builder report) {
+      for (int shapeIndex = 0; shapeIndex < usualCells.length(); shapeIndex++) {
+        String cell = usualCells.get(shapeIndex);
+        if (cell != null) {
+          report.addUsualCells(SampledKey.newBuilder().putCells(name, cell));
+        }
+      }
+    }
+  }
 
   private UnusualKeySampler(RowSource source, List<KeyColumn> keyColumns) {
     super(source);
@@ -65,6 +97,7 @@ final class UnusualKeySampler extends ForwardingRows {
     new TreeMap<>(samplesByShape)
         .values()
         .forEach(sample -> report.addAllUnusualKeys(sample.listKeys()));
+    keyColumns.forEach(column -> column.reportUsualCells(report));
     return report.build().toByteString();
   }
 
@@ -77,9 +110,9 @@ final class UnusualKeySampler extends ForwardingRows {
         return;
       }
       if (column.spellings.hasExamples()) {
-        long shape =
-            KeySpellings.computeShape(buffer, offsets[column.index], lengths[column.index]);
-        unusualShape = 31 * unusualShape + (column.spellings.hasShape(shape) ? 0 : shape);
+        unusualShape =
+            31 * unusualShape
+                + column.classifyCell(buffer, offsets[column.index], lengths[column.index]);
       }
     }
     if (unusualShape == 0

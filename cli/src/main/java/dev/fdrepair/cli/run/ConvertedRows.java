@@ -12,17 +12,15 @@ import org.jspecify.annotations.Nullable;
 
 /** The rows of a reference file, with the text that their values have in the input's columns. */
 final class ConvertedRows extends ForwardingRows {
-  private final TypedColumns inputColumns;
+  private final List<UnaryOperator<String>> converters;
 
   ConvertedRows(RowSource source, TypedColumns inputColumns) {
     super(source);
-    this.inputColumns = inputColumns;
+    converters = source.getColumnNames().stream().map(inputColumns::createConverter).toList();
   }
 
   @Override
   public void readSplit(int split, RowSink sink) {
-    List<UnaryOperator<String>> converters =
-        getColumnNames().stream().map(inputColumns::createConverter).toList();
     var row = new RowBuilder(converters.size());
     source.readSplit(
         split,

@@ -29,6 +29,7 @@ import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -40,6 +41,7 @@ import java.util.function.IntConsumer;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The input's rows with one pass's rewrites applied. It holds the rewrite log in memory. */
@@ -50,6 +52,7 @@ public final class RepairedFiles {
   private final List<Integer> keyColumns;
   private final Map<Key, List<RewriteEntry>> rewritesByKey = new ConcurrentHashMap<>();
   private final Set<Integer> rewrittenColumns;
+  private final Map<Integer, Boolean> fitsFloatsByColumn = new ConcurrentHashMap<>();
   private final LongAdder writtenRowCount = new LongAdder();
   private final LongAdder appliedRewriteCount = new LongAdder();
   private final FormulaFinder formulas = new FormulaFinder();
@@ -96,7 +99,18 @@ public final class RepairedFiles {
         IntStream.range(0, input.files().getFiles().size()).boxed().toList();
     FileFormat format =
         ParquetRewrite.chooseFormat(
-            requestedFormat, input.files(), fileIndexes, columnNames, rewrittenColumns);
+            requestedFormat,
+            input.files(),
+            fileIndexes,
+            columnNames,
+            rewrittenColumns,
+            this::fitsFloats);
+    if (format instanceof ParquetRewrite) {
+      // Widening would separate a float from a double with the same text, and so violate a rule.
+      Set<Integer> comparedColumns = new HashSet<>(keyColumns);
+      log.rules().forEach(rule -> comparedColumns.addAll(rule.listColumns()));
+      input.files().widenFloats(comparedColumns);
+    }
     try (StagedOutput output = StagedOutput.createFile(file)) {
       List<Path> parts = output.getPartFiles(input.files().getSplitCount());
       writeSplits(split ->
@@ -124,7 +138,8 @@ public final class RepairedFiles {
                 files,
                 List.of(formats.size()),
                 file.getColumnNames(),
-                rewrittenColumns));
+                rewrittenColumns,
+                this::fitsFloats));
       }
       writeSplits(split -> {
         int fileIndex = files.getFileIndex(split);
@@ -158,6 +173,18 @@ public final class RepairedFiles {
       }
       output.commit();
     }
+  }
+
+  /** Whether a float holds every new value of {@code column}. */
+  private boolean fitsFloats(int column) {
+    return fitsFloatsByColumn.computeIfAbsent(
+        column,
+        _ ->
+            rewritesByKey.values().stream()
+                .flatMap(List::stream)
+                .filter(entry -> entry.column() == column)
+                .flatMap(entry -> Stream.ofNullable(entry.newValue()))
+                .allMatch(ParquetRewrite::fitsFloat));
   }
 
   private void mergeParts(int fileIndex, FileFormat format, List<Path> allParts, Path directory) {

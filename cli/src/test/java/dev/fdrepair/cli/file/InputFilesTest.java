@@ -11,6 +11,8 @@ import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.nio.file.attribute.FileTime;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.util.List;
 import java.util.zip.GZIPOutputStream;
 import org.junit.jupiter.api.Test;
@@ -34,6 +36,38 @@ class InputFilesTest {
     Files.move(replacement, file, StandardCopyOption.ATOMIC_MOVE);
 
     assertThatThrownBy(() -> readRows(input)).hasMessageContaining("feed.csv: the file changed");
+  }
+
+  @Test
+  void readsAFileWhosePermissionsOrLinksChange() throws IOException {
+    Path file = writeFile("feed.csv", "id,day\n1,monday\n");
+    var input = new InputFiles(List.of(file), CsvOptions.DEFAULT);
+    awaitLaterChangeTime(file);
+
+    Path link = Files.createLink(directory.resolve("archive"), file);
+    assertThat(readRows(input)).hasSize(2);
+    Files.delete(link);
+    Files.setPosixFilePermissions(file, PosixFilePermissions.fromString("r--------"));
+    assertThat(readRows(input)).hasSize(2);
+  }
+
+  @Test
+  void refusesAFileThatIsOverwrittenWithItsSizeAndModificationTime() throws IOException {
+    Path file = writeFile("feed.csv", "id,day\n1,monday\n");
+    FileTime modificationTime = Files.getLastModifiedTime(file);
+    var input = new InputFiles(List.of(file), CsvOptions.DEFAULT);
+    awaitLaterChangeTime(file);
+    Files.setLastModifiedTime(writeFile("feed.csv", "id,day\n1,friday\n"), modificationTime);
+
+    assertThatThrownBy(() -> readRows(input)).hasMessageContaining("feed.csv: the file changed");
+  }
+
+  /** The file system's clock advances in steps of several milliseconds. */
+  private void awaitLaterChangeTime(Path file) throws IOException {
+    while (Files.getAttribute(writeFile("clock", "x"), "unix:ctime")
+        .equals(Files.getAttribute(file, "unix:ctime"))) {
+      Thread.onSpinWait();
+    }
   }
 
   @Test

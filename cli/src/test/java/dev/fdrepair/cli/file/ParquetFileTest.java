@@ -417,6 +417,44 @@ class ParquetFileTest {
   }
 
   @Test
+  void comparesTheUnitsOfNestedDurationsByField() throws SQLException, IOException {
+    Field seconds = Field.nullable("d", new ArrowType.Duration(TimeUnit.SECOND));
+    Field millis = Field.nullable("e", new ArrowType.Duration(TimeUnit.MILLISECOND));
+    Field time = Field.nullable("t", new ArrowType.Timestamp(TimeUnit.MICROSECOND, "UTC"));
+    FieldType struct = FieldType.nullable(ArrowType.Struct.INSTANCE);
+    writeArrowPart(
+        "a.parquet", "{d: 5::BIGINT} AS v", new Field("v", struct, List.of(seconds)), time);
+    writeArrowPart(
+        "b.parquet",
+        "{d: 5::BIGINT, e: 6::BIGINT} AS v",
+        new Field("v", struct, List.of(seconds, millis)),
+        time);
+
+    assertThat(readRows(directory)).hasSize(3);
+  }
+
+  @Test
+  void mergesAPolarsEnumWithACategoricalAsACategorical() throws SQLException, IOException {
+    writeCategories("a.parquet", "'a'", 8, true, Map.of("_PL_ENUM_VALUES2", "1;a"));
+    writeCategories("b.parquet", "'b'", 8, true, Map.of());
+    Path output = directory.resolve("output");
+    rewriteFiles(directory, output, Set.of());
+
+    Field field = ParquetFile.openFile(output).findArrowField(0).orElseThrow();
+    assertThat(field.getMetadata()).isEmpty();
+    assertThat(field.getDictionary().isOrdered()).isTrue();
+  }
+
+  @Test
+  void refusesAFloatKeyColumnThatRoundsAStoredKey() throws SQLException {
+    Path file = writeWithDuckDb("SELECT '-122.419416'::FLOAT AS v", "snappy");
+    var columns = new TypedColumns(new InputFiles(List.of(file), CsvOptions.DEFAULT));
+
+    assertThatThrownBy(() -> columns.checkKeyFormats(Map.of("v", List.of("-122.419416"))))
+        .hasMessageContaining("'-122.41942'");
+  }
+
+  @Test
   void givesNoticeOfANamedRangeIndex() throws SQLException {
     Path file =
         writeWithDuckDb(
@@ -453,7 +491,7 @@ class ParquetFileTest {
     var input = new InputFiles(List.of(directory.resolve("a.parquet")), CsvOptions.DEFAULT);
     FileFormat format =
         ParquetRewrite.chooseFormat(
-            FileFormats.PARQUET, input, List.of(0), input.getColumnNames(), Set.of(0));
+            FileFormats.PARQUET, input, List.of(0), input.getColumnNames(), Set.of(0), _ -> true);
     Path part = directory.resolve(text + ".part");
     try (RowWriter writer = format.createWriter(part, input.getColumnNames())) {
       input.readSplit(0, (_, _, _, _) -> writer.writeRow(List.of(Value.of(text))));
@@ -564,7 +602,7 @@ class ParquetFileTest {
     List<Integer> fileIndexes = IntStream.range(0, input.getFiles().size()).boxed().toList();
     FileFormat format =
         ParquetRewrite.chooseFormat(
-            FileFormats.PARQUET, input, fileIndexes, names, rewrittenColumns);
+            FileFormats.PARQUET, input, fileIndexes, names, rewrittenColumns, _ -> true);
     List<Path> parts = new ArrayList<>();
     for (int split = 0; split < input.getSplitCount(); split++) {
       parts.add(target.resolveSibling("part-" + split));

@@ -22,13 +22,9 @@ public final class ColumnNames {
   public static List<Integer> resolveColumns(
       List<String> columnNames, List<String> names, String origin) {
     var matcher = new ColumnMatcher(columnNames);
-    var strippedMatcher = new ColumnMatcher(columnNames.stream().map(String::strip).toList());
     Set<Integer> columns = new LinkedHashSet<>();
     for (String name : names) {
       List<Integer> matches = matcher.findMatches(name);
-      if (matches.isEmpty()) {
-        matches = strippedMatcher.findMatches(name.strip());
-      }
       if (matches.size() != 1) {
         throw new FdRepairException(
             ErrorCode.UNKNOWN_COLUMN,

@@ -77,12 +77,15 @@ public final class RowPartitioner {
       if (SequenceValue.tryParse(time).isEmpty()) {
         throw new FdRepairException(
             ErrorCode.INVALID_INPUT,
-            "%s: expected %s in the --if-newer column \"%s\", but got %s"
+            "%s: expected %s in the --if-newer column \"%s\", but got %s%s"
                 .formatted(
                     location.get(),
                     SequenceValue.SUPPORTED_FORMATS,
                     cellNames.get(cell),
-                    SequenceValue.quoteCell(time)));
+                    SequenceValue.quoteCell(time),
+                    SequenceValue.isPartialDate(time)
+                        ? ", which could be a date; pad the second half of an LSN to 8 digits"
+                        : ""));
       }
     }
     for (int cell = 0; cell < lengths.length; cell++) {

@@ -1,5 +1,6 @@
 package dev.fdrepair.distribution.cli;
 
+import static dev.fdrepair.testkit.ExpectedFailure.expectFailure;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -16,6 +17,7 @@ import java.sql.Statement;
 import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -41,6 +43,8 @@ class FeedProcessTest {
     "1.0000001E7, 10000001, ''",
     "2026-01-31 08:30:00, 2026-01-31T09:30:00+01:00, ' --on-nodes'",
     "2026-01-31T00:00:00Z, 2026-01-31, ''",
+    "2026-01-31 09:00:00+00, 2026-01-31 14:00:00+05, ''",
+    "2026-01-31T09:00:00-08:00, 2026-01-31T12:00:00-05:00, ' --on-nodes'",
     "f81d4fae-7dec-11d0-a765-00a0c91e6bf6, F81D4FAE-7DEC-11D0-A765-00A0C91E6BF6, ''"
   })
   void refusesAStoredKeyInAnotherNotation(String storedKey, String feedKey, String option)
@@ -144,7 +148,7 @@ class FeedProcessTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"", " --on-nodes", "/part.csv"})
+  @ValueSource(strings = {"", " --on-nodes"})
   void takesAColumnOfTheTableFromTheLoadedPartition(String suffix) throws IOException {
     CLUSTER.writeFile("day=1/region=east/part.csv", "id,city\n1,Boston\n");
     CLUSTER.writeFile("day=2/region=west/part.csv", "id,city\n1,Seattle\n");
@@ -283,6 +287,160 @@ class FeedProcessTest {
     }
     CLUSTER.runJson("load floats DIR/floats --key v");
     assertThat(CLUSTER.readOutput("export floats")).contains("0.1,1,1", "123456792,1,1");
+  }
+
+  @Test
+  void refusesAStoredKeyWithTheOffsetOfDaylightSavingTime() throws IOException {
+    loadKeys(
+        index -> (1000 + index / 9) + "-01-0" + (1 + index % 9) + " 09:00:00+00",
+        "9999-07-01 10:00:00+01");
+    CLUSTER.writeFile("feed.csv", "id\n9999-07-01 09:00:00+00\n");
+
+    assertThat(CLUSTER.runCommand(2, "load " + table + " DIR/feed.csv").stderr())
+        .contains("'9999-07-01 10:00:00+01'");
+  }
+
+  @Test
+  void storedKeyInAnUnsampledNotationIsNotDuplicated() throws IOException {
+    loadKeys(Integer::toString, "99999.0");
+    CLUSTER.writeFile("feed.csv", "id\n99999\n");
+
+    expectFailure("Loaded 1 row", () -> CLUSTER.runCommand(2, "load " + table + " DIR/feed.csv"));
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "7.1 7.2, 7.1 7.10, '', 0",
+    "7.1 7.2, 7.10 8.1, ' --on-nodes', 0",
+    "6.9 6.10 7.1, 7.10, '', 0",
+    "7.1 7.2, 7.10 7.20, '', 2",
+    "7.1 7.25, 7.10 7.25, '', 2",
+    "7.1 7.05, 7.10 7.2, '', 2",
+    "7.1 7.10, 07.1 07.10, '', 2"
+  })
+  void distinguishesLineNumbersFromPaddedFractions(
+      String storedKeys, String feedKeys, String option, int expectedExitCode) throws IOException {
+    CLUSTER.writeFile("stored.csv", "id\n" + storedKeys.replace(' ', '\n'));
+    CLUSTER.writeFile("feed.csv", "id\n" + feedKeys.replace(' ', '\n'));
+    CLUSTER.runJson("load " + table + " DIR/stored.csv --key id");
+
+    CLUSTER.runCommand(expectedExitCode, "load " + table + " DIR/feed.csv" + option);
+  }
+
+  @Test
+  void storedTextLikeADateIsAnLsnOnlyBesideAnotherLsn() throws IOException {
+    CLUSTER.createTable(
+        table, "id,k,v,lsn\n1,1,a,1/28\n2,1,b,12/28\n", "k -> v\nprefer latest lsn for v");
+    CLUSTER.writeFile("date.csv", "id,lsn\n1,2026-01-31\n");
+    CLUSTER.writeFile("feed.csv", "id,lsn\n1,17/28\n");
+
+    assertThat(CLUSTER.runCommand(3, "repair " + table).toString()).contains("'1/28'");
+    assertThat(CLUSTER.runCommand(2, "load " + table + " DIR/date.csv --if-newer lsn").stderr())
+        .contains("'1/28'");
+    CLUSTER.runJson("load " + table + " DIR/feed.csv --if-newer lsn");
+    CLUSTER.runJson("repair " + table);
+
+    assertThat(CLUSTER.readOutput("export " + table)).containsExactly("1,1,a,17/28", "2,1,a,12/28");
+  }
+
+  @Test
+  void checksTheKeysOfAColumnWhoseNameHasSpaces() throws IOException {
+    CLUSTER.writeFile("stored.csv", "id,v\n1,a\n");
+    CLUSTER.writeFile("feed.csv", "\"id \",v\n1.0,b\n");
+    CLUSTER.runJson("load " + table + " DIR/stored.csv --key id");
+
+    assertThat(CLUSTER.runCommand(2, "load " + table + " DIR/feed.csv").stderr()).contains("'1.0'");
+  }
+
+  @Test
+  void rulesMatchAColumnWhoseNameHasSpaces() throws IOException {
+    CLUSTER.createTable(table, "id,k,\"a, b \"\n1,1,x\n2,1,x\n3,1,y\n", "k -> \"a, b\"");
+    CLUSTER.runJson("repair " + table);
+
+    assertThat(CLUSTER.readOutput("export " + table)).contains("3,1,x");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"", " --on-nodes"})
+  void directoryOfAFileArgumentOverwritesNoCell(String option) throws IOException {
+    CLUSTER.writeFile("stored.csv", "id,city,source\n1,Bonn,web\n");
+    CLUSTER.writeFile("source=sftp/u.csv", "id,city\n1,Ulm\n");
+    CLUSTER.runJson("load " + table + " DIR/stored.csv --key id");
+
+    assertThat(CLUSTER.runCommand(0, "load " + table + " DIR/source=sftp/u.csv" + option).stderr())
+        .contains("source=... is not read");
+    assertThat(CLUSTER.readOutput("export " + table)).containsExactly("1,Ulm,web");
+  }
+
+  @Test
+  void rulesSeeTheShortestTextOfAMergedFloat() throws IOException, SQLException {
+    writeParts(
+        "SELECT i // 9 AS k, (-999.9)::FLOAT AS v FROM range(10) t(i) UNION ALL SELECT 2, 19.99::FLOAT",
+        "SELECT 2::BIGINT AS k, 19.99::DOUBLE AS v");
+    CLUSTER.writeFile("rules.fd", "v -> k\nk -> v\nignore v = '-999.9'");
+    var _ = runRepair(0, "--input DIR/%1$s --output DIR/%1$s.parquet".formatted(table));
+
+    assertThat(readDistinctPairs(table + ".parquet")).isEqualTo("0 -999.9,1 -999.9,2 19.99");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0.123456789012::DOUBLE, 0.123456789012", "123456789::BIGINT, 123456789.0"})
+  void floatPartTakesAWinnerThatNeedsADouble(String winner, String expected)
+      throws IOException, SQLException {
+    writeParts(
+        "SELECT 1 AS k, 5.5::FLOAT AS v", "SELECT 1 AS k, " + winner + " AS v FROM range(9)");
+    CLUSTER.writeFile("rules.fd", "k -> v");
+    var _ = runRepair(0, "--input DIR/%1$s --output DIR/%1$s_out".formatted(table));
+
+    assertThat(readDistinctPairs(table + "_out/0.parquet")).isEqualTo("1 " + expected);
+  }
+
+  @Test
+  void referenceValueEqualsTheNearestFloatIfTheColumnHasIt() throws IOException, SQLException {
+    writeParts("SELECT 1 AS k, unnest(['-122.419416', '5'])::FLOAT AS v");
+    CLUSTER.writeFile("places.csv", "k,v\n1,-122.419416\n");
+    CLUSTER.writeFile("rules.fd", "k -> v from places");
+    var _ =
+        runRepair(
+            0,
+            "--input DIR/%1$s --reference places=DIR/places.csv --output DIR/%1$s.parquet"
+                .formatted(table));
+
+    assertThat(readDistinctPairs(table + ".parquet")).isEqualTo("1 -122.41942");
+  }
+
+  /** Loads so many keys before {@code lastKey} that the sample of the stored keys lacks it. */
+  private void loadKeys(IntFunction<String> keyFactory, String lastKey) throws IOException {
+    CLUSTER.writeFile(
+        "stored.csv",
+        IntStream.range(0, 50_000)
+            .mapToObj(keyFactory)
+            .collect(joining("\n", "id\n", "\n" + lastKey)));
+    CLUSTER.runJson("load " + table + " DIR/stored.csv --key id");
+  }
+
+  /** Writes the result of each of {@code queries} into a directory with the table's name. */
+  private void writeParts(String... queries) throws IOException, SQLException {
+    Path directory = Files.createDirectory(CLUSTER.resolvePath(table));
+    try (Connection duckDb = DriverManager.getConnection("jdbc:duckdb:");
+        Statement statement = duckDb.createStatement()) {
+      for (int index = 0; index < queries.length; index++) {
+        statement.execute(
+            "COPY (%s) TO '%s/%d.parquet'".formatted(queries[index], directory, index));
+      }
+    }
+  }
+
+  private static String readDistinctPairs(String file) throws SQLException {
+    try (Connection duckDb = DriverManager.getConnection("jdbc:duckdb:");
+        Statement statement = duckDb.createStatement();
+        ResultSet result =
+            statement.executeQuery(
+                "SELECT string_agg(pair, ',' ORDER BY pair) FROM (SELECT DISTINCT k || ' ' || v AS pair FROM '%s')"
+                    .formatted(CLUSTER.resolvePath(file)))) {
+      assertThat(result.next()).isTrue();
+      return result.getString(1);
+    }
   }
 
   private static String runRepair(int expectedExitCode, String arguments) {

@@ -137,7 +137,14 @@ public final class TimestampCheck {
 
   private void checkColumn(int column, Consumer<BigDecimal> numberSink) {
     Map<CellKind, Value> examples = new EnumMap<>(CellKind.class);
-    scanColumn(column, numberSink, (kind, cell) -> examples.merge(kind, cell, Comparators::min));
+    var partialDates = new PartialDates();
+    scanColumn(
+        column,
+        numberSink,
+        (value, cell) -> {
+          findKind(value).ifPresent(kind -> examples.merge(kind, cell, Comparators::min));
+          partialDates.addCell(cell);
+        });
 
     Map<CellKind, Value> allExamples =
         selectExamples(
@@ -147,6 +154,7 @@ public final class TimestampCheck {
       throw createError(
           column, SequenceValue.SUPPORTED_FORMATS, List.of(allExamples.get(CellKind.INVALID)));
     }
+    partialDates.checkColumn(column);
     if (allExamples.size() > 1) {
       for (Rule rule : table.getRuleSet().rules()) {
         if (table.getRuleSet().preferences().contains(new PreferLatest(rule.dependent(), column))) {
@@ -257,7 +265,9 @@ public final class TimestampCheck {
 
   /** Passes the values of the live rows to the sinks that apply to them. */
   private void scanColumn(
-      int column, Consumer<BigDecimal> numberSink, BiConsumer<CellKind, Value> cellSink) {
+      int column,
+      Consumer<BigDecimal> numberSink,
+      BiConsumer<Optional<SequenceValue>, Value> cellSink) {
     Snapshot snapshot = table.getSnapshot();
     for (int batchIndex = 0; batchIndex < snapshot.getBatchCount(); batchIndex++) {
       RowBatch batch = snapshot.getBatch(batchIndex);
@@ -265,10 +275,34 @@ public final class TimestampCheck {
       for (int code : findLiveCodes(batch, cells)) {
         Value cell = cells.decodeValue(code);
         Optional<SequenceValue> value = table.parseSequenceValue(column, cell);
-        findKind(value).ifPresent(kind -> cellSink.accept(kind, cell));
+        cellSink.accept(value, cell);
         if (value.isPresent() && value.get().kind() != SequenceValue.Kind.UNSET) {
           numberSink.accept(value.get().number());
         }
+      }
+    }
+  }
+
+  /** Text such as 1/28 is an LSN only in a column that has an unambiguous one. */
+  private final class PartialDates {
+    private List<Value> leastCell = List.of();
+    private boolean hasLsn;
+
+    void addCell(Value cell) {
+      if (!hasLsn) {
+        hasLsn = SequenceValue.isUnambiguousLsn(cell);
+        if (SequenceValue.isPartialDate(cell)) {
+          leastCell = LEAST_CELLS.combiner().apply(leastCell, List.of(cell));
+        }
+      }
+    }
+
+    /** Throws ABORTED on every worker if the column has only ambiguous LSNs. Collective. */
+    void checkColumn(int column) {
+      List<Value> cells = LEAST_CELLS.reduceAll(exchange, leastCell);
+      if (!cells.isEmpty()
+          && exchange.reduceLongs(new long[] {hasLsn ? 1 : 0}, Math::max)[0] == 0) {
+        throw createError(column, SequenceValue.SUPPORTED_FORMATS, cells);
       }
     }
   }

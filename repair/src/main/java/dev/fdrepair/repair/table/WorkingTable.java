@@ -360,7 +360,7 @@ public final class WorkingTable {
 
   /** Parses a cell of a {@code prefer latest} column, in which an ignored value is like NULL. */
   public Optional<SequenceValue> parseSequenceValue(int column, @Nullable Value cell) {
-    return SequenceValue.tryParse(cell == null || isIgnored(column, cell) ? null : cell);
+    return SequenceValue.tryParseBesideLsn(cell == null || isIgnored(column, cell) ? null : cell);
   }
 
   /** Sets the {@link Recency} of each number in the live rows' {@code prefer latest} columns. */
