@@ -16,3 +16,5 @@ The first was tested only on the simulated disk. The second relied on the file s
 
 `FileSystemDiskTest` observes that fsync through the JDK's flight recorder. It also shows that the real disk syncs
 through the descriptor that it opened first; it does not make a real fsync fail.
+
+`RemovedVoterTest` gives a removed replica a copy of the leader's log, and shows that it requests no vote.

@@ -11,8 +11,11 @@ After the replacement died, the node stayed `up` and was never rebuilt.
 the shard map for every request, because a paused process keeps its connections. A replaced process may only fetch the shard map. It saves that, and
 exits with code 2, which systemd does not restart. A later start fails before any replica opens.
 
-Two machines that have had the same address, such as a host name that was pointed to another machine, are not told apart.
+If a host name was pointed to the new machine instead, both processes have the same address, and the former one can send but receives no request. Its heartbeats
+prevented the rebuild too. The controller's leader therefore counts a process's heartbeats only after it has reached that process at the node's address.
+Such a process does not end by itself.
 
-**Cost.** Up to two map lookups per request, in a cluster in which a node has moved.
+**Cost.** Up to two map lookups per request, in a cluster in which a node has moved. One call per process and controller term.
 
-**Tests.** `ReplacedNodeProcessTest.formerProcessEnds` and `requestsOfTheFormerProcessAreRefused`.
+**Tests.** `ReplacedNodeProcessTest.formerProcessEnds` and `requestsOfTheFormerProcessAreRefused`;
+`MembershipTest.processThatIsNotAtTheNodesAddressDoesNotPreventItsRebuild`.

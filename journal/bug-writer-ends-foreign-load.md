@@ -8,6 +8,6 @@ creates a table, which needs `admin`. After a restore, a client could end a late
 **Cause.** `OperationService` checked only that the operation is a load.
 
 **Fix.** The client that begins a load chooses a secret of 64 bits, which renewing, committing and aborting require. The request id would not do, because
-readers can derive it from a new table's hash seed.
+readers can derive it from a new table's hash seed. A writer could also open a shard of the load, to stage its own rows there, so the shards require the secret too.
 
 **Test.** `ClientLifetimeTest.operationIdDoesNotSufficeToEndALoad`.

@@ -73,6 +73,7 @@ public final class Node implements AutoCloseable {
   private final RelayingTransport transport;
 
   private final NodeOptions options;
+  private final long startNanos;
   private final ControllerClient controllerClient;
   private final ClockService clocks;
   private final Controller controller;
@@ -97,6 +98,7 @@ public final class Node implements AutoCloseable {
             options.getNodeId(),
             options.config().getNodeCount());
     this.options = options;
+    this.startNanos = environment.scheduler().getNanoTime();
     var exchanges =
         new ExchangeService(
             environment.scheduler(),
@@ -190,6 +192,7 @@ public final class Node implements AutoCloseable {
             .setId(options.getNodeId())
             .setState(isUp ? NodeStatus.State.UP : NodeStatus.State.RECOVERING)
             .setPid(options.processId())
+            .setStartNanos(startNanos)
             .setDataDirectory(options.dataDirectory().toString())
             .setConnectionCount(transport.getConnectionCount())
             .addAllReplicas(replicas)

@@ -22,6 +22,7 @@ import dev.fdrepair.rpc.Transport;
 import dev.fdrepair.rpc.netty.Listeners;
 import dev.fdrepair.rpc.netty.NettyTransport;
 import dev.fdrepair.server.job.HeapMonitor;
+import dev.fdrepair.server.membership.InitialPlacementFile;
 import dev.fdrepair.server.metrics.HttpEndpoint;
 import dev.fdrepair.server.metrics.Metrics;
 import dev.fdrepair.server.raft.RaftOptions;
@@ -114,6 +115,8 @@ public final class NodeProcess implements AutoCloseable {
         NettyTransport.startNode(cluster, options.getNodeId(), dispatcher, memory);
     resources.register(transport::close);
     lockDirectory(options.dataDirectory());
+    InitialPlacementFile.checkPlacement(
+        new FileSystemDisk(), options.dataDirectory(), options.config());
     Environment environment = Environment.createReal().withMemory(memory);
     resources.register(environment::close);
     // Peers must see a closed connection, and not the final errors of the interrupted tasks.

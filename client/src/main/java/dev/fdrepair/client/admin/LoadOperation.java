@@ -59,6 +59,11 @@ public final class LoadOperation implements AutoCloseable {
     return id.getId();
   }
 
+  /** Returns the secret that the shards require for staging. */
+  public long getLoadToken() {
+    return handle.getLoadToken();
+  }
+
   /** Returns the table as it was when the load began. Its version is 0 if the load creates it. */
   public TableDescriptor getTable() {
     return table;

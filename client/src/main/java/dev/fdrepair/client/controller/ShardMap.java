@@ -119,6 +119,13 @@ public final class ShardMap {
         change == null ? 0 : getReplacementCount(change));
   }
 
+  /** Whether the configuration counts a move of the node that the changes do not have. */
+  public boolean hasUnrecordedMove(int nodeId) {
+    AddressChange change = addressChangesByNode.get(nodeId);
+    return config.getNode(nodeId).replacementCount()
+        > (change == null ? 0 : getReplacementCount(change));
+  }
+
   private static int getReplacementCount(AddressChange change) {
     return Math.max(1, change.getReplacementCount());
   }

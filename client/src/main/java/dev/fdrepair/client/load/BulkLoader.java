@@ -83,7 +83,10 @@ public final class BulkLoader {
                 request.table(), request.createSchema(header.getColumnNamesList()))) {
       TableDescriptor table = operation.getTable();
       LoadPlan.Builder plan = request.createPlan(Schemas.fromTable(table), header);
-      plan.getIdBuilder().setTableId(table.getTableId()).setOperationId(operation.getOperationId());
+      plan.getIdBuilder()
+          .setTableId(table.getTableId())
+          .setOperationId(operation.getOperationId())
+          .setLoadToken(operation.getLoadToken());
       var stager = new ShardStager(calls, controller, input, progressListener);
       Collection<FinishShardResponse> shards = stager.stageAllShards(plan.build());
       long rowCount = shards.stream().mapToLong(FinishShardResponse::getRowCount).sum();

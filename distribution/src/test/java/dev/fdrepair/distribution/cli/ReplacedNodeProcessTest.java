@@ -37,6 +37,7 @@ class ReplacedNodeProcessTest {
     CLUSTER.createTable("contacts", "id,zip,city\n1,2,3\n", "zip -> city\n");
     CLUSTER.runJson("cluster stop");
     DiskDamage.copyDirectory(CLUSTER.resolvePath("cluster"), CLUSTER.resolvePath("former"));
+    DiskDamage.copyDirectory(CLUSTER.resolvePath("cluster"), CLUSTER.resolvePath("earlier-backup"));
     CLUSTER.runJson("cluster start");
     LocalCluster.open(CLUSTER.resolvePath("cluster")).getNode(2).kill();
     CLUSTER.runJson("cluster replace-node 2 --address " + getSpareAddress(2));
@@ -99,6 +100,28 @@ class ReplacedNodeProcessTest {
 
     assertThat(new ClusterDirectory(outdated).readConfig())
         .isEqualTo(new ClusterDirectory(CLUSTER.resolvePath("cluster")).readConfig());
+  }
+
+  @Test
+  void copyThatPredatesTheMoveRefusesOutdatedClients() throws IOException {
+    var directory = new ClusterDirectory(CLUSTER.resolvePath("earlier-backup"));
+    ClusterConfig config = directory.readConfig();
+    directory.writeConfig(
+        config
+            .withAddress(0, getSpareAddress(0))
+            .withAddress(1, getSpareAddress(1))
+            .withAddress(2, config.getNode(2).address(), 1));
+
+    try (var copy = LocalCluster.open(directory.path());
+        Transport outdatedClient = NettyTransport.connect(getFormerDirectory(), Role.ADMIN)) {
+      copy.start(NODE_OPTIONS);
+
+      assertThatThrownBy(
+              outdatedClient.call(
+                      2, AdminMethods.GET_NODE_STATUS, Empty.getDefaultInstance(), TIMEOUT)
+                  ::join)
+          .hasMessageContaining("cluster directory is outdated");
+    }
   }
 
   /** Restores nodes 0 and 1 at new addresses, and node 2 at its retired one. */

@@ -81,7 +81,7 @@ public final class ControllerService {
   }
 
   private CompletableFuture<ShardMapChanges> recordHeartbeat(Heartbeat heartbeat) {
-    controller.getLeadership().getLiveness().recordHeartbeat(heartbeat.getStatus());
+    controller.getLeadership().getLiveness().receiveHeartbeat(transport, heartbeat.getStatus());
     ShardMapChanges changes = controller.getLocalCatalog().state().getShardMap();
     boolean isNewer = changes.getEpoch() > heartbeat.getShardMapEpoch();
     return CompletableFuture.completedFuture(

@@ -25,6 +25,7 @@ public final class NodeLiveness {
   private final LongSupplier nanoClock;
   private final NodeStatus[] statuses;
   private final long[] heartbeatNanos;
+  private final long[] processStartNanos;
   private final int[] timeoutCounts;
   private final BitSet unreportedNodes = new BitSet();
 
@@ -34,13 +35,40 @@ public final class NodeLiveness {
         HeartbeatSender.getRetryInterval(nodeCount).multipliedBy(2).plus(MAX_HEARTBEAT_DELAY);
     this.statuses = new NodeStatus[nodeCount];
     this.heartbeatNanos = new long[nodeCount];
+    this.processStartNanos = new long[nodeCount];
     this.timeoutCounts = new int[nodeCount];
     unreportedNodes.set(0, nodeCount);
     Arrays.setAll(statuses, ClusterStatuses::createDownStatus);
     Arrays.fill(heartbeatNanos, nanoClock.getAsLong());
   }
 
+  /**
+   * Records {@code status} if it comes from the process of the previous heartbeat, and otherwise
+   * that of the process at the node's address. A machine that has lost the address can still send.
+   */
+  void receiveHeartbeat(Transport transport, NodeStatus status) {
+    if (isKnownProcess(status)) {
+      recordHeartbeat(status);
+    } else {
+      // A failure needs no handling, because the next heartbeat repeats the call.
+      var _ =
+          transport
+              .call(
+                  status.getId(),
+                  AdminMethods.GET_NODE_STATUS,
+                  Empty.getDefaultInstance(),
+                  heartbeatTimeout)
+              .thenAccept(this::recordHeartbeat);
+    }
+  }
+
+  private synchronized boolean isKnownProcess(NodeStatus status) {
+    return !unreportedNodes.get(status.getId())
+        && processStartNanos[status.getId()] == status.getStartNanos();
+  }
+
   synchronized void recordHeartbeat(NodeStatus status) {
+    processStartNanos[status.getId()] = status.getStartNanos();
     statuses[status.getId()] = status;
     unreportedNodes.clear(status.getId());
     heartbeatNanos[status.getId()] = nanoClock.getAsLong();

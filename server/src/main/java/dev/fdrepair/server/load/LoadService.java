@@ -122,7 +122,7 @@ public final class LoadService {
           if (isDecided) {
             throw new FdRepairException(ErrorCode.ABORTED, "the controller has aborted the load");
           }
-          return shard.getTableStore(id.getTableId());
+          return shard.getStoreForLoad(id);
         })
         .thenApply(store -> {
           joinAttempt(request.getPlan())

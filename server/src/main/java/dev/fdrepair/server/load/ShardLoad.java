@@ -360,7 +360,7 @@ final class ShardLoad {
     unstagedFiles.clear();
     closeWriter();
     Futures.onCompletion(
-        shard.stageLoad(plan.getId().getTableId(), plan.getId().getOperationId(), load),
+        shard.stageLoad(plan.getId(), load),
         (_, failure) -> {
           if (failure == null) {
             outcome.complete(

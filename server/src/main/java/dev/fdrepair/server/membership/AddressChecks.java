@@ -56,6 +56,13 @@ record AddressChecks(ControllerClient controller, int localNodeId, String localA
    */
   void checkCaller(Hello hello, int methodId) {
     ShardMap shardMap = controller.getShardMap();
+    if (shardMap.hasUnrecordedMove(localNodeId)
+        && hello.getTargetReplacementCount() < shardMap.getReplacementCount(localNodeId)) {
+      throw new FdRepairException(
+          ErrorCode.UNAVAILABLE,
+          "expected node.%d.replacement_count=%d; the caller's cluster directory is outdated"
+              .formatted(localNodeId, shardMap.getReplacementCount(localNodeId)));
+    }
     if (shardMap.getChanges().getAddressesCount() == 0) {
       return;
     }

@@ -44,6 +44,7 @@ public final class Participants {
     return attempt
         .setTableId(operation.getTable().getTableId())
         .setOperationId(operation.getId())
+        .setLoadToken(operation.getLoadToken())
         .setStartTimeMillis(operation.getStartTimeMillis())
         .setKind(operation.getKind())
         .setAttempt(operation.getAttempt())

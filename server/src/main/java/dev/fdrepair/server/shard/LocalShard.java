@@ -1,7 +1,10 @@
 package dev.fdrepair.server.shard;
 
 import dev.fdrepair.client.controller.proto.OperationKind;
+import dev.fdrepair.client.load.proto.AttemptId;
 import dev.fdrepair.client.table.proto.ViewSelector;
+import dev.fdrepair.core.ErrorCode;
+import dev.fdrepair.core.FdRepairException;
 import dev.fdrepair.server.files.ReplicatedFiles;
 import dev.fdrepair.server.shard.proto.OperationAttempt;
 import dev.fdrepair.server.shard.proto.OperationCommand;
@@ -43,6 +46,25 @@ public final class LocalShard {
   /** Yields the store, for its files and for reads of its current rows. */
   public CompletableFuture<TableStore> getTableStore(long tableId) {
     return replica.readLiveTable(tableId, ShardTable::store);
+  }
+
+  /** Like {@link #getTableStore}, if {@code load} has the id and the token of the latest load. */
+  public CompletableFuture<TableStore> getStoreForLoad(AttemptId load) {
+    return replica.readLiveTable(
+        load.getTableId(),
+        table -> {
+          OperationAttempt latest = table.participant().getLatest().getOperation();
+          if (latest.getOperationId() != load.getOperationId()
+              || latest.getKind() != OperationKind.LOAD) {
+            throw new FdRepairException(ErrorCode.ABORTED, "the controller has aborted the load");
+          }
+          if (latest.getLoadToken() != load.getLoadToken()) {
+            throw new FdRepairException(
+                ErrorCode.PERMISSION_DENIED,
+                "operation " + load.getOperationId() + " is the load of another client");
+          }
+          return table.store();
+        });
   }
 
   /** Yields the shard's rows in {@code view}. */
@@ -101,11 +123,12 @@ public final class LocalShard {
   }
 
   /** Replicates the files of a load. They replace those that the operation has staged before. */
-  public CompletableFuture<Void> stageLoad(long tableId, long operationId, StagedLoad load) {
+  public CompletableFuture<Void> stageLoad(AttemptId id, StagedLoad load) {
     var operation =
         OperationAttempt.newBuilder()
-            .setTableId(tableId)
-            .setOperationId(operationId)
+            .setTableId(id.getTableId())
+            .setOperationId(id.getOperationId())
+            .setLoadToken(id.getLoadToken())
             .setKind(OperationKind.LOAD);
     return stageFile(
         operation.build(), StagedFile.newBuilder().setName(load.fileName()), load.files());

@@ -131,23 +131,26 @@ public final class SimulatedCluster {
 
   /** Starts a new process for a node that is down. */
   public void startNode(int nodeId) {
-    SimulatedProcess process = simulation.startProcess(nodeId, disks.get(nodeId));
+    processes[nodeId] = simulation.startProcess(nodeId, disks.get(nodeId));
+    nodes[nodeId] = startNode(nodeId, processes[nodeId]);
+  }
+
+  /** Runs node {@code nodeId} in {@code process}, which need not have that node's endpoint. */
+  public Node startNode(int nodeId, SimulatedProcess process) {
     var raft = new RaftOptions(nodeId, DATA_DIRECTORY.resolve("groups"), false, snapshotInterval);
-    processes[nodeId] = process;
-    nodes[nodeId] =
-        Node.start(
-            process.getEnvironment(),
-            process.getTransport(),
-            process.getDispatcher(),
-            new NodeOptions(
-                config,
-                DATA_DIRECTORY,
-                raft,
-                jobMemoryBytes,
-                nodeId,
-                recentPassCount,
-                rebuildDelay,
-                /* minIndexedShardRowCount= */ 1));
+    return Node.start(
+        process.getEnvironment(),
+        process.getTransport(),
+        process.getDispatcher(),
+        new NodeOptions(
+            config,
+            DATA_DIRECTORY,
+            raft,
+            jobMemoryBytes,
+            nodeId,
+            recentPassCount,
+            rebuildDelay,
+            /* minIndexedShardRowCount= */ 1));
   }
 
   /** Starts a process whose endpoint id is higher than every node's. */

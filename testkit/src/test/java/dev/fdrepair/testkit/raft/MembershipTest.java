@@ -101,6 +101,18 @@ class MembershipTest {
   }
 
   @Test
+  void processThatIsNotAtTheNodesAddressDoesNotPreventItsRebuild() {
+    int replicaCount = listReplicas().size();
+    var _ = cluster.startNode(4, cluster.startClientProcess());
+    simulation.runFor(Duration.ofSeconds(5));
+
+    cluster.getProcess(4).kill();
+    simulation.runFor(Duration.ofSeconds(90));
+
+    assertThat(listReplicas()).filteredOn(ReplicaStatus::getActive).hasSize(replicaCount);
+  }
+
+  @Test
   void runningNodeUnknownNodeAndUsedAddressAreRefused() {
     assertRefused(1, new NodeAddress("replacement", 1), "node 1 is running");
     assertRefused(NODE_COUNT, new NodeAddress("replacement", 1), "expected a node id from 0 to 4");

@@ -8,10 +8,12 @@ import com.google.protobuf.Empty;
 import dev.fdrepair.client.admin.AdminMethods;
 import dev.fdrepair.client.admin.LoadOperation;
 import dev.fdrepair.client.controller.proto.OperationId;
+import dev.fdrepair.client.load.LoadMethods;
 import dev.fdrepair.client.load.LoadRequest;
 import dev.fdrepair.client.load.RowBuilder;
 import dev.fdrepair.client.load.RowSink;
 import dev.fdrepair.client.load.RowSource;
+import dev.fdrepair.client.load.proto.OpenShardRequest;
 import dev.fdrepair.client.table.Filter;
 import dev.fdrepair.client.table.Key;
 import dev.fdrepair.client.table.TableView;
@@ -71,6 +73,27 @@ class ClientLifetimeTest {
                     .await(fixture.client.getControllerClient().callLeader(method, id)))
             .hasFieldOrPropertyWithValue("code", ErrorCode.PERMISSION_DENIED);
       }
+
+      OpenShardRequest.Builder request = OpenShardRequest.newBuilder();
+      request
+          .getPlanBuilder()
+          .setSchema(load.getTable().getSchema())
+          .addColumns(0)
+          .getIdBuilder()
+          .setTableId(load.getTable().getTableId())
+          .setOperationId(id.getId())
+          .setAttempt(1);
+      assertThatThrownBy(() ->
+              fixture
+                  .client
+                  .getEnvironment()
+                  .scheduler()
+                  .await(
+                      fixture
+                          .client
+                          .getTransport()
+                          .call(0, LoadMethods.OPEN_SHARD, request.build(), Duration.ofSeconds(1))))
+          .hasFieldOrPropertyWithValue("code", ErrorCode.PERMISSION_DENIED);
 
       assertThat(load.commit().getVersion()).isEqualTo(2);
     }

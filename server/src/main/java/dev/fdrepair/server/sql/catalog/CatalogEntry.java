@@ -40,7 +40,8 @@ record CatalogEntry(long oid, RelationName name, List<Field> fields, List<String
       Columns columns = Columns.ofTable(Schemas.fromTable(table));
       entries.add(
           new CatalogEntry(
-              FIRST_TABLE_OID + table.getTableId(),
+              // An oid has 32 bits, and the low bits of a table id are unique.
+              FIRST_TABLE_OID + Integer.toUnsignedLong((int) table.getTableId()),
               RelationName.ofTable(table.getName()),
               columns.getFields(),
               columns.getSchema().getKeyNames()));
