@@ -34,6 +34,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import java.util.zip.ZipEntry;
 import java.util.zip.ZipInputStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -109,6 +110,22 @@ class OldDataProcessTest {
         checkDecisionsAndExceptions(orders, passes);
         checkDryRunAndArchivedLog(orders, passes);
         checkSchedule(client);
+      }
+    }
+  }
+
+  /** This release may find other violations in the rows that an earlier one has repaired. */
+  @Test
+  void firstRepairAfterAnUpgradeReadsAllRows() throws IOException {
+    try (LocalCluster cluster = restoreCluster("06095eaa")) {
+      cluster.start(NodeOptions.TEMPORARY);
+      try (var client = FdRepairClient.connect(directory, Role.ADMIN)) {
+        assertThat(
+                Stream.generate(() ->
+                        client.getPassClient().repairTable(TABLE, PassOptions.getDefaultInstance()))
+                    .limit(2))
+            .map(pass -> pass.getStatistics().getPlan())
+            .containsExactly("full", "broadcast");
       }
     }
   }

@@ -141,11 +141,7 @@ final class MergedRow {
     return getHistory().isWrittenAfter(column, position);
   }
 
-  /** See {@link HistoryRecord#isChangedAfter}. The row of a point read lacks recent changes. */
-  boolean isChangedAfter(int column, long position) {
-    return getHistory().isChangedAfter(column, getValue(column), position);
-  }
-
+  /** The row of a point read lacks recent changes. */
   CellHistory getCellHistory(int column) {
     return getHistory().getCell(column, getValue(column));
   }
@@ -195,12 +191,7 @@ final class MergedRow {
       writeCell(cell, CellOrigin.REWRITE, stamp);
     }
     if (effect.exception() != null || effect.clearsException()) {
-      getHistory()
-          .setException(
-              column,
-              effect.exception(),
-              stamp.position(),
-              determinant -> isChangedAfter(determinant, stamp.position()));
+      getHistory().setException(column, effect.exception(), stamp.position());
     }
   }
 
@@ -216,7 +207,7 @@ final class MergedRow {
   private boolean marksUnchangedCell(CellEffect effect, long markerPosition) {
     return effect.exception() != null
         && Objects.equals(getValue(effect.column()), effect.newValue())
-        && !isChangedAfter(effect.column(), markerPosition);
+        && !getHistory().isChangedAfter(effect.column(), markerPosition);
   }
 
   private void restoreCell(Cell cell, WriteStamp stamp) {

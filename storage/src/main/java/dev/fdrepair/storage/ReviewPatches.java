@@ -111,7 +111,7 @@ public final class ReviewPatches {
 
   private boolean hasChangedDeterminant(MergedRow row, int column, long markerPosition) {
     return determinants.apply(column).stream()
-        .anyMatch(determinant -> row.isChangedAfter(determinant, markerPosition));
+        .anyMatch(determinant -> row.getHistory().isChangedAfter(determinant, markerPosition));
   }
 
   /** A later write is no obstacle if it wrote the old value, and a pass repeated the rewrite. */

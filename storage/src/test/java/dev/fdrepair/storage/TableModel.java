@@ -31,15 +31,18 @@ final class TableModel {
   record ModelCell(
       String value,
       long writePosition,
+      long valuePosition,
       long changePosition,
       long rewritePosition,
       CellHistory history,
       List<CellChange> writtenChanges,
       List<Value> replacedValues) {
-    static ModelCell createWritten(Value value, long position, CellHistory history) {
+    static ModelCell createWritten(
+        Value value, long position, long valuePosition, CellHistory history) {
       return new ModelCell(
           Objects.toString(value, null),
           position,
+          valuePosition,
           position,
           0,
           history,
@@ -52,6 +55,7 @@ final class TableModel {
         return new ModelCell(
             value,
             position,
+            valuePosition,
             changePosition,
             rewritePosition,
             history,
@@ -59,17 +63,20 @@ final class TableModel {
             replacedValues);
       }
       var change = new CellChange(origin, time, Value.ofNullable(value), newValue);
-      return createWritten(newValue, position, history.withChange(change));
+      CellHistory changed = history.withChange(change);
+      return createWritten(
+          newValue, position, changed.isRepeatedLoad() ? valuePosition : position, changed);
     }
 
     boolean isChangedAfter(long position) {
-      return Math.min(writePosition, changePosition) > position && !history.isRepeatedLoad();
+      return valuePosition > position;
     }
 
     ModelCell withChangePosition(long position) {
       return new ModelCell(
           value,
           writePosition,
+          valuePosition,
           Math.max(changePosition, position),
           rewritePosition,
           history,
@@ -83,6 +90,7 @@ final class TableModel {
           : new ModelCell(
               value,
               writePosition,
+              valuePosition,
               changePosition,
               position,
               history.withException(mark),
@@ -111,6 +119,7 @@ final class TableModel {
       return new ModelCell(
           Objects.toString(rewrite.newValue(), null),
           writePosition,
+          valuePosition,
           changePosition,
           markerPosition,
           isUndo
@@ -163,7 +172,7 @@ final class TableModel {
         key,
         new ArrayList<>(
             Stream.of(values)
-                .map(value -> ModelCell.createWritten(value, position, history))
+                .map(value -> ModelCell.createWritten(value, position, position, history))
                 .toList()));
   }
 

@@ -9,6 +9,7 @@ import dev.fdrepair.client.controller.proto.OperationKind;
 import dev.fdrepair.client.controller.proto.Outcome;
 import dev.fdrepair.core.ErrorCode;
 import dev.fdrepair.core.FdRepairException;
+import dev.fdrepair.core.FormatVersion;
 import dev.fdrepair.server.controller.proto.DecideOperation;
 import dev.fdrepair.server.controller.proto.OperationRecord;
 import dev.fdrepair.server.controller.proto.RulesRecord;
@@ -59,11 +60,14 @@ public record PassHistory(TableRecord table) {
 
   /**
    * Returns the baseline of an incremental pass: the last committed repair, if it used the current
-   * rules and the shards still know which rows have changed since its marker.
+   * rules and the shards still know which rows have changed since its marker. A repair of an
+   * earlier release may have left what this one considers a violation.
    */
   public Optional<Pass> findBaseline() {
     return findPass(table.getLastCommittedRepair())
         .filter(pass -> pass.getRulesVersion() == table.getTable().getRulesVersion())
+        .filter(pass ->
+            pass.getStatistics().getDataVersion() == FormatVersion.DATA_DIRECTORY.getCurrent())
         .filter(Pass::getSnapshotRetained);
   }
 

@@ -8,6 +8,7 @@ import dev.fdrepair.client.controller.proto.Outcome;
 import dev.fdrepair.client.controller.proto.Retention;
 import dev.fdrepair.core.ErrorCode;
 import dev.fdrepair.core.FdRepairException;
+import dev.fdrepair.core.FormatVersion;
 import dev.fdrepair.core.Progress;
 import dev.fdrepair.core.Progress.Phase;
 import dev.fdrepair.core.env.Scheduler;
@@ -171,6 +172,9 @@ final class OperationDriver {
     StagingAttempt attempt = openAttempt(isInherited);
     Stager.Result staged = dependencies.stager().stageChange(attempt);
     statistics.mergeFrom(staged.statistics());
+    if (attempt.operation().getKind() == OperationKind.REPAIR) {
+      statistics.setDataVersion(FormatVersion.DATA_DIRECTORY.getCurrent());
+    }
     if (staged.outcome() == Outcome.COMMITTED) {
       runPhase(
           Phase.PREPARE,

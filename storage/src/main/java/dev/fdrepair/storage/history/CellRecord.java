@@ -29,6 +29,7 @@ final class CellRecord {
   long changePosition;
 
   long rewritePosition;
+  long valuePosition;
 
   private long overruledEditTime;
   private int overrulingRewriteCount;
@@ -64,6 +65,7 @@ final class CellRecord {
             exception);
     changePosition = stored.getChangePosition();
     rewritePosition = stored.getRewritePosition();
+    valuePosition = stored.hasValuePosition() ? stored.getValuePosition() : changePosition;
     overruledEditTime = stored.getOverruledEditTime();
     overrulingRewriteCount = stored.getOverrulingRewriteCount();
   }
@@ -120,6 +122,9 @@ final class CellRecord {
             .setColumn(column)
             .setChangePosition(changePosition)
             .setRewritePosition(rewritePosition);
+    if (valuePosition != changePosition) {
+      cell.setValuePosition(valuePosition);
+    }
     CellChange successor = null;
     for (CellChange change : history.changes()) {
       cell.addChanges(encodeChange(change, successor));

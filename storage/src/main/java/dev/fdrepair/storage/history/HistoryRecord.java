@@ -13,7 +13,6 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
-import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -144,7 +143,11 @@ public final class HistoryRecord {
     } else if (!cell.history.changes().isEmpty() && !cell.history.getOrigin().isMadeByPass()) {
       cell.rewritePosition = position;
     }
+    boolean followsRewrite = cell.history.getOrigin().isMadeByPass();
     cell.addChange(change);
+    if (!cell.history.isRepeatedLoad() || (followsRewrite && change.origin().isMadeByPass())) {
+      cell.valuePosition = position;
+    }
     if (change.origin().isMadeByPass()) {
       storeCell(column, cell, position);
     } else {
@@ -176,13 +179,14 @@ public final class HistoryRecord {
 
   /**
    * Sets or clears a mark. It lapses at once if a determinant was changed after {@code
-   * markerPosition}, which {@code isChanged} tells for a column.
+   * markerPosition}.
    */
-  public void setException(
-      int column, @Nullable ExceptionMark mark, long markerPosition, IntPredicate isChanged) {
+  public void setException(int column, @Nullable ExceptionMark mark, long markerPosition) {
     CellRecord cell = decodeCell(column, null);
     boolean hasLapsed =
-        mark != null && mark.determinantColumns().stream().anyMatch(isChanged::test);
+        mark != null
+            && mark.determinantColumns().stream()
+                .anyMatch(determinant -> isChangedAfter(determinant, markerPosition));
     if (hasLapsed) {
       recordSupersededRewrite(column, markerPosition);
     } else if (!Objects.equals(mark, cell.history.exception())) {
@@ -192,15 +196,12 @@ public final class HistoryRecord {
   }
 
   /**
-   * Whether a client or a load changed the cell, which has {@code value}, after {@code position}. A
-   * {@linkplain CellHistory#isRepeatedLoad repeated load} does not count.
+   * Whether the cell got another value after {@code position}. A {@linkplain
+   * CellHistory#isRepeatedLoad repeated load} and its correction do not count.
    */
-  public boolean isChangedAfter(int column, @Nullable Value value, long position) {
-    CellRecord cell = decodeCell(column, value);
-    return insertPosition > position
-        || (cell.changePosition > position
-            && isWrittenAfter(column, position)
-            && !cell.history.isRepeatedLoad());
+  public boolean isChangedAfter(int column, long position) {
+    CellRecord cell = decodeCell(column, null);
+    return insertPosition > position || cell.valuePosition > position;
   }
 
   /** Whether a pass has replaced an edit or a load of the cell, and nobody has written it since. */

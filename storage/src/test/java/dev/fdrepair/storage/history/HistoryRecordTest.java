@@ -74,7 +74,7 @@ class HistoryRecordTest {
   void exceptionLapsesWhenAUserChangesTheCellOrItsDeterminant(
       CellOrigin origin, int column, boolean lapses) {
     var history = new HistoryRecord(CellOrigin.LOAD, new WriteStamp(1, 1));
-    history.setException(CITY, MARK, 2, _ -> false);
+    history.setException(CITY, MARK, 2);
 
     history.recordChange(column, AUSTIN, new CellChange(origin, 4, AUSTIN, BOSTON), 4);
 
@@ -88,13 +88,24 @@ class HistoryRecordTest {
   }
 
   @Test
+  void changeOfAnotherColumnIsNoChangeOfAMarkedCell() {
+    var history = new HistoryRecord(CellOrigin.LOAD, new WriteStamp(1, 1));
+    history.setException(CITY, MARK, 2);
+
+    history.recordChange(3, AUSTIN, new CellChange(CellOrigin.LOAD, 4, AUSTIN, BOSTON), 4);
+    history.recordWrite(BitSet.valueOf(new byte[] {1 << CITY}), 4);
+
+    assertThat(history.isChangedAfter(CITY, 2)).isFalse();
+  }
+
+  @Test
   void exceptionLapsesIfItsDeterminantWasChangedBeforeTheCommit() {
     var history = new HistoryRecord(CellOrigin.LOAD, new WriteStamp(1, 1));
     history.recordWrite(BitSet.valueOf(new byte[] {1 << ZIP}), 3);
 
     history.recordChange(ZIP, AUSTIN, new CellChange(CellOrigin.EDIT, 3, AUSTIN, BOSTON), 3);
 
-    history.setException(CITY, MARK, 2, column -> history.isChangedAfter(column, BOSTON, 2));
+    history.setException(CITY, MARK, 2);
 
     assertThat(readCity(history).exception()).isNull();
   }

@@ -246,6 +246,18 @@ class ReviewTest {
   }
 
   @Test
+  void rejectSkipsARowWhoseDeterminantALaterPassHasChanged() {
+    fixture.admin.dropTable(TABLE);
+    loadBranches("North");
+    fixture.admin.setRules(TABLE, "zip -> branch\nbranch -> city\nprefer edits for branch");
+    Pass first = runPass(REPAIR);
+    table.put(Key.of("1"), Map.of("branch", "South"));
+    assertThat(runPass(REPAIR).getStatistics().getRewrites()).isEqualTo(5);
+
+    assertThat(rejectRow(first, "0").getStatistics().getCellsSkipped()).isOne();
+  }
+
+  @Test
   void undoOfAnOlderPassSkipsACellWithAnException() {
     fixture.admin.setRules(TABLE, "zip -> city\nprotect zip\nprefer edits for city");
     Pass first = runPass(REPAIR);
