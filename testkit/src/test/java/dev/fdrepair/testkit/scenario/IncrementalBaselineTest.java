@@ -155,12 +155,12 @@ class IncrementalBaselineTest {
           .getNetwork()
           .setRequestListener(method -> {
             // The first job checks the index, and the second builds it.
-            if (method.equals("job.start") && startCount.incrementAndGet() == nodeCount + 1) {
+            if (method.equals("job.start") && startCount.incrementAndGet() == 2 * nodeCount) {
               fixture.simulation.schedule(
                   Duration.ZERO, fixture.cluster.getProcess(workerOnlyNode)::kill);
             }
           });
-      while (startCount.get() <= nodeCount) {
+      while (startCount.get() < 2 * nodeCount) {
         fixture.simulation.runFor(Duration.ofMillis(100));
       }
       fixture.cluster.startNode(workerOnlyNode);
