@@ -15,6 +15,7 @@ import dev.fdrepair.server.raft.MembershipView;
 import dev.fdrepair.server.raft.Placement;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -51,8 +52,8 @@ public final class ShardMapView implements MembershipView {
   }
 
   @Override
-  public Placement getPlacement(GroupId group) {
-    return Placements.getPlacement(controller.getShardMap(), group.value());
+  public Optional<Placement> findPlacement(GroupId group) {
+    return Optional.of(Placements.getPlacement(controller.getShardMap(), group.value()));
   }
 
   /** Only the controller's members ask every node. A group that includes all nodes never moves. */

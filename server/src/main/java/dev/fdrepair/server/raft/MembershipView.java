@@ -1,8 +1,12 @@
 package dev.fdrepair.server.raft;
 
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 
-/** What a starting replica needs to know from the cluster's shard map. Thread-safe. */
+/**
+ * What a starting replica needs to know from the cluster's shard map. The defaults are for groups
+ * without one. Thread-safe.
+ */
 public interface MembershipView {
   /**
    * Returns the number of known moves of {@code node}. Later calls go to its address after them.
@@ -10,7 +14,11 @@ public interface MembershipView {
   int getReplacementCount(int node);
 
   /** Completes once the controller's leader, or else every node, has supplied its shard map. */
-  CompletableFuture<?> confirmShardMap(GroupId group);
+  default CompletableFuture<?> confirmShardMap(GroupId group) {
+    return CompletableFuture.allOf();
+  }
 
-  Placement getPlacement(GroupId group);
+  default Optional<Placement> findPlacement(GroupId group) {
+    return Optional.empty();
+  }
 }

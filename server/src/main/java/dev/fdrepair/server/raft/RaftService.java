@@ -37,6 +37,15 @@ public final class RaftService {
 
   private volatile BooleanSupplier diskHangDetector = () -> false;
 
+  /** Creates a service whose groups have no shard map, so that no node is ever replaced. */
+  public RaftService(
+      Environment environment,
+      Transport transport,
+      RaftOptions options,
+      WitnessSelector witnessSelector) {
+    this(environment, transport, options, witnessSelector, _ -> 0);
+  }
+
   public RaftService(
       Environment environment,
       Transport transport,

@@ -189,7 +189,7 @@ final class StaleDiskGuard {
     }
     CompletableFuture<?> confirmation = context.membership().confirmShardMap(context.group());
     if (confirmation.isDone()) {
-      peers.adoptPlacement(context.membership().getPlacement(context.group()));
+      context.membership().findPlacement(context.group()).ifPresent(peers::adoptPlacement);
       return true;
     }
     if (!isAwaitingShardMap) {

@@ -8,7 +8,6 @@ import dev.fdrepair.core.FdRepairException;
 import dev.fdrepair.core.env.Environment;
 import dev.fdrepair.server.raft.GroupId;
 import dev.fdrepair.server.raft.GroupStatus;
-import dev.fdrepair.server.raft.MembershipView;
 import dev.fdrepair.server.raft.Placement;
 import dev.fdrepair.server.raft.RaftOptions;
 import dev.fdrepair.server.raft.RaftService;
@@ -27,7 +26,6 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
-import java.util.function.IntUnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -97,7 +95,7 @@ final class RaftCluster implements AutoCloseable {
             processes[node].getTransport(),
             options,
             (_, _, excludedNodes) -> selectWitnesses(excludedNodes),
-            new FixedMembership(initialPlacement, peer -> replacementCounts[node][peer]));
+            peer -> replacementCounts[node][peer]);
     services[node].registerHandlers(processes[node].getDispatcher());
     services[node].<Integer>register(
         GROUP,
@@ -250,23 +248,5 @@ final class RaftCluster implements AutoCloseable {
     return Arrays.stream(services)
         .map(service -> service.getStatuses().toString())
         .collect(Collectors.joining("\n"));
-  }
-
-  private record FixedMembership(Placement placement, IntUnaryOperator replacementCounts)
-      implements MembershipView {
-    @Override
-    public int getReplacementCount(int node) {
-      return replacementCounts.applyAsInt(node);
-    }
-
-    @Override
-    public CompletableFuture<?> confirmShardMap(GroupId group) {
-      return CompletableFuture.allOf();
-    }
-
-    @Override
-    public Placement getPlacement(GroupId group) {
-      return placement;
-    }
   }
 }
