@@ -7,6 +7,7 @@ import dev.fdrepair.client.admin.proto.StartPassRequest;
 import dev.fdrepair.client.controller.Schemas;
 import dev.fdrepair.client.controller.proto.Outcome;
 import dev.fdrepair.client.controller.proto.TableSchema;
+import dev.fdrepair.core.FormatVersion;
 import dev.fdrepair.core.Schema;
 import dev.fdrepair.server.controller.proto.CatalogCommand;
 import dev.fdrepair.server.controller.proto.CloseOperation;
@@ -78,6 +79,7 @@ final class CatalogFixture {
             .setOperationId(operationId)
             .setOutcome(outcome)
             .setAttempt(attempt);
+    decision.getStatisticsBuilder().setDataVersion(FormatVersion.DATA_DIRECTORY.getCurrent());
     applyCommand(CatalogCommand.newBuilder().setDecide(decision));
   }
 
