@@ -6,9 +6,10 @@
 
 **Cause.** Only `replace-node` and the migration of a file of 0.2.0 rewrote it. An edit of `cluster.properties` did not.
 
-**Fix.** Every command rewrites a `pgpass` that lacks a configured address. One that has them all keeps the lines that an operator has added.
+**Fix.** Every command rewrites a `pgpass` that lacks a configured address. The first version, like `replace-node`, also dropped the lines for other
+servers and offered their passwords to the nodes, as its tester noticed. Only the lines with this cluster's credentials are rewritten.
 
 The certificate also names only the original hosts, as it does after `replace-node`, and stays as it is. It is its own trust anchor, so a new one
 would not match the copies that SQL clients have. `docs/operations.md` says that the copy needs `verify-ca`.
 
-**Test.** `ClusterDirectoryTest.pgpassFollowsAnEditedAddressAndOtherwiseKeepsAddedLines`.
+**Test.** `ClusterDirectoryTest.pgpassFollowsAnEditedAddressAndOtherwiseKeepsAddedLines` and `pgpassKeepsTheLinesOfOtherServers`.

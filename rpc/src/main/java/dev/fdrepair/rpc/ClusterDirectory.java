@@ -188,7 +188,15 @@ public record ClusterDirectory(Path path) {
   }
 
   private void writePgpass(ClusterConfig config, List<String> credentials) {
-    writePrivateFile(getPgpassFile(), formatPgpass(config, credentials));
+    String otherLines =
+        DISK.exists(getPgpassFile())
+            ? readFile(getPgpassFile())
+                .lines()
+                .filter(line -> !hasClusterCredential(line))
+                .map(line -> line + "\n")
+                .collect(Collectors.joining())
+            : "";
+    writePrivateFile(getPgpassFile(), formatPgpass(config, credentials) + otherLines);
   }
 
   /** Names every node, because libpq offers a password to any server that its line matches. */
@@ -205,14 +213,24 @@ public record ClusterDirectory(Path path) {
     return text.toString();
   }
 
-  /** Returns the distinct {@code USER:PASSWORD} suffixes of the lines of {@code pgpass}. */
+  /**
+   * Returns the distinct {@code USER:PASSWORD} suffixes of this cluster's lines of {@code pgpass}.
+   */
   private List<String> readPgpassCredentials() {
     return readFile(getPgpassFile())
         .lines()
-        .filter(line -> line.contains(":*:") && !line.startsWith("#"))
+        .filter(this::hasClusterCredential)
         .map(line -> line.replaceFirst(".*:\\*:", ""))
         .distinct()
         .toList();
+  }
+
+  /** Whether a line of {@code pgpass} is for this cluster, and not one for another server. */
+  private boolean hasClusterCredential(String line) {
+    return Arrays.stream(Role.values())
+        .filter(role -> line.contains(":*:" + role.getUserName() + ":"))
+        .anyMatch(role ->
+            line.startsWith("*:") || !hasPassword(role) || line.endsWith(":" + readPassword(role)));
   }
 
   private void writePrivateFile(Path file, String content) {

@@ -9,6 +9,7 @@ import dev.fdrepair.rpc.ClusterConfig.NodeConfig;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -74,7 +75,19 @@ class ClusterDirectoryTest {
     cluster.migratePgpass();
 
     assertThat(Files.readAllLines(pgpassFile))
-        .hasSize(3)
-        .allMatch(line -> line.startsWith("db2:7401:"));
+        .hasSize(4)
+        .filteredOn(line -> !line.startsWith("db2:7401:"))
+        .containsExactly("# comment");
+  }
+
+  @Test
+  void pgpassKeepsTheLinesOfOtherServers() throws IOException {
+    List<String> otherLines =
+        List.of("# comment", "other:5432:*:admin:secret", "other:5432:sales:ann:secret");
+    Files.write(pgpassFile, otherLines, StandardOpenOption.APPEND);
+
+    cluster.writeConfig(cluster.readConfig().withAddress(0, NodeAddress.parse("db2:7400")));
+
+    assertThat(Files.readAllLines(pgpassFile)).hasSize(6).containsAll(otherLines);
   }
 }
