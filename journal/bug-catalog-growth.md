@@ -16,6 +16,9 @@ fetch a catalog above 64 MiB, because a snapshot is one message.
 - Closed operations keep at most 256 KiB of schemas and 4,000 characters of their abort reason.
 - A transition that throws anything is a rejection, since it would throw on every member at every replay.
 
+The first version also counted the passes that cannot be archived, such as those with a snapshot. A second tester filled the limit
+with them on six tables, which refused every later repair. They cause no refusal; above the limit, new passes store shorter lists.
+
 Cutting the texts of older passes was simpler, but would have shortened the documented retention.
 
 **Cost.** The false-rule guard reads the archived rules until a repair has committed under the current ones.

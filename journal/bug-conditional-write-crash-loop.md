@@ -6,9 +6,12 @@
 **Cause.** `AtomicWrite` kept the tested cells of every row, in an array of all columns, until it had evaluated the last condition.
 `RowSizeLimit` likewise kept one array of all columns per row.
 
-**Fix.** `PendingRows` keeps only references to the write's own cells and the last stored cell that it read. `RowSizeLimit` checks
+**Fix.** `PendingRows` keeps only references to the write's own cells and up to 10 MiB of stored cells. `RowSizeLimit` checks
 one row at a time. Every command has its old result, so a log that holds such a write replays. A limit on the bytes that
 conditions read was rejected, because it would have changed the result of a committed command.
+
+The first version cached one cell. A second tester stalled a shard for 15 s with a condition that alternated between two large cells;
+`conditionThatAlternatesBetweenLargeCellsReadsEachOnce` has that case.
 
 **Cost.** A condition on several columns does one point read per column instead of one per row.
 

@@ -217,6 +217,32 @@ class SmallHeapProcessTest {
         "memory budget", () -> assertThat(pass.getAbortReason()).isEmpty());
   }
 
+  @Test
+  void conditionThatAlternatesBetweenLargeCellsReadsEachOnce() {
+    Table table = createTable(TABLE, 3);
+    var random = new Random(1);
+    List<Key> keys = IntStream.range(0, 60).mapToObj(row -> Key.of("p", "row" + row)).toList();
+    for (Key key : keys) {
+      byte[] bytes = new byte[400_000];
+      random.nextBytes(bytes);
+      String document = HexFormat.of().formatHex(bytes);
+      table.put(key, Map.of("c0", document, "c1", document));
+    }
+    Filter condition =
+        Filter.allOf(
+            IntStream.range(0, 1_000)
+                .mapToObj(index -> Filter.isNotNull("c" + index % 2))
+                .toList());
+
+    WriteResult result =
+        table.writeAll(
+            keys.stream()
+                .map(key -> Mutation.update(key).set("c2", "closed").onlyIf(condition))
+                .toList());
+
+    assertThat(result.isApplied()).isTrue();
+  }
+
   private void loadRows(String table, List<List<String>> rows) {
     client
         .getLoader()

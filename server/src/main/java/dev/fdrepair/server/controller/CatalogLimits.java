@@ -35,7 +35,7 @@ final class CatalogLimits {
         .setMaxTotalColumns(heapBytes / (5 << 10))
         .setTableOverheadColumns(TABLE_OVERHEAD_COLUMNS)
         .setMaxDefinitionBytes(Math.min(heapBytes / 32, Transport.MAX_MESSAGE_BYTES / 8))
-        .setMaxHistoryBytes(Math.min(heapBytes / 24, Transport.MAX_MESSAGE_BYTES / 2))
+        .setMaxHistoryBytes(Math.min(heapBytes / 24, Transport.MAX_MESSAGE_BYTES / 4))
         .build();
   }
 
@@ -67,14 +67,14 @@ final class CatalogLimits {
         sumIfGrown(before, after, CatalogLimits::countDefinitionBytes),
         limits.getMaxDefinitionBytes(),
         "shorten them, or drop a table");
-    if (addsHistory(command)) {
-      long historyBytes =
-          sumIfGrown(
-              before, after, table -> table.getSerializedSize() - countDefinitionBytes(table));
+    if (addsHistory(command)
+        && countHistoryBytes(after) > limits.getMaxHistoryBytes()
+        && sumIfGrown(before, after, TableRecord::getSerializedSize) > 0) {
+      long historyBytes = countArchivableBytes(after);
       if (historyBytes > limits.getMaxHistoryBytes()) {
         throw new FdRepairException(
             ErrorCode.OVERLOADED,
-            "the controller holds %d bytes of passes and old rules that it has not archived, and the limit is %d; if this lasts, delete passes or drop tables"
+            "the controller holds %d bytes of passes and old rules that it has not archived, and the limit is %d"
                 .formatted(historyBytes, limits.getMaxHistoryBytes()));
       }
     }
@@ -87,6 +87,22 @@ final class CatalogLimits {
       Catalog before, Catalog after, ToLongFunction<TableRecord> measure) {
     long sum = after.state().getTablesMap().values().stream().mapToLong(measure).sum();
     return sum > before.state().getTablesMap().values().stream().mapToLong(measure).sum() ? sum : 0;
+  }
+
+  /** Whether the passes that cannot be archived exceed the limit by themselves. */
+  static boolean isRetainedHistoryFull(Catalog catalog, GrowthLimits limits) {
+    long excessBytes = countHistoryBytes(catalog) - limits.getMaxHistoryBytes();
+    return excessBytes > 0 && excessBytes > countArchivableBytes(catalog);
+  }
+
+  private static long countArchivableBytes(Catalog catalog) {
+    return catalog.listTables().stream().mapToLong(PassArchiver::countArchivableBytes).sum();
+  }
+
+  private static long countHistoryBytes(Catalog catalog) {
+    return catalog.state().getTablesMap().values().stream()
+        .mapToLong(table -> table.getSerializedSize() - countDefinitionBytes(table))
+        .sum();
   }
 
   private static boolean addsHistory(CatalogCommand command) {

@@ -167,10 +167,15 @@ public final class Controller {
         .setTimeMillis(scheduler.getCurrentTimeMillis());
     if (command.hasDecide()) {
       command.getDecideBuilder().setLogicalTime(clock.getTime());
-      PassRecordLimits.limitDecision(command.getDecideBuilder());
+      PassRecordLimits limits =
+          CatalogLimits.isRetainedHistoryFull(getLocalCatalog(), growthLimits)
+              ? PassRecordLimits.REDUCED
+              : PassRecordLimits.DEFAULT;
+      limits.limitDecision(command.getDecideBuilder());
     } else if (command.getStartPass().getReview().hasRemovedStatistics()) {
       Review.Builder review = command.getStartPassBuilder().getReviewBuilder();
-      review.setRemovedStatistics(PassRecordLimits.limitStatistics(review.getRemovedStatistics()));
+      review.setRemovedStatistics(
+          PassRecordLimits.DEFAULT.limitStatistics(review.getRemovedStatistics()));
     } else if (CatalogLimits.isLimited(command)) {
       command.setGrowthLimits(growthLimits);
     }

@@ -84,12 +84,21 @@ public final class PassArchiver {
     cancellation.await(controller.executeCommand(command, newFiles));
   }
 
+  /** Returns the size of the passes and rules that can be archived without a further pass. */
+  static long countArchivableBytes(TableRecord table) {
+    return Stream.concat(
+            listArchivablePasses(table, 1).stream(),
+            table.getRulesList().stream().limit(Math.max(0, table.getRulesCount() - 1)))
+        .mapToLong(record -> record.getSerializedSize())
+        .sum();
+  }
+
   private boolean isDue(TableRecord table, int maxBytes) {
     List<Pass> batch = listBatch(table, maxBytes);
     int minBatchSize = (int) Math.ceil(MIN_BATCH_SHARE * recentPassCount);
     int firstRecentPass = getFirstRecentPass(table);
     return batch.size() >= minBatchSize
-        || countExcessRecords(listArchivablePasses(table), maxBytes) > 0
+        || countExcessRecords(listArchivablePasses(table, getFirstRecentPass(table)), maxBytes) > 0
         || (table.getFirstRecentPass() > 0
             && firstRecentPass - table.getFirstRecentPass() >= minBatchSize)
         || Archive.hasRecordsBefore(table.getPassArchive(), table.getDeletedBeforePass())
@@ -101,7 +110,7 @@ public final class PassArchiver {
   }
 
   private List<Pass> listBatch(TableRecord table, int maxBytes) {
-    List<Pass> passes = listArchivablePasses(table);
+    List<Pass> passes = listArchivablePasses(table, getFirstRecentPass(table));
     long oldCount =
         passes.stream().filter(pass -> pass.getNumber() < getFirstRecentPass(table)).count();
     return passes.stream()
@@ -111,7 +120,7 @@ public final class PassArchiver {
   }
 
   /** Returns the passes that no command can change and no later pass depends on. */
-  private List<Pass> listArchivablePasses(TableRecord table) {
+  private static List<Pass> listArchivablePasses(TableRecord table, int firstRecentPass) {
     // The schedulers read the last two passes, and the last pass of a kind.
     Map<List<Object>, Integer> lastNumbersByKind = new HashMap<>();
     for (Pass pass : table.getPassesList()) {
@@ -124,7 +133,7 @@ public final class PassArchiver {
                 && !pass.getCountsPending()
                 && pass.getNumber() != table.getLastCommittedRepair()
                 && pass.getNumber() < table.getLastPassNumber() - 1
-                && (pass.getNumber() < getFirstRecentPass(table)
+                && (pass.getNumber() < firstRecentPass
                     || !lastNumbersByKind.containsValue(pass.getNumber())))
         .toList();
   }

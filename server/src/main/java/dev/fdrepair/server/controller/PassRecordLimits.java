@@ -11,23 +11,25 @@ import java.util.function.ToIntFunction;
 /**
  * Bounds the text that a decision stores, so that its command fits in the log. Totals stay exact.
  */
-final class PassRecordLimits {
+record PassRecordLimits(int maxCountListBytes, int maxMessageListLength) {
   /** Enough for the most rules of a file, at 120 bytes each. */
-  private static final int MAX_COUNT_LIST_BYTES = 256 << 10;
+  static final PassRecordLimits DEFAULT = new PassRecordLimits(256 << 10, 32_000);
 
-  private static final int MAX_MESSAGE_LIST_LENGTH = 32_000;
+  /**
+   * For a full catalog. Each table has passes that cannot be archived until later ones replace
+   * them.
+   */
+  static final PassRecordLimits REDUCED = new PassRecordLimits(4 << 10, 2_000);
 
-  private PassRecordLimits() {}
-
-  static void limitDecision(DecideOperation.Builder decision) {
+  void limitDecision(DecideOperation.Builder decision) {
     decision.setAbortReason(
-        Abbreviations.abbreviateText(decision.getAbortReason(), MAX_MESSAGE_LIST_LENGTH));
+        Abbreviations.abbreviateText(decision.getAbortReason(), maxMessageListLength));
     if (decision.hasStatistics()) {
       decision.setStatistics(limitStatistics(decision.getStatistics()));
     }
   }
 
-  static PassStatistics limitStatistics(PassStatistics statistics) {
+  PassStatistics limitStatistics(PassStatistics statistics) {
     return statistics.toBuilder()
         .clearRewritesByRule()
         .addAllRewritesByRule(limitCounts(statistics.getRewritesByRuleList()))
@@ -37,7 +39,7 @@ final class PassRecordLimits {
         .addAllRewritesBySource(limitCounts(statistics.getRewritesBySourceList()))
         .clearSuggestions()
         .addAllSuggestions(
-            takePrefix(statistics.getSuggestionsList(), String::length, MAX_MESSAGE_LIST_LENGTH))
+            takePrefix(statistics.getSuggestionsList(), String::length, maxMessageListLength))
         .clearLimitViolations()
         .addAllLimitViolations(limitMessages(statistics.getLimitViolationsList()))
         .clearSuspectedFalseRules()
@@ -45,16 +47,15 @@ final class PassRecordLimits {
         .build();
   }
 
-  private static List<NamedCount> limitCounts(List<NamedCount> counts) {
-    return takePrefix(counts, NamedCount::getSerializedSize, MAX_COUNT_LIST_BYTES);
+  private List<NamedCount> limitCounts(List<NamedCount> counts) {
+    return takePrefix(counts, NamedCount::getSerializedSize, maxCountListBytes);
   }
 
   /**
    * The result is empty only if {@code messages} is, because a message blocks a dry run's apply.
    */
-  private static List<String> limitMessages(List<String> messages) {
-    List<String> kept =
-        new ArrayList<>(takePrefix(messages, String::length, MAX_MESSAGE_LIST_LENGTH));
+  private List<String> limitMessages(List<String> messages) {
+    List<String> kept = new ArrayList<>(takePrefix(messages, String::length, maxMessageListLength));
     if (kept.size() < messages.size()) {
       int laterCount = messages.size() - kept.size() - 1;
       kept.add(

@@ -1,5 +1,6 @@
 package dev.fdrepair.server.shard;
 
+import dev.fdrepair.client.table.wire.RowLimits;
 import dev.fdrepair.core.Schema;
 import dev.fdrepair.core.Value;
 import dev.fdrepair.storage.Cell;
@@ -7,19 +8,26 @@ import dev.fdrepair.storage.TableStore;
 import java.util.AbstractList;
 import java.util.BitSet;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.SequencedMap;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The rows as the accepted mutations of one write leave them, as far as its conditions test them.
- * It holds one stored cell at a time, so its memory is proportional to the write and not to the
- * rows.
+ * It caches a bounded number of stored cells, so its memory does not grow with the rows.
  */
 final class PendingRows {
+  /** Holds a row of the largest size, whose cells a condition can test in any order. */
+  private static final long MAX_CACHED_BYTES =
+      RowLimits.MAX_ROW_BYTES + 2L * RowLimits.MAX_CELL_BYTES;
+
+  private static final long READ_OVERHEAD_BYTES = 200;
+
   private final TableStore store;
   private final Schema schema;
   private final BitSet testedColumns = new BitSet();
@@ -27,14 +35,17 @@ final class PendingRows {
   /** An empty value is a deleted row. */
   private final Map<List<Value>, Optional<ChangedRow>> changedRows = new HashMap<>();
 
-  private StoredCell lastReadCell = new StoredCell(List.of(), List.of(), null);
+  /** In order of reading. An empty value is an absent row. */
+  private final SequencedMap<CellRead, Optional<List<@Nullable Value>>> cachedReads =
+      new LinkedHashMap<>();
+
+  private long cachedBytes;
 
   /** An inserted row has no stored cells. */
   private record ChangedRow(boolean isInserted, Map<Integer, Cell> cellsByColumn) {}
 
-  /** One read of at most one column. {@code values} is null for an absent row. */
-  private record StoredCell(
-      List<Value> key, List<Integer> columns, @Nullable List<@Nullable Value> values) {}
+  /** A read of at most one column. */
+  private record CellRead(List<Value> key, List<Integer> columns) {}
 
   PendingRows(TableStore store, Schema schema, List<DecodedMutation> mutations) {
     this.store = store;
@@ -105,9 +116,20 @@ final class PendingRows {
   }
 
   private @Nullable List<@Nullable Value> readStoredCell(List<Value> key, List<Integer> columns) {
-    if (!lastReadCell.key().equals(key) || !lastReadCell.columns().equals(columns)) {
-      lastReadCell = new StoredCell(key, columns, store.getRow(key, columns));
+    var read = new CellRead(key, columns);
+    if (!cachedReads.containsKey(read)) {
+      while (cachedBytes > MAX_CACHED_BYTES) {
+        cachedBytes -= estimateHeapBytes(cachedReads.pollFirstEntry().getValue());
+      }
+      Optional<List<@Nullable Value>> values = Optional.ofNullable(store.getRow(key, columns));
+      cachedReads.put(read, values);
+      cachedBytes += estimateHeapBytes(values);
     }
-    return lastReadCell.values();
+    return cachedReads.getOrDefault(read, Optional.empty()).orElse(null);
+  }
+
+  private static long estimateHeapBytes(Optional<List<@Nullable Value>> values) {
+    Value value = values.isEmpty() || values.get().isEmpty() ? null : values.get().getFirst();
+    return READ_OVERHEAD_BYTES + (value == null ? 0 : value.getLength());
   }
 }

@@ -7,8 +7,11 @@ import dev.fdrepair.client.admin.PassClient;
 import dev.fdrepair.client.admin.proto.Pass;
 import dev.fdrepair.client.admin.proto.PassOptions;
 import dev.fdrepair.client.admin.proto.SetRulesResponse;
+import dev.fdrepair.client.load.LoadRequest;
 import dev.fdrepair.core.Hashes;
+import dev.fdrepair.testkit.history.ListRowSource;
 import dev.fdrepair.testkit.sim.SimulatedDisk;
+import dev.fdrepair.testkit.sim.Simulation;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -129,6 +132,45 @@ class CatalogGrowthTest {
 
     assertThat(pass.getAbortReason()).isEmpty();
     assertThat(pass.getStatistics().getRewritesByRuleList()).hasSameSizeAs(dependents);
+  }
+
+  @Test
+  void passesThatCannotBeArchivedBlockNoRepair() {
+    var simulation = new Simulation(2);
+    simulation.setHeapBytes(128 << 20);
+    List<String> dependents =
+        IntStream.range(0, 20).mapToObj(index -> "d".repeat(10_000) + index).toList();
+    List<String> columns = Stream.concat(Stream.of("id", "zip"), dependents.stream()).toList();
+    List<List<String>> rows =
+        IntStream.range(0, 10)
+            .mapToObj(row ->
+                Stream.concat(
+                        Stream.of("" + row, "zip"),
+                        IntStream.range(0, 20)
+                            .mapToObj(index -> index % 10 == row ? "wrong" : "value"))
+                    .toList())
+            .toList();
+    try (var small = new ClusterFixture(simulation, 1, 200, RECENT_PASS_COUNT)) {
+      for (int index = 0; index < 24; index++) {
+        String table = "t" + index / 3;
+        if (index % 3 == 0) {
+          var _ =
+              small
+                  .client
+                  .getLoader()
+                  .loadRows(
+                      LoadRequest.of(table, List.of("id"), List.of()),
+                      new ListRowSource(columns, rows),
+                      _ -> {});
+          small.admin.setRules(table, "protect zip\nzip -> " + String.join(", ", dependents));
+        }
+
+        Pass pass = small.passes.repairTable(table, UNGUARDED.toBuilder().setDryRun(true).build());
+
+        assertThat(pass.getStatistics().getRewrites()).isEqualTo(dependents.size());
+        assertThat(pass.getSerializedSize()).isLessThan(index < 20 ? 1 << 20 : 1 << 15);
+      }
+    }
   }
 
   private void rebuildAllNodes() {
