@@ -19,7 +19,8 @@ addresses and counts of all nodes, and its default address is the cluster's, so 
 An id derived from the address list was rejected, because processes that reach each other through proxies have different lists.
 
 A backup that an earlier release wrote has neither the count nor the recorded address. Its node at the retired address refuses to start,
-but its other nodes follow the move unless the operator sets the count.
+and so does a node whose host differs from `initial_host` or from that of its last move (`ShardMapFileTest`). One that only has another port
+cannot be told from an upgraded node with an outdated directory, and follows the move unless the operator sets the count.
 
 **Tests.** `ReplacedNodeProcessTest.copyThatPredatesTheMoveRefusesOutdatedClients`,
 `copyAtTheRetiredAddressIsSeparateFromTheOriginal` and `copyWithAnOutdatedClusterDirectoryNamesTheMissingProperty`.

@@ -126,6 +126,15 @@ public final class ShardMap {
         > (change == null ? 0 : getReplacementCount(change));
   }
 
+  /** Whether the node's configured host is neither its initial one nor that of its last move. */
+  public boolean hasEditedHost(int nodeId) {
+    AddressChange change = addressChangesByNode.get(nodeId);
+    ClusterConfig.NodeConfig node = config.getNode(nodeId);
+    String expectedHost =
+        change == null ? node.initialHost() : NodeAddress.parse(change.getAddress()).host();
+    return !node.address().host().equals(expectedHost);
+  }
+
   private static int getReplacementCount(AddressChange change) {
     return Math.max(1, change.getReplacementCount());
   }

@@ -60,7 +60,9 @@ final class ShardMapFile {
     Optional<String> savedAddress =
         addressFile.readRecoverableMessage(StoredAddress.parser()).map(StoredAddress::getAddress);
     isAddressSaved = savedAddress.equals(Optional.of(addressChecks.localAddress()));
-    if (savedAddress.isPresent() && !isAddressSaved) {
+    if (savedAddress.isPresent()
+        ? !isAddressSaved
+        : controller.getShardMap().hasEditedHost(addressChecks.localNodeId())) {
       addressChecks.checkNoAddressIsOverridden();
     }
     addressChecks.checkNotReplaced();
