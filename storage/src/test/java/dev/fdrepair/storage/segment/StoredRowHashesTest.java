@@ -46,8 +46,8 @@ final class StoredRowHashesTest {
   @Test
   void longTextWithAConstantOfRapidhashDoesNotCollide() {
     String prefix = "a".repeat(95) + "\u00cc8\u001c(e\u0017\ud400";
-    byte[] left = Value.of(prefix + "Salem, MA 01970").getBytes();
-    byte[] right = Value.of(prefix + "Essex, MA 01970").getBytes();
+    byte[] left = Value.of(prefix + "Salem, MA 01970, United States").getBytes();
+    byte[] right = Value.of(prefix + "Essex, MA 01970, United States").getBytes();
     var hasher = new CellHasher(7, 5);
 
     assertThat(hasher.hashCell(left, 0, left.length))
