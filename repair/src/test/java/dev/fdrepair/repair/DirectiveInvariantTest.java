@@ -170,6 +170,29 @@ class DirectiveInvariantTest {
         .contains("300 different values", "ignore phone = '123-456-7890'");
   }
 
+  /** The city follows from the zip, and can be mistaken for the source of the rows. */
+  @ParameterizedTest
+  @CsvSource({"5, 5", "11, 9", "17, 43"})
+  void commonMarkerNeedsSeveralTimesTheRowsOfAValue(int markerCount, int valueCount) {
+    var table = new VersionedTable("k zip city", "k -> zip");
+    for (int group = 0; group < 200; group++) {
+      int zip = group < 24 ? group % 3 : group % 30;
+      String valueRow = "C%d %d City%d".formatted(group, 20_000 + 7 * zip, zip);
+      String markerRow = "C%d N/A -".formatted(group);
+      if (group < 24) {
+        table.addRows(markerCount, _ -> markerRow).addRows(valueCount, _ -> valueRow);
+      } else {
+        String row = group < 60 ? markerRow : valueRow;
+        table.addRows(6, _ -> row);
+      }
+    }
+
+    table.runPass();
+
+    assertThat(table.getRows().subList(0, 24 * (markerCount + valueCount)))
+        .noneMatch(row -> row.contains("N/A"));
+  }
+
   private static VersionedTable createTableWithDefaultPhone(String directive) {
     return new VersionedTable("phone street time", "phone -> street", directive)
         .addRows(300, row -> "123-456-7890 Elm%d %d".formatted(row * 37, row))

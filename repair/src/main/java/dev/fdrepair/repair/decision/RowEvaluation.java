@@ -153,7 +153,7 @@ final class RowEvaluation {
     if (isLeftToVote) {
       return false;
     }
-    if (rules.getTable().isIgnored(conflict.column(), conflict.rival().value())) {
+    if (conflict.getDispute().isOutranked(conflict.rival().value())) {
       return true;
     }
     RowTimeline timeline = row.getTimeline();

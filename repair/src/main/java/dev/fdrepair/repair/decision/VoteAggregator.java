@@ -128,16 +128,16 @@ final class VoteAggregator implements AutoCloseable {
     }
   }
 
-  private void castVotes(RowEvaluation evaluation, BiConsumer<Dispute, Vote> collector) {
+  private static void castVotes(RowEvaluation evaluation, BiConsumer<Dispute, Vote> collector) {
     for (int index = 0;
         evaluation.isComplete() && index < evaluation.getConflicts().size();
         index++) {
       Conflict conflict = evaluation.getConflicts().get(index);
       Dispute dispute = conflict.getDispute();
       if (!dispute.hasUnreadMajority() || evaluation.requiresMajorityRows(index)) {
-        // An ignored value loses even to a row that could cheaply leave the group.
+        // Such a value loses even to a row that could cheaply leave the group.
         double lead =
-            context.getTable().isIgnored(conflict.column(), conflict.own().value())
+            dispute.isOutranked(conflict.own().value())
                 ? Math.min(evaluation.getLead(index), -DirectiveTerm.DIRECTIVE_COST)
                 : evaluation.getLead(index);
         collector.accept(
