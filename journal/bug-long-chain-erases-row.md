@@ -34,6 +34,32 @@ Further votes alone did harm elsewhere, in two ways:
 - A row with a detached NULL recovered its upstream key from the few dependents that it had left, and took 30 cells of another
   customer. The dense `insurer` table had 554 wrong rewrites instead of 411. Without such a recovery it has 443.
 
+## Cost
+
+Of the 24 new tables, all have a better precision than at `bac4071`, and one has more remaining errors: 5,111 against 5,086.
+
+| Table | `06095eaa` | With the fix |
+|---|---|---|
+| The cascade `chain` | 88 rounds, 8,511 damaged cells | 148 rounds, none |
+| The cascade `cycle` | 84 rounds, 10,424 damaged cells | 176 rounds, none |
+| 199 chained rules on 1,800 rows | 57 CPU seconds, precision 0.02 | 124 CPU seconds, precision 0.87 |
+
+A limit of 35 batches of lookups saved only 5% of the last one's CPU time, and lowered its precision to 0.85.
+
+These are the lines of `docs/quality.md` that the fixes of the engine changed by 0.001 or more, in precision and recall:
+
+| Tables | `06095eaa` | After the fixes |
+|---|---|---|
+| `billing`, nightly and frequent | 0.950, 0.817; 0.950, 0.824 | 0.951, 0.817; 0.951, 0.824 |
+| `purchasing`, nightly and frequent | 0.925, 0.806; 0.932, 0.821 | 0.930, 0.832; 0.936, 0.841 |
+| `random` | 0.904, 0.771 | 0.906, 0.774 |
+| `claims` | 0.996, 0.975 | 0.995, 0.975 |
+| `insurer` with `error-rate=0.2` | 0.993, 0.978 | 0.993, 0.977 |
+
+Two fell. The dense `insurer` table has 32 more wrong rewrites among 63,201, because a deeper search can carry a wrong repair through
+a whole chain: with three batches of lookups, its recall was the old one. `claims` has 7 more among 13,984. They came with the same
+step, and were not traced. The worst seed of `random` fell from 0.766 to 0.758, and has 0.766 with only three votes.
+
 ## Test
 
 `TerminationTest.consecutiveTyposInAChainAreCorrected`. `RepairQualityTest.lateVotesKeepThePrecision` covers the two side
