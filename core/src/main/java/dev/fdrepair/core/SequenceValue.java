@@ -43,6 +43,9 @@ public record SequenceValue(Kind kind, BigDecimal number) {
   private static final Pattern PARTIAL_DATE =
       Pattern.compile("(0?[1-9]|1[0-2])/(?!0$)\\d\\d?|([12]\\d|3[01])/(0?[1-9]|1[0-2])");
 
+  /** An LSN that could be a mistyped date or a placeholder, such as 13/25 or 99/9999. */
+  private static final Pattern SHORT_DECIMAL_LSN = Pattern.compile("\\d{1,4}/\\d{1,4}");
+
   /** A part of a date, or padded hexadecimal digits, such as 07E1. */
   private static final Pattern AMBIGUOUS_TEXT =
       Pattern.compile(PARTIAL_DATE.pattern() + "|0\\d++[eE]\\d+");
@@ -107,6 +110,11 @@ public record SequenceValue(Kind kind, BigDecimal number) {
 
   public static boolean isUnambiguousLsn(@Nullable Value cell) {
     return cell != null && hasSlash(cell) && tryParse(cell).isPresent();
+  }
+
+  /** Whether {@code cell} is an LSN that a column of dates would not have even as a placeholder. */
+  public static boolean identifiesLsnColumn(Value cell) {
+    return isUnambiguousLsn(cell) && !SHORT_DECIMAL_LSN.matcher(cell.toString().trim()).matches();
   }
 
   private static boolean hasSlash(Value cell) {

@@ -8,7 +8,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Translates CSV with an escape character to CSV with doubled quotes, which the CSV library parses.
  * An unquoted field with an escape sequence becomes quoted. Before a character that is not special,
- * the escape character is literal. Line numbers are unchanged.
+ * the escape character is literal. A CR before an escaped LF is data, because MySQL escapes only
+ * the LF. Line numbers are unchanged.
  */
 final class CsvEscapeReader extends Reader {
   private enum State {
@@ -22,6 +23,10 @@ final class CsvEscapeReader extends Reader {
   private final CsvDialect dialect;
   private final StringBuilder output = new StringBuilder();
   private final StringBuilder unquotedField = new StringBuilder();
+
+  /** An unescaped CR and possibly the escape character, which are not yet translated. */
+  private final StringBuilder lookahead = new StringBuilder();
+
   private final @Nullable QuotingCheck quotingCheck;
   private State state = State.FIELD_START;
   private long line = 1;
@@ -51,10 +56,11 @@ final class CsvEscapeReader extends Reader {
     while (output.isEmpty() && !isAtEnd && length > 0) {
       int readCount = input.read(buffer, offset, length);
       for (int index = 0; index < readCount; index++) {
-        translateCharacter(buffer[offset + index]);
+        acceptCharacter(buffer[offset + index]);
       }
       if (readCount < 0) {
         isAtEnd = true;
+        flushLookahead();
         appendPendingEscape(dialect.escape());
         endField();
         startRecord();
@@ -69,6 +75,32 @@ final class CsvEscapeReader extends Reader {
   @Override
   public void close() throws IOException {
     input.close();
+  }
+
+  private void acceptCharacter(char character) throws IOException {
+    if (lookahead.length() == 1 && character == dialect.escape()) {
+      lookahead.append(character);
+    } else if (lookahead.length() == 2 && character == '\n') {
+      lookahead.setLength(0);
+      followsEscape = true;
+      translateCharacter('\r');
+      followsEscape = true;
+      translateCharacter('\n');
+    } else {
+      flushLookahead();
+      if (character == '\r' && !followsEscape) {
+        lookahead.append(character);
+      } else {
+        translateCharacter(character);
+      }
+    }
+  }
+
+  private void flushLookahead() throws IOException {
+    for (int index = 0; index < lookahead.length(); index++) {
+      translateCharacter(lookahead.charAt(index));
+    }
+    lookahead.setLength(0);
   }
 
   private void translateCharacter(char character) throws IOException {

@@ -179,7 +179,7 @@ final class CsvFile implements TableFile {
   private FdRepairException createQuotingError(long line) {
     return FileErrors.createError(
         input.describeLine(line),
-        "a quoted field spans several lines, each of which is also a complete row"
+        "a quoted field spans several lines, all or most of which are also complete rows"
             + QUOTE_HINT
             + ", and otherwise --quote '\"'");
   }

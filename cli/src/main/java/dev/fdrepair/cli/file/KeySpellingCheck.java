@@ -38,8 +38,12 @@ public final class KeySpellingCheck {
 
   /** Throws INVALID_INPUT if a key of {@code report} is stored only in another notation. */
   public void checkKeys(ReadReport report) {
-    List<SampledKey> keys = report.getUnusualKeysList();
     Set<Integer> counterColumns = findCounterColumns(report);
+    Lists.partition(report.getUnusualKeysList(), KEYS_PER_READ)
+        .forEach(keys -> checkBatch(keys, counterColumns));
+  }
+
+  private void checkBatch(List<SampledKey> keys, Set<Integer> counterColumns) {
     List<List<Key>> spellingsByKey =
         keys.stream().map(key -> listSpellings(key, counterColumns)).toList();
     Set<Key> storedKeys =

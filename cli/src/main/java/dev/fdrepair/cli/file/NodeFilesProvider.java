@@ -35,6 +35,7 @@ public final class NodeFilesProvider implements RowSourceProvider {
    * Returns the source with which each node reads its element of {@code assignments}.
    *
    * @param storedKeys see {@link TypedColumns#checkKeyFormats}
+   * @param reportListener receives the merged reports of all nodes, once per attempt
    */
   public static NodeSource createSource(
       List<FileAssignment> assignments,
@@ -44,6 +45,7 @@ public final class NodeFilesProvider implements RowSourceProvider {
     Map<String, String> arguments = new TreeMap<>(options.arguments());
     storedKeys.forEach((column, values) ->
         arguments.put(STORED_KEYS_PREFIX + column, String.join(SEPARATOR, values)));
+    ReadReport.Builder mergedReport = ReadReport.newBuilder();
     return new NodeSource(
         NAME,
         arguments,
@@ -52,8 +54,14 @@ public final class NodeFilesProvider implements RowSourceProvider {
             Map.of(
                 ASSIGNMENT,
                 Base64.getEncoder().encodeToString(assignments.get(nodeId).toByteArray())),
-        (report, nodeId) ->
-            reportListener.accept(addNodeId(ReportingRows.parseReport(report), nodeId)));
+        (report, nodeId) -> {
+          mergedReport.mergeFrom(addNodeId(ReportingRows.parseReport(report), nodeId));
+          // Each attempt reports all nodes in the order of their ids.
+          if (nodeId == assignments.size() - 1) {
+            reportListener.accept(mergedReport.build());
+            mergedReport.clear();
+          }
+        });
   }
 
   static boolean hasNodeVariable(String path) {

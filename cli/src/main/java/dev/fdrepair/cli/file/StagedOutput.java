@@ -104,9 +104,12 @@ public final class StagedOutput implements AutoCloseable {
   /** Like {@link Path#toRealPath}, but the last names of {@code path} need not exist. */
   static Path resolveLinks(Path path) throws IOException {
     Path parent = path.toAbsolutePath().getParent();
-    return parent == null || Files.exists(path)
-        ? path.toRealPath()
-        : resolveLinks(parent).resolve(path.getFileName()).normalize();
+    if (parent == null || Files.exists(path)) {
+      return path.toRealPath();
+    }
+    // Without a segment such as "absent/..", the path can exist and be a link.
+    Path normalized = resolveLinks(parent).resolve(path.getFileName()).normalize();
+    return Files.exists(normalized) ? normalized.toRealPath() : normalized;
   }
 
   private static boolean isAbsentOrEmpty(Path directory) {

@@ -141,6 +141,38 @@ class InputFilesTest {
   }
 
   @Test
+  void readsCarriageReturnBeforeEscapedLineFeedAsData() throws IOException {
+    Path file = writeFile("items.tsv", "id\tname\r\n1\ta\r\\\nb\r\\\\2\tc\r");
+
+    assertThat(readRows(new InputFiles(List.of(file), ESCAPED)))
+        .endsWith(createRow("1", "a\r\nb"), createRow("\\2", "c"));
+  }
+
+  @Test
+  void literalQuotesAroundEscapedCrLfNeedTheQuoteOption() throws IOException {
+    Path file = writeFile("items.tsv", "id\tname\n1\t\"a\n2\tb\r\\\nc\n3\td\"\n");
+
+    assertThatThrownBy(() -> readRows(new InputFiles(List.of(file), ESCAPED)))
+        .hasMessageContainingAll("items.tsv:2:", "--quote none");
+  }
+
+  @Test
+  void literalQuotesAroundOneMalformedRowNeedTheQuoteOption() throws IOException {
+    Path file = writeFile("items.tsv", "id\tname\n1\t\"a\n" + "2\tb\n".repeat(7) + "3\n4\tc\"\n");
+
+    assertThatThrownBy(() -> readRows(file))
+        .hasMessageContainingAll("items.tsv:2:", "--quote none");
+  }
+
+  @Test
+  void readsMultilineCellsBeforeEmptyColumns() throws IOException {
+    String code = "{\n" + "\tcall();\n".repeat(20) + "}\n\tend";
+    Path file = writeFile("items.tsv", "id\ttext\t\t\n1\t\"a\nb\"\t\t\n2\t\"" + code + "\"\t\t\n");
+
+    assertThat(readRows(file)).endsWith(createRow("1", "a\nb"), createRow("2", code));
+  }
+
+  @Test
   void refusesTheFilesOfADeltaTable() throws IOException {
     Files.createDirectory(directory.resolve("_delta_log"));
     List<Path> files = List.of(directory.resolve("a.parquet"), directory.resolve("b.parquet"));

@@ -41,6 +41,16 @@ class StagedOutputTest {
   }
 
   @Test
+  void refusesAnInputBehindAnAbsentDirectoryAndALink() throws IOException {
+    Path input = Files.writeString(directory.resolve("rows.csv"), "old");
+    Files.createSymbolicLink(directory.resolve("link"), directory);
+    Path target = directory.resolve("absent/../link/rows.csv");
+
+    assertThatThrownBy(() -> StagedOutput.checkDistinct(target, List.of(input)))
+        .hasMessageContaining("would overwrite");
+  }
+
+  @Test
   void leavesTheTargetUnchangedWithoutACommit() throws IOException {
     Path target = Files.writeString(directory.resolve("rows.csv"), "old");
 

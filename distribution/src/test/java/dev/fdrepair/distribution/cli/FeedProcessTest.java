@@ -338,9 +338,62 @@ class FeedProcessTest {
     assertThat(CLUSTER.runCommand(2, "load " + table + " DIR/date.csv --if-newer lsn").stderr())
         .contains("'1/28'");
     CLUSTER.runJson("load " + table + " DIR/feed.csv --if-newer lsn");
+    CLUSTER.runCommand(3, "repair " + table);
+    CLUSTER.writeFile("feed.csv", "id,lsn\n1,17/A8\n");
+    CLUSTER.runJson("load " + table + " DIR/feed.csv --if-newer lsn");
     CLUSTER.runJson("repair " + table);
 
-    assertThat(CLUSTER.readOutput("export " + table)).containsExactly("1,1,a,17/28", "2,1,a,12/28");
+    assertThat(CLUSTER.readOutput("export " + table)).containsExactly("1,1,a,17/A8", "2,1,a,12/28");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "12/25, 1/26, 99/99, 99/99, 3",
+    "12/25, 1/26, FF/FF, FF/FF, 3",
+    "12/25, 1/26, 0/0, unknown, 3",
+    "12/25, 1/26, 12/9999, unknown, 3",
+    "2025-12-01, 2026-01-01, 1/1, 1/1, 0"
+  })
+  void placeholderDoesNotDecideWhetherDatesAreLsns(
+      String oldTime, String newTime, String placeholder, String ignored, int expectedExitCode)
+      throws IOException {
+    CLUSTER.createTable(
+        table,
+        "id,k,v,t\n1,1,old,%s\n2,1,new,%s\n3,2,x,%s\n".formatted(oldTime, newTime, placeholder),
+        "k -> v\nprefer latest t for v\nignore t = '" + ignored + "'");
+
+    CLUSTER.runCommand(expectedExitCode, "repair " + table);
+    assertThat(CLUSTER.readOutput("export " + table)).contains("2,1,new," + newTime);
+  }
+
+  @Test
+  void recognizesLineNumbersAcrossTheFilesOfAllNodes() throws IOException {
+    CLUSTER.writeFile("stored.csv", "id\n7.1\n7.2\n");
+    for (int line = 8; line <= 10; line++) {
+      CLUSTER.writeFile("lines/" + line + ".csv", "id\n7." + line + "\n");
+    }
+    CLUSTER.runJson("load " + table + " DIR/stored.csv --key id");
+    CLUSTER.runJson("load " + table + " DIR/lines --on-nodes");
+
+    assertThat(CLUSTER.readOutput("export " + table)).hasSize(5);
+  }
+
+  @Test
+  void storedKeyWithoutItsTrailingZeroIsNotDuplicated() throws IOException {
+    CLUSTER.writeFile("stored.csv", "id\n100.1\n101.10\n");
+    CLUSTER.writeFile("feed.csv", "id\n101.1\n");
+    CLUSTER.runJson("load " + table + " DIR/stored.csv --key id");
+
+    expectFailure("Loaded 1 row", () -> CLUSTER.runCommand(2, "load " + table + " DIR/feed.csv"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(chars = {',', ';'})
+  void literalQuotesInCsvMergeNoRows(char delimiter) throws IOException {
+    CLUSTER.writeFile("feed.csv", "id,name\n1,\"a\n2,b\n3,c\"\n".replace(',', delimiter));
+
+    expectFailure(
+        "Loaded 1 row", () -> CLUSTER.runCommand(2, "load " + table + " DIR/feed.csv --key id"));
   }
 
   @Test

@@ -143,7 +143,9 @@ public final class TimestampCheck {
         numberSink,
         (value, cell) -> {
           findKind(value).ifPresent(kind -> examples.merge(kind, cell, Comparators::min));
-          partialDates.addCell(cell);
+          if (value.isPresent() && value.get().kind() == SequenceValue.Kind.NUMBER) {
+            partialDates.addCell(cell);
+          }
         });
 
     Map<CellKind, Value> allExamples =
@@ -290,7 +292,7 @@ public final class TimestampCheck {
 
     void addCell(Value cell) {
       if (!hasLsn) {
-        hasLsn = SequenceValue.isUnambiguousLsn(cell);
+        hasLsn = SequenceValue.identifiesLsnColumn(cell);
         if (SequenceValue.isPartialDate(cell)) {
           leastCell = LEAST_CELLS.combiner().apply(leastCell, List.of(cell));
         }
