@@ -8,6 +8,10 @@ transaction of 10,000 rows with 70 cells.
 
 **Fix.** Both charge per cell, so the leader refuses such a write before it reaches the log. A memtable is encoded row by row.
 
-**Cost.** A node of 128 MiB accepts about 140,000 cells in one write, and one of 2 GiB accepts every write of 3 MiB.
+A second tester found that the first charges refused 10,000 rows of 14 cells, which had worked, and that a larger write in the log
+of an earlier release could still end a node at each start. With [encoded memtable rows](bug-upgrade-replay-out-of-memory.md) the charges
+are lower, and a replica decodes such a write one mutation at a time (`UpgradeCompactionTest.writeOfManyCellsIsNotDecodedWhole`).
+
+**Cost.** A node of 128 MiB accepts about 10,000 rows of 20 cells in one write, and one of 2 GiB accepts every write of 3 MiB.
 
 **Tests.** `SmallHeapProcessTest.writeWhoseCellsExceedTheHeapIsRefused` and `transactionWhoseCellsExceedTheHeapIsRefused`.

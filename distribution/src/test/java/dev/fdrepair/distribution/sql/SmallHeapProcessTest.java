@@ -106,6 +106,26 @@ class SmallHeapProcessTest {
         .isInstanceOfSatisfying(
             FdRepairException.class,
             failure -> assertThat(failure.getCode()).isEqualTo(ErrorCode.LIMIT_EXCEEDED));
+    for (Filter condition : List.of(filter, Filter.in("c0", Collections.nCopies(2_700_000, "x")))) {
+      Mutation mutation = Mutation.update(Key.of("p", "row")).set("c0", "new").onlyIf(condition);
+      assertThatThrownBy(() -> table.writeAll(List.of(mutation))).hasMessageContaining("limit");
+    }
+  }
+
+  @Test
+  void transactionOfTheMostRowsWithTwentyCellsCommits() throws SQLException {
+    Table table = createTable(TABLE, 20);
+    try (SqlClient sql = SqlClient.connect(new ClusterDirectory(directory), 0, Role.WRITER)) {
+      sql.connection().setAutoCommit(false);
+      for (int start = 0; start < 10_000; start += 20) {
+        sql.execute(
+            IntStream.range(start, start + 20)
+                .mapToObj(row -> "('p', '" + row + "'" + ", 'Y'".repeat(20) + ")")
+                .collect(Collectors.joining(", ", "INSERT INTO t VALUES ", "")));
+      }
+      sql.connection().commit();
+    }
+    assertThat(table.count(Filter.ALL)).isEqualTo(10_000);
   }
 
   @Test
@@ -241,6 +261,34 @@ class SmallHeapProcessTest {
                 .toList());
 
     assertThat(result.isApplied()).isTrue();
+  }
+
+  @Test
+  void passWhoseSampleExceedsTheHeapAborts() {
+    List<String> columns = IntStream.range(0, 400).mapToObj(index -> "c" + index).toList();
+    String padding = "x".repeat(200);
+    List<List<String>> rows =
+        IntStream.range(0, 2_000)
+            .mapToObj(row ->
+                Stream.concat(
+                        Stream.of("" + row, "" + row / 3, row % 3 == 0 ? "wrong" : "right"),
+                        Stream.generate(() -> padding).limit(columns.size() - 3L))
+                    .toList())
+            .toList();
+    client
+        .getLoader()
+        .loadRows(
+            LoadRequest.of(TABLE, List.of("c0"), List.of()),
+            new ListRowSource(columns, rows),
+            _ -> {});
+    client.getAdminClient().setRules(TABLE, "c1 -> c2");
+
+    Pass pass =
+        client
+            .getPassClient()
+            .repairTable(TABLE, PassOptions.newBuilder().setMaxRewriteShare(1).build());
+
+    assertThat(pass.getAbortReason()).contains("memory budget");
   }
 
   private void loadRows(String table, List<List<String>> rows) {

@@ -1,6 +1,7 @@
 package dev.fdrepair.server.shard;
 
 import com.google.common.collect.Iterables;
+import com.google.common.collect.Lists;
 import dev.fdrepair.client.table.proto.RowMutation.Kind;
 import dev.fdrepair.client.table.proto.WriteResponse;
 import dev.fdrepair.core.Schema;
@@ -24,7 +25,7 @@ final class AtomicWrite {
 
   static WriteResponse executeWrite(ShardTable table, WriteCommand command, long position) {
     Schema schema = table.getSchema();
-    List<DecodedMutation> mutations = DecodedMutation.decodeAll(command.getRequest(), schema);
+    List<DecodedMutation> mutations = DecodedMutation.decodeCommitted(command.getRequest(), schema);
     WriteResponse.Builder response = WriteResponse.newBuilder().setPosition(position);
     if (!Iterables.all(mutations, DecodedMutation::isUnconditional)) {
       mutations = new AtomicWrite(table.store(), schema, mutations).selectMutations(response);
@@ -50,12 +51,12 @@ final class AtomicWrite {
   /** Returns the mutations to apply, and records the failed conditions in {@code response}. */
   private List<DecodedMutation> selectMutations(WriteResponse.Builder response) {
 
-    List<DecodedMutation> acceptedMutations = new ArrayList<>();
+    List<Integer> acceptedIndexes = new ArrayList<>();
     for (int index = 0; index < mutations.size(); index++) {
       DecodedMutation mutation = mutations.get(index);
       if (isConditionMet(mutation)) {
         pendingRows.applyMutation(mutation);
-        acceptedMutations.add(mutation);
+        acceptedIndexes.add(index);
       } else if (mutation.skippable()) {
         response.addUnmatchedMutations(index);
       } else {
@@ -63,7 +64,7 @@ final class AtomicWrite {
         return List.of();
       }
     }
-    return acceptedMutations;
+    return Lists.transform(acceptedIndexes, mutations::get);
   }
 
   private boolean isConditionMet(DecodedMutation mutation) {

@@ -1,5 +1,6 @@
 package dev.fdrepair.server.shard;
 
+import com.google.common.collect.Lists;
 import dev.fdrepair.client.table.proto.RowMutation;
 import dev.fdrepair.client.table.proto.RowMutation.Kind;
 import dev.fdrepair.client.table.proto.WriteRequest;
@@ -22,23 +23,42 @@ record DecodedMutation(
     List<Cell> cells,
     @Nullable RowFilter condition,
     boolean skippable) {
+  private static final int MAX_DECODED_CELL_COUNT = 100_000;
+
   /** Decodes a write's mutations, or throws INVALID_INPUT or LIMIT_EXCEEDED. */
   static List<DecodedMutation> decodeAll(WriteRequest request, Schema schema) {
     List<DecodedMutation> mutations = new ArrayList<>(request.getMutationsCount());
     for (RowMutation message : request.getMutationsList()) {
-      if (message.getKind() == Kind.UNRECOGNIZED) {
-        throw new FdRepairException(
-            ErrorCode.INVALID_INPUT, "unknown mutation kind " + message.getKindValue());
-      }
-      mutations.add(
-          new DecodedMutation(
-              message.getKind(),
-              decodeKey(message, schema),
-              decodeCells(message, schema),
-              message.hasCondition() ? RowFilter.compile(message.getCondition(), schema) : null,
-              message.getSkippable()));
+      mutations.add(decodeMutation(message, schema));
     }
     return mutations;
+  }
+
+  /**
+   * Like {@link #decodeAll}, for a committed write. One of very many cells is decoded at each
+   * access.
+   */
+  static List<DecodedMutation> decodeCommitted(WriteRequest request, Schema schema) {
+    long cellCount = 0;
+    for (RowMutation message : request.getMutationsList()) {
+      cellCount += message.getColumnsCount();
+    }
+    return cellCount <= MAX_DECODED_CELL_COUNT
+        ? decodeAll(request, schema)
+        : Lists.transform(request.getMutationsList(), message -> decodeMutation(message, schema));
+  }
+
+  private static DecodedMutation decodeMutation(RowMutation message, Schema schema) {
+    if (message.getKind() == Kind.UNRECOGNIZED) {
+      throw new FdRepairException(
+          ErrorCode.INVALID_INPUT, "unknown mutation kind " + message.getKindValue());
+    }
+    return new DecodedMutation(
+        message.getKind(),
+        decodeKey(message, schema),
+        decodeCells(message, schema),
+        message.hasCondition() ? RowFilter.compile(message.getCondition(), schema) : null,
+        message.getSkippable());
   }
 
   boolean isDelete() {

@@ -31,10 +31,10 @@ record RequestMemory(MemoryBudget budget) {
    * The objects of one written cell, which has as few as two encoded bytes, until it is in a
    * memtable.
    */
-  private static final long CELL_BYTES = 160;
+  private static final long CELL_BYTES = 80;
 
   /** Likewise for one mutation. */
-  private static final long MUTATION_BYTES = 400;
+  private static final long MUTATION_BYTES = 300;
 
   /** A page and the buffers in which it is encoded. */
   private static final long PAGE_BYTES = 2 << 20;

@@ -2,8 +2,13 @@ package dev.fdrepair.server.shard;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.base.Suppliers;
 import com.google.protobuf.ByteString;
+import dev.fdrepair.client.table.proto.RowMutation;
+import dev.fdrepair.client.table.wire.CellWriter;
+import dev.fdrepair.client.table.wire.RowLimits;
 import dev.fdrepair.core.Schema;
+import dev.fdrepair.core.Value;
 import dev.fdrepair.core.env.Environment;
 import dev.fdrepair.server.shard.proto.StoredTable;
 import dev.fdrepair.server.shard.proto.WriteCommand;
@@ -12,9 +17,13 @@ import dev.fdrepair.storage.TableFiles;
 import dev.fdrepair.storage.TableStore;
 import dev.fdrepair.storage.proto.StoredManifest;
 import java.nio.file.Path;
+import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -60,7 +69,56 @@ class UpgradeCompactionTest {
     }
   }
 
-  private final class LeaderHost implements StoreHost {
+  /** An earlier release could log such a write on any heap. Its decoded cells take about 80 MB. */
+  @Test
+  void writeOfManyCellsIsNotDecodedWhole(@TempDir Path directory) {
+    Schema schema =
+        Schema.of(
+            IntStream.rangeClosed(0, 120).mapToObj(index -> "c" + index).toList(),
+            List.of("c0"),
+            List.of());
+    RowMutation template =
+        RowMutation.newBuilder()
+            .addAllColumns(IntStream.rangeClosed(1, 120).boxed().toList())
+            .setCells(CellWriter.encodeCells(Collections.nCopies(120, Value.of("Y"))))
+            .build();
+    WriteCommand.Builder command =
+        WriteCommand.newBuilder().setMaxRowBytes(RowLimits.MAX_ROW_BYTES);
+    for (int row = 0; row < 10_000; row++) {
+      command
+          .getRequestBuilder()
+          .addMutations(
+              template.toBuilder().setKey(CellWriter.encodeCells(List.of(Value.of("k" + row)))));
+    }
+    Supplier<Long> firstSampleBytes = Suppliers.memoize(UpgradeCompactionTest::measureLiveBytes);
+    var host =
+        new LeaderHost() {
+          @Override
+          public boolean isLeader() {
+            // The store first asks during the write, once a compaction is due.
+            var _ = firstSampleBytes.get();
+            return false;
+          }
+        };
+    ShardTable table =
+        ShardTable.open(
+            new TableFiles(environment, directory, schema), host, StoredTable.getDefaultInstance());
+    long initialBytes = measureLiveBytes();
+
+    try (TableStore store = table.store()) {
+      assertThat(AtomicWrite.executeWrite(table, command.build(), 1).getPosition()).isEqualTo(1);
+      assertThat(firstSampleBytes.get() - initialBytes).isLessThan(40 << 20);
+      assertThat(store.getRow(List.of(Value.of("k9999")), List.of(120)))
+          .containsExactly(Value.of("Y"));
+    }
+  }
+
+  private static long measureLiveBytes() {
+    System.gc();
+    return Runtime.getRuntime().totalMemory() - Runtime.getRuntime().freeMemory();
+  }
+
+  private class LeaderHost implements StoreHost {
     @Override
     public void reportCorruptFile(String name) {}
 

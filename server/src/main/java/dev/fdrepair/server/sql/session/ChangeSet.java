@@ -18,7 +18,7 @@ public final class ChangeSet {
   private static final long HEAP_BYTES_PER_ENCODED_BYTE = 3;
 
   /** A cell is a value and a map entry, and at the commit also an entry of its mutation. */
-  private static final long CELL_OVERHEAD_BYTES = 200;
+  private static final long CELL_OVERHEAD_BYTES = 120;
 
   private final OpenTable table;
   private final Schema schema;
