@@ -30,6 +30,7 @@ final class StoredRowHashesTest {
     assertThat(readHashes(section).getSeed()).isEqualTo(7);
     assertThat(readHashes(section.slice(0, oldLength))).isNull();
     assertThat(readHashes(section.putInt(oldLength, 2))).isNull();
+    assertThat(readHashes(section.putInt(oldLength, 4))).isNull();
   }
 
   /** A change to the function needs a new id. */
